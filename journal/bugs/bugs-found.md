@@ -837,13 +837,13 @@ Mended later, as [bug 81](transport/bug-81-room-left-unused.md).
   ([the trace](../decisions/congestion-control.md#why-nack-bursttoml-is-slower-on-the-relay-and-a-fix-that-we-did-not-keep)). How much of the gap that explains is not known. In the second, random loss on a busy port passes for overflow.
 - **Not mended.** [One attempt](../decisions/congestion-control.md#measuring-the-ports-rate-did-not-help) at the second failed, which was mended later as [bug 78](transport/bug-78-random-loss-passes-for-overflow.md). One at the first restored the limits, but lowered goodput on a crowded host.
 
-## Open: a port that overestimates its capacity can still be flooded
+## A port that overestimated its capacity was flooded
 
 - **Showed:** 3,741 overflow drops on seed 13 of `a_burst_at_204_receivers_draws_few_nacks`, with the controller of commit `f2fd5ab`. That commit is gone, but the rule at fault is not.
 - **Cause:** a port of 12.5 MB/s with no configured rate had probed up to 19. It reported a load of 57% while its queue passed 20 ms, so its six writers did not count it as crowded, and all left it out within 8 ms.
 - **Not mended.** Commit `63b140c` also waits for a shared port that has just answered, and passed that test on 40 seeds. It was never tested without the other commit, and was removed with it.
 - **The present controller shows it too.** With 12 writers, 12 equal ports and no fault, 20 to 2,000 packets overflow within 2 s on 6 seeds of 40. In the one that was traced, a port of 12.5 MB/s had probed up to 60.
-  Repairs were 1% of the bytes there, and every write ended. `a_port_that_overestimates_its_capacity_is_not_flooded` is expected to fail.
+  Repairs were 1% of the bytes there, and every write ended. `a_port_that_overestimates_its_capacity_is_not_flooded` passes with [the clocked window](../decisions/clocked-window.md).
   Six writers do not show it, even on ports that have just lost half of their rate: `a_port_that_loses_half_of_its_rate_is_not_flooded`.
 
 ## Open: five reads were `unavailable` on a starved host

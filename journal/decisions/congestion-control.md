@@ -1,5 +1,7 @@
 # A congestion controller that passes on every seed
 
+[The clocked window](clocked-window.md) has replaced this controller.
+
 Figures are from `crates/transfer/tests/network`, in virtual time, unless they name real processes.
 
 ## The problem
@@ -130,7 +132,7 @@ of 12.5**, with no overflow at all, and for 57% of the time a port's share was u
 - **Stalls pass for standing queues (39%).** At an MTU of 1,500, two intervals can be four bursts and 8 ms. One delay upstream covers both, and the limit becomes the rate of that moment.
 
 Commit `f2fd5ab` ignores one loss event after 512 packets with none, and asks a queue to stand for 20 bursts or 100 ms. That raised the median limit to 12.5 MB/s. It made one seed of the burst test flood a port,
-which commit `63b140c` mends ([the bug](../bugs/bugs-found.md#open-a-port-that-overestimates-its-capacity-can-still-be-flooded)). Together they pass the transport's tests on 20 seeds, and 300 simulator seeds.
+which commit `63b140c` mends ([the bug](../bugs/bugs-found.md#a-port-that-overestimated-its-capacity-was-flooded)). Together they pass the transport's tests on 20 seeds, and 300 simulator seeds.
 
 These are all the runs at full size, of 12 s on tmpfs, in the order in which they ran. The machine's 32 cores had a load of 45 to 100 from other work, which changed from run to run. Only fcad07b's binary is thought to have had
 link-time optimisation, and some of the others wrote a trace.

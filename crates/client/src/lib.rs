@@ -32,7 +32,7 @@ mod listed;
 
 pub use bytes::Bytes;
 pub use chunkcast_net::ClusterFile;
-pub use chunkcast_transfer::{SenderCounters, Transport};
+pub use chunkcast_transfer::{Hold, SenderCounters, Transport};
 pub use chunkcast_wire::{
     ChunkId, ClusterStatus, Commit, CommitTime, Cursor, Placement, Record, RetiredPage, Run,
     RunPage, RunSummary, ServerId, Wait,

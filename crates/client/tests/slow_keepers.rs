@@ -29,6 +29,7 @@ fn still_writing(server: ServerId, question: Control) -> Option<Status> {
         share_kb_s: 100_000,
         capacity_kb_s: 100_000,
         load_percent: 0,
+        transfers: 0,
         disk_us: 0,
     };
     let (progress, verdicts) = (Progress::Writing, Vec::new());

@@ -30,6 +30,11 @@ impl Bitmap {
         new
     }
 
+    /// How many of its pieces `other` lacks.
+    pub fn count_beyond(&self, other: &Bitmap) -> u32 {
+        (0..).zip(&self.words).map(|(at, word)| (word & !other.word(at)).count_ones()).sum()
+    }
+
     pub fn clear(&mut self) {
         self.words.clear();
         self.count = 0;

@@ -9,16 +9,14 @@ mod receiver;
 mod sender;
 mod timers;
 
-use std::time::Duration;
-
 pub use chunkcast_wire::{Refusal, Stage};
 pub use receiver::{Arrival, ArrivalId, Keep, Receiver, ReceiverConfig, Ticket};
-pub use sender::{Sender, SenderConfig, SenderCounters, SenderEvent, Transport, WriteOptions};
+pub use sender::{
+    Hold, Sender, SenderConfig, SenderCounters, SenderEvent, Transport, WriteOptions,
+};
 
 /// Keeps a chunk's bitmaps small. Every IPv4 network carries pieces larger than this.
 const MIN_PIECE_BYTES: usize = 256;
-/// How far a burst's stamp may lie ahead of the writer's clock.
-const MOST_STAMP_LEAD: Duration = Duration::from_millis(2);
 /// However slow the pace, small packets go a jumbo frame's worth at a time: each burst costs a
 /// system call at the writer, and a wake-up at every member.
 const LEAST_BURST_BYTES: f64 = 9000.0;

@@ -86,6 +86,7 @@ fn retry(servers: u16, seed: u64, suspect_lives: bool) -> Option<(Duration, usiz
                 share_kb_s: u32::MAX,
                 capacity_kb_s: u32::MAX,
                 load_percent: 0,
+                transfers: 0,
                 disk_us: 0,
             };
             let own = decided.iter().filter(|(by, _)| *by == server);

@@ -5,11 +5,17 @@ use std::net::Ipv4Addr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Addr, Founding, Incarnation, Incarnations, ServerId, VoterCertificate};
+use crate::{
+    Addr, CANDIDATES, Founding, Incarnation, Incarnations, REPLICAS, ServerId, VoterCertificate,
+};
 
 const LAST_MULTICAST: Ipv4Addr = Ipv4Addr::new(239, 255, 255, 255);
-/// Four for each [`GroupId`].
+/// Four for each [`GroupId`]. Three are its own, and the fourth ones are a pool for trios.
 const GROUP_ADDRESSES: u32 = 4 << u16::BITS;
+/// Up to so many groups, any three members of a group have an address, and not only its halves. With so
+/// few halves, one dead or slow server would idle the ports of its partners too. At 21 for a group, that
+/// stays within a thousand addresses.
+const MAX_GROUPS_WITH_ALL_TRIOS: usize = 47;
 
 /// Where a server is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -64,6 +70,13 @@ pub enum Subgroup {
     FirstHalf,
     /// Members 3 to 5.
     SecondHalf,
+}
+
+/// Three members of a group, and the address that reaches only them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Trio {
+    pub addr: Addr,
+    pub members: [ServerId; REPLICAS],
 }
 
 /// Up to six candidates, in as many racks as the cluster allows.
@@ -200,24 +213,55 @@ impl ClusterMap {
     }
 
     pub fn group_addr(&self, group: GroupId, subgroup: Subgroup) -> Addr {
-        let offset = u32::from(group.0) * 4 + subgroup as u32;
+        self.multicast_addr(u32::from(group.0) * 4 + subgroup as u32)
+    }
+
+    fn multicast_addr(&self, offset: u32) -> Addr {
         let ip = self.multicast.ip().to_bits().wrapping_add(offset);
         // Past the end of the multicast range they go on from below the first, and so stay distinct.
         let ip = if ip > LAST_MULTICAST.to_bits() { ip - GROUP_ADDRESSES } else { ip };
         Addr::new(Ipv4Addr::from_bits(ip), self.multicast.port())
     }
 
-    /// The multicast addresses that `server` listens to: each of its groups, and its half of it.
+    /// The trios of a group: its halves, and in a small cluster all others that span as many racks as
+    /// three of its members can.
+    pub fn trios(&self, id: GroupId) -> Vec<Trio> {
+        let Some(Group { members }) = self.groups.get(&id) else { return Vec::new() };
+        let racks = |servers: &[ServerId]| {
+            BTreeSet::from_iter(servers.iter().map(|&it| self.location(it).map(|at| at.rack))).len()
+        };
+        let has_all = self.groups.len() <= MAX_GROUPS_WITH_ALL_TRIOS;
+        let most_racks = racks(members).min(REPLICAS);
+        let trio = |places: u16| {
+            let addr = match places {
+                0b000_111 => Some(self.group_addr(id, Subgroup::FirstHalf)),
+                0b111_000 => Some(self.group_addr(id, Subgroup::SecondHalf)),
+                _ if has_all => None,
+                _ => return None,
+            };
+            let chosen = (0..CANDIDATES).zip(members).filter(|(place, _)| places >> place & 1 == 1);
+            let members: [ServerId; REPLICAS] =
+                Vec::from_iter(chosen.map(|(_, &server)| server)).try_into().ok()?;
+            // Groups whose IDs are 1,024 apart share these. A server ignores what is not offered to it.
+            let pooled = self.multicast_addr(u32::from(id.0 << CANDIDATES | places) * 4 + 3);
+            let addr = addr.or_else(|| (racks(&members) == most_racks).then_some(pooled))?;
+            Some(Trio { addr, members })
+        };
+        (0..1 << members.len().min(CANDIDATES)).filter_map(trio).collect()
+    }
+
+    /// The multicast addresses that `server` listens to: each of its groups, its half of it, and its
+    /// other trios.
     pub fn joins(&self, server: ServerId) -> Vec<Addr> {
         let mut joins = Vec::new();
         for (&id, group) in &self.groups {
             if let Some(place) = group.members.iter().position(|&member| member == server) {
-                let half = if place < crate::REPLICAS {
-                    Subgroup::FirstHalf
-                } else {
-                    Subgroup::SecondHalf
-                };
-                joins.extend([self.group_addr(id, Subgroup::All), self.group_addr(id, half)]);
+                let half =
+                    if place < REPLICAS { Subgroup::FirstHalf } else { Subgroup::SecondHalf };
+                let half = self.group_addr(id, half);
+                joins.extend([self.group_addr(id, Subgroup::All), half]);
+                let trios = self.trios(id).into_iter().filter(|it| it.members.contains(&server));
+                joins.extend(trios.map(|trio| trio.addr).filter(|&addr| addr != half));
             }
         }
         joins
@@ -256,6 +300,37 @@ mod tests {
         assert!(!map.apply(whole(first, 9)));
     }
 
+    /// A map in which each group has six consecutive servers.
+    fn with_groups(count: u16, racks: u16) -> ClusterMap {
+        let addr = "239.1.0.0:7000".parse().unwrap();
+        let at = |n| Location { server: ServerId(n), rack: n % racks, addr };
+        let mut map = ClusterMap::seed(addr, &Vec::from_iter((0..count + 5).map(at)), &[]);
+        let group = |n| (GroupId(n), Group { members: (n..n + 6).map(ServerId).collect() });
+        map.groups.extend((0..count).map(group));
+        map
+    }
+
+    #[test]
+    fn a_trios_address_reaches_its_members_alone_and_a_thousand_addresses_suffice() {
+        for (groups, racks, trios) in [(3, 6, 20), (3, 3, 8), (47, 6, 20), (60, 6, 2), (300, 6, 2)]
+        {
+            let map = with_groups(groups, racks);
+            let mut listeners = BTreeMap::<Addr, Vec<ServerId>>::new();
+            for &server in map.members.keys() {
+                map.joins(server)
+                    .iter()
+                    .for_each(|&to| listeners.entry(to).or_default().push(server));
+            }
+            assert!(listeners.len() <= 1000, "{} addresses", listeners.len());
+            for &id in map.groups.keys() {
+                assert_eq!(map.trios(id).len(), trios);
+                map.trios(id)
+                    .iter()
+                    .for_each(|trio| assert_eq!(listeners[&trio.addr], trio.members));
+            }
+        }
+    }
+
     #[test]
     fn updates_apply_in_order_and_without_gaps() {
         let mut map = ClusterMap::seed("239.1.0.0:7000".parse().unwrap(), &[], &[]);
@@ -263,7 +338,7 @@ mod tests {
         assert!(map.apply(update(0, 2, &[0, 1, 2, 3])));
         assert!(!map.apply(update(0, 1, &[9])));
         let joins = ["239.1.0.4:7000".parse().unwrap(), "239.1.0.6:7000".parse().unwrap()];
-        assert_eq!(map.joins(ServerId(3)), joins);
+        assert_eq!(map.joins(ServerId(3))[..2], joins);
         assert!(map.apply(update(2, 3, &[])));
         assert!(map.groups.is_empty());
     }

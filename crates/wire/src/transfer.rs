@@ -184,10 +184,12 @@ impl ChunkSet {
 pub enum Progress {
     /// The answer to a poll for a transfer whose offer was lost, or was forgotten in a restart.
     Unknown,
-    /// It has `have` pieces, and grants those below `limit`. A spare gets no further than this.
+    /// It has `have` pieces, and `seen` is the newest of them. Beyond that,
+    /// `window` wire bytes may be under way, repairs included. A spare gets no further than this.
     Receiving {
         have: u32,
-        limit: u32,
+        seen: Seen,
+        window: u32,
     },
     /// It has every piece, and has handed the chunks to its disk.
     Writing,
@@ -196,6 +198,20 @@ pub enum Progress {
     Decided,
     /// It refuses the offer, or could not keep one of the chunks.
     Failed(Refusal),
+}
+
+/// A packet's place in the order in which a transfer's packets are sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seen {
+    pub stamp: Stamp,
+    /// Megabytes may share one stamp.
+    pub piece: u32,
+}
+
+impl Seen {
+    pub fn is_after(self, other: Seen) -> bool {
+        (self.stamp.since(other.stamp), self.piece) > (0, other.piece)
+    }
 }
 
 /// How far a keeper has come with a chunk that it has in full.
@@ -243,6 +259,8 @@ pub struct Report {
     pub capacity_kb_s: u32,
     /// How much of that has been in use lately, or of the process that reads it, if that is more.
     pub load_percent: u8,
+    /// How many transfers, of all writers, have data for it.
+    pub transfers: u16,
     /// How long a chunk takes from complete to fsynced.
     pub disk_us: u32,
 }

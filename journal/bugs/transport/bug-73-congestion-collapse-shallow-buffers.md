@@ -21,7 +21,7 @@ With 24 servers and 200 KiB, on two seeds, `fanout` fell from 487 to 452 MB/s. F
 None won the loss back, so none was kept. There the default transport has 93% of what `fanout` has now, but 86% of what it had.
 
 [One tolerance for all ports behind a shallow buffer](bug-ports-share-an-uplink-unequally.md) later raised `fanout` there to 461 MB/s. **The rest is still open**, and only more loss has bought any of it:
-3.27, 3.40 and 3.65 bytes sent for each byte gave 446, 461 and 471 MB/s. The last is over the 15% of repairs that the test below allows. `fanout_fills_uplinks_with_shallow_buffers` in lab/sim/tests/routing.rs is expected to fail.
+3.27, 3.40 and 3.65 bytes sent for each byte gave 446, 461 and 471 MB/s. The last is over the 15% of repairs that the test below allows. `fanout_fills_uplinks_with_shallow_buffers` in lab/sim/tests/routing.rs passes with [the clocked window](../../decisions/clocked-window.md).
 
 With processes on the relay, 12 servers and 100 Mb/s links, one run of 7 s each on a busy machine, in MB/s:
 

@@ -1,4 +1,6 @@
-# Goodput collapses behind a full uplink that gives control packets no priority (open)
+# Goodput collapses behind a full uplink that gives control packets no priority
+
+**Fix.** [The clocked window](../../decisions/clocked-window.md) replaced the rate controller, and the tests named below now pass. The rest of this entry describes that controller.
 
 **How it showed.** Real processes in network namespaces: 8 servers, and writers with no rate bound behind one uplink of 60 Mb/s, which carries 7.5 MB/s. Its queue holds 16 packets.
 Each row is one run of 20 s on a busy machine, with both builds side by side. No acknowledged write was read back in these runs.

@@ -15,4 +15,4 @@ with no loss at all. In the one that was traced, a port that is in both groups i
 
 **Test.** `loss_and_reordering_do_not_pass_for_congestion_on_the_heavy_seeds_that_showed_it` in lab/sim/tests/seeds.rs, and the transport's `loss_that_offers_suffer_too_does_not_throttle_a_busy_port` and
 `packets_that_are_only_overtaken_do_not_throttle_a_busy_port`. The first of those two judges the mean of 12 seeds, which is 0.80 of the goodput with no loss, and 0.62 without the fix.
-CI expects `loss_that_offers_suffer_too_throttles_a_busy_port_on_no_seed` and `dozens_of_writers_on_a_lossy_path_wait_under_four_seconds` to fail.
+`loss_that_offers_suffer_too_throttles_a_busy_port_on_no_seed` passes with [the clocked window](../../decisions/clocked-window.md). CI expects `dozens_of_writers_on_a_lossy_path_wait_under_four_seconds` to fail.

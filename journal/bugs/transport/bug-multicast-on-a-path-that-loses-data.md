@@ -1,4 +1,6 @@
-# Multicast falls behind unicast on a path that loses only data (open)
+# Multicast falls behind unicast on a path that loses only data
+
+**Fix.** [The clocked window](../../decisions/clocked-window.md) replaced the rate controller, and the tests named below now pass. The rest of this entry describes that controller.
 
 **How it showed.** In the switch model, 3 writers send chunks of 500 kB to 7 servers over links of 100 Mb/s. Each server loses a part of the data by chance, and no control packet.
 These are mean MB/s over 25 s. It was not run on real processes.

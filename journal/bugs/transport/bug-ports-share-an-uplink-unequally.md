@@ -51,7 +51,7 @@ and 40.8 s of 40 on 4 of 4. Buffers of 4 MiB and uplinks of 1 Gb/s change nothin
 In a trial, a write to over three ports that waited for its pace kept later writes off those ports. Then 7 seeds of 8 broke no promise, 5 had no write over 2.3 s, and the worst had one of 9.7 s.
 So that is most of the cause. The trial was run on no other workload, and is not in the code: one slow port could then hold up all of a writer's writes.
 `fanout` gains more from the fix than multicast does: in the first row it went from 18.4 to about 22 MB/s, so multicast has 85% of that.
-The third row gives 0.97 to 1.25 of `fanout`'s goodput on 15 seeds of 16, and 0.82 on the other. `tiny_buffers_on_narrow_uplinks_leave_nine_tenths_of_the_goodput_of_unicast` shows the first row, and is expected to fail.
+The third row gives 0.97 to 1.25 of `fanout`'s goodput on 15 seeds of 16, and 0.82 on the other. `tiny_buffers_on_narrow_uplinks_leave_nine_tenths_of_the_goodput_of_unicast` shows the first row, and passes with [the clocked window](../../decisions/clocked-window.md).
 
 **Test.** `tiny_buffers_and_unknown_rates_leave_nine_tenths_of_the_goodput_of_unicast` and `no_write_starves_behind_tiny_buffers_once_the_ports_have_settled` in lab/sim/tests/routing.rs.
 CI expects `no_writer_starves_behind_full_uplinks` and `no_write_starves_behind_tiny_buffers` to fail.

@@ -1,4 +1,6 @@
-# No write finishes behind a full uplink whose queue counts packets (open)
+# No write finishes behind a full uplink whose queue counts packets
+
+**Fix.** [The clocked window](../../decisions/clocked-window.md) replaced the rate controller, and the tests named below now pass. The rest of this entry describes that controller.
 
 **How it showed.** In `scripts/repro/collapse-without-priority`, 24 writers with no rate bound share an uplink of 60 Mb/s that [gives control packets no priority](bug-collapse-without-priority.md).
 Its queue is bounded in bytes, so a small packet usually still fits. Give its `tbf` the words `handle 1:`, and add `qdisc add dev up0 parent 1:1 pfifo limit 16`. Control packets then overflow as data does.

@@ -30,6 +30,23 @@ fn part_of_fanout(text: &str, settings: &[&str], figure: fn(&Report) -> f64) -> 
 }
 
 #[test]
+fn hundreds_of_writers_behind_one_uplink_do_not_collapse() {
+    let text = include_str!("../../../workloads/congestion/stress/08-128-writers.toml");
+    for count in ["writers.count=64", "writers.count=128", "writers.count=256"] {
+        let report = report(text, &[count, "duration_s=20"], Transport::Multicast);
+        // The uplink carries 7.4 MB/s.
+        assert!(report.goodput_mb_s >= 0.8 * 7.4 && report.violations == 0, "{count}: {report}");
+        assert!(report.writer_bytes_per_byte.unwrap() < 1.5, "{count}: {report}");
+    }
+}
+
+#[test]
+fn a_flush_into_full_ports_sends_each_byte_about_once() {
+    let report = report(include_str!("../../../workloads/flush.toml"), &[], Transport::Multicast);
+    assert!(report.writer_bytes_per_byte.unwrap() <= 1.3 && report.violations == 0, "{report}");
+}
+
+#[test]
 fn writes_leave_a_half_whose_shared_port_crawls() {
     let four = "fault.0.target=\"random:4\"";
     for settings in [&["seed=1"][..], &["seed=2", four], &["seed=3"], &["seed=3", four]] {
@@ -100,9 +117,7 @@ fn tiny_buffers_and_unknown_rates_leave_nine_tenths_of_the_goodput_of_unicast() 
     assert!(parts.iter().sum::<f64>() / 4.0 >= 0.9, "{parts:.2?} of fanout's goodput");
 }
 
-// Known issue: a multicast goes at the pace of the port that has the least part of its uplink.
 #[test]
-#[should_panic(expected = "of fanout's goodput")]
 fn tiny_buffers_on_narrow_uplinks_leave_nine_tenths_of_the_goodput_of_unicast() {
     for seed in 1..=8 {
         let seed = format!("seed={seed}");
@@ -200,10 +215,7 @@ fn no_write_of_twelve_writers_starves_behind_tiny_buffers_on_the_first_seeds() {
     }
 }
 
-// Known issue: only by losing far over a tenth of its packets does `fanout` keep an uplink full whose buffer
-// holds three. It did that, and had 487 MB/s, until ports slowed down for such loss.
 #[test]
-#[should_panic(expected = "of the 500 MB/s that the uplinks allow")]
 fn fanout_fills_uplinks_with_shallow_buffers() {
     let text = include_str!("../../../scripts/repro/congestion-collapse-shallow-buffers.toml");
     let cluster = ["cluster.servers=24", "writers.count=32", "duration_s=2.5"];

@@ -36,6 +36,7 @@ impl Core for Forger {
             share_kb_s: u32::MAX,
             capacity_kb_s: u32::MAX,
             load_percent: 0,
+            transfers: 0,
             disk_us: 0,
         };
         let mut first = ChunkSet::default();

@@ -55,6 +55,8 @@ pub struct Gaps {
     round_trip: Duration,
     /// How many members ask, this one included; 0 if this one is a spare and does not.
     askers: usize,
+    /// The losses that markers have shown since [`Gaps::take_lost`].
+    lost: u32,
 }
 
 impl Gaps {
@@ -72,6 +74,7 @@ impl Gaps {
             unechoed: None,
             round_trip: Duration::ZERO,
             askers: 0,
+            lost: 0,
         }
     }
 
@@ -151,6 +154,11 @@ impl Gaps {
         }
     }
 
+    /// How many tail pieces and repairs have been found lost since the last call.
+    pub fn take_lost(&mut self) -> u32 {
+        std::mem::take(&mut self.lost)
+    }
+
     pub fn wake_at(&self) -> Time {
         let marker = self.marker.as_ref().map_or(Time::NEVER, |marker| marker.believed_at);
         marker.min(self.round_due())
@@ -208,8 +216,10 @@ impl Gaps {
         let Some(marker) = self.marker.take() else { return };
         self.settle(marker.stamp);
 
+        self.lost += marker.sent.saturating_sub(self.frontier);
         self.frontier = self.frontier.max(marker.sent);
         if marker.repaired {
+            self.lost += self.asked.count_beyond(&self.have);
             self.asked.clear();
         }
         if self.have.count() < self.frontier {

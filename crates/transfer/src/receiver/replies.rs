@@ -12,7 +12,7 @@ use super::inbound::Key;
 
 /// Upper bounds on the encoded sizes of the parts of a status.
 const REPORT_BYTES: usize = 96;
-const TRANSFER_BYTES: usize = 28;
+const TRANSFER_BYTES: usize = 38;
 /// Its set of chunks takes a byte for each seven, and is counted as five at least.
 const VERDICT_BYTES: usize = 31;
 /// A transfer with more verdicts than this takes several statuses.

@@ -6,12 +6,11 @@
 //! adds to their differences, so the skew is the slope of the line under them (Moon, Skelly and
 //! Towsley, "Estimation and Removal of Clock Skew from Network Delay Measurements", 1999).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use chunkcast_wire::{Source, Stamp, Time};
+use chunkcast_wire::{Stamp, Time};
 
-const MAX_WRITERS: usize = 4096;
 const MAX_MARKS: usize = 8;
 /// Any two marks lie on a line, so it takes one more to show a skew.
 const LEAST_MARKS: usize = 3;
@@ -41,21 +40,26 @@ impl Mark {
         self.offset_us.wrapping_sub(other.offset_us).wrapping_sub(drift_us)
     }
 
+    pub fn earlier_by(self, micros: i32) -> Mark {
+        Mark { offset_us: self.offset_us.wrapping_sub(micros), ..self }
+    }
+
     fn micros_after(self, other: Mark) -> f64 {
         self.at.0.wrapping_sub(other.at.0) as i64 as f64 / 1e3
     }
 }
 
 #[derive(Default)]
-struct WriterClock {
+pub struct WriterClock {
     /// The quickest packet of each period, oldest first.
     marks: VecDeque<Mark>,
     period_ends: Time,
-    skew: f64,
+    /// The part by which our clock is the faster. It is 0 until a skew has shown clearly.
+    pub skew: f64,
 }
 
 impl WriterClock {
-    fn note(&mut self, mark: Mark) {
+    pub fn note(&mut self, mark: Mark) {
         if let (Some(first), Some(last)) = (self.marks.front().copied(), self.marks.back_mut()) {
             let gap = ((last.at - first.at) / 4).clamp(MARK_GAP.0, MARK_GAP.1);
             if mark.at < self.period_ends && mark.later_than(*last, self.skew) < 0 {
@@ -88,26 +92,6 @@ fn slope_under(marks: &[Mark]) -> Option<f64> {
     let on_line = marks.iter().filter(|mark| f64::from(mark.later_than(from, slope)) <= most_us);
     (slope.abs() <= MOST_SKEW && on_line.count() >= LEAST_MARKS.max(older.len() + 1))
         .then_some(slope)
-}
-
-#[derive(Default)]
-pub struct Skews {
-    writers: BTreeMap<Source, WriterClock>,
-}
-
-impl Skews {
-    /// Notes the stamp of an offer or a poll.
-    pub fn note(&mut self, now: Time, writer: Source, stamp: Stamp) {
-        if self.writers.len() >= MAX_WRITERS && !self.writers.contains_key(&writer) {
-            self.writers.clear();
-        }
-        self.writers.entry(writer).or_default().note(Mark::new(now, stamp));
-    }
-
-    /// The part by which our clock is the faster. It is 0 until a skew has shown clearly.
-    pub fn of(&self, writer: Source) -> f64 {
-        self.writers.get(&writer).map_or(0.0, |clock| clock.skew)
-    }
 }
 
 #[cfg(test)]

@@ -1,6 +1,7 @@
 //! What is remembered of packets outside any open transfer.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use chunkcast_wire::timeouts::EARLY_DATA_LIFE;
@@ -93,12 +94,12 @@ impl Ended {
         self.endings.get(&key).map(|ending| ending.refusal)
     }
 
-    /// If the transfer has ended, how many pieces this one skipped. Behind a long queue all data
+    /// If the transfer has ended, how many pieces this run skipped. Behind a long queue all data
     /// comes after its release, and these gaps are the only sign that the port is overrun.
-    pub fn on_piece(&mut self, key: Key, index: u32) -> Option<u32> {
-        let highest = self.endings.get_mut(&key)?.highest.get_or_insert(index);
-        let skipped = index.saturating_sub(*highest).saturating_sub(1);
-        *highest = index.max(*highest);
+    pub fn on_run(&mut self, key: Key, run: &Range<u32>) -> Option<u32> {
+        let highest = self.endings.get_mut(&key)?.highest.get_or_insert(run.start);
+        let skipped = run.start.saturating_sub(*highest).saturating_sub(1);
+        *highest = run.end.saturating_sub(1).max(*highest);
         Some(skipped)
     }
 }

@@ -1,12 +1,13 @@
 //! What a caller gives a [`Sender`](crate::Sender), and what it gets back.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use chunkcast_wire::{Refusal, ServerId, Suspects, Time, Verdict};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Transport {
-    /// To a group, or to half of one while the servers' ports are the bottleneck.
+    /// To a group, or to three of its members while the servers' ports are the bottleneck.
     #[default]
     Multicast,
     /// Always to a whole group.
@@ -54,7 +55,7 @@ pub struct SenderCounters {
     pub transfers: u64,
     /// The chunks in those writes. Small chunks share a write when the writer is busy.
     pub chunks: u64,
-    /// Of those writes, the ones that went to half a group.
+    /// Of those writes, the ones that went to three members of a group, from the start or later.
     pub narrowed: u64,
     /// Of those writes, the ones that went by three unicasts.
     pub unicast: u64,
@@ -64,6 +65,14 @@ pub struct SenderCounters {
     pub told_busy: u64,
     pub repair_bytes: u64,
     pub nacks_heard: u64,
+    pub(super) held: [Duration; Hold::Batch as usize + 1],
+}
+
+impl SenderCounters {
+    /// For how long in all the next write has waited for this reason.
+    pub fn held_by(&self, hold: Hold) -> Duration {
+        self.held[hold as usize]
+    }
 }
 
 /// What the sender has gathered for its caller.
@@ -71,4 +80,23 @@ pub struct SenderCounters {
 pub struct Notices {
     pub events: VecDeque<SenderEvent>,
     pub counters: SenderCounters,
+}
+
+/// What keeps a writer from opening its next write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hold {
+    /// No chunk is waiting.
+    Nothing,
+    /// Earlier writes have data that may go, and take all of the writer's bound, link or threads.
+    OwnLink,
+    /// Earlier writes wait for the servers' windows and shares.
+    Network,
+    /// Too many large writes are not on three disks yet.
+    Disks,
+    /// Too many writes are undecided, or the proofs of a majority come late.
+    Log,
+    /// Fewer than three servers are usable.
+    Servers,
+    /// Small chunks wait for more to share their transfer.
+    Batch,
 }

@@ -18,8 +18,6 @@ const WARY: Duration = Duration::from_secs(1);
 const PERIOD: Duration = Duration::from_millis(25);
 /// A burst goes at least this often, as what is unconfirmed may be lost and not queued.
 const LONGEST_TRICKLE_GAP: Duration = Duration::from_millis(250);
-/// The usual rate is averaged over about the first of these, and the best one fades over the second.
-const RATE_MEMORY: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(5));
 /// A sample of the link's rate lasts this long at least, and the highest ones fade over the second.
 const LINK_SAMPLE: Duration = Duration::from_millis(8);
 const LINK_MEMORY: Duration = Duration::from_secs(20);
@@ -39,8 +37,6 @@ pub struct Egress {
     /// The bytes confirmed in the period before this one, and so far in this one.
     confirmed: (usize, usize),
     period_ends: Time,
-    /// The usual and the best rate of confirmations as of `moved_at`, in bytes a second.
-    rates: (f64, f64),
     /// When the first byte of the present sample was sent, and the bytes confirmed from it on.
     sample: Option<(Time, usize)>,
     /// The highest rates at which samples were sent and were carried, as of `moved_at`.
@@ -69,11 +65,6 @@ impl Egress {
                 (self.confirmed, self.period_ends) = ((last, 0), now + PERIOD);
             }
             self.confirmed.1 += bytes;
-            let (usual, best) = self.rates_at(now);
-            self.rates = (
-                usual + bytes as f64 / RATE_MEMORY.0.as_secs_f64(),
-                best.max(self.confirmed.1 as f64 / PERIOD.as_secs_f64()),
-            );
             self.peaks = self.peaks_at(now);
             (self.bytes, self.moved_at) = (self.bytes - bytes, now);
             self.add_to_sample(now, sent_at, bytes);
@@ -101,13 +92,6 @@ impl Egress {
     /// The link's rate in bytes a second, or infinity if it has lately kept up with all that was sent.
     pub fn link_rate(&self, now: Time) -> f64 {
         if self.is_overrun { self.peaks_at(now).1 } else { f64::INFINITY }
-    }
-
-    /// The usual and the best rate at which data has lately been confirmed, in bytes a second.
-    pub fn rates_at(&self, now: Time) -> (f64, f64) {
-        let faded =
-            |rate: f64, memory| rate * (-(now - self.moved_at).div_duration_f64(memory)).exp();
-        (faded(self.rates.0, RATE_MEMORY.0), faded(self.rates.1, RATE_MEMORY.1))
     }
 
     /// What is unconfirmed is taken to be lost, and not queued, so nothing need wait for it. A long

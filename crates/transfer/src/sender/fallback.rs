@@ -18,6 +18,10 @@ pub struct Fallback {
 }
 
 impl Fallback {
+    pub fn is_on(&self) -> bool {
+        self.lost_from.is_some()
+    }
+
     pub fn allows_group(&self, now: Time) -> bool {
         self.lost_from.is_none() || now >= self.next_trial
     }

@@ -40,7 +40,7 @@ impl LoadProbe {
     ) -> Option<LoadProbe> {
         let (bytes, wait) = (payload.total_bytes(), shared.timing.retry());
         let duration = Duration::from_secs_f64(bytes as f64 / shared.peers.usual_share());
-        if shared.peers.load(shared.token_bucket.rate()) < LEAST_LOAD
+        if shared.peers.mean_load < LEAST_LOAD
             || bytes < LEAST_BYTES
             || duration < LEAST_DURATION_IN_LOAD_PROBES * wait
         {

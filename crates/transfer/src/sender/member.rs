@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use chunkcast_wire::{Progress, Refusal, Report, ServerId, Time, TransferStatus, Verdict};
 
+use super::flight::Flight;
+
 /// A member is asked this often before it is taken for silent.
 pub const LEAST_TRIES: u32 = 3;
 
@@ -61,13 +63,14 @@ pub struct Member {
     /// How long it took over each step that it has finished.
     pub took: [Duration; Step::Ended as usize],
     pub have: u32,
-    /// When `have` last rose.
+    /// When `have` last rose, and how many bursts it has been sent since.
     pub gained_at: Time,
+    pub bursts_in_vain: u32,
     /// When it first said that it had none of the data that was sent.
     pub empty_since: Option<Time>,
     /// The first offer after it seemed deaf to data. Its answer to that decides.
     pub tested_by: Option<u32>,
-    pub limit: u32,
+    pub flight: Flight,
     /// Its verdict, if the transfer carries a single chunk.
     pub verdict: Option<Verdict>,
     /// When it last told of this transfer.
@@ -79,7 +82,7 @@ pub struct Member {
 }
 
 impl Member {
-    pub fn new(now: Time, server: ServerId, keep: bool, prefix: u32) -> Member {
+    pub fn new(now: Time, server: ServerId, keep: bool, window: Option<usize>) -> Member {
         Member {
             server,
             keep,
@@ -97,9 +100,10 @@ impl Member {
             took: Default::default(),
             have: 0,
             gained_at: now,
+            bursts_in_vain: 0,
             empty_since: None,
             tested_by: None,
-            limit: prefix,
+            flight: Flight::new(window),
             verdict: None,
             heard_at: None,
             needs_offer: false,
@@ -114,6 +118,16 @@ impl Member {
 
     pub fn is_paced(&self) -> bool {
         !self.lagging && !self.silent
+    }
+
+    /// Whether its window is full, and holds the data back.
+    pub fn blocks(&self) -> bool {
+        self.is_paced() && self.room() == 0
+    }
+
+    /// The wire bytes that it still lets go.
+    pub fn room(&self) -> usize {
+        if self.step == Step::Receiving { self.flight.room() } else { usize::MAX }
     }
 
     /// Whether a keeper has more to tell. A chunk that is short of copies may yet become whole.
@@ -169,12 +183,14 @@ impl Member {
             (self.step, self.step_since, self.have, self.verdict) = (step, now, 0, None);
         }
         match status.progress {
-            Progress::Receiving { have, limit } => {
-                self.gained_at = if have > self.have { now } else { self.gained_at };
-                (self.have, self.limit) = (self.have.max(have), self.limit.max(limit));
+            Progress::Receiving { have, seen, window } => {
+                if have > self.have {
+                    (self.have, self.gained_at, self.bursts_in_vain) = (have, now, 0);
+                }
+                self.flight.on_status(now, seen, window, report.echo);
             }
             // It may have finished just before we named another in its place.
-            _ => (self.keep, self.limit) = (true, u32::MAX),
+            _ => self.keep = true,
         }
         (self.step, self.have) > before
     }

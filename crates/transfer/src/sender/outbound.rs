@@ -1,16 +1,18 @@
-//! One transfer: a write's bytes on their way to one address, be that a group, a half or a single server.
+//! One transfer: a write's bytes on their way to one address, be that a group, a trio or a single server.
 
 use std::time::Duration;
 
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::timeouts::{LONGEST_PORT_QUEUE, MEMBER_DEAF, TRANSFER_KEEPALIVE};
 use chunkcast_wire::{
-    Addr, Burst, Control, DATA_OVERHEAD_BYTES, Duty, Nack, NetOut, Offer, REPLICAS, ServerId,
+    Addr, Burst, Control, DATA_OVERHEAD_BYTES, Duty, Nack, NetOut, Offer, REPLICAS, Seen, ServerId,
     Stamp, Time, TransferId,
 };
+use rand::Rng;
 
 use super::batcher::BASE_BATCH_BYTES;
-use super::member::{LEAST_TRIES, Member, Step};
+use super::flight::Flight;
+use super::member::{Member, Step};
 use super::payload::Payload;
 use super::peers::{Peers, STRAGGLING_PORT};
 use super::repairs::Repairs;
@@ -20,12 +22,20 @@ use crate::LEAST_BURST_BYTES;
 /// What goes unasked: a millisecond's worth at the pace last granted, within these bounds.
 const PREFIX_BYTES: (f64, f64) = (16_384.0, 65_536.0);
 const PREFIX_SECONDS: f64 = 0.001;
-/// A burst is this long at its pace, and fits one segmented send.
+/// A burst is this long at its pace.
 const BURST_SECONDS: f64 = 0.0005;
+/// A small window shows a queue, to which long bursts would add.
+const LEAST_BURSTS_PER_WINDOW: f64 = 8.0;
+/// The pause after a burst varies at random by this part for each transfer at the port, and by half at
+/// most. A crowd that began together would otherwise keep sending together.
+const SPREAD_PER_TRANSFER: f64 = 1.0 / 64.0;
+/// What fits one segmented send.
 const MOST_BURST_WIRE_BYTES: u32 = 65_535;
 const MOST_BURST_PIECES: u32 = 64;
 /// A few pieces may be lost again and again by chance.
 const FEWEST_PIECES_JUDGED: u32 = 16;
+/// A member that gets nothing for this part of the time is better served by unicast.
+const MOST_STALLED: f64 = 0.4;
 /// [`Member::held_up`] falls this many times as fast as it rises.
 const FORGIVENESS: u32 = 2;
 
@@ -97,13 +107,10 @@ impl Outbound {
         // cluster is short of time. The members' shares still pace it.
         let is_batch = payload.chunks.len() > 1 && payload.total_bytes() <= BASE_BATCH_BYTES;
         let small = payload.size() <= prefix.max(piece_bytes) || (is_batch && !doubtful);
-        let prefix = match (small, doubtful) {
-            (true, _) => pieces,
-            (false, true) => 0,
-            (false, false) => (prefix / piece_bytes).max(1),
-        };
+        let unasked_pieces = if doubtful { 0 } else { (prefix / piece_bytes).max(1) };
+        let window = (!small).then_some(unasked_pieces as usize * shared.packet_bytes());
         let member =
-            |server: &ServerId| Member::new(now, *server, keepers.contains(server), prefix);
+            |server: &ServerId| Member::new(now, *server, keepers.contains(server), window);
         let mut outbound = Outbound {
             id,
             to,
@@ -167,6 +174,15 @@ impl Outbound {
         }
     }
 
+    /// Goes on to the keepers' own address, and releases the spares.
+    pub fn narrow(&mut self, now: Time, to: Addr, shared: &mut Shared, net: &mut NetOut) {
+        self.to = to;
+        for spare in self.members.extract_if(.., |member| !member.keep) {
+            let addr = shared.peers[spare.server].addr;
+            shared.token_bucket.control(now, addr, Control::Release(self.id), net);
+        }
+    }
+
     /// Does not wait for these members, until they answer.
     pub fn take_for_silent(&mut self, servers: &[ServerId]) {
         self.members.iter_mut().for_each(|it| it.silent |= servers.contains(&it.server));
@@ -214,13 +230,14 @@ impl Outbound {
         self.members.iter().filter(|member| member.is_paced())
     }
 
-    fn limit(&self) -> u32 {
-        let granted = self.paced().map(|member| member.limit).min().unwrap_or(0);
-        if planted(Flaw::NoRateControl) { self.pieces } else { granted.min(self.pieces) }
+    /// The members whose windows we obey. Spares ask for no repairs, so they clock only new pieces.
+    fn clocking(&self) -> impl Iterator<Item = &Member> {
+        self.paced().filter(|member| member.keep || self.sent < self.pieces)
     }
 
+    /// Whether a new piece may go, as far as the windows are concerned.
     pub fn has_credit(&self) -> bool {
-        self.sent < self.limit()
+        self.sent < self.pieces && self.has_unsent() && self.room() > 0
     }
 
     /// Whether data is still to be sent, with credit for it or not.
@@ -228,9 +245,22 @@ impl Outbound {
         (self.sent < self.pieces || !self.repairs.is_empty()) && self.paced().next().is_some()
     }
 
+    /// The wire bytes that the windows of the pace set still let go.
+    fn room(&self) -> usize {
+        let room = self.clocking().map(Member::room).min();
+        room.filter(|_| !planted(Flaw::NoRateControl)).unwrap_or(usize::MAX)
+    }
+
+    /// When to ask the members whose full windows hold data back.
+    pub fn window_overdue_at(&self) -> Option<Time> {
+        let overdue =
+            self.clocking().filter(|it| it.blocks()).filter_map(|it| it.flight.overdue_at());
+        overdue.min().filter(|_| self.has_unsent())
+    }
+
     /// When the pace set next lets a burst go.
     pub fn next_burst_at(&self, peers: &Peers) -> Time {
-        if self.repairs.is_empty() && !self.has_credit() {
+        if !self.has_unsent() || self.room() == 0 {
             return Time::NEVER;
         }
         let at = self.paced().map(|member| peers[member.server].next_burst_at()).max();
@@ -241,13 +271,23 @@ impl Outbound {
     pub fn burst_pieces(&self, shared: &Shared) -> u32 {
         let shares = self.paced().map(|member| shared.peers[member.server].share);
         let bytes = shares.fold(shared.token_bucket.rate(), f64::min) * BURST_SECONDS;
+        let window = self.clocking().filter_map(|member| member.flight.window).min();
+        let bytes = bytes.min(window.unwrap_or(usize::MAX) as f64 / LEAST_BURSTS_PER_WINDOW);
         let piece_bytes = u32::from(shared.piece_bytes);
         let fitting = MOST_BURST_WIRE_BYTES / (piece_bytes + DATA_OVERHEAD_BYTES as u32);
         let pieces = (bytes.max(LEAST_BURST_BYTES) as u32 / piece_bytes).min(fitting);
+        let room = self.room().div_ceil(shared.packet_bytes());
+        let pieces = pieces.min(room.try_into().unwrap_or(u32::MAX));
         pieces.min(self.pieces).clamp(1, MOST_BURST_PIECES)
     }
 
-    /// Sends repairs if any wait, else new pieces. Returns whether it has run out of both.
+    /// The wire bytes of the longest burst of any transfer.
+    pub fn longest_burst(shared: &Shared) -> usize {
+        (shared.token_bucket.rate() * BURST_SECONDS).min(MOST_BURST_WIRE_BYTES.into()) as usize
+    }
+
+    /// Sends repairs if any wait, else new pieces. Returns whether it has run out of both, or has
+    /// filled a window.
     pub fn send_burst(
         &mut self,
         now: Time,
@@ -255,13 +295,13 @@ impl Outbound {
         shared: &mut Shared,
         net: &mut NetOut,
     ) -> bool {
-        let (most, stamp) = (self.burst_pieces(shared), shared.token_bucket.stamp(now));
+        let (most, stamp) = (self.burst_pieces(shared), Stamp::of(now));
         (self.data_stamp, self.last_burst_at) = (stamp, now);
         self.first_stamp = if self.sent == 0 { stamp } else { self.first_stamp };
         let repair = !self.repairs.is_empty();
         let only_to = self.repairs.next_only_to();
         let run = self.repairs.next_run(most, stamp);
-        let run = run.unwrap_or_else(|| self.sent..self.limit().min(self.sent + most));
+        let run = run.unwrap_or_else(|| self.sent..self.pieces.min(self.sent + most));
         let (transfer, piece_bytes) = (self.id, shared.piece_bytes);
         let offset = |piece| payload.total_bytes().min(piece as usize * usize::from(piece_bytes));
         let payload = payload.bytes.slice(offset(run.start)..offset(run.end));
@@ -282,9 +322,18 @@ impl Outbound {
         shared.egress.on_burst(now, wire_bytes);
         shared.repair_rate.on_burst(wire_bytes, repair);
         shared.last_sent_to.clear();
-        for member in self.paced().filter(|it| only_to.is_none_or(|only| only == it.server)) {
+        let crowd = self.paced().map(|it| shared.peers[it.server].transfers).max().unwrap_or(0);
+        let spread = (f64::from(crowd) * SPREAD_PER_TRANSFER).min(0.5);
+        let paced_bytes = wire_bytes as f64 * (1.0 + spread * shared.rng.random_range(-1.0..1.0));
+        let hears =
+            |it: &&mut Member| it.is_paced() && only_to.is_none_or(|only| only == it.server);
+        for member in self.members.iter_mut().filter(hears) {
             shared.last_sent_to.push(member.server);
-            shared.peers[member.server].on_burst(shared.due, wire_bytes);
+            member.bursts_in_vain = member.bursts_in_vain.saturating_add(1);
+            shared.peers[member.server].on_burst(shared.due, paced_bytes as usize);
+            if member.step == Step::Receiving && (member.keep || !repair) {
+                member.flight.on_burst(now, Seen { stamp, piece: run.start }, wire_bytes);
+            }
         }
         if shared.last_sent_to.is_empty() {
             // It went to one member outside the pace set, and nobody else can confirm that it left.
@@ -294,7 +343,7 @@ impl Outbound {
         if !self.has_unsent() && (repair || !self.small) {
             self.owed = self.owed.max(Some(Occasion::Marker));
         }
-        self.repairs.is_empty() && !self.has_credit()
+        !self.has_unsent() || self.room() == 0
     }
 
     pub fn on_nack(
@@ -308,12 +357,11 @@ impl Outbound {
         if shared.egress.is_queued(now, nack.settled) {
             return;
         }
-        // Repairs by unicast would hide that a member gets little or nothing from the group, as under
-        // storm control. So they go only to one that has most of what was sent.
+        // Eight pieces in a row were lost in an outage, which the others are likely to have had too.
+        let is_outage = nack.pieces.bits.contains(&u8::MAX);
         let asker = self.members.iter().find(|member| shared.peers[member.server].addr == from);
         let only_to = asker
-            .filter(|_| self.is_multicast() && shared.repair_rate.is_high())
-            .filter(|asker| asker.have > self.sent / 2)
+            .filter(|_| self.is_multicast() && shared.repair_rate.is_high() && !is_outage)
             .map(|asker| asker.server);
         let pieces = self.repairs.on_nack(nack, self.sent, only_to);
         if !pieces.bits.is_empty() {
@@ -341,6 +389,8 @@ impl Outbound {
             let since = *member.empty_since.get_or_insert(now);
             let peer = &mut shared.peers[member.server];
             if self.last_burst_at < since + peer.longest_wait_for_data()
+                || self.sent + self.resent
+                    < FEWEST_PIECES_JUDGED / if peer.may_overflow() { 1 } else { 4 }
                 || peer.is_catching_up(self.first_stamp, since)
                 || shared.egress.is_queued(now, self.first_stamp)
             {
@@ -380,6 +430,24 @@ impl Outbound {
         self.has_long_repaired_group() && self.repairs_exceed(REPLICAS as u32 - 1)
     }
 
+    /// Whether the member has answered, and yet got nothing from the group, for over `part` of the time.
+    fn has_stalled_at(&self, member: &Member, part: f64, peers: &Peers) -> bool {
+        self.is_multicast()
+            && member.flight.stalled > (self.last_burst_at - self.opened_at).mul_f64(part)
+            && !peers[member.server].may_overflow()
+    }
+
+    fn is_cut_off_at(&self, member: &Member, peers: &Peers) -> bool {
+        member.flight.stalled > peers[member.server].longest_wait_for_data()
+            && self.has_stalled_at(member, MOST_STALLED, peers)
+    }
+
+    /// Whether the group's data has stopped now and then, as far as a writer that doubts it can tell.
+    pub fn has_faltered(&self, peers: &Peers) -> bool {
+        self.members.iter().filter(|it| self.has_stalled_at(it, MOST_STALLED / 4.0, peers)).count()
+            > 1
+    }
+
     /// Whether the member has cost more in repairs than three unicasts of what it has. A switch that
     /// throttles multicast does that.
     fn is_throttled_at(&self, member: &Member) -> bool {
@@ -389,16 +457,25 @@ impl Outbound {
             && member.have.max(FEWEST_PIECES_JUDGED) < self.resent / REPLICAS as u32
     }
 
-    pub fn is_throttled(&self) -> bool {
-        !self.members.is_empty() && self.members.iter().all(|it| self.is_throttled_at(it))
+    /// Whether the group as a whole is throttled. A trial of a group is given up sooner.
+    pub fn is_throttled(&self, shared: &Shared) -> bool {
+        let is_cut_off = self.members.iter().any(|it| self.is_cut_off_at(it, &shared.peers));
+        let is_long_trial = shared.fallback.is_on() && self.has_long_repaired_group();
+        let stalls = (is_cut_off || is_long_trial) && self.has_faltered(&shared.peers);
+        (stalls && self.has_unsent())
+            || (!self.members.is_empty() && self.members.iter().all(|it| self.is_throttled_at(it)))
     }
 
     /// Drops the keepers whose own ports throttle multicast. Another member must be whole, which shows
     /// that the throttle is not on the shared part of the path.
     pub fn dismiss_throttled(&mut self, now: Time, shared: &mut Shared) {
-        while self.members.iter().any(|it| it.step > Step::Receiving)
-            && let Some(at) = self.members.iter().position(|it| it.keep && self.is_throttled_at(it))
-        {
+        let is_any_whole = self.members.iter().any(|it| it.step > Step::Receiving);
+        while let Some(at) = self.members.iter().position(|it| {
+            it.keep
+                && it.step == Step::Receiving
+                && ((is_any_whole && self.is_throttled_at(it))
+                    || (self.is_cut_off_at(it, &shared.peers) && !self.has_faltered(&shared.peers)))
+        }) {
             shared.peers[self.members.remove(at).server].on_deaf(now);
             self.owed = Some(Occasion::Poll);
         }
@@ -416,7 +493,9 @@ impl Outbound {
     pub fn judge_members(&mut self, now: Time, shared: &mut Shared, net: &mut NetOut) -> bool {
         let mut fell_silent = false;
         for member in self.members.iter_mut().filter(|member| !member.silent) {
-            let Some(question) = member.question.filter(|q| q.tries >= LEAST_TRIES) else {
+            let Some(question) =
+                member.question.filter(|q| q.tries >= shared.budget.tries_for_silence())
+            else {
                 continue;
             };
             let patience = shared.patience_with(member.server);
@@ -445,7 +524,9 @@ impl Outbound {
             self.members.iter_mut().for_each(|it| it.lagging &= goes_on && it.starved_at.is_some());
         }
         for member in &mut self.members {
-            if member.keep && !member.is_paced() && member.step == Step::Receiving && !self.small {
+            // A quiet keeper of a small transfer may well have stored it.
+            let is_known = !self.small || (member.lagging && member.heard_at.is_some());
+            if member.keep && !member.is_paced() && member.step == Step::Receiving && is_known {
                 (member.keep, self.owed) = (false, Some(Occasion::Poll));
             }
         }
@@ -483,14 +564,15 @@ impl Outbound {
     /// Sending past that credit would lengthen the queue, until every writer had left the port out.
     /// So such a member is given the time of a queue as well.
     fn leave_out_blockers(&mut self, now: Time, shared: &Shared) {
-        let (sent, patience) = (self.sent, shared.timing.patience());
+        let patience = shared.timing.patience();
         if !self.has_credit() {
             let blocked_for = now - *self.blocked_since.get_or_insert(now);
             let allowed = |member: &Member| {
                 let is_crowded = shared.peers[member.server].is_crowded();
-                if is_crowded { patience + LONGEST_PORT_QUEUE } else { patience }
+                let trip = member.flight.round_trip.unwrap_or_default();
+                patience + 2 * trip + if is_crowded { LONGEST_PORT_QUEUE } else { Duration::ZERO }
             };
-            self.leave_out(|member| member.limit <= sent && blocked_for >= allowed(member));
+            self.leave_out(|member| member.blocks() && blocked_for >= allowed(member));
         }
         if self.has_credit() {
             self.blocked_since = None;
@@ -509,7 +591,7 @@ impl Outbound {
                 false => member.held_up.saturating_sub(FORGIVENESS * passed),
             };
             let peer = &shared.peers[member.server];
-            let blocks = member.limit <= self.sent
+            let blocks = member.blocks()
                 && furthest.saturating_sub(member.have) > self.sent.saturating_sub(furthest)
                 && !peer.is_crowded();
             let straggles = peer.capacity < STRAGGLING_PORT * most.min(shared.token_bucket.rate());
@@ -545,12 +627,13 @@ impl Outbound {
         if let Some(occasion) = self.owed.take().max(due) {
             let poll = occasion != Occasion::Marker;
             self.polls += u32::from(poll);
-            let blocks = |member: &Member| member.is_paced() && member.limit <= self.sent;
+            let has_unsent = self.has_unsent();
+            // The members of a small transfer tell of a new share only if they are asked.
+            let paces = |member: &Member| member.blocks() || (self.small && member.is_paced());
             let asked = self.members.iter().map(|member| {
-                let unfinished = self.sent < self.pieces;
                 member.question.is_some()
                     || member.tested_by.is_some_and(|test| member.serial < test)
-                    || (poll && (member.is_awaited() || (unfinished && blocks(member))))
+                    || (poll && (member.is_awaited() || (has_unsent && paces(member))))
             });
             let offer = self.next_offer(now, asked.collect(), payload, shared);
             match occasion {
@@ -634,14 +717,20 @@ impl Outbound {
         let tries =
             live().filter_map(|member| member.question).map(|question| question.tries).min();
         let settling = shared.class(payload).settling();
-        let (from, wait) = match (tries, self.blocked_since, self.sent_all_at) {
+        let (from, wait) = match (tries, self.window_overdue_at(), self.sent_all_at) {
             (Some(tries), ..) => (self.offered_at, shared.retry_after(tries)),
-            (_, Some(since), _) => (self.offered_at.max(since), retry(self.polls / 2)),
+            (_, Some(at), _) => {
+                (self.offered_at, (at - self.offered_at).max(retry(self.polls / 2)))
+            }
             (_, _, Some(at)) if self.repairs.is_empty() && live().any(Member::is_awaited) => {
                 let wait = if self.small && self.serial == 1 {
                     settling * 3 / 2 + retry(0)
                 } else if live().any(|member| member.keep && member.step == Step::Receiving) {
-                    retry(self.polls / 3 + 1)
+                    let timed = live()
+                        .filter(|it| it.keep)
+                        .map(|it| &it.flight)
+                        .filter(|it| it.round_trip.is_some());
+                    timed.map(Flight::timeout).fold(retry(self.polls / 3 + 1), Duration::max)
                 } else {
                     ((self.offered_at - at) / 2).max(shared.timing.patience())
                 };

@@ -29,19 +29,18 @@ pub const STRAGGLING_PORT: f64 = 0.2;
 /// of the third best port. One that is merely shared is not: overrunning it would hurt other writers.
 const SLOW_AGAINST_PACE: f64 = 0.75;
 const SLOW_AGAINST_PORTS: f64 = 0.25;
+/// A writer that uses this much of its bound is held back by that, and not by the servers.
+const OWN_LOAD_AT_BOUND: f64 = 0.92;
 /// A port that has room is never slow for a transfer that it carries in this time.
 const NEGLIGIBLE_SECONDS: f64 = 0.01;
 /// But under this many bytes a second, even a few small transfers at once would make a queue.
-const LEAST_FIT_CAPACITY: f64 = 12.5e6;
+pub const LEAST_FIT_CAPACITY: f64 = 12.5e6;
 /// A server with this multiple of the mean number of our copies makes no other server slow.
 const OVERUSED_LOAD: f64 = 1.5;
 /// From this load on, data queues at a port.
 pub const CROWDED_LOAD: f64 = 0.75;
 /// A server averages its load over about this long, so an older report says little about it.
 const LOAD_LIFE: Duration = Duration::from_millis(250);
-/// A writer's link has room for unicast if it carries this many shares: three for one write, and one
-/// for each of the others that may be sending.
-const SHARES_FOR_UNICAST: f64 = (REPLICAS + MAX_SENDING - 1) as f64;
 /// A disk is slow at this multiple of another's delay, plus a margin for disks that are idle.
 const SLOW_DISK: (u32, Duration) = (4, Duration::from_millis(10));
 /// The counts of copies are halved whenever their mean passes this, so that old choices fade.
@@ -92,6 +91,8 @@ pub struct Peer {
     pub share: f64,
     pub capacity: f64,
     pub load: f64,
+    /// How many transfers, of all writers, have data for it.
+    pub transfers: u16,
     pub disk: Duration,
     /// The last burst towards it, which the share must pay off before the next.
     paced_from: Time,
@@ -124,6 +125,7 @@ impl Peer {
             share: f64::INFINITY,
             capacity: f64::INFINITY,
             load: 0.0,
+            transfers: 0,
             disk: Duration::ZERO,
             paced_from: Time::ZERO,
             paced_bytes: 0,
@@ -151,10 +153,10 @@ impl Peer {
         self.heard_at.map_or(Duration::MAX, |at| now - at)
     }
 
-    /// Its port's load, weighted by how many writers contend for it.
+    /// About 0 for an idle port, and 1 for a full one that four transfers share. The count shows a
+    /// crowd that has just gathered, long before the load does.
     pub fn crowd(&self) -> f64 {
-        let sharers = if self.capacity.is_finite() { self.capacity / self.share } else { 1.0 };
-        self.load * (0.5 + sharers.min(64.0) / 8.0)
+        self.load / 2.0 + f64::from(self.transfers.min(64)) / 8.0
     }
 
     /// Whether data is known to queue at its port now.
@@ -165,6 +167,17 @@ impl Peer {
     /// Whether its port is nearly full, and mostly with other writers' data.
     pub fn is_crowded(&self) -> bool {
         self.load >= CROWDED_LOAD && self.capacity.is_finite() && self.capacity > 2.0 * self.share
+    }
+
+    /// Whether we stay well under our own `bound`, of which we have lately used the part `own_load`.
+    /// A server that is short of processor time grants a large share all the same.
+    pub fn holds_back(&self, bound: f64, own_load: f64) -> bool {
+        self.share < SLOW_AGAINST_PACE * bound || own_load < OWN_LOAD_AT_BOUND
+    }
+
+    /// Whether so many writers keep its port busy that overflow may explain any loss.
+    pub fn may_overflow(&self) -> bool {
+        self.load > CROWDED_LOAD / 2.0 && usize::from(self.transfers) > 2 * MAX_SENDING
     }
 
     pub fn refusal(&self) -> Option<Refusal> {
@@ -300,10 +313,7 @@ pub struct Peers {
     pub heard_at: Time,
     pub last_heard: Option<ServerId>,
     /// The load of the ports that we send to, smoothed over their reports.
-    mean_load: f64,
-    /// The same with each report weighted by the time that a byte takes at its share, and the mean weight.
-    weighted_load: f64,
-    load_weight: f64,
+    pub mean_load: f64,
     /// The mean of their [`Peer::crowd`].
     pub crowd: f64,
     /// The same for the seconds that a byte takes at our share.
@@ -389,27 +399,6 @@ impl Peers {
         1.0 / self.seconds_per_byte
     }
 
-    /// The load of the ports that we send to. A multicast goes at its slowest port's pace. So while
-    /// the ports hold us far under our own `bound`, the slow ones count for more.
-    pub fn load(&self, bound: f64) -> f64 {
-        let is_held_back = bound.is_finite() && self.leaves_room_for_unicast(bound);
-        let weighted = if is_held_back { self.weighted_load } else { 0.0 };
-        self.mean_load.max(weighted)
-    }
-
-    /// The middle one of the capacities that servers have reported.
-    pub fn median_capacity(&self) -> f64 {
-        let heard = self.peers.iter().filter(|peer| peer.heard_at.is_some());
-        let mut capacities: Vec<f64> = heard.map(|peer| peer.capacity).collect();
-        capacities.sort_by(f64::total_cmp);
-        capacities.get(capacities.len() / 2).copied().unwrap_or(f64::INFINITY)
-    }
-
-    /// Whether the ports hold us so far under our own `bound` that unicasts would delay nothing else.
-    pub fn leaves_room_for_unicast(&self, bound: f64) -> bool {
-        SHARES_FOR_UNICAST * self.usual_share() < bound
-    }
-
     pub fn knows(&self, server: ServerId) -> bool {
         usize::from(server.0) < self.peers.len()
     }
@@ -424,9 +413,6 @@ impl Peers {
         (self.heard_at, self.last_heard) = (now, Some(report.server));
         let load = f64::from(report.load_percent) / 100.0;
         self.mean_load += (load - self.mean_load) / 64.0;
-        let weight = 1.0 / f64::from(report.share_kb_s.max(1));
-        self.load_weight += (weight - self.load_weight) / 64.0;
-        self.weighted_load += (load - self.weighted_load) * weight / self.load_weight / 64.0;
         if report.refusal == Some(Refusal::NoMajority) {
             self.log_relief.on_no_majority(now, report.server);
         }
@@ -439,6 +425,7 @@ impl Peers {
         {
             peer.arrived = Some((stamp, now));
         }
+        peer.transfers = report.transfers;
         (peer.load, peer.disk) = (load, Duration::from_micros(report.disk_us.into()));
 
         let echo = report.echo.and_then(|stamp| u64::try_from(Stamp::of(now).since(stamp)).ok());

@@ -3,7 +3,7 @@
 //! A repair that goes to the whole group costs every member's port, and mostly only one needs it. That
 //! is nothing while repairs are rare, and it answers an outage that struck all members with one NACK.
 //! But under lasting loss each port would carry three times the repairs that unicast costs it. So
-//! frequent repairs go only to the member that asked.
+//! frequent repairs go only to the member that asked, unless another asks before they have left.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -12,7 +12,7 @@ use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{Nack, PieceSet, ServerId, Stamp};
 
 /// Repairs are frequent while they are over this part of a writer's recent bytes.
-const FREQUENT_REPAIRS: f64 = 0.04;
+const FREQUENT_REPAIRS: f64 = 0.02;
 const RECENT_BYTES: f64 = 2e6;
 
 /// The part of a writer's recent bytes that were repairs.
@@ -48,18 +48,33 @@ impl Repairs {
     /// Queues and returns what `nack` adds. A piece whose last repair may still be on its way to
     /// the asker is left out, which the stamps tell exactly, whatever the delays are.
     pub fn on_nack(&mut self, nack: &Nack, sent: u32, only_to: Option<ServerId>) -> PieceSet {
-        let before = self.queue.len();
+        let mut added = Vec::new();
         for piece in nack.pieces.iter().take_while(|&piece| piece < sent) {
             let is_under_way = |to| {
                 self.queued.contains(&(piece, to))
                     || self.resent_at.get(&(piece, to)).is_some_and(|at| at.since(nack.settled) > 0)
             };
             if !(is_under_way(None) || is_under_way(only_to)) || planted(Flaw::NoNackSuppression) {
-                self.queued.insert((piece, only_to));
-                self.queue.push_back((piece, only_to));
+                self.add(piece, only_to);
+                added.push(piece);
             }
         }
-        PieceSet::of(self.queue.range(before..).map(|&(piece, _)| piece))
+        PieceSet::of(added)
+    }
+
+    /// A piece that is still waiting to go to another member goes to all in its place.
+    fn add(&mut self, piece: u32, only_to: Option<ServerId>) {
+        let others = (piece, Some(ServerId(0)))..(piece + 1, None);
+        if let Some(&other) = self.queued.range(others).next()
+            && let Some(place) = self.queue.iter_mut().rfind(|queued| **queued == other)
+        {
+            *place = (piece, None);
+            self.queued.remove(&other);
+            self.queued.insert(*place);
+        } else {
+            self.queued.insert((piece, only_to));
+            self.queue.push_back((piece, only_to));
+        }
     }
 
     /// The one member that the next run goes to, if it does not go where the transfer goes.
@@ -108,11 +123,26 @@ mod tests {
         added(&mut repairs, 5, &[1]);
         let pieces = PieceSet::of([1, 2]);
         let nack = Nack { transfer: TransferId(1), settled: Stamp(5), pieces };
-        for member in [7, 8, 7] {
-            repairs.on_nack(&nack, 10, Some(ServerId(member)));
+        assert_eq!(runs(&mut repairs, &nack, &[7, 7]), [(None, 1..2), (Some(ServerId(7)), 2..3)]);
+        assert_eq!(runs(&mut repairs, &nack, &[8, 7]), [(Some(ServerId(8)), 2..3)]);
+    }
+
+    #[test]
+    fn a_piece_that_two_members_ask_for_in_time_goes_once_to_all() {
+        let nack = Nack { transfer: TransferId(1), settled: Stamp(5), pieces: PieceSet::of([2]) };
+        assert_eq!(runs(&mut Repairs::default(), &nack, &[7, 8, 9]), [(None, 2..3)]);
+    }
+
+    /// What is sent after each of `askers` has sent `nack`.
+    fn runs(
+        repairs: &mut Repairs,
+        nack: &Nack,
+        askers: &[u16],
+    ) -> Vec<(Option<ServerId>, Range<u32>)> {
+        for &member in askers {
+            repairs.on_nack(nack, 10, Some(ServerId(member)));
         }
         let next = || Some((repairs.next_only_to(), repairs.next_run(8, Stamp(20))?));
-        let runs: Vec<_> = std::iter::from_fn(next).collect();
-        assert_eq!(runs, [(None, 1..2), (Some(ServerId(7)), 2..3), (Some(ServerId(8)), 2..3)]);
+        std::iter::from_fn(next).collect()
     }
 }

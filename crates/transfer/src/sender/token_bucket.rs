@@ -8,10 +8,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use chunkcast_wire::{
-    Addr, Burst, Control, DATA_OVERHEAD_BYTES, KeyId, NetOut, Stamp, Time, Transmit, codec,
+    Addr, Burst, Control, DATA_OVERHEAD_BYTES, KeyId, NetOut, Time, Transmit, codec,
 };
 
-use crate::{LEAST_BURST_BYTES, MOST_STAMP_LEAD};
+use crate::LEAST_BURST_BYTES;
 
 /// The rate bound is promised over windows of this length, with a burst of this size.
 const WINDOW_SECONDS: f64 = 0.1;
@@ -44,8 +44,6 @@ pub struct TokenBucket {
     unsent: f64,
     are_lanes_busy: bool,
     filled_at: Time,
-    /// When a link as fast as the bound would have sent all the data that it has been given.
-    link_free_at: Time,
     /// The part of the bound that data had lately used, and when that was.
     load: (f64, Time),
     waiting: VecDeque<(Addr, Control, usize)>,
@@ -69,7 +67,6 @@ impl TokenBucket {
             unsent: 0.0,
             are_lanes_busy: false,
             filled_at: Time::ZERO,
-            link_free_at: Time::ZERO,
             load: (0.0, Time::ZERO),
             waiting,
             scratch,
@@ -128,12 +125,6 @@ impl TokenBucket {
         self.holds_at(now, wire_bytes as f64)
     }
 
-    /// The stamp for the next burst: when it will leave our own link. Receivers would otherwise take
-    /// our queue, which fills whenever the bucket is spent at once, for one of their own.
-    pub fn stamp(&self, now: Time) -> Stamp {
-        Stamp::of(self.link_free_at.clamp(now, now + MOST_STAMP_LEAD))
-    }
-
     /// Drops the tokens that gathered before `due`, when there was nothing to send. Spending them
     /// at once would only build a queue. A writer whose lanes are busy keeps them: it has not been idle,
     /// and its turns spend unevenly, since some find every lane full.
@@ -150,7 +141,6 @@ impl TokenBucket {
         let wire_bytes = burst.wire_bytes();
         self.spend(wire_bytes);
         let sending = Duration::from_secs_f64(wire_bytes as f64 / self.rate * PART_OF_BOUND);
-        self.link_free_at = self.link_free_at.max(now) + sending;
         self.load = (self.load(now) + sending.div_duration_f64(LOAD_MEMORY), now);
         net.burst(to, burst);
         wire_bytes
@@ -188,7 +178,7 @@ mod tests {
             transfer: TransferId(1),
             first_index: 0,
             repair: false,
-            stamp: Stamp(0),
+            stamp: chunkcast_wire::Stamp(0),
             piece_bytes: 8000,
             payload: Bytes::from_static(&[0; 16_000]).into(),
         };

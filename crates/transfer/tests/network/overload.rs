@@ -1,5 +1,7 @@
 //! A backlog must be cheap: the window of writes, polls by server, and batches of small chunks.
 
+use chunkcast_fabric::Fault;
+use chunkcast_transfer::Hold;
 use chunkcast_wire::plant::{Flaw, plant};
 use chunkcast_wire::{ServerId, Time};
 
@@ -61,6 +63,45 @@ fn a_backlog_makes_each_small_chunk_cheaper() {
         // A batch of 25 costs little more than the five control packets of a lone chunk.
         assert!(outcome.controls_per_write() < 0.5, "{}", outcome.controls_per_write());
     });
+}
+
+#[test]
+fn a_small_chunk_passes_large_ones_that_wait_for_slow_ports() {
+    for_each_seed(|| {
+        let mut world = World::new(Setup::idle(6));
+        world.apply(Fault::SlowLink { targets: world.places(0..6), factor: 0.02 }, None);
+        (0..8).for_each(|n| world.put(0, &format!("run/{n}"), 4_000_000));
+        world.run(ms(300));
+        world.put(0, "run/small", 20_000);
+        world.run(ms(300));
+        assert_eq!(world.open_writes(), 8);
+    });
+}
+
+#[test]
+fn a_writer_can_say_why_its_writes_wait() {
+    let slow_ports = |world: &mut World| {
+        world.apply(Fault::SlowLink { targets: world.places(0..6), factor: 0.02 }, None)
+    };
+    let holds = [Hold::OwnLink, Hold::Network, Hold::Disks, Hold::Log, Hold::Servers];
+    let causes: [fn(&mut World); 5] = [
+        |_| {},
+        slow_ports,
+        |world| world.servers.iter_mut().for_each(|server| server.disk_speed = 0.003),
+        |world| world.servers.iter_mut().for_each(|server| server.log_from = Time::ZERO + ms(4000)),
+        |world| {
+            let full = Some(chunkcast_wire::Refusal::NoSpace);
+            world.servers.iter_mut().for_each(|server| server.receiver.set_refusal(full));
+        },
+    ];
+    for (hold, cause) in holds.into_iter().zip(causes) {
+        let mut world = World::new(Setup::idle(6));
+        cause(&mut world);
+        (0..400).for_each(|n| world.put(0, &format!("run/{n}"), 1_000_000));
+        world.run(ms(2000));
+        let counters = world.senders[0].counters();
+        assert!(counters.held_by(hold) > ms(1000), "{hold:?}: {counters:?}");
+    }
 }
 
 #[test]

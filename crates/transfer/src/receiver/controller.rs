@@ -1,0 +1,426 @@
+//! The congestion controller: the window and the pace that this server grants to each writer.
+//!
+//! A chunk is over too soon for its writer to find the right window, and only a server sees all the
+//! writers that compete for its port. So the server keeps one window for all of them, and moves it by one
+//! law. Every packet has a **price**, which grows with its queueing and with the recent loss. The window
+//! grows after a packet that cost less than 1, and shrinks after one that cost more. No loss is ever
+//! classified: loss shortens the queue that is tolerated, and with no queue it cuts next to nothing.
+//!
+//! `journal/decisions/clocked-window.md` has the measurements behind the constants. Times are in
+//! seconds, and rates in wire bytes a second.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use chunkcast_wire::{DATA_OVERHEAD_BYTES, Pieces, Source, Stamp, Time};
+
+use super::fading::{Fading, blend};
+use super::path::{Path, in_hosts_us};
+
+/// The law counts in packets of this size, so that it does not depend on the MTU.
+const PACKET_BYTES: f64 = crate::LEAST_BURST_BYTES;
+const MAX_WRITERS: usize = 4096;
+
+/// What is assumed of a port whose rate is not configured, and of every path, until data shows more.
+const FIRST_RATE: f64 = 12.5e6;
+const FIRST_ROUND_TRIP: f64 = 0.002;
+/// A port that has had no data for this long starts afresh, as its old crowd has gone.
+const IDLE: f64 = 0.5;
+
+/// The queueing that costs 1 at a window of two packets and with no loss, in round trips.
+const TARGET_ROUND_TRIPS: f64 = 4.0;
+/// Stamps, kernels and bursts add up to this much delay to packets that met no queue.
+const NOISE: f64 = 200e-6;
+/// This much loss doubles the price of queueing. It rises with the square, up to the second.
+const DEAR_LOSS: (f64, f64) = (0.07, 0.3);
+/// A buffer of a few packets overflows before any queue is long. So under loss, a packet costs up to the
+/// first of these for having waited at all, and half as much at a loss of the second. About half of the
+/// packets may then wait, which still keeps a link busy.
+const WAITING_PRICE: (f64, f64) = (2.25, 0.0025);
+/// A packet has waited if it queued for this multiple of the control packets' mean. Jitter does not.
+const BEYOND_JITTER: f64 = 1.75;
+/// So loss alone shrinks the window only if it takes most packets.
+const LOST_PRICE: f64 = 1.2;
+/// One late stamp must do little.
+const MOST_PRICE: f64 = 4.0;
+/// An outage says no more than its first packets do, and the loss is averaged over as many losses.
+const TELLING_LOSSES: u32 = 4;
+/// Under this price nothing queues to speak of. From twice as much on, the path is full.
+const CALM_PRICE: f64 = 0.25;
+/// A port that sets its writers' pace accepts a price this much over 1, and one whose writers are held back
+/// elsewhere this much under. Ports behind one uplink see the same prices, and would drift apart.
+const LEVELLING: f64 = 0.15;
+
+/// The part by which the window moves in a round trip, for each unit that the price is off 1. The clock
+/// absorbs quick changes, and a higher gain only makes the ports behind one uplink oscillate.
+const GAIN: f64 = 0.02;
+/// The gain of growth doubles, up to 1, in so many round trips in which every packet was calm.
+const GAIN_DOUBLING_TRIPS: f64 = 3.0;
+/// A round trip counts as at least so many packets.
+const LEAST_TRIP_PACKETS: f64 = 4.0;
+/// The window stays within this factor of what the fastest writer uses. One that nobody fills, or that a
+/// writer ignores because it has left us out, says nothing about the path.
+const HEADROOM: f64 = 1.5;
+/// While the path is calm, a grant also lasts this long at its pace. It then takes few statuses, and
+/// covers the hosts' stalls.
+const CALM_GRANT: f64 = 0.02;
+/// Queueing counts towards the pace for at most so many round trips.
+const MOST_STRETCH: f64 = 16.0;
+
+/// The packets over which the queue is averaged for the pace, and over which the price is.
+const QUEUE_PACKETS: f64 = 8.0;
+const MEMORY_PACKETS: f64 = 128.0;
+/// The time over which the load is averaged, and peaks are remembered.
+const MEMORY: f64 = 0.2;
+/// Loss is steady if there is a gap in so many packets. Outages alone leave fewer.
+const STEADY_GAP_PACKETS: f64 = 256.0;
+
+/// What a run shows to be lost. Pieces that were only overtaken had been counted, and are taken back.
+#[derive(Clone, Copy, Default)]
+pub struct Losses {
+    pub skipped: u32,
+    pub overtaken: u32,
+}
+
+pub struct Controller {
+    /// The port's configured rate, or infinity.
+    link: f64,
+    paths: BTreeMap<Source, Path>,
+    /// How many writers still have data for us.
+    writers: usize,
+    /// Whether that was 0 at some time since the last run.
+    was_idle: bool,
+
+    /// One writer's window, divided by the round trip. It is the pace while nothing queues.
+    rate: f64,
+    gain: f64,
+    /// Every packet so far was calm, so the writers simply divide what the port is taken to carry.
+    is_starting: bool,
+    price: f64,
+
+    /// Of data, while nothing queues.
+    round_trip: f64,
+    queueing: f64,
+    /// For how long even the luckiest of the recent packets queued, as behind a stream of healing.
+    standing: f64,
+    control_queueing: f64,
+    /// How many samples that is the mean of.
+    controls: f64,
+    /// The parts of the packets that are lost, and that follow a gap.
+    loss: f64,
+    gaps: f64,
+    /// Of the recent offers, how many were lost and how many were sent.
+    offers: (f64, f64),
+    most_in_hosts: Fading,
+    most_behind_control: Fading,
+    fastest_writer: Fading,
+    arrivals: Fading,
+    /// The part of the time in which the path was full.
+    busy: Fading,
+    /// The bytes and the seconds of the recent packets that came out of a queue.
+    drained: (f64, f64),
+    full_at: Option<Time>,
+}
+
+impl Controller {
+    pub fn new(link_bits: Option<u64>) -> Controller {
+        Controller::starting(
+            link_bits.map_or(f64::INFINITY, |it| PACKET_BYTES.max(it as f64 / 8.0)),
+        )
+    }
+
+    fn starting(link: f64) -> Controller {
+        Controller {
+            link,
+            paths: BTreeMap::new(),
+            writers: 0,
+            was_idle: true,
+            rate: if link.is_finite() { link } else { FIRST_RATE },
+            gain: 1.0,
+            is_starting: true,
+            price: CALM_PRICE,
+            round_trip: FIRST_ROUND_TRIP,
+            queueing: 0.0,
+            standing: 0.0,
+            control_queueing: NOISE,
+            controls: 1.0,
+            loss: 0.0,
+            gaps: 0.0,
+            offers: (0.0, QUEUE_PACKETS),
+            most_in_hosts: Fading::default(),
+            most_behind_control: Fading::default(),
+            fastest_writer: Fading::default(),
+            arrivals: Fading::default(),
+            busy: Fading::default(),
+            drained: (0.0, 0.0),
+            full_at: None,
+        }
+    }
+
+    /// Takes an offer or a poll. Only an offer tells the writer's round trip.
+    pub fn on_control(
+        &mut self,
+        now: Time,
+        from: Source,
+        stamp: Stamp,
+        round_trip_us: Option<u32>,
+    ) {
+        if (now - self.arrivals.changed_at).as_secs_f64() > IDLE
+            && self.writers == 0
+            && !self.is_starting
+        {
+            let fresh = Controller::starting(self.link);
+            *self = Controller {
+                paths: std::mem::take(&mut self.paths),
+                writers: self.writers,
+                rate: self.rate.max(fresh.rate / self.writers.max(1) as f64),
+                round_trip: self.round_trip.min(fresh.round_trip),
+                control_queueing: self.control_queueing,
+                controls: self.controls,
+                drained: self.drained,
+                full_at: self.full_at,
+                ..fresh
+            };
+        }
+        if let Some(queueing) = self.path(from).on_control(now, stamp, round_trip_us) {
+            self.controls = (self.controls + 1.0).min(4.0 * QUEUE_PACKETS);
+            blend(&mut self.control_queueing, queueing.min(self.round_trip), 1.0 / self.controls);
+        }
+    }
+
+    /// Takes an offer that skipped `lost` others of its transfer.
+    pub fn on_offer(&mut self, lost: u32) {
+        let (lost, kept) = (f64::from(lost.min(1)), 1.0 - 0.5 / MEMORY_PACKETS);
+        self.offers = (self.offers.0 * kept + lost, self.offers.1 * kept + lost + 1.0);
+    }
+
+    /// Takes any data that reaches the port, be its transfer open or not.
+    pub fn on_run(&mut self, now: Time, from: Source, run: &Pieces<'_>, losses: Losses) {
+        let count = run.indexes.len().max(1) as f64;
+        let bytes = run.bytes() as f64 + count * DATA_OVERHEAD_BYTES as f64;
+        let packets = bytes / PACKET_BYTES;
+        self.on_lost(now, losses.skipped, bytes / count);
+        let taken_back = f64::from(losses.overtaken) / self.loss_memory();
+        self.loss = (self.loss * (-count / self.loss_memory()).exp() - taken_back).max(0.0);
+        let gaps = f64::from(losses.skipped.min(1)) - f64::from(losses.overtaken.min(1));
+        blend(&mut self.gaps, gaps / count, count / (4.0 * STEADY_GAP_PACKETS));
+
+        let memory = self.use_memory(now);
+        let path = self.path(from);
+        path.rate.add(now, bytes, memory);
+        let (delays, writer_rate) = (path.on_data(now, run), path.rate.at(now, memory));
+        self.fastest_writer.raise(now, writer_rate, memory);
+        self.most_behind_control.raise(now, delays.behind_control, MEMORY / 4.0);
+        self.most_in_hosts.raise(now, CALM_GRANT.min(f64::from(in_hosts_us(run)) * 1e-6), MEMORY);
+        let mut queueing = delays.queueing;
+        if let Some(round_trip) = delays.round_trip {
+            let round_trip = round_trip - self.control_queueing.min(round_trip / 2.0);
+            // Even the quickest of a new writer's packets may have queued. Its round trip shows that.
+            let hidden = delays.doubt * (round_trip - 1.0 * self.round_trip).max(0.0);
+            queueing += hidden;
+            self.follow_round_trip(round_trip - hidden, packets);
+        }
+        blend(
+            &mut self.queueing,
+            queueing.min(MOST_STRETCH * self.round_trip + NOISE),
+            packets / QUEUE_PACKETS,
+        );
+
+        blend(&mut self.standing, queueing, packets / MEMORY_PACKETS);
+        self.standing = self.standing.min(queueing);
+        let standing = self.standing.max(delays.standing);
+        let has_waited = self.has_waited(queueing, standing, bytes / count);
+        let price = self.price_of(queueing, has_waited);
+        self.measure_port(now, bytes, queueing, price);
+        self.is_starting &= price < CALM_PRICE;
+        self.gain = match price < CALM_PRICE {
+            true => (self.gain * (self.trips(packets) / GAIN_DOUBLING_TRIPS).exp2()).min(1.0),
+            false => GAIN,
+        };
+        self.pay(now, price, packets);
+    }
+
+    /// Takes the loss of `pieces`, each of which had about `piece_bytes`.
+    pub fn on_lost(&mut self, now: Time, pieces: u32, piece_bytes: f64) {
+        if pieces > 0 {
+            let lost = f64::from(pieces.min(TELLING_LOSSES));
+            self.loss += (1.0 - self.loss) * lost / self.loss_memory();
+            self.is_starting = false;
+            self.pay(now, LOST_PRICE, lost * piece_bytes / PACKET_BYTES);
+        }
+    }
+
+    pub fn set_writers(&mut self, writers: usize) {
+        if self.is_starting {
+            self.rate *= self.writers.max(1) as f64 / writers.max(1) as f64;
+        }
+        self.writers = writers;
+        self.was_idle |= writers == 0;
+    }
+
+    /// The pace for all that one writer sends here: a window in each round trip, queue included.
+    pub fn share(&self, now: Time) -> f64 {
+        (self.rate / self.stretch(now)).min(self.link)
+    }
+
+    /// The wire bytes that one transfer may have under way: two windows, as a status is sent for each half
+    /// of this, and a packet more, so that one loss does not stop the clock.
+    pub fn grant(&self, now: Time) -> usize {
+        let calm = (1.0 - self.price / CALM_PRICE).max(0.0) * CALM_GRANT;
+        let slack = self.share(now) * calm.max(self.most_in_hosts.at(now, MEMORY));
+        (2.0 * self.rate * self.round_trip + PACKET_BYTES + slack) as usize
+    }
+
+    /// What the path carried when it was last full. That is forgotten within two seconds, so that a slow link that has
+    /// been mended comes back into use although writers avoid it.
+    pub fn capacity(&self, now: Time) -> f64 {
+        let Some(full_at) = self.full_at else { return self.link };
+        let carried = self.drain_rate().max(self.share(now)).max(self.arrivals.at(now, MEMORY));
+        (carried * (now - full_at).as_secs_f64().powi(2).exp()).min(self.link)
+    }
+
+    /// The part of the capacity that has lately been in use.
+    pub fn load(&self, now: Time) -> f64 {
+        (self.arrivals.at(now, MEMORY) / self.capacity(now)).max(self.busy.at(now, MEMORY)).min(1.0)
+    }
+
+    /// The load when data last came.
+    pub fn last_load(&self) -> f64 {
+        self.load(self.arrivals.changed_at)
+    }
+
+    /// The most by which data has lately come later than control packets.
+    pub fn lag_of_data(&self, now: Time) -> Duration {
+        Duration::from_secs_f64(self.most_behind_control.at(now, MEMORY / 4.0).min(1.0))
+    }
+
+    /// Whether packets are lost all the time, and not just in an outage now and then.
+    pub fn loses_steadily(&self) -> bool {
+        self.gaps * STEADY_GAP_PACKETS > 1.0
+    }
+
+    /// The part by which our clock is faster than the writer's.
+    pub fn skew_of(&self, writer: Source) -> f64 {
+        self.paths.get(&writer).map_or(0.0, Path::skew)
+    }
+
+    fn path(&mut self, writer: Source) -> &mut Path {
+        if self.paths.len() >= MAX_WRITERS && !self.paths.contains_key(&writer) {
+            self.paths.clear();
+        }
+        self.paths.entry(writer).or_default()
+    }
+
+    fn window_packets(&self) -> f64 {
+        self.rate * self.round_trip / PACKET_BYTES
+    }
+
+    /// The round trips that so many packets stand for. At the start the round trip is only a guess.
+    fn trips(&self, packets: f64) -> f64 {
+        let window = if self.is_starting { 0.0 } else { self.window_packets() };
+        (packets / window.max(LEAST_TRIP_PACKETS)).min(1.0)
+    }
+
+    /// By how much the queue lengthens the round trip. It drains while nothing comes. Under one packet a
+    /// round trip, writers hear of a queue only once in each pause, and a stronger reaction would overshoot.
+    fn stretch(&self, now: Time) -> f64 {
+        let queueing = self.queueing - NOISE - (now - self.arrivals.changed_at).as_secs_f64();
+        1.0 + queueing.max(0.0) / self.round_trip.max(0.5 * PACKET_BYTES / self.rate)
+    }
+
+    /// A writer's rate is averaged over a few round trips, or a few packets if those take longer.
+    fn use_memory(&self, now: Time) -> f64 {
+        let round_trip = if self.is_starting { NOISE / 2.0 } else { self.round_trip };
+        LEAST_TRIP_PACKETS * self.stretch(now) * round_trip.max(PACKET_BYTES / self.rate)
+    }
+
+    /// The loss is averaged over as many packets as hold a few losses, so heavy loss is followed quickly
+    /// and light loss is not forgotten from one to the next.
+    fn loss_memory(&self) -> f64 {
+        (f64::from(TELLING_LOSSES) / self.loss).clamp(MEMORY_PACKETS / 2.0, 4.0 * MEMORY_PACKETS)
+    }
+
+    fn drain_rate(&self) -> f64 {
+        let (bytes, seconds) = self.drained;
+        if seconds > 0.0 { bytes / seconds } else { f64::INFINITY }
+    }
+
+    /// One writer's frozen host must not lengthen the round trip of all, so it rises slowly.
+    fn follow_round_trip(&mut self, sample: f64, packets: f64) {
+        let sample = sample.min(2.0 * self.round_trip).max(NOISE / 4.0);
+        let memory =
+            if sample < self.round_trip { 2.0 * QUEUE_PACKETS } else { MEMORY_PACKETS / 2.0 };
+        blend(&mut self.round_trip, sample, packets / memory);
+    }
+
+    /// Whether a packet queued for longer than jitter explains, which control packets suffer too. Small
+    /// packets also wait for the rest of a shortest burst.
+    fn has_waited(&self, queueing: f64, standing: f64, packet_bytes: f64) -> bool {
+        // Delay that never goes away may be an error in the floor, unless loss is heavy too.
+        let own = queueing - standing / (1.0 + self.loss_factor());
+        let burst = 2.0 * (PACKET_BYTES - packet_bytes).max(0.0) / self.drain_rate();
+        let jitter = (BEYOND_JITTER * self.control_queueing).min(self.round_trip);
+        own > jitter + burst + NOISE / 4.0
+    }
+
+    fn loss_factor(&self) -> f64 {
+        (self.loss.min(DEAR_LOSS.1) / DEAR_LOSS.0).powi(2)
+    }
+
+    fn price_of(&self, queueing: f64, has_waited: bool) -> f64 {
+        let target = TARGET_ROUND_TRIPS * self.round_trip + PACKET_BYTES / self.drain_rate();
+        // A larger window needs less of a queue to keep a link busy.
+        let for_window = target / (self.window_packets().max(1.0) / 2.0).sqrt();
+        let price =
+            queueing / (for_window + NOISE) + self.loss_factor() * queueing / (target + NOISE);
+        // Loss that offers suffer too would not end if fewer packets waited.
+        let loss = (self.loss - 2.0 * self.offers.0 / self.offers.1).max(0.0);
+        let for_waiting = WAITING_PRICE.0 * loss / (loss + WAITING_PRICE.1);
+        price.clamp(if has_waited { for_waiting } else { 0.0 }, MOST_PRICE)
+    }
+
+    /// The price at which the window stays as it is. It is higher if writers pause for a good part of a
+    /// second between packets, so that no port starves its writers.
+    fn accepted_price(&self, now: Time) -> f64 {
+        let offered = self.share(now) * self.writers.max(1) as f64;
+        let unused = (1.0 - self.arrivals.at(now, MEMORY) / offered).clamp(0.0, 2.0 * LEVELLING);
+        1.0 + LEVELLING - unused + PACKET_BYTES / self.rate
+    }
+
+    /// The law.
+    fn pay(&mut self, now: Time, price: f64, packets: f64) {
+        blend(&mut self.price, price, packets / MEMORY_PACKETS);
+        let used = self.fastest_writer.at(now, self.use_memory(now));
+        let headroom = if self.is_starting { 2.0 * HEADROOM } else { HEADROOM };
+        let (least, most) = (used / HEADROOM, headroom * used * self.stretch(now));
+        let rate = if price > LOST_PRICE && self.price > 1.0 && self.rate > most {
+            // On a full path, the part of the window that nobody uses goes quickly.
+            most.max(self.rate * (-packets / QUEUE_PACKETS).exp())
+        } else {
+            let growth = self.gain.max(GAIN * (1.0 - self.price) / CALM_PRICE);
+            let gain = if price > 1.0 { GAIN } else { growth };
+            let step = gain * (self.accepted_price(now) - price) * self.trips(packets);
+            (self.rate * step.exp()).clamp(least.min(self.rate), most.max(self.rate))
+        };
+        self.rate = rate.max(PACKET_BYTES);
+    }
+
+    /// Follows the load and the capacity, which writers choose servers by.
+    fn measure_port(&mut self, now: Time, bytes: f64, queueing: f64, price: f64) {
+        let gap = (now - self.arrivals.changed_at).as_secs_f64();
+        self.arrivals.add(now, bytes, MEMORY);
+        if std::mem::replace(&mut self.was_idle, self.writers == 0) && gap > queueing {
+            return;
+        }
+        self.busy.add(now, price.min(1.0) * gap.min(MEMORY), MEMORY);
+        // A slow port has too few packets to go by their number alone.
+        blend(&mut self.price, price, gap / IDLE);
+        if price > 2.0 * CALM_PRICE && queueing > NOISE {
+            let kept = (-2.0 * bytes / PACKET_BYTES / MEMORY_PACKETS).exp();
+            self.drained = (self.drained.0 * kept + bytes, self.drained.1 * kept + gap);
+            if self.price > 2.0 * CALM_PRICE {
+                self.full_at = Some(now);
+            }
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! How long one writer's packets queue on their way here.
+//!
+//! The two clocks differ by an unknown amount, so a packet's queueing is how much later it came, by its
+//! stamp, than the quickest one of its kind. Control packets and data are measured apart: data takes
+//! longer to cross each link, and switches may let control packets pass it.
+
+use std::time::Duration;
+
+use chunkcast_wire::{Pieces, Stamp, Time};
+
+use super::fading::{Fading, blend};
+use super::skew::{Mark, WriterClock};
+
+/// Two clocks may differ in speed by this part beyond the skew that has shown.
+const MOST_DRIFT: f64 = 100e-6;
+/// A floor is dated anew this often, so that a new estimate of the skew does not apply to the past.
+const FLOOR_AGE: Duration = Duration::from_millis(500);
+/// It takes about so many packets to find the floor of a busy path.
+const FLOOR_PACKETS: f64 = 16.0;
+/// Queueing counts as standing once it has lasted for about so many bursts.
+const STANDING_BURSTS: f64 = 256.0;
+/// A writer that has sent only shorter packets for this long is measured against those.
+const PACKET_SIZE_LIFE: Duration = Duration::from_secs(1);
+
+/// The difference of the clocks for a packet that meets no queue.
+#[derive(Clone, Copy, Default)]
+struct Floor(Option<Mark>);
+
+impl Floor {
+    /// How many microseconds `mark` is above the floor, which falls to it if it is below.
+    fn measure(&mut self, mark: Mark, skew: f64) -> i32 {
+        let floor = self.0.get_or_insert(mark);
+        let late_us = mark.later_than(*floor, skew + MOST_DRIFT).max(0);
+        if late_us == 0 || mark.at - floor.at > FLOOR_AGE {
+            *floor = mark.earlier_by(late_us);
+        }
+        late_us
+    }
+}
+
+#[derive(Default)]
+pub struct Path {
+    clock: WriterClock,
+    control: Floor,
+    latest_control: Option<Mark>,
+    data: Floor,
+    /// How many packets the data's floor is the least of.
+    packets: usize,
+    /// The size of the pieces that the data's floor holds for, and when the last of them came.
+    longest_piece: (usize, Time),
+    /// The latest burst, and how many microseconds its first packet queued.
+    burst: Option<(Stamp, i32)>,
+    /// The seconds for which even the luckiest of the recent bursts queued.
+    standing: f64,
+    /// Of control packets, as the writer has measured it. Only offers tell it.
+    round_trip_us: Option<i32>,
+    /// The wire bytes a second that come from this writer.
+    pub rate: Fading,
+}
+
+/// What one run shows of its path, in seconds.
+pub struct Delays {
+    /// Of the first packet of its burst. The others also wait for that one, which is no congestion.
+    pub queueing: f64,
+    /// The part of that which all recent bursts had. An error in the floor ends up here.
+    pub standing: f64,
+    /// How much later than a control packet it may have come.
+    pub behind_control: f64,
+    /// A control packet's usual round trip, plus what data takes longer when nothing queues.
+    pub round_trip: Option<f64>,
+    /// From 1 down to 0: how likely it is that no packet has yet found the queues empty.
+    pub doubt: f64,
+}
+
+/// The run's time in the writer's host and in our socket, which is no queueing in the network.
+pub fn in_hosts_us(run: &Pieces<'_>) -> u32 {
+    run.held.by_writer_us.saturating_add(run.held.in_socket_us)
+}
+
+fn seconds(micros: i32) -> f64 {
+    f64::from(micros) * 1e-6
+}
+
+impl Path {
+    /// The part by which our clock is faster than the writer's.
+    pub fn skew(&self) -> f64 {
+        self.clock.skew
+    }
+
+    /// Takes an offer or a poll, and returns for how many seconds it queued. The first shows nothing.
+    pub fn on_control(
+        &mut self,
+        now: Time,
+        stamp: Stamp,
+        round_trip_us: Option<u32>,
+    ) -> Option<f64> {
+        let mark = Mark::new(now, stamp);
+        self.clock.note(mark);
+        self.round_trip_us = round_trip_us.and_then(|it| it.try_into().ok()).or(self.round_trip_us);
+        let late_us = self.control.measure(mark, self.skew());
+        // The round trip takes only one clock to measure, and no control packet should queue for
+        // longer. So one that seems to have shows a clock that has jumped or drifted.
+        let most_us = self.round_trip_us.unwrap_or(i32::MAX);
+        if late_us > most_us {
+            self.control = Floor(Some(mark.earlier_by(most_us)));
+        }
+        let early_us = self.latest_control.replace(mark)?.later_than(mark, self.skew());
+        // One that sets a new floor shows how long the one before it had queued.
+        Some(seconds(if late_us == 0 { early_us } else { late_us }.clamp(0, most_us)))
+    }
+
+    pub fn on_data(&mut self, now: Time, run: &Pieces<'_>) -> Delays {
+        let mark = Mark::new(now, run.stamp).earlier_by(in_hosts_us(run) as i32);
+        let (piece_bytes, skew) = (run.piece_bytes.min(run.bytes()), self.skew());
+        let (longest, longest_at) = self.longest_piece;
+        if piece_bytes > longest || (piece_bytes < longest && now - longest_at > PACKET_SIZE_LIFE) {
+            (self.data, self.packets, self.longest_piece.0) = (Floor::default(), 0, piece_bytes);
+        }
+        let mut floor = self.data;
+        let mut late_us = floor.measure(mark, skew);
+        // The same bound holds for the data, beyond what it is later than a control packet.
+        if let (Some(latest), Some(round_trip_us)) = (self.latest_control, self.round_trip_us) {
+            let most_us = mark.later_than(latest, skew).max(0).saturating_add(round_trip_us);
+            if late_us > most_us {
+                (late_us, floor) = (most_us, Floor(Some(mark.earlier_by(most_us))));
+            }
+        }
+        if piece_bytes == self.longest_piece.0 {
+            (self.data, self.longest_piece.1) = (floor, now);
+            self.packets += run.indexes.len();
+        }
+        self.burst.take_if(|(stamp, _)| *stamp != run.stamp);
+        if self.burst.is_none() && piece_bytes == self.longest_piece.0 {
+            let weight = if seconds(late_us) < self.standing { 1.0 } else { 1.0 / STANDING_BURSTS };
+            blend(&mut self.standing, seconds(late_us), weight);
+        }
+        let behind_us = self.control.0.map_or(0, |floor| mark.later_than(floor, skew).max(0));
+        let crossing = seconds((behind_us - late_us).max(0));
+        Delays {
+            queueing: seconds(self.burst.get_or_insert((run.stamp, late_us)).1),
+            standing: self.standing,
+            doubt: (-(self.packets as f64) / FLOOR_PACKETS).exp(),
+            behind_control: seconds(behind_us),
+            round_trip: self.round_trip_us.map(|it| seconds(it) + crossing),
+        }
+    }
+}

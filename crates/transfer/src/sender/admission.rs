@@ -1,0 +1,178 @@
+//! Admission: whether the next write may be opened, and if not, why it waits.
+//!
+//! Writes are opened oldest first. But one batch of small chunks may pass the large writes that wait
+//! for their turn, since on crowded ports those take seconds each.
+
+use std::time::Duration;
+
+use chunkcast_wire::{NetOut, ServerId, Time};
+
+use super::Sender;
+use super::api::{Hold, SenderEvent};
+use super::item::{Fate, Item};
+use super::window::MAX_SENDING;
+use super::write::Write;
+
+/// Writes that are offered and not finished, however large the window grows.
+const MAX_OPEN: usize = 4096;
+/// More than [`MAX_SENDING`] small writes may be sending, as each spends most of its time waiting a round trip: this
+/// many, and this many bytes for each large one, or more at a high rate.
+const MAX_SENDING_SMALL: (usize, usize) = (32, 256 << 10);
+/// How often the queue tries again while fewer than three servers are usable.
+const STUCK_RETRY: Duration = Duration::from_millis(5);
+
+/// Why no write was opened, and when to try again if nothing else happens.
+pub type Wait = (Hold, Time);
+
+impl Sender {
+    /// Opens the next write that is waiting.
+    pub(super) fn open_next(&mut self, now: Time, net: &mut NetOut) -> Result<(), Wait> {
+        if !self.has_backlog() {
+            return Err((Hold::Nothing, Time::NEVER));
+        }
+        if self.writes.len() - self.queue.len() >= MAX_OPEN || !self.shared.window.has_room(now) {
+            return Err((Hold::Log, Time::NEVER));
+        }
+        let spaced_until = self.shared.window.writer_backoff.next_opening();
+        if now < spaced_until.max(self.stuck_until) {
+            let hold = if now < spaced_until { Hold::Log } else { Hold::Servers };
+            return Err((hold, spaced_until.max(self.stuck_until)));
+        }
+        match self.open_oldest(now, net) {
+            Err((hold @ (Hold::Network | Hold::Disks), at)) => {
+                self.open_passing_batch(now, net).map_err(|(_, sooner)| (hold, at.min(sooner)))
+            }
+            other => other,
+        }
+    }
+
+    fn open_oldest(&mut self, now: Time, net: &mut NetOut) -> Result<(), Wait> {
+        if !self.may_send_another(now, net) {
+            return Err((Hold::Network, Time::NEVER));
+        }
+        let batch_due_at = self.queue_batch_if_due(now);
+        let &number = self.queue.first().ok_or((Hold::Batch, batch_due_at))?;
+        self.open(now, number, net)
+    }
+
+    fn open_passing_batch(&mut self, now: Time, net: &mut NetOut) -> Result<(), Wait> {
+        if self.sending.iter().any(|number| self.writes[number].is_batch) {
+            return Err((Hold::Network, Time::NEVER));
+        }
+        self.passing.take_if(|number| !self.queue.contains(number));
+        if self.passing.is_none() {
+            let limits = self.shared.batch_limits(now);
+            let due_at = self.batcher.due_at(self.shared.window.open_shared(), limits);
+            if due_at > now {
+                return Err((Hold::Batch, due_at));
+            }
+            self.passing = self.queue_batch(now);
+        }
+        self.open(now, self.passing.ok_or((Hold::Nothing, Time::NEVER))?, net)
+    }
+
+    fn open(&mut self, now: Time, number: u64, net: &mut NetOut) -> Result<(), Wait> {
+        self.drop_unwanted_items(now, number, net);
+        let sending = self.sending.iter().map(|number| &self.writes[number]);
+        let engaged: Vec<ServerId> = sending.flat_map(|w| w.members()).map(|m| m.server).collect();
+        let Some(write) = self.writes.get_mut(&number) else { return Ok(()) };
+        if !self.shared.window.disks_have_room(now, write.payload.total_bytes(), self.queue.len()) {
+            return Err((Hold::Disks, Time::NEVER));
+        }
+        if let Some(ends_at) = write.await_load_probe(now, &mut self.shared, net) {
+            return Err((Hold::Network, ends_at));
+        }
+        if !write.open(now, &engaged, &mut self.shared, net) {
+            self.tell_queue_why();
+            self.stuck_until = now + STUCK_RETRY;
+            return Err((Hold::Servers, self.stuck_until));
+        }
+        self.queue.remove(&number);
+        self.told = None;
+        self.timers.hasten(number, &mut write.timer, now);
+        if write.has_unsent() {
+            self.sending.insert(number);
+        }
+        Ok(())
+    }
+
+    /// Whether few enough writes have data to send. A transfer uses one lane at a time, so each busy
+    /// lane makes room for one more. So does each write that a stalled server holds up, or those would
+    /// soon be the only ones left.
+    fn may_send_another(&mut self, now: Time, net: &NetOut) -> bool {
+        let sending = || self.sending.iter().map(|number| &self.writes[number]);
+        let most = (MAX_SENDING + net.backlog.busy_lanes).min(self.shared.chunks_sent + 1);
+        let held_up = sending().filter(|write| write.is_held_up(now)).count().min(2 * most);
+        let (count, bytes) =
+            (self.sending.len(), sending().map(|it| it.payload.total_bytes()).sum::<usize>());
+        let most_bytes = most * MAX_SENDING_SMALL.1.max(self.shared.batch_limits(now).chunk_bytes);
+        count < most + held_up || (count < MAX_SENDING_SMALL.0 && bytes < most_bytes)
+    }
+
+    /// Makes a write of the batcher's oldest chunks, if they are due and nothing in the queue is
+    /// older. It is made as late as possible, so that it is as full as possible. Returns when the
+    /// next batch is due.
+    fn queue_batch_if_due(&mut self, now: Time) -> Time {
+        let limits = self.shared.batch_limits(now);
+        // Chunks that were started while the rate was lower, as in an outage, may share by now.
+        while self.share_transfers
+            && let Some(&number) = self.queue.first()
+            && self.writes[&number].may_join_batch(limits)
+        {
+            self.queue.pop_first();
+            let write = self.writes.remove(&number).expect("a queued write exists");
+            self.batcher.waiting.extend(write.items.into_iter().map(|item| (number, item)));
+        }
+        let due_at = self.batcher.due_at(self.shared.window.open_shared(), limits);
+        if let Some((&number, _)) = self.batcher.waiting.first_key_value()
+            && due_at <= now
+            && self.queue.first().is_none_or(|&first| number < first)
+        {
+            self.queue_batch(now);
+        }
+        due_at
+    }
+
+    fn queue_batch(&mut self, now: Time) -> Option<u64> {
+        let (&number, _) = self.batcher.waiting.first_key_value()?;
+        let items = self.batcher.take_batch(self.shared.batch_limits(now));
+        self.numbers.extend(items.iter().map(|item| (item.token, number)));
+        self.writes.insert(number, Box::new(Write::batch(number, items)));
+        self.queue.insert(number);
+        Some(number)
+    }
+
+    /// Takes out of a queued write the chunks that an earlier try has decided, that the caller has
+    /// finished, or that have waited too long. The write goes if none is left.
+    fn drop_unwanted_items(&mut self, now: Time, number: u64, net: &mut NetOut) {
+        let write = self.writes.get_mut(&number).expect("a queued write exists");
+        let likely_duration = self.shared.window.likely_duration();
+        let unwanted =
+            |item: &Item| item.fate != Fate::Undecided || item.is_too_late(now, likely_duration);
+        for Item { token, fate, .. } in write.remove_items(unwanted) {
+            if fate != Fate::Gone {
+                self.numbers.remove(&token);
+            }
+            if fate == Fate::Undecided {
+                self.shared.notices.events.push_back(SenderEvent::Shed { token });
+            }
+        }
+        self.remove_if_finished(now, number, net);
+    }
+
+    /// Chunks that were never offered learn of the refusal that holds them up.
+    fn tell_queue_why(&mut self) {
+        let shared = &mut self.shared;
+        let refusal =
+            shared.router.servers.iter().find_map(|&server| shared.peers[server].refusal());
+        let Some(refusal) = refusal else { return };
+        let from = self.told.filter(|(told, _)| *told == refusal).map_or(0, |(_, below)| below);
+        for number in self.queue.range(from..) {
+            self.writes.get_mut(number).expect("a queued write exists").on_refusal(refusal, shared);
+        }
+        for (_, item) in self.batcher.waiting.range_mut(from..) {
+            item.on_refusal(refusal, &mut shared.notices);
+        }
+        self.told = Some((refusal, self.started));
+    }
+}

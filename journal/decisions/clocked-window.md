@@ -1,0 +1,62 @@
+# One clocked window in place of the rate controller
+
+## The problem
+
+The rate controller paced writers by an estimate, and guessed whether loss was overflow. Nothing bounded what writers had in the switch
+when it guessed wrong. On [the matrix](../runs/congestion-matrix.md) it got 76% of what the links allow, and 15% at worst. 128 writers behind one
+uplink got 21%, and sent 21 bytes for each byte.
+
+## The decision
+
+Each server keeps one window, moves it by the price of each packet, and clocks every transfer with it. [transfer.md](../../docs/internals/transfer.md#credit) has the
+rules, and the matrix has the table before and after. The rate controller and the trait that it stood behind are deleted.
+`git log --diff-filter=D -- crates/transfer/src/receiver/congestion` finds that commit.
+
+With it went the rules that made up for having only two halves to choose from: three unicasts to idler ports, a stand-in for a half's slow port, and widening.
+In their place, any three members of a group have an address, in clusters small enough for that to stay under 1,000 addresses.
+
+## What each change gained
+
+Figures are of seed 1, each against the state just before it. Cases are those of the matrix, and the names in code are tests.
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| The window with a price for queueing times loss, and trios | 13 flat-out cases | 76% | 93% |
+| A price for having waited at all, under loss | 03 | 1.45 bytes a byte | 1.10 |
+| | 09 | 95% | 89% |
+| That price only for loss beyond the offers' own | 09 | 88% | 96% |
+| Loss raises the price of queueing with its square | 10 | 64% | 75% |
+| A new writer's floor is doubted | 128 writers | 1.70 bytes a byte, over 10 s | 1.18, over 14 s |
+| Slow ports accept a higher price | 256 writers | 80%, 134 violations | 89%, none |
+| Ports that set the pace accept a higher price | 03 | waits of 4.0 s | 1.3 s |
+| Two members' requests for a piece become one multicast | 128 writers | about 1.3 bytes a byte, waits of 5 to 7 s | 1.19, 3.0 s |
+| Silence takes more tries on a lossy path | 30% loss | 7.0 bytes a byte | 2.9 |
+| A start that does not wait for the round trip | `dead_frozen_and_crawling…` | waits of 96 to 136 ms | 40 to 57 ms |
+| The bucket keeps enough for the longest burst | `link_rates_need_not…` | 199 MB/s | 245 |
+
+Narrowing a transfer on its way, random pauses and writes that a stalled server holds up were added together with other changes, and not measured alone.
+
+## What failed
+
+| Tried | Result |
+|---|---|
+| The writer paces by its own round trip, and not by the server's share | The same within a point on cases 03, 04 and 10. |
+| Fewer writes at once on crowded ports | Case 02 gained nothing, and `collapse` lost 2 to 4%. |
+| A gain of 5% | Case 03 fell from 97% to 94%. |
+| A lost packet costs 2 | Under storm control the window fell to the throttle's rate, which then passed for a slow port. |
+| Loss averaged over 1,024 packets | 128 writers fell to 76%, as the cold start's loss lingered. |
+| Taking the control packets' queueing off all queueing | Case 04 sent 2.9 bytes a byte, against 2.0. |
+
+## Wrong guesses
+
+- That delay and loss alone would keep shallow buffers from overflowing. Case 03's buffer is shared by six uplinks, so it overflows at a tenth of the target.
+- That a price for waiting was safe. Any error in a writer's floor then looks like a queue that never drains: stamps that led the clock took 96 MB/s to 14 at 1% loss.
+  So stamps no longer lead, and delay that never goes away counts only under heavy loss.
+- That a writer's quickest packet had met no queue. In a crowd's cold start none has.
+- That a share could go stale harmlessly. A spare of a small transfer never spoke, and held its writer to 11 kB/s for 15 s after a fault had ended.
+
+## What is left
+
+- Behind buffers of a dozen packets (cases 04 and 06), the window sends more bytes than the rate controller did, for more goodput. There, overflow and random loss look the same.
+- The sender still has several judges of a slow member, in `outbound.rs` and `write.rs`. Its load probe is asked only before long writes.
+- Servers do not let their oldest transfers go first, so hundreds of writers all wait about equally long, and not in turn.
