@@ -62,7 +62,7 @@ The design asked for it. One Zen 5 thread that copies and hashes takes, in s/GB:
 | The same with 64 KiB | 0.156 | 0.181 |
 | Each run joined in a buffer and hashed there, in subtrees of 16 KiB | 0.183 | 0.184 |
 
-So we built the second row. **It lost:** 3,798 and 3,800 MB/s against 4,578 and 4,684, both with no writing ahead. Its 4.85 s/GB are what other runs cost at that rate (4.95).
+So we built the second row (716b2b4e, removed by 5f755966). **It lost:** 3,798 and 3,800 MB/s against 4,578 and 4,684, both with no writing ahead. Its 4.85 s/GB are what other runs cost at that rate (4.95).
 On four busy Zen 5 cores the servers took 1.7 to 1.8 s/GB against 1.5 to 1.6. The likely causes are that several lanes fill one block, so it is in no one cache, and that credit waits for the hash.
 The store's threads hash, as before.
 
