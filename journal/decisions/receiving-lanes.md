@@ -82,3 +82,6 @@ bytes that they had discarded, which makes a run void; the runs without a profil
 
 On ceiling-server.toml the machine is the limit: three servers and four writers keep 24 threads busy, of which each server has 5.3 and its event loop 0.85. Two fifths of a server's time are the hash, and
 a quarter the two copies. Neither can go while each keeper verifies what it stores and the kernel delivers the packets.
+
+On a quiet Zen 5 with 32 hardware threads, one run each, ceiling-server.toml gave 7.79 GB/s at 7cf10217, with 2.69 s/GB for all three servers and four writers. At 65557e75, with the window, it gave 7.02, and 7.50 at MTU 1500.
+The aim of 10 GB/s is missed. Those runs were not profiled.
