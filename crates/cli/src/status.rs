@@ -135,13 +135,14 @@ fn health(status: &ClusterStatus, probed: &Probed) -> &'static str {
         _ if status.seats.iter().any(|seat| seat.joining.is_some()) => "degraded",
         _ if status.seats.len() < could_vote.take(VOTERS).count() => "degraded",
         _ if !status.custody.unexplained.is_empty() => "unexplained-copies",
+        _ if !status.healing.balance.survives_a_rack() => "healing",
         _ => "healthy",
     }
 }
 
 fn summary(status: &ClusterStatus, probed: &Probed) -> String {
     let ClusterStatus { leader, term, servers, groups, chunks, bytes, .. } = status;
-    let Healing { surveyed, short: [none, one, two], to_move, rebuilt } = status.healing;
+    let Healing { surveyed, short: [none, one, two], to_move, rebuilt, balance } = status.healing;
     let counted = |counts: &[(u64, &str)]| {
         let nonzero = counts.iter().filter(|&&(count, _)| count > 0);
         output::list(nonzero.map(|&(count, what)| format!("{} {what}", HumanCount(count))))
@@ -153,6 +154,12 @@ fn summary(status: &ClusterStatus, probed: &Probed) -> String {
         short if !surveyed => format!("still being counted{}", short_so_far(&short)),
         short if short.is_empty() => "no chunk is short of copies".into(),
         short => format!("short of copies: {short}"),
+    };
+    let crowded = [(balance.in_one_rack, "in one rack"), (balance.in_two_racks, "in two racks")];
+    let racks = match counted(&crowded) {
+        _ if !balance.counted => "still being counted".into(),
+        crowded if crowded.is_empty() => "no chunk is in too few".into(),
+        crowded => format!("chunks to spread: {crowded}"),
     };
     let leader = leader.map_or("no leader".into(), |leader| format!("{leader} leads"));
     let voters = output::list(status.seats.iter().map(|seat| seat.server));
@@ -175,6 +182,7 @@ fn summary(status: &ClusterStatus, probed: &Probed) -> String {
          Chunks   {}, {}; {} claims pending\n\
          Space    {}\n\
          Copies   {short}\n\
+         Racks    {racks}\n\
          Healing  {} copies rebuilt so far; {} chunks to move off draining servers",
         health(status, probed),
         HumanCount(*chunks),
@@ -224,7 +232,7 @@ fn server_table(status: &ClusterStatus, probed: &Probed, all: bool) -> String {
 }
 
 fn to_json(status: &ClusterStatus, probed: &Probed) -> serde_json::Value {
-    let Healing { surveyed, short: [none, one, two], to_move, rebuilt } = status.healing;
+    let Healing { surveyed, short: [none, one, two], to_move, rebuilt, balance } = status.healing;
     let voters = status.seats.iter().filter(|seat| seat.joining.is_none());
     let servers = status.servers.iter().map(|server| {
         let at = server.member.location;
@@ -268,6 +276,10 @@ fn to_json(status: &ClusterStatus, probed: &Probed) -> serde_json::Value {
             "two_copies": two,
             "to_move": to_move,
             "rebuilt": rebuilt,
+            "racks_counted": balance.counted,
+            "in_one_rack": balance.in_one_rack,
+            "in_two_racks": balance.in_two_racks,
+            "bytes_to_level": balance.bytes_to_level,
         },
     })
 }

@@ -7,7 +7,7 @@ use chunkcast_wire::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Condition;
+use crate::{Condition, Entry, Move};
 
 /// Any command may be lost, repeated or delayed on its way to the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +95,12 @@ pub enum Command {
     RegisterAt(Registration, Vec<Option<Site>>),
     /// `Found`, for a log that then waits for every server of the cluster file.
     FoundWithAll(Founding),
+    /// The leader lets one server's next claim for this chunk take the place of a sound holder.
+    Move(ChunkId, Move),
+    /// The leader has found that at this index no chunk had all its copies in one rack.
+    Spread {
+        as_of: u64,
+    },
 }
 
 impl Command {
@@ -136,6 +142,8 @@ impl Command {
             | Command::Shown { .. }
             | Command::Succeeded(_)
             | Command::Suspect(..)
+            | Command::Move(..)
+            | Command::Spread { .. }
             | Command::Reserved => {}
         }
     }
@@ -161,11 +169,7 @@ impl Command {
 
 /// The IDs whose records and runs decide what retiring `target` does.
 pub(crate) fn ids_of(target: &Retirable) -> impl Iterator<Item = ChunkId> {
-    let first = match target {
-        Retirable::Run(run) => run.first_id(),
-        Retirable::Chunk(id) => id.clone(),
-    };
-    std::iter::once(first).chain(target.pin())
+    std::iter::once(target.first_id()).chain(target.pin())
 }
 
 /// A decision that somebody waits for.
@@ -193,10 +197,11 @@ pub enum Notice {
     },
     /// For the healer: these chunks are retired, and need no more copies.
     Retired(Retirable),
-    /// For the healer: a record changed, or was born needing work.
+    /// For the healer: a record changed, or was born needing work or in too few racks.
     Changed {
         id: ChunkId,
         condition: Condition,
+        entry: Entry,
     },
 }
 

@@ -73,6 +73,10 @@ pub enum Condition {
     Settled,
 }
 
+pub fn count_distinct<T: PartialEq>(racks: [T; REPLICAS]) -> usize {
+    (0..REPLICAS).filter(|&place| !racks[..place].contains(&racks[place])).count()
+}
+
 impl Entry {
     pub(crate) fn new(digest: Digest, size: u32, placement: Placement) -> Entry {
         Entry { digest, size, placement, damaged: 0, committed_at: None, is_in_feed: false }
@@ -147,6 +151,11 @@ impl Entry {
             REPLICAS => Condition::Settled,
             sound => Condition::Short(sound as u8),
         }
+    }
+
+    /// How many racks its holders are in.
+    pub fn racks(&self, map: &ClusterMap) -> usize {
+        count_distinct(self.placement.servers().map(|it| map.location(it).map(|at| at.rack)))
     }
 
     /// Whether all three copies are sound.

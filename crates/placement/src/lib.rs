@@ -27,14 +27,14 @@ mod unsettled;
 mod vacancies;
 
 pub use command::{Command, Notice};
-pub use entry::{Condition, CopyHealth, Entry};
+pub use entry::{Condition, CopyHealth, Entry, count_distinct};
 pub use knowledge::Knowledge;
 pub use map_history::MapHistory;
 pub use pending::MAX_PENDING_CHUNKS;
 pub use records::{Confirmed, MemoryRecords, Records};
 pub use retirements::{SignatureHash, signature_hash};
 pub use rows::{TableEdit, scan_table};
-pub use state_machine::{Counters, StateMachine, VOTERS_TO_OPEN, is_pinned};
+pub use state_machine::{Counters, Move, StateMachine, VOTERS_TO_OPEN, is_pinned};
 pub use store::{Checkpoint, Fetch, Fetched, RecordStore, RecordView, Scope};
 pub use totals::Totals;
 pub use unsettled::Sieve;

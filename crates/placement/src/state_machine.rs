@@ -4,6 +4,7 @@ mod custody;
 pub(crate) mod format3;
 pub(crate) mod format4;
 mod history;
+mod moves;
 mod opening;
 mod recovery;
 mod retiring;
@@ -18,13 +19,15 @@ use std::time::Duration;
 
 use chunkcast_wire::{
     Admission, Chunk, ChunkId, Claim, ClaimKind, Claims, ClusterMap, Holder, MAX_DISKS, Member,
-    Outcome, Placement, RecoveryStage, RecoveryStep, Registration, Seat, ServerId, Session, Site,
-    Suspicion,
+    Outcome, Placement, REPLICAS, RecoveryStage, RecoveryStep, Registration, Seat, ServerId,
+    Session, Site, Suspicion,
 };
 use serde::{Deserialize, Serialize};
 
 use self::custody::Custody;
 use self::history::History;
+pub use self::moves::Move;
+use self::moves::{Moves, Spread};
 use self::opening::{Edition, Opening};
 pub use self::recovery::VOTERS_TO_OPEN;
 pub use self::retiring::is_pinned;
@@ -71,7 +74,7 @@ pub struct StateMachine {
     custody: Custody,
     /// For how long each silent server that is not yet fenced has been silent, in milliseconds.
     silences: BTreeMap<ServerId, u64>,
-    /// The copies that retries have replaced, until their servers confirm that they are freed.
+    /// The copies that retries and moves have replaced, until their servers have freed them.
     replaced: BTreeMap<ServerId, BTreeSet<Chunk>>,
     /// Suspects that have answered a suspicion with a fresh claim, and the index of that claim.
     /// They expire as pending claims do.
@@ -82,6 +85,9 @@ pub struct StateMachine {
     edition: Edition,
     /// Where each server's stores last lay, by disk.
     sites: BTreeMap<ServerId, Vec<Option<Site>>>,
+    /// Formats 8 and 9 end before this field.
+    moves: Moves,
+    spread: Option<Spread>,
 }
 
 impl StateMachine {
@@ -110,6 +116,8 @@ impl StateMachine {
             suspected: Suspected::default(),
             edition: Edition::First,
             sites: BTreeMap::new(),
+            moves: Moves::default(),
+            spread: None,
         }
     }
 
@@ -165,7 +173,8 @@ impl StateMachine {
         !self.is_in_doubt()
             && (self.pending.claims().any(|claim| claim.index <= index)
                 || self.cleared.values().any(|&cleared_at| cleared_at <= index)
-                || self.suspected.has_through(index))
+                || self.suspected.has_through(index)
+                || self.moves.has_through(index))
     }
 
     /// A server's newest session, and whether it is still open.
@@ -173,9 +182,13 @@ impl StateMachine {
         self.accounts.get(&server).map_or((0, false), |account| (account.session, account.open))
     }
 
-    /// The copies of `server` that retries have replaced, and that it has yet to report as freed.
+    /// The sound copies of `server` that were replaced, and that it has yet to report as freed.
     pub fn replaced_copies(&self, server: ServerId) -> impl Iterator<Item = &Chunk> {
         self.replaced.get(&server).into_iter().flatten()
+    }
+
+    pub fn replaced_count(&self, server: ServerId) -> usize {
+        self.replaced.get(&server).map_or(0, BTreeSet::len)
     }
 
     /// Whether a fresh copy may take this holder's place, because a writer has lately suspected it.
@@ -226,11 +239,14 @@ impl StateMachine {
         if !matches!(command, Command::Begin { .. }) {
             self.history.on_command(self.index);
         }
+        let earlier_notices = notices.len();
         match command {
             Command::Begin { epoch, doubts } => self.begin_epoch(epoch, doubts),
             Command::Shown { server, position } => self.on_shown(server, position),
             Command::Succeeded(server) => self.on_succeeded(server),
             Command::Suspect(id, server) => self.suspected.add(&id, server, self.index),
+            Command::Move(id, planned) => self.moves.add(id, planned, self.index),
+            Command::Spread { as_of } => self.on_spread(as_of),
             Command::Proven(chunk) => self.on_proven(chunk, records, notices)?,
             Command::Claims(claims) => self.claims(claims, records, notices)?,
             // The server asks again.
@@ -268,6 +284,7 @@ impl StateMachine {
             Command::Expire { through } => {
                 self.cleared.retain(|_, cleared_at| *cleared_at > through);
                 self.suspected.expire(through);
+                self.moves.expire(through);
                 let expired = self.pending.take(|claim| claim.index <= through);
                 notices.extend(expired.iter().map(|claim| tell(claim, Outcome::Expired)));
             }
@@ -306,6 +323,7 @@ impl StateMachine {
                 }
             }
         }
+        self.watch_racks(&notices[earlier_notices..]);
         Ok(())
     }
 
@@ -323,9 +341,13 @@ impl StateMachine {
     fn set_member(&mut self, member: Member) {
         let copy_health = |member: &Member| (member.incarnations, member.fenced, member.draining);
         let old = self.map().members.get(&member.location.server);
+        let has_moved = old.is_some_and(|old| old.location.rack != member.location.rack);
         // No record names a server that has never registered.
         let holds = old.is_some_and(|old| !old.incarnations.is_empty());
         self.upheavals += u64::from(holds && old.map(copy_health) != Some(copy_health(&member)));
+        if has_moved {
+            self.upset_spread();
+        }
         self.map_history.set_member(member);
     }
 
@@ -516,9 +538,9 @@ impl StateMachine {
             records.confirm(confirmed(&id, claim));
         }
         let condition = entry.condition(self.map());
-        if condition != Condition::Settled {
-            self.ever_flagged = true;
-            notices.push(Notice::Changed { id: id.clone(), condition });
+        self.ever_flagged |= condition != Condition::Settled;
+        if condition != Condition::Settled || entry.racks(self.map()) < REPLICAS {
+            notices.push(Notice::Changed { id: id.clone(), condition, entry });
         }
         self.insert(id, entry, records)
     }
@@ -558,7 +580,9 @@ impl StateMachine {
             {
                 account.expiries = account.expiries.wrapping_add(1);
             }
-        } else if let Some(place) = own.or_else(|| self.place_to_take(&old, claimant.server, kind))
+        } else if let Some(place) = own
+            .or_else(|| self.place_to_take(&old, claimant.server, kind))
+            .or_else(|| self.take_move(&id, &old, claimant.server))
         {
             if own.is_none() {
                 self.tell_replaced(&id, &old, place, notices);
@@ -571,7 +595,7 @@ impl StateMachine {
         }
         if entry != old {
             let condition = entry.condition(self.map());
-            notices.push(Notice::Changed { id: id.clone(), condition });
+            notices.push(Notice::Changed { id: id.clone(), condition, entry });
             records.update(id.clone(), entry);
         }
         let (placement, whole) = (entry.placement, entry.is_whole(self.map()));
@@ -631,8 +655,8 @@ impl StateMachine {
         }
         let chunk = old.record(id.clone()).chunk;
         if old.standings(self.map())[place] == CopyHealth::Settled {
-            // A retry found it silent, so it may well miss the notice, and the log must remember. But
-            // it may only be overloaded, and then ending its session would overload it further.
+            // It may miss the notice, above all if a retry found it silent, so the log must remember.
+            // But it may only be overloaded, and then ending its session would overload it further.
             let replaced = self.replaced.entry(server).or_default();
             if replaced.len() >= MAX_REPLACED_PER_SERVER {
                 return self.expiry(server, notices);

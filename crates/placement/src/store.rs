@@ -43,8 +43,11 @@ use crate::{Confirmed, Entry, Records, SignatureHash, StateMachine};
 
 const STATE_MACHINE_KEY: &[u8] = &[0];
 /// Of the state machine and of every entry in its table.
-const FORMAT_VERSION: u8 = 9;
-/// Its state machine is the same. Its feed is a ring, as [`Origin`] explains.
+const FORMAT_VERSION: u8 = 10;
+/// Its state machine lacks the last two fields, which follow here as they begin.
+const FORMAT_9: u8 = 9;
+const NO_MOVES: &[u8] = &[0, 0];
+/// Its state machine is that of format 9. Its feed is a ring, as [`Origin`] explains.
 const FORMAT_8: u8 = 8;
 
 /// Inherited records go to the table this many at a time.
@@ -114,7 +117,10 @@ impl RecordStore {
     pub fn saved_state_machine(&self) -> io::Result<Option<StateMachine>> {
         let Some(row) = self.table.get(STATE_MACHINE_KEY)? else { return Ok(None) };
         match row.split_first() {
-            Some((&(FORMAT_VERSION | FORMAT_8), state_machine)) => {
+            Some((&(FORMAT_9 | FORMAT_8), old)) => {
+                codec::decode(&[old, NO_MOVES].concat()).map(Some).map_err(damaged)
+            }
+            Some((&FORMAT_VERSION, state_machine)) => {
                 codec::decode(state_machine).map(Some).map_err(damaged)
             }
             Some((&format4::VERSION, old)) => {

@@ -4,7 +4,7 @@
 //! times or never, which covers loss, repetition and reordering at once. The log is a single
 //! [`StateMachine`]: that all voters apply the same order is Raft's promise, and is tested with it.
 
-use chunkcast_placement::{Command, Entry, Notice, StateMachine};
+use chunkcast_placement::{Command, Entry, Move, Notice, StateMachine};
 use chunkcast_wire::plant::{Flaw, plant};
 use chunkcast_wire::*;
 use stateright::{Checker, HasDiscoveries, Model, Property};
@@ -40,6 +40,7 @@ enum Sent {
     Claim { server: usize, session: Session, number: u64, content: u8, says: Says, mark: Mark },
     Register { server: usize, nonce: u64, replaces: Session, incarnation: Incarnation, mark: Mark },
     Fence { server: usize, session: Session },
+    Move { generation: u32, from: usize, to: usize },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -73,6 +74,9 @@ enum Mishap {
     Fence,
     /// A retry finds servers 0 and 1 silent, rightly or not, and later writes name them.
     Suspect,
+    /// The leader has this server's copy moved to the server that is no holder, or, if it is that one,
+    /// the first holder's copy moved to it.
+    Move,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,6 +98,7 @@ struct World {
     suspected: bool,
     rewrote_history: bool,
     misled: bool,
+    good_claim_cost_a_copy: bool,
 }
 
 fn chunk(content: u8) -> Chunk {
@@ -135,6 +140,10 @@ impl Sent {
                     disks: vec![Some(DiskState { incarnation, mark })],
                 })
             }
+            Sent::Move { generation, from, to } => {
+                let [from, to] = [from, to].map(|server| location(server).server);
+                Command::Move(chunk(0).id, Move { generation, from, to })
+            }
             Sent::Fence { server, session } => {
                 Command::Fence { server: location(server).server, session }
             }
@@ -159,6 +168,7 @@ impl World {
             suspected: false,
             rewrote_history: false,
             misled: false,
+            good_claim_cost_a_copy: false,
         };
         (0..SERVERS).for_each(|server| world.register(server, 0));
         std::mem::take(&mut world.sent).into_iter().for_each(|sent| world.apply(sent.command()));
@@ -168,6 +178,11 @@ impl World {
 
     fn entry(&self) -> Option<Entry> {
         self.records.values().next().copied()
+    }
+
+    fn sound_copies(&self) -> usize {
+        let standings = self.entry().map(|entry| entry.standings(self.state_machine.map()));
+        standings.iter().flatten().filter(|copy_health| copy_health.is_sound()).count()
     }
 
     fn register(&mut self, server: usize, replaces: Session) {
@@ -204,7 +219,13 @@ impl World {
 
     fn apply(&mut self, command: Command) {
         let (before, mut notices) = (self.entry(), Vec::new());
+        let is_good_news = match &command {
+            Command::Claims(batch) => !batch.claims[0].kind.is_damaged(),
+            other => matches!(other, Command::Move(..)),
+        };
+        let sound_before = self.sound_copies();
         self.state_machine.apply(command, &mut self.records, &mut notices).unwrap();
+        self.good_claim_cost_a_copy |= is_good_news && self.sound_copies() < sound_before;
         if let (Some(old), Some(new)) = (before, self.entry()) {
             let (was, is) = (old.placement, new.placement);
             let in_order = is == was || is.generation == was.generation + 1;
@@ -281,6 +302,7 @@ impl World {
             Mishap::Rival => !me.has_written && me.session.is_some(),
             Mishap::Expire => server == 0 && self.state_machine.pending_chunks() > 0,
             Mishap::Suspect => server == 0 && !self.suspected && self.entry().is_some(),
+            Mishap::Move => self.entry().is_some(),
             Mishap::Rot => me.disk.copy.is_some() && !me.disk.rotten,
             Mishap::Restart | Mishap::Wipe | Mishap::Rollback | Mishap::Fence => me.has_written,
         }
@@ -293,6 +315,14 @@ impl World {
             Mishap::Retry => self.write(server, 0),
             Mishap::Suspect => self.suspected = true,
             Mishap::Rival => self.write(server, 1),
+            Mishap::Move => {
+                let placement = self.entry().expect("only a committed chunk moves").placement;
+                let holders = placement.servers().map(|it| usize::from(it.0));
+                let to = (0..SERVERS).find(|it| !holders.contains(it)).expect("one is no holder");
+                let from = if to == server { holders[0] } else { server };
+                self.sent.insert(Sent::Move { generation: placement.generation, from, to });
+                self.write(to, 0);
+            }
             Mishap::Expire => self.apply(Command::Expire { through: 0 }),
             Mishap::Rot => {
                 me.disk.rotten = true;
@@ -392,6 +422,9 @@ impl Model for Rule {
                 "an acknowledgement has three unfenced holders",
                 |_, world: &World| !world.misled,
             ),
+            Property::always("no move or good claim costs a sound copy", |_, world: &World| {
+                !world.good_claim_cost_a_copy
+            }),
             Property::sometimes("a copy is rebuilt", |_, world: &World| {
                 world.entry().is_some_and(|entry| entry.placement.generation > 1)
             }),
@@ -435,6 +468,18 @@ fn retries_among_releases() {
 #[test]
 fn replacing_a_suspect_frees_no_copy_that_the_record_needs() {
     verify(&[Mishap::Suspect, Mishap::Retry, Mishap::Wipe, Mishap::Rot], 2, 1);
+}
+
+/// With no other mishap, only a move can make "a copy is rebuilt" come true.
+#[test]
+fn a_copy_moves_away_and_back() {
+    verify(&[Mishap::Move, Mishap::Retry], 3, 1);
+}
+
+#[test]
+fn a_move_and_any_other_mishap() {
+    use Mishap::*;
+    verify(&[Move, Restart, Wipe, Rollback, Rot, Fence, Suspect], 2, 1);
 }
 
 #[test]

@@ -12,16 +12,16 @@ use std::time::Duration;
 use chunkcast_consensus::{Replica, SeatChange};
 use chunkcast_placement::{Command, Notice, StateMachine};
 use chunkcast_wire::timeouts::{CLAIM_EXPIRY, LEADER_PAUSED};
-use chunkcast_wire::{SeatId, ServerId, Time};
+use chunkcast_wire::{SeatId, ServerId, Space, Time};
 
 use self::healer::{Advice, Healer};
 use self::liveness::Liveness;
 use self::progress::{LagCause, LagCauses};
 use self::reconfiguration::{Move, Reconfiguration, Servers};
-use crate::VoterConfig;
 use crate::applier::{Applier, batch_entry, reconfiguration_entry};
-use crate::survey::Backlog;
+use crate::survey::Survey;
 use crate::voter_certificates::VoterCertificates;
+use crate::{Out, VoterConfig};
 
 /// A silence is recorded in the log each time that it has grown by this much. An election forgets
 /// at most that, and a dead server costs the log one small command in that time.
@@ -48,7 +48,7 @@ impl Leader {
         Leader {
             term: replica.term(),
             liveness: Liveness::new(now),
-            healer: Healer::default(),
+            healer: Healer::new(replica.term()),
             has_begun_healing: false,
             reconfiguration: Reconfiguration::new(replica.seat(), repair_after),
             repair_after,
@@ -137,10 +137,12 @@ impl Leader {
     }
 
     /// Call for each notice of each entry that is applied.
-    pub fn on_notice(&mut self, now: Time, notice: &Notice) {
+    pub fn on_notice(&mut self, now: Time, notice: &Notice, state_machine: &StateMachine) {
         match notice {
-            Notice::Changed { id, .. } => self.healer.on_changed(now, id),
-            Notice::Retired(target) => self.healer.on_retired(target),
+            Notice::Changed { id, entry, .. } => {
+                self.healer.on_changed(now, id, entry, state_machine.map())
+            }
+            Notice::Retired(target) => self.healer.on_retired(target, state_machine.index()),
             Notice::Admitted { server, .. } => self.liveness.on_admitted(now, *server),
             _ => {}
         }
@@ -190,15 +192,20 @@ impl Leader {
         &mut self,
         now: Time,
         applier: &mut Applier,
-        backlog: &mut Backlog,
-        is_full: &dyn Fn(ServerId) -> bool,
+        survey: &mut Survey,
+        space: &dyn Fn(ServerId) -> Option<Space>,
+        out: &mut Out,
     ) -> io::Result<Option<Advice>> {
         if !self.is_current(&applier.state_machine) || !applier.state_machine.allows_healing() {
             return Ok(None);
         }
         self.has_begun_healing = true;
-        let can_rebuild = |server| self.liveness.route(now, server).is_some() && !is_full(server);
-        self.healer.advise(now, applier, backlog, can_rebuild).map(Some)
+        let is_up = |server| self.liveness.route(now, server).is_some();
+        let can_rebuild = |server| is_up(server) && !space(server).is_some_and(|it| it.is_full());
+        let mut advice = self.healer.advise(now, applier, &mut survey.backlog, can_rebuild)?;
+        let servers = healer::Servers { is_up: &is_up, space };
+        self.healer.balance(now, applier, survey, &servers, &mut advice, out);
+        Ok(Some(advice))
     }
 
     fn fences_and_silences(

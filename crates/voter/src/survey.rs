@@ -9,7 +9,7 @@ mod table_scan;
 use std::io;
 use std::time::Duration;
 
-use chunkcast_placement::Notice;
+use chunkcast_placement::{Notice, StateMachine};
 use chunkcast_wire::{Healing, Time};
 
 use self::backlog::CLASSES;
@@ -38,18 +38,22 @@ impl Survey {
         let [none, one, two, to_move] =
             std::array::from_fn(|class| tracked[class] + counted[class]);
         Healing {
-            surveyed: self.upheavals == Some(state_machine.upheavals())
-                && self.table_scan.is_done(),
+            surveyed: self.is_complete(state_machine),
             short: [none, one, two],
             to_move: to_move + state_machine.draining_claims() as u64,
             rebuilt: state_machine.counters().rebuilt,
+            ..Healing::default()
         }
+    }
+
+    pub fn is_complete(&self, state_machine: &StateMachine) -> bool {
+        self.upheavals == Some(state_machine.upheavals()) && self.table_scan.is_done()
     }
 
     /// Call for each notice of each entry that is applied.
     pub fn on_notice(&mut self, notice: &Notice) {
         match notice {
-            Notice::Changed { id, condition } => self.backlog.set(id.clone(), *condition),
+            Notice::Changed { id, condition, .. } => self.backlog.set(id.clone(), *condition),
             // Only these chunks are forgotten. A new table scan for each retirement would never end
             // in a cluster that retires as fast as it writes.
             Notice::Retired(target) => self.backlog.forget(target),

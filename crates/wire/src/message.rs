@@ -368,4 +368,31 @@ pub struct Healing {
     pub to_move: u64,
     /// Copies rebuilt or moved since the founding.
     pub rebuilt: u64,
+    pub balance: Balance,
+}
+
+/// What is left to move among the copies of whole chunks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Balance {
+    /// Whether the leader has looked at the racks of every chunk.
+    pub counted: bool,
+    /// Whether `in_one_rack` is complete all the same, because an earlier leader had left none.
+    pub began_spread: bool,
+    /// Chunks with all their copies in one rack, although servers of another are in use.
+    pub in_one_rack: u64,
+    /// Likewise in two, although there is a third.
+    pub in_two_racks: u64,
+    /// What full servers have yet to hand to emptier ones.
+    pub bytes_to_level: u64,
+}
+
+impl Balance {
+    /// Whether it is known that no rack of several holds all of a chunk.
+    pub fn survives_a_rack(&self) -> bool {
+        (self.counted || self.began_spread) && self.in_one_rack == 0
+    }
+
+    pub fn is_at_rest(&self) -> bool {
+        self.counted && [self.in_one_rack, self.in_two_racks, self.bytes_to_level] == [0; 3]
+    }
 }

@@ -30,6 +30,14 @@ pub enum Retirable {
 }
 
 impl Retirable {
+    /// No ID that it covers sorts before this one.
+    pub fn first_id(&self) -> ChunkId {
+        match self {
+            Retirable::Run(run) => run.first_id(),
+            Retirable::Chunk(id) => id.clone(),
+        }
+    }
+
     /// The names under which `id` may have been retired, outermost first: each run that it belongs
     /// to, with the closing slash, or else the ID itself.
     pub fn names_covering(id: &str) -> impl Iterator<Item = &str> {

@@ -19,6 +19,16 @@ impl Space {
         self.free_bytes == 0
     }
 
+    /// From 0 to 1.
+    pub fn free_share(&self) -> f64 {
+        self.free_bytes as f64 / self.capacity_bytes.max(self.free_bytes).max(1) as f64
+    }
+
+    /// As it would be with so many more bytes of chunks.
+    pub fn with_more(self, bytes: u64) -> Space {
+        Space { free_bytes: self.free_bytes.saturating_sub(bytes), ..self }
+    }
+
     /// Until it is full at the present rate. `None` if it is not filling.
     pub fn time_left(&self) -> Option<Duration> {
         let rate = u64::try_from(self.filling_bytes_per_s).ok().filter(|rate| *rate > 0)?;

@@ -393,6 +393,12 @@ pub const REBUILD_AGE_MAX: Duration = ms(10_000);
 pub const REBUILD_OVERTAKEN: Duration = ms(300);
 /// How long a server is the last choice after [`REBUILDER_SILENT`].
 pub const REBUILDER_AVOIDED: Duration = ms(5000);
+/// A whole chunk is left alone for this long after its record changed, or a move of it was tried. Its
+/// writer has then heard from the holders, and readers with the earlier record have finished.
+pub const REST_BEFORE_MOVE: Duration = ms(5000);
+/// Full servers hand copies over once others have been much emptier for this long. Retiring a run
+/// often frees them sooner.
+pub const UNEVEN_SPACE_STEADY: Duration = ms(30_000);
 
 // On any stream.
 

@@ -54,8 +54,26 @@ impl World {
         self.check_followers();
         self.await_healing();
         match self.audit() {
-            Ok(audit) => self.history.audit = Some(audit),
+            Ok(audit) => {
+                self.check_racks(&audit);
+                self.history.audit = Some(audit);
+            }
             Err(why) => self.complain("audit", why),
+        }
+    }
+
+    /// Judged by the records and the workload, whatever the leader has counted.
+    fn check_racks(&mut self, audit: &Audit) {
+        let racks = usize::from(self.workload.cluster.racks).min(chunkcast_wire::REPLICAS);
+        let good = audit.copies.iter().filter(|copy| copy.good);
+        let surviving = BTreeSet::from_iter(good.map(|copy| &copy.id));
+        for record in audit.records.iter().filter(|record| surviving.contains(&record.id)) {
+            let holders = &record.placement.holders;
+            if BTreeSet::from_iter(holders.iter().map(|&it| self.workload.rack_of(it))).len()
+                < racks
+            {
+                self.complain(&record.id, format!("stays in too few racks, on {holders:?}"));
+            }
         }
     }
 
@@ -136,6 +154,8 @@ impl World {
             Err(format!("only {up} servers are up"))
         } else if pending_claims > 0 || !healing.surveyed || healing.short[1..] != [0, 0] {
             Err(format!("{pending_claims} claims are pending, and {healing:?}"))
+        } else if !healing.balance.is_at_rest() {
+            Err(format!("copies are still to be moved: {:?}", healing.balance))
         } else if healing.short[0] == 0 && self.servers_keep_damaged_copies() {
             Err("damaged copies are kept, although every chunk is whole".into())
         } else {

@@ -688,7 +688,7 @@ fn servers_that_call_themselves_full_at_four_fifths_of_their_space_are_caught() 
 
 // Known issue: see journal/bugs/laboratory/bug-checker-demands-impossible-writes.md.
 #[test]
-#[should_panic(expected = "writes-settle")]
+#[should_panic(expected = "with no write settled")]
 fn a_run_with_two_of_six_servers_paused_and_two_full_passes() {
     // Whether two servers fill up in time turns on any change of timing, so other seeds are tried too.
     const DRAWN: u64 = 4_004_514;

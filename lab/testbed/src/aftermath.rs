@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail};
 use chunkcast_check::{Call, DiskCopy, History, Op, Record};
 use chunkcast_client::Client;
 use chunkcast_disk::RealDisk;
+use chunkcast_wire::timeouts::REST_BEFORE_MOVE;
 use chunkcast_wire::{ChunkId, ClusterStatus, ServerId};
 use chunkcast_workload::{self as lab, Host};
 use tokio::task::JoinSet;
@@ -73,12 +74,15 @@ pub fn await_healing(client: &Client) -> Result<()> {
     loop {
         let status = status(client);
         let left = unfinished(status.as_ref());
+        // A move would upset the audit. But there may be no room for one, which is no failure.
+        let may_move = status.as_ref().is_some_and(|it| !it.healing.balance.is_at_rest());
+        let quiet = if may_move { QUIET + REST_BEFORE_MOVE * 3 } else { QUIET };
         let now = Some((left.clone(), status.map(|status| status.healing.rebuilt)));
         if now != last {
             (last, since) = (now, Instant::now());
         }
         match left {
-            None if since.elapsed() >= QUIET => return Ok(()),
+            None if since.elapsed() >= quiet => return Ok(()),
             Some(left) if since.elapsed() >= STANDSTILL_PATIENCE => {
                 bail!("healing stood still for {STANDSTILL_PATIENCE:?}: {left}")
             }

@@ -199,7 +199,7 @@ impl View {
         let mut sheet = Sheet::default();
         sheet.gauge("cluster_has_leader", "Whether a leader answers", self.current().is_some());
         let Some(status) = self.current() else { return sheet.finish() };
-        let Healing { surveyed, short, to_move, rebuilt } = status.healing;
+        let Healing { surveyed, short, to_move, rebuilt, balance } = status.healing;
         let count = |name| {
             (name, status.servers.iter().filter(|it| state(status, it) == name).count() as _)
         };
@@ -236,6 +236,14 @@ impl View {
         sheet.gauges("cluster_short_chunks", "Chunks by copies left", "copies", (0..).zip(short));
         sheet.gauge("cluster_surveyed", "Whether short chunks are all counted", surveyed);
         sheet.gauge("cluster_chunks_to_move", "Chunks on draining servers", to_move);
+        let crowded = (1..).zip([balance.in_one_rack, balance.in_two_racks]);
+        sheet.gauges("cluster_crowded_chunks", "Chunks in too few racks", "racks", crowded);
+        let to_level = balance.bytes_to_level;
+        sheet.gauge(
+            "cluster_bytes_to_level",
+            "To move from full servers to emptier ones",
+            to_level,
+        );
         sheet.counter("cluster_rebuilt_copies", "Copies rebuilt or moved", rebuilt);
         sheet.finish()
     }

@@ -477,8 +477,8 @@ impl StateMachine {
         notices.extend(overtaken.iter().map(|claim| tell(claim, Outcome::Expired)));
         self.insert(id.clone(), entry, records)?;
         if evidence == Evidence::Unmarked {
-            notices
-                .push(Notice::Changed { id: id.clone(), condition: entry.condition(self.map()) });
+            let condition = entry.condition(self.map());
+            notices.push(Notice::Changed { id: id.clone(), condition, entry });
             return Ok(withhold((id, entry), claim, kind, records));
         }
         Ok(self.revise(id, entry, claim, kind, records, notices))

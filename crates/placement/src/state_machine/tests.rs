@@ -392,3 +392,58 @@ fn a_position_is_judged_by_its_epoch_and_not_by_how_far_the_log_has_grown() {
     (100..2000).for_each(|epoch| drop(log.apply(begin(epoch))));
     assert!(!log.state_machine.needs_showing(ServerId(4), shared));
 }
+
+fn moving(generation: u32, from: u16, to: u16) -> Command {
+    let planned = Move { generation, from: ServerId(from), to: ServerId(to) };
+    Command::Move(ChunkId::new("run/1").unwrap(), planned)
+}
+
+#[test]
+fn a_move_takes_effect_only_with_the_good_claim_of_the_server_that_it_names() {
+    let mut log = Log::with_chunk();
+    log.apply(moving(1, 1, 4));
+    log.claim(3, 1, Holds);
+    log.claim(4, 1, Damaged);
+    log.claim(4, 2, Holds);
+    assert_eq!(log.holders(), (1, [0, 1, 2]));
+    log.claim(4, 1, Holds);
+    assert_eq!(log.holders(), (2, [0, 4, 2]));
+    assert_eq!(log.state_machine.replaced_count(ServerId(1)), 1);
+}
+
+#[test]
+fn a_move_that_has_been_overtaken_displaces_no_sound_copy() {
+    let drain = Command::Drain { server: ServerId(4), draining: true };
+    let fence = Command::Fence { server: ServerId(2), session: 1 };
+    for (event, holders) in [
+        (Command::Expire { through: 99 }, (1, [0, 1, 2])),
+        (moving(7, 1, 4), (1, [0, 1, 2])),
+        (moving(1, 5, 4), (1, [0, 1, 2])),
+        (drain, (1, [0, 1, 2])),
+        (fence, (2, [0, 1, 4])),
+    ] {
+        let mut log = Log::with_chunk();
+        log.apply(moving(1, 1, 4));
+        log.apply(event.clone());
+        log.claim(4, 1, Holds);
+        assert_eq!(log.holders(), holders, "{event:?}");
+    }
+}
+
+#[test]
+fn the_word_that_chunks_are_spread_stands_until_one_may_be_in_one_rack() {
+    let mut log = Log::new();
+    let vouch = |log: &mut Log, entries_ago| {
+        log.apply(Command::Spread { as_of: log.state_machine.index() - entries_ago });
+        log.state_machine.is_spread()
+    };
+    assert_eq!([vouch(&mut log, 0), vouch(&mut log, 0)], [false, true]);
+    for server in [1, 2] {
+        let location = Location { rack: 0, ..location(server) };
+        let disks = vec![Some(DiskState::default())];
+        log.apply(Command::Register(Registration { location, nonce: 2, replaces: 1, disks }));
+        assert_eq!([log.state_machine.is_spread(), vouch(&mut log, 0)], [false, true]);
+    }
+    (0..3).for_each(|server| drop(log.claim(server, 1, Holds)));
+    assert_eq!([log.state_machine.is_spread(), vouch(&mut log, 1)], [false, false]);
+}

@@ -40,7 +40,7 @@ impl StateMachine {
             && (entry.digest, entry.size, entry.evidence()) == (digest, size, Evidence::Lone)
         {
             let condition = entry.condition(self.map());
-            notices.push(Notice::Changed { id: id.clone(), condition });
+            notices.push(Notice::Changed { id: id.clone(), condition, entry });
             records.update(id, entry.with_evidence(Evidence::Enough));
         }
         Ok(())
@@ -92,7 +92,7 @@ impl StateMachine {
                 self.counters.bytes + u64::from(revised.size) - u64::from(entry.size);
             records.replace(id.clone(), entry.size, revised)?;
             let condition = revised.condition(self.map());
-            notices.push(Notice::Changed { id: id.clone(), condition });
+            notices.push(Notice::Changed { id: id.clone(), condition, entry: revised });
         }
         let is_disputed = revised.evidence() == Evidence::Disputed;
         Ok(match (revised.digest, revised.size) == claim.content && !is_disputed {

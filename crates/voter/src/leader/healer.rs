@@ -3,18 +3,24 @@
 //! Advice decides nothing. A server that follows it claims its copy like any other, and the rule
 //! says whether the copy counts. So advice may be lost, repeated or stale at no risk.
 
+mod balancer;
 mod repair_tasks;
 
 use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use chunkcast_placement::{Condition, Records};
-use chunkcast_wire::{ChunkId, Record, Retirable, ServerId, Time};
+use balancer::Balancer;
+pub(crate) use balancer::{Servers, SweepSlice, Swept};
+use chunkcast_placement::{Command, Condition, Entry, Records};
+use chunkcast_wire::{
+    ChunkId, ClusterMap, Healing, Record, RecoveryStage, Retirable, ServerId, Time,
+};
 use repair_tasks::{Choice, RepairTasks};
 
+use crate::Out;
 use crate::applier::Applier;
-use crate::survey::Backlog;
+use crate::survey::{Backlog, Survey};
 
 const ROUND_EVERY: Duration = Duration::from_millis(4);
 /// That is 128,000 a second. The records of twice as many are fetched ahead.
@@ -29,21 +35,62 @@ pub(crate) struct Advice {
     pub rebuild: BTreeMap<ServerId, Vec<Record>>,
     /// Chunks that may be made up, and are not copied before their holder has proved otherwise.
     pub show_receipts: BTreeMap<ServerId, Vec<ChunkId>>,
+    /// These must be in the log before the claims that `rebuild` leads to.
+    pub commands: Vec<Command>,
 }
 
-#[derive(Default)]
 pub(crate) struct Healer {
+    balancer: Balancer,
     repair_tasks: RepairTasks,
     next_round: Time,
 }
 
 impl Healer {
-    pub fn on_changed(&mut self, now: Time, id: &ChunkId) {
+    pub fn new(term: u64) -> Healer {
+        Healer {
+            balancer: Balancer::new(term),
+            repair_tasks: RepairTasks::default(),
+            next_round: Time::ZERO,
+        }
+    }
+
+    pub fn report(&self, survey: &Survey, applier: &Applier) -> Healing {
+        let balance = self.balancer.report(applier.state_machine.map());
+        Healing { balance, ..survey.report(applier) }
+    }
+
+    pub fn on_changed(&mut self, now: Time, id: &ChunkId, entry: &Entry, map: &ClusterMap) {
+        self.balancer.on_changed(now, id, entry, map);
         self.repair_tasks.finish(now, id);
     }
 
-    pub fn on_retired(&mut self, target: &Retirable) {
+    pub fn on_retired(&mut self, target: &Retirable, index: u64) {
+        self.balancer.on_retired(target, index);
         self.repair_tasks.cancel(target);
+    }
+
+    pub fn on_swept(&mut self, now: Time, swept: Swept, applier: &Applier) {
+        self.balancer.on_swept(now, swept, applier);
+    }
+
+    /// Adds moves of whole chunks to `advice`, unless there is healing or draining to be done first.
+    pub fn balance(
+        &mut self,
+        now: Time,
+        applier: &mut Applier,
+        survey: &Survey,
+        servers: &Servers<'_>,
+        advice: &mut Advice,
+        out: &mut Out,
+    ) {
+        if applier.state_machine.recovery_stage() != RecoveryStage::Complete
+            || !survey.is_complete(&applier.state_machine)
+            || survey.backlog.next_due() == Some(Time::ZERO)
+        {
+            return self.balancer.give_way(now);
+        }
+        self.balancer.survey(now, applier, out);
+        self.balancer.advise(now, applier, servers, &mut self.repair_tasks, advice);
     }
 
     pub fn tick(&mut self, now: Time, backlog: &mut Backlog) {
@@ -58,6 +105,10 @@ impl Healer {
     }
 
     pub fn next_round(&self, backlog: &Backlog) -> Time {
+        self.next_repairs(backlog).min(self.balancer.next_round())
+    }
+
+    fn next_repairs(&self, backlog: &Backlog) -> Time {
         backlog.next_due().map_or(Time::NEVER, |due| due.max(self.next_round))
     }
 
@@ -70,7 +121,7 @@ impl Healer {
         can_rebuild: impl Fn(ServerId) -> bool,
     ) -> io::Result<Advice> {
         let mut advice = Advice::default();
-        if now < self.next_round(backlog) {
+        if now < self.next_repairs(backlog) {
             return Ok(advice);
         }
         self.next_round = now + ROUND_EVERY;

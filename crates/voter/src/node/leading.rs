@@ -6,6 +6,7 @@ use chunkcast_wire::{Message, NetOut, Time};
 
 use super::VoterCore;
 use crate::Out;
+use crate::applier::batch_entry;
 use crate::leader::Leader;
 use crate::voter_message::VoterMessage;
 
@@ -61,12 +62,17 @@ impl VoterCore {
     /// Tells servers what to rebuild, each through the voter that it is attached to. Returns when
     /// there may be more to tell.
     pub(super) fn heal(&mut self, now: Time, out: &mut Out) -> io::Result<Time> {
+        let may_propose = self.has_begun_epoch();
         let Some(leader) = &mut self.leader_state else { return Ok(Time::NEVER) };
-        let is_full = |server| self.spaces.get(server).is_some_and(|space| space.is_full());
-        let backlog = &mut self.survey.backlog;
-        let Some(advice) = leader.advise(now, &mut self.applier, backlog, &is_full)? else {
+        let (survey, space) = (&mut self.survey, |server| self.spaces.get(server));
+        let Some(advice) = leader.advise(now, &mut self.applier, survey, &space, out)? else {
             return Ok(Time::NEVER);
         };
+        // A move that is refused or lost leaves a surplus copy, which is freed.
+        let mut batch = Vec::new();
+        advice.commands.iter().for_each(|command| command.append_to(&mut batch));
+        let proposed =
+            may_propose && !batch.is_empty() && self.replica.propose(batch_entry(&batch)).is_ok();
         let other_voter =
             |server| leader.liveness.route(now, server).filter(|&it| it != self.config.me);
         let (map, net) = (self.applier.state_machine.map(), &mut out.net);
@@ -86,6 +92,6 @@ impl VoterCore {
                 }
             }
         }
-        Ok(leader.healer.next_round(backlog))
+        Ok(if proposed { now } else { leader.healer.next_round(&survey.backlog) })
     }
 }

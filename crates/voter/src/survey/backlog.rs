@@ -85,11 +85,7 @@ impl Backlog {
 
     /// Drops the chunks that are retired. Those that were only counted go when they are looked for.
     pub fn forget(&mut self, target: &Retirable) {
-        let first = match target {
-            Retirable::Run(run) => run.first_id(),
-            Retirable::Chunk(id) => id.clone(),
-        };
-        let ids = self.items.range(first..).map(|(id, _)| id);
+        let ids = self.items.range(target.first_id()..).map(|(id, _)| id);
         let retired: Vec<_> = ids.take_while(|id| target.covers(id.as_str())).cloned().collect();
         retired.into_iter().for_each(|id| self.set(id, Condition::Settled));
     }

@@ -15,6 +15,7 @@ pub struct Connection {
     pub outcomes: Vec<(ChunkId, Outcome)>,
     pub advised: Vec<ChunkId>,
     pub follows_advice: bool,
+    pub frees_replaced_copies: bool,
     pub receipts_demanded: Vec<ChunkId>,
     pub saw_overload: bool,
     pub log_is_full: bool,
@@ -51,6 +52,7 @@ impl Connection {
             outcomes: Vec::new(),
             advised: Vec::new(),
             follows_advice: true,
+            frees_replaced_copies: false,
             receipts_demanded: Vec::new(),
             saw_overload: false,
             log_is_full: false,
@@ -138,6 +140,9 @@ impl Connection {
             }
             Message::WentBack { .. } => self.went_back = true,
             Message::ShowReceipts(ids) => self.receipts_demanded.extend(ids),
+            Message::Replaced(chunks) if self.frees_replaced_copies => {
+                chunks.into_iter().for_each(|chunk| self.claim(chunk, ClaimKind::Absent));
+            }
             Message::Rebuild(records) => {
                 for Record { chunk, .. } in records {
                     self.advised.push(chunk.id.clone());

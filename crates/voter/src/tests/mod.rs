@@ -1,6 +1,7 @@
 //! Whole voters, together.
 
 mod authority;
+mod balance;
 mod chaos;
 mod cluster;
 mod connection;
