@@ -2,6 +2,7 @@
 
 pub mod custody;
 mod page;
+mod progress;
 mod receipts;
 pub mod space;
 
@@ -142,7 +143,8 @@ fn health(status: &ClusterStatus, probed: &Probed) -> &'static str {
 
 fn summary(status: &ClusterStatus, probed: &Probed) -> String {
     let ClusterStatus { leader, term, servers, groups, chunks, bytes, .. } = status;
-    let Healing { surveyed, short: [none, one, two], to_move, rebuilt, balance } = status.healing;
+    let Healing { surveyed, short: [none, one, two], to_move, rebuilt, balance, .. } =
+        status.healing;
     let counted = |counts: &[(u64, &str)]| {
         let nonzero = counts.iter().filter(|&&(count, _)| count > 0);
         output::list(nonzero.map(|&(count, what)| format!("{} {what}", HumanCount(count))))
@@ -183,7 +185,7 @@ fn summary(status: &ClusterStatus, probed: &Probed) -> String {
          Space    {}\n\
          Copies   {short}\n\
          Racks    {racks}\n\
-         Healing  {} copies rebuilt so far; {} chunks to move off draining servers",
+         Healing  {} copies rebuilt so far; {} chunks to move off draining servers{}",
         health(status, probed),
         HumanCount(*chunks),
         DecimalBytes(*bytes),
@@ -191,6 +193,7 @@ fn summary(status: &ClusterStatus, probed: &Probed) -> String {
         ClusterSpace::of(status),
         HumanCount(rebuilt),
         HumanCount(to_move),
+        progress::lines(&progress::jobs(status, probed)),
     )
 }
 
@@ -232,7 +235,8 @@ fn server_table(status: &ClusterStatus, probed: &Probed, all: bool) -> String {
 }
 
 fn to_json(status: &ClusterStatus, probed: &Probed) -> serde_json::Value {
-    let Healing { surveyed, short: [none, one, two], to_move, rebuilt, balance } = status.healing;
+    let Healing { surveyed, short: [none, one, two], to_move, rebuilt, balance, .. } =
+        status.healing;
     let voters = status.seats.iter().filter(|seat| seat.joining.is_none());
     let servers = status.servers.iter().map(|server| {
         let at = server.member.location;
@@ -246,6 +250,7 @@ fn to_json(status: &ClusterStatus, probed: &Probed) -> serde_json::Value {
             "draining": server.member.draining,
             "disks": server.member.incarnations.0.iter().filter(|&&it| it != 0).count(),
             "failed_disks": probed.failed_disks.of(at.server),
+            "scrub": progress::scrub_json(probed.scrubs.get(&at.server).copied()),
             "voter": voters.clone().any(|seat| seat.server == at.server),
             "leader": status.leader == Some(at.server),
         })
@@ -268,6 +273,7 @@ fn to_json(status: &ClusterStatus, probed: &Probed) -> serde_json::Value {
         "space": ClusterSpace::of(status).to_json(),
         "pending_claims": status.pending_claims,
         "custody": custody::to_json(&status.custody),
+        "progress": progress::to_json(&progress::jobs(status, probed)),
         "healing": {
             "surveyed": surveyed,
             "short_of_copies": none + one + two,

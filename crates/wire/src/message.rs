@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Admission, Branch, Chunk, ChunkId, Claims, Cursor, CustodyStatus, FollowPage, Founding,
-    Location, LogPosition, MapUpdate, Member, Outcome, Receipt, Record, RecoveryReply,
+    Admission, Advance, Branch, Chunk, ChunkId, Claims, Cursor, CustodyStatus, FollowPage,
+    Founding, Location, LogPosition, MapUpdate, Member, Outcome, Receipt, Record, RecoveryReply,
     RecoveryRequest, Refusal, Registration, Retirable, RetiredPage, Retirement, Run, RunPage, Seat,
     ServerId, ServerProgress, ServerSites, Session, Site, Space, Suspects, Vitals,
 };
@@ -369,6 +369,20 @@ pub struct Healing {
     /// Copies rebuilt or moved since the founding.
     pub rebuilt: u64,
     pub balance: Balance,
+    pub advances: Advances,
+}
+
+/// The jobs that are under way, counted from this leader's first look at each.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Advances {
+    /// In copies.
+    pub rebuilding: Option<Advance>,
+    /// In chunks.
+    pub draining: Option<Advance>,
+    /// In copies that move to other racks.
+    pub spreading: Option<Advance>,
+    /// In bytes.
+    pub levelling: Option<Advance>,
 }
 
 /// What is left to move among the copies of whole chunks.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Equipment, Refusal, ServerId, Session, Space};
+use crate::{Advance, Equipment, Refusal, ServerId, Session, Space};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vitals {
@@ -34,6 +34,8 @@ pub struct Vitals {
     pub held_bytes: u64,
     pub copies_in_progress: u64,
     pub damage_found: u64,
+    /// The walk that is verifying its copies, in bytes. What is left is an estimate.
+    pub scrub: Option<Advance>,
     /// Chunk bytes handed to readers and to rebuilding servers, since the server started.
     pub served_bytes: u64,
     pub ingest: Ingest,

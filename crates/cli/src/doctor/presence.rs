@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use chunkcast_client::{Client, ClusterStatus, ServerId};
 use chunkcast_net::{ClusterFile, Fabric};
-use chunkcast_wire::{Location, Subgroup};
+use chunkcast_wire::{Advance, Location, Subgroup, Vitals};
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use tokio::task::JoinSet;
 
@@ -27,22 +27,29 @@ const HELPERS: usize = 3;
 /// Each takes a handshake, so `status` opens streams to no more servers, and `doctor` to no more at once.
 const MAX_STREAMS: usize = 32;
 
-/// What the probes found wrong.
-#[derive(Default, PartialEq)]
+/// What the servers themselves have shown.
+#[derive(Default)]
 pub struct Probed {
     /// Between servers that are up, or between them and this machine.
     pub network_faults: Vec<String>,
     pub failed_disks: FailedDisks,
+    pub scrubs: BTreeMap<ServerId, Advance>,
     /// All findings, with their remedies.
     pub notes: Vec<String>,
+}
+
+impl Probed {
+    fn of(vitals: &BTreeMap<ServerId, Vitals>) -> Probed {
+        let scrubs = vitals.iter().filter_map(|(&server, it)| Some((server, it.scrub?))).collect();
+        Probed { failed_disks: FailedDisks::new(vitals.values()), scrubs, ..Probed::default() }
+    }
 }
 
 /// For a cluster that is not healthy anyway, so that nothing needs confirming.
 pub fn ask_for_failed_disks(examiner: &mut Examiner, status: &ClusterStatus) -> Probed {
     let up = status.servers.iter().filter(|it| it.up);
     let targets = Vec::from_iter(up.map(|it| Target::server(it.member.location)));
-    let failed_disks = FailedDisks::new(examiner.ask(&targets, 0, BRISK).vitals.values());
-    Probed { failed_disks, ..Probed::default() }
+    Probed::of(&examiner.ask(&targets, 0, BRISK).vitals)
 }
 
 /// Takes a server for down unless it answers now, in the session that the log has registered. If all
@@ -75,8 +82,8 @@ pub fn confirm_servers(
     let findings = [network::servers(&direct), reads].into_iter().chain(fault.clone());
     Probed {
         network_faults: fault.into_iter().map(|it| it.found).collect(),
-        failed_disks: FailedDisks::new(direct.vitals.values()),
         notes: findings.filter(|it| it.grade == Grade::Failed).map(|it| it.to_string()).collect(),
+        ..Probed::of(&direct.vitals)
     }
 }
 

@@ -17,7 +17,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::space::ClusterSpace;
-use super::{probe, state, to_json};
+use super::{probe, progress, state, to_json};
 use crate::connection::Connection;
 use crate::doctor::Probed;
 use crate::examiner::{Examiner, Persistence, Target};
@@ -136,7 +136,7 @@ impl View {
         vitals: BTreeMap<ServerId, Vitals>,
         seconds: f64,
     ) {
-        if probed != self.probed {
+        if probed.notes != self.probed.notes {
             probed.notes.iter().for_each(output::note);
         }
         self.probed = probed;
@@ -199,7 +199,7 @@ impl View {
         let mut sheet = Sheet::default();
         sheet.gauge("cluster_has_leader", "Whether a leader answers", self.current().is_some());
         let Some(status) = self.current() else { return sheet.finish() };
-        let Healing { surveyed, short, to_move, rebuilt, balance } = status.healing;
+        let Healing { surveyed, short, to_move, rebuilt, balance, .. } = status.healing;
         let count = |name| {
             (name, status.servers.iter().filter(|it| state(status, it) == name).count() as _)
         };
@@ -244,6 +244,9 @@ impl View {
             "To move from full servers to emptier ones",
             to_level,
         );
+        let jobs = progress::jobs(status, &self.probed).into_iter();
+        let times = jobs.filter_map(|job| Some((job.name, job.advance?.seconds_left?)));
+        sheet.gauges("cluster_seconds_left", "Of each job that advances", "job", times);
         sheet.counter("cluster_rebuilt_copies", "Copies rebuilt or moved", rebuilt);
         sheet.finish()
     }

@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use chunkcast_store::{Copy, Job};
-use chunkcast_wire::{Chunk, Time};
+use chunkcast_wire::{Advance, AdvanceMeter, Chunk, Space, Time};
 
 use super::copies::{Copies, Want};
 use super::jobs::{Jobs, Purpose};
@@ -109,6 +109,10 @@ struct Walk {
     open: Vec<Chunk>,
     /// Found to have no valid receipt. No further copy is looked up while there are any.
     lacking: VecDeque<Chunk>,
+    verified_bytes: u64,
+    /// The least that the disks have held during the walk.
+    total_bytes: u64,
+    meter: AdvanceMeter,
 }
 
 impl Scrubber {
@@ -132,6 +136,18 @@ impl Scrubber {
     /// The reason of the walk under way.
     pub fn scrub_reason(&self) -> Option<ScrubReason> {
         self.walk.as_ref().map(|walk| walk.scrub_reason)
+    }
+
+    pub fn advance(&self) -> Option<Advance> {
+        self.walk.as_ref()?.meter.read()
+    }
+
+    pub fn on_tick(&mut self, now: Time, space: Option<Space>) {
+        let walk = self.walk.as_mut().filter(|walk| walk.scrub_reason != ScrubReason::Receipts);
+        let Some((walk, space)) = walk.zip(space) else { return };
+        walk.total_bytes =
+            walk.total_bytes.min(space.capacity_bytes.saturating_sub(space.free_bytes));
+        walk.meter.observe(now, walk.total_bytes.saturating_sub(walk.verified_bytes).max(1));
     }
 
     /// Asks for a whole walk that begins after now. Returns the least number that it can have.
@@ -264,6 +280,7 @@ impl Scrubber {
             self.pace.charge(now, charge, rate.max(timely));
             walk.open.push(chunk.clone());
             self.cursor = Some(chunk.clone());
+            walk.verified_bytes += u64::from(chunk.size);
             copies.want(chunk, want, jobs);
         }
         if walk.page.is_empty() && !walk.listed_all {
@@ -325,6 +342,9 @@ impl Scrubber {
             listed_all: false,
             open,
             lacking: VecDeque::new(),
+            verified_bytes: 0,
+            total_bytes: u64::MAX,
+            meter: AdvanceMeter::default(),
         });
     }
 }
@@ -415,6 +435,28 @@ mod tests {
         };
         assert!((490..510).contains(&verified_after(10)));
         assert_eq!(verified_after(21), 1000);
+    }
+
+    #[test]
+    fn a_walk_tells_its_time_left_whatever_is_written_meanwhile() {
+        let (copies, jobs) = (&mut Copies::default(), &mut Jobs::default());
+        let rates =
+            Rates { routine_bytes_per_s: 1, timely_bytes_per_s: 0, urgent_bytes_per_s: 1 << 20 };
+        let mut scrubber = Scrubber::new(Time::ZERO, None);
+        scrubber.request(ScrubReason::Urgent);
+        scrubber.poll(Time::ZERO, rates, copies, jobs);
+        let copy =
+            |n| Copy { chunk: Chunk { size: 1 << 20, ..chunk(n) }, noted: Some(placement()) };
+        scrubber.on_listed(Some((0..200).map(copy).collect()));
+        for second in 0..=50 {
+            let now = Time::ZERO + Duration::from_secs(second);
+            let space = Space { capacity_bytes: (200 + second) << 20, ..Space::default() };
+            scrubber.on_tick(now, Some(space));
+            scrubber.poll(now, rates, copies, jobs);
+            scrubber.walk.as_mut().unwrap().open.clear();
+        }
+        let expected = Advance { done: 50 << 20, left: 150 << 20, seconds_left: Some(150) };
+        assert_eq!(scrubber.advance(), Some(expected));
     }
 
     #[test]

@@ -40,6 +40,7 @@ impl ServerCore {
             held_bytes: self.data_path.held_bytes() as u64,
             copies_in_progress: self.copies.len() as u64,
             damage_found: self.copies.damage_found,
+            scrub: self.healing.scrubber.advance(),
             served_bytes: self.data_path.served_bytes(),
             ingest: self.data_path.ingest(),
         }

@@ -14,7 +14,8 @@ use balancer::Balancer;
 pub(crate) use balancer::{Servers, SweepSlice, Swept};
 use chunkcast_placement::{Command, Condition, Entry, Records};
 use chunkcast_wire::{
-    ChunkId, ClusterMap, Healing, Record, RecoveryStage, Retirable, ServerId, Time,
+    AdvanceMeter, Advances, ChunkId, ClusterMap, Healing, Record, RecoveryStage, Retirable,
+    ServerId, Time,
 };
 use repair_tasks::{Choice, RepairTasks};
 
@@ -43,6 +44,8 @@ pub(crate) struct Healer {
     balancer: Balancer,
     repair_tasks: RepairTasks,
     next_round: Time,
+    /// In the order of the fields of [`Advances`].
+    meters: [AdvanceMeter; 4],
 }
 
 impl Healer {
@@ -51,12 +54,29 @@ impl Healer {
             balancer: Balancer::new(term),
             repair_tasks: RepairTasks::default(),
             next_round: Time::ZERO,
+            meters: Default::default(),
         }
     }
 
     pub fn report(&self, survey: &Survey, applier: &Applier) -> Healing {
         let balance = self.balancer.report(applier.state_machine.map());
-        Healing { balance, ..survey.report(applier) }
+        let [rebuilding, draining, spreading, levelling] = self.meters.map(|it| it.read());
+        let advances = Advances { rebuilding, draining, spreading, levelling };
+        Healing { balance, advances, ..survey.report(applier) }
+    }
+
+    pub fn measure(&mut self, now: Time, survey: &Survey, applier: &Applier) {
+        let Healing { surveyed, short: [_, one, two], to_move, balance, .. } =
+            self.report(survey, applier);
+        let left = [
+            surveyed.then_some(2 * one + two),
+            surveyed.then_some(to_move),
+            balance.counted.then_some(2 * balance.in_one_rack + balance.in_two_racks),
+            Some(balance.bytes_to_level),
+        ];
+        for (meter, left) in self.meters.iter_mut().zip(left) {
+            left.into_iter().for_each(|left| meter.observe(now, left));
+        }
     }
 
     pub fn on_changed(&mut self, now: Time, id: &ChunkId, entry: &Entry, map: &ClusterMap) {

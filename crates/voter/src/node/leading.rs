@@ -53,6 +53,7 @@ impl VoterCore {
             leader.tick(now, state_machine, &mut self.replica, certificates, &has_room, &short);
         }
         leader.healer.tick(now, &mut self.survey.backlog);
+        leader.healer.measure(now, &self.survey, &self.applier);
         self.survey.rotate();
         let (seats, majority) = (&state_machine.map().seats, self.replica.seats().majority());
         self.headroom.judge(now, self.config.me, seats, majority, &self.replica.peers());

@@ -79,6 +79,32 @@ fn nothing_moves_while_a_holder_is_silent_and_its_copy_is_rebuilt_first() {
 }
 
 #[test]
+fn each_job_shows_what_is_done_and_what_is_left_until_it_ends() {
+    let mut cluster = start(18, 5);
+    set_following(&mut cluster, false);
+    cluster.write(0..10, &[6, 7, 8]);
+    cluster.write(10..30, &[12, 13, 14]);
+    cluster.write(30..45, &[5, 11, 17]);
+    cluster.kill(8);
+    assert_eq!(
+        cluster.ask(0, Request::Drain { server: ServerId(14), draining: true }),
+        Reply::Done
+    );
+    let figures = |status: &ClusterStatus| {
+        let Advances { rebuilding, draining, spreading, .. } = status.healing.advances;
+        [rebuilding, draining, spreading]
+            .map(|it| it.map(|it| (it.done, it.left, it.seconds_left.is_some())))
+    };
+    let untouched = [10, 20, 30].map(|left| Some((0, left, false)));
+    cluster.until_status("the counts", |it| figures(it) == untouched);
+    (6..12).for_each(|number| cluster.connection(9).claim(chunk(number), ClaimKind::Holds));
+    let begun = [(4, 6, true), (2, 18, true), (0, 30, false)].map(Some);
+    cluster.until_status("the first steps", |it| figures(it) == begun);
+    set_following(&mut cluster, true);
+    cluster.until_status("the end", |it| it.healing.advances == Advances::default());
+}
+
+#[test]
 fn a_run_that_is_retired_during_a_pass_is_moved_no_more() {
     let mut cluster = start(18, 4);
     cluster.write(0..2000, &[4, 10, 17]);
