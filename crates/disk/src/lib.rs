@@ -114,6 +114,8 @@ pub trait File: Send + Sync {
     fn used_bytes(&self) -> io::Result<u64>;
     /// Reserves space up to `size`, where the file system allows. New space reads as zeros.
     fn allocate(&self, size: u64) -> io::Result<()>;
+    /// Gives back the space beyond `size`, if there is any. A power cut before the next sync may undo it.
+    fn truncate(&self, size: u64) -> io::Result<()>;
 }
 
 /// Keys to set, or with `None` to remove. No key is empty.

@@ -102,6 +102,11 @@ impl File for Sink {
         self.size()
     }
 
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.size.fetch_min(size, Relaxed);
+        Ok(())
+    }
+
     fn allocate(&self, size: u64) -> io::Result<()> {
         self.size.fetch_max(size, Relaxed);
         Ok(())

@@ -118,6 +118,14 @@ impl File for FaultyFile {
         self.inner.used_bytes()
     }
 
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        lock(&self.node.held).retain_mut(|held| {
+            held.len = held.len.min(size.saturating_sub(held.offset));
+            held.len > 0
+        });
+        self.inner.truncate(size)
+    }
+
     fn allocate(&self, size: u64) -> io::Result<()> {
         self.check_room(size)?;
         self.inner.allocate(size)

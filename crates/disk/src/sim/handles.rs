@@ -94,6 +94,13 @@ impl File for SimFile {
         Ok(state.contents.inodes[&self.inode].used_bytes())
     }
 
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        let mut state = self.disk.state();
+        state.begin_change(self.process)?;
+        state.inode(self.inode).truncate(size);
+        Ok(())
+    }
+
     fn allocate(&self, size: u64) -> io::Result<()> {
         let mut state = self.disk.state();
         state.begin_change(self.process)?;

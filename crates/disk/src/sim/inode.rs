@@ -51,6 +51,14 @@ impl Inode {
         self.size = self.size.max(size);
     }
 
+    /// It is durable at once, which is the worse case for whoever still needed the rest.
+    pub fn truncate(&mut self, size: u64) {
+        self.shrink(size.min(self.size));
+        self.synced_size = self.synced_size.min(size);
+        self.unsynced.split_off(&size.div_ceil(BLOCK));
+        self.abandoned.split_off(&size.div_ceil(BLOCK));
+    }
+
     pub fn read(&self, offset: u64, buffer: &mut [u8]) {
         for (number, within, part) in pieces(offset, buffer.len()) {
             match self.blocks.get(&number) {

@@ -164,6 +164,11 @@ impl SimDisk {
         there
     }
 
+    pub fn is_open(&self, name: &str) -> bool {
+        let state = self.state();
+        state.contents.names.get(name).is_some_and(|inode| state.handles.contains_key(inode))
+    }
+
     pub fn counters(&self) -> Counters {
         self.state().counters
     }

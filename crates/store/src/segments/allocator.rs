@@ -17,7 +17,7 @@ use chunkcast_disk::File;
 use chunkcast_wire::Chunk;
 use chunkcast_wire::plant::{Flaw, planted};
 
-use super::{Budget, Pin, Writer};
+use super::{Budget, IDLE_TICKS, Pin, Writer};
 use crate::BLOCK;
 use crate::record::{SegmentId, end_after, shared_directory};
 
@@ -36,6 +36,8 @@ pub(super) struct OpenSegment {
     pub pin: Pin,
     pub end: u64,
     writes: u64,
+    /// How often the store has been measured since the last write.
+    idle_ticks: u32,
     directory: String,
     /// What compaction has packed stays apart from new writes, whose padding would have it moved again.
     writer: Writer,
@@ -134,7 +136,7 @@ impl Allocator {
 
         let files_before = self.files.len();
         let segment = self.choose(directory, writer, budget.max_open_segments, allowance, &fits)?;
-        let segment = OpenSegment { directory: directory.into(), writer, ..segment };
+        let segment = OpenSegment { directory: directory.into(), writer, idle_ticks: 0, ..segment };
         self.busy += 1;
 
         let size = self.size(segment.id.file);
@@ -207,6 +209,7 @@ impl Allocator {
             pin,
             end: 0,
             writes: 0,
+            idle_ticks: 0,
             directory: String::new(),
             writer: Writer::Ingest,
         })
@@ -238,6 +241,28 @@ impl Allocator {
 
     pub fn close_idle_files(&mut self) {
         self.idle.iter_mut().for_each(|open| open.file = None);
+    }
+
+    pub fn on_tick(&mut self) {
+        for open in &mut self.idle {
+            open.idle_ticks = open.idle_ticks.saturating_add(1);
+            open.file.take_if(|_| open.idle_ticks >= IDLE_TICKS);
+        }
+    }
+
+    /// Keeps writers from the open segment in `file`, if it has had none for a while.
+    pub fn take_idle(&mut self, file: u32) -> Option<OpenSegment> {
+        let is_it = |open: &OpenSegment| open.id.file == file && open.idle_ticks >= IDLE_TICKS;
+        let place = self.idle.iter().position(is_it)?;
+        self.busy += 1;
+        Some(self.idle.remove(place))
+    }
+
+    /// Undoes [`Allocator::take_idle`].
+    pub fn put_back_idle(&mut self, segment: OpenSegment) {
+        self.busy -= 1;
+        let place = self.idle.partition_point(|open| open.idle_ticks > segment.idle_ticks);
+        self.idle.insert(place, segment);
     }
 
     /// Ends a grant whose write failed. Nothing is appended after a failed write.
@@ -308,7 +333,7 @@ impl Allocator {
         self.files.get(&file).map_or(0, |info| info.size)
     }
 
-    fn set_size(&mut self, file: u32, size: u64) {
+    pub fn set_size(&mut self, file: u32, size: u64) {
         let info = self.files.get_mut(&file).expect("a granted file is not deleted");
         self.total_bytes = self.total_bytes - info.size + size;
         info.size = size;

@@ -38,6 +38,9 @@ use crate::{BLOCK, Meter, StoreConfig, lock};
 /// are written together instead, and give up being freed without compaction.
 const MAX_SMALL_STREAMS: usize = 8;
 
+/// A file is idle once the store has been measured so often since its last use, which takes 2 s.
+const IDLE_TICKS: u32 = 8;
+
 /// Starts the name of every file that holds chunks' bytes, and of no other.
 pub const SEGMENT_PREFIX: &str = "segment-";
 
@@ -92,18 +95,25 @@ pub(crate) struct Appended {
     pub error: Option<io::Error>,
 }
 
+struct Reader {
+    number: u32,
+    file: Arc<dyn File>,
+    idle_ticks: u32,
+}
+
 pub(crate) struct Segments {
     disk: Arc<dyn Disk>,
     config: StoreConfig,
     meter: Meter,
     buffers: Buffers,
     allocator: Arc<Mutex<Allocator>>,
-    readers: Mutex<VecDeque<(u32, Arc<dyn File>)>>,
+    readers: Mutex<VecDeque<Reader>>,
     index_bytes: AtomicU64,
     /// The largest chunk that found no room since [`Segments::take_surplus_file`] last looked.
     refused_bytes: AtomicU64,
     /// The same since [`Segments::is_still_refusing`] last found room.
     wanted_bytes: AtomicU64,
+    ticks: AtomicU64,
 }
 
 impl Segments {
@@ -133,6 +143,7 @@ impl Segments {
             index_bytes: AtomicU64::new(0),
             refused_bytes: AtomicU64::new(0),
             wanted_bytes: AtomicU64::new(0),
+            ticks: AtomicU64::new(0),
         })
     }
 
@@ -280,7 +291,13 @@ impl Segments {
         let file = match &segment.file {
             Some(file) => file,
             None => {
-                segment.file.insert(self.disk.open(&file_name(segment.id.file), Access::Direct)?)
+                let name = file_name(segment.id.file);
+                let file = self.disk.open(&name, Access::Direct)?;
+                // Writing on would hide the loss.
+                if segment.end > 0 && file.size()? < segment.end {
+                    return Err(io::Error::other(format!("{name} was removed or cut short")));
+                }
+                segment.file.insert(file)
             }
         };
         if grant.is_new_file {
@@ -301,15 +318,16 @@ impl Segments {
 
     fn reader(&self, number: u32) -> io::Result<Arc<dyn File>> {
         let mut readers = lock(&self.readers);
-        if let Some((_, file)) = readers.iter().find(|(open, _)| *open == number) {
-            return Ok(file.clone());
+        if let Some(reader) = readers.iter_mut().find(|reader| reader.number == number) {
+            reader.idle_ticks = 0;
+            return Ok(reader.file.clone());
         }
         if !lock(&self.allocator).contains(number) {
             return Err(io::ErrorKind::NotFound.into());
         }
         let file = self.disk.open_read_only(&file_name(number), Access::Direct)?;
         readers.truncate((self.config.open_files / 8).saturating_sub(1));
-        readers.push_front((number, file.clone()));
+        readers.push_front(Reader { number, file: file.clone(), idle_ticks: 0 });
         Ok(file)
     }
 
@@ -317,6 +335,41 @@ impl Segments {
     pub fn close_idle_files(&self) {
         lock(&self.readers).clear();
         lock(&self.allocator).close_idle_files();
+    }
+
+    /// Closes the files that have become idle, so that descriptors follow the load and not the store's age.
+    pub fn on_tick(&self) {
+        // A reader has the lock while it opens a file, and no measurement should wait for that.
+        if let Ok(mut readers) = self.readers.try_lock() {
+            readers.iter_mut().for_each(|reader| reader.idle_ticks += 1);
+            readers.retain(|reader| reader.idle_ticks < IDLE_TICKS);
+        }
+        lock(&self.allocator).on_tick();
+        self.ticks.fetch_add(1, Relaxed);
+    }
+
+    /// Rises each time that files in use could have become idle.
+    pub fn idle_periods(&self) -> u64 {
+        self.ticks.load(Relaxed) / u64::from(IDLE_TICKS)
+    }
+
+    /// Gives back what follows the open segment in `file`, and says so, if it is idle. It stays open.
+    pub fn trim_open(&self, file: u32) -> io::Result<bool> {
+        let Some(segment) = lock(&self.allocator).take_idle(file) else { return Ok(false) };
+        let trimmed = self.trim(file, segment.end);
+        lock(&self.allocator).put_back_idle(segment);
+        trimmed.map(|()| true)
+    }
+
+    /// Gives back what follows `end`, in a file that nobody may write to.
+    pub fn trim(&self, file: u32, end: u64) -> io::Result<()> {
+        let size = end.next_multiple_of(BLOCK);
+        // Opening a file that has gone missing would make an empty one in its place.
+        if self.real_size(file)? > size {
+            self.disk.open(&file_name(file), Access::Direct)?.truncate(size)?;
+        }
+        lock(&self.allocator).set_size(file, size);
+        Ok(())
     }
 
     pub fn read(&self, extent: Extent) -> io::Result<Bytes> {
@@ -418,7 +471,7 @@ impl Segments {
     fn forget(&self, file: u32) {
         let mut readers = lock(&self.readers);
         lock(&self.allocator).forget(file);
-        readers.retain(|(open, _)| *open != file);
+        readers.retain(|reader| reader.number != file);
     }
 
     /// Deletes a closed file that holds no copy.

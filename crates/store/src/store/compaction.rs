@@ -39,6 +39,8 @@ pub(super) struct Compactor {
     /// What the free files took just after the last retirement, or after the store was opened. The
     /// next run is likely to need as much, so files beyond this are given back to the file system.
     pub reusable_bytes: Option<u64>,
+    /// The idle period in which no file was left to trim.
+    pub trimmed_at: u64,
 }
 
 /// Segments that could not be emptied, each with the count of copies that it had left. Such a copy

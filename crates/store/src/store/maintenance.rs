@@ -12,10 +12,13 @@ use super::compaction::Compactor;
 use super::{Change, Progress, Store};
 use crate::index::Occupancy;
 use crate::segments::{FileState, file_name};
-use crate::{Failure, journal, lock};
+use crate::{BLOCK, Failure, journal, lock};
 
 /// Writes of chunks wait once the index is this many checkpoints behind.
 const MAX_CHECKPOINTS_BEHIND: usize = 4;
+/// A store with no capacity of its own cuts off the unfilled ends of its files while they take more
+/// than this fraction of what is filled. A large store's never do.
+const MAX_UNFILLED_SHARE: u64 = 8;
 
 impl Store {
     fn is_behind(&self, checkpoints: usize) -> bool {
@@ -63,6 +66,7 @@ impl Store {
             },
             |store, _| store.checkpoint_if_due(),
             Store::delete_surplus_file,
+            Store::trim_a_file,
             Store::compact,
         ]
     }
@@ -191,6 +195,48 @@ impl Store {
         let surplus = self.segments.take_surplus_file(compactor.reusable_bytes.unwrap_or(u64::MAX));
         let surplus = surplus.map_err(|error| self.fail(error))?;
         surplus.map_or(Ok(false), |file| self.delete_file(file).map(|()| true))
+    }
+
+    /// A recycled file has the size of the largest segment that it ever held. Left so, every file
+    /// would in time take as much as the largest run.
+    fn trim_a_file(&self, compactor: &mut Compactor) -> Progress {
+        let period = self.segments.idle_periods();
+        let is_due = self.config.capacity_bytes.is_none() && compactor.trimmed_at < period;
+        let has_trimmed = is_due && self.trim_the_longest_end()?;
+        if !has_trimmed {
+            compactor.trimmed_at = period;
+        }
+        Ok(has_trimmed)
+    }
+
+    fn trim_the_longest_end(&self) -> Progress {
+        // In this order, because a copy is in the index before its pin goes.
+        let (survey, occupancies) = (self.segments.survey(), self.index.occupancies());
+        let (mut filled, mut ends) = (0, Vec::new());
+        for (file, (size, state)) in survey {
+            let Some(occupancy) = occupancies.get(&file).filter(|it| !it.is_dead) else { continue };
+            filled += occupancy.end;
+            let unfilled = match state {
+                FileState::Open { room } => room / BLOCK * BLOCK,
+                FileState::Closed => size.saturating_sub(occupancy.end.next_multiple_of(BLOCK)),
+                FileState::Busy | FileState::Free => 0,
+            };
+            ends.extend((unfilled > 0).then_some((unfilled, file, state, occupancy.end)));
+        }
+        if ends.iter().map(|(unfilled, ..)| unfilled).sum::<u64>() <= filled / MAX_UNFILLED_SHARE {
+            return Ok(false);
+        }
+        // After a failure the journal may name copies that the index has never seen.
+        self.check_writable()?;
+        ends.sort_by_key(|&(unfilled, ..)| std::cmp::Reverse(unfilled));
+        let trim = |(_, file, state, end)| {
+            let trimmed = match state {
+                FileState::Closed => self.segments.trim(file, end).map(|()| true),
+                _ => self.segments.trim_open(file),
+            };
+            trimmed.map_err(|error| tolerate(Err(error))) == Ok(true)
+        };
+        Ok(ends.into_iter().any(trim))
     }
 
     pub(super) fn delete_file(&self, file: u32) -> Result<(), Failure> {

@@ -243,6 +243,7 @@ impl Store {
                 if self.config.pulse.take() {
                     return Ok(Done::Advancing);
                 }
+                self.segments.on_tick();
                 self.check_some_files().map_err(|error| self.fail(error))?;
                 self.measure().map(Done::Measured).map_err(|error| self.fail(error))
             }

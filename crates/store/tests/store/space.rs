@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use chunkcast_disk::Disk;
+use chunkcast_disk::{Access, Disk};
 use chunkcast_store::audit;
 use chunkcast_wire::Space;
 
@@ -308,4 +308,36 @@ fn a_full_disk_that_has_retired_a_run_takes_a_new_incarnation_and_frees_no_later
         one(&store, Job::Measure).unwrap();
         assert_eq!((old.read(&store), new.read(&store)), (Err(Failure::Missing), Ok(false)));
     }
+}
+
+/// Runs of skewed sizes come and go, so each file is sooner or later filled by a large one.
+#[test]
+fn space_and_descriptors_do_not_grow_with_a_stores_age() {
+    let disk = SimDisk::new(0);
+    let config = StoreConfig { segment_bytes: 8 << 20, ..config() };
+    let (store, _) = Store::open(disk.shared(), config.clone()).unwrap();
+    let mut runs: VecDeque<Vec<Frame>> = VecDeque::new();
+    let segments = || disk.list().unwrap().into_iter().filter(|name| name.starts_with("seg"));
+    for run in 0..120 {
+        let frames = (0..if run % 7 == 0 { 20 } else { 2 }).map(|n| format!("{run}/{n}"));
+        runs.push_back(frames.map(|id| Frame::named(&id, 100_000)).collect());
+        store.run(runs[runs.len() - 1].iter().map(Frame::keep).collect());
+        if run >= 10 {
+            runs.pop_front();
+            one(&store, retire(&(run - 10).to_string())).unwrap();
+            // Its segment has been cut to size by now, and must grow again.
+            runs[0].push(Frame::named(&format!("{}/late", run - 9), 1000));
+            one(&store, runs[0][runs[0].len() - 1].keep()).unwrap();
+        }
+        runs.iter().for_each(|frames| assert_eq!(frames[0].read(&store), Ok(false)));
+        (0..8).for_each(|_| _ = space(&store));
+    }
+    assert_eq!(segments().filter(|name| disk.is_open(name)).count(), 0);
+    let live: u64 = runs.iter().flatten().map(|frame| u64::from(frame.chunk.size)).sum();
+    let size = |name: String| disk.open_read_only(&name, Access::Direct).unwrap().size().unwrap();
+    let taken: u64 = segments().map(size).sum();
+    assert!(taken < live * 7 / 4, "{taken} bytes for {live}");
+    disk.power_loss();
+    let (store, _) = Store::open(disk.shared(), config).unwrap();
+    runs.iter().flatten().for_each(|frame| assert_eq!(frame.read(&store), Ok(false)));
 }
