@@ -180,6 +180,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 
 ## Storage
 
+- [With no `disk_gb`, files and descriptors grew with a server's age](storage/bug-files-grow-with-age.md)
 - [A bad sector in a hint stopped the store from opening](storage/bug-66-bad-sector-in-a-hint.md)
 - [A chunk could stay on two disks of one server for good](storage/bug-68-duplicates-on-two-disks.md)
 - [A disk that failed and then hung held up its server's reads for ever](storage/bug-failed-disk-that-then-hangs.md)
