@@ -20,6 +20,7 @@ mod headroom;
 mod intake;
 mod leader;
 mod lookahead;
+mod mail;
 mod node;
 mod peers;
 mod queries;
