@@ -26,9 +26,9 @@ pub struct PeerMessage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Body {
     /// The leader draws a new `epoch` whenever the follower's boot changes, and counts only the
-    /// replies that echo it. With none, it only tells of a commit, and wants no reply.
+    /// replies that echo it.
     Append {
-        epoch: Option<u64>,
+        epoch: u64,
         after: Mark,
         entries: Vec<Entry>,
         commit: u64,

@@ -1,8 +1,6 @@
 //! How many claims a server may have waiting for the log.
 
-use std::time::Duration;
-
-use chunkcast_wire::{ClusterMap, Time, timeouts};
+use chunkcast_wire::{Time, timeouts};
 
 /// So many claims may always wait before writes are refused, so that an idle server can start.
 const MIN_WAITING: usize = 64;
@@ -54,31 +52,6 @@ impl ClaimWindow {
     /// The answers in the period before `period`, which is later than that of the last answer.
     fn recent_answers_before(&self, period: u64) -> usize {
         if period == self.period + 1 { self.answers_in_period } else { 0 }
-    }
-}
-
-/// Makes the claims of a large cluster share messages. With 600 servers each would travel alone.
-///
-/// As in Nagle's algorithm, a claim waits only behind others that have no answer yet.
-#[derive(Default)]
-pub struct ClaimPacer {
-    gap: Duration,
-    sent_at: Time,
-}
-
-impl ClaimPacer {
-    pub fn follow(&mut self, map: &ClusterMap) {
-        let servers_per_voter = map.members.len() / map.seats.len().max(1);
-        self.gap = timeouts::CLAIM_MESSAGE_GAP * servers_per_voter as u32;
-    }
-
-    pub fn on_sent(&mut self, now: Time) {
-        self.sent_at = now;
-    }
-
-    /// If claims behind unanswered ones must wait, until when.
-    pub fn holds_until(&self, now: Time) -> Option<Time> {
-        Some(self.sent_at + self.gap).filter(|&due_at| self.sent_at < now && now < due_at)
     }
 }
 

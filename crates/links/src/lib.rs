@@ -7,7 +7,7 @@ mod fetcher;
 mod map_seeker;
 
 pub use attachment::{Attachment, Heard, Quorum};
-pub use claim_window::{ClaimPacer, ClaimWindow};
+pub use claim_window::ClaimWindow;
 pub use fetcher::{Fetched, Fetcher};
 
 #[cfg(test)]

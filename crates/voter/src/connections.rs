@@ -7,10 +7,9 @@ use bytes::Bytes;
 use chunkcast_placement::{MapHistory, Notice, StateMachine};
 use chunkcast_wire::{
     Chunk, Founding, KeyFingerprint, LeaderStatus, LogPosition, MAX_PAGE_SITES, Message, NetOut,
-    Role, ServerId, ServerSites, Session, StreamId, Time, timeouts,
+    Outcome, Role, ServerId, ServerSites, Session, StreamId, Time, timeouts,
 };
 
-use crate::mail::{Mail, Owed};
 use crate::receipts::Receipts;
 use crate::voter_message::LogIdentity;
 
@@ -51,11 +50,12 @@ pub(crate) struct Connections {
     streams: BTreeMap<StreamId, Connection>,
     /// The active stream of each server that uses this voter.
     servers: BTreeMap<ServerId, StreamId>,
-    /// Their numbers' places are true. Most outcomes are for other voters' servers.
-    is_attached: Vec<bool>,
-    mail: Mail,
     /// Gathered during one turn, to leave as one message for each server.
+    outcomes: BTreeMap<ServerId, (Session, Vec<(u64, Outcome)>)>,
     replaced: BTreeMap<ServerId, Vec<Chunk>>,
+    /// These leave before the outcomes.
+    positions: BTreeMap<ServerId, Vec<LogPosition>>,
+    /// So do these.
     receipts: Receipts,
     /// The number of pings that each stream has sent during this turn.
     owed_pongs: BTreeMap<StreamId, usize>,
@@ -76,9 +76,9 @@ impl Connections {
         Connections {
             streams: BTreeMap::new(),
             servers: BTreeMap::new(),
-            is_attached: vec![false; 1 << u16::BITS],
-            mail: Mail::default(),
+            outcomes: BTreeMap::new(),
             replaced: BTreeMap::new(),
+            positions: BTreeMap::new(),
             receipts,
             owed_pongs: BTreeMap::new(),
             status: LeaderStatus::default(),
@@ -124,17 +124,8 @@ impl Connections {
     /// Returns the server that was using the stream, if one was.
     pub fn leave(&mut self, stream: StreamId) -> Option<ServerId> {
         let Role::Server(server) = self.streams.remove(&stream)?.role else { return None };
-        self.detach(server, stream).then_some(server)
-    }
-
-    /// Returns whether the server was using that stream.
-    fn detach(&mut self, server: ServerId, stream: StreamId) -> bool {
         let was_in_use = self.servers.get(&server) == Some(&stream);
-        if was_in_use {
-            self.servers.remove(&server);
-            self.is_attached[usize::from(server.0)] = false;
-        }
-        was_in_use
+        was_in_use.then(|| self.servers.remove(&server)).and(Some(server))
     }
 
     pub fn expel(&mut self, stream: StreamId, net: &mut NetOut) {
@@ -194,9 +185,8 @@ impl Connections {
         let Role::Server(server) = connection.role else { return };
         if connection.active {
             self.servers.insert(server, stream);
-            self.is_attached[usize::from(server.0)] = true;
-        } else {
-            self.detach(server, stream);
+        } else if self.servers.get(&server) == Some(&stream) {
+            self.servers.remove(&server);
         }
     }
 
@@ -244,7 +234,7 @@ impl Connections {
             && shown.told != state_machine.position()
         {
             shown.told = state_machine.position();
-            self.mail.to(server).positions = state_machine.positions_from(shown.position);
+            self.positions.insert(server, state_machine.positions_from(shown.position));
         }
     }
 
@@ -271,19 +261,17 @@ impl Connections {
     ) {
         match notice {
             Notice::Outcome { server, session, number, outcome } => {
-                if !self.is_attached[usize::from(server.0)] {
+                if !self.servers.contains_key(&server) {
                     return;
                 }
                 self.update_position(server, state_machine);
-                if self.mail.to(server).outcomes.as_ref().is_some_and(|(open, _)| *open != session)
-                {
-                    self.send_owed(server, net);
+                if self.outcomes.get(&server).is_some_and(|(open, _)| *open != session) {
+                    self.send_outcomes(server, net);
                 }
-                let owed = self.mail.to(server);
-                owed.outcomes.get_or_insert((session, Vec::new())).1.push((number, outcome));
+                let (_, gathered) = self.outcomes.entry(server).or_insert((session, Vec::new()));
+                gathered.push((number, outcome));
                 if let Some(chunk) = held {
-                    self.receipts.follow(state_machine.map());
-                    owed.held.push((number, chunk));
+                    self.receipts.owe(server, number, chunk, state_machine.map());
                 }
             }
             Notice::Admitted { server, nonce, admission } => {
@@ -307,35 +295,31 @@ impl Connections {
     }
 
     pub fn tell(&mut self, server: ServerId, message: Message, net: &mut NetOut) {
-        self.send_owed(server, net);
+        self.send_outcomes(server, net);
         if let Some(&stream) = self.servers.get(&server) {
             net.send(stream, message);
         }
     }
 
-    fn send_owed(&mut self, server: ServerId, net: &mut NetOut) {
-        let owed = Vec::from_iter(self.mail.take(server));
-        self.deliver(owed, net);
-    }
-
-    fn deliver(&mut self, mail: Vec<(ServerId, Owed)>, net: &mut NetOut) {
-        let lists = mail.iter().map(|(_, owed)| &owed.held[..]).filter(|held| !held.is_empty());
-        let mut branches = self.receipts.sign(&Vec::from_iter(lists)).into_iter();
-        for (server, Owed { positions, held, outcomes }) in mail {
-            let branch = if held.is_empty() { None } else { branches.next() };
-            let Some(&stream) = self.servers.get(&server) else { continue };
-            if !positions.is_empty() {
-                net.send(stream, Message::Positions(positions));
-            }
-            if let Some((branch, connection)) = branch.zip(self.streams.get_mut(&stream)) {
-                let voucher = self.receipts.voucher();
-                let is_new = connection.voucher.as_ref() != Some(voucher);
-                let voucher = is_new.then(|| connection.voucher.insert(voucher.clone()).clone());
-                net.send(stream, Message::Receipts { voucher, branches: vec![branch] });
-            }
-            if let Some((session, outcomes)) = outcomes {
-                net.send(stream, Message::Outcomes { session, outcomes });
-            }
+    fn send_outcomes(&mut self, server: ServerId, net: &mut NetOut) {
+        if let Some(positions) = self.positions.remove(&server).filter(|it| !it.is_empty())
+            && let Some(&stream) = self.servers.get(&server)
+        {
+            net.send(stream, Message::Positions(positions));
+        }
+        if let Some(branches) = self.receipts.take(server)
+            && let Some(&stream) = self.servers.get(&server)
+            && let Some(connection) = self.streams.get_mut(&stream)
+        {
+            let voucher =
+                Some(self.receipts.voucher()).filter(|&it| connection.voucher.as_ref() != Some(it));
+            connection.voucher = voucher.cloned().or(connection.voucher.take());
+            net.send(stream, Message::Receipts { voucher: voucher.cloned(), branches });
+        }
+        if let Some((session, outcomes)) = self.outcomes.remove(&server)
+            && let Some(&stream) = self.servers.get(&server)
+        {
+            net.send(stream, Message::Outcomes { session, outcomes });
         }
     }
 
@@ -412,9 +396,9 @@ impl Connections {
                     .for_each(|stream| self.update_map(stream, map_history, net));
             }
         }
-        let due = self.mail.take_due(now);
-        self.deliver(due, net);
-        wake = wake.min(self.mail.wake_at(now));
+        while let Some(&server) = self.outcomes.keys().chain(self.positions.keys()).next() {
+            self.send_outcomes(server, net);
+        }
         for (server, chunks) in std::mem::take(&mut self.replaced) {
             self.tell(server, Message::Replaced(chunks), net);
         }

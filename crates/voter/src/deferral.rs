@@ -5,10 +5,6 @@
 //! The third would often wait for the fsync of the second, too. So the leader holds back a batch that
 //! has only such early claims, until a command comes that somebody waits for.
 //!
-//! An entry costs the voters about as much as hashing several megabytes. So while large chunks are
-//! written side by side, their entries also keep a gap that grows with the chunks' size. A caller with
-//! one write in flight never meets it.
-//!
 //! This is a guess that affects only timing. A wrong guess, as for a rebuilt copy's single claim,
 //! costs [`CLAIM_DEFERRAL`] or less.
 
@@ -17,16 +13,12 @@ use std::time::Duration;
 
 use chunkcast_placement::Command;
 use chunkcast_wire::timeouts::{CLAIM_DEFERRAL, SMALL_CLAIM_DEFERRAL};
-use chunkcast_wire::{Chunk, Claim, ClaimKind, Digest, REPLICAS, Time};
+use chunkcast_wire::{Claim, ClaimKind, Digest, REPLICAS, Time};
 
 const LARGE_CHUNK_BYTES: u32 = 1 << 20;
 /// A larger batch shows a busy log, and is proposed without being decoded.
 const MAX_BATCH_BYTES: usize = 2 << 10;
 const MAX_REMEMBERED_CLAIMS: usize = 256;
-/// Between two entries, by the size of the smallest chunk in the second.
-const GAP_PER_MIB: Duration = Duration::from_micros(1500);
-/// Writes count as side by side for so long after a claim has come between those of another chunk.
-const OVERLAP_HOLDS: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(crate) struct Deferral {
@@ -35,9 +27,6 @@ pub(crate) struct Deferral {
     /// How much of the next batch has been looked at.
     inspected_bytes: usize,
     propose_at: Option<Time>,
-    /// When the last batch was due.
-    last_at: Time,
-    overlap_until: Time,
 }
 
 impl Deferral {
@@ -51,7 +40,7 @@ impl Deferral {
                         batch
                             .claims
                             .iter()
-                            .for_each(|claim| wait = wait.min(self.count_claim(now, claim)));
+                            .for_each(|claim| wait = wait.min(self.count_claim(claim)));
                     }
                     _ => wait = Duration::ZERO,
                 }
@@ -69,35 +58,27 @@ impl Deferral {
     /// Call when the batch has left the queue.
     pub fn start_next_batch(&mut self) {
         self.inspected_bytes = 0;
-        self.last_at = self.propose_at.take().unwrap_or(self.last_at);
+        self.propose_at = None;
     }
 
-    /// Returns how long the claim may wait.
-    fn count_claim(&mut self, now: Time, claim: &Claim) -> Duration {
-        let Chunk { digest, size, .. } = claim.chunk;
-        let earlier = self.recent_claims.iter().filter(|&&it| it == digest).count();
-        if (1..REPLICAS).contains(&earlier) && self.recent_claims.back() != Some(&digest) {
-            self.overlap_until = now + OVERLAP_HOLDS;
-        }
+    /// Returns how long the claim may wait, which is not at all unless it is too early to decide anything.
+    fn count_claim(&mut self, claim: &Claim) -> Duration {
         if self.recent_claims.len() == MAX_REMEMBERED_CLAIMS {
             self.recent_claims.pop_front();
         }
-        self.recent_claims.push_back(digest);
-        match (earlier + 1 < REPLICAS, size >= LARGE_CHUNK_BYTES) {
-            _ if claim.kind != ClaimKind::Holds => Duration::ZERO,
-            (true, true) => CLAIM_DEFERRAL,
-            (true, false) => SMALL_CLAIM_DEFERRAL,
-            (false, true) if now < self.overlap_until => {
-                self.last_at.min(now) + (GAP_PER_MIB * size / (1 << 20)).min(CLAIM_DEFERRAL) - now
-            }
-            (false, _) => Duration::ZERO,
+        self.recent_claims.push_back(claim.chunk.digest);
+        let claims = self.recent_claims.iter().filter(|&&digest| digest == claim.chunk.digest);
+        match claim.kind == ClaimKind::Holds && claims.count() < REPLICAS {
+            true if claim.chunk.size >= LARGE_CHUNK_BYTES => CLAIM_DEFERRAL,
+            true => SMALL_CLAIM_DEFERRAL,
+            false => Duration::ZERO,
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use chunkcast_wire::{ChunkId, Claims, Mark, ServerId};
+    use chunkcast_wire::{Chunk, ChunkId, Claims, Mark, ServerId};
 
     use super::*;
 
@@ -111,12 +92,8 @@ mod tests {
 
     /// Appends the commands to one batch, a millisecond apart. Returns how long it waits after each.
     fn waits_ms(deferral: &mut Deferral, commands: &[Command]) -> Vec<u128> {
-        waits_ms_after(CLAIM_DEFERRAL, deferral, commands)
-    }
-
-    fn waits_ms_after(pause: Duration, deferral: &mut Deferral, commands: &[Command]) -> Vec<u128> {
+        let (mut batch, mut now) = (Vec::new(), Time::ZERO);
         deferral.start_next_batch();
-        let (mut batch, mut now) = (Vec::new(), deferral.last_at + pause);
         let wait = |command: &Command| {
             now += Duration::from_millis(1);
             command.append_to(&mut batch);
@@ -131,18 +108,6 @@ mod tests {
         let claims = [1, 2, 1, 2, 1, 3].map(|content| claim(content, 4 << 20));
         assert_eq!(waits_ms(&mut deferral, &claims), [10, 9, 8, 7, 0, 0]);
         assert_eq!(waits_ms(&mut deferral, &[claim(2, 4 << 20)]), [0]);
-    }
-
-    #[test]
-    fn entries_keep_a_gap_only_while_large_writes_overlap() {
-        for (contents, wait_ms) in [([1, 1, 1, 2, 2], 0), ([1, 1, 2, 2, 1], 5)] {
-            let mut deferral = Deferral::default();
-            waits_ms(&mut deferral, &contents.map(|content| claim(content, 4 << 20)));
-            assert_eq!(
-                waits_ms_after(Duration::ZERO, &mut deferral, &[claim(2, 4 << 20)]),
-                [wait_ms]
-            );
-        }
     }
 
     #[test]

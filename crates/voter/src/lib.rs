@@ -20,7 +20,6 @@ mod headroom;
 mod intake;
 mod leader;
 mod lookahead;
-mod mail;
 mod node;
 mod peers;
 mod queries;

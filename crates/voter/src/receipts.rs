@@ -1,5 +1,6 @@
-//! Signing the commits that this voter tells its servers of, once for all that leave together.
+//! Signing the commits that this voter tells its servers of, once for all those of a turn.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -13,31 +14,40 @@ pub(crate) struct Receipts {
     /// The log and the version of the map from which the voucher was made.
     made_from: Option<(Founding, u64)>,
     voucher: Bytes,
+    /// Each with the number of the claim.
+    unsigned: BTreeMap<ServerId, Vec<(u64, Chunk)>>,
+    signed: BTreeMap<ServerId, Vec<Branch>>,
 }
 
 impl Receipts {
     pub fn new(me: ServerId, signer: Arc<dyn VoterCertificateSigner>) -> Receipts {
-        Receipts { me, signer, made_from: None, voucher: Bytes::new() }
+        let (voucher, unsigned, signed) = Default::default();
+        Receipts { me, signer, made_from: None, voucher, unsigned, signed }
     }
 
-    /// Call for each commit that will be signed.
-    pub fn follow(&mut self, map: &ClusterMap) {
+    pub fn owe(&mut self, server: ServerId, number: u64, chunk: Chunk, map: &ClusterMap) {
         let Some(founding) = map.founding else { return };
         if self.made_from.replace((founding, map.version)) != Some((founding, map.version)) {
             let voucher = Voucher::new(founding, self.me, &*self.signer, &map.voter_certificates);
             self.voucher = codec::encode(&voucher).into();
         }
+        self.unsigned.entry(server).or_default().push((number, chunk));
     }
 
     pub fn voucher(&self) -> &Bytes {
         &self.voucher
     }
 
-    /// A branch for each server's list of claims, all under one signature.
-    pub fn sign(&self, lists: &[&[(u64, Chunk)]]) -> Vec<Branch> {
-        match self.made_from.filter(|_| !lists.is_empty()) {
-            Some((founding, _)) => Branch::sign(lists.iter().copied(), founding, &*self.signer),
-            None => Vec::new(),
+    /// What is owed to `server`.
+    pub fn take(&mut self, server: ServerId) -> Option<Vec<Branch>> {
+        if let Some((founding, _)) = self.made_from.filter(|_| self.unsigned.contains_key(&server))
+        {
+            let owed = std::mem::take(&mut self.unsigned);
+            let branches = Branch::sign(owed.values().map(Vec::as_slice), founding, &*self.signer);
+            for (server, branch) in owed.into_keys().zip(branches) {
+                self.signed.entry(server).or_default().push(branch);
+            }
         }
+        self.signed.remove(&server)
     }
 }

@@ -15,7 +15,7 @@ use crate::counts::{Boot, Count};
 use crate::leader::progress::LagCause;
 use crate::snapshot::{Copied, Page};
 
-const VERSION: u8 = 8;
+const VERSION: u8 = 7;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum VoterMessage {

@@ -54,9 +54,6 @@ pub const ADMIN_ORDER: Duration = ms(2000);
 pub const CLAIM_DEFERRAL: Duration = ms(10);
 /// The same for a chunk under 1 MiB, which is stored so quickly that 10 ms would be most of its wait.
 pub const SMALL_CLAIM_DEFERRAL: Duration = ms(1);
-/// A voter and all its servers together exchange one message of claims, and one of outcomes, in this
-/// time at most. A message costs the voter as much as a dozen claims in it do.
-pub const CLAIM_MESSAGE_GAP: Duration = Duration::from_micros(60);
 /// Commands wait out an election, but not a partition: their senders have moved on by then.
 pub const HOLD_COMMANDS: Duration = ms(1000);
 

@@ -389,7 +389,7 @@ mod tests {
         let after = follower.0.log().last();
         let entry = Entry::from_raft(&raft::eraftpb::Entry { term: 2, ..Default::default() });
         let (mark, entries) = (follower.0.log().mark(after.index).unwrap(), vec![entry; 2]);
-        let append = Body::Append { epoch: Some(0), after: mark, entries, commit: after.index };
+        let append = Body::Append { epoch: 0, after: mark, entries, commit: after.index };
         exchange(&mut follower, Time::ZERO, &[from(3, 2, append)]);
 
         deposed.0.raft.become_follower(2, raft::INVALID_ID);

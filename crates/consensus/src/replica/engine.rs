@@ -5,7 +5,7 @@
 //! timers are ours, so its unseeded election timeout is never consulted.
 
 use raft::eraftpb::{self, ConfChangeSingle, ConfChangeType, ConfChangeV2, MessageType};
-use raft::{ProgressState, Raft, RaftState, StateRole};
+use raft::{Raft, RaftState, StateRole};
 
 use chunkcast_wire::SeatId;
 
@@ -24,11 +24,7 @@ pub(super) const MAX_APPENDS_IN_FLIGHT: usize = 1024;
 #[derive(Clone, Copy, Default)]
 pub(super) struct Echo {
     pub epoch: u64,
-    /// It was an append that wants no reply.
-    pub is_news: bool,
     pub round: u64,
-    /// An empty append that it causes is meant to find out whether others were lost.
-    pub probes: bool,
 }
 
 pub(super) fn start(me: SeatId, state: HardState, log: Log, from: &Position) -> Raft<RaftStore> {
@@ -164,8 +160,7 @@ impl Replica {
         }
     }
 
-    fn translate(&self, sent: &eraftpb::Message, echo: Echo) -> Option<Body> {
-        let Echo { epoch, is_news, round, probes } = echo;
+    fn translate(&self, sent: &eraftpb::Message, Echo { epoch, round }: Echo) -> Option<Body> {
         let contact = self.contacts.get(&SeatId(sent.to));
         let (index, commit) = (sent.index, sent.commit);
         let named = LogId { term: sent.log_term, index };
@@ -173,12 +168,9 @@ impl Replica {
         let own_commit = self.log().id(commit).unwrap_or_default();
         let ask = |kind| Body::AskVote { kind, last: named, commit: committed };
         let vote = |pre| Body::Vote { pre, granted: !sent.reject, commit: committed };
-        let is_streaming =
-            || self.raft.prs().get(sent.to).is_some_and(|it| it.state == ProgressState::Replicate);
-        let wants_reply = || probes || !sent.entries.is_empty() || !is_streaming();
         Some(match sent.msg_type {
             MessageType::MsgAppend => Body::Append {
-                epoch: wants_reply().then(|| contact.map_or(0, |contact| contact.epoch)),
+                epoch: contact.map_or(0, |contact| contact.epoch),
                 // raft-rs may have copied them before they had their digests.
                 after: self.log().mark(index)?,
                 entries: self
@@ -189,7 +181,6 @@ impl Replica {
                     .collect(),
                 commit,
             },
-            MessageType::MsgAppendResponse if is_news => return None,
             MessageType::MsgAppendResponse if sent.reject => {
                 let hint = LogId { term: sent.log_term, index: sent.reject_hint };
                 Body::AppendRefused { epoch, index, hint, commit: own_commit }

@@ -101,8 +101,7 @@ impl Replica {
                     let entries = entries.iter().zip(after.index + 1..);
                     append.entries = entries.map(|(entry, index)| entry.to_raft(index)).collect();
                 }
-                let (is_news, epoch) = (epoch.is_none(), epoch.unwrap_or(0));
-                self.step(append, Echo { epoch, is_news, ..Echo::default() });
+                self.step(append, Echo { epoch, round: 0 });
                 self.on_leader_heard(from);
             }
             Body::Heartbeat { round, commit, to_boot, in_touch_ns } => {
@@ -112,7 +111,7 @@ impl Replica {
                 if to_boot == Some(self.boot) && commit <= self.last_index() {
                     beat.commit = commit;
                 }
-                self.step(beat, Echo { round, ..Echo::default() });
+                self.step(beat, Echo { epoch: 0, round });
                 self.on_leader_heard(from);
                 // Another boot had another clock.
                 self.on_proof(from, in_touch_ns.filter(|_| to_boot == Some(self.boot)).map(Time));

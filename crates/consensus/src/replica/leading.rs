@@ -517,7 +517,7 @@ impl Replica {
             follower.probe_at = now + self.timing.heartbeat / 2;
             let mut reply = raft_message(MessageType::MsgHeartbeatResponse, from.seat, from.term);
             reply.commit = commit;
-            self.step(reply, Echo { probes: true, ..Echo::default() });
+            self.step(reply, Echo::default());
         }
     }
 

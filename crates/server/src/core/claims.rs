@@ -7,7 +7,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use chunkcast_links::{ClaimPacer, ClaimWindow};
+use chunkcast_links::ClaimWindow;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{Chunk, Claim, ClaimKind, DiskNumber, Outcome, SerialMap, Time, timeouts};
 
@@ -30,7 +30,6 @@ pub struct OpenClaims {
     /// Those that the log has counted, with the time at which to ask about each again.
     pending: SerialMap<(Open, Time)>,
     window: ClaimWindow,
-    pub pacer: ClaimPacer,
     last_number: u64,
     last_sent: u64,
 }
@@ -121,16 +120,9 @@ impl OpenClaims {
         }
     }
 
-    /// If claims wait for others to share their message, until when.
-    pub fn held_until(&self, now: Time) -> Option<Time> {
-        self.pacer
-            .holds_until(now)
-            .filter(|_| !self.unanswered.is_empty() && !self.unsent.is_empty())
-    }
-
     /// Takes the claims that the window lets out now, for as long as they are of one disk.
     pub fn take_batch(&mut self, now: Time) -> Option<(DiskNumber, Vec<Claim>)> {
-        let disk = self.unsent.first().filter(|_| self.held_until(now).is_none())?.1.disk;
+        let disk = self.unsent.first()?.1.disk;
         let limit = self.window.limit(now);
         let mut batch = Vec::new();
         while self.unanswered.len() < limit
@@ -140,7 +132,6 @@ impl OpenClaims {
             batch.push(Claim { number, chunk: open.chunk.clone(), kind: open.kind });
             self.unanswered.insert(number, (open, now));
             self.last_sent = number;
-            self.pacer.on_sent(now);
         }
         (!batch.is_empty()).then_some((disk, batch))
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use chunkcast_links::{Attachment, ClaimPacer, ClaimWindow, Heard};
+use chunkcast_links::{Attachment, ClaimWindow, Heard};
 use chunkcast_wire::{
     Admission, Chunk, Claim, ClaimKind, Claims, ClusterMap, Core, DiskState, Location, Mark,
     Message, NetOut, Outbox, Outcome, Registration, ServerId, ServerProgress, Session, StreamEvent,
@@ -32,9 +32,6 @@ pub struct Claimant {
     open: BTreeMap<u64, (Time, (u64, Chunk))>,
     last_number: u64,
     window: ClaimWindow,
-    pacer: ClaimPacer,
-    /// The highest number that has had any outcome, even a pending one.
-    last_answered: u64,
     overloaded: bool,
     outcomes: Vec<(u64, Outcome)>,
 }
@@ -51,8 +48,6 @@ impl Claimant {
             open: BTreeMap::new(),
             last_number: 0,
             window: ClaimWindow::default(),
-            pacer: ClaimPacer::default(),
-            last_answered: 0,
             overloaded: false,
             outcomes: Vec::new(),
         }
@@ -73,7 +68,6 @@ impl Claimant {
             Message::SessionEnded { session } => _ = self.session.take_if(|own| *own == session),
             Message::Outcomes { session, outcomes } if Some(session) == self.session => {
                 for (number, outcome) in outcomes {
-                    self.last_answered = self.last_answered.max(number);
                     if outcome != Outcome::Pending
                         && let Some((_, (dealt, _))) = self.open.remove(&number)
                     {
@@ -105,9 +99,6 @@ impl Claimant {
             let progress = ServerProgress { session, last_claim, ..ServerProgress::default() };
             net.send(route, Message::Progress(progress));
         }
-        if self.held_until(now).is_some() {
-            return;
-        }
         let (server, mark) = (self.registration.location.server, Mark { session, writes: 0 });
         let mut claims = Vec::new();
         while self.open.len() < self.window.limit(now)
@@ -119,14 +110,7 @@ impl Claimant {
         }
         if !claims.is_empty() {
             net.send(route, Message::Claims(Claims { server, session, disk: 0, mark, claims }));
-            self.pacer.follow(self.attachment.map());
-            self.pacer.on_sent(now);
         }
-    }
-
-    fn held_until(&self, now: Time) -> Option<Time> {
-        let waits = self.last_answered < self.last_number && !self.unsent.is_empty();
-        self.pacer.holds_until(now).filter(|_| waits)
     }
 }
 
@@ -155,7 +139,6 @@ impl Core for Claimant {
             let server = self.registration.location.server;
             out.effects.push(News { server, overloaded, outcomes });
         }
-        let wake = self.attachment.poll(now, !self.open.is_empty(), &mut out.net);
-        wake.min(self.held_until(now).unwrap_or(Time::NEVER))
+        self.attachment.poll(now, !self.open.is_empty(), &mut out.net)
     }
 }
