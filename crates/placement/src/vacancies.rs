@@ -43,7 +43,7 @@ impl Gap {
 
 #[derive(Default)]
 pub(crate) struct Vacancies {
-    /// In order of their ends.
+    /// In order, and none overlaps another.
     gaps: Vec<Gap>,
     /// By a hash of the run, where its last ID was found. That spares nearly every search.
     hints: Vec<Cell<u16>>,
@@ -74,17 +74,18 @@ impl Vacancies {
     }
 
     /// Returns whether the others were forgotten to make room.
-    pub fn add(&mut self, Gap { start, end }: Gap) -> bool {
+    pub fn add(&mut self, mut new: Gap) -> bool {
         let is_full = self.gaps.len() == MAX_GAPS;
         if is_full {
             self.gaps.clear();
         }
         self.hints.resize(1 << HINT_BITS, Cell::new(0));
-        match self.gaps.binary_search_by(|gap| gap.end.cmp(&end)) {
-            Ok(place) if start < self.gaps[place].start => self.gaps[place].start = start,
-            Ok(_) => {}
-            Err(place) => self.gaps.insert(place, Gap { start, end }),
+        let first = self.gaps.partition_point(|gap| &gap.end[..] <= new.start.as_str().as_bytes());
+        let after = self.gaps.partition_point(|gap| gap.start.as_str().as_bytes() < &new.end[..]);
+        for old in self.gaps.drain(first..after) {
+            new = Gap { start: new.start.min(old.start), end: new.end.max(old.end) };
         }
+        self.gaps.insert(first, new);
         is_full
     }
 
@@ -96,5 +97,25 @@ impl Vacancies {
                 *start = ChunkId::new(last).expect("it came from an ID");
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A gap is not narrowed while the IDs in it are in memory, but a seek finds them in the table.
+    #[test]
+    fn a_new_gap_hides_no_part_of_those_that_it_overlaps() {
+        let (mut vacancies, id) = (Vacancies::default(), |name| ChunkId::new(name).unwrap());
+        for (start, end) in [("b", "h"), ("e", "f"), ("j", "l"), ("m", "p"), ("k", "n"), ("p", "r")]
+        {
+            assert!(!vacancies.add(Gap { start: id(start), end: end.into() }));
+        }
+        let names = "r q p o n m l k j i h g f e d c b a".split(' ').rev();
+        assert_eq!(
+            String::from_iter(names.filter(|name| vacancies.covers(&id(name)))),
+            "cdefgklmnoq"
+        );
     }
 }
