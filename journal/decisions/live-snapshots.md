@@ -23,4 +23,4 @@ A checkpoint is about 70 bytes a chunk, against 200 in the log, and the receiver
 pages in flight and the last large write then took longer than the test's three seconds of log, and the voter was replaced only
 at the fourth attempt. Forwarding now goes on until the receiver has stored the last copied row.
 
-**What is left.** A new leader starts the copy again from the beginning. The measurements are in [journal/runs/log.md](../runs/log.md).
+**What is left.** A new leader started the copy again from the beginning, until [it learnt to go on](walks-that-outlast-a-leader.md). The measurements are in [journal/runs/log.md](../runs/log.md).
