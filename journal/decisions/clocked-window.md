@@ -9,8 +9,7 @@ uplink got 21%, and sent 21 bytes for each byte.
 ## The decision
 
 Each server keeps one window, moves it by the price of each packet, and clocks every transfer with it. [transfer.md](../../docs/internals/transfer.md#credit) has the
-rules, and the matrix has the table before and after. The rate controller and the trait that it stood behind are deleted.
-`git log --diff-filter=D -- crates/transfer/src/receiver/congestion` finds that commit.
+rules, and the matrix has the table before and after. The rate controller and the trait that it stood behind were deleted in 65557e75.
 
 With it went the rules that made up for having only two halves to choose from: three unicasts to idler ports, a stand-in for a half's slow port, and widening.
 In their place, any three members of a group have an address, in clusters small enough for that to stay under 1,000 addresses.
@@ -58,5 +57,5 @@ Narrowing a transfer on its way, random pauses and writes that a stalled server 
 ## What is left
 
 - Behind buffers of a dozen packets (cases 04 and 06), the window sends more bytes than the rate controller did, for more goodput. There, overflow and random loss look the same.
-- The sender still has several judges of a slow member, in `outbound.rs` and `write.rs`. Its load probe is asked only before long writes.
+- The sender still has several judges of a slow member, in `outbound/judge.rs` and `write/hedging.rs`. Its load probe is asked only before long writes.
 - Servers do not let their oldest transfers go first, so hundreds of writers all wait about equally long, and not in turn.
