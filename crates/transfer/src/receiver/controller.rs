@@ -61,6 +61,8 @@ const LEAST_TRIP_PACKETS: f64 = 4.0;
 /// The window stays within this factor of what the fastest writer uses. One that nobody fills, or that a
 /// writer ignores because it has left us out, says nothing about the path.
 const HEADROOM: f64 = 1.5;
+/// The longest bursts are then about 100 µs apart, which is what a wake-up takes.
+const FASTEST_EVEN_PACE: f64 = 600e6;
 /// While the path is calm, a grant also lasts this long at its pace. It then takes few statuses, and
 /// covers the hosts' stalls.
 const CALM_GRANT: f64 = 0.02;
@@ -311,6 +313,12 @@ impl Controller {
         self.paths.entry(writer).or_default()
     }
 
+    /// Whether the share should stay well clear of a writer's bursts. Hosts cannot keep a pace of
+    /// gigabytes a second evenly, so one that is near their mean rate would hold them back.
+    fn has_no_limit_in_sight(&self) -> bool {
+        self.is_starting || (self.price < CALM_PRICE / 2.0 && self.rate > FASTEST_EVEN_PACE)
+    }
+
     fn window_packets(&self) -> f64 {
         self.rate * self.round_trip / PACKET_BYTES
     }
@@ -330,7 +338,7 @@ impl Controller {
 
     /// A writer's rate is averaged over a few round trips, or a few packets if those take longer.
     fn use_memory(&self, now: Time) -> f64 {
-        let round_trip = if self.is_starting { NOISE / 2.0 } else { self.round_trip };
+        let round_trip = if self.has_no_limit_in_sight() { NOISE / 2.0 } else { self.round_trip };
         LEAST_TRIP_PACKETS * self.stretch(now) * round_trip.max(PACKET_BYTES / self.rate)
     }
 
@@ -391,7 +399,7 @@ impl Controller {
     fn pay(&mut self, now: Time, price: f64, packets: f64) {
         blend(&mut self.price, price, packets / MEMORY_PACKETS);
         let used = self.fastest_writer.at(now, self.use_memory(now));
-        let headroom = if self.is_starting { 2.0 * HEADROOM } else { HEADROOM };
+        let headroom = if self.has_no_limit_in_sight() { 2.0 * HEADROOM } else { HEADROOM };
         let (least, most) = (used / HEADROOM, headroom * used * self.stretch(now));
         let rate = if price > LOST_PRICE && self.price > 1.0 && self.rate > most {
             // On a full path, the part of the window that nobody uses goes quickly.

@@ -48,7 +48,7 @@ pub struct Path {
     packets: usize,
     /// The size of the pieces that the data's floor holds for, and when the last of them came.
     longest_piece: (usize, Time),
-    /// The latest burst, and how many microseconds its first packet queued.
+    /// The latest burst, and how many microseconds its quickest packet queued.
     burst: Option<(Stamp, i32)>,
     /// The seconds for which even the luckiest of the recent bursts queued.
     standing: f64,
@@ -60,7 +60,7 @@ pub struct Path {
 
 /// What one run shows of its path, in seconds.
 pub struct Delays {
-    /// Of the first packet of its burst. The others also wait for that one, which is no congestion.
+    /// Of the quickest packet of its burst. Packets also wait for each other, which is no congestion.
     pub queueing: f64,
     /// The part of that which all recent bursts had. An error in the floor ends up here.
     pub standing: f64,
@@ -134,10 +134,13 @@ impl Path {
             let weight = if seconds(late_us) < self.standing { 1.0 } else { 1.0 / STANDING_BURSTS };
             blend(&mut self.standing, seconds(late_us), weight);
         }
+        // Megabytes may share a stamp, and one late packet must not be held against them all.
+        let least_us = self.burst.map_or(late_us, |(_, least_us)| least_us.min(late_us));
+        self.burst = Some((run.stamp, least_us));
         let behind_us = self.control.0.map_or(0, |floor| mark.later_than(floor, skew).max(0));
         let crossing = seconds((behind_us - late_us).max(0));
         Delays {
-            queueing: seconds(self.burst.get_or_insert((run.stamp, late_us)).1),
+            queueing: seconds(least_us),
             standing: self.standing,
             doubt: (-(self.packets as f64) / FLOOR_PACKETS).exp(),
             behind_control: seconds(behind_us),

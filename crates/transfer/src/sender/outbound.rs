@@ -267,7 +267,8 @@ impl Outbound {
     pub fn burst_pieces(&self, shared: &Shared) -> u32 {
         let shares = self.paced().map(|member| shared.peers[member.server].share);
         let bytes = shares.fold(shared.token_bucket.rate(), f64::min) * BURST_SECONDS;
-        let window = self.clocking().filter_map(|member| member.flight.window).min();
+        let granting = self.clocking().filter(|member| member.heard_at.is_some());
+        let window = granting.filter_map(|member| member.flight.window).min();
         let bytes = bytes.min(window.unwrap_or(usize::MAX) as f64 / LEAST_BURSTS_PER_WINDOW);
         let piece_bytes = u32::from(shared.piece_bytes);
         let fitting = MOST_BURST_WIRE_BYTES / (piece_bytes + DATA_OVERHEAD_BYTES as u32);
