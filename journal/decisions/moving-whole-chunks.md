@@ -10,7 +10,7 @@ Both need what the rule did not allow: a claim that replaces a holder in good st
 
 ## Whose place the new copy takes
 
-These were compared by reasoning. Only the last was built.
+These were compared by reasoning. Only the last was built (80b38beb).
 
 | Option | Why not |
 |---|---|
@@ -48,10 +48,13 @@ Seats already moved to emptier racks after 30 s (`seats_spread_over_racks_again_
 | 500 chunks in one rack and 500 in two, with queues of 192 | 1,500 moves, the fewest possible, and no advice afterwards |
 | Simulator: one, two and three racks, under writes and reads | Exactly the moves needed; none with one rack |
 | Simulator: six full servers, and six more at 30 s | All twelve have room at 67 s, and take writes |
+| Simulator: 12 servers at 2.5 Gb/s take 480 MB/s, and 1.2 to 1.4 GB moves after a rack was full for 4 s; two seeds | No frame lost. The p99 wait is 55 and 59 ms before, 79 and 81 ms while copies move, and 73 and 81 ms in the run's last 2 s |
+| The outside check's `one-rack` and `growth-when-full`, each with a power cut during the moves; one run each | Every promise held |
 | The exhaustive model, with moves beside restarts, wipes, rollbacks, rot, fences and suspects | No move or good claim costs a sound copy |
 
 ## Left open
 
 - A rack much smaller than the other two draws a copy of every chunk, until it has 2% free.
 - A server gives up about 160 copies a second (arithmetic), because it confirms 64 freed copies a heartbeat. Levelling small chunks is therefore slow.
+- A retry may be acknowledged with a holder whose copy has just moved. The checker's *synced-when-acked* does not excuse that, though no seed has shown it.
 - Counts beyond the queues' 49,152 chunks are estimates until the next pass.

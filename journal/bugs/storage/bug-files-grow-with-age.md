@@ -18,13 +18,13 @@ Every store closes descriptors that have not been used for 2 s.
 
 `workloads/soak.toml` for 240 s on tmpfs, with six servers, no `disk_gb`, 40 chunks a second, and runs of 3 s of which four are kept. Live copies were 0.6 to 0.9 GiB.
 
-| | f7c1d65 | Now |
+| | f7c1d65 | With the fix |
 |---|---|---|
 | Segment files at 50 s and 240 s | 2,088 and 3,378 MiB | 1,228 and 1,207 MiB |
 | Times the live copies, in the last minute | 3.4 to 4.3, rising | 1.3 to 1.4 |
 | A server's descriptors for segments, at most | 29 | 9 |
 
-Just after a retirement it was 1.9 times, since that run's files are kept for the next. The cost of growing a trimmed file again was not measured.
+That run looked for ends to cut four times a second; cf81fa50 looks every 2 s. Just after a retirement it was 1.9 times, since that run's files are kept for the next. The cost of growing a trimmed file again was not measured.
 
 ## Test
 
