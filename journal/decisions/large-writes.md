@@ -51,3 +51,6 @@ and 0.44 and 0.47 without writing ahead. A copy needs three writes with a sync e
 
 In the last row, the last column always ran before the first, on colder memory. Commit `5067b8e6` has it, and `5d80480c` removes it: it gains an eighth at best, on a medium that keeps nothing.
 The store is 2 of 5.5 s/GB there, so even a free one would not double a rate that the cores bound.
+
+A second such machine confirmed the choices. On tmpfs, small pages gave 2,537 / 2,952 MB/s, huge ones 2,348 / 2,730, and eight threads 2,985 / 2,911.
+On its disk, three threads gave 1,041 / 689, eight 789 / 729, and no writing ahead 703 / 769. The code from before all lanes had a p99 of 2.4 and 1.7 times its median there.

@@ -42,4 +42,18 @@ On four Zen 5 cores the whole path cost 2.0 to 2.3 s/GB, so 8 GB/s takes 16 to 1
 
 One thread hashed a whole file, wrote it, and then waited for all of it to be synced. Since `5e5570fb` the parts' tasks pass the hash along, and the disk starts on each part at once.
 For 1 GiB on four busy cores that also ran the servers, `get` to tmpfs gave 940 / 856 / 854 MB/s before, 476 / 643 / 650 with lanes alone, and 1,009 / 1,105 / 1,184 with both.
-The one thread that writes to the page cache bounds it now, at 0.8 s/GB.
+The one thread that writes to the page cache bounds it there, at 0.8 s/GB.
+
+On the 32 cores without AVX-512, with the data path's other changes too:
+
+| MB/s | Before | After | With eight parts in flight, not four |
+|---|---|---|---|
+| Python's `get` of 4 MB: 16 threads; one | 949; 422 | 3,136; 396 | |
+| Python's `get` of 1 GiB | 476 / 477 | 642 / 662 | 875 / 875 |
+| `get` of 1 GiB to tmpfs | 989 / 998 | 1,010 / 1,023 | 1,514 / 1,462 |
+| The same to a disk | 824 / 888 | 1,112 / 1,049 | |
+| S3 GET of 1 GiB: one; four at once | 922; 1,564 | 1,034; 3,176 | 1,594; 4,324 |
+
+So with cores to spare, the four parts in flight bound one file first. Eight would cost the gateway five of the twelve downloads that fit its memory.
+
+**Unexplained:** there, Python's median for 8 kB rose from 669 µs to 934 / 924. On four busy cores, `bench` gave 1.15 / 1.20 / 1.50 ms before and 1.22 / 1.21 / 1.45 after.
