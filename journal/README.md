@@ -86,10 +86,22 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 
 ## Other decisions
 
+- [Batches follow the writer's rate](decisions/batches-follow-the-rate.md)
 - [CI's stages run side by side](decisions/parallel-ci.md)
+- [Copies that were signed together share a receipt](decisions/shared-receipts.md)
 - [Following a run of any age](decisions/following-any-run.md)
+- [Healing and scrubbing follow the hardware](decisions/healing-follows-the-hardware.md)
+- [Lanes for every writer, and the other ways in](decisions/lanes-for-every-writer.md)
+- [Moving the copies of whole chunks](decisions/moving-whole-chunks.md)
+- [No disk on the thread that commits](decisions/lookups-off-the-log.md)
+- [One clocked window in place of the rate controller](decisions/clocked-window.md)
+- [Receiving lanes, and what a byte costs a server](decisions/receiving-lanes.md)
 - [Runs, statuses and windows: what the data path and the transport agree on](decisions/runs-statuses-and-windows.md)
+- [Stream lanes](decisions/stream-lanes.md)
+- [Surveys and snapshots that outlast a leader](decisions/walks-that-outlast-a-leader.md)
 - [Telling a bucket from the gateway's name](decisions/s3-host-names.md)
+- [The log with 600 servers, and with few large chunks](decisions/log-with-many-servers.md)
+- [The store's share of a large write](decisions/large-writes.md)
 - [Timing one writer, one server or one reader](decisions/timing-one-part.md)
 - [Two empty or damaged voters need no operator](decisions/empty-and-damaged-voters.md)
 
@@ -97,10 +109,12 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 
 Measurements and checks of past commits.
 
+- [Are the edited fault tests as strict as before?](runs/edited-fault-tests.md)
 - [Checking the promises near and past capacity](runs/promises-under-load.md)
 - [Checks of the promises, up to fcecef5](runs/checks-up-to-fcecef5.md)
 - [Overload, as measured up to fcecef5](runs/overload.md)
 - [Performance](runs/performance.md)
+- [Power cuts with bad disks, and a log's first opening](runs/power-cuts-with-bad-disks.md)
 - [Runs of the outside check](runs/outside-check-runs.md)
 - [Runs on separate machines](runs/many-machines.md)
 - [Scale](runs/scale.md)

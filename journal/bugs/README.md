@@ -31,6 +31,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [Equally starved voters handed the lead over](consensus/bug-starved-voters-hand-over.md)
 - [Healing stopped while the voters were full](consensus/bug-09-no-healing-while-voters-full.md)
 - [Nothing noticed that the log had gone back](consensus/bug-03-the-log-went-back.md)
+- [One bad row in one voter's table stopped all writes after a power cut](consensus/bug-bad-row-stops-a-restart.md)
 - [One old disk lost an entry that was committed together with a promotion](consensus/bug-05-old-disk-at-a-promotion.md)
 - [Open: after a power cut, voters of two histories elect nobody](consensus/bug-two-histories-elect-nobody.md)
 - [The backlog of an outage went to the voters' machines, and cleared slowly](consensus/bug-backlog-starves-the-voters.md)
