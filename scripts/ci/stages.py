@@ -101,7 +101,9 @@ STAGES = [
     Stage(
         "outside-check",
         'CHUNKCAST_PYTHON="$VENV/python" scripts/outside-check/run --records "$LOGS/records" '
-        "crashes one-old-voter",
+        # No system can keep this rule when a cut overtakes the news of a commit. The proof is in
+        # journal/bugs/consensus/bug-unacknowledged-chunk-in-a-minority.md.
+        "--known-issue 'B10 holder-serves-committed' crashes one-old-voter",
         Load.CLUSTERS,
         needs=("release", "wheel"),
         # Its judge allows the cluster only seconds, under a load that fills several cores.
