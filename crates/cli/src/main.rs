@@ -15,6 +15,7 @@ mod local_files;
 mod lost_files;
 mod nodes;
 mod recover;
+mod resume;
 mod run_list;
 #[cfg(feature = "s3")]
 mod s3;
@@ -99,6 +100,8 @@ enum Command {
     Scrub(status::Scrub),
     /// Delete the copies that a server keeps although the log cannot explain them
     Discard(deleting::Discard),
+    /// After a power cut, go on without the servers that stay silent
+    Resume(resume::Resume),
     /// Found a working log again, after a majority of the voters is lost for good
     Recover(recover::Recover),
 
@@ -161,6 +164,7 @@ fn run(Arguments { connection, json, command }: Arguments) -> Result<()> {
         Command::Doctor(it) => it.run(&connection, json),
         Command::Drain(it) => it.run(&connection),
         Command::Scrub(it) => it.run(&connection),
+        Command::Resume(it) => it.run(&connection),
         Command::Recover(it) => it.run(&connection, json),
         Command::Discard(it) => it.run(&connection),
         Command::Configure(it) => it.run(),

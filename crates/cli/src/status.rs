@@ -201,8 +201,8 @@ fn summary(status: &ClusterStatus, probed: &Probed) -> String {
 fn waiting(status: &ClusterStatus) -> Option<String> {
     let awaited = Some(&status.awaited_voters).filter(|it| !it.is_empty()).map(output::list)?;
     Some(format!(
-        "for {awaited}: after `init`, a power cut or a restore every voter must answer, or an \
-         operator must vouch for the others' disks with `chunkcast server FILE --trust-disk`"
+        "for {awaited}: after `init`, a power cut or a restore more voters must answer. To \
+         vouch for the others' disks, run `chunkcast resume`, or start them with `--trust-disk`"
     ))
 }
 

@@ -23,9 +23,10 @@ pub enum Error {
     /// A kind of [`NoMajority`](Error::NoMajority) that may need an operator.
     #[error(
         "no-majority: most voters run, but after `init`, a power cut or a restore they must hear \
-         from every voter, as their disks may be old copies. `status` names the silent ones. \
+         from more voters, as their disks may be old copies. `status` names the silent ones. \
          Start any that is off; for one that runs, `doctor` says what is wrong. If \
-         they are gone and no voter's folder was restored, restart each running voter once with \
+         no voter's folder was restored, `chunkcast resume` goes on without them. So does starting \
+         each running voter once with \
          `chunkcast server FILE --trust-disk`"
     )]
     AwaitingVoters,

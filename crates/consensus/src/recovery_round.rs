@@ -44,6 +44,8 @@ pub(crate) struct RecoveryRound {
     heard: BTreeMap<SeatId, Time>,
     /// The voters' servers that have said that their folders are empty or damaged.
     emptied: BTreeSet<ServerId>,
+    /// Those that an operator has said to go on without.
+    excused: BTreeSet<ServerId>,
     fence: Fence,
 }
 
@@ -82,7 +84,7 @@ pub enum Basis {
 
 impl RecoveryRound {
     pub fn new(me: SeatId, nonce: u64, now: Time) -> RecoveryRound {
-        let (reports, heard, emptied) = Default::default();
+        let (reports, heard, emptied, excused) = Default::default();
         RecoveryRound {
             me,
             nonce,
@@ -91,6 +93,7 @@ impl RecoveryRound {
             reports,
             heard,
             emptied,
+            excused,
             fence: Fence::None,
         }
     }
@@ -142,6 +145,11 @@ impl RecoveryRound {
         if self.electorates(own).iter().any(votes) {
             self.emptied.insert(server);
         }
+    }
+
+    pub fn excuse(&mut self, silent: &[ServerId], own: &Report) {
+        let voters = self.electorates(own).into_iter().flat_map(|it| it.voters.into_values());
+        self.excused.extend(voters.filter(|it| silent.contains(it)));
     }
 
     /// The silent voters, if those that answer are a majority and yet too few.
@@ -198,7 +206,8 @@ impl RecoveryRound {
         if let Some(promise) = self.promise() {
             let term = term.max(promise);
             let basis = match has_cover(&|it| it.term >= promise) {
-                false => Basis::NoCover,
+                false if self.excused.is_empty() => Basis::NoCover,
+                false => Basis::Trust,
                 true if rests_on_trust => Basis::Trust,
                 true => Basis::Proof,
             };
@@ -260,7 +269,9 @@ impl RecoveryRound {
     fn suffices(&self, seats: &Seats, counts: impl Fn(SeatId, &Report) -> bool) -> bool {
         let has_log =
             |seat| seat == self.me || self.reports.get(&seat).is_some_and(|it| counts(seat, it));
-        let has_answered = |(&seat, server)| has_log(seat) || self.emptied.contains(server);
+        let has_answered = |(&seat, server)| {
+            has_log(seat) || self.emptied.contains(server) || self.excused.contains(server)
+        };
         self.covers(seats, &counts)
             || seats.voters.iter().all(has_answered) && seats.is_majority(has_log)
     }

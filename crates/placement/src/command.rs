@@ -101,6 +101,16 @@ pub enum Command {
     Spread {
         as_of: u64,
     },
+    /// Bring the copysets up to date with the map. If `narrow`, also give up those that no placement
+    /// has needed since the last such command.
+    RenewCopysets {
+        narrow: bool,
+    },
+    /// This server has this position on its disks.
+    Saved {
+        server: ServerId,
+        position: LogPosition,
+    },
 }
 
 impl Command {
@@ -144,6 +154,8 @@ impl Command {
             | Command::Suspect(..)
             | Command::Move(..)
             | Command::Spread { .. }
+            | Command::RenewCopysets { .. }
+            | Command::Saved { .. }
             | Command::Reserved => {}
         }
     }

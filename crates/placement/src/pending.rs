@@ -58,8 +58,14 @@ impl Pending {
         self.0.contains_key(id)
     }
 
-    /// Counts a claim. If it is the third for its content, returns all the ID's claims.
-    pub fn add(&mut self, id: &ChunkId, claim: PendingClaim) -> Option<Vec<PendingClaim>> {
+    /// Counts a claim. If it is the third for its content, returns all the ID's claims, unless
+    /// `admit` refuses the three servers. It is then not counted.
+    pub fn add(
+        &mut self,
+        id: &ChunkId,
+        claim: PendingClaim,
+        admit: impl FnOnce([ServerId; REPLICAS]) -> bool,
+    ) -> Option<Vec<PendingClaim>> {
         let mut place = match self.0.entry(id.clone()) {
             Entry::Occupied(place) => place,
             Entry::Vacant(place) => place.insert_entry(Vec::with_capacity(REPLICAS)),
@@ -68,9 +74,14 @@ impl Pending {
         if !planted(Flaw::DuplicateClaimCounts) {
             claims.retain(|old| !old.is(claim.holder.server, claim.content));
         }
+        let mut agreeing = claims.iter().filter(|other| other.content == claim.content);
+        let others = agreeing.next().zip(agreeing.next());
+        let holders = others.map(|(a, b)| [a, b, &claim].map(|it| it.holder.server));
+        if !holders.is_none_or(admit) {
+            return None;
+        }
         claims.push(claim);
-        let agreeing = claims.iter().filter(|other| other.content == claim.content).count();
-        let decided = (agreeing >= REPLICAS).then(|| place.remove());
+        let decided = holders.map(|_| place.remove());
         // Checkpoints copy the whole map, so it must not stay as large as its worst backlog.
         if self.0.capacity() > MIN_CAPACITY.max(8 * self.0.len()) {
             self.0.shrink_to(2 * self.0.len());

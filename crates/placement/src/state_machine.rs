@@ -1,5 +1,6 @@
 //! The rule itself.
 
+mod copysets;
 mod custody;
 pub(crate) mod format3;
 pub(crate) mod format4;
@@ -24,6 +25,7 @@ use chunkcast_wire::{
 };
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::copysets::Copysets;
 use self::custody::Custody;
 use self::history::History;
 pub use self::moves::Move;
@@ -88,6 +90,8 @@ pub struct StateMachine {
     /// Formats 8 and 9 end before this field.
     moves: Moves,
     spread: Option<Spread>,
+    /// Format 10 ends before this field.
+    copysets: Copysets,
 }
 
 impl StateMachine {
@@ -118,6 +122,7 @@ impl StateMachine {
             sites: BTreeMap::new(),
             moves: Moves::default(),
             spread: None,
+            copysets: Copysets::default(),
         }
     }
 
@@ -243,6 +248,8 @@ impl StateMachine {
         match command {
             Command::Begin { epoch, doubts } => self.begin_epoch(epoch, doubts),
             Command::Shown { server, position } => self.on_shown(server, position),
+            Command::RenewCopysets { narrow } => self.renew_copysets(narrow),
+            Command::Saved { server, position } => self.on_saved(server, position),
             Command::Succeeded(server) => self.on_succeeded(server),
             Command::Suspect(id, server) => self.suspected.add(&id, server, self.index),
             Command::Move(id, planned) => self.moves.add(id, planned, self.index),
@@ -446,7 +453,10 @@ impl StateMachine {
                 }
                 _ if !contested && self.pending.chunks() >= MAX_PENDING_CHUNKS => Outcome::Expired,
                 (None, ClaimKind::Holds | ClaimKind::Replaces(_)) => {
-                    match self.pending.add(&id, claim) {
+                    let StateMachine { copysets, accounts, map_history, index, .. } = self;
+                    let admit =
+                        |it| copysets.admit_holders(*index, it, map_history.map(), accounts);
+                    match self.pending.add(&id, claim, admit) {
                         None => Outcome::Pending,
                         Some(all) => {
                             self.commit(id, claim, &all, records, notices)?;
@@ -582,9 +592,15 @@ impl StateMachine {
             }
         } else if let Some(place) = own
             .or_else(|| self.place_to_take(&old, claimant.server, kind))
-            .or_else(|| self.take_move(&id, &old, claimant.server))
+            .or_else(|| self.place_to_move_to(&id, &old, claimant.server))
         {
             if own.is_none() {
+                let (mut holders, map) = (old.placement.servers(), self.map_history.map());
+                holders[place] = claimant.server;
+                if !self.copysets.admit_holders(self.index, holders, map, &self.accounts) {
+                    return Outcome::Pending;
+                }
+                self.end_move(&id, claimant.server);
                 self.tell_replaced(&id, &old, place, notices);
             }
             entry.placement.generation += u32::from(old.placement.holders[place] != claimant);

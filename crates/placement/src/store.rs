@@ -36,15 +36,17 @@ use crate::fingerprint::fingerprint;
 use crate::memtable::Memtable;
 use crate::retirements::{RetirementChanges, RetirementRows};
 use crate::rows::{FIRST_RECORD_KEY, TableEdit, damaged, record_row, saved_entry, scan_records};
-use crate::state_machine::{format3, format4};
+use crate::state_machine::{Copysets, format3, format4};
 use crate::totals::{self, Totals};
 use crate::vacancies::{Gap, Vacancies};
 use crate::{Confirmed, Entry, Records, SignatureHash, StateMachine};
 
 const STATE_MACHINE_KEY: &[u8] = &[0];
 /// Of the state machine and of every entry in its table.
-const FORMAT_VERSION: u8 = 10;
-/// Its state machine lacks the last two fields, which follow here as they begin.
+const FORMAT_VERSION: u8 = 11;
+/// Its state machine lacks the last field, the copysets.
+const FORMAT_10: u8 = 10;
+/// Its state machine also lacks the two fields before, which follow here as they begin.
 const FORMAT_9: u8 = 9;
 const NO_MOVES: &[u8] = &[0, 0];
 /// Its state machine is that of format 9. Its feed is a ring, as [`Origin`] explains.
@@ -117,8 +119,10 @@ impl RecordStore {
     pub fn saved_state_machine(&self) -> io::Result<Option<StateMachine>> {
         let Some(row) = self.table.get(STATE_MACHINE_KEY)? else { return Ok(None) };
         match row.split_first() {
-            Some((&(FORMAT_9 | FORMAT_8), old)) => {
-                codec::decode(&[old, NO_MOVES].concat()).map(Some).map_err(damaged)
+            Some((format @ &(FORMAT_10 | FORMAT_9 | FORMAT_8), old)) => {
+                let moves = if *format == FORMAT_10 { &[] } else { NO_MOVES };
+                let copysets = codec::encode(&Copysets::default());
+                codec::decode(&[old, moves, &copysets].concat()).map(Some).map_err(damaged)
             }
             Some((&FORMAT_VERSION, state_machine)) => {
                 codec::decode(state_machine).map(Some).map_err(damaged)

@@ -1,5 +1,6 @@
 //! What a voter does only while it leads. Each leader starts afresh, from what the log says.
 
+mod copysets;
 pub mod healer;
 mod liveness;
 pub mod progress;
@@ -14,6 +15,7 @@ use chunkcast_placement::{Command, Notice, StateMachine};
 use chunkcast_wire::timeouts::{CLAIM_EXPIRY, LEADER_PAUSED};
 use chunkcast_wire::{SeatId, ServerId, Space, Time};
 
+use self::copysets::CopysetRenewal;
 use self::healer::{Advice, Healer};
 use self::liveness::Liveness;
 use self::progress::{LagCause, LagCauses};
@@ -35,6 +37,7 @@ pub(crate) struct Leader {
     pub has_begun_healing: bool,
     reconfiguration: Reconfiguration,
     lag_causes: LagCauses,
+    copysets: CopysetRenewal,
     repair_after: Duration,
     listed_racks: BTreeMap<ServerId, u16>,
     last_tick: Time,
@@ -54,6 +57,7 @@ impl Leader {
             repair_after,
             listed_racks: listed.map(|(&server, it)| (server, it.location.rack)).collect(),
             lag_causes: LagCauses::new(now),
+            copysets: CopysetRenewal::new(now),
             last_tick: now,
             milestones: VecDeque::new(),
         }
@@ -87,10 +91,11 @@ impl Leader {
         self.liveness.inherit(state_machine);
         // These bypass the intake, which would hand them to the next leader when they are stale.
         let mut batch = Vec::new();
-        let commands = self.fences_and_silences(now, state_machine).chain(expiry);
+        let renewal = self.copysets.due(now, state_machine);
+        let commands = self.fences_and_silences(now, state_machine).chain(expiry).chain(renewal);
         commands.for_each(|command| command.append_to(&mut batch));
-        if !batch.is_empty() {
-            let _ = replica.propose(batch_entry(&batch));
+        if !batch.is_empty() && replica.propose(batch_entry(&batch)).is_err() {
+            self.copysets.on_refused();
         }
         // A change is committed before it is applied. In between, a removed seat would have no peer
         // to be judged by, and would pass for fit.

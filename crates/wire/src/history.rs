@@ -44,9 +44,11 @@ pub struct HistoryStatus {
     pub went_back: bool,
     /// Servers that know of an entry which the log lacks.
     pub ahead: Vec<ServerId>,
-    /// The log stays closed until all but two of these have shown their positions, or all of them if
-    /// the voters went on beside two empty folders.
+    /// The log stays closed until the silent ones among these could not have held a chunk alone, or
+    /// until all have shown their positions if the voters went on beside two empty folders.
     pub awaited: Vec<ServerId>,
+    /// Names the roll call that awaits them, or is 0.
+    pub roll_call: u64,
 }
 
 impl HistoryStatus {

@@ -126,6 +126,12 @@ pub enum Message {
     RegisterAt(Registration, Vec<Option<Site>>),
     /// To a server, to keep: all that the log has when it attaches, and then what changes.
     Sites(Vec<ServerSites>),
+    /// To a server, repeated: the log waits for servers to save a position at or after this index.
+    SavePosition {
+        index: u64,
+    },
+    /// Answers that, once it is durable.
+    PositionSaved(LogPosition),
 }
 
 /// How a voter sees the log.
@@ -168,8 +174,8 @@ pub enum Wait {
     Founding,
     #[error(
         "the log restarted on disks that could be old, and waits for the servers to confirm it. \
-         `status` names the silent ones. Start any that is off, or name those that are gone for good in \
-         `chunkcast recover --lost`"
+         `status` names the silent ones. Start any that is off. If no voter's folder was restored, \
+         `chunkcast resume` goes on without them"
     )]
     RollCall,
     #[error(

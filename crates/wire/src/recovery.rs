@@ -105,6 +105,8 @@ pub enum RecoveryRequest {
     Inherit(Vec<Retirement>),
     /// To a voter of the successor.
     Step(RecoveryStep),
+    /// To a voter that has restarted and waits for these: no running voter's disk is an old copy.
+    ExcuseVoters(Vec<ServerId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -126,6 +128,8 @@ pub enum RecoveryStep {
     RecallSites(Vec<ServerSites>),
     /// The [withheld](crate::Outcome::Withheld) copies of these IDs have the right bytes.
     AdoptWithheld(Vec<ChunkId>),
+    /// The log has not gone back, so this one roll call need not wait for these. They are not lost.
+    Excuse { roll_call: u64, servers: Vec<ServerId> },
 }
 
 /// A working disk, as its server describes it.

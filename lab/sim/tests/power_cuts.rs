@@ -59,3 +59,29 @@ fn power_cuts_with_two_bad_disks_need_no_operator_and_keep_every_promise() {
         assert_eq!(report.first_violations, [], "seed {seed}");
     }
 }
+
+/// Under load, all power fails, and these stay off for as long as the load lasts.
+fn assert_writes_go_on_without(off: &str, [servers, racks]: [u16; 2], seed: u64) {
+    let mut workload = Workload { seed, duration_s: 10.0, drain_s: 25.0, ..Workload::default() };
+    (workload.cluster.servers, workload.cluster.racks) = (servers, racks);
+    workload.cluster.repair_after_s = 3.0;
+    (workload.writers.count, workload.writers.chunks_per_s) = (4, 50.0);
+    workload.writers.sizes = vec![(3000, 1.0), (300_000, 0.2)];
+    (workload.writers.retry_share, workload.writers.conflict_share) = (0.1, 0.1);
+    let cut = |at_s, target: &str, for_s| FaultSpec {
+        at_s,
+        for_s: Some(for_s),
+        kind: FaultKind::PowerLoss,
+        target: target.parse().unwrap(),
+        ..FaultSpec::default()
+    };
+    workload.faults = vec![cut(1.999, off, 8.0), cut(2.0, "all", 0.3)];
+    let (report, _) = run(&workload, Transport::Multicast).unwrap();
+    assert_eq!(report.first_violations, [], "seed {seed}");
+    assert!(report.longest_stall_ms < 4000.0, "seed {seed}: {} ms", report.longest_stall_ms);
+}
+
+#[test]
+fn writes_go_on_although_a_rack_stays_off_after_a_power_cut() {
+    (0..4).for_each(|seed| assert_writes_go_on_without("rack:5", [24, 6], seed));
+}

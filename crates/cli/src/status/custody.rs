@@ -95,7 +95,7 @@ pub fn awaited(cluster: &ClusterStatus) -> Option<String> {
 pub fn lines(cluster: &ClusterStatus) -> String {
     let (status, mut lines) = (&cluster.custody, Vec::new());
     lines.extend(awaited(cluster).map(|it| format!("Waiting  unknown IDs are refused: {it}")));
-    let HistoryStatus { went_back, ahead, awaited } = &status.history;
+    let HistoryStatus { went_back, ahead, awaited, .. } = &status.history;
     if *went_back {
         lines.push(
             "Log      has lost commits that servers know of, so it takes no writes and calls nothing \
@@ -111,8 +111,8 @@ pub fn lines(cluster: &ClusterStatus) -> String {
     }
     if !awaited.is_empty() {
         lines.push(format!(
-            "Log      restarted on disks that could be old, and waits for {} to confirm it: all but two of \
-             them, or all if two voters have lost their logs. Start any that is off, or name those that are gone in `chunkcast recover --lost`",
+            "Log      restarted on disks that could be old, and waits for {} to confirm it. Start any \
+             that is off. If no voter's folder was restored, `chunkcast resume` goes on without them",
             names(awaited)
         ));
     }

@@ -135,6 +135,32 @@ fn after_a_power_cut_three_voters_say_what_they_wait_for_and_an_operator_ends_it
     ids.iter().for_each(|id| site.assert_holds(id));
 }
 
+/// Two voters and five more servers of twelve stay off, so both the voters and the log wait.
+#[test]
+fn resume_ends_every_wait_after_a_power_cut_and_loses_nobody() {
+    let lab = Lab::up("--servers 12 --repair-after 600");
+    let start = |number| drop(lab.run(&format!("dev start . server:{number}")).ok());
+    let ids = Vec::from_iter((0..10).map(|index| format!("run/{index}")));
+    ids.iter().for_each(|id| drop(lab.put(id, id.as_bytes())));
+    assert!(lab.run("resume --yes").ok().stderr.contains("waits for nobody"));
+    lab.run("dev fault . power_loss all").ok();
+    [0, 1, 2, 5, 6].into_iter().for_each(start);
+    eventually("the refusal and the status name the command", || {
+        let put = lab.feed("put run/new -", b"new");
+        assert_ne!(put.code, 0);
+        [put.stderr, lab.run("status").text()].iter().all(|it| it.contains("`chunkcast resume`"))
+    });
+    assert_eq!(lab.feed("resume", b"no\n").code, 2);
+    assert_ne!(lab.feed("put run/new -", b"new").code, 0);
+
+    let said = lab.run("resume --yes").ok().stderr;
+    assert!(said.contains("goes on without server:3, server:4, server:7"), "{said}");
+    lab.put("run/new", b"new");
+    [3, 4, 7, 8, 9, 10, 11].into_iter().for_each(start);
+    lab.await_status("it is healthy", |status| status["health"] == "healthy");
+    ids.iter().for_each(|id| assert_eq!(lab.run(&format!("get {id}")).ok().text(), *id));
+}
+
 fn flip_a_byte(path: PathBuf, at: usize) {
     let mut bytes = fs::read(&path).unwrap();
     bytes[at] ^= 0xFF;

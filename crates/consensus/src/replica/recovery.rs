@@ -95,6 +95,16 @@ impl Replica {
         }
     }
 
+    /// An operator vouches for the running voters' disks, so this start need not wait for `silent`.
+    /// It still needs a majority, and takes its floor from all who answer.
+    pub fn excuse(&mut self, silent: &[ServerId]) {
+        let own = self.report();
+        if let Some(recovery_round) = self.recovery_state.recovery_round() {
+            tracing::warn!(seat = self.me.0, "an operator has vouched for the voters' disks");
+            recovery_round.excuse(silent, &own);
+        }
+    }
+
     pub(super) fn report(&self) -> Report {
         Report {
             term: self.raft.term,

@@ -5,7 +5,7 @@
 //!
 //! Voters know when they *may* have lost commits: one of them took part on the word of disks that
 //! could all be old, or on an operator's. The log then holds a *roll call*, and is in doubt until
-//! fewer than three servers are unheard. No wait ends that, and neither does a fence. If the voters
+//! the unheard servers include no [copyset](super::copysets). No wait ends that, nor a fence. If the voters
 //! went on beside two empty folders, two holders may have lost their disks too, so every server must answer.
 //!
 //! Each server has one say in a roll call, early or late, and one position that the log lacks
@@ -95,6 +95,11 @@ impl History {
         }
     }
 
+    /// The entry that began the last roll call.
+    pub(super) fn called_at(&self) -> u64 {
+        self.called_at
+    }
+
     pub(super) fn is_ahead(&self, server: ServerId) -> bool {
         self.ahead.contains(&server)
     }
@@ -113,6 +118,7 @@ impl History {
             went_back: self.went_back,
             ahead: self.ahead.iter().copied().collect(),
             awaited: self.awaited().filter(|_| is_waiting).collect(),
+            roll_call: if is_waiting { self.called_at } else { 0 },
         }
     }
 }
@@ -246,12 +252,24 @@ impl StateMachine {
             self.history.ahead.remove(&server);
             if self.answers_roll_call(position) {
                 self.history.unheard.remove(&server);
+                self.end_roll_call_if_safe();
             }
         } else {
             let history = &mut self.history;
             history.ahead.insert(server);
             history.went_back |=
                 history.unheard.remove(&server).is_some() || history.ahead.len() >= REPLICAS;
+        }
+    }
+
+    /// Fenced servers count among the unheard, since they may have returned in the part that was lost.
+    fn end_roll_call_if_safe(&mut self) {
+        let history = &mut self.history;
+        if history.is_calling()
+            && history.unheard.values().all(|it| *it < Awaited::EvenAlone)
+            && !self.copysets.could_hide_a_commit(&history.unheard.keys().copied().collect())
+        {
+            history.unheard.values_mut().for_each(|it| *it = Awaited::No);
         }
     }
 
@@ -269,7 +287,7 @@ impl StateMachine {
     }
 
     /// What a server knows of the log before a recovery is for its report to settle.
-    fn has_position(&self, position: Option<LogPosition>) -> bool {
+    pub(super) fn has_position(&self, position: Option<LogPosition>) -> bool {
         position.filter(|it| Some(it.founding) == self.founding()).is_none_or(|position| {
             position.index <= self.history.forgotten_through
                 || self.epoch_ends().rev().any(|end| end.covers(position))

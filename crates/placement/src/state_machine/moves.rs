@@ -74,19 +74,30 @@ impl StateMachine {
         }
     }
 
-    /// The place that a move gives to `claimant`. This uses the move up.
-    pub(super) fn take_move(
+    /// The place that a move gives to `claimant`.
+    pub(super) fn place_to_move_to(
         &mut self,
         id: &ChunkId,
         entry: &Entry,
         claimant: ServerId,
     ) -> Option<usize> {
-        self.moves.0.get(id).filter(|(planned, _)| planned.to == claimant)?;
-        let (Move { generation, from, .. }, _) = self.moves.0.remove(id)?;
+        let &(Move { generation, from, .. }, _) =
+            self.moves.0.get(id).filter(|(planned, _)| planned.to == claimant)?;
         // With a full list of replaced copies, the old holder would lose its session.
         let holds = generation == entry.placement.generation
             && !self.map().members.get(&claimant)?.draining
             && self.replaced_count(from) < MAX_REPLACED_PER_SERVER / 2;
-        entry.placement.servers().iter().position(|&server| holds && server == from)
+        let place = entry.placement.servers().iter().position(|&server| holds && server == from);
+        if place.is_none() {
+            self.end_move(id, claimant);
+        }
+        place
+    }
+
+    /// A move that holds outlasts a claim that is deferred.
+    pub(super) fn end_move(&mut self, id: &ChunkId, claimant: ServerId) {
+        if self.moves.0.get(id).is_some_and(|(planned, _)| planned.to == claimant) {
+            self.moves.0.remove(id);
+        }
     }
 }

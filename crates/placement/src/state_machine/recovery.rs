@@ -227,6 +227,10 @@ impl StateMachine {
             (RecoveryStep::RecallSites(page), _) => {
                 is_over || page.iter().all(|it| self.sites_with(it).is_none())
             }
+            (RecoveryStep::Excuse { roll_call, servers }, _) => {
+                *roll_call != self.history.called_at()
+                    || !servers.iter().any(|&it| self.history.awaits(it))
+            }
             // Only the records can tell.
             (RecoveryStep::AdoptWithheld(_), _) => false,
             (_, None) => true,
@@ -324,6 +328,11 @@ impl StateMachine {
                 recovery.stage = recovery.stage.max(RecoveryStage::AdoptingCommitted);
                 recovery.awaited.extend(heard);
             }),
+            (RecoveryStep::Excuse { roll_call, servers }, _)
+                if roll_call == self.history.called_at() =>
+            {
+                self.history.stop_awaiting(&servers)
+            }
             (RecoveryStep::DeclareLost(servers), _) => self.declare_lost(&servers),
             (RecoveryStep::DeclareDisksLost(disks), Some(opening)) => {
                 opening.lost_disks.extend(&disks);

@@ -19,6 +19,10 @@ pub struct HighWaterMark {
     position: Option<LogPosition>,
     /// The last that the disks were given.
     saved: Option<LogPosition>,
+    /// The last that they are known to have.
+    durable: Option<LogPosition>,
+    /// The log waits to hear that a position at or after this index is durable.
+    demanded: Option<u64>,
     /// `Time::NEVER` while it is being saved.
     save_at: Time,
     /// The route, session and epoch of the last [`Message::Progress`], and its number.
@@ -35,7 +39,7 @@ impl HighWaterMark {
 
     /// For when the server changes to another log.
     pub fn start_over(&mut self) {
-        self.position = None;
+        (self.position, self.saved, self.durable, self.demanded) = (None, None, None, None);
     }
 
     /// It moves only along one history, so a log that has gone back cannot erase the evidence,
@@ -73,6 +77,26 @@ impl HighWaterMark {
     pub fn on_saved(&mut self, now: Time, ok: bool) {
         self.save_at = now + SAVE_EVERY;
         self.saved = self.saved.filter(|_| ok);
+        self.durable = self.saved;
+        // The voter asks again, so a disk that refuses is not tried in a loop.
+        self.demanded = self.demanded.filter(|_| ok);
+    }
+
+    pub fn on_demand(&mut self, index: u64) {
+        self.demanded = Some(index).filter(|_| self.position.is_some_and(|it| it.index >= index));
+    }
+
+    /// Saves the position at once if the log waits for it, and returns it when that is done. A full
+    /// disk does so too, or a full cluster could not start to use new servers. Call only with a session.
+    pub fn meet_demand(&mut self, jobs: &mut Jobs) -> Option<LogPosition> {
+        let index = self.demanded?;
+        let durable = self.durable.filter(|it| it.index >= index);
+        if durable.is_some() {
+            self.demanded = None;
+        } else if self.save_at != Time::NEVER {
+            self.save_if_due(self.save_at, jobs);
+        }
+        durable
     }
 }
 

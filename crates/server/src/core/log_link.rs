@@ -71,6 +71,7 @@ impl ServerCore {
                     .high_water_mark
                     .on_positions(&positions, self.custody.log_bindings.founding());
             }
+            Message::SavePosition { index } => self.custody.high_water_mark.on_demand(index),
             Message::WentBack { number } => self.on_went_back(number),
             Message::Sites(page) => self.on_sites(page),
             Message::ReportTaken => self.on_report_taken(),
@@ -107,6 +108,9 @@ impl ServerCore {
             net.send(route, Message::Space(space));
         }
         let Some(session) = session else { return };
+        if let Some(position) = self.custody.high_water_mark.meet_demand(&mut self.jobs) {
+            net.send(route, Message::PositionSaved(position));
+        }
         self.send_custody_messages(now, route, net);
         let server = self.config.location.server;
         let mut send = |disk, claims| {

@@ -104,9 +104,9 @@ impl ServerCore {
                 self.jobs.submit_to(Some(disk), Job::ReadArchive { offset }, purpose);
                 return None;
             }
-            RecoveryRequest::Inherit(_) | RecoveryRequest::Step(_) => {
-                Reply::Refused(Refusal::Denied)
-            }
+            RecoveryRequest::Inherit(_)
+            | RecoveryRequest::Step(_)
+            | RecoveryRequest::ExcuseVoters(_) => Reply::Refused(Refusal::Denied),
         })
     }
 

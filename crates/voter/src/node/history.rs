@@ -14,7 +14,7 @@ use chunkcast_wire::{
     Digest, LogPosition, Message, NetOut, ServerId, ServerProgress, Session, StreamId, Time, codec,
 };
 
-use super::VoterCore;
+use super::{TICK, VoterCore};
 use crate::applier::batch_entry;
 use crate::voter_message::VoterMessage;
 
@@ -37,6 +37,9 @@ pub(super) struct Doubts {
     closed_at: Option<LogPosition>,
     /// A voter whose log is closed may have confirmed the reads up to this token.
     closed_for_reads: u64,
+    /// The index that the attached servers were last asked to save, and when.
+    demanded: (u64, Time),
+    widenings: u64,
 }
 
 impl Doubts {
@@ -102,6 +105,24 @@ impl VoterCore {
         if std::mem::replace(&mut doubts.log_was_in_doubt, in_doubt) && !in_doubt {
             // The claims that were left pending meanwhile were not counted.
             self.intake.report_loss();
+        }
+    }
+
+    /// Has the attached servers save a change of the copysets, and then repeat the claims that waited.
+    pub(super) fn follow_copysets(&mut self, now: Time, net: &mut NetOut) {
+        let (doubts, state_machine) = (&mut self.doubts, &self.applier.state_machine);
+        let widenings = state_machine.widenings();
+        if std::mem::replace(&mut doubts.widenings, widenings) != widenings {
+            self.intake.report_loss();
+        }
+        if let Some(index) = state_machine.index_to_save()
+            && (index != doubts.demanded.0 || now - doubts.demanded.1 >= TICK)
+        {
+            doubts.demanded = (index, now);
+            for server in self.connections.attached_servers() {
+                self.connections.update_position(server, state_machine);
+                self.connections.tell(server, Message::SavePosition { index }, net);
+            }
         }
     }
 

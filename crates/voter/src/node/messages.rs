@@ -208,6 +208,11 @@ impl VoterCore {
             (Message::Progress(progress), Role::Server(server)) => {
                 self.on_progress(now, (stream, server), progress, net);
             }
+            (Message::PositionSaved(position), Role::Server(server)) => {
+                if self.applier.state_machine.index_to_save().is_some() {
+                    self.intake.push(&Command::Saved { server, position });
+                }
+            }
             (Message::Claims(claims), Role::Server(server)) if claims.server == server => {
                 self.intake.push_claims(claims);
             }

@@ -67,6 +67,10 @@ impl VoterCore {
                 }
                 RecoveryRequest::Inherit(page)
             }
+            RecoveryRequest::ExcuseVoters(silent) => {
+                self.replica.excuse(&silent);
+                return asker.reply(Reply::Done, net);
+            }
             step @ RecoveryRequest::Step(_) => step,
             _ => return asker.reply(Reply::Refused(Refusal::Unavailable), net),
         };

@@ -138,6 +138,11 @@ impl Connection {
             {
                 self.position = positions.last().copied();
             }
+            Message::SavePosition { .. } => {
+                if let Some((stream, position)) = self.stream.zip(self.position) {
+                    self.net.send(stream, Message::PositionSaved(position));
+                }
+            }
             Message::WentBack { .. } => self.went_back = true,
             Message::ShowReceipts(ids) => self.receipts_demanded.extend(ids),
             Message::Replaced(chunks) if self.frees_replaced_copies => {

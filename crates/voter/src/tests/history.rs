@@ -10,13 +10,13 @@ use crate::voter_message::VoterMessage;
 
 const UNAVAILABLE: Reply = Reply::Refused(Refusal::Unavailable);
 /// No server is fenced in these tests, unless one says so.
-const HOUR: Duration = Duration::from_secs(3600);
+pub(super) const HOUR: Duration = Duration::from_secs(3600);
 
-fn back_up(cluster: &Cluster, voters: &[u16]) -> BTreeMap<u16, Snapshot> {
+pub(super) fn back_up(cluster: &Cluster, voters: &[u16]) -> BTreeMap<u16, Snapshot> {
     voters.iter().map(|&voter| (voter, cluster.disks[&voter].snapshot())).collect()
 }
 
-fn restore(cluster: &mut Cluster, backup: BTreeMap<u16, Snapshot>) {
+pub(super) fn restore(cluster: &mut Cluster, backup: BTreeMap<u16, Snapshot>) {
     backup.keys().for_each(|&voter| cluster.stop_voter(voter));
     for (voter, snapshot) in backup {
         cluster.disks[&voter].restore(&snapshot);
@@ -24,7 +24,7 @@ fn restore(cluster: &mut Cluster, backup: BTreeMap<u16, Snapshot>) {
     }
 }
 
-fn cut_power(cluster: &mut Cluster) {
+pub(super) fn cut_power(cluster: &mut Cluster) {
     (0..5).for_each(|voter| cluster.stop_voter(voter));
     (0..5).for_each(|voter| cluster.open_voter(voter));
     cluster.run(SECOND * 3);
@@ -42,7 +42,7 @@ fn lose_a_commit(mut cluster: Cluster) -> Cluster {
     cluster
 }
 
-fn assert_closed(cluster: &mut Cluster) {
+pub(super) fn assert_closed(cluster: &mut Cluster) {
     let leader = cluster.leader();
     assert_eq!(cluster.ask(leader, Request::Locate(chunk(0).id)), UNAVAILABLE);
     let other = Chunk::of(chunk(0).id, b"other bytes").unwrap();
@@ -95,7 +95,7 @@ fn a_restored_log_stays_closed_while_the_only_two_servers_that_know_are_silent()
 }
 
 /// The power fails, and voters 3 and 4 come back with nothing.
-fn cut_power_and_empty_two(cluster: &mut Cluster) {
+pub(super) fn cut_power_and_empty_two(cluster: &mut Cluster) {
     (0..5).for_each(|voter| cluster.stop_voter(voter));
     (0..3).for_each(|voter| cluster.open_voter(voter));
     for _ in 0..10 {

@@ -5,6 +5,7 @@ mod balance;
 mod chaos;
 mod cluster;
 mod connection;
+mod copysets;
 mod foundings;
 mod full_disks;
 mod history;

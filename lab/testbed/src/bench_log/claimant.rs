@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use chunkcast_links::{Attachment, ClaimWindow, Heard};
 use chunkcast_wire::{
-    Admission, Chunk, Claim, ClaimKind, Claims, ClusterMap, Core, DiskState, Location, Mark,
-    Message, NetOut, Outbox, Outcome, Registration, ServerId, ServerProgress, Session, StreamEvent,
-    StreamId, Time,
+    Admission, Chunk, Claim, ClaimKind, Claims, ClusterMap, Core, DiskState, Location, LogPosition,
+    Mark, Message, NetOut, Outbox, Outcome, Registration, ServerId, ServerProgress, Session,
+    StreamEvent, StreamId, Time,
 };
 
 /// Chunks to claim, with the dealer's numbers. The dealer bounds those that are undecided.
@@ -31,6 +31,8 @@ pub struct Claimant {
     /// By claim number, with when each was sent.
     open: BTreeMap<u64, (Time, (u64, Chunk))>,
     last_number: u64,
+    position: Option<LogPosition>,
+    position_to_confirm: Option<LogPosition>,
     window: ClaimWindow,
     overloaded: bool,
     outcomes: Vec<(u64, Outcome)>,
@@ -47,6 +49,8 @@ impl Claimant {
             unsent: BTreeMap::new(),
             open: BTreeMap::new(),
             last_number: 0,
+            position: None,
+            position_to_confirm: None,
             window: ClaimWindow::default(),
             overloaded: false,
             outcomes: Vec::new(),
@@ -65,6 +69,8 @@ impl Claimant {
                 self.registration =
                     Registration { nonce, replaces: session, disks, ..self.registration };
             }
+            Message::Positions(positions) => self.position = positions.last().copied(),
+            Message::SavePosition { .. } => self.position_to_confirm = self.position,
             Message::SessionEnded { session } => _ = self.session.take_if(|own| *own == session),
             Message::Outcomes { session, outcomes } if Some(session) == self.session => {
                 for (number, outcome) in outcomes {
@@ -98,6 +104,9 @@ impl Claimant {
             let (session, last_claim) = (Some(session), self.last_number);
             let progress = ServerProgress { session, last_claim, ..ServerProgress::default() };
             net.send(route, Message::Progress(progress));
+        }
+        if let Some(position) = self.position_to_confirm.take() {
+            net.send(route, Message::PositionSaved(position));
         }
         let (server, mark) = (self.registration.location.server, Mark { session, writes: 0 });
         let mut claims = Vec::new();

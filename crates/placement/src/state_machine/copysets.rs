@@ -1,0 +1,257 @@
+//! Which three servers may hold a chunk together, so that a roll call can do without the others.
+//!
+//! The holders of an acknowledged chunk know of its commit. If the silent servers include no
+//! *copyset*, one holder of every lost commit has answered. So the log makes placements only on
+//! copysets, and keeps those as few as its writers and its healing allow.
+//!
+//! A change of the copysets could be lost like any commit. So it is first only proposed, and takes
+//! effect once its position is saved by servers that a roll call would not have done without.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use chunkcast_wire::{CANDIDATES, ClusterMap, GroupId, LogPosition, REPLICAS, ServerId};
+use serde::{Deserialize, Serialize};
+
+use super::{StateMachine, VOTERS_TO_OPEN};
+use crate::account::Account;
+
+/// With fewer, most sets of three share a group, and there is little to gain.
+const MIN_SERVERS: usize = 2 * CANDIDATES;
+
+/// What the map said of the registered servers. A later map may be lost with the log's end.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Layout {
+    servers: BTreeMap<ServerId, Place>,
+    voters: BTreeSet<ServerId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Place {
+    rack: u16,
+    groups: Vec<GroupId>,
+}
+
+/// What makes three servers a copyset.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Shape {
+    shares_a_group: bool,
+    min_racks: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Family {
+    layout: Layout,
+    shape: Shape,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Proposal {
+    family: Family,
+    index: u64,
+    saved_by: BTreeSet<ServerId>,
+    has_deferred_claims: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Copysets {
+    /// `None` allows any three servers.
+    current: Option<Family>,
+    proposal: Option<Proposal>,
+    /// What placements have needed since the last narrowing.
+    needed: Shape,
+    /// How many changes have taken effect for which claims were deferred.
+    widenings: u64,
+}
+
+impl Default for Copysets {
+    fn default() -> Copysets {
+        Copysets { current: None, proposal: None, needed: Shape::NARROWEST, widenings: 0 }
+    }
+}
+
+impl Shape {
+    const NARROWEST: Shape = Shape { shares_a_group: true, min_racks: REPLICAS };
+
+    fn or(self, other: Shape) -> Shape {
+        Shape {
+            shares_a_group: self.shares_a_group && other.shares_a_group,
+            min_racks: self.min_racks.min(other.min_racks),
+        }
+    }
+}
+
+impl Layout {
+    fn of(map: &ClusterMap, accounts: &BTreeMap<ServerId, Account>) -> Layout {
+        let registered = map.members.iter().filter(|(server, _)| accounts.contains_key(server));
+        let mut servers: BTreeMap<_, _> = registered
+            .map(|(&server, it)| (server, Place { rack: it.location.rack, groups: Vec::new() }))
+            .collect();
+        for (&id, group) in &map.groups {
+            for &member in &group.members {
+                servers.entry(member).and_modify(|place| place.groups.push(id));
+            }
+        }
+        let voters = map.seats.iter().filter(|seat| seat.joining.is_none());
+        Layout { servers, voters: voters.map(|seat| seat.server).collect() }
+    }
+
+    fn shape_of(&self, [a, b, c]: &[ServerId; REPLICAS]) -> Option<Shape> {
+        let (a, b, c) = (self.servers.get(a)?, self.servers.get(b)?, self.servers.get(c)?);
+        let is_shared = |group| b.groups.contains(group) && c.groups.contains(group);
+        let other_racks = [b.rack != a.rack, c.rack != a.rack && c.rack != b.rack];
+        Some(Shape {
+            shares_a_group: a.groups.iter().any(is_shared),
+            min_racks: 1 + other_racks.into_iter().filter(|&it| it).count(),
+        })
+    }
+}
+
+impl Family {
+    fn allows(&self, holders: &[ServerId; REPLICAS]) -> bool {
+        self.layout.shape_of(holders).is_some_and(|it| self.shape.or(it) == self.shape)
+    }
+
+    /// Whether these include a copyset, or three voters' servers. Those count
+    /// so that any side of a partition that has a leader can change the copysets.
+    fn is_quorum(&self, servers: &BTreeSet<ServerId>) -> bool {
+        let Layout { servers: places, voters } = &self.layout;
+        let mut racks = BTreeMap::<Option<GroupId>, Vec<u16>>::new();
+        for place in servers.iter().filter_map(|server| places.get(server)) {
+            let mut count_in = |group| racks.entry(group).or_default().push(place.rack);
+            match self.shape.shares_a_group {
+                true => place.groups.iter().copied().map(Some).for_each(count_in),
+                false => count_in(None),
+            }
+        }
+        let has_copyset = |racks: &Vec<u16>| {
+            racks.len() >= REPLICAS && BTreeSet::from_iter(racks).len() >= self.shape.min_racks
+        };
+        racks.values().any(has_copyset) || voters.intersection(servers).count() >= REPLICAS
+    }
+}
+
+impl Copysets {
+    /// Whether a history that went on from here could have acknowledged a chunk with only these
+    /// servers knowing that it went on.
+    pub(super) fn could_hide_a_commit(&self, servers: &BTreeSet<ServerId>) -> bool {
+        self.is_quorum(servers) || self.proposal.iter().any(|it| it.family.is_quorum(servers))
+    }
+
+    /// Whether a record may name these now. If not, the claim is to be called pending.
+    pub(super) fn admit_holders(
+        &mut self,
+        index: u64,
+        holders: [ServerId; REPLICAS],
+        map: &ClusterMap,
+        accounts: &BTreeMap<ServerId, Account>,
+    ) -> bool {
+        self.admit(index, &holders, || {
+            // A successor's record can have vacant places. No write is acknowledged with one.
+            holders.iter().all(|it| accounts.contains_key(it)).then(|| Layout::of(map, accounts))
+        })
+    }
+
+    fn is_quorum(&self, servers: &BTreeSet<ServerId>) -> bool {
+        self.current.as_ref().map_or(servers.len() >= REPLICAS, |it| it.is_quorum(servers))
+    }
+
+    fn newest(&self) -> Option<&Family> {
+        self.proposal.as_ref().map(|it| &it.family).or(self.current.as_ref())
+    }
+
+    /// Whether these may hold a chunk now. If not, it proposes that they may.
+    fn admit(
+        &mut self,
+        index: u64,
+        holders: &[ServerId; REPLICAS],
+        layout: impl FnOnce() -> Option<Layout>,
+    ) -> bool {
+        let Some(newest) = self.newest() else { return true };
+        let (shape, needed) = (newest.shape, newest.layout.shape_of(holders));
+        if let Some(needed) = needed.filter(|&it| shape.or(it) == shape) {
+            self.needed = self.needed.or(needed);
+        } else {
+            let Some(layout) = layout() else { return true };
+            self.needed = layout.shape_of(holders).into_iter().fold(self.needed, Shape::or);
+            self.propose(index, Family { layout, shape: shape.or(self.needed) });
+        }
+        let Some(proposal) = &mut self.proposal else { return true };
+        let is_allowed = self.current.as_ref().is_none_or(|it| it.allows(holders));
+        proposal.has_deferred_claims |= !is_allowed;
+        is_allowed
+    }
+
+    fn renew(&mut self, index: u64, layout: Layout, narrow: bool) {
+        let shape = match self.newest() {
+            Some(newest) if !narrow || self.proposal.is_some() => newest.shape,
+            _ => std::mem::replace(&mut self.needed, Shape::NARROWEST),
+        };
+        let racks = BTreeSet::from_iter(layout.servers.values().map(|it| it.rack)).len();
+        let family =
+            Family { layout, shape: Shape { min_racks: shape.min_racks.min(racks), ..shape } };
+        if self.newest() != Some(&family) {
+            self.propose(index, family);
+        }
+    }
+
+    fn propose(&mut self, index: u64, family: Family) {
+        let has_deferred_claims = self.proposal.as_ref().is_some_and(|it| it.has_deferred_claims);
+        let saved_by = BTreeSet::new();
+        self.proposal = Some(Proposal { family, index, saved_by, has_deferred_claims });
+    }
+
+    fn on_saved(&mut self, server: ServerId, index: u64) {
+        let Some(mut proposal) = self.proposal.take_if(|it| index >= it.index) else { return };
+        proposal.saved_by.insert(server);
+        if self.is_quorum(&proposal.saved_by) {
+            self.current = Some(proposal.family);
+            self.widenings += u64::from(proposal.has_deferred_claims);
+        } else {
+            self.proposal = Some(proposal);
+        }
+    }
+}
+
+impl StateMachine {
+    /// Whether [`Command::RenewCopysets`](crate::Command::RenewCopysets) would be heeded.
+    pub fn keeps_copysets(&self) -> bool {
+        let voters = self.map().seats.iter().filter(|seat| seat.joining.is_none());
+        self.accounts.len() >= MIN_SERVERS
+            && voters.count() >= VOTERS_TO_OPEN
+            && self.takes_new_ids()
+    }
+
+    pub fn has_wide_copysets(&self) -> bool {
+        self.copysets.newest().is_none_or(|it| it.shape != Shape::NARROWEST)
+    }
+
+    /// The entry whose position servers must save before the copysets change.
+    pub fn index_to_save(&self) -> Option<u64> {
+        self.copysets.proposal.as_ref().filter(|_| !self.is_in_doubt()).map(|it| it.index)
+    }
+
+    /// When this rises, claims that were called pending but not counted should be made again.
+    pub fn widenings(&self) -> u64 {
+        self.copysets.widenings
+    }
+
+    pub(super) fn renew_copysets(&mut self, narrow: bool) {
+        if self.keeps_copysets() {
+            let layout = Layout::of(self.map(), &self.accounts);
+            self.copysets.renew(self.index, layout, narrow);
+        }
+    }
+
+    /// A roll call goes by the copysets that it found, so they stay until it is over.
+    pub(super) fn on_saved(&mut self, server: ServerId, position: LogPosition) {
+        if Some(position.founding) == self.founding()
+            && self.has_position(Some(position))
+            && !self.is_in_doubt()
+        {
+            self.copysets.on_saved(server, position.index);
+        }
+    }
+}
+
+#[cfg(test)]
+mod model;

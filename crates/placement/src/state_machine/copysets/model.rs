@@ -1,0 +1,156 @@
+//! An exhaustive search of [`Copysets`] itself, on six servers.
+//!
+//! The log is backed up at any moment, and goes on. Any three servers claim a chunk, the map changes,
+//! the copysets are renewed, and any server says that it has saved any earlier position. If a chunk is
+//! placed after the backup, the backup must wait for those who know of a later entry, if all are silent.
+
+use std::collections::HashSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use super::*;
+
+const SERVERS: u16 = 6;
+
+/// In the second, a server has joined and taken a seat, another is in a new rack, and a group is replaced.
+fn layout(is_second: bool) -> Layout {
+    let (racks, groups, voters): (&[u16], [&[u16]; 2], _) = match is_second {
+        false => (&[0, 1, 2, 0, 0], [&[0, 1, 2], &[1, 2, 3, 4]], [0, 1, 3, 4]),
+        true => (&[0, 1, 2, 0, 1, 0], [&[0, 1, 2], &[2, 3, 4, 5]], [0, 1, 4, 5]),
+    };
+    let place = |(server, &rack): (u16, &u16)| {
+        let groups = (0..).zip(groups).filter(|(_, members)| members.contains(&server));
+        (ServerId(server), Place { rack, groups: groups.map(|(id, _)| GroupId(id)).collect() })
+    };
+    Layout { servers: (0..).zip(racks).map(place).collect(), voters: voters.map(ServerId).into() }
+}
+
+fn sets() -> impl Iterator<Item = BTreeSet<ServerId>> {
+    let set = |bits: u32| (0..SERVERS).filter(|n| bits >> n & 1 == 1).map(ServerId).collect();
+    (0..1 << SERVERS).map(set)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Flaw {
+    /// Whatever the copysets are, the roll call does without one rack.
+    ExcusesAnyRack,
+    RollCallIgnoresProposal,
+    RollCallIgnoresCurrent,
+    RollCallExcusesVoters,
+    NobodySavesChanges,
+    OldSavesCount,
+}
+
+#[derive(Clone, Default, Hash)]
+struct World {
+    copysets: Copysets,
+    /// Only proposals are numbered.
+    index: u64,
+    has_second_layout: bool,
+    backup: Option<(u64, Copysets)>,
+    /// The servers that have saved a position which the backup lacks.
+    knowing: BTreeSet<ServerId>,
+}
+
+fn waits(backup: &Copysets, silent: &BTreeSet<ServerId>, flaw: Option<Flaw>) -> bool {
+    let Some(newest) = backup.newest() else { return backup.could_hide_a_commit(silent) };
+    let rack = |server| newest.layout.servers.get(server).map(|it| it.rack);
+    match flaw {
+        Some(Flaw::ExcusesAnyRack) if silent.iter().all(|it| rack(it) == Some(0)) => false,
+        Some(Flaw::RollCallIgnoresProposal) => backup.is_quorum(silent),
+        Some(Flaw::RollCallIgnoresCurrent) => newest.is_quorum(silent),
+        Some(Flaw::RollCallExcusesVoters) => {
+            let mut backup = backup.clone();
+            backup.current.iter_mut().for_each(|it| it.layout.voters.clear());
+            backup.could_hide_a_commit(silent)
+        }
+        _ => backup.could_hide_a_commit(silent),
+    }
+}
+
+/// The number of states, or the silent servers without which a backup opens and denies a chunk.
+fn search(proposals: u64, flaw: Option<Flaw>) -> Result<usize, BTreeSet<ServerId>> {
+    let triples: Vec<[ServerId; REPLICAS]> =
+        sets().filter_map(|set| Vec::from_iter(set).try_into().ok()).collect();
+    let (mut seen, mut open) = (HashSet::new(), vec![World::default()]);
+    while let Some(world) = open.pop() {
+        let (mut next, index) = (Vec::new(), world.index + 1);
+        let layout = || layout(world.has_second_layout);
+        for holders in &triples {
+            let mut after = world.clone();
+            let is_placed = after.copysets.admit(index, holders, || Some(layout()))
+                || flaw == Some(Flaw::NobodySavesChanges);
+            if let Some((_, backup)) = world.backup.as_ref().filter(|_| is_placed) {
+                let silent = world.knowing.iter().chain(holders).copied().collect();
+                if !waits(backup, &silent, flaw) {
+                    return Err(silent);
+                }
+            }
+            next.push(after);
+        }
+        let mut step = |change: &dyn Fn(&mut World)| {
+            next.push(world.clone());
+            change(next.last_mut().expect("it was just pushed"));
+        };
+        step(&|it| it.has_second_layout = true);
+        step(&|it| it.copysets.renew(index, layout(), false));
+        step(&|it| it.copysets.renew(index, layout(), true));
+        step(&|it| _ = it.backup.get_or_insert((it.index, it.copysets.clone())));
+        for server in (0..SERVERS).map(ServerId) {
+            // Only the newest proposal counts, so one older position stands for all.
+            for saved in BTreeSet::from([0, world.index]) {
+                let told = if flaw == Some(Flaw::OldSavesCount) { world.index } else { saved };
+                let knows = world.backup.as_ref().is_some_and(|(at, _)| saved > *at);
+                step(&|it| {
+                    it.copysets.on_saved(server, told);
+                    it.knowing.extend(knows.then_some(server));
+                });
+            }
+        }
+        for mut after in next {
+            after.index = after.copysets.proposal.as_ref().map_or(after.index, |it| it.index);
+            // Servers never forget, so a backup that waits for them now always will.
+            if after.index <= proposals
+                && seen.insert(BuildHasherDefault::<DefaultHasher>::new().hash_one(&after))
+                && !after.backup.as_ref().is_some_and(|(_, it)| waits(it, &after.knowing, flaw))
+            {
+                open.push(after);
+            }
+        }
+    }
+    Ok(seen.len())
+}
+
+#[test]
+fn no_backup_opens_without_one_of_the_servers_that_know_of_a_lost_chunk() {
+    let proposals = std::env::var("CHUNKCAST_PROPOSALS").map_or(3, |it| it.parse().unwrap());
+    let states = search(proposals, None).unwrap();
+    println!("{states} states");
+    assert!(states > 10_000, "{states}");
+}
+
+#[test]
+fn every_part_of_the_rule_is_needed() {
+    use Flaw::*;
+    for flaw in [
+        ExcusesAnyRack,
+        RollCallIgnoresProposal,
+        RollCallIgnoresCurrent,
+        RollCallExcusesVoters,
+        NobodySavesChanges,
+        OldSavesCount,
+    ] {
+        assert!((1..=3).any(|proposals| search(proposals, Some(flaw)).is_err()), "{flaw:?}");
+    }
+}
+
+/// The search relies on this.
+#[test]
+fn more_silent_servers_never_end_a_wait() {
+    for number in 0..4 * REPLICAS {
+        let shape = Shape { shares_a_group: number & 1 == 1, min_racks: 1 + number / 4 };
+        let family = Family { layout: layout(number & 2 == 2), shape };
+        for few in sets().filter(|it| family.is_quorum(it)) {
+            assert!(sets().all(|more| !more.is_superset(&few) || family.is_quorum(&more)));
+        }
+    }
+}
