@@ -16,7 +16,7 @@
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-const MAX_VOTERS: usize = 6;
+const MAX_VOTERS: usize = 7;
 const TERMS: usize = 5;
 
 /// A set of voters, a bit for each.
@@ -87,6 +87,7 @@ enum RecoveryState {
     Asking(RecoveryRound),
     BelowFloor { floor: u8, again: Option<RecoveryRound> },
     Empty { may_reopen: bool },
+    Off,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -135,6 +136,8 @@ enum Disk {
     Empty,
     /// Intact, but reported as empty until it opens.
     Damaged,
+    /// Its machine never returns.
+    Off,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -195,6 +198,8 @@ struct Rule {
     measures_again: bool,
     /// Whether all restarts come at one moment, before anyone stands against the first leader.
     restarts_together: bool,
+    /// Whether only one voter at a time is part of the way through gathering reports.
+    asks_in_turn: bool,
     /// If not empty, what the restarts find, in turn, in place of `disks`. Only recovered voters restart.
     mix: &'static [Disk],
     change: Option<Change>,
@@ -226,14 +231,14 @@ impl Voter {
     }
 
     fn takes_part(&self) -> bool {
-        !matches!(self.recovery_state, RecoveryState::Asking(_) | RecoveryState::Empty { .. })
+        matches!(self.recovery_state, RecoveryState::Whole | RecoveryState::BelowFloor { .. })
     }
 
     fn recovery_round(&mut self) -> Option<&mut RecoveryRound> {
         match &mut self.recovery_state {
             RecoveryState::Asking(recovery_round) => Some(recovery_round),
             RecoveryState::BelowFloor { again, .. } => again.as_mut(),
-            RecoveryState::Whole | RecoveryState::Empty { .. } => None,
+            RecoveryState::Whole | RecoveryState::Empty { .. } | RecoveryState::Off => None,
         }
     }
 
@@ -263,7 +268,8 @@ impl Rule {
     }
 
     fn has_a_bad_disk_too_many(&self) -> bool {
-        self.mix.iter().filter(|disk| **disk != Disk::Intact).count() > self.old_disks
+        self.mix.iter().filter(|disk| !matches!(disk, Disk::Intact | Disk::Off)).count()
+            > self.old_disks
     }
 
     /// The voter that comes or goes, if any.
@@ -540,12 +546,13 @@ impl Rule {
         match disk {
             Disk::Noted | Disk::Intact | Disk::Damaged | Disk::WithoutItsVote => {}
             Disk::WithoutItsLastEntry => voter.log = voter.log & !bit(last_term(voter.log)) | 1,
-            Disk::AsFounded | Disk::Empty => voter.log = 1,
+            Disk::AsFounded | Disk::Empty | Disk::Off => voter.log = 1,
         }
         // What an append said of the commit is in the same record. Anything else may be lost.
         voter.knows_of_change = voter.log & world.informed != 0;
         voter.recovery_state = match disk {
             Disk::Noted => RecoveryState::Whole,
+            Disk::Off => RecoveryState::Off,
             Disk::Empty | Disk::Damaged => {
                 RecoveryState::Empty { may_reopen: disk == Disk::Damaged }
             }
@@ -554,7 +561,7 @@ impl Rule {
         if !matches!(disk, Disk::Noted | Disk::Intact | Disk::Damaged) {
             (voter.term, voter.vote) = (last_term(voter.log), 0);
         }
-        if !matches!(disk, Disk::Noted | Disk::Intact) {
+        if !matches!(disk, Disk::Noted | Disk::Intact | Disk::Off) {
             (voter.is_old, voter.was_old) = (true, true);
         }
         Some(())
@@ -707,6 +714,16 @@ impl Model for Rule {
             Action::Restart(..) => false,
             _ if self.restarts_together && (1..self.restarts).contains(&world.restarts) => true,
             Action::Stand(_) => self.restarts_together && world.restarts == 0,
+            Action::Report { voter, .. }
+                if world.voters[voter].recovery_state == RecoveryState::Off =>
+            {
+                true
+            }
+            Action::Report { to, .. } if self.asks_in_turn => (0..self.voters).any(|other| {
+                let is_gathering =
+                    |it: &mut RecoveryRound| it.reported != 0 && !self.is_finished(it, other);
+                other != to && { world.voters[other] }.recovery_round().is_some_and(is_gathering)
+            }),
             Action::MeasureAgain(_) => !self.measures_again,
             _ => false,
         };
@@ -773,6 +790,7 @@ fn rule([voters, last_term, candidacies, restarts]: [u8; 4], omits: Option<Omiss
         starts_led: false,
         measures_again: true,
         restarts_together: false,
+        asks_in_turn: false,
         mix: &[],
         change: None,
         omits,
@@ -812,6 +830,25 @@ fn verify_with_need_of(part: Omission, rule: Rule) {
 fn five_voters_survive_two_old_disks_unless_those_vouch_for_each_other() {
     let rule = Rule { restarts_together: true, ..narrow_rule([5, 3, 2, 2]) };
     verify_with_need_of(Omission::RecoveredWitnesses, rule);
+}
+
+/// A cover is then five of the six others, so one voter may stay off.
+#[test]
+fn seven_voters_survive_an_empty_folder_and_an_old_disk() {
+    verify_with_need_of(Omission::EveryVoterAnswers, mix_rule(7, &[Disk::Empty, Disk::AsFounded]));
+}
+
+#[test]
+#[ignore = "takes minutes and gigabytes"]
+fn seven_voters_go_on_with_two_old_disks_while_a_third_stays_off() {
+    use Disk::*;
+    verify_rule(Rule { asks_in_turn: true, ..mix_rule(7, &[Off, AsFounded, AsFounded]) });
+}
+
+#[test]
+#[ignore = "takes a minute and gigabytes, for 5 million states"]
+fn seven_voters_survive_two_old_disks_whoever_is_silent() {
+    verify_rule(Rule { restarts_together: true, asks_in_turn: true, ..narrow_rule([7, 2, 2, 2]) });
 }
 
 #[test]

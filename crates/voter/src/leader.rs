@@ -39,6 +39,7 @@ pub(crate) struct Leader {
     lag_causes: LagCauses,
     copysets: CopysetRenewal,
     repair_after: Duration,
+    wanted_seats: Option<usize>,
     listed_racks: BTreeMap<ServerId, u16>,
     last_tick: Time,
     /// How far the log had come at each recent tick: the bridge from this clock to log indexes.
@@ -55,6 +56,7 @@ impl Leader {
             has_begun_healing: false,
             reconfiguration: Reconfiguration::new(replica.seat(), repair_after),
             repair_after,
+            wanted_seats: config.seats,
             listed_racks: listed.map(|(&server, it)| (server, it.location.rack)).collect(),
             lag_causes: LagCauses::new(now),
             copysets: CopysetRenewal::new(now),
@@ -106,8 +108,13 @@ impl Leader {
             return;
         }
         let is_up = |server| self.liveness.route(now, server).is_some();
-        let servers =
-            Servers { is_up: &is_up, has_room, short_of_space, listed_racks: &self.listed_racks };
+        let servers = Servers {
+            is_up: &is_up,
+            has_room,
+            short_of_space,
+            listed_racks: &self.listed_racks,
+            wanted_seats: self.wanted_seats,
+        };
         match self.reconfiguration.next_move(now, state_machine, &replica.peers(), &servers) {
             Some(Move::Change(change, joining)) => {
                 // The voter certificate comes first in the log, so whoever has the seat can show it.

@@ -58,6 +58,8 @@ pub struct VoterConfig {
     pub seed: u64,
     /// How long a server or a seat may be silent before it is replaced. The leader's value counts.
     pub repair_after: Duration,
+    /// `None` leaves the number to the size of the cluster.
+    pub seats: Option<usize>,
     /// An operator's word that this disk is not an old copy, for when too few voters are left to
     /// confirm it. If the word is wrong, acknowledged writes can be lost.
     pub trust_disk: bool,

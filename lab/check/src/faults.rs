@@ -13,7 +13,13 @@ use crate::{
 };
 
 pub(crate) const REPLICAS: usize = 3;
-const VOTERS: usize = 5;
+pub(crate) const VOTERS: usize = 5;
+pub(crate) const VOTERS_OF_LARGE_CLUSTER: usize = 7;
+
+/// How many of so many seats vote, leaving out one that is being replaced.
+pub(crate) fn lasting_seats(seats: usize) -> usize {
+    if seats >= VOTERS_OF_LARGE_CLUSTER { VOTERS_OF_LARGE_CLUSTER } else { seats.min(VOTERS) }
+}
 
 /// How long a cluster may take to get over a fault that has been undone.
 const RECOVERY: Nanos = 3 * SECOND;
@@ -72,9 +78,9 @@ impl Blow<'_> {
         self.voters_beside(host) * 2 > self.fault.voters.len()
     }
 
-    /// A sixth seat is one that is being replaced, and either of the two may be the one that votes.
+    /// A sixth or eighth seat is one that is being replaced, and either of the two may be the one that votes.
     fn surely_has_no_majority(&self, host: Host) -> bool {
-        self.voters_beside(host) * 2 < self.fault.voters.len().min(VOTERS)
+        self.voters_beside(host) * 2 < lasting_seats(self.fault.voters.len())
     }
 }
 

@@ -5,11 +5,10 @@
 use std::collections::BTreeSet;
 
 use crate::excuse::Cause;
-use crate::faults::{Blow, REPLICAS};
+use crate::faults::{Blow, REPLICAS, VOTERS, VOTERS_OF_LARGE_CLUSTER, lasting_seats};
 use crate::story::Span;
 use crate::{Fault, FaultKind, Host, Nanos, SECOND};
 
-const VOTERS: usize = 5;
 /// A client must be using a majority, or a holder, that has been up and in its reach for this long.
 pub(crate) const RECONNECT_WITHIN: Nanos = 2 * SECOND;
 /// A process counts as up this long after it was started.
@@ -176,7 +175,7 @@ impl<'a> Outages<'a> {
     }
 
     /// The rule for old disks: after a power loss, a voter must hear from all the others. Of more than
-    /// three, one may have lost its log. Or else one may be silent, if none of the rest is in doubt.
+    /// three, one may have lost its log. Or else one may be silent, of seven or if none of the rest is in doubt.
     fn could_recover(&self, absence: &Outage, stretch: Span) -> bool {
         let Some(me) = absence.only.map(Host::Server) else { return false };
         let (voters, seats) = self.voters_during(stretch);
@@ -193,7 +192,8 @@ impl<'a> Outages<'a> {
             }
         }
         let is_away = is_among(&self.faults, me) || is_among(&self.lost, me);
-        !is_away && silent + lost <= usize::from(seats > 3) && (silent == 0 || in_doubt == 0)
+        let can_spare_one = in_doubt == 0 || seats == VOTERS_OF_LARGE_CLUSTER;
+        !is_away && silent + lost <= usize::from(seats > 3) && (silent == 0 || can_spare_one)
     }
 
     /// A majority replaces a lost voter. In a small cluster only the same server can take over.
@@ -222,7 +222,7 @@ impl<'a> Outages<'a> {
     fn voters_during(&self, span: Span) -> (BTreeSet<u16>, usize) {
         let faults = self.telling_of_seats(span);
         let votes = faults.clone().map(|it| it.voters.len().saturating_sub(it.learners.len()));
-        let seats = votes.min().unwrap_or(VOTERS).min(VOTERS);
+        let seats = votes.min().map_or(VOTERS, lasting_seats);
         (faults.flat_map(|it| &it.voters).copied().collect(), seats)
     }
 
@@ -241,7 +241,7 @@ impl<'a> Outages<'a> {
             voters.into_iter().filter_map(|voter| Some((voter, blame(voter)?))).unzip();
         // An absent learner matters only if it has become a voter, and then it adds a seat too.
         let learners = absent.iter().filter(|&&it| self.was_only_a_learner(it, span)).count();
-        if absent.len() * 2 < (seats + learners).min(VOTERS) {
+        if absent.len() * 2 < (seats + learners).min(seats.max(VOTERS)) {
             return None;
         }
         // If a history does not say who voted, any fault may have been the one.

@@ -25,7 +25,7 @@ pub enum Command {
     Dev(dev::Dev),
     /// Start a cluster, run a workload, check every answer, report, and clean up
     Bench(bench::Bench),
-    /// Measure the placement log alone: five real voters, fed claims
+    /// Measure the placement log alone: real voters, fed claims
     BenchLog(bench_log::BenchLog),
     /// Simulate many small clusters under faults drawn from seeds, and check every promise
     Sim(sim::Sim),

@@ -147,7 +147,7 @@ impl World {
         let voters: BTreeSet<_> = voters.collect();
         let seated =
             seats.iter().filter(|it| it.joining.is_none() && voters.contains(&(it.server, it.id)));
-        let wanted = usize::from(self.workload.cluster.servers).min(chunkcast_wire::VOTERS);
+        let wanted = crate::machine::founding_seats(&self.workload);
         if leader.is_none() || seated.count() < wanted {
             Err(format!("the leader is {leader:?}, of {seats:?}, while these run: {voters:?}"))
         } else if up < self.machines.len() {

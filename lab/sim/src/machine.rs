@@ -13,7 +13,7 @@ use chunkcast_voter::{
 };
 use chunkcast_wire::{
     Addr, ClusterId, ClusterMap, Equipment, Location, Role, SeatId, ServerId, SimulatedAdmin,
-    SimulatedKey, Time, VOTERS, VoterState,
+    SimulatedKey, Time, VoterState, seats_for,
 };
 use chunkcast_workload::{Host, Workload};
 use rand::Rng;
@@ -68,11 +68,17 @@ fn location(workload: &Workload, number: u16) -> Location {
     Location { server: ServerId(number), rack: workload.rack_of(number), addr }
 }
 
-/// Servers are dealt to racks in turn, so the first five are in as many racks as there can be.
+pub fn founding_seats(workload: &Workload) -> usize {
+    let servers = 0..workload.cluster.servers;
+    let usual = seats_for(servers.len(), servers.clone().map(|it| workload.rack_of(it)));
+    servers.len().min(workload.seats().unwrap_or(usual))
+}
+
+/// Servers are dealt to racks in turn, so the first few are in as many racks as there can be.
 fn genesis(workload: &Workload) -> Genesis {
     let servers: Vec<Location> =
         (0..workload.cluster.servers).map(|at| location(workload, at)).collect();
-    let voters = servers.iter().take(VOTERS).map(|at| at.server).collect();
+    let voters = servers.iter().take(founding_seats(workload)).map(|at| at.server).collect();
     Genesis { cluster: CLUSTER, multicast: MULTICAST, servers, voters }
 }
 
@@ -90,7 +96,7 @@ impl World {
         self.network.add_port(at.addr, place, Class::Bulk);
         self.network.add_port(at.voter_addr(), place, Class::Urgent);
         let voter_folder = SimDisk::new(self.rng.random());
-        if number < self.workload.cluster.servers.min(VOTERS as u16) {
+        if usize::from(number) < founding_seats(&self.workload) {
             voter::found(&voter_folder, &genesis(&self.workload), SeatId(u64::from(number) + 1))
                 .expect("a new simulated disk takes a seat");
         }
@@ -206,6 +212,7 @@ impl World {
 
     fn start_voter(&mut self, number: u16) -> Result<(), String> {
         let config = VoterConfig {
+            seats: self.workload.seats(),
             cluster: CLUSTER,
             me: ServerId(number),
             verifier: SimulatedAdmin.verifier(CLUSTER),

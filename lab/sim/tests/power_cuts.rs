@@ -85,3 +85,8 @@ fn assert_writes_go_on_without(off: &str, [servers, racks]: [u16; 2], seed: u64)
 fn writes_go_on_although_a_rack_stays_off_after_a_power_cut() {
     (0..4).for_each(|seed| assert_writes_go_on_without("rack:5", [24, 6], seed));
 }
+
+#[test]
+fn a_large_cluster_does_so_although_that_rack_has_a_voter() {
+    (0..4).for_each(|seed| assert_writes_go_on_without(&format!("rack:{seed}"), [40, 10], seed));
+}

@@ -1,4 +1,4 @@
-//! The placement log alone: five real voters, fed claims by servers that store nothing.
+//! The placement log alone: real voters, fed claims by servers that store nothing.
 //!
 //! The voters are ordinary server processes on loopback, with keys and fsyncs. Each [`Claimant`]
 //! has a server's key and a stream of its own. The [`Dealer`] makes up chunks, gives each to three
@@ -17,7 +17,7 @@ use chunkcast_client::{Client, Options};
 use chunkcast_disk::{Disk, RealDisk};
 use chunkcast_net::{ClusterFile, Driver, Endpoint, EndpointConfig, Fabric, Handle, keys};
 use chunkcast_server::{ServerFile, VOTER_FOLDER};
-use chunkcast_wire::{Addr, ClusterStatus, Location, Role, ServerId, VOTERS};
+use chunkcast_wire::{Addr, ClusterStatus, Location, Role, ServerId, VOTERS, seats_for};
 use chunkcast_workload::Percentiles;
 use serde::Serialize;
 
@@ -30,6 +30,7 @@ use crate::process::Lifetime;
 use crate::scratch::Scratch;
 use crate::{Slot, block_on, filler, interrupt, parallel, status, takes_writes};
 
+const RACKS: u16 = 30;
 const START_PATIENCE: Duration = Duration::from_secs(120);
 const SURVEY_PATIENCE: Duration = Duration::from_secs(1200);
 /// So many decided chunks are looked up afterwards, evenly spread over the run.
@@ -67,7 +68,7 @@ pub struct LogReport {
 pub fn run(settings: &Settings, tell: &dyn Fn(&str)) -> Result<LogReport> {
     interrupt::catch()?;
     let scratch = Scratch::new(&settings.parent, false)?;
-    tell(&format!("Starting {VOTERS} voters in {}", scratch.dir.display()));
+    tell(&format!("Starting the voters in {}", scratch.dir.display()));
     let file = found(&scratch.dir, settings)?;
     let slots: Vec<_> = file.voters.iter().map(|voter| slot(&scratch.dir, voter.0)).collect();
     for (voter, slot) in file.voters.iter().zip(&slots) {
@@ -76,7 +77,8 @@ pub fn run(settings: &Settings, tell: &dyn Fn(&str)) -> Result<LogReport> {
     }
     let (news, inbox) = mpsc::channel();
     let start = |at: &Location| Ok((at.server, start_claimant(&file, *at, news.clone())?));
-    let claimants = Claimants(file.servers[VOTERS..].iter().map(start).collect::<Result<_>>()?);
+    let claimants =
+        Claimants(file.servers[file.voters.len()..].iter().map(start).collect::<Result<_>>()?);
     let admin = Client::connect(&file, Options::default())?;
     let before = await_all_up(&admin, &file, &slots)?;
 
@@ -136,9 +138,10 @@ fn slot(dir: &Path, number: u16) -> Slot {
 /// The first servers vote, and the others are claimants.
 fn found(dir: &Path, settings: &Settings) -> Result<ClusterFile> {
     let ip: Ipv4Addr = private_loopback();
-    let servers = (0..VOTERS as u16 + settings.claimants).map(|number| Location {
+    let seats = seats_for(VOTERS + usize::from(settings.claimants), 0..RACKS);
+    let servers = (0..seats as u16 + settings.claimants).map(|number| Location {
         server: ServerId(number),
-        rack: number % 30,
+        rack: number % RACKS,
         addr: Addr::new(ip, FIRST_SERVER_PORT + 2 * number),
     });
     let file = ClusterFile::new(servers.collect(), Fabric::Unicast {});

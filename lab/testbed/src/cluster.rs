@@ -70,7 +70,7 @@ impl Cluster {
             keys: dir.join("keys"),
             mtu: plan.links.mtu as u16,
             repair_after_s: plan.repair_after_s,
-            ..ClusterFile::new(servers, fabric)
+            ..ClusterFile::with_seats(servers, fabric, plan.seats)
         };
         let cluster = Cluster { dir, plan, file };
         cluster.file.save(cluster.file_path())?;

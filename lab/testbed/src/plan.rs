@@ -55,6 +55,8 @@ pub struct Plan {
     pub writers: u16,
     pub readers: u16,
     pub repair_after_s: f64,
+    #[serde(default)]
+    pub seats: Option<usize>,
     /// The space that each server may use; 0 leaves it to the file system.
     #[serde(default)]
     pub disk_gb: f64,
@@ -82,6 +84,7 @@ impl Plan {
             writers: DEV_CLIENTS,
             readers: DEV_CLIENTS,
             repair_after_s,
+            seats: None,
             disk_gb: 0.0,
             links: FabricConfig::default(),
             told_link_mbit: None,
@@ -115,6 +118,7 @@ impl Plan {
             writers: workload.writers.count,
             readers: workload.readers.count,
             repair_after_s: workload.cluster.repair_after_s,
+            seats: workload.seats(),
             disk_gb: workload.cluster.disk_gb,
             links,
             told_link_mbit: workload.server_link_bits().map(|bits| bits / 1_000_000),

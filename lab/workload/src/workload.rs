@@ -7,7 +7,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 
-use crate::{FaultKind, Host, Nanos, Targets, nanos};
+use crate::{FaultKind, Host, Nanos, Target, Targets, nanos};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
@@ -45,6 +45,9 @@ pub struct Cluster {
     pub racks: u16,
     /// How long a server may be away before its copies are rebuilt.
     pub repair_after_s: f64,
+    /// Five or seven. See [`Workload::seats`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub seats: Option<usize>,
     /// The space that each server may use; 0 is its file system's.
     pub disk_gb: f64,
 }
@@ -222,7 +225,7 @@ impl Default for Workload {
 
 impl Default for Cluster {
     fn default() -> Cluster {
-        Cluster { servers: 24, racks: 6, repair_after_s: 10.0, disk_gb: 0.0 }
+        Cluster { servers: 24, racks: 6, repair_after_s: 10.0, seats: None, disk_gb: 0.0 }
     }
 }
 
@@ -368,6 +371,14 @@ impl Workload {
     /// When hosts stop waiting for answers.
     pub fn drain_end_ns(&self) -> Nanos {
         nanos(self.duration_s + self.drain_s)
+    }
+
+    /// How many voters there are, if that is not left to the cluster. A fault that strikes three or more
+    /// by their count is meant to strike a majority, so its workload has five unless it says otherwise.
+    pub fn seats(&self) -> Option<usize> {
+        let mut targets = self.faults.iter().flat_map(|fault| &fault.target.0);
+        let counts_a_majority = targets.any(|it| matches!(it, Target::Voters(3..)));
+        self.cluster.seats.or(counts_a_majority.then_some(chunkcast_wire::VOTERS))
     }
 
     pub fn rack_of(&self, server: u16) -> u16 {

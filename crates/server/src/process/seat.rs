@@ -247,6 +247,7 @@ impl SeatHost {
         // A snapshot brings back this thread's random numbers too.
         let _ = rand::rng().reseed();
         let config = VoterConfig {
+            seats: self.cluster.seats,
             cluster: self.cluster.id,
             me: self.location.server,
             verifier: self.credential.verifier(),

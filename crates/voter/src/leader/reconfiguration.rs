@@ -1,4 +1,4 @@
-//! The leader's plan for keeping five healthy voters in five racks.
+//! The leader's plan for keeping five or seven healthy voters in as many racks.
 //!
 //! One step at a time: add a learner, promote it once it has caught up, then remove the seat that
 //! it replaces. Each step follows from the committed seats alone, so a new leader carries on.
@@ -12,7 +12,7 @@ use chunkcast_wire::timeouts::{
     BETTER_SEAT_STEADY, LEARNER_SILENT_MIN, SEAT_CATCH_UP, SEAT_DESERTED, SEAT_SHORT_OF_SPACE,
     SEAT_WIPED,
 };
-use chunkcast_wire::{Incarnation, Member, RecoveryStage, Seat, SeatId, ServerId, Time, VOTERS};
+use chunkcast_wire::{Incarnation, Member, RecoveryStage, Seat, SeatId, ServerId, Time, seats_for};
 
 const SLOWEST_RECORDS_PER_S: u64 = 20_000;
 /// A new leader takes this long at most to find that a seat is wiped, deserted or short of space.
@@ -49,6 +49,8 @@ pub(crate) struct Servers<'a> {
     pub short_of_space: &'a [ServerId],
     /// The racks of the cluster file. A server must not win a seat by naming an empty rack as its own.
     pub listed_racks: &'a BTreeMap<ServerId, u16>,
+    /// The cluster file's number, if it has one.
+    pub wanted_seats: Option<usize>,
 }
 
 /// What this leader has seen of a seat.
@@ -169,7 +171,10 @@ impl Reconfiguration {
             |server| listed_racks.get(&server).copied().or(map.location(server).map(|it| it.rack));
         let rack_mates =
             |server| fit().filter(|(_, seat)| rack(seat.server) == rack(server)).count();
-        if seats.len() > VOTERS {
+        let staying = map.members.iter().filter(|(_, member)| !member.draining);
+        let racks = staying.clone().filter_map(|(server, _)| listed_racks.get(server).copied());
+        let wanted = servers.wanted_seats.unwrap_or(seats_for(staying.count(), racks));
+        if seats.len() > wanted {
             let &(fitness, worst) = seats.iter().min_by_key(|&&(fitness, seat)| {
                 let lags = peer(seat).is_some_and(|peer| !peer.caught_up);
                 (fitness, !lags, std::cmp::Reverse(rack_mates(seat.server)), seat.id == self.me)
@@ -202,7 +207,7 @@ impl Reconfiguration {
             Move::Change(change, Some(member.incarnations.first()))
         };
         let all_caught_up = peers.iter().all(|peer| peer.caught_up);
-        if fit().count() == VOTERS {
+        if fit().count() == wanted {
             // Seats that were filled while a rack was away share racks. A sixth seat in an emptier
             // rack makes one of those the next to be removed.
             let most_crowded = fit().map(|(_, seat)| rack_mates(seat.server)).max()?;
@@ -227,7 +232,7 @@ impl Reconfiguration {
             )
         });
         let working = seats.iter().filter(|(fitness, _)| *fitness >= Fitness::ShortOfSpace);
-        let only_space_is_short = working.count() == VOTERS;
+        let only_space_is_short = working.count() == wanted;
         let is_better = |server| has_room(server) && failures(server) == 0;
         let mut seated = healthy.filter_map(|member| seat_of(member.location.server));
         let could_start_anew = seated
@@ -346,6 +351,7 @@ mod tests {
                 is_up: &|_| true,
                 has_room: &|_| true,
                 short_of_space: &[],
+                wanted_seats: None,
                 listed_racks,
             };
             let mut reconfiguration = Reconfiguration::new(SeatId(1), Duration::from_secs(10));
@@ -375,6 +381,7 @@ mod tests {
             is_up: &|_| true,
             has_room: &|_| true,
             short_of_space: &[],
+            wanted_seats: None,
             listed_racks: &BTreeMap::new(),
         };
         let mut at = |s| {

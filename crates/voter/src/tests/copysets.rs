@@ -166,3 +166,38 @@ fn an_operator_excuses_voters_and_servers_for_one_power_cut() {
         cluster.run(SECOND * 2);
     }
 }
+
+/// It is founded with five, as by an earlier release.
+#[test]
+fn a_large_cluster_takes_seven_voters_of_which_one_may_stay_off_beside_two_old_disks() {
+    let mut cluster = Cluster::start_with(42, 9, HOUR);
+    let have_votes = |count| {
+        move |it: &ClusterStatus| {
+            it.seats.len() == count && it.seats.iter().all(|it| it.joining.is_none())
+        }
+    };
+    cluster.until_status("seven vote", have_votes(7));
+    cluster.run(SECOND);
+    let leader = cluster.leader();
+    let mut voters = Vec::from_iter(cluster.voters.keys().copied());
+    voters.sort_by_key(|&it| it != leader);
+    let backup = back_up(&cluster, &voters[..2]);
+    voters[4..].iter().for_each(|&voter| cluster.stop_voter(voter));
+    cluster.write(0..1, &[20, 21, 22]);
+    voters[..4].iter().for_each(|&voter| cluster.stop_voter(voter));
+    restore(&mut cluster, backup);
+    voters[4..].iter().for_each(|&voter| cluster.open_voter(voter));
+    cluster.run(SECOND * 5);
+    let Reply::Status(status) = cluster.ask(leader, Request::Status) else { panic!() };
+    assert_eq!((status.leader, status.awaited_voters.len()), (None, 2), "five lack the commit");
+    cluster.open_voter(voters[2]);
+    cluster.run(SECOND * 8);
+    assert_eq!(cluster.list(leader).len(), 1);
+
+    cluster.open_voter(voters[3]);
+    for server in (39..42).map(ServerId) {
+        assert_eq!(cluster.ask(leader, Request::Drain { server, draining: true }), Reply::Done);
+    }
+    cluster.run(SECOND * 15);
+    cluster.until_status("a smaller cluster has five again", have_votes(5));
+}

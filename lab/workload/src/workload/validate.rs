@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use chunkcast_wire::{MAX_CHUNK_BYTES, REPLICAS, VOTERS};
+use chunkcast_wire::{MAX_CHUNK_BYTES, REPLICAS, VOTERS, VOTERS_OF_LARGE_CLUSTER};
 
 use super::{BadWorkload, FaultSpec, Workload};
 use crate::{FaultKind, Host, Target};
@@ -25,6 +25,9 @@ fn require(holds: bool, remedy: impl FnOnce() -> String) -> Result<(), BadWorklo
 impl Workload {
     pub fn validate(&self) -> Result<(), BadWorkload> {
         let Workload { cluster, runs, fabric, disk, writers, readers, .. } = self;
+        let has_known_seats =
+            matches!(cluster.seats, None | Some(VOTERS | VOTERS_OF_LARGE_CLUSTER));
+        require(has_known_seats, || "set cluster.seats to 5 or 7".into())?;
         let (share, rate, seconds) = (0.0..=1.0, 0.0..=1e9, 0.0..=MAX_SECONDS);
         for (key, value, range) in [
             ("duration_s", self.duration_s, 0.001..=MAX_SECONDS),
