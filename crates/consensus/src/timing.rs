@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use chunkcast_wire::{BackoffPolicy, Time, TimeoutBounds, TimeoutEstimator};
+use chunkcast_wire::{BackoffPolicy, SeatId, Time, TimeoutBounds, TimeoutEstimator};
 
 /// Every timeout, as a multiple of the heartbeat. The comments give them at 50 ms.
 #[derive(Clone, Copy, Debug)]
@@ -57,6 +57,18 @@ impl Timing {
             patience: heartbeat * 20,
             stalled_disk: heartbeat * 40,
             absence: heartbeat * 200,
+        }
+    }
+
+    /// For a leader that has been heard every `gap` without fail. Its lease ends 90 ms after it is
+    /// next due, and a voter stands after 100 to 130 ms.
+    pub fn for_punctual_leader(self, gap: Duration) -> Timing {
+        let first_min = gap + self.heartbeat * 2;
+        let first_max = first_min + self.heartbeat * 3 / 5;
+        Timing {
+            election: BackoffPolicy { first_min, first_max, ..self.election },
+            lease: first_min - self.heartbeat / 5,
+            ..self
         }
     }
 
@@ -121,6 +133,70 @@ impl HeartbeatGaps {
     /// At most twelve heartbeats.
     pub fn slack(&self) -> Duration {
         self.estimator.timeout() - self.heartbeat * 2
+    }
+}
+
+/// Learns whether leaders are so punctual that a short silence means that one has stopped.
+///
+/// Hosts that are short of processor time stall again and again, so one late heartbeat is remembered
+/// for far longer than by [`HeartbeatGaps`]. So is a leader that speaks soon after it was replaced.
+pub(crate) struct Punctuality {
+    heartbeat: Duration,
+    /// The present leader and the one before, and when each was last heard as such.
+    leader: Option<(SeatId, Time)>,
+    former_leader: Option<(SeatId, Time)>,
+    /// The longest gap of this span of two heartbeats, and of the one before.
+    gaps: [Duration; 2],
+    span_began: Time,
+    punctual_from: Time,
+}
+
+impl Punctuality {
+    /// In heartbeats: 2 s for a new leader, and 30 s after a late one.
+    const PROBATION: u32 = 40;
+    const PROBATION_AFTER_LATENESS: u32 = 600;
+    /// A silence of 1 s is an outage, which no timeout would have waited for.
+    const OUTAGE: u32 = 20;
+
+    pub fn new(heartbeat: Duration) -> Punctuality {
+        let (leader, former_leader, gaps, span_began, punctual_from) = Default::default();
+        Punctuality { heartbeat, leader, former_leader, gaps, span_began, punctual_from }
+    }
+
+    pub fn on_message(&mut self, from: SeatId, now: Time) {
+        if let Some((_, heard_at)) = self.former_leader.take_if(|(seat, _)| *seat == from) {
+            self.on_late(now - heard_at, now);
+        }
+    }
+
+    /// Returns the longest recent gap, if the leader is punctual.
+    pub fn on_leader_heard(&mut self, leader: SeatId, now: Time) -> Option<Duration> {
+        if now - self.span_began >= self.heartbeat * 2 {
+            (self.span_began, self.gaps) = (now, [Duration::ZERO, self.gaps[0]]);
+        }
+        match self.leader.replace((leader, now)) {
+            Some((seat, heard_at)) if seat == leader => {
+                self.gaps[0] = self.gaps[0].max(now - heard_at);
+                if now - heard_at > self.heartbeat * 3 / 2 {
+                    self.on_late(now - heard_at, now);
+                }
+            }
+            former_leader => {
+                self.former_leader = former_leader;
+                self.put_on_probation(Self::PROBATION, now);
+            }
+        }
+        (now >= self.punctual_from).then(|| self.gaps[0].max(self.gaps[1]))
+    }
+
+    fn on_late(&mut self, silence: Duration, now: Time) {
+        let is_outage = silence >= self.heartbeat * Self::OUTAGE;
+        let heartbeats = if is_outage { Self::PROBATION } else { Self::PROBATION_AFTER_LATENESS };
+        self.put_on_probation(heartbeats, now);
+    }
+
+    fn put_on_probation(&mut self, heartbeats: u32, now: Time) {
+        self.punctual_from = self.punctual_from.max(now + self.heartbeat * heartbeats);
     }
 }
 

@@ -64,8 +64,10 @@ impl Replica {
         let now = self.now();
         self.note_heartbeat(now);
         self.election.fruitless = 0;
-        self.election.lease_until = now + self.timing.lease;
-        self.restart_election_timer();
+        let gap = self.punctuality.on_leader_heard(from.seat, now);
+        let timing = gap.map_or(self.timing, |gap| self.timing.for_punctual_leader(gap));
+        self.election.lease_until = now + timing.lease;
+        self.election.stand_at = now + timing.election.pause(0, &mut self.rng);
         self.postpone_second_recovery_round();
     }
 

@@ -30,6 +30,7 @@ impl Replica {
         }
         let sender = Sender { seat: message.from, boot: message.boot, term: message.term };
         self.note_contact(sender, from);
+        self.punctuality.on_message(sender.seat, self.clock.now());
         if message.marks().any(|mark| self.log().contradicts(mark)) {
             self.on_diverged(sender.seat);
         }

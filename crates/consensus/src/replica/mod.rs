@@ -27,7 +27,7 @@ use crate::message::{Body, Boot, PeerMessage};
 use crate::reads::{Question, Reads};
 use crate::recovery_round::{Basis, RecoveryRound};
 use crate::segments::HardState;
-use crate::timing::{AwakeClock, HeartbeatGaps, Timing};
+use crate::timing::{AwakeClock, HeartbeatGaps, Punctuality, Timing};
 use crate::writes::Writes;
 use crate::{Committed, Config, LogWriter, OpenError, Output, Position, Seats, Worked};
 
@@ -48,6 +48,7 @@ pub struct Replica {
     config: Config,
     timing: Timing,
     gaps: HeartbeatGaps,
+    punctuality: Punctuality,
     clock: AwakeClock,
     rng: SmallRng,
     me: SeatId,
@@ -145,6 +146,7 @@ impl Replica {
         let mut replica = Replica {
             timing,
             gaps: HeartbeatGaps::new(timing.heartbeat),
+            punctuality: Punctuality::new(timing.heartbeat),
             clock: AwakeClock::new(now, timing.heartbeat),
             me,
             boot: rng.random(),
