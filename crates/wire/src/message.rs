@@ -132,6 +132,8 @@ pub enum Message {
     },
     /// Answers that, once it is durable.
     PositionSaved(LogPosition),
+    /// To a server: some claims that were called pending were not counted, and would be now.
+    RepeatPendingClaims,
 }
 
 /// How a voter sees the log.

@@ -72,6 +72,7 @@ impl ServerCore {
                     .on_positions(&positions, self.custody.log_bindings.founding());
             }
             Message::SavePosition { index } => self.custody.high_water_mark.on_demand(index),
+            Message::RepeatPendingClaims => self.copies.claims.repeat_due(Time::NEVER),
             Message::WentBack { number } => self.on_went_back(number),
             Message::Sites(page) => self.on_sites(page),
             Message::ReportTaken => self.on_report_taken(),

@@ -113,7 +113,9 @@ impl VoterCore {
         let (doubts, state_machine) = (&mut self.doubts, &self.applier.state_machine);
         let widenings = state_machine.widenings();
         if std::mem::replace(&mut doubts.widenings, widenings) != widenings {
-            self.intake.report_loss();
+            for server in self.connections.attached_servers() {
+                self.connections.tell(server, Message::RepeatPendingClaims, net);
+            }
         }
         if let Some(index) = state_machine.index_to_save()
             && (index != doubts.demanded.0 || now - doubts.demanded.1 >= TICK)

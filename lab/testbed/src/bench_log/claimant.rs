@@ -71,6 +71,8 @@ impl Claimant {
             }
             Message::Positions(positions) => self.position = positions.last().copied(),
             Message::SavePosition { .. } => self.position_to_confirm = self.position,
+            // It does not remember which are pending, so it repeats all, as on a new route.
+            Message::RepeatPendingClaims => self.claimed_by = Default::default(),
             Message::SessionEnded { session } => _ = self.session.take_if(|own| *own == session),
             Message::Outcomes { session, outcomes } if Some(session) == self.session => {
                 for (number, outcome) in outcomes {
