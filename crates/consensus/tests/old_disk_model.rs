@@ -839,7 +839,6 @@ fn seven_voters_survive_an_empty_folder_and_an_old_disk() {
 }
 
 #[test]
-#[ignore = "takes minutes and gigabytes"]
 fn seven_voters_go_on_with_two_old_disks_while_a_third_stays_off() {
     use Disk::*;
     verify_rule(Rule { asks_in_turn: true, ..mix_rule(7, &[Off, AsFounded, AsFounded]) });

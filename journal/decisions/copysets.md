@@ -1,0 +1,58 @@
+# A roll call does without servers that include no copyset
+
+## The problem
+
+After a power cut the log asks its servers whether it has gone back, and did without two of them at most, since any three could have held a lost chunk.
+So one rack that stayed off stopped all writes and all healing, at any size. The only remedy was `recover --lost`, which declares sound disks lost.
+
+## Options
+
+| Rule | With every voter's folder restored | |
+|---|---|---|
+| Do without any one rack | Denies a chunk whose copies share that rack | The model refutes it. Spreading copies later does not help: it is the newest commits that are lost |
+| Do without any minority, as every server saves the position each second | Denies the last second's chunks, or all that were written during a partition | Rests on a clock. Not built |
+| Refuse placements in one rack | Safe | Stops writes when only one rack has room, and still waits for three servers in three racks. Not built |
+| More servers save the position before each acknowledgement | Safe | Further fsyncs, and further servers to wait for, in every write. Not built |
+| Keep the copysets in the log, and loosen them by an entry | The entry is lost with the commit | The model refutes it |
+| **The same, but servers save the entry before it counts** | Safe | Chosen. Ordinary writes wait for nothing |
+
+[placement.md](../../docs/internals/placement.md#copysets) has the rule. Who must save a change follows from the roll call: any set that it would not do without.
+Three voters' servers are made such a set, so that every side of a partition that has a leader can loosen the copysets. Below 12 servers, where groups overlap in most members, nothing changes.
+
+Old logs have neither of the two new commands, and so allow any holders, as they did. A table of format 10 or earlier opens with no copysets.
+
+## What the model says
+
+It runs `Copysets` itself on six servers and two maps, with a backup at any moment and up to three proposals, and finds no backup that opens without a chunk.
+Each of six omissions makes it find one: doing without any rack, ignoring the proposal, ignoring the present copysets, doing without three voters, not saving a change, and counting an older position.
+It takes the servers' stores to be intact, and leaves out fences, which the voter's tests have only for healing.
+
+## What was given up
+
+While servers keep their stores, the log opens wrongly in no history in which it used to wait. That cannot also hold when stores go back, for any rule that goes on without three servers X, Y and Z.
+Let a chunk be acknowledged on X, Y and a third server, and then put back every disk but theirs and Z's. What runs is exactly a cluster that lost power before the write. The old rule waited there, but only because Z was off too.
+
+So these now open, if most voters' folders are old as well, and close when a server that knows returns:
+
+- A chunk's holders are all silent, or have old or empty stores, and the silent servers include no copyset.
+- The servers that saved a loosening all have old or empty stores, or are silent. That happens if the voters' whole machines are restored, and only they and the holders were in reach when it was made.
+
+In both, no other server that answers may have saved a later position, which each running one does within a second.
+
+## Cost and gain
+
+Simulated, 24 servers in six racks at 50 frames a second. All power fails for 0.3 s, and a rack stays off for 8 s more:
+
+| | Longest stall | Frames lost |
+|---|---|---|
+| f7c1d65 | 8.4 s, until the rack returns | 337 |
+| With copysets | 0.89 s | 0 |
+
+A claim on new holders waits for two more commits and an fsync. In one simulated run of `failure-at-peak.toml`, with disks of 25 MB/s and 40 frames a second, the longest stall stayed at 176 ms, and p99 went from 685 to 725 ms.
+
+Voters first announced a widening as a loss of commands, so servers repeated every open claim. That took the log of `log-starved.toml` to 1,463 decisions in one second, where its test demands 1,500. They now repeat only the pending ones.
+
+## `resume`
+
+Three servers of one group, or two voters of seven, must still be awaited. `resume` tells each running voter which others to do without. It still needs a majority and takes its floor from all who answer, which `--trust-disk` does not.
+Then it excuses the silent servers in the one roll call that `status` named, so a late copy of the command does nothing. They keep their say, and close the log if they return with a lost commit.
