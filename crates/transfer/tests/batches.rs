@@ -123,6 +123,8 @@ fn nothing_is_kept_of_a_transfer_whose_list_makes_no_sense() {
             }
             true
         });
-        assert!(counts.refusals > 0 && counts.kept < 3 * CHUNKS);
+        // Its chunks then go alone, so any that had been kept before would count twice.
+        assert!(counts.refusals > 0);
+        assert_eq!((counts.kept, counts.verdicts), (3 * CHUNKS, 3 * CHUNKS));
     }
 }

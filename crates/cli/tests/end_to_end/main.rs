@@ -2,6 +2,7 @@
 
 mod authority;
 mod bad_input;
+mod batches;
 mod benchmarks;
 mod by_hand;
 mod faults;

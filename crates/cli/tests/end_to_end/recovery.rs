@@ -12,6 +12,7 @@ use rand::{Rng, SeedableRng};
 use serde_json::Value;
 
 use crate::authority::copies_on;
+use crate::batches::put_together;
 use crate::lab::{Lab, eventually, frame};
 
 const CHUNKS: u64 = 24;
@@ -564,9 +565,8 @@ fn a_disk_that_is_only_not_mounted_is_waited_for() {
     lab.assert_holds(&id, id.as_bytes());
 }
 
-#[test]
-fn a_rivals_copy_is_kept_and_unavailable_until_the_operator_adopts_it() {
-    let lab = &Lab::up("--servers 8 --repair-after 600");
+/// Returns an ID of which only a rival's copy is left after a recovery.
+fn withhold_an_id(lab: &Lab) -> String {
     let id = chunk_held_by(lab, |holders| beyond_the_voters(holders).is_empty());
     // A writer sends nothing until it has met a voter, which it does while it waits for its input.
     let mut put = lab.command(&format!("put {id} - --timeout 5"));
@@ -577,6 +577,25 @@ fn a_rivals_copy_is_kept_and_unavailable_until_the_operator_adopts_it() {
     assert!(!put.wait().unwrap().success());
     let recover = format!("recover --yes --timeout 3 {}", declaring(0..5, 8));
     assert_eq!(lab.run(&recover).ok().text(), format!("{id}\n"));
+    id
+}
+
+#[test]
+fn writes_to_a_withheld_id_fail_no_other_write() {
+    let lab = &Lab::up("--servers 8 --repair-after 600");
+    let id = withhold_an_id(lab);
+    lab.put("other/0", b"writes are back");
+    let name = |n| if n % 20 == 5 { id.clone() } else { format!("new/{n}") };
+    let writes = Vec::from_iter((0..1000).map(|n| (name(n), frame(n, 1000))));
+    for ((name, _), error) in writes.iter().zip(put_together(lab, &writes, 20)) {
+        assert_eq!(error.is_some(), *name == id, "{name}: {error:?}");
+    }
+}
+
+#[test]
+fn a_rivals_copy_is_kept_and_unavailable_until_the_operator_adopts_it() {
+    let lab = &Lab::up("--servers 8 --repair-after 600");
+    let id = withhold_an_id(lab);
     lab.run(&format!("get {id} --timeout 2")).exits(4);
     let listed = lab.run(&format!("ls {id} --json")).exits(4).json();
     assert!(listed[0]["unreadable"] == true && listed[0]["size"].is_null(), "{listed}");

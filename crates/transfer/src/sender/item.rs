@@ -24,6 +24,8 @@ pub struct Item {
     pub bytes: Bytes,
     pub fate: Fate,
     pub started_at: Time,
+    /// It has left a write, and joins no batch again.
+    pub goes_alone: bool,
     deadline: Time,
     verdicts: SmallVec<[(ServerId, Verdict); REPLICAS]>,
     refusal: Option<Refusal>,
@@ -39,11 +41,16 @@ impl Item {
             bytes,
             fate: Fate::Undecided,
             started_at: now,
+            goes_alone: false,
             deadline,
             verdicts: SmallVec::new(),
             refusal: None,
             told_busy: false,
         }
+    }
+
+    pub fn to_go_alone(&self) -> Item {
+        Item { goes_alone: true, ..self.clone() }
     }
 
     /// Whether it has spent most of its time in the queue, and what is left is less than a write
