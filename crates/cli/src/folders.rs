@@ -17,6 +17,7 @@ use chunkcast_console::block_on;
 use chunkcast_files::{FileInfo, Files};
 use chunkcast_wire::MAX_CHUNK_BYTES;
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
+use rustix::process::{Resource, getrlimit};
 use serde_json::json;
 use walkdir::WalkDir;
 
@@ -31,6 +32,9 @@ const BAR: &str =
 const USUAL_JOBS: u64 = 16;
 /// Each job waits for its file's acknowledgement, so a fast link needs about this many.
 const MOST_PUT_JOBS: u64 = 64;
+/// What `ulimit` must allow for each job beyond the usual ones, so that the client has its part too.
+/// The C library reserves 64 MiB of addresses for each thread.
+const ROOM_FOR_A_JOB: [(Resource, u64); 2] = [(Resource::Nofile, 4), (Resource::As, 256 << 20)];
 
 #[derive(clap::Args)]
 pub struct Parallel {
@@ -77,8 +81,10 @@ pub fn put(
     }
     let sizes = || files.iter().map(|file| file.stamp.size);
     let held_by_a_job = sizes().max().unwrap_or(0).clamp(1, MAX_CHUNK_BYTES as u64);
-    let jobs = (options.memory_bytes as u64 / held_by_a_job).clamp(USUAL_JOBS, MOST_PUT_JOBS);
-    let mut copying = Copying::new(sizes().sum(), how, jobs)?;
+    let allowed =
+        ROOM_FOR_A_JOB.iter().filter_map(|&(of, each)| Some(getrlimit(of).current? / each));
+    let jobs = allowed.fold(options.memory_bytes as u64 / held_by_a_job, u64::min);
+    let mut copying = Copying::new(sizes().sum(), how, jobs.clamp(USUAL_JOBS, MOST_PUT_JOBS))?;
     let summary = &copying.summary;
     let looks = Mutex::new(BTreeMap::new());
     for_each(files.iter().map(Ok), &mut copying.jobs, |file| {
@@ -231,6 +237,8 @@ fn for_each<T: Send>(
     let is_overload = |error: &anyhow::Error| {
         matches!(error.downcast_ref(), Some(Error::Busy | Error::Unavailable))
     };
+    // This starts the threads for tasks, before the jobs can take all that are allowed.
+    run_tasks(async {});
     let mut again = Vec::new();
     loop {
         let waiting = std::iter::from_fn(|| again.pop().map(Ok).or_else(|| items.next()));
@@ -246,11 +254,13 @@ fn for_each<T: Send>(
             Ok(())
         };
         let failures: Vec<_> = std::thread::scope(|scope| {
-            let start = |_| scope.spawn(|| worker().inspect_err(|_| *lock(&waiting) = None));
-            let workers: Vec<_> = (0..*jobs).map(start).collect();
-            workers
+            let job = || worker().inspect_err(|_| *lock(&waiting) = None).err();
+            // This thread has a job too, so the work gets done however few others can start.
+            let start = |_| std::thread::Builder::new().spawn_scoped(scope, job).ok();
+            let others = Vec::from_iter((1..*jobs).map_while(start)).into_iter();
+            job()
                 .into_iter()
-                .filter_map(|it| it.join().expect("a worker panicked").err())
+                .chain(others.filter_map(|it| it.join().expect("a job panicked")))
                 .collect()
         });
         let done = done.into_inner();

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::FileExt;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use chunkcast_client::{ChunkId, Client, ClusterFile, Error, Options};
@@ -13,7 +13,7 @@ use chunkcast_testbed::block_on;
 use chunkcast_wire::{Digest, Retirable};
 use rustix::process::Signal;
 
-use crate::lab::{Lab, Ran, eventually, frame, signal};
+use crate::lab::{Lab, Ran, eventually, finish, frame, signal};
 
 const LARGE: usize = 9 * PART_BYTES;
 
@@ -353,4 +353,20 @@ fn the_last_part_is_given_only_if_the_whole_file_matches_its_manifest() {
     let last = block_on(read_with_digest("run/sound", Digest::of(&content))).unwrap();
     assert_eq!(last.unwrap(), content[2 * PART_BYTES..]);
     assert_eq!(block_on(read_with_digest("run/false", Digest::of(b""))), Err(Error::Unavailable));
+}
+
+#[test]
+fn a_folder_is_written_with_the_threads_and_descriptors_that_there_are() {
+    let lab = Lab::up("--servers 3");
+    fs::create_dir(lab.dir().join("in")).unwrap();
+    (0..200).for_each(|n| fs::write(lab.dir().join(format!("in/{n}")), frame(n, 100)).unwrap());
+    // A limit on threads does not bind root. Stacks of 1 GB in 50 GB of addresses do.
+    let limits = ["export RUST_MIN_STACK=1000000000; ulimit -v 50000000", "ulimit -n 64"];
+    for (run, limit) in limits.iter().enumerate() {
+        let script = format!("{limit}; exec \"$0\" --cluster cluster.toml put run{run} in");
+        let mut put = Command::new("sh");
+        put.current_dir(lab.dir()).args(["-c", &script]).arg(lab.command("put").get_program());
+        finish(&mut put, b"").ok();
+        lab.assert_holds(&format!("run{run}/99"), &frame(99, 100));
+    }
 }
