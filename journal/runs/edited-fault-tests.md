@@ -10,6 +10,8 @@ Every change to an existing fault test or script from f7c1d65 to 84a6740f was re
 | 584a0b20 | `of_two_successors_one_yields` repeated `recover` after the two had met, which could end a stand-off | It tells both beforehand, and runs no command afterwards |
 | 584a0b20 | The rival's test lost three servers, where it had lost none | [The case that is left](../bugs/recovery/bug-recover-adopts-a-rival.md#what-cannot-be-fixed) has a test again |
 | d4764dc8 | A unit test of the client replaced two tests of foreign servers on real processes | `a_second_init_of_f7c1d65_refuses_only_the_ids_that_a_foreign_server_may_hold` has both, on a saved cluster. It has one foreign server, where the first also tried two |
+| 1c0bc242 | A wrong piece panicked the lane that met it, which is now only replaced | Wrong pieces are counted, and there must be none |
+| 94c7b1e7 | The turn that must start no sending lane fell from a byte under the threshold to half of it | It is a byte under again, and the threshold itself must start one |
 
 ## As strict
 
@@ -24,8 +26,11 @@ Every change to an existing fault test or script from f7c1d65 to 84a6740f was re
 | 7f0f8b20 | The model excuses a leader that asks every server | Only in the new mixes with three bad disks or more |
 | f5d53556 | Four tests of old formats are gone | No release wrote those. A saved cluster of each release is now opened |
 | 883b1d61 | The HTTP parser's fuzzer is gone | So is the parser |
-| d76d1906 | A run that discards its bytes may be void | It still demands every chunk, and allows no other incident |
+| d76d1906 | A run that discards its bytes may be void | It still demands every chunk, and allows no other incident. It would not notice if every such run were void, which `bench` itself says |
 | 9a3f00f3, fd59f191, 851c5e9c, 1c0bc242 | Staged through new interfaces | The faults and limits are the same |
+| 1c0bc242 | `a_frozen_byte_cannot_be_written` is gone | Such a write is now skipped, and a fuzzer checks that it is |
+| 94c7b1e7 | Two tests of the sending lanes moved to `wire` with the rules. A new transfer takes the idlest lane, where full lanes refused it | That is the new rule. A transfer must still keep its lane, and a full lane be reported. The test of a lagging lane is the same |
+| a8f2e715 | The first three restorations above | They add checks and take a retry away |
 
 Stricter: the simulator has no operator (7f0f8b20), and the tests of mended known issues no longer expect to fail.
 

@@ -22,6 +22,8 @@ struct SlowMemory {
     mishaps_left: AtomicU32,
     /// The thread that put each piece.
     pieces: Mutex<HashMap<u32, ThreadId>>,
+    /// They are counted, since a lane that panicked would only be replaced.
+    wrong_pieces: AtomicU32,
 }
 
 impl SharedAssembly for SlowMemory {
@@ -34,7 +36,7 @@ impl SharedAssembly for SlowMemory {
         // Uneven, so that one thread overtakes another.
         thread::sleep(Duration::from_micros(500 + u64::from(first % 5) * 500));
         for (index, &piece) in (first..).zip(pieces) {
-            assert!(piece == payload_of(index));
+            self.wrong_pieces.fetch_add(u32::from(piece != payload_of(index)), SeqCst);
             self.pieces.lock().unwrap().insert(index, thread::current().id());
         }
     }
@@ -141,7 +143,8 @@ fn receive_despite(mishaps: u32, mishap: fn()) {
     let (endpoint, writer) = (cluster.server_endpoint(0), cluster.client(Role::Writer));
     let to = endpoint.addr().unwrap();
     let (driver, (changed_thread, changes)) = (Driver::new(endpoint), mpsc::channel());
-    let memory = SlowMemory { mishap, mishaps_left: mishaps.into(), pieces: Mutex::default() };
+    let (pieces, wrong_pieces) = Default::default();
+    let memory = SlowMemory { mishap, mishaps_left: mishaps.into(), pieces, wrong_pieces };
     let (handle, memory, latest) = (driver.handle(), Arc::new(memory), Time::ZERO);
     let core = Checker {
         memory: memory.clone(),
@@ -170,4 +173,5 @@ fn receive_despite(mishaps: u32, mishap: fn()) {
     receiver.join().unwrap().unwrap();
     let threads: HashSet<_> = memory.pieces.lock().unwrap().values().copied().collect();
     assert!(threads.len() > 1);
+    assert_eq!(memory.wrong_pieces.load(SeqCst), 0);
 }

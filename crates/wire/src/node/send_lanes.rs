@@ -190,8 +190,10 @@ mod tests {
     #[test]
     fn small_turns_and_lone_cores_use_no_lane() {
         let mut loads = Loads::for_cores(8);
-        assert_eq!(turn(&mut loads, &[(1, MIN_HANDED_BYTES / 2)]), []);
+        let overhead = MIN_HANDED_BYTES.div_ceil(8000) * crate::DATA_OVERHEAD_BYTES;
+        assert_eq!(turn(&mut loads, &[(1, MIN_HANDED_BYTES - overhead - 1)]), []);
         assert_eq!(loads.next_poll(Time::ZERO, Time::NEVER), Time::NEVER);
+        assert_eq!(turn(&mut loads, &[(1, MIN_HANDED_BYTES - overhead)]), [(1, 0)]);
         assert_eq!(turn(&mut Loads::for_cores(1), &[(1, GRANT_BYTES)]), []);
     }
 
