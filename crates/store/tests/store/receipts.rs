@@ -125,3 +125,60 @@ fn a_power_cut_leaves_no_note_without_its_receipt() {
     }
     assert!(torn > 0, "no power cut tore the batch");
 }
+
+/// Two runs fill a small store, and their copies are freed and signed anew at random.
+#[test]
+fn receipts_outlast_compaction_full_disks_and_power_cuts_and_go_with_their_copies() {
+    let (mut checked, mut refused) = (0, 0);
+    for seed in 0..100 {
+        let (disk, rng) = (SimDisk::new(seed), &mut SmallRng::seed_from_u64(seed));
+        let config = StoreConfig { segment_bytes: 64 << 10, ..space::small_config(1 << 20) };
+        let config = StoreConfig { checkpoint_changes: 40 << (seed % 5), ..config };
+        // Each with the receipts that it may have, where `None` stands for no note.
+        let mut copies: Vec<(Frame, Vec<Option<Box<Receipt>>>)> = Vec::new();
+        let mut names = (0..).map(|n| format!("{}/{n}", ["old", "kept", "kept/deeper"][n % 3]));
+        for _ in 0..6 {
+            let store = Store::open(disk.shared(), config.clone()).unwrap().0;
+            for (frame, receipts) in &copies {
+                let receipt = look_up(&store, frame).map(|record| record.receipt.unwrap());
+                assert!(receipts.contains(&receipt), "seed {seed}");
+                checked += usize::from(receipt.is_some());
+            }
+            disk.lose_power_after(rng.next_u64() % 400);
+            for _ in (0..40).take_while(|_| disk.is_powered()) {
+                let new = Vec::from_iter(names.by_ref().take(20).map(|id| Frame::named(&id, 3000)));
+                store.run(new.iter().map(Frame::keep).collect());
+                copies.extend(new.into_iter().map(|frame| (frame, vec![None])));
+                copies.retain(|(frame, may)| {
+                    *may != [None] || frame.read(&store) != Err(Failure::Missing)
+                });
+                let chosen = Vec::from_iter(copies.iter_mut().filter(|_| rng.next_u32() % 3 == 0));
+                let signed = sign(&Vec::from_iter(chosen.iter().map(|it| it.0.clone())), 0);
+                let job = |(note, (frame, receipt)): (Job, Signed)| match rng.next_u64()
+                    % (3 + seed % 25)
+                {
+                    0 => (frame.free(), None),
+                    _ => (note, receipt),
+                };
+                let (jobs, receipts): (_, Vec<_>) =
+                    notes(&signed).into_iter().zip(signed).map(job).unzip();
+                for (((_, may), receipt), outcome) in
+                    chosen.into_iter().zip(receipts).zip(store.run(jobs))
+                {
+                    refused += usize::from(outcome == Err(Failure::Full));
+                    may.retain(|_| outcome.is_err());
+                    may.push(receipt);
+                }
+                disk.set_full(seed % 4 == 0);
+            }
+            disk.power_loss();
+            disk.revive();
+            disk.set_full(false);
+        }
+        let store = open(&disk).0;
+        let kept = copies.iter().filter(|it| it.0.chunk.id.as_str().starts_with("kept/"));
+        all(&store, kept.map(|it| it.0.free()).chain([retire("old")]));
+        assert_eq!(receipt_bytes(store, &disk), 0, "seed {seed}");
+    }
+    assert!(checked > 1000 && refused > 0, "{checked} {refused}");
+}

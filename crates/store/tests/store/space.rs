@@ -10,7 +10,7 @@ use crate::*;
 
 const CAPACITY: u64 = 16 << 20;
 
-fn small_config(capacity: u64) -> StoreConfig {
+pub fn small_config(capacity: u64) -> StoreConfig {
     StoreConfig { capacity_bytes: Some(capacity), segment_bytes: 256 << 10, ..config() }
 }
 
