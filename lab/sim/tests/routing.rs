@@ -40,6 +40,20 @@ fn hundreds_of_writers_behind_one_uplink_do_not_collapse() {
     }
 }
 
+/// The writers offer 30 MB/s, a seventh of what the ports carry.
+const LOSS_AND_JITTER: &str = r#"
+duration_s = 7
+warmup_s = 1
+cluster = { servers = 12, racks = 6 }
+fabric = { writer_link_mbit = 1000, server_link_mbit = 400, delay_us = 100, jitter_us = 3000, loss = 0.2 }
+writers = { count = 3, chunks_per_s = 30, sizes = [[1000000, 1.0]] }"#;
+
+#[test]
+fn heavy_loss_does_not_make_jitter_pass_for_a_queue() {
+    let report = report(LOSS_AND_JITTER, &[], Transport::Multicast);
+    assert!(report.goodput_mb_s >= 24.0, "{report}");
+}
+
 #[test]
 fn a_flush_into_full_ports_sends_each_byte_about_once() {
     let report = report(include_str!("../../../workloads/flush.toml"), &[], Transport::Multicast);

@@ -316,7 +316,7 @@ impl Controller {
     /// Whether the share should stay well clear of a writer's bursts. Hosts cannot keep a pace of
     /// gigabytes a second evenly, so one that is near their mean rate would hold them back.
     fn has_no_limit_in_sight(&self) -> bool {
-        self.is_starting || (self.price < CALM_PRICE / 2.0 && self.rate > FASTEST_EVEN_PACE)
+        self.is_starting || (self.price < CALM_PRICE && self.rate > FASTEST_EVEN_PACE)
     }
 
     fn window_packets(&self) -> f64 {
@@ -367,8 +367,11 @@ impl Controller {
         // Delay that never goes away may be an error in the floor, unless loss is heavy too.
         let own = queueing - standing / (1.0 + self.loss_factor());
         let burst = 2.0 * (PACKET_BYTES - packet_bytes).max(0.0) / self.drain_rate();
-        let jitter = (BEYOND_JITTER * self.control_queueing).min(self.round_trip);
-        own > jitter + burst + NOISE / 4.0
+        own > self.jitter() + burst + NOISE / 4.0
+    }
+
+    fn jitter(&self) -> f64 {
+        (BEYOND_JITTER * self.control_queueing).min(self.round_trip)
     }
 
     fn loss_factor(&self) -> f64 {
@@ -379,10 +382,13 @@ impl Controller {
         let target = TARGET_ROUND_TRIPS * self.round_trip + PACKET_BYTES / self.drain_rate();
         // A larger window needs less of a queue to keep a link busy.
         let for_window = target / (self.window_packets().max(1.0) / 2.0).sqrt();
-        let price =
-            queueing / (for_window + NOISE) + self.loss_factor() * queueing / (target + NOISE);
-        // Loss that offers suffer too would not end if fewer packets waited.
+        // Loss that offers suffer too would not end if fewer packets waited, and so it does not make
+        // jitter any dearer. But under a packet a round trip, a crowd may be overflowing a queue with both.
         let loss = (self.loss - 2.0 * self.offers.0 / self.offers.1).max(0.0);
+        let excused = if loss < self.loss { self.jitter() * (1.0 - loss / self.loss) } else { 0.0 };
+        let excused = excused * self.window_packets().min(1.0);
+        let for_loss = self.loss_factor() * (queueing - excused).max(0.0) / (target + NOISE);
+        let price = queueing / (for_window + NOISE) + for_loss;
         let for_waiting = WAITING_PRICE.0 * loss / (loss + WAITING_PRICE.1);
         price.clamp(if has_waited { for_waiting } else { 0.0 }, MOST_PRICE)
     }
