@@ -32,8 +32,25 @@ Figures are of seed 1, each against the state just before it. Cases are those of
 | Silence takes more tries on a lossy path | 30% loss | 7.0 bytes a byte | 2.9 |
 | A start that does not wait for the round trip | `dead_frozen_and_crawling…` | waits of 96 to 136 ms | 40 to 57 ms |
 | The bucket keeps enough for the longest burst | `link_rates_need_not…` | 199 MB/s | 245 |
+| Jitter is not multiplied by loss that offers suffer too | 20% loss, 3 ms of jitter | 3.6 MB/s of 30 | 29.6 |
+| | 08, three seeds | 98%, waits of 1.7 s | 96%, 3.2 s |
+| A slow keeper of a small transfer is replaced, and not by a slow spare | a slow leader, nine seeds | 355 frames lost | 88 |
 
 Narrowing a transfer on its way, random pauses and writes that a stalled server holds up were added together with other changes, and not measured alone.
+
+## On real processes
+
+On 32 cores with AVX-512, one run each, `ceiling-writer` gave 7.85 GB/s with the rate controller (7cf10217) and 5.79 with the first window (65557e75). Many ports held
+their share at 1.5 times the writer's mean rate, which is less than its bursts. c01bffbf leaves more room on a calm, fast path.
+
+After that, on 32 cores without AVX-512, where the machine bounds both. Medians and ranges of three runs, in GB/s:
+
+| | Rate controller | Window |
+|---|---|---|
+| `ceiling-writer` | 4.49 (4.13 to 4.51) | 4.32 (4.28 to 4.38) |
+| `ceiling-server` | 4.78 (4.67 to 4.80) | 4.60 (4.53 to 4.78) |
+
+Ignoring all queueing gave the writer 4.35, and using only halves 4.43.
 
 ## What failed
 

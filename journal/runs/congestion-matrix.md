@@ -47,7 +47,52 @@ The stress cases, in `workloads/congestion/stress`:
 
 Flat out: 57% of the optimum on average, and 2% at worst.
 
-## The violations
+## The clocked window
+
+[The decision](../decisions/clocked-window.md) has the steps. At 65557e75:
+
+| Case | Optimum, MB/s | MB/s | % of optimum | % of fanout | Longest wait, s | Bytes a byte | Jain | Six wide, % | Messages a chunk | Violations |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 01-incast | 24.7 | 22.7 | 92 | 97 | 1.78 | 1.03 | 1.00 | 0 | 265 | 0 |
+| 02-full-ports | 197.7 | 190.7 | 96 | 101 | 1.92 | 1.04 | 1.00 | 0 | 262 | 0 |
+| 03-full-uplinks | 98.8 | 95.4 | 97 | 101 | 3.08 | 1.05 | 1.00 | 0 | 308 | 0 |
+| 04-buffer-12 | 24.7 | 19.8 | 80 | 93 | 3.45 | 1.63 | 1.00 | 0 | 415 | 0 |
+| 05-buffer-4000 | 98.8 | 98.1 | 99 | 100 | 2.29 | 1.02 | 1.00 | 0 | 192 | 0 |
+| 06-fast-shallow | 494.2 | 457.8 | 93 | 96 | 1.07 | 1.78 | 0.99 | 1 | 839 | 0 |
+| 07-no-priority | 7.4 | 7.3 | 99 | 310 | 1.18 | 1.05 | 1.00 | 0 | 202 | 1272 |
+| 08-packet-queue | 7.4 | 7.2 | 98 | 314 | 1.73 | 1.17 | 1.00 | 0 | 195 | 1516 |
+| 09-loss-5 | 47.0 | 45.1 | 96 | 101 | 0.90 | 1.17 | 1.00 | 0 | 227 | 0 |
+| 10-data-loss-15 | 24.5 | 18.9 | 77 | 213 | 0.88 | 1.51 | 1.00 | 1 | 271 | 0 |
+| 11-slow-port | 210.0 | 202.7 | 96 | 125 | 1.60 | 1.04 | 1.00 | 1 | 456 | 0 |
+| 12-slow-writer | 1.0 | 0.9 | 96 | 308 | 1.41 | 1.04 | 1.00 | 0 | 582 | 0 |
+| 13-dead-server | 288.3 | 279.2 | 97 | 137 | 0.29 | 1.02 | 1.00 | 1 | 153 | 0 |
+| 14-mixed-sizes | 49.4 | 42.4 |  | 103 | 3.09 | 1.02 | 0.86 | 3 | 168 | 0 |
+| 15-pulses | 988.4 | 800.0 |  | 100 | 0.59 | 1.04 | 1.00 | 1 | 227 | 0 |
+| 16-larkspur-fifth | 16062.1 | 8116.2 |  | 154 | 0.03 | 1.01 | 1.00 | 100 | 96 | 0 |
+
+Flat out: 94% of the optimum on average, and 77% at worst. A later fix for loss with jitter took case 08 to 96%, 3.24 s and 1.24 bytes a byte.
+The violations of cases 07 and 08 were not looked at. No write there waited 4 s, so they are presumably the read-back's, as below.
+
+The stress cases, after that fix:
+
+| Case | Optimum, MB/s | MB/s | % of optimum | % of fanout | Longest wait, s | Bytes a byte | Jain | Six wide, % | Messages a chunk | Violations |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 01-loss-and-jitter | 24.5 | 15.8 | 64 |  | 2.30 | 1.51 | 1.00 | 0 | 246 | 0 |
+| 02-loss-30 | 20.2 | 10.9 | 54 |  | 2.14 | 2.35 | 1.00 | 1 | 738 | 0 |
+| 03-reordering | 49.4 | 47.8 | 97 |  | 0.79 | 1.02 | 1.00 | 0 | 181 | 0 |
+| 04-256-writers | 7.4 | 6.9 | 93 |  | 7.03 | 1.21 | 0.99 | 0 | 224 | 0 |
+| 05-fast-flat-out | 9884.3 | 7196.7 | 73 |  | 0.10 | 1.17 | 1.00 | 10 | 131 | 0 |
+| 06-lone-writer | 1235.5 | 1200.0 | 97 |  | 0.05 | 1.01 | 1.00 | 86 | 106 | 0 |
+| 07-bursts | 16062.1 | 8110.5 |  |  | 0.05 | 1.02 | 1.00 | 100 | 94 | 0 |
+| 08-128-writers | 7.4 | 6.3 | 85 |  | 3.27 | 1.17 | 0.99 | 1 | 172 | 0 |
+| 09-parallel-uplinks | 98.8 | 77.7 | 79 |  | 2.46 | 1.09 | 1.00 | 0 | 346 | 0 |
+| 10-greedy-healing | 45.3 | 40.9 | 90 |  | 0.97 | 1.03 | 1.00 | 0 | 196 | 0 |
+| 11-greedy-reads | 49.4 | 42.1 | 85 |  | 0.84 | 1.11 | 1.00 | 0 | 166 | 0 |
+| 12-stalling-hosts | 24711.1 | 20963.3 | 85 |  | 0.07 | 1.01 | 1.00 | 21 | 64 | 0 |
+
+Flat out: 82% of the optimum on average, and 54% at worst.
+
+## The rate controller's violations
 
 They are of two kinds, going by seed 1 of cases 01, 07 and 08 and of stress case 08. The others were not looked at.
 

@@ -143,19 +143,21 @@ fn tiny_buffers_on_narrow_uplinks_leave_nine_tenths_of_the_goodput_of_unicast() 
     }
 }
 
-// Known issue: in the first seconds, ports behind one full uplink take unequal parts of it, and a write
-// to the least crawls.
 #[test]
-#[should_panic(expected = "with no write settled")]
 fn no_writer_starves_behind_full_uplinks() {
-    // The workload's bytes in flight, from twice as many writers. Two seeds in three show it.
-    let writers = ["writers.count=128", "writers.in_flight=2"];
-    for seed in 1..=48 {
+    let check = |seed: u64| {
+        // The workload's bytes in flight, from twice as many writers.
+        let writers = ["writers.count=128", "writers.in_flight=2"];
         let settings = ["fabric.buffer_kib=256", "duration_s=6", &format!("seed={seed}")];
         let report = report(FULL_UPLINK, &[&writers[..], &settings].concat(), Transport::Multicast);
         assert_eq!(report.first_violations, [], "seed {seed}");
-    }
-    (20..=48).chain(1..20).for_each(assert_that_none_of_64_writers_starves);
+        assert_that_none_of_64_writers_starves(seed);
+    };
+    std::thread::scope(|scope| {
+        for first in 1..=8 {
+            scope.spawn(move || (first..=48).step_by(8).for_each(check));
+        }
+    });
 }
 
 fn assert_that_none_of_64_writers_starves(seed: u64) {
@@ -164,7 +166,7 @@ fn assert_that_none_of_64_writers_starves(seed: u64) {
     assert_eq!(report.first_violations, [], "seed {seed}");
 }
 
-/// The test above ends at its first failure, before it comes to these.
+/// A quick part of the test above.
 #[test]
 fn none_of_64_writers_starves_behind_full_uplinks_on_the_first_seeds() {
     (1..=2).for_each(assert_that_none_of_64_writers_starves);
