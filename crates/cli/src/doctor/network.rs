@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use chunkcast_net::{AMPLE_SOCKET_BYTES, ClusterFile, Fabric};
-use chunkcast_wire::{ClusterMap, REPLICAS, Refusal, Subgroup, Vitals};
+use chunkcast_wire::{ClusterMap, Refusal, Subgroup, Vitals};
 
 use super::{Finding, setup, some_of};
 use crate::examiner::{Answers, Examiner, Path, Persistence, Target};
@@ -69,19 +69,11 @@ fn servers_of(map: &ClusterMap) -> Vec<Target> {
 
 fn groups(map: &ClusterMap) -> Vec<Target> {
     let lanes = map.groups.iter().flat_map(|(&id, group)| {
-        let (first, second) = group.members.split_at(group.members.len().min(REPLICAS));
-        [
-            (Subgroup::All, &group.members[..]),
-            (Subgroup::FirstHalf, first),
-            (Subgroup::SecondHalf, second),
-        ]
-        .map(|(lane, members)| {
-            let members = members.iter().filter(|it| !map.members[it].fenced);
-            Target {
-                to: map.group_addr(id, lane),
-                members: members.copied().collect(),
-                path: Path::Direct,
-            }
+        let all = (map.group_addr(id, Subgroup::All), group.members.clone());
+        let trios = map.trios(id).into_iter().map(|trio| (trio.addr, trio.members.to_vec()));
+        [all].into_iter().chain(trios).map(|(to, members)| {
+            let members = members.into_iter().filter(|it| !map.members[it].fenced);
+            Target { to, members: members.collect(), path: Path::Direct }
         })
     });
     lanes.collect()
@@ -114,7 +106,7 @@ fn multicast(map: &ClusterMap, heard: &Answers) -> Finding {
         some_of(heard.silent_servers()),
         some_of(heard.silent.iter().map(|target| target.to.ip())),
     ) else {
-        let found = format!("{} groups and their halves reach their members", map.groups.len());
+        let found = format!("{} groups and their trios reach their members", map.groups.len());
         return Finding::ok("multicast", found);
     };
     if heard.vitals.is_empty() {

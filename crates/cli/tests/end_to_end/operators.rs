@@ -189,6 +189,20 @@ fn the_doctor_finds_a_port_without_multicast_and_one_with_a_small_mtu() {
     assert!(mtu.contains("do not reach server:5: ") && mtu.contains("mtu = 1400"), "{mtu}");
 }
 
+/// A switch whose snooping table has room for the groups and their halves alone does that.
+#[test]
+fn the_doctor_finds_a_trio_that_multicast_does_not_reach() {
+    if !has_namespaces() {
+        return;
+    }
+    let lab = Lab::up("--servers 7 --racks 7 --fabric multicast");
+    eventually("all was well", || failures(&lab).is_empty());
+    let astray = "ip neighbour replace 239.192.1.47 lladdr 02:00:00:00:00:01 dev eth0";
+    lab.run(&format!("dev exec . -- {astray}")).ok();
+    let ran = lab.run("doctor --timeout 60");
+    assert!(ran.text().contains("did not hear 239.192.1.47"), "{}", ran.text());
+}
+
 #[test]
 fn a_voter_moves_to_a_disk_of_its_own_and_keeps_its_seat() {
     let lab = Lab::up("--servers 5");
