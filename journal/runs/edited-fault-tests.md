@@ -35,3 +35,18 @@ Every change to an existing fault test or script from f7c1d65 to 84a6740f was re
 Stricter: the simulator has no operator (7f0f8b20), and the tests of mended known issues no longer expect to fail.
 
 `scripts/promise_judge.py` is unchanged, and takes 0 for a generation. By reading, it can call two unconfirmed answers after a `recover` a breach.
+
+## The clocked window
+
+65557e75 replaced the rate controller. Its changes to tests were checked in the same way.
+
+| Change | Verdict |
+|---|---|
+| `freezes_cost_a_narrowed_cluster_little_more…` demands 95% of at most 186 MB/s, and no longer 95% of the calm goodput | **Weaker as a ratio.** On seeds 1 to 4 the window keeps 93.5 to 94.6%, and so misses the old limit. That is back as `freezes_cost_a_narrowed_cluster_under_a_twentieth`, which expects to fail. The new floor stays too: it is 177 MB/s, where the old one came to 173. The window has 180 to 182 with freezes, and the rate controller had 175 to 177 |
+| Nine unit tests of `RateLimit`, `PathMonitor` and `LossTrial` are gone | So are those types |
+| Nine that fed packets to `RateController` are gone | They read its share and capacity. What they protected is still tested on the switch model: `link_rates_need_not_be_configured`, `random_loss_…`, `overflow_that_shows_no_delay…`, `collapse_runs_near_its_ceilings` with stalls, and `a_server_that_returns_is_used_again`. The window's law has no unit test |
+| Two members' requests for a piece, in `repairs.rs` | The rule changed, and both of its sides are tested |
+| `updates_apply_in_order…` compares only the first two joins | A new test checks the listeners of every trio |
+| Eight tests no longer expect to fail | Stricter, with the same limits |
+
+No test had heavy loss together with jitter. On the relay with busy cores and 20% loss, the window carried 8 to 19 MB/s of the 30 offered, and f7c1d65 25 to 30. That led to ac968d07.

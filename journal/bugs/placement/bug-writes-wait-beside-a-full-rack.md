@@ -16,3 +16,7 @@ A false `full` in the last tenth is still excused, which the first checker refus
 **Tests.** `servers_that_their_own_copies_have_filled_excuse_a_silence_if_too_few_others_are_left` in lab/check/tests/known_bad.rs has the nearest histories that must still be refused.
 `writes_beside_a_full_rack_stop_only_when_their_copies_have_filled_the_other_servers` in lab/sim/tests/seeds.rs demands every write while there is room. `writes_go_on_beside_a_full_rack_after_other_disks_were_full_for_a_moment` runs the seed.
 `servers_that_call_themselves_full_at_four_fifths_of_their_space_are_caught` fails with the bound of three quarters.
+
+**Still open.** The seed passes by its timing. With its workload and other seeds, the checker still calls this silence a breach in 5 runs of 150 at c94502b9. In each of the five, under three servers had lasting room,
+and one that lacked it came to only 84 to 90% by the checker's count. What took the rest of its space was not looked at. A lower bound would come close to the 80% that must be caught,
+so the mend is for the simulator to record what each store holds.
