@@ -86,6 +86,8 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 
 ## Other decisions
 
+- [A punctual leader is missed sooner](decisions/punctual-leaders.md)
+- [A roll call does without servers that include no copyset](decisions/copysets.md)
 - [Batches follow the writer's rate](decisions/batches-follow-the-rate.md)
 - [CI's stages run side by side](decisions/parallel-ci.md)
 - [Copies that were signed together share a receipt](decisions/shared-receipts.md)
@@ -97,6 +99,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [One clocked window in place of the rate controller](decisions/clocked-window.md)
 - [Receiving lanes, and what a byte costs a server](decisions/receiving-lanes.md)
 - [Runs, statuses and windows: what the data path and the transport agree on](decisions/runs-statuses-and-windows.md)
+- [Seven voters in a large cluster](decisions/seven-voters.md)
 - [Stream lanes](decisions/stream-lanes.md)
 - [Surveys and snapshots that outlast a leader](decisions/walks-that-outlast-a-leader.md)
 - [Telling a bucket from the gateway's name](decisions/s3-host-names.md)

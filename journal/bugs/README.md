@@ -92,6 +92,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [`ls --missing` passed a grid scan that lacked frames](interfaces/bug-36-gaps-in-a-grid.md)
 - [`open_array` gave the frames of two series as one](interfaces/bug-45-array-mixes-two-series.md)
 - [`put` of a changing file stored bytes that it never held](interfaces/bug-39-put-of-a-changing-file.md)
+- [`put` of a folder panicked under limits that f7c1d65 had fitted](interfaces/bug-folder-jobs-exceed-ulimit.md)
 - [`put` of a folder started over each time](interfaces/bug-51-folder-put-never-resumes.md)
 - [`put` stored half a file whose writer paused](interfaces/bug-paused-writer.md)
 - [`retire` listed parts that another file needed](interfaces/bug-37-retire-lists-a-shared-part.md)
@@ -209,7 +210,6 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 ## Transport
 
 - [128 writers behind one uplink collapse (open)](transport/bug-collapse-with-128-writers.md)
-- [`status` said `healthy` while multicast or large packets were lost](transport/bug-healthy-without-multicast.md)
 - [A keeper whose port crawled was never replaced](transport/bug-crawling-keeper-paces-its-group.md)
 - [A read over a slow link failed, with time to spare](transport/bug-read-over-a-slow-link.md)
 - [A server that answered a survey late was flooded](transport/bug-late-answer-to-a-survey-floods-a-port.md)
@@ -233,6 +233,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [No read succeeded if handshakes took over 1.5 s](transport/bug-60-slow-handshakes.md)
 - [No write finishes behind a full uplink whose queue counts packets (open)](transport/bug-queue-that-counts-packets.md)
 - [On a few heavy seeds a writer waits for seconds (open)](transport/bug-slow-writers-on-heavy-seeds.md)
+- [One chunk that no server would take cost every frame in its batch](transport/bug-one-chunk-fails-its-batch.md)
 - [One false finding of deafness made a writer flood its crawling link](transport/bug-false-deafness-floods-a-crawling-link.md)
 - [One lost probe passed for a dead server](transport/bug-lost-probe-passes-for-a-dead-server.md)
 - [One writer's slow link put off the repairs of the others](transport/bug-anothers-queue-delays-repairs.md)
@@ -244,3 +245,4 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [With dozens of writers, an overload fed itself for half a minute](transport/bug-questions-crowd-out-writes.md)
 - [With multicast lost, writers did not stay with unicast](transport/bug-74-multicast-lost.md)
 - [With one server dead, a writer with no rate bound lost half of its goodput](transport/bug-unbounded-writer-floods-its-link.md)
+- [`status` said `healthy` while multicast or large packets were lost](transport/bug-healthy-without-multicast.md)

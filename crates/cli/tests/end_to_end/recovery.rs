@@ -238,7 +238,7 @@ fn each_wait_for_servers_names_the_command_that_ends_it() {
     lab.put("run/0", b"frame");
     lab.run("dev fault . power_loss all").ok();
     start_together(lab, 0..5);
-    assert_names_the_command(lab, CALLS, 4, "disks that could be old", LOST);
+    assert_names_the_command(lab, CALLS, 4, "disks that could be old", "chunkcast resume");
 
     lab.run(&format!("dev fault . wipe {}", names(0..5))).ok();
     (0..5).for_each(|n| drop(lab.run(&format!("init server-{n}/server.toml")).ok()));
