@@ -34,6 +34,9 @@ Figures are of seed 1, each against the state just before it. Cases are those of
 | The bucket keeps enough for the longest burst | `link_rates_need_not…` | 199 MB/s | 245 |
 | Jitter is not multiplied by loss that offers suffer too | 20% loss, 3 ms of jitter | 3.6 MB/s of 30 | 29.6 |
 | | 08, three seeds | 98%, waits of 1.7 s | 96%, 3.2 s |
+| That excuse fades with the fourth root of a small window, and not with the window | 20% loss and jitter, 24 writers | 24 MB/s, 8 violations | 27, none |
+| | 08 | 3.2 s, 1.24 bytes a byte | 3.7 s, 1.33 |
+| | 08 with 128 writers | 83%, waits of 14 s | 73%, 17 s |
 | A slow keeper of a small transfer is replaced, and not by a slow spare | a slow leader, nine seeds | 355 frames lost | 88 |
 
 Narrowing a transfer on its way, random pauses and writes that a stalled server holds up were added together with other changes, and not measured alone.
@@ -74,5 +77,6 @@ Ignoring all queueing gave the writer 4.35, and using only halves 4.43.
 ## What is left
 
 - Behind buffers of a dozen packets (cases 04 and 06), the window sends more bytes than the rate controller did, for more goodput. There, overflow and random loss look the same.
+- A queue that counts packets loses and delays offers as it does data, so it looks like random loss with jitter. One exponent trades the two off.
 - The sender still has several judges of a slow member, in `outbound/judge.rs` and `write/hedging.rs`. Its load probe is asked only before long writes.
 - Servers do not let their oldest transfers go first, so hundreds of writers all wait about equally long, and not in turn.

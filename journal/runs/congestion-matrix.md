@@ -70,10 +70,10 @@ Flat out: 57% of the optimum on average, and 2% at worst.
 | 15-pulses | 988.4 | 800.0 |  | 100 | 0.59 | 1.04 | 1.00 | 1 | 227 | 0 |
 | 16-larkspur-fifth | 16062.1 | 8116.2 |  | 154 | 0.03 | 1.01 | 1.00 | 100 | 96 | 0 |
 
-Flat out: 94% of the optimum on average, and 77% at worst. A later fix for loss with jitter took case 08 to 96%, 3.24 s and 1.24 bytes a byte.
-The violations of cases 07 and 08 were not looked at. No write there waited 4 s, so they are presumably the read-back's, as below.
+Flat out: 94% of the optimum on average, and 77% at worst. Two later fixes for loss with jitter took case 08 to 96%, 3.68 s and 1.33 bytes a byte.
+The violations of cases 07 and 08 are presumably the read-back's, as below: no write waited 4 s, and the 20 listed for case 08's seed 1 are `survives`.
 
-The stress cases, after that fix:
+The stress cases, at ac968d07:
 
 | Case | Optimum, MB/s | MB/s | % of optimum | % of fanout | Longest wait, s | Bytes a byte | Jain | Six wide, % | Messages a chunk | Violations |
 |---|---|---|---|---|---|---|---|---|---|---|

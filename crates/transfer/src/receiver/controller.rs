@@ -383,10 +383,10 @@ impl Controller {
         // A larger window needs less of a queue to keep a link busy.
         let for_window = target / (self.window_packets().max(1.0) / 2.0).sqrt();
         // Loss that offers suffer too would not end if fewer packets waited, and so it does not make
-        // jitter any dearer. But under a packet a round trip, a crowd may be overflowing a queue with both.
+        // jitter any dearer. But far under a packet a round trip, a crowd may be overflowing a queue with both.
         let loss = (self.loss - 2.0 * self.offers.0 / self.offers.1).max(0.0);
         let excused = if loss < self.loss { self.jitter() * (1.0 - loss / self.loss) } else { 0.0 };
-        let excused = excused * self.window_packets().min(1.0);
+        let excused = excused * self.window_packets().min(1.0).powf(0.25);
         let for_loss = self.loss_factor() * (queueing - excused).max(0.0) / (target + NOISE);
         let price = queueing / (for_window + NOISE) + for_loss;
         let for_waiting = WAITING_PRICE.0 * loss / (loss + WAITING_PRICE.1);
