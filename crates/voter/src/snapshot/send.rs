@@ -210,6 +210,12 @@ impl Outbound {
         self.transfers.clear();
     }
 
+    /// A snapshot has taken the table past changes that no checkpoint has handed back.
+    pub fn on_new_table(&mut self) {
+        self.abandon_all();
+        self.kept.clear();
+    }
+
     /// The stream to `to` broke, and took pages with it.
     pub fn on_broken(&mut self, to: ServerId) {
         self.transfers.entry(to).and_modify(|transfer| transfer.deadline = Time::ZERO);

@@ -124,3 +124,56 @@ fn a_new_voters_copy_goes_on_under_each_new_leader() {
         assert!(rows(&cluster, newcomer.unwrap().server.0) == rows(&cluster, 1), "seed {seed}");
     }
 }
+
+#[test]
+fn a_leader_that_a_snapshot_has_brought_up_leaves_no_hole_in_a_new_voters_copy() {
+    let mut cluster = Cluster::start(9, 6);
+    let write = |cluster: &mut Cluster, run: &str, count: usize| {
+        for number in 0..count {
+            let new = Chunk { id: format!("{run}/{number:0240}").parse().unwrap(), ..chunk(0) };
+            (6..9).for_each(|it| cluster.connection(it).claim(new.clone(), ClaimKind::Holds));
+        }
+        cluster.write(0..0, &[6, 7, 8]);
+    };
+    write(&mut cluster, "run", 60_000);
+    cluster.run(SECOND * 3);
+    cluster.max_retain_bytes = 100_000;
+    (0..5).for_each(|voter| cluster.restart_voter(voter, false));
+    cluster.slow_tables.extend(5..9);
+    cluster.kill(0);
+    cluster.until("a new seat", |c| c.voters.len() == 5);
+    let (newcomer, leader) = (*cluster.voters.keys().last().unwrap(), cluster.leader());
+    let next = if leader == 4 { 3 } else { 4 };
+    write(&mut cluster, "before", 1);
+    cluster.run(SECOND * 3);
+
+    cluster.cut.insert(next);
+    for number in 0..30 {
+        write(&mut cluster, &format!("meanwhile{number}"), 30);
+        cluster.run(SECOND / 10);
+    }
+    cluster.drop_what_is_cut_off();
+    cluster.cut.clear();
+    let mut number = 0;
+    cluster.until("its snapshot", |c| {
+        number += 1;
+        write(c, &format!("last{number}"), 1);
+        c.voters[&next].core.state_machine().counters().chunks > 60_900
+    });
+    // By then the newcomer has stored a page that was sent after that snapshot, and read before it.
+    cluster.run(SECOND * 2);
+    cluster.hung_tables.insert(newcomer);
+    cluster.until("it leads", |c| {
+        let leader = c.leader();
+        if leader != next {
+            c.hand_over(leader);
+            c.run(SECOND / 10);
+        }
+        leader == next
+    });
+    cluster.hung_tables.clear();
+    cluster.slow_tables.clear();
+    cluster.run(SECOND * 15);
+    let (new, old) = (rows(&cluster, newcomer), rows(&cluster, next));
+    assert!(new == old, "{} rows of {}", new.len(), old.len());
+}
