@@ -200,6 +200,19 @@ impl RecordStore {
         ids.filter(|id| !self.fetch(id)).count() == 0
     }
 
+    /// Fetches for as many of the first IDs as the caches can keep together. With more, they would start
+    /// afresh each time before a deep ID had all its rows.
+    pub fn fetch_first<'a>(&mut self, ids: impl Iterator<Item = &'a ChunkId>) {
+        let mut rows = 0;
+        for id in ids {
+            rows += 1 + 2 * Retirable::names_covering(id.as_str()).count();
+            if rows > MAX_CACHED_ROWS / 2 || !self.has_room_to_fetch() {
+                break;
+            }
+            self.fetch(id);
+        }
+    }
+
     /// Counts the times that rows have left memory.
     pub fn evictions(&self) -> u64 {
         self.caches.evictions

@@ -145,11 +145,7 @@ impl Healer {
             return Ok(advice);
         }
         self.next_round = now + ROUND_EVERY;
-        for id in backlog.upcoming().take(2 * MAX_CHUNKS_PER_ROUND) {
-            if applier.records.has_room_to_fetch() {
-                applier.records.fetch(id);
-            }
-        }
+        applier.records.fetch_first(backlog.upcoming().take(2 * MAX_CHUNKS_PER_ROUND));
         let (state_machine, map) = (&applier.state_machine, applier.state_machine.map());
         let usable = map.members.iter().filter(|(server, member)| {
             member.takes_writes() && state_machine.session(**server).1 && can_rebuild(**server)

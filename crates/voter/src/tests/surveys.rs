@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use super::SECOND;
-use super::cluster::Cluster;
+use chunkcast_wire::{Chunk, ClaimKind};
+
+use super::cluster::{Cluster, chunk};
+use super::{SECOND, deep_id};
 
 /// Server 8 has died with `count` chunks, far more than a voter tracks here. Nobody rebuilds them yet.
 fn after_a_death(count: usize, seed: u64) -> Cluster {
@@ -53,4 +55,28 @@ fn chunks_that_keep_failing_make_way_for_those_that_were_only_counted() {
     cluster.until("advice for each", |c| {
         BTreeSet::from_iter(c.connections.values().flat_map(|it| &it.advised)).len() == 100
     });
+}
+
+/// Together, the rows of their runs are more than a voter caches.
+#[test]
+fn chunks_that_each_lie_in_many_runs_are_healed() {
+    let mut cluster = Cluster::start(10, 4);
+    cluster.connections.values_mut().for_each(|server| server.follows_advice = false);
+    for kind in [ClaimKind::Holds, ClaimKind::Damaged] {
+        for number in 0..180 {
+            let copies = if kind == ClaimKind::Holds { 3 } else { 1 + number % 3 };
+            for server in (6..9).take(copies) {
+                cluster.connection(server).claim(Chunk { id: deep_id(number), ..chunk(0) }, kind);
+            }
+        }
+        cluster.connections.values_mut().for_each(|server| server.be_patient());
+        cluster.run(SECOND * 3);
+    }
+    assert_eq!(cluster.status().healing.short[0], 60);
+    cluster.connections.values_mut().for_each(|server| server.follows_advice = true);
+    // The next leader has all of them in its queue at once.
+    let leader = cluster.leader();
+    cluster.hand_over(leader);
+    cluster.run(SECOND * 2);
+    assert_eq!(cluster.status().healing.short[0], 0);
 }
