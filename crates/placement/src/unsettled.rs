@@ -27,6 +27,10 @@ impl Sieve {
         Sieve { map, settled }
     }
 
+    pub fn map_version(&self) -> u64 {
+        self.map.version
+    }
+
     /// Shows `visit` the key of each record in this range that is not settled, until it breaks.
     pub fn scan(
         &self,

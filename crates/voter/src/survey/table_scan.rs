@@ -181,6 +181,11 @@ impl TableScan {
         let Some(pass) = self.pass.as_mut().filter(|it| applier.saved >= it.needs_saved) else {
             return;
         };
+        // Records come to name servers that have joined since the pass began.
+        let map = applier.state_machine.map();
+        if pass.sieve.map_version() != map.version {
+            pass.sieve = Arc::new(Sieve::new(map.clone()));
+        }
         while let Some((worker, (keys, purpose))) =
             self.workers.assign(|| pass.next_slice(has_room))
         {

@@ -80,3 +80,20 @@ fn chunks_that_each_lie_in_many_runs_are_healed() {
     cluster.run(SECOND * 2);
     assert_eq!(cluster.status().healing.short[0], 0);
 }
+
+#[test]
+fn copies_on_a_server_that_joins_during_a_survey_are_not_taken_for_lost() {
+    let mut cluster = Cluster::start(10, 5);
+    cluster.write(0..1000, &[5, 6, 7]);
+    cluster.hung_tables.extend(0..5);
+    cluster.kill(8);
+    cluster.run(SECOND * 5);
+    (10..13).for_each(|server| cluster.add(server));
+    cluster.write(1000..2000, &[10, 11, 12]);
+    assert!(!cluster.status().healing.surveyed);
+    cluster.hung_tables.clear();
+    for _ in 0..200 {
+        assert_eq!(cluster.status().healing.short, [0; 3]);
+    }
+    assert!(cluster.status().healing.surveyed);
+}
