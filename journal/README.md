@@ -113,6 +113,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 Measurements and checks of past commits.
 
 - [Are the edited fault tests as strict as before?](runs/edited-fault-tests.md)
+- [Breaking fetched rows, resumed copies, moves and surveys](runs/breaking-lookups-copies-and-moves.md)
 - [Checking the promises near and past capacity](runs/promises-under-load.md)
 - [Checks of the promises, up to fcecef5](runs/checks-up-to-fcecef5.md)
 - [Overload, as measured up to fcecef5](runs/overload.md)

@@ -54,7 +54,7 @@ So that is most of the cause. The trial was run on no other workload, and is not
 The third row gives 0.97 to 1.25 of `fanout`'s goodput on 15 seeds of 16, and 0.82 on the other. `tiny_buffers_on_narrow_uplinks_leave_nine_tenths_of_the_goodput_of_unicast` shows the first row, and passes with [the clocked window](../../decisions/clocked-window.md).
 
 **Test.** `tiny_buffers_and_unknown_rates_leave_nine_tenths_of_the_goodput_of_unicast` and `no_write_starves_behind_tiny_buffers_once_the_ports_have_settled` in lab/sim/tests/routing.rs.
-`no_writer_starves_behind_full_uplinks` passes with the clocked window. CI expects `no_write_starves_behind_tiny_buffers` to fail.
+`no_writer_starves_behind_full_uplinks` and `no_write_starves_behind_tiny_buffers` pass with the clocked window. They were expected to fail before it.
 Their first workloads showed it on so few seeds that one more round trip in the log hid it on 71 and 126. Their next ones showed it on 8 and 2 of the first 12 seeds. Changes of timing then hid the second test's on all its 96 cases,
 with nothing mended: 12 servers still starve a write for 13 s now and then, with chunks of 1 MB and a longer load. So that test now begins with the 6 servers above.
 Each test goes on to its earlier workloads, on all 48 seeds, once the present one passes. Until then, two ordinary tests run those on 2 and 8 seeds: one seed of the first takes 16 s.

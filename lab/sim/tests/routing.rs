@@ -153,9 +153,13 @@ fn no_writer_starves_behind_full_uplinks() {
         assert_eq!(report.first_violations, [], "seed {seed}");
         assert_that_none_of_64_writers_starves(seed);
     };
+    on_seeds_up_to(48, check);
+}
+
+fn on_seeds_up_to(last: u64, check: impl Fn(u64) + Copy + Send) {
     std::thread::scope(|scope| {
         for first in 1..=8 {
-            scope.spawn(move || (first..=48).step_by(8).for_each(check));
+            scope.spawn(move || (first..=last).step_by(8).for_each(check));
         }
     });
 }
@@ -187,34 +191,22 @@ fn no_write_starves_behind_tiny_buffers_once_the_ports_have_settled() {
     }
 }
 
-// Known issue: a write that goes six wide in the first seconds can wait until the load ends, while later
-// ones pass it.
 #[test]
-#[should_panic(expected = "no-write-starves")]
 fn no_write_starves_behind_tiny_buffers() {
-    // With six servers, every later write uses the same ports. Of 24 seeds, 23 show it.
-    for seed in 1..=8 {
+    // Few writers with many writes each. With six servers, every later write uses the same ports.
+    let check_few_writers = |servers: &str, seed: u64| {
         let seed_setting = format!("seed={seed}");
-        let cluster =
-            ["cluster.servers=6", "writers.count=3", "writers.in_flight=12", "duration_s=12"];
+        let cluster = [servers, "writers.count=3", "writers.in_flight=12", "duration_s=12"];
         let fabric =
             ["fabric.uplink_mbit=100", "fabric.buffer_kib=192", "warmup_s=0", &seed_setting];
         let report = report(FULL_UPLINK, &[cluster, fabric].concat(), Transport::Multicast);
         assert_that_no_write_starved(&report, seed);
-    }
-    // Few writers with many writes each. So few seeds show it that a change of timing can hide it on all.
-    let cluster =
-        ["cluster.servers=12", "writers.count=3", "writers.in_flight=12", "duration_s=12"];
-    for seed in 1..=48 {
-        let seed_setting = format!("seed={seed}");
-        let fabric =
-            ["fabric.uplink_mbit=100", "fabric.buffer_kib=192", "warmup_s=0", &seed_setting];
-        let report = report(FULL_UPLINK, &[cluster, fabric].concat(), Transport::Multicast);
-        assert_that_no_write_starved(&report, seed);
-    }
-    for seed in 1..=48 {
+    };
+    on_seeds_up_to(8, |seed| check_few_writers("cluster.servers=6", seed));
+    on_seeds_up_to(48, |seed| {
+        check_few_writers("cluster.servers=12", seed);
         assert_that_no_write_starved(&behind_tiny_buffers(seed), seed);
-    }
+    });
 }
 
 fn assert_that_no_write_starved(report: &Report, seed: u64) {
