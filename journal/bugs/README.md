@@ -15,6 +15,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A minority refused a chunk that was committed but never acknowledged](consensus/bug-unacknowledged-chunk-in-a-minority.md)
 - [A minority refused acknowledged chunks whose holder it could reach](consensus/bug-07-minority-refuses.md)
 - [A new leader that found six seats removed a healthy one](consensus/bug-new-leader-unseats-a-healthy-voter.md)
+- [With a rack off, one dead disk stops all writes](consensus/bug-copysets-need-every-voters-store.md)
 - [A postponed note moved a disk's saved position of the log back](consensus/bug-postponed-note-moves-the-position-back.md)
 - [A power cut just after a promotion stopped every election](consensus/bug-16-floor-that-only-a-learner-reaches.md)
 - [A recovered log lost its fourth vote for good, and `recover` waited for a full `voter_data`](consensus/bug-fourth-vote-is-not-given-back.md)

@@ -1,6 +1,6 @@
 # Are the edited fault tests as strict as before?
 
-Every change to an existing fault test or script from f7c1d65 to 84a6740f was read, independently of the fix that made it. Renames were only searched for changed numbers and assertions.
+Every change to an existing fault test or script from f7c1d65 to 84a6740f was read, independently of the fix that made it. So were those of 6f12decd, 80b38beb, b3512f58 and 46b1f0a4; c5c2ca30 and 7cb2aa93 edit none. Renames were only searched for changed numbers and assertions.
 
 ## Weaker, and restored
 
@@ -31,6 +31,12 @@ Every change to an existing fault test or script from f7c1d65 to 84a6740f was re
 | 1c0bc242 | `a_frozen_byte_cannot_be_written` is gone | Such a write is now skipped, and a fuzzer checks that it is |
 | 94c7b1e7 | Two tests of the sending lanes moved to `wire` with the rules. A new transfer takes the idlest lane, where full lanes refused it | That is the new rule. A transfer must still keep its lane, and a full lane be reported. The test of a lagging lane is the same |
 | a8f2e715 | The first three restorations above | They add checks and take a retry away |
+| b3512f58 | Helpers of the voter's history tests are shared, and the rig's servers answer `SavePosition` | No assertion changed, and a deaf server still saves nothing new |
+| 46b1f0a4 | A workload that strikes three voters or more keeps five seats | It still takes the majority away. Such workloads do not try seven |
+| 46b1f0a4 | The checker and the old-disk model count seven voters | With six seats or fewer they judge as before. The model's `asks_in_turn` narrows only new searches |
+| 80b38beb | The audits wait for moves to end | They demand what they did, and the simulator also demands three racks |
+| 6f12decd | Lookups take time in the simulator, and two tests call `follow` in its new form | The faults and assertions are the same |
+| 6f12decd, 80b38beb | `a_run_with_two_of_six_servers_paused_and_two_full_passes` tries 65 seeds, and expects the stall under either of its two names | Both names come from one check. Any other first violation fails it, and a fix must now pass all 65. It is an expected failure, so as before it would take a stall with another cause for the known one |
 
 Stricter: the simulator has no operator (7f0f8b20), and the tests of mended known issues no longer expect to fail.
 

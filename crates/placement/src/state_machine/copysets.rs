@@ -95,6 +95,20 @@ impl Layout {
         Layout { servers, voters: voters.map(|seat| seat.server).collect() }
     }
 
+    /// Three servers that are at least half of a rack stand for its voters, since a voter can outlive
+    /// its server's store.
+    fn voters_among(&self, servers: &BTreeSet<ServerId>) -> usize {
+        let fill_rack_of = |place: &Place| {
+            let rack = self.servers.iter().filter(|(_, it)| it.rack == place.rack);
+            let present = rack.clone().filter(|(server, _)| servers.contains(server)).count();
+            present >= REPLICAS && 2 * present >= rack.count()
+        };
+        let counts = |voter: &&ServerId| {
+            servers.contains(voter) || self.servers.get(voter).is_some_and(fill_rack_of)
+        };
+        self.voters.iter().filter(counts).count()
+    }
+
     fn shape_of(&self, [a, b, c]: &[ServerId; REPLICAS]) -> Option<Shape> {
         let (a, b, c) = (self.servers.get(a)?, self.servers.get(b)?, self.servers.get(c)?);
         let is_shared = |group| b.groups.contains(group) && c.groups.contains(group);
@@ -111,10 +125,10 @@ impl Family {
         self.layout.shape_of(holders).is_some_and(|it| self.shape.or(it) == self.shape)
     }
 
-    /// Whether these include a copyset, or three voters' servers. Those count
+    /// Whether these include a copyset, or stand for three voters. Those count
     /// so that any side of a partition that has a leader can change the copysets.
     fn is_quorum(&self, servers: &BTreeSet<ServerId>) -> bool {
-        let Layout { servers: places, voters } = &self.layout;
+        let places = &self.layout.servers;
         let mut racks = BTreeMap::<Option<GroupId>, Vec<u16>>::new();
         for place in servers.iter().filter_map(|server| places.get(server)) {
             let mut count_in = |group| racks.entry(group).or_default().push(place.rack);
@@ -126,7 +140,7 @@ impl Family {
         let has_copyset = |racks: &Vec<u16>| {
             racks.len() >= REPLICAS && BTreeSet::from_iter(racks).len() >= self.shape.min_racks
         };
-        racks.values().any(has_copyset) || voters.intersection(servers).count() >= REPLICAS
+        racks.values().any(has_copyset) || self.layout.voters_among(servers) >= REPLICAS
     }
 }
 

@@ -154,3 +154,24 @@ fn more_silent_servers_never_end_a_wait() {
         }
     }
 }
+
+/// Rack 0 of three is off with two voters, so no copyset is left. Server 1 votes, but its store hangs.
+#[test]
+fn two_racks_take_writes_although_one_of_their_three_voters_has_no_working_store() {
+    let place = |n: u16| (ServerId(n), Place { rack: n % 3, groups: vec![GroupId(0)] });
+    let layout =
+        Layout { servers: (0..12).map(place).collect(), voters: (0..5).map(ServerId).collect() };
+    let mut copysets = Copysets::default();
+    copysets.renew(1, layout.clone(), true);
+    (0..12).for_each(|server| copysets.on_saved(ServerId(server), 1));
+    for rack in 0..3 {
+        assert!(!copysets.could_hide_a_commit(&(rack..12).step_by(3).map(ServerId).collect()));
+    }
+
+    let (holders, backup) = ([5, 7, 8].map(ServerId), copysets.clone());
+    assert!(!copysets.admit(2, &holders, || Some(layout.clone())));
+    let working = BTreeSet::from_iter((2..12).filter(|n| n % 3 != 0).map(ServerId));
+    working.iter().for_each(|&server| copysets.on_saved(server, 2));
+    assert!(copysets.admit(3, &holders, || Some(layout.clone())));
+    assert!(backup.could_hide_a_commit(&working));
+}
