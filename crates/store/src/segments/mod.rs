@@ -74,8 +74,17 @@ fn read_all(file: &dyn File, extents: &[Extent], buffers: &Buffers) -> io::Resul
     Ok(extents.iter().map(payload).collect())
 }
 
-/// A record's payload, unchecked.
+/// A record's payload, unchecked. That of an empty chunk counts only behind a sound header.
 pub(crate) fn read(file: &dyn File, extent: Extent, buffers: &Buffers) -> io::Result<Bytes> {
+    if extent.size == 0 {
+        // An empty payload matches its digest anywhere, so only the header shows the record.
+        let header = Extent { header_bytes: 0, size: extent.header_bytes.into(), ..extent };
+        let header = read_all(file, &[header], buffers)?.remove(0);
+        let found = decode_header(extent.segment.file, extent.start, &header);
+        if found.is_none_or(|(_, found)| found != extent) {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "its record is gone"));
+        }
+    }
     Ok(read_all(file, &[extent], buffers)?.remove(0))
 }
 

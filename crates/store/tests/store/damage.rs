@@ -264,6 +264,20 @@ fn a_disk_that_starts_without_some_copies_gives_up_its_incarnation_until_they_ar
 }
 
 #[test]
+fn an_empty_chunk_whose_record_is_gone_is_damaged_and_is_written_again() {
+    let disk = SimDisk::new(0);
+    let (store, _) = open(&disk);
+    let empty = Frame::new(1, 0);
+    one(&store, empty.keep()).unwrap();
+    assert_eq!(empty.read(&store), Ok(false));
+    let segment = disk.open("segment-0000000000", Access::Buffered).unwrap();
+    segment.write_at(0, &[&[0; 4096]]).unwrap();
+    assert_eq!(empty.read(&store), Err(Failure::Damaged));
+    one(&store, empty.keep()).unwrap();
+    assert_eq!(empty.read(&store), Ok(false));
+}
+
+#[test]
 fn a_disk_that_loses_a_file_while_it_runs_fails_at_once() {
     for blocks_left in 0..3 {
         let (disk, _) = short_history();
