@@ -338,3 +338,30 @@ The first is the harness alone. The other two point to starved clients, but the 
 
 Both scenarios then held at a load of 90. Next, only the clients were starved, on one core beside six busy loops. Their threads ran for 8 s in all, and waited 5,724 s for that core.
 That broke D7 and B8 in `recover-without-a-server`, again with no wrong answer. D15's late calls did not come again, and `recover-lost` wrote too little to be staged.
+
+## After the window, shared receipts and copysets
+
+| Run | Commit | Scenarios | Puts, gets and locates | Chunks read back |
+|---|---|---|---|---|
+| 23 | 64afe3cf | 32 of the 57 | 2,030,258 | 757,411 |
+| 24 | 3c74d093 | the other 25, about power cuts, old disks and `recover` | 1,544,606 | 450,265 |
+| 25 | 3c74d093 | two new ones: `restored-voters-without-a-rack`, and the first form of `rack-stays-off` | 132,188 | 35,644 |
+| 26 | c0dc0df7 | those two, `recover`, and 14 of run 23, as the window and the voter had changed again | 1,270,188 | 435,539 |
+
+Each ran once, with seed 8101, by someone who wrote none of the code. The program and the package were release builds without LTO, and upgrades were from f7c1d65.
+Two scenarios at a time, sometimes three, shared 8 cores with builds, each in a network namespace of its own. The machine's load rose to 217, on 32 cores.
+Every scenario was staged, and none had wrong bytes, a second content, not-found for a known chunk, a lost chunk or a crash. Run 26 had no breach. These runs say nothing of later commits.
+
+| Promise | Run | Breaches | Where, and why |
+|---|---|---|---|
+| B1 | 24 | **1** | `disks-put-back`: a named holder [had no record of an empty chunk](../bugs/storage/bug-empty-chunk-without-a-record.md). New; 7123c5e6 mends the store. The scenario has not run since |
+| B10 | 23 | **1** | `partitions`: a chunk that was committed at a cut and [never acknowledged](../bugs/consensus/bug-unacknowledged-chunk-in-a-minority.md). All 44,105 reads of acknowledged chunks in runs 23 and 24 held |
+| B11 | 23 | **66** | `starved`: new clients were told `no-majority`, [as when voters give no sign for 1.4 s](../bugs/consensus/bug-slow-majority-or-none.md). Runs 20 and 21 had 96 and 180 |
+| D15 | 24 | **9** | `wrongly-trusted-disks`: calls with a timeout of 2 s took 3.8 to 4.3 s, all in one process that makes a client for each call. The cores were never idle, the load was about 200, and clients noted stalls of up to 1.5 s. Most likely it lacked a processor; that is not proved |
+| B3 | 24 | **12** | `recover`, by a fault of the scenario; see below |
+| B5 | 25 | **4** | `rack-stays-off`, by a fault of its first form: two followers saw two probes, of which the record has no puts. It now has no probes, and D7 demands its writes |
+
+**`recover` was changed after run 24.** Since a8f2e715 the judge allows an unconfirmed generation 0 only after a recorded recovery, and this scenario ran the command without recording it.
+All 12 answers came while the command ran, and a copy of the record with that event added has no breach. The scenario now records it, and demands the same.
+
+Copysets begin at 12 servers, which few scenarios have, and none used `resume`. The two new ones have 18. They were not tried on a build with a planted flaw. No scenario has seven voters.
