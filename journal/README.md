@@ -124,6 +124,7 @@ Measurements and checks of past commits.
 - [Scale](runs/scale.md)
 - [The baseline](runs/baseline.md)
 - [The congestion matrix](runs/congestion-matrix.md)
+- [The data path, against f7c1d65 and Ceph](runs/data-path.md)
 - [The three failures that bite at scale](runs/three-failures.md)
 - [What the fixes between fcecef5 and f7c1d65 cost](runs/cost-of-the-fixes.md)
 - [What the placement log can take](runs/log.md)

@@ -1,0 +1,95 @@
+# The data path, against f7c1d65 and Ceph
+
+Each series ran on a fresh virtual machine that did nothing else: 32 virtual EPYC cores (Zen 3, no AVX-512), 128 GiB and one virtual disk.
+Its host had other tenants. Release builds ran in turn, three times each. Before each turn, 72 GiB of tmpfs were written and deleted, to warm the memory.
+Slashes separate runs, and ratios are of medians. No run lost a frame or broke a promise, but one failed, as marked.
+
+The cases are those of `scripts/data-path --binary BUILD CASE`, with the newer commit's script and workloads for both builds.
+
+## f7c1d65 and 3c74d093
+
+| Case | Commit | MB/s | CPU s/GB | Median wait, ms | p99, ms | Ratio of rates |
+|---|---|---|---|---|---|---|
+| `tmpfs` | f7c1d65 | 2,860 / 2,857 / 2,959 | 8.40 / 8.09 / 8.07 | 22.8 / 22.8 / 22.2 | 34 / 35 / 32 | |
+| | 3c74d093 | 3,097 / 2,748 / 3,010 | 7.44 / 7.43 / 7.63 | 20.8 / 23.7 / 21.7 | 35 / 35 / 31 | 1.05, within the noise |
+| `disk` | f7c1d65 | 481 / 488 / 487 | 7.11 / 7.28 / 6.98 | 62.5 / 68.5 / 68.7 | 666 / 684 / 599 | |
+| | 3c74d093 | 482 / 486 / 480 | 6.69 / 6.87 / 7.12 | 68.7 / 72.7 / 78.0 | 571 / 630 / 637 | 0.99 |
+| `size-16k` | f7c1d65 | 558 / 598 / 608 | 20.91 / 21.09 / 20.71 | 234.7 / 210.5 / 208.8 | 252 / 257 / 253 | |
+| | 3c74d093 | 1,165 / 1,211 / 1,134 | 17.40 / 16.69 / 17.28 | 106.9 / 102.2 / 108.8 | 138 / 139 / 156 | 1.95 |
+| `size-70k` | f7c1d65 | 398 / 424 / 390 | 24.73 / 23.44 / 24.00 | 321.5 / 298.6 / 329.8 | 351 / 365 / 428 | |
+| | 3c74d093 | 2,449 / 2,580 / 2,379 | 10.39 / 9.82 / 10.49 | 51.3 / 48.3 / 51.3 | 71 / 66 / 74 | 6.2 |
+| `size-4000k` | f7c1d65 | 2,516 / 2,599 / 2,331 | 9.82 / 9.51 / 10.09 | 50.6 / 48.7 / 54.5 | 70 / 75 / 73 | |
+| | 3c74d093 | 3,460 / 3,448 / 3,353 | 7.56 / 7.53 / 7.77 | 35.8 / 36.3 / 37.3 | 54 / 53 / 55 | 1.37 |
+| `size-32000k` | f7c1d65 | 1,813 / 1,824 / 1,685 | 7.63 / 7.81 / 8.08 | 68.8 / 68.7 / 72.6 | 116 / 98 / 111 | |
+| | 3c74d093 | 2,123 / 2,133 / 2,101 | 6.31 / 6.28 / 6.40 | 57.9 / 57.7 / 59.5 | 94 / 91 / 95 | 1.17 |
+| `lone` | f7c1d65 | | 709 / 641 / 765 | 2.6 / 2.3 / 2.8 | 4 / 3 / 4 | |
+| | 3c74d093 | | 672 / 667 / 661 | 2.4 / 2.4 / 2.4 | 4 / 3 / 3 | |
+
+**The log.** `chunkcast bench-log --servers 600 --seconds 5 --dir /var/tmp`. It has no option for the number of voters, so the last row is a build
+with `LARGE_CLUSTER_SERVERS` raised to 4,000. Its runs all lie below those of f7c1d65, by 8% at the median. But each came straight after a run with seven,
+so the order may be the cause.
+
+| Commit | Voters | Decisions a second | Median wait, ms | p99, ms | A voter's MiB |
+|---|---|---|---|---|---|
+| f7c1d65 | 5 | 62,010 / 63,209 / 58,669 | 64 / 63 / 68 | 121 / 106 / 115 | 142 / 136 / 133 |
+| 3c74d093 | 7 | 63,466 / 58,319 / 62,972 | 62 / 67 / 61 | 109 / 139 / 129 | 157 / 145 / 155 |
+| 3c74d093, patched | 5 | 55,100 / 57,456 / 56,764 | 72 / 69 / 69 | 131 / 126 / 135 | 147 / 139 / 145 |
+
+**A shift, with its faults**, at 3c74d093: `chunkcast bench workloads/shift.toml --fabric multicast --dir /dev/shm --set writers.chunks_per_s=300`.
+Each run acknowledged all 17,999 frames at 1,007 MB/s, read 102 MB/s, and had one election.
+
+| Frames lost | Violations | p99, ms | Longest wait, ms | Longest stall, ms | CPU s/GB |
+|---|---|---|---|---|---|
+| 0 / 0 / 0 | 0 / 0 / 0 | 22.0 / 22.2 / 22.2 | 46 / 237 / 235 | 35 / 41 / 51 | 8.92 / 8.92 / 8.89 |
+
+## 099f4353, 348c7fc1 and Ceph
+
+099f4353 has the data path of f7c1d65, and can discard. The `writer` and `server` cases discard their bytes, so they are **not durable**.
+In the third turn of 348c7fc1 the machine's cores waited 224 s in all for the host's, against 1 to 6 s in the other turns.
+
+| Case | Commit | MB/s | CPU s/GB | Median wait, ms | p99, ms | Ratio of rates |
+|---|---|---|---|---|---|---|
+| `writer` | 099f4353 | 3,294 / 3,162 / 3,235 | 7.26 / 7.49 / 7.40 | 38.5 / 40.0 / 39.3 | 54 / 51 / 51 | |
+| | 348c7fc1 | 4,799 / 4,434 (failed) / 4,374 | 5.32 / 5.73 / 5.53 | 25.9 / 28.0 / 28.5 | 38 / 44 / 41 | 1.4 |
+| `writer-bound` | 099f4353 | 3,097 / 3,076 / 3,056 | 7.44 / 7.57 / 7.56 | 40.7 / 41.4 / 41.7 | 52 / 47 / 48 | |
+| | 348c7fc1 | 4,658 / 4,754 / 3,586 | 5.43 / 5.36 / 5.69 | 26.6 / 26.3 / 29.6 | 42 / 40 / 125 | 1.51 |
+| `server` | 099f4353 | 3,094 / 3,123 / 3,227 | 4.80 / 4.97 / 4.77 | 41.2 / 40.7 / 39.4 | 49 / 48 / 47 | |
+| | 348c7fc1 | 5,138 / 5,144 / 2,877 | 4.89 / 4.87 / 5.05 | 24.3 / 24.3 / 38.3 | 34 / 34 / 127 | 1.65 |
+| `server-1500` | 348c7fc1 | 4,861 / 4,771 / 4,154 | 5.22 / 5.28 / 5.55 | 25.8 / 26.3 / 30.0 | 35 / 36 / 44 | |
+
+The failed run exited with an error after a report with no violation. Its reason is unknown, because the script did not yet print incidents.
+A server that reads bytes it has discarded ends a run so, but so does a process that crashes.
+
+| Reads, MB/s | 099f4353 | 348c7fc1 | Ratio |
+|---|---|---|---|
+| `reader` | 957 / 937 / 982 | 6,655 / 6,437 / 5,162 | 6.7 |
+| `server-reads` | 1,046 / 1,068 / 1,112 | 6,982 / 6,658 / 3,957 | 6.2 |
+| `reader-ingest` | | 5,791 / 5,582 / 4,654 | |
+
+Ceph 16.2.15 had six BlueStore OSDs on sparse files, three copies, its flash settings and no authentication, on loopback.
+The load was `rados bench 6 write -b 4194304 -t 16`, and then `seq`.
+
+| | | MB/s | CPU s/GB | Wait, ms | p99, ms | Reads, MB/s |
+|---|---|---|---|---|---|---|
+| `tmpfs` | Ceph | 1,278 / 1,252 / 1,306 | 9.48 / 9.68 / 9.12 | mean 52 / 54 / 51 | | 4,251 / 3,737 / 3,931 |
+| | 348c7fc1 | 3,298 / 3,054 / 3,169 | 6.94 / 7.59 / 7.22 | median 20 / 21 / 20 | 30 / 30 / 36 | |
+| | Ratio | 2.48 | 0.76 | | | |
+| `disk` | Ceph | 564 / 648 / 623 | 7.01 / 7.69 / 7.47 | mean 119 / 103 / 108 | | 2,659 / 2,279 / 2,142 |
+| | 348c7fc1 | 476 / 474 / 488 | 5.90 / 6.81 / 7.04 | median 56 / 69 / 71 | 683 / 624 / 640 | |
+| | Ratio | 0.76 | 0.91 | | | |
+
+## Against the targets
+
+| Target | Here | |
+|---|---|---|
+| Four times Ceph's rate on tmpfs | 2.5 | Missed |
+| Half of Ceph's CPU on disk | 0.91 | Missed |
+| A p99 of twice the median on disk | 9 times | Missed |
+| 70% of the rate at 4 MB, from 64 kB to 32 MB | 71% at 70 kB, 62% at 32 MB | Missed at 32 MB |
+| Three times f7c1d65 at 16 kB | 1.95 | Missed |
+| A lone write no slower | 2.4 against 2.6 ms | Met |
+
+The targets of 10 GB/s for a writer or a server, and 8 for reads, are for a Zen 5. Here rate times cost puts `writer`, `server` and `size-4000k` at 25 or 26 of the 32 cores.
+
+**Ceph was faster on this disk.** All nine of our runs, old and new, lie between 474 and 488 MB/s with stalls of 0.6 s, which suggests a throttled disk.
+Ceph's runs were 6 s with no warm-up and ours 10 s with one, so an allowance for bursts would favour it. That was not tested, and the disk was not measured alone.
