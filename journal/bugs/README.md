@@ -103,6 +103,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [Open: the checker demands writes that the cluster has reason to refuse](laboratory/bug-checker-demands-impossible-writes.md)
 - [The `slow_disk` fault could outlast its end by a minute](laboratory/bug-slow-disk-fault-outlasts-heal.md)
 - [The checker knew of no roll call](laboratory/bug-checker-knew-of-no-roll-call.md)
+- [The simulated Eiger swallowed every second message](laboratory/bug-simulated-eiger-swallows-messages.md)
 - [Two pinned seeds passed without their fixes](laboratory/bug-pinned-seeds-tested-nothing.md)
 
 ## Network
@@ -183,7 +184,6 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 
 ## Storage
 
-- [With no `disk_gb`, files and descriptors grew with a server's age](storage/bug-files-grow-with-age.md)
 - [A bad sector in a hint stopped the store from opening](storage/bug-66-bad-sector-in-a-hint.md)
 - [A chunk could stay on two disks of one server for good](storage/bug-68-duplicates-on-two-disks.md)
 - [A disk that failed and then hung held up its server's reads for ever](storage/bug-failed-disk-that-then-hangs.md)
@@ -196,12 +196,14 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A retry was acknowledged on pending copies that had rotted](storage/bug-14-rotten-pending-copies.md)
 - [A server whose disk had failed was not fenced](storage/bug-11-failed-disk-never-fenced.md)
 - [A zeroed end of the journal made the store delete intact copies](storage/bug-10-zeroed-end-after-compaction.md)
+- [An empty chunk counted as a copy although its record was gone](storage/bug-empty-chunk-without-a-record.md)
 - [Merging open segments could loop for ever](storage/bug-61-packing-never-ends.md)
 - [One full disk stopped retirements and writes on a server's other disks](storage/bug-56-one-full-disk-stops-the-others.md)
 - [One server's hung disk kept the other voters of its machine from starting](storage/bug-hung-disk-stops-its-neighbours.md)
 - [Partly open: a disk with no journal page left freed no segment that runs share](storage/bug-full-disk-keeps-shared-segments.md)
 - [Receipts for old copies used up the reserve of a full disk](storage/bug-receipts-use-a-full-disks-reserve.md)
 - [Under steady writes no scrub ever ended](storage/bug-08-scrub-never-ends.md)
+- [With no `disk_gb`, files and descriptors grew with a server's age](storage/bug-files-grow-with-age.md)
 - [With only three servers, one whose fsyncs took 3 s stopped writes](storage/bug-slow-disk-among-three-servers.md)
 - [With three servers, a write never ended if one disk took over 30 s for it](storage/bug-write-never-ends-on-a-very-slow-disk.md)
 - [`discard` said `unavailable` just after a server's start, even to a key that may never use it](storage/bug-discard-just-after-a-start.md)

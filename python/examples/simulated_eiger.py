@@ -23,6 +23,14 @@ CONFIG = """
   stream_legacy_port: {legacy}
   stream_cbor_port: {stream}
 """
+# The simulator also connects its socket to itself, and that connection can swallow every second
+# message. This starts it with sockets that only listen.
+LAUNCH = """
+import aiozmq, runpy
+create = aiozmq.create_zmq_stream
+aiozmq.create_zmq_stream = lambda kind, connect, bind: create(kind, bind=bind)
+runpy.run_module("tickit", run_name="__main__")
+"""
 START_PATIENCE_S = 60
 # ZeroMQ does not say when a receiver has connected, or when it has taken the last message.
 SETTLE_S = 1
@@ -70,7 +78,7 @@ def main():
     with tempfile.NamedTemporaryFile("w", suffix=".yaml") as config:
         config.write(CONFIG.format(stream=stream, control=control, legacy=legacy))
         config.flush()
-        line = [sys.executable, "-m", "tickit", "--log-level", "ERROR", "all", config.name]
+        line = [sys.executable, "-c", LAUNCH, "--log-level", "ERROR", "all", config.name]
         with subprocess.Popen(line) as simulator:
             try:
                 take_series(control, given.images, given.format)
