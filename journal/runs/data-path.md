@@ -93,3 +93,18 @@ The targets of 10 GB/s for a writer or a server, and 8 for reads, are for a Zen 
 
 **Ceph was faster on this disk.** All nine of our runs, old and new, lie between 474 and 488 MB/s with stalls of 0.6 s, which suggests a throttled disk.
 Ceph's runs were 6 s with no warm-up and ours 10 s with one, so an allowance for bursts would favour it. That was not tested, and the disk was not measured alone.
+
+## On a Zen 5
+
+32 quiet virtual cores with AVX-512. The first two cases ran in turn. Figures are MB/s, with CPU s/GB in brackets, and the writers' are not durable.
+
+| Case | 099f4353 | ed157a62 |
+|---|---|---|
+| `writer` | 4,840 (4.85); 4,549 (4.92); 4,495 (4.88) | 7,902 (3.08); 7,400 (3.13); 8,074 (2.97) |
+| `server` | 3,905 (3.20); 3,847 (3.27); 4,280 (3.09) | 8,447 (2.70); 8,117 (2.77); 8,428 (2.68) |
+| `server-reads` | | 10,715; 11,327; 11,299 |
+| `writer-bound`; `server-1500` | | 7,942 (3.01); 7,803 (2.99) |
+| `reader`; `reader-ingest` | | 11,115; 9,644 |
+
+Reads meet their 8 GB/s. A writer and a server miss their 10, with 23 or 24 cores busy; at this cost 10 GB/s would take 27 to 31.
+The clocked window first cut `writer` from 7,845 (7cf10217) to 5,794 (65557e75), in one run each. c01bffbf stopped holding a fast writer to its mean rate.
