@@ -1,4 +1,4 @@
-"""Buckets in the host's name. No test asks the DNS: `crates/s3/src/hosts.rs` has those cases."""
+"""Buckets in the host's name."""
 
 import io
 import os
@@ -46,7 +46,9 @@ def post_form(s3: Any, bucket: str, key: str) -> urllib3.BaseHTTPResponse:
 
 
 @pytest.mark.parametrize("version", ["s3v4", "s3"])
-@pytest.mark.parametrize(("which", "name"), [("plain", "localhost"), ("named", "other.test")])
+@pytest.mark.parametrize(
+    ("which", "name"), [("plain", "localhost"), ("plain", "s3.lab.test"), ("named", "other.test")]
+)
 def test_a_bucket_before_an_unknown_name_is_refused_and_binds_nothing(
     request: pytest.FixtureRequest,
     client: chunkcast.Client,

@@ -77,7 +77,7 @@ impl S3Access for Admission {
         if let Some(connection) = context.extensions_mut().get::<Connection>() {
             connection.all.unauthenticated().open.remove(&connection.number);
         }
-        self.hosts.check(context.uri(), context.headers()).await?;
+        self.hosts.check(context.uri(), context.headers())?;
         asked::check_operation(context.s3_op().name(), context.uri())
     }
 }

@@ -6,20 +6,16 @@
 //! that the operator gave, and from the path only if the name is known to be the gateway's own.
 //! Anything else is refused. `journal/decisions/s3-host-names.md` has the alternatives.
 
-use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::str::FromStr;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 
-use dns_lookup::LookupErrorKind;
 use http::uri::Authority;
 use http::{HeaderMap, Uri};
 use s3s::host::{S3Host, VirtualHost};
 use s3s::{S3Error, S3Result, s3_error};
 
-/// Further names are looked up for each request.
-const MAX_REMEMBERED_NAMES: usize = 1024;
-/// The limit of the DNS. It also bounds the look-ups for one name.
+/// The limit of the DNS.
 const MAX_NAME_BYTES: usize = 253;
 
 /// A name of the gateway, under which `BUCKET.NAME` is a bucket.
@@ -44,7 +40,7 @@ fn is_name(text: &str) -> bool {
         && text.split('.').all(|label| !label.is_empty() && label.bytes().all(is_allowed))
 }
 
-/// What a `Host` header says, with no look-up.
+/// What a `Host` header says.
 #[derive(Debug, PartialEq)]
 enum Host {
     Gateway,
@@ -52,23 +48,18 @@ enum Host {
     Unknown(String),
 }
 
-/// A name's addresses, which are none if there is no such name. `None` if the DNS did not answer.
-type Answer = Option<Vec<IpAddr>>;
-
 #[derive(Clone)]
 pub struct Hosts {
     domains: Arc<[Domain]>,
-    /// Names that the DNS has shown to hold no bucket. They outlast an outage of the DNS.
-    own_names: Arc<Mutex<BTreeSet<String>>>,
 }
 
 impl Hosts {
     pub fn new(domains: Vec<Domain>) -> Hosts {
-        Hosts { domains: domains.into(), own_names: Arc::default() }
+        Hosts { domains: domains.into() }
     }
 
-    /// Refuses a request whose bucket is in doubt. It may ask the DNS, so check the signature first.
-    pub async fn check(&self, uri: &Uri, headers: &HeaderMap) -> S3Result<()> {
+    /// Refuses a request whose bucket is in doubt.
+    pub fn check(&self, uri: &Uri, headers: &HeaderMap) -> S3Result<()> {
         let header = match headers.get_all("host").iter().collect::<Vec<_>>()[..] {
             [] if uri.authority().is_none() => return Ok(()),
             [only] => only.to_str().map_err(|_| bad_host())?,
@@ -81,23 +72,11 @@ impl Hosts {
             return Err(bad_host());
         }
         let Host::Unknown(name) = host else { return Ok(()) };
-        if !self.domains.is_empty() {
-            return Err(in_doubt(&name, "it is under no --domain of the gateway's"));
-        }
-        if self.own_names().contains(&name) {
-            return Ok(());
-        }
-        let ask = move || check_own_name(&name, resolve).map(|()| name);
-        let name = tokio::task::spawn_blocking(ask).await.map_err(S3Error::internal_error)??;
-        let mut own_names = self.own_names();
-        if own_names.len() < MAX_REMEMBERED_NAMES {
-            own_names.insert(name);
-        }
-        Ok(())
-    }
-
-    fn own_names(&self) -> MutexGuard<'_, BTreeSet<String>> {
-        self.own_names.lock().unwrap_or_else(PoisonError::into_inner)
+        Err(s3_error!(
+            InvalidRequest,
+            "the host's name {name} may begin with a bucket; start the gateway with --domain and \
+             its own name, less any bucket, or use its IP address with path style"
+        ))
     }
 
     fn classify(&self, header: &str) -> S3Result<Host> {
@@ -139,58 +118,8 @@ fn parents(name: &str) -> impl Iterator<Item = &str> {
     name.match_indices('.').map(|(at, _)| &name[at + 1..])
 }
 
-/// A client that puts its bucket before the gateway's name needs that longer name to resolve: by a
-/// wildcard, or by a record that leads where the shorter name does. Any other name holds no bucket.
-fn check_own_name(name: &str, resolve: impl Fn(&str) -> Answer) -> S3Result<()> {
-    let wildcard = || in_doubt(name, "every name beside it resolves too");
-    let silent = || {
-        let remedy =
-            "try again, or start the gateway with --domain and its own name, less any bucket";
-        s3_error!(ServiceUnavailable, "the DNS did not say what {name} is; {remedy}")
-    };
-    // RFC 6761 lets clients resolve these by themselves.
-    if name.ends_with(".localhost") {
-        return Err(wildcard());
-    }
-    let addresses = resolve(name).ok_or_else(silent)?;
-    if addresses.is_empty() {
-        return Err(in_doubt(name, "it does not resolve on the gateway's machine"));
-    }
-    let beside = parents(name).next().unwrap_or_default();
-    // Whatever its addresses: a wildcard may answer with another gateway each time.
-    if !resolve(&format!("{:016x}.{beside}", rand::random::<u64>())).ok_or_else(silent)?.is_empty()
-    {
-        return Err(wildcard());
-    }
-    for parent in parents(name) {
-        // systemd-resolved reports a failure for a single label that it does not know.
-        let answer = resolve(parent).or_else(|| (!parent.contains('.')).then(Vec::new));
-        if answer.ok_or_else(silent)?.iter().any(|it| addresses.contains(it)) {
-            return Err(in_doubt(name, &format!("{parent} leads to the same place")));
-        }
-    }
-    Ok(())
-}
-
-fn resolve(name: &str) -> Answer {
-    match dns_lookup::getaddrinfo(Some(name), None, None) {
-        Ok(found) => found.map(|it| Some(it.ok()?.sockaddr.ip())).collect(),
-        Err(error) => {
-            matches!(error.kind(), LookupErrorKind::NoName | LookupErrorKind::NoData).then(Vec::new)
-        }
-    }
-}
-
 fn bad_host() -> S3Error {
     s3_error!(InvalidRequest, "the request must name one valid host")
-}
-
-fn in_doubt(name: &str, why: &str) -> S3Error {
-    s3_error!(
-        InvalidRequest,
-        "the host's name {name} may begin with a bucket, since {why}; start the gateway with \
-         --domain and its own name, or use its IP address with path style"
-    )
 }
 
 #[cfg(test)]
@@ -224,45 +153,13 @@ mod tests {
 
     #[test]
     fn a_request_that_names_two_hosts_is_refused() {
-        let runtime = tokio::runtime::Runtime::new().unwrap();
         let passes = |uri: &str, names: &[&str]| {
             let headers = names.iter().map(|it| (http::header::HOST, it.parse().unwrap()));
             let (hosts, uri) = (hosts(&["s3"]), uri.parse().unwrap());
-            runtime.block_on(hosts.check(&uri, &headers.collect())).is_ok()
+            hosts.check(&uri, &headers.collect()).is_ok()
         };
         assert!(passes("/key", &[]) && passes("http://a.s3/key", &["a.s3:80"]));
         assert!(!passes("/key", &["a.s3", "b.s3"]));
         assert!(!passes("http://a.s3/key", &["s3"]) && !passes("http://a.s3/key", &[]));
-    }
-
-    #[test]
-    fn a_name_is_the_gateways_own_only_if_no_bucket_could_have_led_to_it() {
-        let dns = |name: &str| {
-            let at = |last: u8| Some(vec![IpAddr::from([10, 0, 0, last])]);
-            match name {
-                "s3.lab.example" | "run.s3.lab.example" | "a.b.s3.lab.example" => at(1),
-                "lab.example" => at(2),
-                "run.wild.example" | "s3.flaky.example" => at(3),
-                "example" => None,
-                _ if name.ends_with(".wild.example") => at(4),
-                _ if name.ends_with(".flaky.example") => None,
-                _ => Some(Vec::new()),
-            }
-        };
-        let status = |name| check_own_name(name, dns).err().map(|it| it.status_code().unwrap());
-        assert_eq!(status("s3.lab.example"), None);
-        for name in [
-            "run.s3.lab.example",
-            "a.b.s3.lab.example",
-            "run.wild.example",
-            "run.localhost",
-            "only.the.client.knows",
-        ] {
-            assert_eq!(status(name), Some(http::StatusCode::BAD_REQUEST), "{name}");
-        }
-        assert_eq!(status("s3.flaky.example"), Some(http::StatusCode::SERVICE_UNAVAILABLE));
-        // Given as a domain, a name that begins with a bucket would bind wrong IDs.
-        let error = check_own_name("run.s3.flaky.example", dns).unwrap_err();
-        assert!(!error.message().unwrap().contains("--domain run."));
     }
 }
