@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import operator
 import os
 import warnings
 from collections.abc import Iterator
@@ -15,6 +16,14 @@ from ._writer import Writer
 
 # The arguments of `_native.Connection`.
 _Settings = tuple[str, str | None, float, int | None, str | None, str | None]
+_MAX_OFFSET = 2**64 - 1
+
+
+def _byte_range(offset: int, length: int | None) -> tuple[int, int]:
+    start, count = operator.index(offset), _MAX_OFFSET if length is None else operator.index(length)
+    if start < 0 or count < 0:
+        raise BadInput("give an offset and a length of 0 or more; locate() gives the size")
+    return min(start, _MAX_OFFSET), min(start + count, _MAX_OFFSET)
 
 
 class Client:
@@ -78,16 +87,25 @@ class Client:
         """
         return Placement(*self._open().put(id, snapshot(data), timeout))
 
-    def get(self, id: str | Record, *, timeout: float | None = None) -> bytes:
-        """Reads a whole chunk or file into memory, verified against its digest.
+    def get(
+        self,
+        id: str | Record,
+        offset: int = 0,
+        length: int | None = None,
+        *,
+        timeout: float | None = None,
+    ) -> bytes:
+        """Reads a chunk or file into memory, verified against its digest.
 
+        With `offset` or `length` it fetches only those bytes, or as many of them as there are.
         A record from `list` gives the same answer as its ID, and spares the cluster a lookup.
         """
+        wanted = None if offset == 0 and length is None else _byte_range(offset, length)
         if not isinstance(id, Record):
-            return self._open().get(id, timeout)
+            return self._open().get(id, wanted, timeout)
         if listed := getattr(id, "_listed", None):
-            return self._open().get_listed(listed, timeout)
-        return self._open().get(id.id, timeout)
+            return self._open().get_listed(listed, wanted, timeout)
+        return self._open().get(id.id, wanted, timeout)
 
     def upload(
         self, id: str, source: str | os.PathLike[str] | BinaryIO, *, timeout: float | None = None
@@ -120,7 +138,7 @@ class Client:
     def stream(
         self, id: str, start: int = 0, stop: int | None = None, *, timeout: float | None = None
     ) -> Iterator[bytes]:
-        """Gives the verified bytes from `start` to `stop` in order. Only their parts are read."""
+        """Gives the verified bytes from `start` to `stop` in order. Only they are read."""
         if start < 0 or (stop is not None and stop < 0):
             raise BadInput("count start and stop from the beginning; locate() gives the size")
         return iter(self._open().open(id, start, stop, timeout).next, None)

@@ -86,19 +86,30 @@ impl Connection {
         &self,
         py: Python<'py>,
         id: &str,
+        range: Option<(u64, u64)>,
         timeout: Option<f64>,
     ) -> PyResult<Bound<'py, PyBytes>> {
-        self.read_all(py, self.answer(py, self.files(timeout)?.open(chunk_id(id)?))?)
+        let (files, id) = (self.files(timeout)?, chunk_id(id)?);
+        let reader = match range {
+            Some((start, end)) => self.answer(py, files.open_range(id, start..end)),
+            None => self.answer(py, files.open(id)),
+        };
+        self.read_all(py, reader?)
     }
 
     fn get_listed<'py>(
         &self,
         py: Python<'py>,
         listed: &Listed,
+        range: Option<(u64, u64)>,
         timeout: Option<f64>,
     ) -> PyResult<Bound<'py, PyBytes>> {
         let files = self.files(timeout)?;
-        self.read_all(py, self.answer(py, files.open_listed(&listed.0))?)
+        let reader = match range {
+            Some((start, end)) => self.answer(py, files.open_listed_range(&listed.0, start..end)),
+            None => self.answer(py, files.open_listed(&listed.0)),
+        };
+        self.read_all(py, reader?)
     }
 
     fn locate(&self, py: Python<'_>, id: &str, timeout: Option<f64>) -> PyResult<RecordFields> {

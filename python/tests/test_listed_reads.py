@@ -51,3 +51,16 @@ def test_a_chunk_is_found_after_all_its_copies_have_moved(own_cluster: Cluster, 
         for holder in record.holders:
             own_cluster.dev("fault", "kill", holder)
         assert client.get(record) == b"bytes"
+
+
+def test_a_range_is_the_same_by_id_and_by_record(client: chunkcast.Client, run: str) -> None:
+    for size in [0, 261, 4_000_000, 70 << 20]:
+        data = os.urandom(size)
+        client.put(f"{run}/{size}", data)
+        [record] = client.list(f"{run}/{size}")
+        for name in [record, record.id]:
+            for offset, length in [(0, 8), (5, 0), (size // 2, 4000), (size, 1), (2**70, 2**70)]:
+                assert client.get(name, offset, length) == data[offset : offset + length]
+            assert client.get(name, max(0, size - 9)) == data[-9:]
+            with pytest.raises(chunkcast.BadInput):
+                client.get(name, -1)

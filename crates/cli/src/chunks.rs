@@ -1,6 +1,7 @@
 //! `put`, `get`, `locate` and `ls`.
 
 use std::fmt::Write as _;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -119,10 +120,22 @@ pub struct Get {
     /// ID names a run, and the output is a folder for all its chunks
     #[arg(short, long, requires = "output")]
     recursive: bool,
+    /// Fetch and verify only these bytes, or as many of them as there are
+    #[arg(long, value_name = "OFFSET:LENGTH", value_parser = parse_range, conflicts_with = "recursive")]
+    range: Option<Range<u64>>,
     #[command(flatten)]
     parallel: Parallel,
     #[command(flatten)]
     patience: Patience,
+}
+
+fn parse_range(text: &str) -> Result<Range<u64>, &'static str> {
+    let parse = || {
+        let (offset, length) = text.split_once(':')?;
+        let offset: u64 = offset.parse().ok()?;
+        Some(offset..offset.saturating_add(length.parse().ok()?))
+    };
+    parse().ok_or("give an offset and a length in bytes, such as 0:4096")
 }
 
 impl Get {
@@ -132,7 +145,10 @@ impl Get {
             let run = Run::new(self.id.as_str())?;
             return folders::get(&files, &run, folder, &self.parallel, json);
         }
-        let mut reader = run_tasks(files.open(self.id))?;
+        let mut reader = match self.range {
+            Some(range) => run_tasks(files.open_range(self.id, range))?,
+            None => run_tasks(files.open(self.id))?,
+        };
         match self.output.filter(|path| path != "-") {
             Some(path) => local_files::download(&mut reader, &path),
             None => local_files::download_to_stream(&mut reader, &mut std::io::stdout().lock()),

@@ -5,6 +5,7 @@
 //! of the run that are under way. The question touches no chunk's record.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 
@@ -12,7 +13,7 @@ use bytes::Bytes;
 use chunkcast_wire::{ChunkId, Record, Retirable, WITHHELD_DIGEST, timeouts};
 use tokio::sync::watch;
 
-use crate::core::Call;
+use crate::core::{Call, Wanted};
 use crate::{Client, Error};
 
 /// With checks for more runs than this, those that no read uses are dropped.
@@ -24,11 +25,20 @@ impl Client {
     /// The answers are the same however old the record is: copies that have moved are found, and a
     /// retired run gives [`Error::Retired`]. Reads gain most when many run at once.
     pub async fn get_listed(&self, record: &Record) -> Result<Bytes, Error> {
+        self.get_listed_range(record, Wanted::ALL.range).await
+    }
+
+    /// [`Self::get_range`] in the same way.
+    pub async fn get_listed_range(
+        &self,
+        record: &Record,
+        range: Range<u64>,
+    ) -> Result<Bytes, Error> {
         let id = &record.chunk.id;
         let run = Retirable::names_covering(id.as_str()).last().and_then(Retirable::from_name);
         let (Some(Retirable::Run(run)), false) = (run, record.chunk.digest == WITHHELD_DIGEST)
         else {
-            return self.get(id.clone()).await;
+            return self.get_range(id.clone(), range).await;
         };
         let name = run.first_id();
         let check = self.run_checks().of(&name);
@@ -37,7 +47,7 @@ impl Client {
         let client = self.with_timeout(self.timeout().min(timeouts::SLOW_LOCATE));
         let question = async { matches!(client.locate(name).await, Err(Error::Retired)) };
         let is_retired = check.is_retired(questions_before, question);
-        let read = self.read(|| Call::GetListed(Box::new(record.clone())));
+        let read = self.read(range, |wanted| Call::GetListed(Box::new(record.clone()), wanted));
         // A later question serves more reads, but a lone read need not wait for one after the other.
         let (read, is_retired) = match Arc::strong_count(&check) {
             1 => tokio::join!(read, is_retired),

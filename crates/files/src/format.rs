@@ -3,8 +3,8 @@
 use chunkcast_client::ChunkId;
 use chunkcast_wire::{BadChunk, Digest, INTERNAL_PREFIX, Retirable};
 
-/// Large enough that the log's work for each byte is small, and small enough that a short range
-/// does not cost much more than its own bytes.
+/// Large enough that the log's work for each byte is small, and small enough that several travel
+/// at once in little memory.
 pub const PART_BYTES: usize = 8 << 20;
 /// Every manifest has this size, so a listing can tell from a record that a chunk is none.
 pub const MANIFEST_BYTES: usize = 261;

@@ -8,7 +8,7 @@ use chunkcast_wire::Digest;
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::format::{Manifest, Naming};
+use crate::format::{MANIFEST_BYTES, Manifest, Naming};
 use crate::{FileInfo, Files, PART_BYTES, Part};
 
 const MAX_PARTS_IN_FLIGHT: usize = 4;
@@ -103,16 +103,44 @@ impl Files {
         self.read_by_manifest(id, &manifest, 0..manifest.size).await
     }
 
-    /// Begins to read as much of `range` as lies in the file. Only the parts in it are fetched.
+    /// Begins to read as much of `range` as lies in the file. Hardly more than that is fetched.
     pub async fn read(&self, file: &FileInfo, range: Range<u64>) -> Result<Reader, Error> {
         let (id, end) = (file.id().clone(), range.end.min(file.size));
         let range = range.start.min(end)..end;
         let Some(manifest) = &file.manifest else {
-            // Only a whole chunk can be verified, so a range is cut from one.
-            let whole = get_existing(&self.client, id.clone()).await?;
-            return Ok(Reader::of_chunk(self, id, whole.slice(range.start as usize..end as usize)));
+            let bytes = self.client.get_range(id.clone(), range).await.map_err(of_existing)?;
+            return Ok(Reader::of_chunk(self, id, bytes));
         };
         self.read_by_manifest(id, manifest, range).await
+    }
+
+    /// The same for a file that is not located yet. For one chunk, this costs one `get_range`.
+    pub async fn open_range(&self, id: ChunkId, range: Range<u64>) -> Result<Reader, Error> {
+        let bytes = self.client.get_range(id.clone(), past_a_manifest(&range)).await?;
+        self.open_range_with(id, range, bytes).await
+    }
+
+    /// The same for a file whose record a listing has given.
+    pub async fn open_listed_range(
+        &self,
+        record: &Record,
+        range: Range<u64>,
+    ) -> Result<Reader, Error> {
+        let bytes = self.client.get_listed_range(record, past_a_manifest(&range)).await?;
+        self.open_range_with(record.chunk.id.clone(), range, bytes).await
+    }
+
+    async fn open_range_with(
+        &self,
+        id: ChunkId,
+        range: Range<u64>,
+        mut bytes: Bytes,
+    ) -> Result<Reader, Error> {
+        if bytes.is_empty() || range.start as usize + bytes.len() <= MANIFEST_BYTES {
+            return self.read(&self.locate(id).await.map_err(of_existing)?, range).await;
+        }
+        bytes.truncate(range.end.saturating_sub(range.start) as usize);
+        Ok(Reader::of_chunk(self, id, bytes))
     }
 
     async fn read_by_manifest(
@@ -186,14 +214,17 @@ impl Reader {
             let (client, id) = (self.client.clone(), self.naming.id(&self.file, part.digest)?);
             let turn = self.whole.as_mut().map(|it| it.next_turn(self.waiting.is_empty()));
             self.in_flight.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
-                let bytes = get_existing(&client, id).await?;
-                if bytes.len() != part.size as usize {
+                // A chunk that is longer than its list says is as wrong as one that is shorter.
+                let end = if range.end == part.size as usize { u64::MAX } else { range.end as u64 };
+                let bytes =
+                    client.get_range(id, range.start as u64..end).await.map_err(of_existing)?;
+                if bytes.len() != range.len() {
                     return Err(Error::Unavailable);
                 }
                 if let Some(turn) = turn {
                     turn.hash(&bytes).await?;
                 }
-                Ok(bytes.slice(range))
+                Ok(bytes)
             })));
         }
         let Some(oldest) = self.in_flight.pop_front() else { return Ok(None) };
@@ -201,9 +232,18 @@ impl Reader {
     }
 }
 
-/// Gets a chunk of a file that is known to exist, for which `not-found` would be a false answer.
 pub(crate) async fn get_existing(client: &Client, id: ChunkId) -> Result<Bytes, Error> {
-    client.get(id).await.map_err(|it| if it == Error::NotFound { Error::Unavailable } else { it })
+    client.get(id).await.map_err(of_existing)
+}
+
+/// For a chunk of a file that is known to exist, `not-found` would be a false answer.
+fn of_existing(error: Error) -> Error {
+    if error == Error::NotFound { Error::Unavailable } else { error }
+}
+
+/// A chunk that has a byte beyond a manifest's size is the file itself.
+fn past_a_manifest(range: &Range<u64>) -> Range<u64> {
+    range.start..range.end.max(MANIFEST_BYTES as u64 + 1)
 }
 
 /// The parts that overlap `range`, each with the overlap as a range within the part.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use chunkcast_wire::{
     Backoff, ClusterMap, Holder, Location, Message, NetOut, Record, Refusal, Reply, Request,
-    ServerId, StreamEvent, StreamId, Time, TimeoutEstimator, timeouts,
+    ServerId, Slice, StreamEvent, StreamId, Time, TimeoutEstimator, timeouts,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -32,6 +32,8 @@ pub struct Fetched {
     pub token: u64,
     pub record: Record,
     pub bytes: Option<Bytes>,
+    /// The holder that gave them.
+    pub holder: Option<ServerId>,
     /// Some holder refused only because it was busy.
     pub busy: bool,
     /// The holders whose last word was that they cannot serve it.
@@ -80,6 +82,8 @@ pub struct Fetcher {
 
 struct Fetch {
     record: Record,
+    slice: Slice,
+    distrusted: Vec<ServerId>,
     untried: Vec<ServerId>,
     /// Request numbers and whom they went to, oldest first.
     open: Vec<(u64, ServerId)>,
@@ -96,6 +100,21 @@ struct Fetch {
 }
 
 impl Fetch {
+    fn reply_bytes(&self) -> u32 {
+        self.slice.encoded_bytes() as u32
+    }
+
+    fn request_to(&self, holder: ServerId) -> Request {
+        let (chunk, bytes) = (self.record.chunk.clone(), self.slice.bytes());
+        match self.undecided.contains(&holder) {
+            committed if !self.slice.is_whole() => {
+                Request::ReadSlice { chunk, range: bytes.start as u64..bytes.end as u64, committed }
+            }
+            true => Request::ReadCommitted(chunk),
+            false => Request::Read(chunk),
+        }
+    }
+
     /// A holder that was busy, or was mending its copy, may be able to serve it by now.
     fn forgive_if_stuck(&mut self, now: Time, rng: &mut SmallRng) {
         if self.untried.is_empty() && !self.open.is_empty() && now >= self.ask_again_at {
@@ -184,13 +203,29 @@ impl Fetcher {
     /// Starts a fetch from the record's holders, `except` one. A token may be used again, but only
     /// for the same chunk.
     pub fn start(&mut self, token: u64, record: Record, except: Option<ServerId>) {
-        let mut untried = record.placement.servers().to_vec();
-        untried.retain(|&server| Some(server) != except);
+        let slice = Slice::whole(&record.chunk);
+        self.start_slice(token, record, slice, Vec::new());
+        self.fetches
+            .entry(token)
+            .and_modify(|it| it.untried.retain(|&server| Some(server) != except));
+    }
+
+    /// The same for a slice, which is the same each time that the token is used. The `distrusted`
+    /// holders are asked last.
+    pub fn start_slice(
+        &mut self,
+        token: u64,
+        record: Record,
+        slice: Slice,
+        distrusted: Vec<ServerId>,
+    ) {
+        let untried = record.placement.servers().to_vec();
         let (open, refused, undecided, disowned, unable) = Default::default();
-        let large = record.chunk.size >= TELLING_REPLY_BYTES;
         let backoff = Backoff::new(timeouts::REQUEST_RETRY);
         let fetch = Fetch {
             record,
+            slice,
+            distrusted,
             untried,
             open,
             refused,
@@ -201,6 +236,7 @@ impl Fetcher {
             backoff,
             ask_again_at: Time::ZERO,
         };
+        let large = fetch.reply_bytes() >= TELLING_REPLY_BYTES;
         self.fetches.insert(token, fetch);
         if large { self.queued.push_back(token) } else { self.stalled.push(token) }
     }
@@ -353,8 +389,8 @@ impl Fetcher {
             self.nanos_per_byte += (sample - self.nanos_per_byte) / 8.0;
         }
         if let Some(Fetch { record, unable, .. }) = self.fetches.remove(&token) {
-            let bytes = Some(bytes);
-            self.finished.push_back(Fetched { token, record, bytes, busy: false, unable });
+            let (bytes, holder) = (Some(bytes), Some(server));
+            self.finished.push_back(Fetched { token, record, bytes, holder, busy: false, unable });
         }
     }
 
@@ -389,13 +425,15 @@ impl Fetcher {
             let sound =
                 |it: &Holder| it.server == *server && member.incarnations.contains(it.incarnation);
             let unsound = member.fenced || !fetch.record.placement.holders.iter().any(sound);
-            Some(((unsound, suspect, owed, self.rng.random::<u32>()), member.location))
+            let distrusted = fetch.distrusted.contains(server);
+            Some(((distrusted, unsound, suspect, owed, self.rng.random::<u32>()), member.location))
         });
         let Some((_, holder)) = ranked.min_by_key(|(rank, _)| *rank) else {
             if fetch.open.is_empty()
                 && let Some(Fetch { record, busy, unable, .. }) = self.fetches.remove(&token)
             {
-                self.finished.push_back(Fetched { token, record, bytes: None, busy, unable });
+                let (bytes, holder) = (None, None);
+                self.finished.push_back(Fetched { token, record, bytes, holder, busy, unable });
             }
             return;
         };
@@ -403,20 +441,17 @@ impl Fetcher {
         let line = choose_line(&mut self.lines, now, holder, streams, net);
         if line.requests.is_empty() {
             line.active_at = now;
-            if fetch.record.chunk.size >= TELLING_REPLY_BYTES {
+            if fetch.reply_bytes() >= TELLING_REPLY_BYTES {
                 line.pinged_at = Some(now);
                 net.send(line.stream, Message::Ping);
             }
         }
         self.requests_sent += 1;
         let number = self.requests_sent;
-        line.requests.insert(number, (token, fetch.record.chunk.size));
+        line.requests.insert(number, (token, fetch.reply_bytes()));
         fetch.untried.retain(|&server| server != holder.server);
         fetch.open.push((number, holder.server));
-        let request = match fetch.undecided.contains(&holder.server) {
-            true => Request::ReadCommitted(fetch.record.chunk.clone()),
-            false => Request::Read(fetch.record.chunk.clone()),
-        };
+        let request = fetch.request_to(holder.server);
         net.send(line.stream, Message::Request { number, request });
         self.check_at = self.check_at.min(now + timeouts::FETCH_CHECK);
     }

@@ -4,9 +4,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use chunkcast_client::{Bytes, ChunkId, Error, Hashed};
-use chunkcast_files::{
-    Content, FileInfo, IfPresent, PART_BYTES, READ_MEMORY_BYTES, WRITE_MEMORY_BYTES,
-};
+use chunkcast_files::{Content, FileInfo, IfPresent, READ_MEMORY_BYTES, WRITE_MEMORY_BYTES};
 use chunkcast_wire::{Digest, MAX_CHUNK_BYTES};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use http::HeaderMap;
@@ -81,10 +79,8 @@ impl Gateway {
     /// The first part is read before the response begins, so that most failures get a status. A
     /// later failure breaks the connection, and the client sees that the body is too short.
     pub async fn fetch(&self, file: &FileInfo, range: Range<u64>) -> S3Result<Download> {
-        // The parts at both ends of a range are fetched whole.
-        let in_parts = (range.end - range.start + 2 * PART_BYTES as u64).min(file.size);
-        let need =
-            if file.has_parts() { in_parts.min(READ_MEMORY_BYTES as u64) } else { file.size };
+        let size = range.end - range.start;
+        let need = if file.has_parts() { size.min(READ_MEMORY_BYTES as u64) } else { size };
         let reservation = self.download_memory.reserve(need).await?;
         let mut reader = self.files.read(file, range).await.map_err(to_s3)?;
         let first = reader.next().await.map_err(to_s3)?;

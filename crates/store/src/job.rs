@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use chunkcast_wire::{
     ArchivePage, Chunk, ChunkId, Incarnation, LogPosition, Mark, Placement, Record, Retirement,
-    Run, Session, Space,
+    Run, Session, Slice, Space,
 };
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +40,8 @@ pub enum Job {
     Measure,
     /// Ends in [`Done::Read`], with verified bytes.
     Read(Chunk),
+    /// The same for an encoded slice that is not the whole chunk.
+    ReadSlice(Chunk, Slice),
     /// Ends in [`Done::Found`], from the index alone.
     Lookup(ChunkId),
     /// Copies that sort after `after`. Ends in [`Done::Listed`]; an empty list is the end.
@@ -68,6 +70,10 @@ impl Job {
     /// Keeps a chunk of which nothing has been written ahead.
     pub fn keep(chunk: Chunk, bytes: Bytes) -> Job {
         Job::Keep { chunk, bytes, partial: None }
+    }
+
+    pub fn read(chunk: Chunk, slice: Slice) -> Job {
+        if slice.is_whole() { Job::Read(chunk) } else { Job::ReadSlice(chunk, slice) }
     }
 
     /// How many of a chunk's bytes this job brings that no earlier one did.

@@ -1,4 +1,5 @@
 mod side_by_side;
+mod tree;
 
 use std::borrow::Borrow;
 use std::fmt;
@@ -6,6 +7,8 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+pub use self::tree::{Slice, Subtrees, TreeHasher};
 
 pub const MAX_ID_BYTES: usize = 256;
 pub const MAX_CHUNK_BYTES: usize = 64 << 20;

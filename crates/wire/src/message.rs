@@ -1,5 +1,7 @@
 //! What travels on streams.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -256,6 +258,12 @@ pub enum Request {
     /// To a server that has answered `Read` with `Undecided`, from a reader that has the chunk's
     /// committed record. The digest in that record shows which bytes are the committed ones.
     ReadCommitted(Chunk),
+    /// `Read`, or `ReadCommitted`, of only the [slice](crate::Slice::covering) that covers `range`.
+    ReadSlice {
+        chunk: Chunk,
+        range: Range<u64>,
+        committed: bool,
+    },
     /// To a voter, from a writer: these holders have not confirmed their copies, and fresh ones may
     /// take their places. The answer is `Done` once the log has that.
     Suspect(ChunkId, Suspects),

@@ -71,6 +71,7 @@ fn worker_and_bytes(job: &Job) -> (usize, u64) {
         | Job::ClearArchive
         | Job::SaveLogBinding { .. } => (CHANGES, 0),
         Job::Verify(chunk) | Job::Read(chunk) => (READS, chunk.size.into()),
+        Job::ReadSlice(_, slice) => (READS, slice.whole_subtrees().len() as u64),
         Job::Lookup(_)
         | Job::ReadArchive { .. }
         | Job::List { .. }

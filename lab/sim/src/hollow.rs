@@ -174,6 +174,10 @@ impl HollowStore {
                 let noted = self.good(&chunk)?.noted.is_some();
                 Ok(Done::Read { bytes: bytes(chunk.size as usize), noted })
             }
+            Job::ReadSlice(chunk, slice) => {
+                let noted = self.good(&chunk)?.noted.is_some();
+                Ok(Done::Read { bytes: bytes(slice.encoded_bytes()), noted })
+            }
             Job::Lookup(id) => Ok(Done::Found(self.lookup(id))),
             Job::List { after, limit } => Ok(self.list(after, limit, self.writes)),
             Job::Walk { after, limit, begins } => {

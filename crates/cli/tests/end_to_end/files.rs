@@ -370,3 +370,22 @@ fn a_folder_is_written_with_the_threads_and_descriptors_that_there_are() {
         lab.assert_holds(&format!("run{run}/99"), &frame(99, 100));
     }
 }
+
+#[test]
+fn a_range_gives_its_bytes_of_a_chunk_or_of_a_file_in_parts() {
+    let lab = Lab::up("--servers 3");
+    for size in [0, 100, 261, 5000, 4_000_000, LARGE] {
+        let bytes = frame(size as u64, size as u32);
+        lab.put(&format!("run/{size}"), &bytes);
+        let across_parts = (PART_BYTES - 10, PART_BYTES + 20);
+        for (offset, length) in [(0, 8), (90, 0), (size / 2, 4000), across_parts, (3, usize::MAX)] {
+            let got = lab.run(&format!("get run/{size} --range {offset}:{length} --timeout 60"));
+            let rest = &bytes[offset.min(size)..];
+            assert!(got.ok().stdout == rest[..length.min(rest.len())], "{size} {offset}:{length}");
+        }
+    }
+    lab.run("get run/none --range 0:1 --timeout 60").exits(3);
+    for range in ["5", "5:", "a:1", "1:-1"] {
+        lab.run(&format!("get run/100 --range {range}")).fails(2, "an offset and a length");
+    }
+}

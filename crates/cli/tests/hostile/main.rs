@@ -1,6 +1,7 @@
 //! Real servers on loopback, against a program that has one of their keys and says what it likes.
 
 mod false_record;
+mod false_slice;
 mod false_successor;
 mod forged_acknowledgement;
 mod repeated_wrong_chunk;

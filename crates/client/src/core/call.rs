@@ -1,10 +1,11 @@
 //! What a client's core is asked, and what it answers.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_transfer::SenderCounters;
-use chunkcast_wire::{Addr, Chunk, ChunkId, Placement, Record, Reply, Request, ServerId};
+use chunkcast_wire::{Addr, Chunk, ChunkId, Placement, Record, Reply, Request, ServerId, Slice};
 
 use crate::Error;
 
@@ -14,8 +15,10 @@ pub enum Call {
     Put { chunk: Chunk, bytes: Bytes },
     /// Ends in [`Answer::Fetched`].
     Get(ChunkId),
+    /// The same, with a say in what is fetched.
+    GetPart(ChunkId, Wanted),
     /// Asks a voter only if these holders cannot serve it. So it may miss that the run was just retired.
-    GetListed(Box<Record>),
+    GetListed(Box<Record>, Wanted),
     /// Ends in [`Answer::Located`].
     Locate(ChunkId),
     /// Ends in [`Answer::Reply`].
@@ -29,6 +32,19 @@ pub enum Call {
     AskAt(Addr, Request),
     /// The same, if the one who listens there has this server's key.
     AskServerAt(ServerId, Addr, Request),
+}
+
+/// What a read fetches.
+#[derive(Clone, Debug)]
+pub struct Wanted {
+    /// It is cut at the chunk's end.
+    pub range: Range<u64>,
+    /// Holders that have given wrong bytes, and are asked last.
+    pub distrusted: Vec<ServerId>,
+}
+
+impl Wanted {
+    pub const ALL: Wanted = Wanted { range: 0..u64::MAX, distrusted: Vec::new() };
 }
 
 #[derive(Debug)]
@@ -80,12 +96,21 @@ impl Located {
 #[derive(Debug)]
 pub struct Unverified {
     pub chunk: Chunk,
+    pub holder: ServerId,
+    pub(super) range: Range<u64>,
+    /// The slice that covers the range.
     pub(super) bytes: Bytes,
 }
 
 impl Unverified {
     pub fn verify(self) -> Result<Bytes, Error> {
-        if self.chunk.matches(&self.bytes) { Ok(self.bytes) } else { Err(Error::Unavailable) }
+        let slice = Slice::covering(&self.chunk, &self.range);
+        if !slice.matches(self.chunk.digest, &self.bytes) {
+            return Err(Error::Unavailable);
+        }
+        let Range { start, end } = slice.bytes();
+        let place = |at: u64| at.clamp(start as u64, end as u64) as usize - start;
+        Ok(self.bytes.slice(place(self.range.start.min(self.range.end))..place(self.range.end)))
     }
 
     /// For a simulation that stands in for the bytes.

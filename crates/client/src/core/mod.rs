@@ -405,9 +405,10 @@ impl Core for ClientCore {
                 }
                 Task::Put(put)
             }
-            Call::Get(id) => Task::Read(Read::new(now, id, true)),
-            Call::GetListed(record) => Task::Read(Read::of_listed(now, *record)),
-            Call::Locate(id) => Task::Read(Read::new(now, id, false)),
+            Call::Get(id) => Task::Read(Read::new(now, id, Some(Wanted::ALL))),
+            Call::GetPart(id, wanted) => Task::Read(Read::new(now, id, Some(wanted))),
+            Call::GetListed(record, wanted) => Task::Read(Read::of_listed(now, *record, wanted)),
+            Call::Locate(id) => Task::Read(Read::new(now, id, None)),
             Call::AskVoter(request) => Task::QuestionTask(QuestionTask::new(None, request)),
             Call::AskVoterLater(pause, request) => {
                 Task::QuestionTask(QuestionTask::new(None, request).not_before(now + pause))

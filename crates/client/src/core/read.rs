@@ -14,16 +14,15 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use chunkcast_links::Fetched;
 use chunkcast_wire::{
-    Chunk, ChunkId, Message, REPLICAS, Record, Refusal, Reply, Request, ServerId, StreamId, Time,
-    Trust, timeouts,
+    Chunk, ChunkId, Message, REPLICAS, Record, Refusal, Reply, Request, ServerId, Slice, StreamId,
+    Time, Trust, timeouts,
 };
 
 use super::fallback::SearchId;
 use super::question::Question;
-use super::{Answer, Context, Ending, Located, Turn, Unverified, unavailable};
+use super::{Answer, Context, Ending, Located, Turn, Unverified, Wanted, unavailable};
 use crate::Error;
 
 /// Without a majority, a read gives up on a placement after this many fetches from all its holders.
@@ -31,7 +30,8 @@ const MAX_UNCONFIRMED_FETCHES: u32 = 2;
 
 pub struct Read {
     pub id: ChunkId,
-    wants_bytes: bool,
+    /// Nothing for a `locate`.
+    wanted: Option<Wanted>,
     started_at: Time,
     question: Question,
     /// The records that single nodes have told of, and how often each has been fetched.
@@ -79,7 +79,7 @@ enum State {
     Confirmed(Option<Record>),
     Retired,
     Fetching(Lead),
-    Fetched(Record, Bytes),
+    Fetched(Unverified),
 }
 
 #[derive(Clone, Copy)]
@@ -96,11 +96,11 @@ enum Fallback {
 }
 
 impl Read {
-    pub fn new(now: Time, id: ChunkId, wants_bytes: bool) -> Read {
+    pub fn new(now: Time, id: ChunkId, wanted: Option<Wanted>) -> Read {
         Read {
             question: Question::new(Request::Locate(id.clone())),
             id,
-            wants_bytes,
+            wanted,
             started_at: now,
             unconfirmed: BTreeMap::new(),
             told_by_holders: BTreeMap::new(),
@@ -117,8 +117,8 @@ impl Read {
     }
 
     /// A majority has given this record, some time ago.
-    pub fn of_listed(now: Time, record: Record) -> Read {
-        let read = Read::new(now, record.chunk.id.clone(), true);
+    pub fn of_listed(now: Time, record: Record, wanted: Wanted) -> Read {
+        let read = Read::new(now, record.chunk.id.clone(), Some(wanted));
         Read { located: Some(record.chunk.clone()), state: State::Confirmed(Some(record)), ..read }
     }
 
@@ -202,9 +202,11 @@ impl Read {
         }
     }
 
-    pub fn on_fetched(&mut self, now: Time, Fetched { record, bytes, busy, unable, .. }: Fetched) {
-        if let Some(bytes) = bytes {
-            self.state = State::Fetched(record, bytes);
+    pub fn on_fetched(&mut self, now: Time, fetched: Fetched) {
+        let Fetched { record: Record { chunk, .. }, bytes, holder, busy, unable, .. } = fetched;
+        if let (Some(bytes), Some(holder), Some(wanted)) = (bytes, holder, &self.wanted) {
+            let range = wanted.range.clone();
+            self.state = State::Fetched(Unverified { chunk, holder, range, bytes });
             return;
         }
         self.state = State::Locating;
@@ -225,12 +227,10 @@ impl Read {
             self.ask_every_voters_table(turn, context);
         }
         match std::mem::replace(&mut self.state, State::Locating) {
-            State::Fetched(Record { chunk, .. }, bytes) => {
-                Ending::Now(Ok(Answer::Fetched(Unverified { chunk, bytes })))
-            }
+            State::Fetched(unverified) => Ending::Now(Ok(Answer::Fetched(unverified))),
             State::Retired => Ending::Now(Err(Error::Retired)),
             State::Confirmed(None) => Ending::Now(Err(Error::NotFound)),
-            State::Confirmed(Some(record)) if !self.wants_bytes => {
+            State::Confirmed(Some(record)) if self.wanted.is_none() => {
                 Ending::Now(Ok(Answer::Located(match context.attachment.status().shut {
                     true => Located::unconfirmed(record),
                     false => Located { record, confirmed: true },
@@ -254,8 +254,7 @@ impl Read {
             }
             State::Confirmed(Some(record)) => {
                 self.state = State::Fetching(lead(&record));
-                context.fetcher.start(turn.token, record, None);
-                context.fetcher.recall(turn.token, self.unable.clone());
+                self.fetch(record, turn, context);
                 Ending::NotBefore(Time::NEVER)
             }
             State::Locating => self.locate(turn, context),
@@ -279,11 +278,13 @@ impl Read {
         let may_know_more =
             self.refusal != Some(Refusal::Unavailable) || context.attachment.status().in_minority;
         let needs_fallback = context.attachment.leaderless_for(now) >= timeouts::FALLBACK_LOOKUP
-            || self.wants_bytes && may_know_more && now - self.started_at >= timeouts::SLOW_LOCATE;
+            || self.wanted.is_some()
+                && may_know_more
+                && now - self.started_at >= timeouts::SLOW_LOCATE;
         if needs_fallback && matches!(self.fallback, Fallback::NotNeeded) {
             self.ask_voters_table(turn, context);
         }
-        if !self.wants_bytes && !self.unconfirmed.is_empty() {
+        if self.wanted.is_none() && !self.unconfirmed.is_empty() {
             return match turn.majority_lost {
                 true => self.give_up(Error::Unavailable),
                 false => Ending::NotBefore(repeat_at),
@@ -308,9 +309,8 @@ impl Read {
                     true => with_holders_in_reach(record, &self.told_by_holders),
                     false => record.clone(),
                 };
-                context.fetcher.start(turn.token, asked, None);
-                context.fetcher.recall(turn.token, self.unable.clone());
                 self.state = State::Fetching(lead(record));
+                self.fetch(asked, turn, context);
                 Ending::NotBefore(Time::NEVER)
             }
             _ if searched_all && turn.majority_lost => {
@@ -319,6 +319,13 @@ impl Read {
             }
             _ => Ending::NotBefore(repeat_at.min(search_at)),
         }
+    }
+
+    fn fetch(&self, record: Record, turn: &Turn, context: &mut Context<'_>) {
+        let Some(Wanted { range, distrusted }) = &self.wanted else { return };
+        let slice = Slice::covering(&record.chunk, range);
+        context.fetcher.start_slice(turn.token, record, slice, distrusted.clone());
+        context.fetcher.recall(turn.token, self.unable.clone());
     }
 
     /// Whether some holder has not yet had the time to answer, so that its silence shows nothing.
@@ -391,7 +398,7 @@ impl Read {
     }
 
     fn give_up(&mut self, error: Error) -> Ending {
-        let newest = self.unconfirmed.pop_last().filter(|_| !self.wants_bytes);
+        let newest = self.unconfirmed.pop_last().filter(|_| self.wanted.is_none());
         let located = newest.map(|(_, (record, _))| Located::unconfirmed(record));
         Ending::Now(located.map(Answer::Located).ok_or(error))
     }

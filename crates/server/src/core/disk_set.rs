@@ -122,7 +122,9 @@ impl DiskSet {
             Job::Keep { chunk, .. } | Job::WriteAhead { chunk, .. } if only.is_none() => {
                 untried.sort_by_key(|disk| (!self.disks[disk].is_full(), rank(chunk, *disk)));
             }
-            Job::Verify(chunk) | Job::Read(chunk) => untried.sort_by_key(|&disk| rank(chunk, disk)),
+            Job::Verify(chunk) | Job::Read(chunk) | Job::ReadSlice(chunk, _) => {
+                untried.sort_by_key(|&disk| rank(chunk, disk))
+            }
             _ => {}
         }
         if is_read(&job) {
@@ -283,7 +285,7 @@ impl DiskSet {
 
 /// Whether the job only serves a reader, so that no claim can come to rest on its outcome.
 fn is_read(job: &Job) -> bool {
-    matches!(job, Job::Read(_) | Job::Lookup(_))
+    matches!(job, Job::Read(_) | Job::ReadSlice(..) | Job::Lookup(_))
 }
 
 /// Rendezvous hashing. A digest is random already, so two of its bytes serve each disk.

@@ -2,7 +2,7 @@
 
 use chunkcast_store::Job;
 use chunkcast_wire::{
-    Chunk, ChunkId, DiskNumber, Holding, Requester, Run, SerialMap, Source, StreamId,
+    Chunk, ChunkId, DiskNumber, Holding, Requester, Run, SerialMap, Slice, Source, StreamId,
 };
 
 /// A reader's request for a chunk's bytes.
@@ -11,6 +11,7 @@ pub struct Read {
     pub from: Requester,
     pub number: u64,
     pub chunk: Chunk,
+    pub slice: Slice,
     /// The reader has the committed record.
     pub committed: bool,
 }

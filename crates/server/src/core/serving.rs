@@ -6,8 +6,8 @@ use chunkcast_store::{Done, Failure, Job};
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
     Chunk, ChunkId, Control, DiskNumber, Holder, Holding, KeyFingerprint, MAX_CHUNK_BYTES, Message,
-    NetOut, Record, Refusal, Reply, Request, Requester, Role, Source, StreamEvent, StreamId, Time,
-    timeouts,
+    NetOut, Record, Refusal, Reply, Request, Requester, Role, Slice, Source, StreamEvent, StreamId,
+    Time, timeouts,
 };
 
 use super::ServerCore;
@@ -111,14 +111,13 @@ impl ServerCore {
             (Requester { key: connection.key, stream }, connection.role == Role::Admin);
         let committed = matches!(request, Request::ReadCommitted(_));
         match request {
-            Request::Read(chunk) | Request::ReadCommitted(chunk)
-                if chunk.size as usize > MAX_CHUNK_BYTES =>
-            {
-                Some(Reply::Refused(Refusal::Unavailable))
-            }
             Request::Read(chunk) | Request::ReadCommitted(chunk) => {
-                (!self.data_path.queue_read(Read { from, number, chunk, committed }))
-                    .then_some(busy)
+                let slice = Slice::whole(&chunk);
+                self.queue_read(Read { from, number, chunk, slice, committed })
+            }
+            Request::ReadSlice { chunk, range, committed } => {
+                let slice = Slice::covering(&chunk, &range);
+                self.queue_read(Read { from, number, chunk, slice, committed })
             }
             Request::Lookup(ids) if self.serving.lookups.start(from, number, ids.len()) => {
                 for id in ids {
@@ -174,6 +173,14 @@ impl ServerCore {
             }
             _ => Some(Reply::Refused(Refusal::Denied)),
         }
+    }
+
+    /// The refusal, if there is one.
+    fn queue_read(&mut self, read: Read) -> Option<Reply> {
+        if read.chunk.size as usize > MAX_CHUNK_BYTES {
+            return Some(Reply::Refused(Refusal::Unavailable));
+        }
+        (!self.data_path.queue_read(read)).then_some(Reply::Refused(Refusal::Busy))
     }
 
     pub(super) fn answer_scrub_requests(

@@ -29,8 +29,7 @@ pub(crate) use self::budget::Budget;
 use self::budget::Taken;
 pub(crate) use self::reservation::Reservation;
 pub(crate) use self::scan::{Scanned, scan};
-use crate::buffer::Buffers;
-use crate::buffer::LARGE_BYTES;
+use crate::buffer::{Buffer, Buffers, LARGE_BYTES};
 use crate::record::{Extent, Layout, SegmentId, decode_header, directory_of, shared_directory};
 use crate::{BLOCK, Meter, StoreConfig, lock};
 
@@ -383,6 +382,16 @@ impl Segments {
 
     pub fn read(&self, extent: Extent) -> io::Result<Bytes> {
         read(&*self.reader(extent.segment.file)?, extent, &self.buffers)
+    }
+
+    /// Unchecked bytes of a large record's payload, from the start of a block on. A spare block
+    /// follows them.
+    pub fn read_part(&self, extent: Extent, part: Range<usize>) -> io::Result<Buffer> {
+        let blocks = part.len().next_multiple_of(BLOCK as usize);
+        let mut buffer = self.buffers.take(blocks + BLOCK as usize);
+        let start = extent.payload().start + part.start as u64;
+        self.reader(extent.segment.file)?.read_at(start, &mut buffer[..blocks])?;
+        Ok(buffer)
     }
 
     /// The payloads of records that lie close together in `file`, unchecked.

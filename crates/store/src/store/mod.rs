@@ -8,17 +8,18 @@ mod maintenance;
 mod open;
 mod refused;
 mod salvage;
+mod slices;
 mod write_ahead;
 
 use std::cell::{Cell, OnceCell};
 use std::fmt::Display;
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU32};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, LazyLock, Mutex, OnceLock};
 
 use bytes::Bytes;
 use chunkcast_disk::{Disk, is_shortage};
-use chunkcast_wire::{Chunk, ChunkId, Mark, Record, Retirement};
+use chunkcast_wire::{Chunk, ChunkId, Mark, Record, Retirement, Slice};
 
 pub(crate) use self::commit::{Change, Staged};
 use self::compaction::{Compactor, Stuck};
@@ -62,6 +63,7 @@ pub struct Store {
     /// What salvage has found, and the server has not been told of yet.
     salvaged: Mutex<Vec<Chunk>>,
     checkpointing: Mutex<()>,
+    made_subtrees: LazyLock<slices::MadeSubtrees>,
     log_binding: Mutex<SavedLogBinding>,
     /// Its address tells this store's partial records from those of the server's other disks.
     owner_token: Arc<()>,
@@ -99,6 +101,7 @@ pub(crate) enum Write {
 pub(crate) enum SoloJob {
     Verify(Chunk),
     Read(Chunk),
+    ReadSlice(Chunk, Slice),
     Lookup(ChunkId),
     List { after: Option<Chunk>, limit: usize },
     Walk { after: Option<Chunk>, limit: usize, begins: bool },
@@ -128,6 +131,7 @@ impl From<Job> for Task {
             Job::Measure => Task::SoloJob(SoloJob::Measure),
             Job::Verify(chunk) => Task::SoloJob(SoloJob::Verify(chunk)),
             Job::Read(chunk) => Task::SoloJob(SoloJob::Read(chunk)),
+            Job::ReadSlice(chunk, slice) => Task::SoloJob(SoloJob::ReadSlice(chunk, slice)),
             Job::Lookup(id) => Task::SoloJob(SoloJob::Lookup(id)),
             Job::List { after, limit } => Task::SoloJob(SoloJob::List { after, limit }),
             Job::Walk { after, limit, begins } => {
@@ -185,7 +189,7 @@ impl Store {
     pub(crate) fn perform(&self, solo_job: SoloJob) -> Outcome {
         match solo_job {
             // No chunk is stored under such a name, so all that it has are retired, and wait for room.
-            SoloJob::Verify(chunk) | SoloJob::Read(chunk)
+            SoloJob::Verify(chunk) | SoloJob::Read(chunk) | SoloJob::ReadSlice(chunk, _)
                 if self.index.has_outdated_retirement_of(&chunk.id) =>
             {
                 Err(Failure::Missing)
@@ -198,6 +202,7 @@ impl Store {
                 let (bytes, slot) = self.read(&chunk)?;
                 Ok(Done::Read { bytes, noted: slot.noted.is_some() })
             }
+            SoloJob::ReadSlice(chunk, slice) => self.read_slice(&chunk, slice),
             SoloJob::Lookup(id) => {
                 let rivals = self.index.rivals(&id).map_err(|error| self.fail(error))?;
                 let noted = |(chunk, slot): (_, Slot)| Some((chunk, slot, slot.noted?));
@@ -293,6 +298,17 @@ impl Store {
     }
 
     fn read(&self, chunk: &Chunk) -> Result<(Bytes, Slot), Failure> {
+        let (bytes, slot, ()) =
+            self.read_with(chunk, |bytes| chunk.matches(bytes).then_some(()))?;
+        Ok((bytes, slot))
+    }
+
+    /// Reads the whole copy, which is sound if `check` gives something for it.
+    fn read_with<T>(
+        &self,
+        chunk: &Chunk,
+        check: impl Fn(&[u8]) -> Option<T>,
+    ) -> Result<(Bytes, Slot, T), Failure> {
         let mut tried = None;
         // A record is overwritten only after the index has let go of it. So a bad read is damage
         // only if the index still points there afterwards.
@@ -302,7 +318,7 @@ impl Store {
                 return Err(Failure::Damaged);
             }
             match self.segments.read(slot.extent) {
-                Ok(bytes) if chunk.matches(&bytes) => return Ok((bytes, slot)),
+                Ok(bytes) if let Some(found) = check(&bytes) => return Ok((bytes, slot, found)),
                 Ok(_) => {}
                 Err(error) => self.unreadable(format_args!("the copy of {}", chunk.id), error)?,
             }

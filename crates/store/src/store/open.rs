@@ -125,6 +125,7 @@ impl Store {
             refused: Mutex::default(),
             salvaged: Mutex::default(),
             checkpointing: Mutex::default(),
+            made_subtrees: Default::default(),
             owner_token: Arc::default(),
         };
         Ok(Loaded { store, tail, checkpointed })

@@ -4,6 +4,7 @@ mod hooked;
 mod jobs;
 mod receipts;
 mod salvage;
+mod slices;
 mod space;
 mod threads;
 mod upgrade;

@@ -34,6 +34,7 @@ fn check_saved_frames(store: &Store) {
         let freed = [3, 18].contains(&number);
         let expected = if freed { Err(Failure::Missing) } else { Ok(number % 5 != 0) };
         assert_eq!(saved_frame(number).read(store), expected, "chunk {number}");
+        assert_eq!(saved_frame(number).read_range(store, 2000..5000), expected.map(drop));
     }
 }
 

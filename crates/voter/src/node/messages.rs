@@ -319,6 +319,7 @@ impl VoterCore {
             Request::Map
             | Request::Read(_)
             | Request::ReadCommitted(_)
+            | Request::ReadSlice { .. }
             | Request::Scrub
             | Request::Discard
             | Request::HasReceipts(_)

@@ -11,15 +11,15 @@ use blake3::{BLOCK_LEN, CHUNK_LEN as LEAF_BYTES, Hasher, IncrementCounter};
 use super::Digest;
 
 /// The key and the flags of plain hashing, from sections 2.2 and 2.3 of BLAKE3's specification.
-const KEY: [u32; 8] = [
+pub(super) const KEY: [u32; 8] = [
     0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19,
 ];
-const LEAF_START: u8 = 1;
-const LEAF_END: u8 = 2;
-const PARENT: u8 = 4;
+pub(super) const LEAF_START: u8 = 1;
+pub(super) const LEAF_END: u8 = 2;
+pub(super) const PARENT: u8 = 4;
 const ROOT: u8 = 8;
 
-const MAX_WIDTH: usize = 16;
+pub(super) const MAX_WIDTH: usize = 16;
 
 impl Digest {
     /// [`Digest::of`] each of these, by whichever way takes fewer passes.

@@ -1,6 +1,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use chunkcast_transfer::{SenderConfig, Transport};
 use chunkcast_wire::{
     Addr, Chunk, ClusterId, ClusterMap, Core, Founding, Holder, KeyFingerprint, LeaderStatus,
@@ -395,7 +396,7 @@ fn a_listed_chunk_is_looked_up_only_if_its_holders_cannot_serve_it() {
             }
             _ => Some(Reply::Refused(Refusal::Unavailable)),
         };
-        let call = Call::GetListed(Box::new(record(1, [1, 2, 3])));
+        let call = Call::GetListed(Box::new(record(1, [1, 2, 3])), Wanted::ALL);
         let status = LeaderStatus { leader_term: Some(1), ..Default::default() };
         let (timeout, verifier) = (Duration::from_secs(1), SimulatedAdmin.verifier(CLUSTER));
         let result = run(call, |_| Duration::ZERO, 0..1100, timeout, verifier, status, answer);
@@ -546,7 +547,7 @@ fn the_record_of_another_id_is_no_answer() {
     let holders = [0, 1, 2].map(|n| Holder { server: ServerId(n), incarnation: 1 });
     let chunk = Chunk::of(ChunkId::new("run/2").unwrap(), b"").unwrap();
     let record = Record::new(chunk, Placement { generation: 1, holders });
-    let mut read = Read::new(Time::ZERO, ChunkId::new("run/1").unwrap(), true);
+    let mut read = Read::new(Time::ZERO, ChunkId::new("run/1").unwrap(), Some(Wanted::ALL));
     read.on_unconfirmed(record);
     assert!(read.unconfirmed.is_empty());
 }

@@ -131,7 +131,7 @@ impl DataPath {
         read: &Read,
         result: Result<Done, Failure>,
     ) -> Option<Result<Reply, Failure>> {
-        let (stream, size) = (read.from.stream, read.chunk.size as usize);
+        let (stream, size) = (read.from.stream, read.slice.encoded_bytes());
         if !self.reads.on_read(now, stream, size) {
             return None;
         }
@@ -182,7 +182,7 @@ impl DataPath {
             self.write_ahead.on_arrival(now, id, arrival, jobs);
         }
         while let Some(read) = self.reads.start_next(now) {
-            jobs.submit(Job::Read(read.chunk.clone()), Purpose::Read(read));
+            jobs.submit(Job::read(read.chunk.clone(), read.slice), Purpose::Read(read));
         }
     }
 

@@ -66,7 +66,7 @@ impl ReadQueue {
     /// The next read in turn that has memory.
     pub fn start_next(&mut self, now: Time) -> Option<Read> {
         let read = self.waiting.pop_if(|read| may_start(read, &self.charged, self.memory_bytes))?;
-        let (from, cost) = (read.from, charge(read.chunk.size as usize));
+        let (from, cost) = (read.from, charge(read.slice.encoded_bytes()));
         self.waiting_shares.remove(from, 1);
         self.charged.add(from, cost);
         let new = Account { from, reading: 0, closed: false, moved_at: now };
@@ -137,13 +137,13 @@ fn may_start(read: &Read, charged: &Shares, memory: usize) -> bool {
         // One key's last read may be of the largest size, and must still leave some reserve.
         return of_key < memory * 3 / 2 && charged.total() < 2 * memory + MAX_CHUNK_BYTES;
     }
-    let fits = charged.total() + charge(read.chunk.size as usize) <= memory;
+    let fits = charged.total() + charge(read.slice.encoded_bytes()) <= memory;
     fits && of_stream < memory / 4 && of_key < memory * 3 / 4
 }
 
 #[cfg(test)]
 mod tests {
-    use chunkcast_wire::{Chunk, KeyFingerprint};
+    use chunkcast_wire::{Chunk, KeyFingerprint, Slice};
 
     use super::*;
     use crate::core::tests::chunk;
@@ -152,7 +152,8 @@ mod tests {
 
     fn read(key: u64, stream: u64, size: usize) -> Read {
         let from = Requester { key: KeyFingerprint(key), stream: StreamId::Accepted(stream) };
-        Read { from, number: 0, chunk: Chunk { size: size as u32, ..chunk(1) }, committed: false }
+        let chunk = Chunk { size: size as u32, ..chunk(1) };
+        Read { from, number: 0, slice: Slice::whole(&chunk), chunk, committed: false }
     }
 
     /// Key 1 asks for all that it can on so many streams, and then takes none of it.
