@@ -1,9 +1,10 @@
 use std::ops::{Deref, DerefMut, Range};
 
-use chunkcast_sys::HUGE_PAGE_BYTES;
 use memmap2::{Advice, MmapMut};
 
 use crate::BLOCK_BYTES;
+
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// Whether direct I/O accepts this memory.
 pub fn is_aligned(bytes: &[u8]) -> bool {

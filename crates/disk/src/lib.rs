@@ -5,7 +5,6 @@ mod aligned;
 #[cfg(any(test, feature = "faults"))]
 pub mod faulty;
 mod folder;
-mod huge_pages;
 mod real;
 mod reclaim;
 #[cfg(any(test, feature = "sim"))]

@@ -11,7 +11,6 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use chunkcast_disk::File;
@@ -22,9 +21,9 @@ use super::{Budget, IDLE_TICKS, Pin, Writer};
 use crate::BLOCK;
 use crate::record::{SegmentId, end_after, shared_directory};
 
-/// A file grows past its filled part by half of that, within these bounds, so that a small store stays small.
+/// A file grows by half its size within these bounds, so that a small store stays small.
 const MIN_GROWTH_BYTES: u64 = 256 << 10;
-const MAX_GROWTH_BYTES: u64 = 32 << 20;
+const MAX_GROWTH_BYTES: u64 = 64 << 20;
 /// Under [`Flaw::ClaimBeforeFsync`], about a second's worth of writes share one late sync.
 const WRITES_PER_LATE_SYNC: u64 = 64;
 
@@ -148,8 +147,10 @@ impl Allocator {
         });
         let (place, end) =
             ends.take_while(|end| *end <= limit).enumerate().last().expect("the first one fits");
-        let grow_to =
-            grown_size(size, segment.end..end).map(|it| it.min(limit)).filter(|&it| it > size);
+        let grow_to = (end > size).then(|| {
+            let step = (size / 2).clamp(MIN_GROWTH_BYTES, MAX_GROWTH_BYTES);
+            (size + step).max(end).next_multiple_of(BLOCK).min(limit)
+        });
         self.set_size(segment.id.file, grow_to.unwrap_or(size));
         let is_new_file = self.files.len() > files_before;
         Some(Grant { segment, chunks: place + 1, is_new_file, size_before: size, grow_to })
@@ -337,12 +338,4 @@ impl Allocator {
         self.total_bytes = self.total_bytes - info.size + size;
         info.size = size;
     }
-}
-
-/// The size that a file should grow to for this write, if any. It grows while half of its room is
-/// left, so that space which is reserved in the background is ready before the writes come to it.
-fn grown_size(size: u64, write: Range<u64>) -> Option<u64> {
-    let room = (write.start / 2).min(MAX_GROWTH_BYTES);
-    let wanted = (write.end + room).max(size + MIN_GROWTH_BYTES).next_multiple_of(BLOCK);
-    (write.end + room / 2 > size).then_some(wanted)
 }
