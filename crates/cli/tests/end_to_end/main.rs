@@ -19,5 +19,6 @@ mod recovery;
 mod runs;
 #[path = "../saved/mod.rs"]
 mod saved;
+mod series;
 mod space;
 mod upgrade;

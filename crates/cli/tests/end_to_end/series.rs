@@ -1,0 +1,232 @@
+//! Series on a real cluster, through the Rust API.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use chunkcast_client::{Client, ClusterFile, Error as ClusterError, Options};
+use chunkcast_console::block_on;
+use chunkcast_series::{Description, Error, FRAME_LIMIT, MAX_FRAME_BYTES, Series};
+
+use crate::lab::{Lab, frame};
+
+fn connect(lab: &Lab) -> Client {
+    let cluster = ClusterFile::load(lab.dir().join("cluster.toml")).unwrap();
+    let options = Options { timeout: Duration::from_secs(60), ..Options::default() };
+    Client::connect(&cluster, options).unwrap()
+}
+
+fn create(client: &Client, run: &str, description: Description) -> Result<Series, Error> {
+    block_on(Series::create(client, run.parse().unwrap(), description))
+}
+
+fn open(client: &Client, run: &str) -> Result<Series, Error> {
+    block_on(Series::open(client, run.parse().unwrap()))
+}
+
+/// Puts the frames through a new writer, and gives the answer to each.
+fn put(
+    series: &Series,
+    module: u16,
+    frames: impl IntoIterator<Item = (u64, Vec<u8>)>,
+) -> Vec<Result<(), Error>> {
+    let (sender, answers) = mpsc::channel();
+    let writer = series.writer(move |answers| sender.send(answers).unwrap()).unwrap();
+    let writer = writer.with_memory_bytes(16 << 20);
+    let mut results = Vec::new();
+    for (number, bytes) in frames {
+        writer.put(module, number, &bytes, results.len() as u64).unwrap();
+        results.push(None);
+    }
+    drop(writer);
+    for answers in answers.try_iter() {
+        for ticket in answers.frames {
+            let earlier = results[ticket.tag as usize].replace(answers.result.clone().map(drop));
+            assert_eq!(earlier, None);
+        }
+    }
+    results.into_iter().map(Option::unwrap).collect()
+}
+
+fn put_all(series: &Series, module: u16, frames: impl IntoIterator<Item = (u64, Vec<u8>)>) {
+    put(series, module, frames).into_iter().for_each(Result::unwrap);
+}
+
+fn pairs(ranges: Vec<Range<u64>>) -> Vec<(u64, u64)> {
+    ranges.into_iter().map(|range| (range.start, range.end)).collect()
+}
+
+#[test]
+fn frames_of_any_size_come_back_and_keep_their_first_content() {
+    let lab = &Lab::up("--servers 3");
+    let client = &connect(lab);
+    let series = &create(client, "run", Description::default()).unwrap();
+    let size = |n: u64| match n {
+        7 => 0,
+        100 => 6_000_000,
+        200..230 => 200_000,
+        _ => 1000 + n as u32,
+    };
+    let stored = |n: u64| (n, frame(n, size(n)));
+    put_all(series, 0, (0..3000).map(stored));
+    assert!(block_on(client.list("run/", None)).unwrap().records.len() < 100);
+
+    let again = [stored(5), (6, frame(0, 9)), stored(3000), stored(3000), (3000, vec![])];
+    let is_conflict = |result: &Result<_, _>| matches!(result, Err(Error::Conflict(_)));
+    let results = put(series, 0, again);
+    assert_eq!(Vec::from_iter(results.iter().map(is_conflict)), [false, true, false, false, true]);
+    assert_eq!(results.iter().flatten().count(), 3);
+
+    let reader = open(client, "run").unwrap();
+    for n in [0, 6, 7, 100, 215, 1023, 1024, 3000] {
+        assert!(block_on(reader.get(0, n)).unwrap() == stored(n).1, "frame {n} differs");
+    }
+    assert!(matches!(block_on(reader.get(0, 3001)), Err(Error::NotFound(_))));
+    let numbers = (0..3010).rev().step_by(3);
+    for (n, read) in numbers.clone().zip(block_on(reader.read(0, numbers)).unwrap()) {
+        assert!(read == (n <= 3000).then(|| stored(n).1.into()), "frame {n} differs");
+    }
+    put_all(series, 0, [stored(3001)]);
+    assert!(block_on(reader.get(0, 3001)).is_ok(), "a reader keeps no not-found");
+
+    lab.run("retire run --yes").ok();
+    let retired = Error::Cluster(ClusterError::Retired);
+    assert_eq!(block_on(reader.get(0, 0)), Err(retired.clone()));
+    assert_eq!(put(series, 0, [stored(4000)]), [Err(retired)]);
+}
+
+#[test]
+fn a_follower_gets_each_frame_once_it_has_all_its_modules() {
+    let lab = &Lab::up("--servers 3");
+    let client = &connect(lab);
+    let description = Description {
+        modules: 2,
+        hosts: 3,
+        turn_frames: 2,
+        block_frames: 25,
+        ..Description::array("uint16", &[4, 8])
+    };
+    let series = &create(client, "run", description).unwrap();
+    let part = |module: u16, n: u64| frame(n * 2 + u64::from(module), 64);
+    let is_lost = |module, n| module == 1 && ((40..50).contains(&n) || n >= 590);
+    assert_eq!(block_on(series.newest()), Ok(None));
+
+    let mut follower = series.follow(10).with_patience(Duration::ZERO);
+    let mut follow = || {
+        let mut frames = BTreeMap::new();
+        while let Some(frame) = block_on(follower.next()).unwrap() {
+            assert_eq!(frame.modules, [0, 1].map(|module| part(module, frame.number)));
+            assert!(frames.insert(frame.number, ()).is_none(), "{} came twice", frame.number);
+        }
+        Vec::from_iter(frames.into_keys())
+    };
+    let followed = std::thread::scope(|scope| {
+        let following = scope.spawn(&mut follow);
+        let writers = Vec::from_iter((0..6).map(|writer| {
+            let (module, host) = (writer % 2, u64::from(writer / 2));
+            let numbers = (0..600).filter(move |&n| n / 2 % 3 == host && !is_lost(module, n));
+            scope.spawn(move || put_all(series, module, numbers.map(|n| (n, part(module, n)))))
+        }));
+        writers.into_iter().for_each(|writer| writer.join().unwrap());
+        block_on(series.end(605)).unwrap();
+        following.join().unwrap()
+    });
+    assert_eq!(followed, Vec::from_iter((10..40).chain(50..590)));
+
+    let survey = block_on(open(client, "run").unwrap().survey()).unwrap();
+    assert_eq!((survey.end, survey.newest()), (Some(605), Some(589)));
+    assert_eq!(pairs(survey.missing()), [(40, 50), (590, 605)]);
+    assert_eq!(pairs(survey.missing_of(0)), [(600, 605)]);
+    assert_eq!(block_on(series.newest()), Ok(Some(589)));
+    assert_eq!(block_on(series.end(605)), Ok(()));
+    assert!(matches!(block_on(series.end(600)), Err(Error::Conflict(_))));
+
+    put_all(series, 1, [(45, part(1, 45))]);
+    assert_eq!(follow(), [45]);
+}
+
+#[test]
+fn the_newest_frame_is_found_among_more_packs_than_a_listing_has() {
+    let lab = &Lab::up("--servers 3");
+    let description = Description { block_frames: 1, modules: 2, ..Description::default() };
+    let series = &create(&connect(lab), "run", description).unwrap();
+    let empty = |n| (n, Vec::new());
+    put_all(series, 0, (1_000_000..1_009_000).map(empty));
+    put_all(series, 1, (1_000_000..1_000_100).map(empty));
+    assert_eq!(block_on(series.newest()), Ok(Some(1_000_099)));
+    assert_eq!(pairs(block_on(series.missing(0)).unwrap()), [(0, 1_000_000)]);
+    (0..2).for_each(|module| put_all(series, module, [empty(FRAME_LIMIT - 1)]));
+    assert_eq!(block_on(series.newest()), Ok(Some(FRAME_LIMIT - 1)));
+}
+
+#[test]
+fn writers_that_race_while_the_leader_dies_agree_on_every_frame() {
+    let lab = &Lab::up("--servers 6");
+    let content = |writer: u64, n: u64| frame(n * 2 + (n / 7 + writer * n / 3) % 2, 300);
+    let numbers = |writer: u64| (0..3000).filter(move |n| n / 5 % 4 != writer);
+    let leader = lab.servers().into_iter().find(|server| server["leader"] == true).unwrap();
+    let race = |writer: u64| {
+        let series = create(&connect(lab), "run", Description::default()).unwrap();
+        let frames = numbers(writer).map(|n| {
+            if (writer, n) == (1, 1500) {
+                lab.kill(leader["name"].as_str().unwrap());
+            }
+            std::thread::sleep(Duration::from_micros(200));
+            (n, content(writer, n))
+        });
+        put(&series, 0, frames)
+    };
+    let results = std::thread::scope(|scope| {
+        [0, 1, 2].map(|writer| scope.spawn(move || race(writer))).map(|it| it.join().unwrap())
+    });
+    let stored = block_on(open(&connect(lab), "run").unwrap().read(0, 0..3000)).unwrap();
+    for (writer, results) in (0..).zip(results) {
+        for (n, result) in numbers(writer).zip(results) {
+            assert!(matches!(result, Ok(()) | Err(Error::Conflict(_))), "{result:?}");
+            let has_won = stored[n as usize].clone().unwrap() == content(writer, n);
+            assert_eq!(result.is_ok(), has_won, "frame {n} of writer {writer}");
+        }
+    }
+}
+
+#[test]
+fn bad_input_and_foreign_chunks_get_clear_errors() {
+    let lab = &Lab::up("--servers 3");
+    let client = &connect(lab);
+    let says = |error: Option<Error>, words: &str| {
+        let text = error.expect(words).to_string();
+        assert!(text.contains(words), "no {words:?} in: {text}");
+    };
+    let array = Description::array;
+    says(create(client, "run", array("uint12", &[2])).err(), "none of uint8");
+    says(create(client, "run", array("uint64", &[u64::MAX; 2])).err(), "split it into modules");
+    says(create(client, "run", Description { hosts: 0, ..Default::default() }).err(), "hosts is 0");
+    says(create(client, &"x".repeat(218), Description::default()).err(), "at most 217 bytes");
+    says(open(client, "run").err(), "not-found: run is no series");
+    lab.put("other/series.json", b"{}");
+    says(open(client, "other").err(), "lacks the key");
+    says(create(client, "other", Description::default()).err(), "lacks the key");
+    lab.put("newer/series.json", b"{\"chunkcast_series\": 2}");
+    says(open(client, "newer").err(), "its format is 2");
+
+    let longest = &create(client, &"x".repeat(217), Description::default()).unwrap();
+    put_all(longest, 0, [(0, vec![1]), (1023, vec![2; MAX_FRAME_BYTES])]);
+    let writer = longest.writer(drop).unwrap();
+    says(writer.put(0, 1, &vec![0; MAX_FRAME_BYTES + 1], 0).err(), "split it into modules");
+
+    let series = &create(client, "run", array("uint16", &[2])).unwrap();
+    says(create(client, "run", array("int16", &[2])).err(), "conflict: run has another");
+    let writer = series.writer(drop).unwrap();
+    says(writer.put(0, 0, b"abc", 0).err(), "has 3 bytes");
+    says(writer.put(1, 0, b"abcd", 0).err(), "modules 0 to 0, not 1");
+    says(writer.put_block(0, FRAME_LIMIT - 1, 1, 4, b"abcdefgh", 0).err(), "numbered below");
+    says(writer.put_block(0, 0, 1, 4, b"abcde", 0).err(), "no whole number");
+    assert_eq!((writer.flush(), block_on(series.newest())), (Ok(()), Ok(None)));
+
+    lab.put("run/series.pack.000000000000000.000.000000", b"not a pack at all");
+    says(put(series, 0, [(3, b"abcd".into())]).remove(0).err(), "000000 has a name that belongs");
+    says(block_on(series.get(0, 3)).err(), "it is no pack");
+    says(block_on(series.survey()).err(), "it is no pack");
+    says(block_on(series.follow(0).next()).err(), "it is no pack");
+}

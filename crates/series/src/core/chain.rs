@@ -1,0 +1,289 @@
+//! A writer's packs on their way into one chain.
+//!
+//! Each walks the chain from link 0. It passes links that have none of its frames, gives up the
+//! frames that a link has, and takes the first free name. While it waits behind a put of its own
+//! writer's, it is sent ahead to the name that it will probably reach.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use chunkcast_client::Error as ClusterError;
+use chunkcast_wire::{Placement, Time};
+
+use super::{Answers, Call, Effect, Reply, Ticket};
+use crate::Error;
+use crate::format::{Block, Index, LINK_LIMIT, Layout, Pack, Slots};
+
+/// An acknowledgement names holders that have just answered. A pack that has waited longer than this
+/// for earlier links is put again, which asks them anew.
+const PLACEMENT_STALE_AFTER: Duration = Duration::from_millis(500);
+
+/// What a chain needs from its writer for one event.
+pub(super) struct Context<'a> {
+    pub now: Time,
+    pub layout: &'a Layout,
+    pub block: Block,
+    pub calls: &'a mut Calls,
+    pub out: &'a mut Vec<Effect>,
+}
+
+/// The block of each open call.
+#[derive(Default)]
+pub(super) struct Calls {
+    pub blocks: BTreeMap<u64, Block>,
+    last_token: u64,
+}
+
+impl Context<'_> {
+    fn answer(&mut self, frames: Vec<Frame>, result: Result<Placement, Error>) {
+        if !frames.is_empty() {
+            let frames = frames.iter().map(|frame| frame.ticket).collect();
+            self.out.push(Effect::Answer(Answers { module: self.block.module, frames, result }));
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Frame {
+    pub ticket: Ticket,
+    pub slot: u16,
+}
+
+/// What the writer knows of a name. Of a name that may be free it knows nothing.
+enum Link {
+    /// It is putting a pack with these frames there.
+    Sending(Slots),
+    /// Another pack has it.
+    Taken,
+    /// The same, and that pack has no slot after this one.
+    UpTo(u16),
+    Has(Slots),
+    Malformed {
+        last: u16,
+        error: Error,
+    },
+}
+
+impl Link {
+    fn may_have_any(&self, wanted: Slots) -> bool {
+        match self {
+            Link::Sending(slots) | Link::Has(slots) => !(*slots & wanted).is_empty(),
+            Link::Taken => true,
+            Link::UpTo(last) | Link::Malformed { last, .. } => wanted.first() <= Some(*last),
+        }
+    }
+}
+
+/// A pack, and those of its frames that have no answer yet.
+pub(super) struct Parcel {
+    pack: Pack,
+    frames: Vec<Frame>,
+    slots: Slots,
+    memory_bytes: usize,
+    deadline: Time,
+    /// Every earlier link is committed, and has none of `frames`.
+    reached: u32,
+    call: Option<OpenCall>,
+    placed: Option<(u32, Placement, Time)>,
+}
+
+#[derive(Clone, Copy)]
+struct OpenCall {
+    token: u64,
+    link: u32,
+    is_put: bool,
+}
+
+impl Parcel {
+    pub fn new(pack: Pack, frames: Vec<Frame>, memory_bytes: usize, deadline: Time) -> Parcel {
+        let slots = frames.iter().map(|frame| frame.slot).collect();
+        Parcel { pack, frames, slots, memory_bytes, deadline, reached: 0, call: None, placed: None }
+    }
+
+    fn take(&mut self, leaves: impl Fn(u16) -> bool) -> Vec<Frame> {
+        let taken = self.frames.extract_if(.., |frame| leaves(frame.slot)).collect();
+        self.slots = self.frames.iter().map(|frame| frame.slot).collect();
+        taken
+    }
+
+    fn finish(&mut self, result: Result<Placement, Error>, cx: &mut Context) {
+        cx.answer(std::mem::take(&mut self.frames), result);
+    }
+
+    /// Returns false, having failed, if its time is up.
+    fn start(&mut self, link: u32, call: Call, cx: &mut Context) -> bool {
+        let timeout = self.deadline - cx.now;
+        if timeout.is_zero() || link >= LINK_LIMIT {
+            self.finish(Err(ClusterError::Unavailable.into()), cx);
+            return false;
+        }
+        cx.calls.last_token += 1;
+        let token = cx.calls.last_token;
+        cx.calls.blocks.insert(token, cx.block);
+        self.call = Some(OpenCall { token, link, is_put: matches!(call, Call::Put(..)) });
+        cx.out.push(Effect::Call { token, call, timeout });
+        true
+    }
+
+    /// Gives up the frames that `theirs`, the link reached, has decided. Those with the same bytes
+    /// come back as a parcel that puts `theirs` again, since a retry too needs three live holders.
+    fn yield_to(&mut self, theirs: &Pack, cx: &mut Context) -> Option<Parcel> {
+        let decided = *theirs.index.slots() & self.slots;
+        let ranges = |pack: &Pack| -> BTreeMap<u16, Range<usize>> {
+            pack.index.frames().filter(|(slot, _)| decided.contains(*slot)).collect()
+        };
+        let (mine, stored) = (ranges(&self.pack), ranges(theirs));
+        let taken = self.take(|slot| decided.contains(slot));
+        let (same, other): (Vec<_>, _) = taken.into_iter().partition(|Frame { slot, .. }| {
+            self.pack.bytes[mine[slot].clone()] == theirs.bytes[stored[slot].clone()]
+        });
+        cx.answer(other, Err(Error::Conflict("this frame already has other bytes".into())));
+        if same.is_empty() {
+            return None;
+        }
+        let mut retry = Parcel::new(theirs.clone(), same, theirs.bytes.len(), self.deadline);
+        retry.reached = self.reached;
+        retry.put(self.reached, cx);
+        Some(retry)
+    }
+
+    fn put(&mut self, link: u32, cx: &mut Context) -> bool {
+        self.start(link, Call::Put(cx.layout.pack_id(cx.block, link), self.pack.bytes.clone()), cx)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Chain {
+    links: BTreeMap<u32, Link>,
+    /// The oldest first.
+    parcels: VecDeque<Parcel>,
+}
+
+impl Chain {
+    pub fn is_idle(&self) -> bool {
+        self.parcels.is_empty()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.parcels.iter().map(|parcel| parcel.memory_bytes).sum()
+    }
+
+    pub fn add(&mut self, parcel: Parcel, cx: &mut Context) {
+        self.parcels.push_back(parcel);
+        self.advance(cx);
+    }
+
+    pub fn on_reply(&mut self, token: u64, reply: Result<Reply, ClusterError>, cx: &mut Context) {
+        let has_call = |parcel: &&mut Parcel| parcel.call.is_some_and(|it| it.token == token);
+        let Some(parcel) = self.parcels.iter_mut().find(has_call) else { return };
+        let link = parcel.call.take().expect("it was found by its call").link;
+        if matches!(self.links.get(&link), Some(Link::Sending(_))) {
+            self.links.remove(&link);
+        }
+        match reply {
+            Ok(Reply::Placed(placement)) => {
+                parcel.placed = Some((link, placement, cx.now));
+                self.links.insert(link, Link::Has(*parcel.pack.index.slots()));
+            }
+            Err(ClusterError::Conflict) => {
+                parcel.placed.take_if(|placed| placed.0 == link);
+                self.links.insert(link, Link::Taken);
+            }
+            Ok(Reply::Listed(records)) => {
+                for chunk in records.iter().map(|record| &record.chunk) {
+                    let Some((_, link)) = cx.layout.parse(&chunk.id) else { continue };
+                    if matches!(self.links.get(&link), None | Some(Link::Taken)) {
+                        self.links.insert(link, Link::UpTo(cx.layout.last_slot(chunk.size)));
+                    }
+                }
+            }
+            Ok(Reply::Bytes(bytes)) => {
+                let size = bytes.len() as u32;
+                let known = match Index::decode(cx.layout, (cx.block, link), size, &bytes) {
+                    Ok(index) => self.compare(link, &Pack { bytes, index }, cx),
+                    Err(error) => Link::Malformed { last: cx.layout.last_slot(size), error },
+                };
+                self.links.insert(link, known);
+            }
+            // Only a `recover` that lost the pack can bring this about.
+            Err(ClusterError::NotFound) => parcel.finish(Err(ClusterError::Unavailable.into()), cx),
+            Err(error) => parcel.finish(Err(error.into()), cx),
+        }
+        self.advance(cx);
+    }
+
+    fn compare(&mut self, link: u32, theirs: &Pack, cx: &mut Context) -> Link {
+        let there = self.parcels.iter_mut().filter(|parcel| {
+            let is_that_pack = parcel.call.is_some_and(|call| call.is_put && call.link == link);
+            parcel.reached == link && !is_that_pack
+        });
+        let retries = Vec::from_iter(there.filter_map(|parcel| parcel.yield_to(theirs, cx)));
+        self.parcels.extend(retries);
+        Link::Has(*theirs.index.slots())
+    }
+
+    fn advance(&mut self, cx: &mut Context) {
+        for _ in 0..self.parcels.len() {
+            let mut parcel = self.parcels.pop_front().expect("there are so many");
+            self.walk(&mut parcel, cx);
+            if !parcel.frames.is_empty() || parcel.call.is_some() {
+                self.parcels.push_back(parcel);
+            }
+        }
+    }
+
+    fn walk(&mut self, parcel: &mut Parcel, cx: &mut Context) {
+        while !parcel.frames.is_empty() {
+            let link = parcel.reached;
+            if let Some((_, placement, at)) = parcel.placed.filter(|placed| placed.0 == link) {
+                return match cx.now - at <= PLACEMENT_STALE_AFTER {
+                    true => parcel.finish(Ok(placement), cx),
+                    false => self.send(parcel, link, cx),
+                };
+            }
+            match self.links.get(&link) {
+                None => return self.send(parcel, link, cx),
+                Some(Link::Sending(_)) => return self.send_ahead(parcel, cx),
+                Some(known) if !known.may_have_any(parcel.slots) => parcel.reached += 1,
+                Some(Link::Malformed { last, error }) => {
+                    cx.answer(parcel.take(|slot| slot <= *last), Err(error.clone()));
+                }
+                Some(Link::Taken) => {
+                    let (prefix, after) = cx.layout.listing(cx.block, link);
+                    return self.inquire(parcel, Call::List { prefix, after }, cx);
+                }
+                Some(Link::UpTo(_) | Link::Has(_)) => {
+                    return self.inquire(parcel, Call::Get(cx.layout.pack_id(cx.block, link)), cx);
+                }
+            }
+        }
+    }
+
+    fn send(&mut self, parcel: &mut Parcel, link: u32, cx: &mut Context) {
+        if parcel.call.is_none() && parcel.put(link, cx) {
+            self.links.entry(link).or_insert(Link::Sending(*parcel.pack.index.slots()));
+        }
+    }
+
+    fn send_ahead(&mut self, parcel: &mut Parcel, cx: &mut Context) {
+        if parcel.call.is_some() || parcel.placed.is_some() {
+            return;
+        }
+        for link in parcel.reached.. {
+            match self.links.get(&link) {
+                None => return self.send(parcel, link, cx),
+                Some(known) if known.may_have_any(parcel.slots) => return,
+                Some(_) => {}
+            }
+        }
+    }
+
+    /// Asks about the link reached, unless another parcel is asking.
+    fn inquire(&self, parcel: &mut Parcel, call: Call, cx: &mut Context) {
+        let mut open = self.parcels.iter().filter_map(|other| other.call);
+        if parcel.call.is_none() && !open.any(|it| !it.is_put && it.link == parcel.reached) {
+            parcel.start(parcel.reached, call, cx);
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! What a reader knows of one chain. All of it stays true, so it can be kept for any time.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use chunkcast_wire::Record;
+
+use crate::Error;
+use crate::format::{Block, Index, Layout, Slots};
+
+/// Call [`find`](Self::find), supply what it needs, and call it again.
+#[derive(Clone, Debug)]
+pub struct ChainView {
+    layout: Arc<Layout>,
+    block: Block,
+    /// From link 0, with no gap.
+    links: Vec<(Record, Option<Box<Index>>)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Need {
+    /// The records from this link on. If a current majority says that it has none, the frames that
+    /// were not found are absent.
+    Records(u32),
+    /// The [tails](Index::tail) of these links.
+    Indexes(Vec<(u32, Record)>),
+}
+
+/// Frames that one pack has decided: the slot of each, and where it lies, in the order of the bytes.
+#[derive(Clone, Debug)]
+pub struct Extent {
+    pub record: Record,
+    pub frames: Vec<(u16, Range<usize>)>,
+}
+
+impl ChainView {
+    pub fn new(layout: Arc<Layout>, block: Block) -> ChainView {
+        ChainView { layout, block, links: Vec::new() }
+    }
+
+    /// The wanted frames that are known to be decided, and what is needed to tell about the others.
+    pub fn find(&self, mut wanted: Slots) -> (Vec<Extent>, Option<Need>) {
+        let (mut found, mut unread) = (Vec::new(), Vec::new());
+        for (link, (record, index)) in (0..).zip(&self.links) {
+            let last = Some(self.layout.last_slot(record.chunk.size));
+            if wanted.is_empty() {
+                break;
+            } else if last < wanted.first() {
+                continue;
+            }
+            match index {
+                None => unread.push((link, record.clone())),
+                Some(index) if unread.is_empty() && !(wanted & *index.slots()).is_empty() => {
+                    let frames = index.frames().filter(|(slot, _)| wanted.contains(*slot));
+                    found.push(Extent { record: record.clone(), frames: frames.collect() });
+                    wanted = wanted - *index.slots();
+                }
+                Some(_) => {}
+            }
+            // If the frames were put in order, no later link has any of them.
+            if !unread.is_empty() && last >= wanted.last() {
+                break;
+            }
+        }
+        let need = match unread.is_empty() {
+            true => (!wanted.is_empty()).then_some(Need::Records(self.links.len() as u32)),
+            false => Some(Need::Indexes(unread)),
+        };
+        (found, need)
+    }
+
+    /// Takes those that continue the chain, from records in order of ID. Returns its known length.
+    pub fn add_records(&mut self, records: impl IntoIterator<Item = Record>) -> u32 {
+        for record in records {
+            if record.chunk.id == self.layout.pack_id(self.block, self.links.len() as u32) {
+                self.links.push((record, None));
+            }
+        }
+        self.links.len() as u32
+    }
+
+    /// For a link that [`Need::Indexes`] has named.
+    pub fn add_index(&mut self, link: u32, tail: &[u8]) -> Result<(), Error> {
+        let (record, index) = &mut self.links[link as usize];
+        let decoded = Index::decode(&self.layout, (self.block, link), record.chunk.size, tail)?;
+        *index = Some(Box::new(decoded));
+        Ok(())
+    }
+
+    pub(crate) fn memory_bytes(&self) -> usize {
+        let beyond = self.links.iter().map(|(record, index)| {
+            record.chunk.id.as_str().len() + index.as_ref().map_or(0, |it| it.memory_bytes())
+        });
+        size_of::<ChainView>() + size_of_val(&*self.links) + beyond.sum::<usize>()
+    }
+}

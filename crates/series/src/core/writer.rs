@@ -1,0 +1,188 @@
+//! Gathers frames into packs, and hands each pack to its chain.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use chunkcast_wire::Time;
+
+use super::buffers::{Buffer, Pool};
+use super::chain::{Calls, Chain, Context, Frame, Parcel};
+use super::{Effect, Reply, Ticket};
+use crate::Error;
+use crate::format::{Block, Index, Layout, PACK_BYTES, Pack, Slots};
+
+/// How long a pack stays open for more frames. It is half of the 20 ms that a frame may wait, so a
+/// late timer has the other half.
+pub const LINGER: Duration = Duration::from_millis(10);
+/// What is known of so many chains is kept for later frames. Any other is learnt again from a conflict.
+const MAX_IDLE_CHAINS: usize = 4096;
+
+/// One writer of a series. Call [`on_time`](Self::on_time) at [`wake_at`](Self::wake_at), and
+/// [`on_reply`](Self::on_reply) once for each call. The caller bounds
+/// [`memory_bytes`](Self::memory_bytes), by holding frames back.
+pub struct WriterCore {
+    layout: Arc<Layout>,
+    timeout: Duration,
+    pool: Pool,
+    blocks: BTreeMap<Block, BlockState>,
+    /// When each open pack is due, the earliest first. Some may have gone already.
+    due: VecDeque<(Time, Block)>,
+    calls: Calls,
+    memory_bytes: usize,
+    /// The next pack will probably be as large.
+    last_pack_bytes: usize,
+    /// With more blocks than this, idle ones are forgotten.
+    sweep_above: usize,
+}
+
+#[derive(Default)]
+struct BlockState {
+    open: Option<OpenPack>,
+    /// Every slot that this writer has put. Once that is all, no pack need wait.
+    seen: Slots,
+    seen_count: u32,
+    chain: Chain,
+}
+
+struct OpenPack {
+    buffer: Buffer,
+    index: Index,
+    frames: Vec<Frame>,
+    since: Time,
+}
+
+impl WriterCore {
+    /// A frame is tried for `timeout`.
+    pub fn new(layout: Arc<Layout>, timeout: Duration) -> WriterCore {
+        WriterCore {
+            layout,
+            timeout,
+            pool: Pool::default(),
+            blocks: BTreeMap::new(),
+            due: VecDeque::new(),
+            calls: Calls::default(),
+            memory_bytes: 0,
+            last_pack_bytes: 0,
+            sweep_above: MAX_IDLE_CHAINS,
+        }
+    }
+
+    /// Copies a frame into its pack. Unless this fails, an [`Effect::Answer`] will name the ticket.
+    pub fn put(
+        &mut self,
+        now: Time,
+        module: u16,
+        ticket: Ticket,
+        bytes: &[u8],
+        out: &mut Vec<Effect>,
+    ) -> Result<(), Error> {
+        let (block, slot) = self.layout.place(module, ticket.number)?;
+        self.layout.check_size(bytes.len())?;
+        let cannot_take = |open: &OpenPack| {
+            open.index.slots().contains(slot) || open.buffer.len() + bytes.len() > PACK_BYTES
+        };
+        if self.open_pack(block).is_some_and(cannot_take) {
+            self.seal(now, block, out);
+        }
+
+        let room = bytes.len() + Index::max_trailer_bytes(&self.layout);
+        let state = self.blocks.entry(block).or_default();
+        self.memory_bytes -= state.open.as_ref().map_or(0, |open| open.buffer.capacity());
+        let open = state.open.get_or_insert_with(|| {
+            self.due.push_back((now + LINGER, block));
+            let buffer = self.pool.take(room.max(self.last_pack_bytes.min(PACK_BYTES)));
+            OpenPack { buffer, index: Index::default(), frames: Vec::new(), since: now }
+        });
+        open.buffer.reserve(room);
+        open.buffer.append(bytes);
+        open.index.push(slot, bytes.len() as u32);
+        open.frames.push(Frame { ticket, slot });
+        self.memory_bytes += open.buffer.capacity();
+
+        let is_new = !state.seen.contains(slot);
+        state.seen.insert(slot);
+        state.seen_count += u32::from(is_new);
+        let ends_block = is_new && state.seen_count == self.layout.description().block_frames;
+        if ends_block || open.buffer.len() + bytes.len() > PACK_BYTES {
+            self.seal(now, block, out);
+        }
+        Ok(())
+    }
+
+    /// Sends every open pack now.
+    pub fn flush(&mut self, now: Time, out: &mut Vec<Effect>) {
+        while let Some((_, block)) = self.due.pop_front() {
+            self.seal(now, block, out);
+        }
+    }
+
+    pub fn wake_at(&self) -> Time {
+        self.due.front().map_or(Time::NEVER, |&(due, _)| due)
+    }
+
+    pub fn on_time(&mut self, now: Time, out: &mut Vec<Effect>) {
+        while let Some((_, block)) = self.due.pop_front_if(|(due, _)| *due <= now) {
+            if self.open_pack(block).is_some_and(|open| open.since + LINGER <= now) {
+                self.seal(now, block, out);
+            }
+        }
+    }
+
+    pub fn on_reply(
+        &mut self,
+        now: Time,
+        token: u64,
+        reply: Result<Reply, chunkcast_client::Error>,
+        out: &mut Vec<Effect>,
+    ) {
+        if let Some(block) = self.calls.blocks.remove(&token) {
+            self.with_chain(now, block, out, |chain, cx| chain.on_reply(token, reply, cx));
+        }
+    }
+
+    /// What the packs under way hold. It is 0 exactly when nothing is left to do.
+    pub fn memory_bytes(&self) -> usize {
+        self.memory_bytes
+    }
+
+    fn open_pack(&self, block: Block) -> Option<&OpenPack> {
+        self.blocks.get(&block)?.open.as_ref()
+    }
+
+    fn seal(&mut self, now: Time, block: Block, out: &mut Vec<Effect>) {
+        let open = self.blocks.get_mut(&block).and_then(|state| state.open.take());
+        let Some(OpenPack { mut buffer, index, frames, .. }) = open else { return };
+        self.last_pack_bytes = buffer.len() + Index::max_trailer_bytes(&self.layout);
+        buffer.append(&index.trailer(&self.layout, block));
+        let capacity = buffer.capacity();
+        self.memory_bytes -= capacity;
+        let pack = Pack { bytes: Bytes::from_owner(buffer), index };
+        let parcel = Parcel::new(pack, frames, capacity, now + self.timeout);
+        self.with_chain(now, block, out, |chain, cx| chain.add(parcel, cx));
+    }
+
+    fn with_chain(
+        &mut self,
+        now: Time,
+        block: Block,
+        out: &mut Vec<Effect>,
+        event: impl FnOnce(&mut Chain, &mut Context),
+    ) {
+        let state = self.blocks.entry(block).or_default();
+        let mut cx = Context { now, layout: &self.layout, block, calls: &mut self.calls, out };
+        self.memory_bytes -= state.chain.memory_bytes();
+        event(&mut state.chain, &mut cx);
+        self.memory_bytes += state.chain.memory_bytes();
+
+        let is_idle = |state: &BlockState| state.open.is_none() && state.chain.is_idle();
+        if is_idle(state) && state.seen_count == self.layout.description().block_frames {
+            self.blocks.remove(&block);
+        }
+        if self.blocks.len() > self.sweep_above {
+            self.blocks.retain(|_, state| !is_idle(state));
+            self.sweep_above = self.blocks.len() + MAX_IDLE_CHAINS;
+        }
+    }
+}

@@ -1,0 +1,237 @@
+//! Following frames as they are committed.
+//!
+//! A commit only says which block to look at again. Bytes are fetched once a frame has all the
+//! modules that are followed, so no bytes pile up behind a dead module.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use chunkcast_client::Cursor;
+use futures_util::future::{BoxFuture, try_join_all};
+use futures_util::stream::FuturesOrdered;
+use futures_util::{FutureExt, StreamExt};
+
+use crate::core::{Block, Slots};
+use crate::{Error, FRAME_LIMIT, Series};
+
+/// A batch ends with the frame that takes it beyond this size.
+const BATCH_BYTES: usize = 16 << 20;
+const BATCHES_AHEAD: usize = 8;
+/// No more commits are asked for while so many blocks wait to be read.
+const MAX_CHANGED_BLOCKS: usize = 4096;
+
+/// A frame, with a part for each module that is followed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Frame {
+    pub number: u64,
+    pub modules: Vec<Bytes>,
+}
+
+/// Gives each frame once, roughly in order: a late frame comes late, and holds up no other.
+pub struct Follower {
+    series: Series,
+    modules: Range<u16>,
+    patience: Duration,
+    commits: chunkcast_client::Follower,
+    /// Blocks, by their first frames, that have had a commit since they were last read.
+    changed: BTreeSet<u64>,
+    reading: BTreeSet<u64>,
+    reads: FuturesOrdered<BoxFuture<'static, (u64, Result<Batch, Error>)>>,
+    /// What has been given of each block since the first gap: 136 bytes for about 4 MB of frames.
+    given: BTreeMap<u64, Slots>,
+    end: End,
+    /// Below this, every frame that was asked for has been given. Blocks wholly below it are forgotten.
+    complete_below: u64,
+    last_news: Instant,
+    ready: VecDeque<Frame>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum End {
+    Unknown,
+    Committed,
+    At(u64),
+}
+
+struct Batch {
+    slots: Slots,
+    frames: Vec<Frame>,
+    /// Whether the block has more frames to give.
+    more: bool,
+}
+
+impl Series {
+    /// Follows the frames numbered `from` and up. Each comes when it has all its modules.
+    pub fn follow(&self, from: u64) -> Follower {
+        self.follow_modules(0..self.description().modules, from)
+    }
+
+    /// The same for one module's parts alone.
+    pub fn follow_module(&self, module: u16, from: u64) -> Result<Follower, Error> {
+        self.layout.check_module(module)?;
+        Ok(self.follow_modules(module..module + 1, from))
+    }
+
+    fn follow_modules(&self, modules: Range<u16>, from: u64) -> Follower {
+        Follower {
+            series: self.clone(),
+            modules,
+            patience: self.client.timeout(),
+            commits: self.client.follow(&self.layout.prefix(), Cursor::Oldest),
+            changed: BTreeSet::new(),
+            reading: BTreeSet::new(),
+            reads: FuturesOrdered::new(),
+            given: BTreeMap::new(),
+            end: End::Unknown,
+            complete_below: from,
+            last_news: Instant::now(),
+            ready: VecDeque::new(),
+        }
+    }
+
+    /// The first of the wanted frames that have all these modules, up to [`BATCH_BYTES`].
+    async fn read_whole(
+        &self,
+        first: u64,
+        modules: Range<u16>,
+        wanted: Slots,
+    ) -> Result<Batch, Error> {
+        let blocks = || modules.clone().map(|module| Block { first, module });
+        let found = try_join_all(blocks().map(|block| self.find(block, wanted, None))).await?;
+        let mut parts = vec![(0, 0); self.description().block_frames as usize];
+        for (slot, range) in found.iter().flatten().flat_map(|extent| &extent.frames) {
+            let (count, bytes) = &mut parts[usize::from(*slot)];
+            (*count, *bytes) = (*count + 1, *bytes + range.len());
+        }
+        let (mut slots, mut total, mut more) = (Slots::default(), 0, false);
+        for (slot, (_, bytes)) in (0..).zip(parts).filter(|(_, it)| it.0 == modules.len()) {
+            more = total >= BATCH_BYTES;
+            if more {
+                break;
+            }
+            slots.insert(slot);
+            total += bytes;
+        }
+        let read = try_join_all(blocks().map(|block| self.read_block(block, slots))).await?;
+        let number = |slot| self.layout.number(Block { first, module: 0 }, slot);
+        let empty = |slot| Frame { number: number(slot), modules: Vec::with_capacity(read.len()) };
+        let mut frames = Vec::from_iter(slots.iter().map(empty));
+        for parts in read {
+            if parts.len() != frames.len() {
+                return Err(chunkcast_client::Error::Unavailable.into());
+            }
+            frames.iter_mut().zip(parts).for_each(|(frame, (_, bytes))| frame.modules.push(bytes));
+        }
+        Ok(Batch { slots, frames, more })
+    }
+}
+
+impl Follower {
+    /// How long to wait for missing frames once the series has ended and nothing more is committed.
+    /// By default it is the client's timeout, for which writers try too.
+    pub fn with_patience(self, patience: Duration) -> Follower {
+        Follower { patience, ..self }
+    }
+
+    /// Waits for the next frame. `None` means that the series has ended, and that every frame has been
+    /// given or the patience is used up. It may be cancelled, or called again after an error or
+    /// `None`, with nothing lost. Only a block that gave [`Error::Malformed`] is not tried again.
+    pub async fn next(&mut self) -> Result<Option<Frame>, Error> {
+        while self.ready.is_empty() {
+            let Some(frames) = self.next_batch().await? else { break };
+            self.ready = frames.into();
+        }
+        Ok(self.ready.pop_front())
+    }
+
+    /// The same for the frames that are there after at most one short wait. There may be none.
+    pub async fn next_batch(&mut self) -> Result<Option<Vec<Frame>>, Error> {
+        if !self.ready.is_empty() {
+            return Ok(Some(std::mem::take(&mut self.ready).into()));
+        }
+        let is_idle = self.reads.is_empty() && self.changed.is_empty();
+        if is_idle || !self.commits.is_caught_up() && self.changed.len() < MAX_CHANGED_BLOCKS {
+            self.hear_commits().await?;
+        }
+        if self.end == End::Committed {
+            self.end = self.series.ended().await?.map_or(End::Unknown, End::At);
+        }
+        self.start_reads();
+        let Some((first, batch)) = self.reads.next().await else {
+            let is_over =
+                |end| self.complete_below >= end || self.last_news.elapsed() >= self.patience;
+            let is_over = self.commits.is_caught_up() && self.end().is_some_and(is_over);
+            return Ok((!is_over).then(Vec::new));
+        };
+        self.reading.remove(&first);
+        if batch.as_ref().map_or_else(|it| !matches!(it, Error::Malformed { .. }), |it| it.more) {
+            self.changed.insert(first);
+        }
+        let Batch { slots, frames, .. } = batch?;
+        self.note_given(first, slots);
+        Ok(Some(frames))
+    }
+
+    /// What [`Series::end`] was given, once the follower has come to that.
+    pub fn end(&self) -> Option<u64> {
+        if let End::At(frames) = self.end { Some(frames) } else { None }
+    }
+
+    /// A follower that starts from this frame misses nothing that this one has yet to give.
+    pub fn resume_from(&self) -> u64 {
+        self.ready.iter().map(|frame| frame.number).fold(self.complete_below, u64::min)
+    }
+
+    async fn hear_commits(&mut self) -> Result<(), Error> {
+        let layout = &self.series.layout;
+        let end = layout.end_id();
+        for commit in self.commits.next_batch().await? {
+            self.last_news = Instant::now();
+            if let Some((Block { first, module }, _)) = layout.parse(&commit.id)
+                && self.modules.contains(&module)
+                && first + layout.block_span() > self.complete_below
+            {
+                self.changed.insert(first);
+            } else if commit.id == end {
+                self.end = End::Committed;
+            }
+        }
+        Ok(())
+    }
+
+    fn start_reads(&mut self) {
+        while self.reads.len() < BATCHES_AHEAD
+            && let Some(&first) = self.changed.difference(&self.reading).next()
+        {
+            self.changed.remove(&first);
+            self.reading.insert(first);
+            let (series, modules) = (self.series.clone(), self.modules.clone());
+            let (block, numbers) = (Block { first, module: 0 }, self.complete_below..FRAME_LIMIT);
+            let given = self.given.get(&first).copied().unwrap_or_default();
+            let wanted = series.layout.slots_within(block, &numbers) - given;
+            let read = async move { (first, series.read_whole(first, modules, wanted).await) };
+            self.reads.push_back(read.boxed());
+        }
+    }
+
+    fn note_given(&mut self, first: u64, slots: Slots) {
+        if slots.is_empty() {
+            return;
+        }
+        let layout = &self.series.layout;
+        let given = self.given.entry(first).or_default();
+        *given = *given | slots;
+        while let Ok((block, slot)) = layout.place(0, self.complete_below)
+            && self.given.get(&block.first).is_some_and(|given| given.contains(slot))
+        {
+            self.complete_below += 1;
+        }
+        while let Some(oldest) = self.given.first_entry()
+            && oldest.key() + layout.block_span() <= self.complete_below
+        {
+            oldest.remove();
+        }
+    }
+}

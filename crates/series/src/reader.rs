@@ -1,0 +1,207 @@
+//! Reading frames: finds their packs through a [`ChainView`], and fetches only their bytes.
+
+use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use bytes::Bytes;
+use chunkcast_client::{Error as ClusterError, Record};
+use chunkcast_wire::timeouts::SLOW_LOCATE;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+
+use crate::core::{Block, ChainView, Extent, Index, Need, Slots};
+use crate::format::LINK_LIMIT;
+use crate::{Error, Series};
+
+/// For records and indexes. That covers about 400 GB of frames of one size, or 30 GB of small
+/// compressed ones.
+const VIEW_CACHE_BYTES: u64 = 64 << 20;
+/// How many blocks one call reads at once, and how many ranges of each.
+pub(crate) const BLOCKS_AT_ONCE: usize = 32;
+const RANGES_AT_ONCE: usize = 32;
+/// Frames that lie closer than this are fetched as one range, which costs less than two requests.
+const MAX_GAP_BYTES: usize = 32 << 10;
+
+pub(crate) struct Views(Cache<Block, (SharedView, u64), ByMemory>);
+
+#[derive(Clone)]
+pub(crate) struct SharedView(Arc<Mutex<ChainView>>);
+
+#[derive(Clone)]
+struct ByMemory;
+
+impl Weighter<Block, (SharedView, u64)> for ByMemory {
+    fn weight(&self, _: &Block, (_, bytes): &(SharedView, u64)) -> u64 {
+        *bytes
+    }
+}
+
+impl Views {
+    pub fn new() -> Views {
+        Views(Cache::with_weighter(1024, VIEW_CACHE_BYTES, ByMemory))
+    }
+}
+
+impl SharedView {
+    fn lock(&self) -> MutexGuard<'_, ChainView> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Series {
+    /// Reads one module's part of a frame, verified.
+    pub async fn get(&self, module: u16, number: u64) -> Result<Bytes, Error> {
+        let (block, slot) = self.layout.place(module, number)?;
+        let frame = self.read_block(block, Slots::from_iter([slot])).await?.pop();
+        frame.map(|(_, bytes)| bytes).ok_or_else(|| {
+            Error::NotFound(match self.description().modules {
+                1 => format!("{} has no frame {number}", self.run()),
+                _ => format!("{} has no module {module} of frame {number}", self.run()),
+            })
+        })
+    }
+
+    /// Reads many, in the order asked for, with one request for neighbours. `None` is `not-found`.
+    pub async fn read(
+        &self,
+        module: u16,
+        numbers: impl IntoIterator<Item = u64>,
+    ) -> Result<Vec<Option<Bytes>>, Error> {
+        let places = numbers.into_iter().map(|number| self.layout.place(module, number));
+        let places = places.collect::<Result<Vec<_>, _>>()?;
+        let mut wanted = BTreeMap::<Block, Slots>::new();
+        for &(block, slot) in &places {
+            wanted.entry(block).or_default().insert(slot);
+        }
+        let reads = stream::iter(wanted).map(|(block, slots)| async move {
+            self.read_block(block, slots).await.map(|frames| (block, frames))
+        });
+        let found: HashMap<_, _> = reads.buffer_unordered(BLOCKS_AT_ONCE).try_collect().await?;
+        let frame = |(block, slot): (Block, u16)| {
+            let frames = &found[&block];
+            frames.binary_search_by_key(&slot, |it| it.0).ok().map(|at| frames[at].1.clone())
+        };
+        Ok(places.into_iter().map(frame).collect())
+    }
+
+    /// Those of the wanted frames that exist, in order of slot.
+    pub(crate) async fn read_block(
+        &self,
+        block: Block,
+        wanted: Slots,
+    ) -> Result<Vec<(u16, Bytes)>, Error> {
+        let extents = self.find(block, wanted, None).await?;
+        let mut reads = Vec::new();
+        for Extent { record, frames } in &extents {
+            let neighbours = frames.chunk_by(|a, b| b.1.start - a.1.end <= MAX_GAP_BYTES);
+            reads.extend(neighbours.map(|frames| self.read_neighbours(record, frames)));
+        }
+        let mut frames = stream::iter(reads).buffer_unordered(RANGES_AT_ONCE).try_concat().await?;
+        frames.sort_by_key(|&(slot, _)| slot);
+        Ok(frames)
+    }
+
+    async fn read_neighbours(
+        &self,
+        record: &Record,
+        frames: &[(u16, Range<usize>)],
+    ) -> Result<Vec<(u16, Bytes)>, Error> {
+        let (start, end) = (frames[0].1.start, frames[frames.len() - 1].1.end);
+        let bytes = self.read_range(record, start..end).await?;
+        let cut = |at: &Range<usize>| bytes.slice(at.start - start..at.end - start);
+        Ok(frames.iter().map(|(slot, at)| (*slot, cut(at))).collect())
+    }
+
+    async fn read_range(&self, record: &Record, range: Range<usize>) -> Result<Bytes, Error> {
+        match self.client.get_listed_range(record, range.start as u64..range.end as u64).await {
+            Ok(bytes) if bytes.len() == range.len() => Ok(bytes),
+            // Only a `recover` that lost the pack can bring these about.
+            Ok(_) | Err(ClusterError::NotFound) => Err(ClusterError::Unavailable.into()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Those of the wanted frames that [`Self::find`] finds.
+    pub(crate) async fn decided(
+        &self,
+        block: Block,
+        wanted: Slots,
+        listed: Option<Vec<Record>>,
+    ) -> Result<Slots, Error> {
+        let extents = self.find(block, wanted, listed).await?;
+        Ok(extents.iter().flat_map(|extent| &extent.frames).map(|&(slot, _)| slot).collect())
+    }
+
+    /// Where the wanted frames lie. The others were absent at some time during the call, or else
+    /// when the chain was `listed`.
+    pub(crate) async fn find(
+        &self,
+        block: Block,
+        wanted: Slots,
+        listed: Option<Vec<Record>>,
+    ) -> Result<Vec<Extent>, Error> {
+        let new = || SharedView(Arc::new(Mutex::new(ChainView::new(self.layout.clone(), block))));
+        let view = self.views.0.get(&block).map_or_else(new, |(view, _)| view);
+        let mut has_seen_end = listed.is_some();
+        view.lock().add_records(listed.into_iter().flatten());
+        let (mut has_learnt, mut may_list) = (false, true);
+        loop {
+            let (found, need) = view.lock().find(wanted);
+            match need {
+                Some(Need::Records(link)) if !has_seen_end => {
+                    let (records, are_all) = self.records(block, link, &mut may_list).await?;
+                    has_seen_end = are_all;
+                    view.lock().add_records(records);
+                }
+                Some(Need::Indexes(links)) => {
+                    let view = &view;
+                    let reads = stream::iter(links).map(|(link, record)| async move {
+                        let tail = Index::tail(&self.layout, record.chunk.size);
+                        let tail = self.read_range(&record, tail).await?;
+                        view.lock().add_index(link, &tail)
+                    });
+                    reads.buffered(RANGES_AT_ONCE).try_collect::<()>().await?;
+                }
+                _ => {
+                    if has_learnt {
+                        let bytes = view.lock().memory_bytes() as u64;
+                        self.views.0.insert(block, (view, bytes));
+                    }
+                    return Ok(found);
+                }
+            }
+            has_learnt = true;
+        }
+    }
+
+    /// A chain's records from `link` on, and whether a majority says that they reach its end.
+    ///
+    /// At full rate a chain has one link, and a lookup costs less than a listing. Lookups also find
+    /// packs with no majority in reach, so they take over once a listing has failed.
+    async fn records(
+        &self,
+        block: Block,
+        link: u32,
+        may_list: &mut bool,
+    ) -> Result<(Vec<Record>, bool), Error> {
+        let id = self.layout.pack_id(block, link);
+        if link > 0 && *may_list {
+            let (prefix, after) = self.layout.listing(block, link);
+            let client = self.client.with_timeout(self.client.timeout().min(SLOW_LOCATE));
+            match client.list(&prefix, after).await {
+                Ok(page) if !page.more || page.records.iter().any(|it| it.chunk.id == id) => {
+                    return Ok((page.records, !page.more));
+                }
+                Err(error) if !error.is_transient() => return Err(error.into()),
+                _ => *may_list = false,
+            }
+        }
+        match self.client.locate(id).await {
+            Ok(located) => Ok((vec![located.record], link >= LINK_LIMIT - 1)),
+            Err(ClusterError::NotFound) => Ok((Vec::new(), true)),
+            Err(error) => Err(error.into()),
+        }
+    }
+}

@@ -1,0 +1,259 @@
+//! Runs a [`WriterCore`] over a client. The caller's thread only copies; the writer's own threads
+//! hash the packs, keep the time and deliver the answers.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use chunkcast_client::{Client, Error as ClusterError, Options};
+use chunkcast_wire::Time;
+use tokio::runtime::{Handle, Runtime};
+use tokio::sync::Notify;
+
+use crate::core::{Answers, Call, Effect, Layout, Reply, Ticket, WriterCore};
+use crate::error::require;
+use crate::{Error, Series};
+
+/// Each hashes about 4 GB/s.
+const MAX_THREADS: usize = 4;
+/// A block is copied in pieces of about this size, so that answers do not wait for all of it.
+const BYTES_PER_LOCK: usize = 256 << 10;
+
+/// Puts frames into a series. Its methods block, so async code calls them from a thread of its own.
+///
+/// Dropping it [flushes](Self::flush), so every frame that it has taken is answered.
+pub struct Writer {
+    shared: Arc<Shared>,
+    runtime: Option<Runtime>,
+    memory_bytes: usize,
+}
+
+struct Shared {
+    client: Client,
+    layout: Arc<Layout>,
+    epoch: Instant,
+    threads: Handle,
+    on_answers: Box<dyn Fn(Answers) + Send + Sync>,
+    state: Mutex<State>,
+    progress: Condvar,
+    timer_set: Notify,
+}
+
+struct State {
+    core: WriterCore,
+    /// Frames that were taken, and for which `on_answers` has not returned.
+    unanswered: usize,
+    first_error: Option<Error>,
+}
+
+impl Series {
+    /// `on_answers` is called on the writer's threads, several at once, and must not call the writer.
+    /// A frame is tried for as long as the client's timeout.
+    pub fn writer(
+        &self,
+        on_answers: impl Fn(Answers) + Send + Sync + 'static,
+    ) -> std::io::Result<Writer> {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(cores.min(MAX_THREADS))
+            .thread_name("series")
+            .enable_time()
+            .build()?;
+        let core = WriterCore::new(self.layout.clone(), self.client.timeout());
+        let shared = Arc::new(Shared {
+            client: self.client.clone(),
+            layout: self.layout.clone(),
+            epoch: Instant::now(),
+            threads: runtime.handle().clone(),
+            on_answers: Box::new(on_answers),
+            state: Mutex::new(State { core, unanswered: 0, first_error: None }),
+            progress: Condvar::new(),
+            timer_set: Notify::new(),
+        });
+        runtime.spawn(shared.clone().keep_time());
+        Ok(Writer { shared, runtime: Some(runtime), memory_bytes: Options::default().memory_bytes })
+    }
+}
+
+impl Writer {
+    /// Bounds the memory of the packs under way. The default is that of [`Options::memory_bytes`].
+    pub fn with_memory_bytes(mut self, bytes: usize) -> Writer {
+        self.memory_bytes = bytes.max(1);
+        self
+    }
+
+    /// Copies one module's part of a frame into its pack. Its answer will carry `tag`.
+    ///
+    /// It waits while the writer's memory is full, and is `busy` if that outlasts the timeout. After
+    /// an error the frame was not taken, and gets no answer.
+    pub fn put(&self, module: u16, number: u64, bytes: &[u8], tag: u64) -> Result<(), Error> {
+        self.shared.take(self.admit()?, module, tag, [(number, bytes)])
+    }
+
+    /// The same for frames of one size that lie end to end, numbered `first`, `first + step` and so
+    /// on. All are taken or none, and each gets its own answer.
+    pub fn put_block(
+        &self,
+        module: u16,
+        first: u64,
+        step: u64,
+        frame_bytes: usize,
+        bytes: &[u8],
+        tag: u64,
+    ) -> Result<(), Error> {
+        require(step > 0, || "the step between a block's frames must be 1 or more".into())?;
+        require(frame_bytes > 0 && bytes.len().is_multiple_of(frame_bytes), || {
+            format!("{} bytes are no whole number of frames of {frame_bytes}", bytes.len())
+        })?;
+        let count = (bytes.len() / frame_bytes) as u64;
+        let last = first.saturating_add(count.saturating_sub(1).saturating_mul(step));
+        self.shared.layout.place(module, last)?;
+        self.shared.layout.check_size(frame_bytes)?;
+
+        let numbers = (0..count).map(|at| first + at * step);
+        let mut frames = numbers.zip(bytes.chunks_exact(frame_bytes)).peekable();
+        let mut state = self.admit()?;
+        loop {
+            let piece = frames.by_ref().take(BYTES_PER_LOCK.div_ceil(frame_bytes));
+            self.shared.take(state, module, tag, piece)?;
+            if frames.peek().is_none() {
+                return Ok(());
+            }
+            // Room comes at the latest when the packs under way time out.
+            state = self.wait_until(Duration::MAX, |state| self.has_room(state));
+        }
+    }
+
+    /// Sends the open packs, and waits until every frame is answered. Gives the first error that any
+    /// frame has had since the last flush.
+    pub fn flush(&self) -> Result<(), Error> {
+        self.wait_for_answers(Duration::MAX);
+        self.shared.state().first_error.take().map_or(Ok(()), Err)
+    }
+
+    /// Sends the open packs. Returns whether every frame was answered within `patience`.
+    pub fn wait_for_answers(&self, patience: Duration) -> bool {
+        self.shared.step(self.shared.state(), |state, now, out| state.core.flush(now, out));
+        self.wait_until(patience, |state| state.unanswered == 0).unanswered == 0
+    }
+
+    /// Returns whether the writer had room for a frame within `patience`.
+    pub fn wait_for_room(&self, patience: Duration) -> bool {
+        self.has_room(&self.wait_until(patience, |state| self.has_room(state)))
+    }
+
+    fn has_room(&self, state: &State) -> bool {
+        state.core.memory_bytes() < self.memory_bytes
+    }
+
+    fn admit(&self) -> Result<MutexGuard<'_, State>, Error> {
+        let state = self.wait_until(self.shared.client.timeout(), |state| self.has_room(state));
+        if self.has_room(&state) { Ok(state) } else { Err(ClusterError::Busy.into()) }
+    }
+
+    fn wait_until(
+        &self,
+        patience: Duration,
+        holds: impl Fn(&State) -> bool,
+    ) -> MutexGuard<'_, State> {
+        let state = self.shared.state();
+        if holds(&state) {
+            return state;
+        }
+        let waited = self.shared.progress.wait_timeout_while(state, patience, |it| !holds(it));
+        waited.unwrap_or_else(PoisonError::into_inner).0
+    }
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        self.wait_for_answers(Duration::MAX);
+        // An ordinary drop of a runtime panics within async code.
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+impl Shared {
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn now(&self) -> Time {
+        Time::ZERO + self.epoch.elapsed()
+    }
+
+    fn take<'a>(
+        self: &Arc<Self>,
+        state: MutexGuard<'_, State>,
+        module: u16,
+        tag: u64,
+        frames: impl IntoIterator<Item = (u64, &'a [u8])>,
+    ) -> Result<(), Error> {
+        self.step(state, |state, now, out| {
+            for (number, bytes) in frames {
+                state.core.put(now, module, Ticket { number, tag }, bytes, out)?;
+                state.unanswered += 1;
+            }
+            Ok(())
+        })
+    }
+
+    /// Gives the core an event, and starts its effects once the lock is free.
+    fn step<T>(
+        self: &Arc<Self>,
+        mut state: MutexGuard<'_, State>,
+        event: impl FnOnce(&mut State, Time, &mut Vec<Effect>) -> T,
+    ) -> T {
+        let (mut effects, wake_at) = (Vec::new(), state.core.wake_at());
+        let result = event(&mut state, self.now(), &mut effects);
+        let wakes_earlier = state.core.wake_at() < wake_at;
+        drop(state);
+        if wakes_earlier {
+            self.timer_set.notify_one();
+        }
+        for effect in effects {
+            self.threads.spawn(self.clone().perform(effect));
+        }
+        result
+    }
+
+    async fn perform(self: Arc<Self>, effect: Effect) {
+        match effect {
+            Effect::Call { token, call, timeout } => {
+                let client = self.client.with_timeout(timeout);
+                let reply = match call {
+                    Call::Put(id, bytes) => {
+                        client.put(id, bytes).await.map(Reply::Placed).map_err(|it| it.error)
+                    }
+                    Call::Get(id) => client.get(id).await.map(Reply::Bytes),
+                    Call::List { prefix, after } => {
+                        client.list(&prefix, after).await.map(|page| Reply::Listed(page.records))
+                    }
+                };
+                self.step(self.state(), |it, now, out| it.core.on_reply(now, token, reply, out));
+            }
+            Effect::Answer(answers) => {
+                let (frames, error) = (answers.frames.len(), answers.result.clone().err());
+                // The hook has reported a panic. It must not leave `flush` waiting for ever.
+                let _ = catch_unwind(AssertUnwindSafe(|| (self.on_answers)(answers)));
+                let mut state = self.state();
+                state.unanswered -= frames;
+                state.first_error = state.first_error.take().or(error);
+            }
+        }
+        self.progress.notify_all();
+    }
+
+    async fn keep_time(self: Arc<Self>) {
+        loop {
+            let wake_at = self.step(self.state(), |state, now, out| {
+                state.core.on_time(now, out);
+                state.core.wake_at()
+            });
+            match wake_at {
+                Time::NEVER => self.timer_set.notified().await,
+                _ => tokio::time::sleep(wake_at - self.now()).await,
+            }
+        }
+    }
+}

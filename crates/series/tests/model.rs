@@ -1,0 +1,379 @@
+//! Writers that race and die, over write-once chunks whose calls end in any order and may fail
+//! before, after or long before they take effect. The answers are judged frame by frame, with no
+//! knowledge of packs.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use chunkcast_client::Error as ClusterError;
+use chunkcast_series::core::{Call, ChainView, Effect, Index, Layout, Need, Reply, WriterCore};
+use chunkcast_series::{Answers, Description, Error, Ticket};
+use chunkcast_wire::{Chunk, ChunkId, Holder, Placement, Record, ServerId, Time};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+const TIMEOUT: Duration = Duration::from_secs(10);
+const PAGE_RECORDS: usize = 3;
+
+/// A module and a number.
+type Frame = (u16, u64);
+
+struct OpenCall {
+    writer: usize,
+    token: u64,
+    call: Call,
+    /// How many puts of frames came before it.
+    puts_before: u64,
+    reply: Option<Result<Reply, ClusterError>>,
+}
+
+struct World {
+    rng: SmallRng,
+    now: Time,
+    layout: Arc<Layout>,
+    writers: Vec<WriterCore>,
+    chunks: BTreeMap<ChunkId, Bytes>,
+    calls: Vec<OpenCall>,
+    /// Puts that nobody waits for, and that may yet take effect.
+    strays: Vec<Call>,
+    puts: u64,
+    /// By tag.
+    unanswered: BTreeMap<u64, (usize, Frame, Bytes)>,
+    offered: BTreeSet<(Frame, Bytes)>,
+    /// What any answer or read has shown.
+    decided: BTreeMap<Frame, Bytes>,
+    /// By a placement's generation: the `puts_before` of its call, and when that ended.
+    placements: Vec<(u64, Time)>,
+    counts: BTreeMap<&'static str, u64>,
+}
+
+impl World {
+    fn new(seed: u64, description: Description, writers: usize) -> World {
+        let run = "run".parse().unwrap();
+        let layout = Arc::new(Layout::decode(run, &description.encode().unwrap()).unwrap());
+        World {
+            rng: SmallRng::seed_from_u64(seed),
+            now: Time::ZERO,
+            writers: (0..writers).map(|_| WriterCore::new(layout.clone(), TIMEOUT)).collect(),
+            layout,
+            chunks: BTreeMap::new(),
+            calls: Vec::new(),
+            strays: Vec::new(),
+            puts: 0,
+            unanswered: BTreeMap::new(),
+            offered: BTreeSet::new(),
+            decided: BTreeMap::new(),
+            placements: Vec::new(),
+            counts: BTreeMap::new(),
+        }
+    }
+
+    fn note(&mut self, what: &'static str) {
+        *self.counts.entry(what).or_default() += 1;
+    }
+
+    fn count(&self, what: &str) -> u64 {
+        self.counts.get(what).copied().unwrap_or(0)
+    }
+
+    fn put(&mut self, writer: usize, (module, number): Frame, bytes: Bytes) {
+        self.puts += 1;
+        let ticket = Ticket { number, tag: self.puts };
+        self.unanswered.insert(ticket.tag, (writer, (module, number), bytes.clone()));
+        self.offered.insert(((module, number), bytes.clone()));
+        self.event(writer, |core, now, out| core.put(now, module, ticket, &bytes, out).unwrap());
+    }
+
+    fn event(&mut self, writer: usize, it: impl FnOnce(&mut WriterCore, Time, &mut Vec<Effect>)) {
+        let mut effects = Vec::new();
+        it(&mut self.writers[writer], self.now, &mut effects);
+        for effect in effects {
+            match effect {
+                Effect::Answer(answers) => self.judge(answers),
+                Effect::Call { token, call, .. } => {
+                    self.note("calls");
+                    let puts_before = self.puts;
+                    self.calls.push(OpenCall { writer, token, call, puts_before, reply: None });
+                }
+            }
+        }
+    }
+
+    fn judge(&mut self, Answers { module, frames, result }: Answers) {
+        for Ticket { number, tag } in frames {
+            let (_, frame, bytes) = self.unanswered.remove(&tag).expect("one answer for a put");
+            assert_eq!(frame, (module, number));
+            match &result {
+                Ok(placement) => {
+                    assert_eq!(self.read(frame), Ok(Some(bytes)));
+                    let (puts_before, ended) = self.placements[placement.generation as usize];
+                    assert!(puts_before >= tag, "the holders were asked before the put began");
+                    assert!(self.now - ended < Duration::from_secs(1), "their word is old");
+                    self.note("acknowledged");
+                }
+                Err(Error::Conflict(_)) => {
+                    assert!(self.read(frame).unwrap().is_some_and(|stored| stored != bytes));
+                    self.note("conflict");
+                }
+                Err(error @ Error::Malformed { .. }) => {
+                    assert_eq!(self.read(frame).as_ref(), Err(error));
+                    self.note("malformed");
+                }
+                Err(error) => {
+                    assert!(error.is_transient(), "{error}");
+                    self.note("failed");
+                }
+            }
+        }
+    }
+
+    /// Reads as a new reader would, and checks that against all that was seen before.
+    fn read(&mut self, frame: Frame) -> Result<Option<Bytes>, Error> {
+        let read = self.find(frame);
+        if let Ok(Some(bytes)) = &read {
+            assert!(self.offered.contains(&(frame, bytes.clone())), "nobody put these bytes");
+            self.decided.entry(frame).or_insert(bytes.clone());
+        }
+        if let Some(decided) = self.decided.get(&frame) {
+            assert_eq!(read, Ok(Some(decided.clone())), "{frame:?} has changed");
+        }
+        read
+    }
+
+    fn find(&self, (module, number): Frame) -> Result<Option<Bytes>, Error> {
+        let (block, slot) = self.layout.place(module, number)?;
+        let mut view = ChainView::new(self.layout.clone(), block);
+        loop {
+            match view.find([slot].into_iter().collect()) {
+                (found, None) => {
+                    let pack = &self.chunks[&found[0].record.chunk.id];
+                    return Ok(Some(pack.slice(found[0].frames[0].1.clone())));
+                }
+                (_, Some(Need::Records(link))) => {
+                    let (prefix, after) = self.layout.listing(block, link);
+                    if view.add_records(self.list(&prefix, &after)) == link {
+                        return Ok(None);
+                    }
+                }
+                (_, Some(Need::Indexes(links))) => {
+                    for (link, Record { chunk, .. }) in links {
+                        let tail = Index::tail(&self.layout, chunk.size);
+                        view.add_index(link, &self.chunks[&chunk.id][tail])?;
+                    }
+                }
+            }
+        }
+    }
+
+    fn list(&self, prefix: &str, after: &Option<ChunkId>) -> Vec<Record> {
+        let is_wanted = |id: &ChunkId| id.as_str().starts_with(prefix) && Some(id) > after.as_ref();
+        let chunks = self.chunks.iter().filter(|(id, _)| is_wanted(id)).take(PAGE_RECORDS);
+        let chunks = chunks.map(|(id, bytes)| Chunk::of(id.clone(), bytes).unwrap());
+        chunks.map(|chunk| Record::new(chunk, placement(0))).collect()
+    }
+
+    fn apply(&mut self, call: &Call) -> Result<Reply, ClusterError> {
+        match call {
+            Call::Get(id) => Ok(Reply::Bytes(self.chunks[id].clone())),
+            Call::List { prefix, after } => Ok(Reply::Listed(self.list(prefix, after))),
+            Call::Put(id, bytes) => match self.chunks.entry(id.clone()).or_insert(bytes.clone()) {
+                stored if stored == bytes => Ok(Reply::Placed(placement(0))),
+                _ => Err(ClusterError::Conflict),
+            },
+        }
+    }
+
+    /// Lets a call take effect, or if it has, end.
+    fn step_call(&mut self, at: usize) {
+        if self.calls[at].reply.is_none() {
+            self.calls[at].reply = Some(self.apply(&self.calls[at].call.clone()));
+            return;
+        }
+        let OpenCall { writer, token, puts_before, reply, .. } = self.calls.remove(at);
+        let mut reply = reply.unwrap();
+        if let Ok(Reply::Placed(placed)) = &mut reply {
+            *placed = placement(self.placements.len() as u32);
+            self.placements.push((puts_before, self.now));
+        }
+        self.event(writer, |core, now, out| core.on_reply(now, token, reply, out));
+    }
+
+    fn step_any_call(&mut self) {
+        if !self.calls.is_empty() {
+            let at = self.rng.random_range(0..self.calls.len());
+            self.step_call(at);
+        }
+    }
+
+    fn fail_call(&mut self, at: usize) {
+        self.strays.push(self.calls[at].call.clone());
+        self.calls[at].reply = Some(Err(ClusterError::NoMajority));
+        self.step_call(at);
+    }
+
+    fn kill(&mut self, writer: usize) {
+        self.writers[writer] = WriterCore::new(self.layout.clone(), TIMEOUT);
+        self.unanswered.retain(|_, put| put.0 != writer);
+        self.strays.extend(self.calls.extract_if(.., |it| it.writer == writer).map(|it| it.call));
+    }
+
+    fn pass(&mut self, time: Duration) {
+        self.now += time;
+        for writer in 0..self.writers.len() {
+            if self.writers[writer].wake_at() <= self.now {
+                self.event(writer, WriterCore::on_time);
+            }
+        }
+    }
+
+    /// With no more faults, every put is answered within 20 ms and the time that calls take.
+    fn settle(&mut self) {
+        self.pass(Duration::from_millis(20));
+        (0..100_000).for_each(|_| self.step_any_call());
+        assert_eq!((self.calls.len(), self.unanswered.len()), (0, 0));
+        assert!(self.writers.iter().all(|writer| writer.memory_bytes() == 0));
+    }
+}
+
+fn placement(generation: u32) -> Placement {
+    let holder = |server| Holder { server: ServerId(server), incarnation: Default::default() };
+    Placement { generation, holders: [0, 1, 2].map(holder) }
+}
+
+/// Sizes vary, and some frames are empty.
+fn content((module, number): Frame, version: u64) -> Bytes {
+    format!("{module}:{number}:{version};").repeat(((number / 3 + version) % 4) as usize).into()
+}
+
+fn run(seed: u64) -> World {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    let (modules, writers) = (rng.random_range(1..=2), rng.random_range(1..=4));
+    let description = Description {
+        modules,
+        hosts: rng.random_range(1..=2),
+        turn_frames: rng.random_range(1..=3),
+        block_frames: [1, 3, 16, 100][rng.random_range(0..4)],
+        ..Description::default()
+    };
+    let (has_faults, has_strangers) = (rng.random_bool(0.8), rng.random_bool(0.1));
+    let mut world = World::new(seed, description, writers);
+    let mut cursors = vec![0; writers];
+    for _ in 0..600 {
+        let writer = rng.random_range(0..writers);
+        match rng.random_range(0..100) {
+            0..30 => {
+                let jumps = rng.random_bool(0.15);
+                cursors[writer] = if jumps { rng.random_range(0..80) } else { cursors[writer] + 1 };
+                let frame = (rng.random_range(0..modules), cursors[writer]);
+                world.put(writer, frame, content(frame, rng.random_bool(0.2).into()));
+            }
+            30..40 => world.pass(Duration::from_millis(rng.random_range(0..12))),
+            40..43 if has_faults && !world.calls.is_empty() => {
+                world.fail_call(rng.random_range(0..world.calls.len()));
+            }
+            43..45 if !world.strays.is_empty() => {
+                let stray = world.strays.swap_remove(rng.random_range(0..world.strays.len()));
+                let _ = world.apply(&stray);
+            }
+            45 if has_faults => world.kill(writer),
+            46 if has_faults => world.pass(Duration::from_secs(rng.random_range(1..8))),
+            47 if has_strangers => {
+                let (block, _) = world.layout.place(0, rng.random_range(0..80)).unwrap();
+                let id = world.layout.pack_id(block, rng.random_range(0..4));
+                let _ = world.apply(&Call::Put(id, vec![7; rng.random_range(0..200)].into()));
+            }
+            48..58 => drop(world.read((rng.random_range(0..modules), rng.random_range(0..80)))),
+            _ => world.step_any_call(),
+        }
+    }
+    world.settle();
+    for stray in std::mem::take(&mut world.strays) {
+        let _ = world.apply(&stray);
+    }
+    for (frame, _) in world.offered.clone() {
+        let _ = world.read(frame);
+    }
+    assert!(has_faults || world.count("failed") == 0);
+    assert!(has_strangers || world.count("malformed") == 0);
+    world
+}
+
+#[test]
+fn every_promise_holds_for_each_frame_while_writers_race_and_die() {
+    let seeds = std::env::var("SEEDS").map_or(1000, |seeds| seeds.parse().unwrap());
+    let mut seen = BTreeSet::new();
+    for seed in 0..seeds {
+        let world = std::panic::catch_unwind(|| run(seed).counts);
+        seen.extend(world.unwrap_or_else(|_| panic!("with seed {seed}")).into_keys());
+    }
+    assert_eq!(Vec::from_iter(seen), ["acknowledged", "calls", "conflict", "failed", "malformed"]);
+}
+
+#[test]
+fn hosts_that_take_turns_or_each_write_a_module_make_one_call_for_a_block() {
+    for (hosts, turn_frames, modules) in [(4, 1, 1), (4, 50, 1), (1, 1, 4), (2, 1, 2)] {
+        let description =
+            Description { hosts, turn_frames, modules, block_frames: 100, ..Default::default() };
+        let mut world = World::new(0, description, 4);
+        for frame in (0..800).flat_map(|number| (0..modules).map(move |module| (module, number))) {
+            let host = frame.1 as u32 / turn_frames % hosts;
+            world.put((u32::from(frame.0) * hosts + host) as usize, frame, content(frame, 0));
+        }
+        let blocks = 8 * u64::from(modules);
+        assert_eq!(world.count("calls"), blocks, "a whole block does not wait");
+        world.settle();
+        assert_eq!((world.count("calls"), world.count("acknowledged")), (blocks, 100 * blocks));
+    }
+}
+
+fn three_packs_under_way() -> World {
+    let mut world = World::new(0, Description::default(), 1);
+    for number in 0..3 {
+        world.put(0, (0, number), content((0, number), 1));
+        world.pass(Duration::from_millis(20));
+    }
+    world
+}
+
+#[test]
+fn a_frame_leaves_within_20_ms_even_if_earlier_packs_have_no_answer() {
+    assert_eq!(three_packs_under_way().calls.len(), 3);
+}
+
+#[test]
+fn a_pack_that_fails_does_not_take_later_ones_with_it() {
+    let mut world = three_packs_under_way();
+    world.fail_call(0);
+    world.settle();
+    assert_eq!((world.count("failed"), world.count("acknowledged")), (1, 2));
+}
+
+#[test]
+fn a_new_writer_joins_a_long_chain_without_reading_it() {
+    let mut world = three_packs_under_way();
+    world.settle();
+    world.kill(0);
+    world.put(0, (0, 3), content((0, 3), 0));
+    world.settle();
+    assert_eq!(world.count("calls"), 3 + 3, "a conflict, a listing and a put");
+}
+
+#[test]
+fn what_is_stored_never_changes() {
+    let description = Description { block_frames: 4, ..Description::array("uint8", &[2]) };
+    assert_eq!(
+        str::from_utf8(&description.encode().unwrap()).unwrap(),
+        "{\"block_frames\":4,\"chunkcast_series\":1,\"codec\":null,\"dtype\":\"uint8\",\"hosts\":1,\
+         \"metadata\":{},\"modules\":1,\"shape\":[2],\"turn_frames\":1}\n"
+    );
+    let mut world = World::new(0, description, 1);
+    world.put(0, (0, 5), "ab".into());
+    world.put(0, (0, 6), "cd".into());
+    world.settle();
+    let pack = &world.chunks["run/series.pack.000000000000004.000.000000"];
+    let (entry, count) = (b"\x01\0\x02\0\x02\0\0\0", b"\x01\0\0\0");
+    let check = b"\xe6\xfb\x1f~\x97\x88\xb3U\xae\xb2\xcc\x1aN\xe9s5";
+    assert_eq!(*pack, [&b"abcd\0\0"[..], entry, count, check, b"ccpack1\n"].concat());
+}
