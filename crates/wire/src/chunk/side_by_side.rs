@@ -7,15 +7,11 @@
 use blake3::hazmat::{ChainingValue, HasherExt};
 use blake3::platform::Platform;
 use blake3::{BLOCK_LEN, CHUNK_LEN as LEAF_BYTES, Hasher, IncrementCounter};
+use chunkcast_hash::{KEY, LEAF_END, LEAF_START};
 
 use super::Digest;
 
-/// The key and the flags of plain hashing, from sections 2.2 and 2.3 of BLAKE3's specification.
-pub(super) const KEY: [u32; 8] = [
-    0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19,
-];
-pub(super) const LEAF_START: u8 = 1;
-pub(super) const LEAF_END: u8 = 2;
+/// Flags, from section 2.2 of BLAKE3's specification.
 pub(super) const PARENT: u8 = 4;
 const ROOT: u8 = 8;
 

@@ -9,8 +9,9 @@ use std::ops::Range;
 use blake3::hazmat::{ChainingValue, HasherExt, Mode, merge_subtrees_root};
 use blake3::platform::Platform;
 use blake3::{BLOCK_LEN, CHUNK_LEN as LEAF_BYTES, Hasher, IncrementCounter, OUT_LEN as NODE_BYTES};
+use chunkcast_hash::{GROUP_LEAVES, KEY, LEAF_END, LEAF_START, hash_leaves};
 
-use super::side_by_side::{KEY, LEAF_END, LEAF_START, MAX_WIDTH, PARENT};
+use super::side_by_side::{MAX_WIDTH, PARENT};
 use super::{Chunk, Digest};
 
 /// One level of a chunk's tree: the lowest that fits in [`Subtrees::MAX_BYTES`]. With it, a holder
@@ -23,14 +24,29 @@ impl Subtrees {
     pub const MAX_BYTES: usize = 112 * NODE_BYTES;
 
     pub fn of(bytes: &[u8]) -> Subtrees {
-        let mut hasher = TreeHasher::new(bytes.len());
-        hasher.update(bytes);
+        Subtrees::within(bytes, 0..bytes.len())
+    }
+
+    /// The bytes of each subtree but the last, in a chunk of `size`.
+    pub fn bytes_of_each(size: usize) -> usize {
+        LEAF_BYTES << height(size)
+    }
+
+    /// Those over `range` of the chunk's `bytes`. It starts where a subtree does.
+    pub fn within(bytes: &[u8], range: Range<usize>) -> Subtrees {
+        assert!(range.start.is_multiple_of(Subtrees::bytes_of_each(bytes.len())));
+        let mut hasher = TreeHasher { hashed_bytes: range.start, ..TreeHasher::new(bytes.len()) };
+        hasher.update(&bytes[range]);
         hasher.finish()
+    }
+
+    pub fn append(&mut self, following: Subtrees) {
+        self.0.extend(following.0);
     }
 
     /// Takes those of a chunk of `size` from the start of `bytes`, unchecked.
     pub fn decode(size: usize, bytes: &[u8]) -> Subtrees {
-        let count = size.div_ceil(LEAF_BYTES << height(size));
+        let count = size.div_ceil(Subtrees::bytes_of_each(size));
         Subtrees(bytes.as_chunks().0.iter().take(count).copied().collect())
     }
 
@@ -68,7 +84,7 @@ impl TreeHasher {
 
     /// Every part but the last is a whole number of KiB.
     pub fn update(&mut self, part: &[u8]) {
-        for piece in part.chunks(2 * MAX_WIDTH * LEAF_BYTES) {
+        for piece in part.chunks(GROUP_LEAVES * LEAF_BYTES) {
             push_leaves(piece, self.hashed_bytes, &mut self.levels[0]);
             self.hashed_bytes += piece.len();
             self.merge_by(2 * MAX_WIDTH);
@@ -137,7 +153,7 @@ impl Slice {
     /// The bytes of the chunk that [`Slice::prove`] needs.
     pub fn whole_subtrees(self) -> Range<usize> {
         let (Range { start, end }, size) = (self.bytes(), self.chunk_size as usize);
-        let subtree = LEAF_BYTES << height(size);
+        let subtree = Subtrees::bytes_of_each(size);
         start / subtree * subtree..end.next_multiple_of(subtree).min(size)
     }
 
@@ -198,8 +214,14 @@ impl Slice {
 /// `bytes` lie at `offset` in their chunk, where a leaf starts.
 fn push_leaves(bytes: &[u8], offset: usize, nodes: &mut Vec<ChainingValue>) {
     assert!(offset.is_multiple_of(LEAF_BYTES));
-    let (whole, rest) = bytes.as_chunks::<LEAF_BYTES>();
+    let (mut whole, rest) = bytes.as_chunks::<LEAF_BYTES>();
     let (platform, mut number) = (Platform::detect(), (offset / LEAF_BYTES) as u64);
+    while let Some((group, later)) = whole.split_first_chunk()
+        && let Some(hashes) = hash_leaves(group, number)
+    {
+        nodes.extend_from_slice(&hashes);
+        (whole, number) = (later, number + GROUP_LEAVES as u64);
+    }
     by_vectors(whole, nodes, |inputs, out| {
         let counted = IncrementCounter::Yes;
         platform.hash_many(inputs, &KEY, number, counted, 0, LEAF_START, LEAF_END, out);
@@ -269,6 +291,7 @@ mod tests {
     #[test]
     fn subtrees_give_the_digest_of_the_library_however_the_bytes_are_parted() {
         for (chunk, bytes) in sizes().chain([MAX_CHUNK_BYTES]).map(chunk_of) {
+            assert_eq!(blake3::hash(&bytes), chunk.digest.0);
             for part_bytes in [1 << 10, 20 << 10, 1 << 20] {
                 let mut hasher = TreeHasher::new(bytes.len());
                 bytes.chunks(part_bytes).for_each(|part| hasher.update(part));
