@@ -10,7 +10,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 use std::{error::Error, fs, hint, thread};
 
-use aegis::aegis128x2::Aegis128X2Mac;
+use aegis::aegis128x4::Aegis128X4Mac;
 use bytes::Bytes;
 use chunkcast_net::{ClusterFile, Driver, Endpoint, EndpointConfig, Fabric, Handle, keys, now};
 use chunkcast_wire::*;
@@ -46,7 +46,7 @@ fn seal_alone(mtu: usize) {
     let (datagram, start) =
         (vec![0; mtu - frame::IP_UDP_BYTES - frame::SEAL_BYTES], Instant::now());
     for _ in 0..200_000 {
-        let mut mac = Aegis128X2Mac::<{ frame::SEAL_BYTES }>::new_with_nonce(&[1; 16], &[0; 16]);
+        let mut mac = Aegis128X4Mac::<{ frame::SEAL_BYTES }>::new_with_nonce(&[1; 16], &[0; 16]);
         mac.update(&datagram);
         hint::black_box(mac.finalize());
     }

@@ -157,7 +157,7 @@ pub fn decode_addr([a, b, c, d, high, low]: [u8; 6]) -> Addr {
 }
 
 fn field<const N: usize>(datagram: &[u8], at: usize) -> [u8; N] {
-    std::array::from_fn(|i| datagram[at + i])
+    *datagram[at..].first_chunk().expect("the header is whole")
 }
 
 #[cfg(test)]

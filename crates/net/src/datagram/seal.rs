@@ -1,8 +1,8 @@
-//! The seal on a datagram: the AEGIS-128X2 MAC of header and payload, which stay in the clear.
+//! The seal on a datagram: the AEGIS-128X4 MAC of header and payload, which stay in the clear.
 
 use std::collections::HashMap;
 
-use aegis::aegis128x2::{Aegis128X2Mac, Key, Nonce};
+use aegis::aegis128x4::{Aegis128X4Mac, Key, Nonce};
 use chunkcast_wire::frame::{self, Header, SEAL_BYTES, SealerId};
 use chunkcast_wire::{Addr, KeyId};
 
@@ -43,8 +43,8 @@ impl Subkey {
     }
 
     /// Starts the MAC of the datagram with this header, whose first bytes are `covered`.
-    pub fn mac(&self, header: &Header, covered: &[u8]) -> Aegis128X2Mac<SEAL_BYTES> {
-        let mut mac = Aegis128X2Mac::new_with_nonce(&self.0, &nonce(header));
+    pub fn mac(&self, header: &Header, covered: &[u8]) -> Aegis128X4Mac<SEAL_BYTES> {
+        let mut mac = Aegis128X4Mac::new_with_nonce(&self.0, &nonce(header));
         mac.update(covered);
         mac
     }
