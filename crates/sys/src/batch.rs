@@ -127,6 +127,8 @@ pub struct RecvBatch {
     /// Zeroed pages cost no memory until the kernel first fills them.
     buffer: Vec<u8>,
     runs: Vec<Incoming>,
+    /// How many messages the next read asks for.
+    slots: usize,
     /// How many messages the socket had dropped in its life, if this batch told.
     pub drops: Option<u32>,
 }
@@ -163,13 +165,13 @@ impl Default for RecvBatch {
 
 impl RecvBatch {
     pub fn new() -> RecvBatch {
-        RecvBatch { buffer: vec![0; BATCH * SLOT_BYTES], runs: Vec::new(), drops: None }
+        let buffer = vec![0; BATCH * SLOT_BYTES];
+        RecvBatch { buffer, runs: Vec::new(), slots: CACHED_SLOTS, drops: None }
     }
 
     /// Replaces the batch with what `socket` has. Returns whether it may have more.
     pub fn receive(&mut self, socket: &impl AsRawFd) -> io::Result<bool> {
-        let bulky = self.runs.iter().any(|run| run.len > SLOT_BYTES / 2);
-        let slots = if bulky { CACHED_SLOTS } else { BATCH };
+        let slots = self.slots;
         self.runs.clear();
         self.drops = None;
         let mut headers = Headers::zeroed();
@@ -197,6 +199,11 @@ impl RecvBatch {
             let segment = segment.map_or(len, |n| n as usize);
             self.runs.push(Incoming { from, len, segment, arrived });
         }
+        // Only a stream of small messages gets more slots. Large ones would leave the cache, and touch
+        // memory that an idle node then keeps.
+        let largest = self.runs.iter().map(|run| run.len).fold(1, usize::max);
+        self.slots =
+            (2 * count).min(CACHED_SLOTS * SLOT_BYTES / largest).clamp(CACHED_SLOTS, BATCH);
         Ok(count == slots)
     }
 

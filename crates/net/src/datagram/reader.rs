@@ -36,7 +36,7 @@ pub enum Item {
     Bad,
 }
 
-/// Pieces whose headers differ only in their consecutive indexes and counts.
+/// Pieces whose headers differ only in their consecutive indexes and counts, and in when they left.
 pub struct Run {
     pub first: Header,
     pub pieces: usize,
@@ -50,6 +50,22 @@ pub enum Payload {
     Placed(DestinationId),
     /// The transfer is small, or its offer has not reached the core.
     Carried(Vec<u8>),
+}
+
+impl Run {
+    /// Takes in `next` if that was placed right behind it, and its writer's core let both go at once. The
+    /// controller goes by the quickest of such pieces, so the first can speak for all.
+    fn absorb(&mut self, next: &Run) -> bool {
+        let left_together =
+            Header { stamp: self.first.stamp, late_us: self.first.late_us, ..next.first };
+        let fits = matches!((&self.payload, &next.payload), (Payload::Placed(a), Payload::Placed(b)) if a == b)
+            && self.pieces + next.pieces <= RUN_MAX
+            && follows(&self.first, self.pieces, &left_together);
+        if fits {
+            (self.pieces, self.bytes) = (self.pieces + next.pieces, self.bytes + next.bytes);
+        }
+        fits
+    }
 }
 
 impl Arrival {
@@ -199,6 +215,11 @@ impl Sorter {
         let (piece_bytes, bytes) = (pieces[0].len(), pieces.iter().map(|it| it.len()).sum());
         self.data_bytes += bytes;
         let run = Run { first, pieces: pieces.len(), piece_bytes, bytes, payload };
+        if let Some(Arrival { item: Item::Run(last), .. }) = self.arrivals.last_mut()
+            && last.absorb(&run)
+        {
+            return;
+        }
         self.arrivals.push(Arrival { at, item: Item::Run(run) });
     }
 }
@@ -206,4 +227,41 @@ impl Sorter {
 /// Whether `next` is the piece that comes `n` after `first` in a run.
 fn follows(first: &Header, n: usize, next: &Header) -> bool {
     *next == Header { index: first.index + n as u32, count: first.count + n as u64, ..*first }
+}
+
+#[cfg(test)]
+mod tests {
+    use chunkcast_wire::Stamp;
+    use chunkcast_wire::frame::Kind;
+
+    use super::*;
+
+    fn run(index: u32, pieces: usize) -> Run {
+        let addr = Addr::new([10, 0, 0, 1].into(), 1);
+        let (count, late_us) = (index.into(), index as u16);
+        let first = Header { index, count, late_us, ..Header::new(Kind::Data, addr, addr) };
+        let payload = Payload::Placed(DestinationId(1));
+        Run { first, pieces, piece_bytes: 1000, bytes: 1000 * pieces, payload }
+    }
+
+    #[test]
+    fn a_run_absorbs_only_what_continues_it() {
+        let changes: [fn(&mut Run); 7] = [
+            |next| next.first.index += 1,
+            |next| next.first.count += 1,
+            |next| next.first.sent = Stamp(1),
+            |next| next.first.kind = Kind::Repair,
+            |next| next.pieces = RUN_MAX - 6,
+            |next| next.payload = Payload::Placed(DestinationId(2)),
+            |next| next.payload = Payload::Carried(Vec::new()),
+        ];
+        let mut first = run(0, 7);
+        for change in changes {
+            let mut next = run(7, 7);
+            change(&mut next);
+            assert!(!first.absorb(&next));
+        }
+        assert!(first.absorb(&run(7, 7)) && first.absorb(&run(14, 2)));
+        assert_eq!((first.pieces, first.bytes), (16, 16_000));
+    }
 }
