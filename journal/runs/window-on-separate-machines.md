@@ -6,3 +6,33 @@ The window follows one-way delays, and lanes send from several ports. On one mac
 Do both still work between machines, at least as well as f7c1d65's rate controller, and does goodput double when the machines do?
 
 The smallest cluster that can say has 6 servers' machines, and then 12.
+
+## The method
+
+Twenty virtual machines of 4 cores: 12 for servers, 4 for two writers each, and 4 for relays. The smaller size is half of each.
+Their network is tunnelled, with a round trip of 2 ms and no multicast. The tunnels use the machines' own cores and set the rate, and processors may differ by a factor of two.
+Each run is `scripts/machines flat-out --runs 1` on the machines' disks, with the two builds in turn. Slashes separate runs.
+
+| Servers | Fabric | Case | f7c1d65, MB/s | bdf74079, MB/s | p99 in the median run, ms |
+|---|---|---|---|---|---|
+| 6 | unicast | 4 MB | 245 / 248 / 288 | 244 / 321 / 395 | 606, 286 |
+| 12 | unicast | 4 MB | 721 / 634 / 651 | 803 / 556 / 780 | 636, 297 |
+| 6 | relay | 4 MB | 142 / 164 / 157 | 202 / 240 / 265 | 786, 414 |
+| 12 | relay | 4 MB | 297 / 299 / 215 | 354 / 440 / 305 | 846, 540 |
+| 6 | unicast | 70 kB | 344 | 304 | 260, 412 |
+| 6 | relay | 70 kB | 96 | 148 | 830, 566 |
+| 6 | unicast | 4 MB, 0.5% lost, 1% held 10 ms | 292 | 411 | 458, 260 |
+| 6 | relay | the same | 142 | 142 | 708, 678 |
+| 6 | relay | ten of 4 MB a second | 42 | 39 | 502, 204 |
+
+Every write was acknowledged and read back, with no violation.
+
+## The answer
+
+Yes. The window's medians are 19 to 53% higher at 4 MB, though the ranges overlap by unicast. Twice the machines gave 2.4 times the goodput by unicast, and 1.5 times through relays,
+where the smaller size ran on only one half of the machines.
+
+It showed two costs that one machine had hidden:
+
+- **A nearly idle cluster narrows.** At a sixth of its capacity the relays sent 3.5 bytes for each that they received, against 5.6 before. Flat out it is 3.0 against 5.8, which is also where the gain through relays comes from.
+- **A writer's thread takes two to three times the CPU for each byte.** At 90 MB/s it made 7,300 sends a second, so it was pacing single packets, and a quarter of its time went on timers.
