@@ -34,5 +34,5 @@ where the smaller size ran on only one half of the machines.
 
 It showed two costs that one machine had hidden:
 
-- **A nearly idle cluster narrows.** At a sixth of its capacity the relays sent 3.5 bytes for each that they received, against 5.6 before. Flat out it is 3.0 against 5.8, which is also where the gain through relays comes from.
+- **A nearly idle cluster narrows.** At a sixth of its capacity the relays sent 3.5 bytes for each that they received, against 5.6 before. Flat out it is 3.0 against 5.8, which is probably where the gain through relays comes from.
 - **A writer's thread takes two to three times the CPU for each byte.** At 90 MB/s it made 7,300 sends a second, so it was pacing single packets, and a quarter of its time went on timers.
