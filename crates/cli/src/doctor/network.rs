@@ -1,5 +1,6 @@
 //! Each check asks only the servers that passed the one before, so that one fault gives one finding.
 
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use chunkcast_net::{AMPLE_SOCKET_BYTES, ClusterFile, Fabric};
@@ -23,6 +24,10 @@ pub fn examine(
     let mut targets = servers_of(map);
     let direct = examiner.ask(&targets, SMALL, THOROUGH);
     let vitals: Vec<_> = direct.vitals.values().copied().collect();
+    // Only a voter's map has a version, so streams pass where no datagram does.
+    if vitals.is_empty() && map.version > 0 {
+        return (vec![only_streams_pass()], vitals);
+    }
     let mut findings = vec![servers(&direct)];
     if vitals.is_empty() {
         return (findings, vitals);
@@ -39,6 +44,7 @@ pub fn examine(
         leave_out(&mut groups, &direct);
         let heard = examiner.ask(&groups, SMALL, THOROUGH);
         findings.push(multicast(map, &heard));
+        findings.extend(multicast_range(*map.multicast.ip()));
         leave_out(&mut groups, &heard);
         targets.extend(groups);
     }
@@ -90,6 +96,25 @@ pub fn servers(direct: &Answers) -> Finding {
     };
     let remedy = "Start them. If they run, let UDP pass both ways between them and this machine.";
     Finding::failed("servers", format!("no answer from {names}"), remedy)
+}
+
+fn only_streams_pass() -> Finding {
+    let found = "a voter answers over TCP, but no server answers datagrams, so this machine can \
+                 read but not write";
+    let remedy = "Servers answer this machine's own address, so a writer cannot be behind NAT: give \
+                  its container the host's network. Otherwise let UDP pass both ways.";
+    Finding::failed("servers", found.into(), remedy)
+}
+
+/// These ranges can pass every trial on one switch, and fail on the next.
+fn multicast_range(first: Ipv4Addr) -> Option<Finding> {
+    let flaw = match first.octets() {
+        [232, ..] => "is for source-specific multicast, so routers ignore the servers' joins",
+        [_, 0 | 128, 0, _] => "shares its Ethernet address with 224.0.0.x, which switches flood",
+        _ => return None,
+    };
+    let remedy = "Found the next cluster with a range such as 239.192.0.0.";
+    Some(Finding::warning("multicast", format!("{first} {flaw}"), remedy))
 }
 
 fn voters(vitals: &[Vitals]) -> Finding {
@@ -162,4 +187,16 @@ fn buffers(vitals: &[Vitals]) -> Finding {
     };
     let remedy = "There, run `sysctl net.core.rmem_max=67108864` and restart the server.";
     Finding::warning("buffers", format!("as little as {least} KiB can queue at {names}"), remedy)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_ranges_that_networks_treat_specially_get_a_warning() {
+        let warns = |first: &str| multicast_range(first.parse().unwrap()).is_some();
+        assert!(["232.1.0.0", "239.0.0.0", "239.128.0.9"].into_iter().all(warns));
+        assert!(!["239.192.0.0", "239.0.1.0"].into_iter().any(warns));
+    }
 }
