@@ -4,9 +4,9 @@
 //! of 4 kB has four, and the last leaves of any chunk are hashed in ever smaller groups. Here a vector
 //! takes the same leaf of many chunks. The digests are the usual ones.
 
-use blake3::hazmat::{ChainingValue, HasherExt};
-use blake3::platform::Platform;
-use blake3::{BLOCK_LEN, CHUNK_LEN as LEAF_BYTES, Hasher, IncrementCounter};
+use blake3::hazmat::ChainingValue;
+use blake3::platform::{Platform, le_bytes_from_words_32, words_from_le_bytes_32};
+use blake3::{BLOCK_LEN, CHUNK_LEN as LEAF_BYTES, IncrementCounter};
 use chunkcast_hash::{KEY, LEAF_END, LEAF_START};
 
 use super::Digest;
@@ -67,18 +67,58 @@ fn subtrees(platform: Platform, inputs: &[&[u8]], first: usize, leaves: usize, f
         });
         let (pairs, out) = (&pairs.each_ref()[..width], row.as_flattened_mut());
         platform.hash_many(pairs, &KEY, 0, same, PARENT | flag, 0, 0, out);
+        row
     } else if inputs[0].len() >= offset + LEAF_BYTES {
-        let mut whole = [&[0; LEAF_BYTES]; MAX_WIDTH];
-        whole.iter_mut().zip(inputs).for_each(|(leaf, input)| *leaf = &input.as_chunks().0[first]);
-        let (whole, out) = (&whole[..width], row.as_flattened_mut());
-        platform.hash_many(whole, &KEY, first as u64, same, 0, LEAF_START, LEAF_END, out);
+        leaf_starts::<LEAF_BYTES>(platform, inputs, first, LEAF_END)
     } else {
-        for (hash, input) in row.iter_mut().zip(inputs) {
-            let mut hasher = Hasher::new();
-            *hash =
-                hasher.set_input_offset(offset as u64).update(&input[offset..]).finalize_non_root();
-        }
+        short_leaves(platform, inputs, first)
     }
+}
+
+/// For each input, the hash of its last leaf, which has this number and is not whole. The blocks that
+/// all of them have before their last are hashed side by side.
+fn short_leaves(platform: Platform, inputs: &[&[u8]], leaf: usize) -> Row {
+    let offset = leaf * LEAF_BYTES;
+    let shared = inputs.iter().map(|it| (it.len() - offset - 1) / BLOCK_LEN).min().unwrap_or(0);
+    // The library takes the length as a constant.
+    macro_rules! leaf_starts {
+        ($($blocks:literal)*) => { [$(leaf_starts::<{ $blocks * BLOCK_LEN }>),*] };
+    }
+    let mut row = match shared.checked_sub(1) {
+        Some(at) => {
+            leaf_starts!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15)[at](platform, inputs, leaf, 0)
+        }
+        None => [le_bytes_from_words_32(&KEY); MAX_WIDTH],
+    };
+    for (hash, input) in row.iter_mut().zip(inputs) {
+        let (mut words, blocks) = (words_from_le_bytes_32(hash), input[offset..].chunks(BLOCK_LEN));
+        let last = blocks.len() - 1;
+        for (at, bytes) in blocks.enumerate().skip(shared) {
+            let mut block = [0; BLOCK_LEN];
+            block[..bytes.len()].copy_from_slice(bytes);
+            let flags =
+                if at == 0 { LEAF_START } else { 0 } | if at == last { LEAF_END } else { 0 };
+            platform.compress_in_place(&mut words, &block, bytes.len() as u8, leaf as u64, flags);
+        }
+        *hash = le_bytes_from_words_32(&words);
+    }
+    row
+}
+
+/// For each input, the hash of the first `BYTES` of this leaf. Their last block gets `end_flag`.
+fn leaf_starts<const BYTES: usize>(
+    platform: Platform,
+    inputs: &[&[u8]],
+    leaf: usize,
+    end_flag: u8,
+) -> Row {
+    let (mut row, mut starts) = (Row::default(), [&[0; BYTES]; MAX_WIDTH]);
+    for (start, input) in starts.iter_mut().zip(inputs) {
+        *start = &input[leaf * LEAF_BYTES..].as_chunks().0[0];
+    }
+    let (starts, out, same) =
+        (&starts[..inputs.len()], row.as_flattened_mut(), IncrementCounter::No);
+    platform.hash_many(starts, &KEY, leaf as u64, same, 0, LEAF_START, end_flag, out);
     row
 }
 
@@ -89,7 +129,7 @@ mod tests {
     #[test]
     fn the_digests_are_those_of_the_library() {
         let mut bytes = vec![0; 80 << 10];
-        Hasher::new().finalize_xof().fill(&mut bytes);
+        blake3::Hasher::new().finalize_xof().fill(&mut bytes);
         for (leaves, count) in (0..70).flat_map(|it| [0, 1, 3, 16, 27, 50].map(|count| (it, count)))
         {
             // Of one length, and of lengths on both sides of a leaf's end.
