@@ -1,6 +1,7 @@
 //! A client's protocol, with no I/O. [`Client`](crate::Client) and the simulator drive it.
 
 mod call;
+mod calls;
 mod fallback;
 mod foreign;
 mod fullness;
@@ -14,16 +15,18 @@ mod roll_call;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ahash::HashMap;
 use chunkcast_links::{Attachment, Fetcher, Heard, Quorum};
 use chunkcast_transfer::{Sender, SenderConfig, SenderCounters, SenderEvent};
 use chunkcast_wire::{
     ChunkId, ClusterMap, Control, Core, Holding, Message, NetOut, Outbox, Record, Refusal, Reply,
-    RetirementVerifier, SerialMap, ServerId, Source, StreamEvent, StreamId, Time, Trust, timeouts,
+    RetirementVerifier, ServerId, Source, StreamEvent, StreamId, Time, Trust, timeouts,
 };
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 pub use self::call::*;
+use self::calls::{Calls, Open};
 use self::fallback::{FallbackLookup, Looked};
 use self::foreign::ForeignServers;
 use self::fullness::Fullness;
@@ -58,27 +61,17 @@ pub struct ClientCore {
     /// The calls to which the voter owes a reply.
     asked_of_voter: BTreeSet<u64>,
     rng: SmallRng,
-    calls: SerialMap<Box<Open>>,
-    /// The deadlines of the calls that wait for their turn. Each is on the agenda.
+    calls: Calls,
+    /// The deadlines of the calls that wait for their turn, by token and in order.
     waiting: BTreeMap<u64, Time>,
+    waiting_until: BTreeSet<(Time, u64)>,
     /// How many of the calls are writes.
     open_writes: usize,
-    by_id: BTreeSet<(ChunkId, u64)>,
-    /// Calls to look at, and when. Looking at one too often does no harm.
-    agenda: BTreeSet<(Time, u64)>,
     review_at: Time,
     polled_at: Time,
     /// The route and map version at the last review.
     reviewed: (u64, u64),
     had_leader: bool,
-}
-
-struct Open {
-    task: Task,
-    started_at: Time,
-    /// Earlier than that if it waited for its turn in the client.
-    called_at: Time,
-    deadline: Time,
 }
 
 enum Task {
@@ -148,11 +141,10 @@ impl ClientCore {
             retired_runs: RetiredRuns::default(),
             asked_of_voter: BTreeSet::new(),
             rng: SmallRng::seed_from_u64(seed),
-            calls: SerialMap::default(),
+            calls: Calls::default(),
             waiting: BTreeMap::new(),
+            waiting_until: BTreeSet::new(),
             open_writes: 0,
-            by_id: BTreeSet::new(),
-            agenda: BTreeSet::new(),
             review_at: now,
             polled_at: now,
             reviewed: (0, 0),
@@ -174,22 +166,15 @@ impl ClientCore {
         !self.asked_of_voter.is_empty() || self.log_check.is_waiting()
     }
 
-    /// The call's task, which is put on the agenda because the caller is about to change it.
-    fn stir(&mut self, token: u64) -> Option<&mut Task> {
-        let open = self.calls.get_mut(token)?;
-        self.agenda.insert((Time::ZERO, token));
-        Some(&mut open.task)
-    }
-
     fn on_voters_reply(&mut self, now: Time, number: u64, reply: Reply) {
         let Some(writes) = self.log_check.on_reply(number) else {
             return self.on_reply(now, number, reply);
         };
         let records = if let Reply::Unconfirmed(records) = reply { records } else { Vec::new() };
-        let found = BTreeMap::from_iter(records.iter().map(|record| (&record.chunk.id, record)));
+        let found = HashMap::from_iter(records.iter().map(|record| (&record.chunk.id, record)));
         let is_shut = self.attachment.status().shut;
         for (token, id) in writes {
-            if let Some(Task::Put(put)) = self.stir(token) {
+            if let Some(Task::Put(put)) = self.calls.stir(token) {
                 put.on_looked_up(now, found.get(&id).copied());
                 if is_shut {
                     put.distrust_reply();
@@ -203,7 +188,7 @@ impl ClientCore {
             self.asked_of_voter.remove(&token);
         }
         let is_shut = self.attachment.status().shut;
-        match self.stir(token) {
+        match self.calls.stir(token) {
             Some(Task::Read(read)) => read.on_reply(reply),
             Some(Task::QuestionTask(question_task)) => question_task.on_reply(reply),
             Some(Task::Put(put)) => {
@@ -223,9 +208,8 @@ impl ClientCore {
         self.attachment.note_in_reach(server);
         for record in records {
             let id = &record.chunk.id;
-            let about_id = self.by_id.range((id.clone(), 0)..=(id.clone(), u64::MAX));
-            for token in about_id.map(|&(_, token)| token).collect::<Vec<_>>() {
-                if let Some(Task::Read(read)) = self.stir(token) {
+            for token in self.calls.about_ids(id, |it| it == id) {
+                if let Some(Task::Read(read)) = self.calls.stir(token) {
                     read.on_found(server, record.clone());
                 }
             }
@@ -234,9 +218,8 @@ impl ClientCore {
 
     fn on_answer(&mut self, now: Time, id: ChunkId, server: ServerId, holding: Holding) {
         self.attachment.note_in_reach(server);
-        let about_id = self.by_id.range((id.clone(), 0)..=(id, u64::MAX));
-        for token in about_id.map(|&(_, token)| token).collect::<Vec<_>>() {
-            if let Some(Task::Put(put)) = self.stir(token) {
+        for token in self.calls.about_ids(&id, |it| *it == id) {
+            if let Some(Task::Put(put)) = self.calls.stir(token) {
                 put.on_answer(now, server, &holding);
             }
         }
@@ -245,10 +228,9 @@ impl ClientCore {
     /// The log has said that `id` is retired, so no other write to its run can succeed either.
     fn end_writes_to_run_of(&mut self, id: &ChunkId) {
         let Some(run) = self.retired_runs.learn(id) else { return };
-        let from_first = self.by_id.range((run.first_id(), 0)..);
-        let in_run = from_first.take_while(|(id, _)| id.as_str().starts_with(run.prefix()));
-        for token in in_run.map(|&(_, token)| token).collect::<Vec<_>>() {
-            if let Some(Task::Put(put)) = self.stir(token) {
+        let is_in_run = |id: &ChunkId| id.as_str().starts_with(run.prefix());
+        for token in self.calls.about_ids(&run.first_id(), is_in_run) {
+            if let Some(Task::Put(put)) = self.calls.stir(token) {
                 put.on_retired();
             }
         }
@@ -259,8 +241,8 @@ impl ClientCore {
         if now - std::mem::replace(&mut self.polled_at, now) < timeouts::CLIENT_STALLED {
             return;
         }
-        for (token, open) in self.calls.iter_mut() {
-            if let Task::Put(put) = &mut open.task
+        for (token, task) in self.calls.tasks() {
+            if let Task::Put(put) = task
                 && self.sender.is_open(token)
             {
                 put.on_client_stalled(now);
@@ -273,7 +255,7 @@ impl ClientCore {
             let (SenderEvent::Decided { token, .. }
             | SenderEvent::Refused { token, .. }
             | SenderEvent::Shed { token }) = event;
-            let Some(Task::Put(put)) = self.stir(token) else { continue };
+            let Some(Task::Put(put)) = self.calls.stir(token) else { continue };
             match event {
                 SenderEvent::Decided { by, verdict, .. } => put.on_verdict(now, by, verdict),
                 SenderEvent::Refused { refusal, .. } => put.on_refused(refusal),
@@ -281,21 +263,25 @@ impl ClientCore {
             }
         }
         while let Some(fetched) = self.fetcher.next_fetched() {
-            if let Some(Task::Read(read)) = self.stir(fetched.token) {
+            if let Some(Task::Read(read)) = self.calls.stir(fetched.token) {
                 read.on_fetched(now, fetched);
             }
         }
     }
 
-    fn advance(&mut self, now: Time, token: u64, out: &mut Outbox<Finished>) {
-        if self.waiting.remove(&token).is_some() {
+    fn end_overdue_waits(&mut self, now: Time, out: &mut Outbox<Finished>) {
+        for (_, token) in self.waiting_until.extract_if(..=(now, u64::MAX), |_| true) {
+            self.waiting.remove(&token);
             let is_shut = self.attachment.status().shut;
             let error = if is_shut { unavailable(&self.attachment) } else { Error::Busy };
-            let (result, counters) = (Err(error), self.counters());
-            return out.effects.push(Finished { token, result, counters });
+            let (result, counters) = (Err(error), self.sender.counters());
+            out.effects.push(Finished { token, result, counters });
         }
+    }
+
+    fn advance(&mut self, now: Time, token: u64, out: &mut Outbox<Finished>) {
         let Some(open) = self.calls.get_mut(token) else { return };
-        let quorum = match open.task {
+        let quorum = match *open.task {
             _ if now < open.called_at + timeouts::NEW_CALL_GRACE => Quorum::Awaited,
             Task::Put(_) if self.attachment.status().in_minority => Quorum::Lost,
             Task::Put(_) => self.attachment.quorum(now, open.called_at..open.deadline),
@@ -323,7 +309,7 @@ impl ClientCore {
             rng: &mut self.rng,
             net,
         };
-        let ending = match &mut open.task {
+        let ending = match &mut *open.task {
             _ if (majority_lost || now >= turn.deadline) && self.attachment.denied() => {
                 Ending::Now(Err(Error::Denied))
             }
@@ -335,9 +321,10 @@ impl ClientCore {
             Task::Read(read) => read.advance(turn, context),
             Task::QuestionTask(question_task) => question_task.advance(turn, context),
         };
+        open.is_sending = matches!(&*open.task, Task::Put(put) if put.is_sending());
         match ending {
             Ending::NotBefore(at) if at > now && at <= now + REVIEW_EVERY => {
-                self.agenda.insert((at, token));
+                self.calls.stir_at(at, token);
             }
             Ending::NotBefore(_) => {}
             Ending::Now(result) => {
@@ -358,14 +345,11 @@ impl ClientCore {
 
     fn end(&mut self, now: Time, token: u64, net: &mut NetOut) {
         if let Some(deadline) = self.waiting.remove(&token) {
-            self.agenda.remove(&(deadline, token));
+            self.waiting_until.remove(&(deadline, token));
         }
-        let Some(task) = self.calls.remove(token).map(|open| open.task) else { return };
-        if let Some(id) = task.id() {
-            self.by_id.remove(&(id.clone(), token));
-        }
+        let Some(task) = self.calls.end(token) else { return };
         self.asked_of_voter.remove(&token);
-        match task {
+        match *task {
             Task::Put(_) => {
                 self.open_writes -= 1;
                 self.log_check.finish(token);
@@ -393,7 +377,7 @@ impl Core for ClientCore {
             Command::Cancel { token } => return self.end(now, token, &mut out.net),
             Command::Wait { token, timeout } => {
                 self.waiting.insert(token, now + timeout);
-                self.agenda.insert((now + timeout, token));
+                self.waiting_until.insert((now + timeout, token));
                 return;
             }
         };
@@ -423,12 +407,9 @@ impl Core for ClientCore {
                 Task::QuestionTask(QuestionTask::new(Some(server), request))
             }
         };
-        self.by_id.extend(task.id().map(|id| (id.clone(), token)));
         self.open_writes += usize::from(matches!(task, Task::Put(_)));
         let called_at = Time(now.0.saturating_sub(waited.as_nanos() as u64));
-        let deadline = now + timeout;
-        self.calls.insert(token, Box::new(Open { task, started_at: now, called_at, deadline }));
-        self.stir(token);
+        self.calls.start(token, task, now, called_at, now + timeout);
     }
 
     fn on_arriving(&mut self, now: Time, stream: StreamId) {
@@ -454,7 +435,7 @@ impl Core for ClientCore {
         };
         if self.foreign.owns(stream) {
             let answered = self.foreign.on_stream(now, stream, event, &mut out.net);
-            return answered.into_iter().for_each(|token| _ = self.stir(token));
+            return answered.into_iter().for_each(|token| _ = self.calls.stir(token));
         }
         let Some(event) = self.fetcher.on_stream(now, stream, event) else { return };
         let event = match self.fallback.on_stream(now, stream, event) {
@@ -464,18 +445,18 @@ impl Core for ClientCore {
         };
         let owns =
             |task: &Task| matches!(task, Task::QuestionTask(it) if it.own_stream == Some(stream));
-        let Some((token, _)) = self.calls.iter().find(|(_, open)| owns(&open.task)) else {
+        let Some((token, _)) = self.calls.tasks().find(|(_, task)| owns(task)) else {
             return;
         };
         match event {
             StreamEvent::Message(Message::Reply { reply, .. }) => self.on_reply(now, token, reply),
             StreamEvent::Up { peer, .. } => {
-                if let Some(Task::QuestionTask(question_task)) = self.stir(token) {
+                if let Some(Task::QuestionTask(question_task)) = self.calls.stir(token) {
                     question_task.on_up(peer, &mut out.net);
                 }
             }
             StreamEvent::Closed { denied: true } => {
-                if let Some(Task::QuestionTask(question_task)) = self.stir(token) {
+                if let Some(Task::QuestionTask(question_task)) = self.calls.stir(token) {
                     question_task.handshake_refused = true;
                 }
             }
@@ -533,18 +514,15 @@ impl Core for ClientCore {
                     && self.attachment.quorum(now, open.called_at..open.deadline) == Quorum::Awaited
                     && now < open.deadline
                     && !self.fullness.has_outlasted(open.started_at, now)
-                    && matches!(&open.task, Task::Put(put) if put.is_sending())
+                    && open.is_sending
             };
-            let stirred = self.calls.iter().filter(|(_, open)| !waits(open));
-            self.agenda.extend(stirred.map(|(token, _)| (Time::ZERO, token)));
+            self.calls.stir_where(|open| !waits(open));
         }
         self.take_news(now);
-        while let Some(&(at, token)) = self.agenda.first()
-            && at <= now
-        {
-            self.agenda.pop_first();
+        for token in self.calls.take_due(now) {
             self.advance(now, token, out);
         }
+        self.end_overdue_waits(now, out);
         self.log_check.poll(&self.attachment, &mut out.net);
         self.foreign.poll(now, &self.attachment, &mut out.net);
         if !was_waiting && self.awaits_voter() {
@@ -555,7 +533,8 @@ impl Core for ClientCore {
         let fetching = self.fetcher.poll(now, self.attachment.directory(), &mut out.net);
         self.take_news(now);
         let review = if self.calls.is_empty() { Time::NEVER } else { self.review_at };
-        let agenda = self.agenda.first().map_or(Time::NEVER, |&(at, _)| at.max(now));
-        attachment.min(sending).min(fetching).min(looking).min(review).min(agenda)
+        let wait_ends = self.waiting_until.first().map_or(Time::NEVER, |&(at, _)| at);
+        let calls = self.calls.next_due_at().min(wait_ends).max(now);
+        attachment.min(sending).min(fetching).min(looking).min(review).min(calls)
     }
 }

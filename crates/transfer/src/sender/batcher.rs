@@ -67,7 +67,9 @@ impl Batcher {
     /// When the next batch should go, given how many are open now.
     pub fn due_at(&self, open_batches: usize, limits: BatchLimits) -> Time {
         let Some((_, oldest)) = self.waiting.first_key_value() else { return Time::NEVER };
-        if open_batches < MAX_OPEN_FOR_PARTIAL_BATCH || self.fitting(limits) < self.waiting.len() {
+        let is_full =
+            || self.waiting.len() > MAX_BATCH_CHUNKS || self.waiting.len() > self.fitting(limits);
+        if open_batches < MAX_OPEN_FOR_PARTIAL_BATCH || is_full() {
             return Time::ZERO;
         }
         // The open batches may be stuck behind a fault that the next one would not meet.
@@ -78,7 +80,10 @@ impl Batcher {
     pub fn take_batch(&mut self, limits: BatchLimits) -> Vec<Item> {
         // The limits may have fallen below the first chunk while it waited.
         let count = self.fitting(limits).max(1);
-        (0..count).filter_map(|_| self.waiting.pop_first()).map(|(_, item)| item).collect()
+        // Popping them one by one would shift the others of their node each time.
+        let first_left = self.waiting.keys().nth(count).copied();
+        let left = first_left.map(|number| self.waiting.split_off(&number)).unwrap_or_default();
+        std::mem::replace(&mut self.waiting, left).into_values().collect()
     }
 
     fn fitting(&self, limits: BatchLimits) -> usize {

@@ -259,7 +259,7 @@ fn a_write_names_its_suspects_before_it_sends_again_and_for_as_long_as_it_does()
     let call = Call::Put { chunk: sending().chunk, bytes: Bytes::new() };
     let (waited, timeout) = (Duration::ZERO, Duration::from_secs(60));
     core.on_input(Time::ZERO, Command::Start { token: 1, call, waited, timeout }, out);
-    let Some(crate::core::Task::Put(put)) = core.stir(1) else { panic!("it is open") };
+    let Some(crate::core::Task::Put(put)) = core.calls.stir(1) else { panic!("it is open") };
     *put = placed_by(&[0, 1]);
     let mut named_at = Vec::new();
     for now in (0..20_000).map(ms) {

@@ -1,0 +1,129 @@
+//! The open calls, and when to look at each.
+//!
+//! A fast writer has thousands open, and each is looked at half a dozen times. So nothing here
+//! searches a tree for a write that goes well.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, BinaryHeap};
+
+use chunkcast_wire::{ChunkId, SerialMap, Time};
+
+use super::Task;
+
+#[derive(Default)]
+pub struct Calls {
+    /// By token.
+    open: SerialMap<Open>,
+    /// The calls to look at now.
+    stirred: Vec<u64>,
+    /// The calls to look at later. Some have ended, and looking at one too often does no harm.
+    timers: BinaryHeap<Reverse<(Time, u64)>>,
+    /// Most calls end before any is sought by its ID, so they enter `by_id` only then.
+    unindexed: SerialMap<()>,
+    by_id: BTreeSet<(ChunkId, u64)>,
+}
+
+/// A review of all calls reads no more than this of those that only wait.
+pub struct Open {
+    pub task: Box<Task>,
+    pub started_at: Time,
+    /// Earlier than that if it waited for its turn in the client.
+    pub called_at: Time,
+    pub deadline: Time,
+    /// Whether it was a write that [only waits for the sender](super::Put::is_sending), when last advanced.
+    pub is_sending: bool,
+    is_stirred: bool,
+    latest_timer: Time,
+}
+
+impl Calls {
+    pub fn start(&mut self, token: u64, task: Task, now: Time, called_at: Time, deadline: Time) {
+        let open = Open {
+            task: Box::new(task),
+            started_at: now,
+            called_at,
+            deadline,
+            is_sending: false,
+            is_stirred: false,
+            latest_timer: Time::NEVER,
+        };
+        self.open.insert(token, open);
+        self.unindexed.insert(token, ());
+        self.stir(token);
+    }
+
+    pub fn end(&mut self, token: u64) -> Option<Box<Task>> {
+        let task = self.open.remove(token)?.task;
+        if self.unindexed.remove(token).is_none()
+            && let Some(id) = task.id()
+        {
+            self.by_id.remove(&(id.clone(), token));
+        }
+        Some(task)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    pub fn get_mut(&mut self, token: u64) -> Option<&mut Open> {
+        self.open.get_mut(token)
+    }
+
+    pub fn tasks(&mut self) -> impl Iterator<Item = (u64, &mut Task)> {
+        self.open.iter_mut().map(|(token, open)| (token, &mut *open.task))
+    }
+
+    /// The calls about `first` and the IDs after it, for as long as those are wanted.
+    pub fn about_ids(&mut self, first: &ChunkId, is_wanted: impl Fn(&ChunkId) -> bool) -> Vec<u64> {
+        while let Some((token, ())) = self.unindexed.pop_first() {
+            let id = self.open.get(token).and_then(|open| open.task.id());
+            self.by_id.extend(id.map(|id| (id.clone(), token)));
+        }
+        let wanted = self.by_id.range((first.clone(), 0)..).take_while(|(id, _)| is_wanted(id));
+        wanted.map(|&(_, token)| token).collect()
+    }
+
+    /// The call's task, which is now due because the caller is about to change it.
+    pub fn stir(&mut self, token: u64) -> Option<&mut Task> {
+        let open = self.open.get_mut(token)?;
+        if !std::mem::replace(&mut open.is_stirred, true) {
+            self.stirred.push(token);
+        }
+        Some(&mut open.task)
+    }
+
+    pub fn stir_where(&mut self, is_due: impl Fn(&Open) -> bool) {
+        for (token, open) in self.open.iter_mut().filter(|(_, it)| !it.is_stirred && is_due(it)) {
+            open.is_stirred = true;
+            self.stirred.push(token);
+        }
+    }
+
+    pub fn stir_at(&mut self, at: Time, token: u64) {
+        if self.get_mut(token).is_some_and(|it| std::mem::replace(&mut it.latest_timer, at) != at) {
+            self.timers.push(Reverse((at, token)));
+        }
+    }
+
+    /// The stirred calls, oldest first, and then those whose time has come.
+    pub fn take_due(&mut self, now: Time) -> Vec<u64> {
+        let mut due = std::mem::take(&mut self.stirred);
+        due.retain(|&token| self.get_mut(token).map(|open| open.is_stirred = false).is_some());
+        due.sort_unstable();
+        while let Some(&Reverse((at, token))) = self.timers.peek()
+            && at <= now
+        {
+            self.timers.pop();
+            due.push(token);
+        }
+        due
+    }
+
+    pub fn next_due_at(&self) -> Time {
+        match self.stirred.is_empty() {
+            true => self.timers.peek().map_or(Time::NEVER, |&Reverse((at, _))| at),
+            false => Time::ZERO,
+        }
+    }
+}
