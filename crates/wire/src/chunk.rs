@@ -2,10 +2,13 @@ mod side_by_side;
 mod tree;
 
 use std::borrow::Borrow;
+use std::cmp::Ordering;
 use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::str::FromStr;
 use std::sync::Arc;
 
+use arrayvec::ArrayString;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 pub use self::tree::{Slice, Subtrees, TreeHasher};
@@ -35,8 +38,19 @@ pub enum BadChunk {
 }
 
 /// A chunk's name: 1 to 256 bytes of UTF-8, by convention `run/index`. Cheap to clone.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ChunkId(Arc<str>);
+#[derive(Clone, PartialEq, Eq)]
+pub struct ChunkId(IdText);
+
+const MAX_INLINE_ID_BYTES: usize = 40;
+
+/// A small chunk's ID is cloned a dozen times, on several threads. Behind a pointer, each of those
+/// would take its cache line from another processor.
+#[derive(Clone, PartialEq, Eq)]
+enum IdText {
+    Inline(ArrayString<MAX_INLINE_ID_BYTES>),
+    /// Only if it is too long for the other.
+    Shared(Arc<str>),
+}
 
 impl ChunkId {
     pub fn new(id: &str) -> Result<ChunkId, BadChunk> {
@@ -45,18 +59,44 @@ impl ChunkId {
             len if len > MAX_ID_BYTES => Err(BadChunk::LongId(len)),
             // Listings print one ID a line, and keys on disk end an ID with a zero byte.
             _ if id.chars().any(char::is_control) => Err(BadChunk::ControlInId),
-            _ => Ok(ChunkId(id.into())),
+            _ => Ok(ChunkId(match ArrayString::from(id) {
+                Ok(short) => IdText::Inline(short),
+                Err(_) => IdText::Shared(id.into()),
+            })),
         }
     }
 
+    #[inline]
     pub fn as_str(&self) -> &str {
-        &self.0
+        match &self.0 {
+            IdText::Inline(id) => id,
+            IdText::Shared(id) => id,
+        }
+    }
+}
+
+impl Ord for ChunkId {
+    #[inline]
+    fn cmp(&self, other: &ChunkId) -> Ordering {
+        self.as_str().cmp(other.as_str())
+    }
+}
+
+impl PartialOrd for ChunkId {
+    fn partial_cmp(&self, other: &ChunkId) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Hash for ChunkId {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.as_str().hash(state);
     }
 }
 
 impl Borrow<str> for ChunkId {
     fn borrow(&self) -> &str {
-        &self.0
+        self.as_str()
     }
 }
 
@@ -70,19 +110,19 @@ impl FromStr for ChunkId {
 
 impl fmt::Display for ChunkId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(f)
+        self.as_str().fmt(f)
     }
 }
 
 impl fmt::Debug for ChunkId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(f)
+        self.as_str().fmt(f)
     }
 }
 
 impl Serialize for ChunkId {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_str(&self.0)
+        serializer.serialize_str(self.as_str())
     }
 }
 
