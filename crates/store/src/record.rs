@@ -177,8 +177,11 @@ impl<'a> Layout<'a> {
         chunks: &[&'a (Chunk, Bytes)],
         pool: &Buffers,
     ) -> Self {
-        let room = |(_, bytes): &&(Chunk, Bytes)| 3 * BLOCK_BYTES + split_borrowable(bytes).1.len();
-        let mut layout = Layout::empty(start, pool.take(chunks.iter().map(room).sum()));
+        let end = chunks.iter().fold(0, |end, (chunk, _)| end_after(end, chunk)) as usize;
+        let borrowed: usize = chunks.iter().map(|(_, bytes)| split_borrowable(bytes).0.len()).sum();
+        // With few sizes, the buffer is likely to be the last write's, and still in the cache.
+        let room = (end.next_multiple_of(BLOCK_BYTES) - borrowed).next_power_of_two();
+        let mut layout = Layout::empty(start, pool.take(room));
         for (chunk, bytes) in chunks {
             if bytes.len() >= LARGE_BYTES {
                 layout.pad_to(layout.end.next_multiple_of(BLOCK));

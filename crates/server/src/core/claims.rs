@@ -4,9 +4,9 @@
 //! may have lost something, so no timer repeats a claim that the log has yet to answer. However slow
 //! the log is, a waiting claim costs only its memory.
 
-use std::collections::HashMap;
 use std::time::Duration;
 
+use ahash::HashMap;
 use chunkcast_links::ClaimWindow;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{Chunk, Claim, ClaimKind, DiskNumber, Outcome, SerialMap, Time, timeouts};

@@ -15,8 +15,9 @@ mod table;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 
+use ahash::HashMap;
 use bytes::Bytes;
 use chunkcast_store::{Done, Failure, Job, PartialRecord};
 use chunkcast_transfer::Ticket;
@@ -99,6 +100,7 @@ pub struct Copies {
 type Tickets = SmallVec<[Ticket; 1]>;
 
 struct Copy {
+    chunk: Chunk,
     phase: Phase,
     /// Where the last check found it.
     disk: DiskNumber,
@@ -172,11 +174,11 @@ impl Copy {
     }
 
     /// Does nothing unless the copy has a claim open.
-    fn claim_again(&mut self, chunk: Chunk, claims: &mut OpenClaims) {
+    fn claim_again(&mut self, claims: &mut OpenClaims) {
         let damaged = matches!(self.phase, Phase::Damaged { .. });
         if let Phase::Claimed { counted } | Phase::Damaged { counted } = &mut self.phase {
             *counted = false;
-            claims.open(chunk, self.claim_kind(damaged), self.disk);
+            claims.open(self.chunk.clone(), self.claim_kind(damaged), self.disk);
         }
     }
 }
@@ -188,7 +190,7 @@ impl Copies {
 
     /// How many are damaged copies that the log has counted.
     pub fn damaged(&self) -> usize {
-        self.table.count(|_, copy| matches!(copy.phase, Phase::Damaged { counted: true }))
+        self.table.count(|copy| matches!(copy.phase, Phase::Damaged { counted: true }))
     }
 
     /// Whether some writer waits for a verdict.
@@ -239,7 +241,7 @@ impl Copies {
             }
             (Phase::Claimed { .. } | Phase::Damaged { .. }, Want::Report { placement, .. }) => {
                 copy.inherited = Some(Inherited::Marked(placement));
-                copy.claim_again(chunk, &mut self.claims);
+                copy.claim_again(&mut self.claims);
             }
             // The copy may have gone bad since its claim, and these bytes can mend it.
             (Phase::Claimed { .. }, Want::Keep { bytes, ticket: Some(ticket), suspects, .. }) => {
@@ -279,7 +281,7 @@ impl Copies {
 
     /// Frees those of a retired run's copies that are not at rest. The disks free all others.
     pub fn discard_run(&mut self, run: &Run, jobs: &mut Jobs) {
-        for chunk in self.table.chunks_where(|it, _| it.id.as_str().starts_with(run.prefix())) {
+        for chunk in self.table.chunks_where(|it| it.chunk.id.as_str().starts_with(run.prefix())) {
             self.want(chunk, Want::Discard, jobs);
         }
     }
@@ -288,7 +290,7 @@ impl Copies {
     /// repeats this word until a claim says that the copy is absent.
     pub fn on_replaced(&mut self, chunk: Chunk, jobs: &mut Jobs) {
         if let Some(copy @ Copy { phase: Phase::Damaged { .. }, .. }) = self.table.get_mut(&chunk) {
-            copy.claim_again(chunk, &mut self.claims);
+            copy.claim_again(&mut self.claims);
         } else if self.table.len() < MAX_COPIES_TO_RELEASE {
             self.want(chunk, Want::Reclaim, jobs);
         }
@@ -325,21 +327,19 @@ impl Copies {
         jobs.submit(job, Purpose::Copy(chunk.clone()));
         let tickets = Tickets::from_iter(ticket);
         self.writers_waiting += tickets.len();
-        self.table.insert(
+        self.table.insert(Box::new(Copy {
             chunk,
-            Box::new(Copy {
-                phase,
-                disk: 0,
-                tickets,
-                suspects,
-                is_absent: false,
-                inherited,
-                was_refused: false,
-                is_noted,
-                is_discarded,
-                deferred: VecDeque::new(),
-            }),
-        );
+            phase,
+            disk: 0,
+            tickets,
+            suspects,
+            is_absent: false,
+            inherited,
+            was_refused: false,
+            is_noted,
+            is_discarded,
+            deferred: VecDeque::new(),
+        }));
     }
 
     pub fn on_done(
@@ -413,7 +413,7 @@ impl Copies {
         };
         if let Some(phase) = next {
             (copy.phase, copy.disk) = (phase, disk);
-            self.table.insert(chunk.clone(), copy);
+            self.table.insert(copy);
         }
         for want in deferred {
             self.want(chunk.clone(), want, jobs);
@@ -431,7 +431,7 @@ impl Copies {
     /// Whether a walk must claim the forgotten copies again, now that the disk takes changes.
     pub fn take_forgotten(&mut self) -> bool {
         let is_due =
-            self.has_forgotten && !self.is_reporting && !self.table.any(|_, copy| copy.was_refused);
+            self.has_forgotten && !self.is_reporting && !self.table.any(|copy| copy.was_refused);
         self.has_forgotten &= !is_due;
         is_due
     }
@@ -502,7 +502,7 @@ impl Copies {
 
     /// Forgets the claims for copies on a disk that is no longer used. They die with the session.
     pub fn on_disk_dropped(&mut self, disk: DiskNumber) {
-        let lost = self.table.chunks_where(|_, copy| {
+        let lost = self.table.chunks_where(|copy| {
             copy.disk == disk && matches!(copy.phase, Phase::Claimed { .. } | Phase::Damaged { .. })
         });
         for chunk in lost {
@@ -516,7 +516,8 @@ impl Copies {
     pub fn on_tick(&mut self, now: Time, jobs: &mut Jobs) {
         self.claims.repeat_due(now);
         let is_refused = |it: &Copy| matches!(it.phase, Phase::Unnoted { .. } | Phase::Unfreed);
-        for (chunk, copy) in self.table.copies_where(is_refused) {
+        for copy in self.table.copies_where(is_refused) {
+            let chunk = &copy.chunk;
             if let Phase::Unnoted { record, verdict } = &copy.phase {
                 jobs.submit_to(
                     Some(copy.disk),
@@ -530,7 +531,7 @@ impl Copies {
             }
         }
         if planted(Flaw::FreeOnLocalTimeout) {
-            let claimed = self.table.chunks_where(|_, c| matches!(c.phase, Phase::Claimed { .. }));
+            let claimed = self.table.chunks_where(|c| matches!(c.phase, Phase::Claimed { .. }));
             if let Some(chunk) = claimed.into_iter().next() {
                 self.claims.close(&chunk);
                 self.free(chunk, Stage::Failed(Refusal::Unavailable), jobs);

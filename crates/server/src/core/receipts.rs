@@ -1,7 +1,8 @@
 //! Putting together the receipts that come before a voter's outcomes.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 
+use ahash::HashMap;
 use bytes::Bytes;
 use chunkcast_wire::{Branch, Receipt, StreamId};
 
@@ -30,7 +31,7 @@ impl Receipts {
     /// Those for the next outcomes on this stream, by the number of the claim.
     pub fn take(&mut self, stream: StreamId) -> HashMap<u64, Receipt> {
         let from = self.0.iter_mut().find(|it| it.stream == stream);
-        let Some(FromVoter { voucher, branches, .. }) = from else { return HashMap::new() };
+        let Some(FromVoter { voucher, branches, .. }) = from else { return HashMap::default() };
         std::mem::take(branches).iter().flat_map(|it| it.receipts(voucher)).collect()
     }
 }

@@ -5,6 +5,7 @@
 //! A retired run's rows are not removed one by one. Recycling its segments hides them, and a later
 //! checkpoint clears their whole range of keys.
 
+mod layer;
 mod receipts;
 mod rows;
 mod usage;
@@ -17,6 +18,7 @@ use std::sync::{Arc, Mutex};
 use chunkcast_disk::{Changes, KeyRange, Table, prefix_range};
 use chunkcast_wire::{Chunk, ChunkId, LogPosition, Run, codec};
 
+use self::layer::{Changed, Layer};
 use self::receipts::{ReceiptLayer, Vouchers};
 pub(crate) use self::rows::Head;
 use self::rows::{
@@ -49,17 +51,6 @@ pub(crate) struct RowPage {
     /// Where the next page starts, unless this was the last.
     pub next_key: Option<Vec<u8>>,
 }
-
-#[derive(Clone, Copy)]
-struct Changed {
-    slot: Option<Slot>,
-    /// Whether the layers below have an `UNDECIDED` row. Most chunks are noted between two
-    /// checkpoints, and never cost the table that row or its tombstone.
-    was_undecided: bool,
-}
-
-/// By `COPY` key.
-type Layer = BTreeMap<Vec<u8>, Changed>;
 
 /// The index at one page of the journal, less what the table has.
 pub(crate) struct Checkpoint {
@@ -274,7 +265,7 @@ impl Index {
             let mut rows: BTreeMap<Vec<u8>, Option<Slot>> = BTreeMap::new();
             let state = lock(&self.state);
             for layer in state.layers() {
-                for (key, changed) in layer.range(range.clone()).take(count) {
+                for (key, changed) in layer.first_in(range, count) {
                     rows.entry(key.clone()).or_insert(changed.slot);
                 }
             }
@@ -308,7 +299,7 @@ impl Index {
             candidates.insert(rows::chunk_of(key)?);
             Ok(true)
         })?;
-        for (key, changed) in &lock(&self.state).recent {
+        for (key, changed) in lock(&self.state).recent.unsorted() {
             if is_undecided(changed.slot) {
                 candidates.insert(rows::chunk_of(key)?);
             }
@@ -338,7 +329,7 @@ impl Index {
 
     pub fn has_outdated_retirement_of(&self, id: &ChunkId) -> bool {
         let outdated = &lock(&self.state).outdated;
-        ancestors(id.as_str()).any(|directory| outdated.contains(directory))
+        !outdated.is_empty() && ancestors(id.as_str()).any(|directory| outdated.contains(directory))
     }
 
     /// Tells the IDs for which [`Index::has_outdated_retirement_of`] holds now. A run may be forgotten
@@ -488,8 +479,8 @@ impl State {
     }
 
     fn update_copy(&mut self, chunk: &Chunk, old: Option<Slot>, slot: Option<Slot>) {
-        let first = Changed { slot, was_undecided: is_undecided(old) };
-        self.recent.entry(rows::key(COPY, chunk)).or_insert(first).slot = slot;
+        let changed = Changed { slot, was_undecided: is_undecided(old) };
+        self.recent.set(&rows::inline_key(COPY, chunk), changed);
         self.receipts.on_copy_changed(chunk, old, slot);
 
         let (old, new) = (old.map(|slot| slot.extent), slot.map(|slot| slot.extent));
@@ -523,7 +514,7 @@ impl Checkpoint {
         for run in &self.cleared {
             changes.push((rows::run_key(RETIRING, run), None));
         }
-        for (key, changed) in self.layer.iter().filter(|(key, _)| !self.clears(key)) {
+        for (key, changed) in self.layer.unsorted().filter(|(key, _)| !self.clears(key)) {
             changes.push((key.clone(), changed.slot.as_ref().map(codec::encode)));
             let undecided = is_undecided(changed.slot);
             if undecided != changed.was_undecided {

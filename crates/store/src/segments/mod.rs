@@ -114,6 +114,7 @@ pub(crate) struct Segments {
     config: StoreConfig,
     meter: Meter,
     buffers: Buffers,
+    staging: Buffers,
     allocator: Arc<Mutex<Allocator>>,
     readers: Mutex<VecDeque<Reader>>,
     index_bytes: AtomicU64,
@@ -147,6 +148,7 @@ impl Segments {
             config,
             meter,
             buffers: Buffers::default(),
+            staging: Buffers::for_staging(),
             readers: Mutex::default(),
             index_bytes: AtomicU64::new(0),
             refused_bytes: AtomicU64::new(0),
@@ -287,7 +289,7 @@ impl Segments {
         chunks: &[&(Chunk, Bytes)],
     ) -> io::Result<Vec<Extent>> {
         let segment = &mut grant.segment;
-        let layout = Layout::new(segment.id, segment.end, &chunks[..grant.chunks], &self.buffers);
+        let layout = Layout::new(segment.id, segment.end, &chunks[..grant.chunks], &self.staging);
         self.write_layout(segment, &layout)?;
         segment.sync_up_to(layout.end)?;
         Ok(layout.extents)

@@ -1,7 +1,6 @@
 //! Turns the changes that share one sync of the journal into entries, each seeing those before it.
 
-use std::collections::HashMap;
-
+use ahash::{HashMap, HashMapExt};
 use bytes::Bytes;
 use chunkcast_wire::{
     Chunk, LogPosition, MAX_PROOF_BYTES, MAX_VOUCHER_BYTES, Receipt, Record, SharedProof,

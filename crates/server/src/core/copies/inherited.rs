@@ -21,9 +21,9 @@ impl Copies {
         self.is_reporting = true;
         self.may_discard = false;
         let mut about_to_be_marked = Vec::new();
-        for (chunk, copy) in self.table.copies_where(|_| true) {
+        for copy in self.table.copies_where(|_| true) {
             copy.inherited.get_or_insert(Inherited::Unmarked);
-            copy.claim_again(chunk.clone(), &mut self.claims);
+            copy.claim_again(&mut self.claims);
             if let Phase::Noting { record, .. } | Phase::Unnoted { record, .. } = &copy.phase {
                 about_to_be_marked.push(record.clone());
             }
@@ -48,7 +48,7 @@ impl Copies {
 
     /// Whether the log has yet to settle a copy from before the recovery.
     pub fn has_unsettled_inherited(&self) -> bool {
-        self.table.any(|chunk, copy| copy.inherited.is_some() && self.holds_up_report(chunk))
+        self.table.any(|copy| copy.inherited.is_some() && self.holds_up_report(&copy.chunk))
     }
 
     /// All writes wait for the report, so it does not wait for a full disk to record what the log

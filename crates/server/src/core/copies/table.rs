@@ -1,85 +1,75 @@
 //! The copies in progress, by chunk. Each is looked up at every step of its life.
 
-use std::collections::HashMap;
-
+use ahash::RandomState;
 use chunkcast_wire::{Chunk, ChunkId};
+use hashbrown::HashTable;
 use smallvec::SmallVec;
 
 use super::Copy;
 
-/// Whatever shows an order is sorted, so the hash map's own cannot change a run.
+/// Whatever shows an order is sorted, so the hash table's own cannot change a run.
 #[derive(Default)]
 pub(super) struct Table {
-    /// Each ID's rival contents, in order. There is nearly always just one.
-    by_id: HashMap<ChunkId, SmallVec<[Rival; 1]>>,
-    len: usize,
-}
-
-type Rival = (Chunk, Box<Copy>);
-
-fn find(rivals: &[Rival], chunk: &Chunk) -> Result<usize, usize> {
-    rivals.binary_search_by_key(&(&chunk.digest, chunk.size), |(it, _)| (&it.digest, it.size))
+    /// Each with the hash of its ID, which rival contents share. There is nearly always just one.
+    copies: HashTable<(u64, Box<Copy>)>,
+    hasher: RandomState,
 }
 
 impl Table {
     pub fn len(&self) -> usize {
-        self.len
+        self.copies.len()
     }
 
     pub fn get(&self, chunk: &Chunk) -> Option<&Copy> {
-        let rivals = self.by_id.get(&chunk.id)?;
-        Some(&rivals[find(rivals, chunk).ok()?].1)
+        Some(&self.copies.find(self.hasher.hash_one(&chunk.id), |it| it.1.chunk == *chunk)?.1)
     }
 
     pub fn get_mut(&mut self, chunk: &Chunk) -> Option<&mut Copy> {
-        let rivals = self.by_id.get_mut(&chunk.id)?;
-        find(rivals, chunk).ok().map(|at| &mut *rivals[at].1)
+        let hash = self.hasher.hash_one(&chunk.id);
+        Some(&mut self.copies.find_mut(hash, |it| it.1.chunk == *chunk)?.1)
     }
 
-    pub fn insert(&mut self, chunk: Chunk, copy: Box<Copy>) {
-        let rivals = self.by_id.entry(chunk.id.clone()).or_default();
-        match find(rivals, &chunk) {
-            Ok(at) => rivals[at].1 = copy,
-            Err(at) => {
-                rivals.insert(at, (chunk, copy));
-                self.len += 1;
-            }
-        }
+    pub fn insert(&mut self, copy: Box<Copy>) {
+        let hash = self.hasher.hash_one(&copy.chunk.id);
+        self.copies.entry(hash, |it| it.1.chunk == copy.chunk, |it| it.0).insert((hash, copy));
     }
 
     pub fn remove(&mut self, chunk: &Chunk) -> Option<Box<Copy>> {
-        let (id, mut rivals) = self.by_id.remove_entry(&chunk.id)?;
-        let copy = find(&rivals, chunk).ok().map(|at| rivals.remove(at).1);
-        self.len -= usize::from(copy.is_some());
-        if !rivals.is_empty() {
-            self.by_id.insert(id, rivals);
-        }
-        copy
+        let hash = self.hasher.hash_one(&chunk.id);
+        let ((_, copy), _) = self.copies.find_entry(hash, |it| it.1.chunk == *chunk).ok()?.remove();
+        Some(copy)
     }
 
     pub fn rivals(&self, id: &ChunkId) -> impl Iterator<Item = &Copy> + use<'_> {
-        self.by_id.get(id).into_iter().flatten().map(|(_, copy)| &**copy)
+        let alike = self.copies.iter_hash(self.hasher.hash_one(id)).map(|(_, copy)| &**copy);
+        let mut rivals: SmallVec<[_; 1]> = alike.filter(|copy| copy.chunk.id == *id).collect();
+        rivals.sort_unstable_by_key(|&copy| &copy.chunk);
+        rivals.into_iter()
     }
 
-    pub fn count(&self, is_wanted: impl Fn(&Chunk, &Copy) -> bool) -> usize {
-        self.by_id.values().flatten().filter(|(chunk, copy)| is_wanted(chunk, copy)).count()
+    fn unsorted(&self) -> impl Iterator<Item = &Copy> {
+        self.copies.iter().map(|(_, copy)| &**copy)
     }
 
-    pub fn any(&self, is_wanted: impl Fn(&Chunk, &Copy) -> bool) -> bool {
-        self.by_id.values().flatten().any(|(chunk, copy)| is_wanted(chunk, copy))
+    pub fn count(&self, is_wanted: impl Fn(&Copy) -> bool) -> usize {
+        self.unsorted().filter(|copy| is_wanted(copy)).count()
     }
 
-    pub fn chunks_where(&self, is_wanted: impl Fn(&Chunk, &Copy) -> bool) -> Vec<Chunk> {
-        let wanted = self.by_id.values().flatten().filter(|(chunk, copy)| is_wanted(chunk, copy));
-        let mut chunks = Vec::from_iter(wanted.map(|(chunk, _)| chunk.clone()));
+    pub fn any(&self, is_wanted: impl Fn(&Copy) -> bool) -> bool {
+        self.unsorted().any(is_wanted)
+    }
+
+    pub fn chunks_where(&self, is_wanted: impl Fn(&Copy) -> bool) -> Vec<Chunk> {
+        let wanted = self.unsorted().filter(|copy| is_wanted(copy));
+        let mut chunks = Vec::from_iter(wanted.map(|copy| copy.chunk.clone()));
         chunks.sort_unstable();
         chunks
     }
 
-    pub fn copies_where(&mut self, is_wanted: impl Fn(&Copy) -> bool) -> Vec<(&Chunk, &mut Copy)> {
-        let wanted = self.by_id.values_mut().flatten().filter(|(_, copy)| is_wanted(copy));
-        let mut copies = Vec::from_iter(wanted.map(|(chunk, copy)| (&*chunk, &mut **copy)));
-        copies.sort_unstable_by_key(|&(chunk, _)| chunk);
+    pub fn copies_where(&mut self, is_wanted: impl Fn(&Copy) -> bool) -> Vec<&mut Copy> {
+        let wanted = self.copies.iter_mut().map(|(_, copy)| &mut **copy).filter(|it| is_wanted(it));
+        let mut copies = Vec::from_iter(wanted);
+        copies.sort_unstable_by(|a, b| a.chunk.cmp(&b.chunk));
         copies
     }
 }
