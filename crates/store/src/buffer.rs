@@ -45,7 +45,7 @@ struct Idle {
     has_sweeper: bool,
 }
 
-/// The pool that receiving and all disks' reads share.
+/// The process's one pool, which receiving and all disks share.
 impl Default for Buffers {
     fn default() -> Buffers {
         static POOL: LazyLock<Buffers> = LazyLock::new(|| Buffers(Arc::default()));
@@ -54,12 +54,6 @@ impl Default for Buffers {
 }
 
 impl Buffers {
-    /// The pool in which all disks lay out their writes. It is apart, so that its buffers stay in the cache.
-    pub fn for_staging() -> Buffers {
-        static POOL: LazyLock<Buffers> = LazyLock::new(|| Buffers(Arc::default()));
-        POOL.clone()
-    }
-
     /// A buffer of `len` bytes, which hold whatever its last user left.
     pub fn take(&self, len: usize) -> Buffer {
         // Eight sizes to each doubling, so that chunks of similar sizes share buffers.

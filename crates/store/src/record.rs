@@ -10,6 +10,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use chunkcast_disk::{BLOCK_BYTES, is_aligned};
+use chunkcast_sys::copy_streaming;
 use chunkcast_wire::{Chunk, MAX_CHUNK_BYTES, codec};
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +20,8 @@ use crate::buffer::{Buffer, Buffers, LARGE_BYTES};
 pub(crate) const MAGIC_START: u8 = 0xcc;
 const MAGIC: [u8; 4] = [MAGIC_START, b'r', b'e', b'2'];
 const FORMAT_1_MAGIC: [u8; 4] = [MAGIC_START, b'r', b'e', b'c'];
+/// Only the drive reads what is staged, so it is copied past the cache where that is worth a fence.
+const MIN_STREAMED_BYTES: usize = 2 << 10;
 /// The most that a header takes besides the chunk's ID.
 const MAX_HEADER_OVERHEAD_BYTES: u64 = 14 + 2 + 32 + 5;
 
@@ -179,7 +182,7 @@ impl<'a> Layout<'a> {
     ) -> Self {
         let end = chunks.iter().fold(0, |end, (chunk, _)| end_after(end, chunk)) as usize;
         let borrowed: usize = chunks.iter().map(|(_, bytes)| split_borrowable(bytes).0.len()).sum();
-        // With few sizes, the buffer is likely to be the last write's, and still in the cache.
+        // With few sizes, the pool is likely to have one.
         let room = (end.next_multiple_of(BLOCK_BYTES) - borrowed).next_power_of_two();
         let mut layout = Layout::empty(start, pool.take(room));
         for (chunk, bytes) in chunks {
@@ -250,7 +253,10 @@ impl<'a> Layout<'a> {
     }
 
     fn copy(&mut self, bytes: &[u8]) {
-        self.advance(bytes.len()).copy_from_slice(bytes);
+        match self.advance(bytes.len()) {
+            target if target.len() < MIN_STREAMED_BYTES => target.copy_from_slice(bytes),
+            target => copy_streaming(target, [bytes].into_iter()),
+        }
     }
 
     fn pad_to(&mut self, end: u64) {

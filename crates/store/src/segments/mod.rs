@@ -114,7 +114,6 @@ pub(crate) struct Segments {
     config: StoreConfig,
     meter: Meter,
     buffers: Buffers,
-    staging: Buffers,
     allocator: Arc<Mutex<Allocator>>,
     readers: Mutex<VecDeque<Reader>>,
     index_bytes: AtomicU64,
@@ -148,7 +147,6 @@ impl Segments {
             config,
             meter,
             buffers: Buffers::default(),
-            staging: Buffers::for_staging(),
             readers: Mutex::default(),
             index_bytes: AtomicU64::new(0),
             refused_bytes: AtomicU64::new(0),
@@ -289,7 +287,7 @@ impl Segments {
         chunks: &[&(Chunk, Bytes)],
     ) -> io::Result<Vec<Extent>> {
         let segment = &mut grant.segment;
-        let layout = Layout::new(segment.id, segment.end, &chunks[..grant.chunks], &self.staging);
+        let layout = Layout::new(segment.id, segment.end, &chunks[..grant.chunks], &self.buffers);
         self.write_layout(segment, &layout)?;
         segment.sync_up_to(layout.end)?;
         Ok(layout.extents)

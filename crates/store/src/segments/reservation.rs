@@ -82,7 +82,7 @@ impl Segments {
     fn write_next(&self, reservation: &mut Reservation, part: &[u8]) -> io::Result<Extent> {
         let segment = reservation.take_segment();
         let (chunk, offset) = (&reservation.chunk, reservation.written_bytes);
-        let layout = Layout::of_part(segment.id, segment.end, chunk, offset, part, &self.staging);
+        let layout = Layout::of_part(segment.id, segment.end, chunk, offset, part, &self.buffers);
         if let Err(error) = self.write_layout(&segment, &layout) {
             return Err(self.abandon(segment, error));
         }
