@@ -227,6 +227,19 @@ mod tests {
     }
 
     #[test]
+    fn short_and_long_ids_sort_and_hash_as_their_text() {
+        use std::hash::BuildHasher;
+        let lengths = [1, MAX_INLINE_ID_BYTES, MAX_INLINE_ID_BYTES + 1, MAX_ID_BYTES];
+        let texts = ["a", "b"].map(|it| lengths.map(|length| it.repeat(length))).concat();
+        let ids = Vec::from_iter(texts.iter().map(|text| ChunkId::new(text).unwrap()));
+        assert!(ids.is_sorted_by(|a, b| a < b && a != b));
+        let hasher = std::hash::RandomState::new();
+        for (id, text) in ids.iter().zip(&texts) {
+            assert_eq!((id.as_str(), hasher.hash_one(id)), (&text[..], hasher.hash_one(text)));
+        }
+    }
+
+    #[test]
     fn a_chunk_matches_only_its_own_bytes() {
         let chunk = Chunk::of(ChunkId::new("run/1").unwrap(), b"frame").unwrap();
         assert!(chunk.matches(b"frame"));

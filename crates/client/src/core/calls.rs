@@ -127,3 +127,46 @@ impl Calls {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use chunkcast_wire::Chunk;
+
+    use super::*;
+    use crate::core::Put;
+
+    fn start(calls: &mut Calls, token: u64, id: &str) {
+        let put = Put::new(Chunk::of(id.parse().unwrap(), b"").unwrap(), Bytes::new());
+        calls.start(token, Task::Put(put), Time::ZERO, Time::ZERO, Time::NEVER);
+    }
+
+    #[test]
+    fn just_the_open_calls_are_found_whenever_the_first_search_is_made() {
+        let calls = &mut Calls::default();
+        let in_run = |calls: &mut Calls| {
+            calls.about_ids(&"b/".parse().unwrap(), |id| id.as_str().starts_with("b/"))
+        };
+        (1..)
+            .zip(["b/2", "b/1", "b/3", "a/1", "c/1"])
+            .for_each(|(token, id)| start(calls, token, id));
+        calls.end(3);
+        assert_eq!(in_run(calls), [2, 1]);
+        calls.end(2);
+        start(calls, 6, "b/2");
+        assert_eq!(in_run(calls), [1, 6]);
+    }
+
+    #[test]
+    fn a_call_is_due_once_for_its_news_and_once_for_each_time() {
+        let calls = &mut Calls::default();
+        (1..4).for_each(|token| start(calls, token, "a"));
+        assert_eq!(calls.take_due(Time(0)), [1, 2, 3]);
+        for token in [3, 1, 3] {
+            calls.stir(token);
+            calls.stir_at(Time(9), 2);
+        }
+        assert_eq!((calls.take_due(Time(8)), calls.next_due_at()), (vec![1, 3], Time(9)));
+        assert_eq!((calls.take_due(Time(9)), calls.next_due_at()), (vec![2], Time::NEVER));
+    }
+}
