@@ -4,6 +4,9 @@
 //! the encoded [`Chunk`]. The checksum also covers the record's position, so a segment stored *as* a
 //! chunk fools no scan. The generation tells a record from what its file held before.
 //!
+//! A large record's header has a block to itself, whose end holds the chunk's [`Subtrees`]. They are
+//! checked against the digest when they are used, and older records have zeros there.
+//!
 //! In format 1 files were never reused, and a header had another magic and no generation.
 
 use std::ops::Range;
@@ -11,7 +14,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use chunkcast_disk::{BLOCK_BYTES, is_aligned};
 use chunkcast_sys::copy_streaming;
-use chunkcast_wire::{Chunk, MAX_CHUNK_BYTES, codec};
+use chunkcast_wire::{Chunk, Digest, MAX_CHUNK_BYTES, MAX_ID_BYTES, Subtrees, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::BLOCK;
@@ -24,6 +27,28 @@ const FORMAT_1_MAGIC: [u8; 4] = [MAGIC_START, b'r', b'e', b'c'];
 const MIN_STREAMED_BYTES: usize = 2 << 10;
 /// The most that a header takes besides the chunk's ID.
 const MAX_HEADER_OVERHEAD_BYTES: u64 = 14 + 2 + 32 + 5;
+/// Where the subtrees start in a large record.
+pub(crate) const SUBTREES_OFFSET: usize = BLOCK_BYTES - Subtrees::MAX_BYTES;
+const _: () = assert!(MAX_HEADER_OVERHEAD_BYTES as usize + MAX_ID_BYTES <= SUBTREES_OFFSET);
+
+/// What a record is made of. Only a large one has subtrees, once it has been through [`hash`].
+pub(crate) type Content = (Chunk, Bytes, Subtrees);
+
+/// Fills in the subtrees, and says for each whether its bytes are exactly its chunk.
+pub(crate) fn hash(contents: &mut [Content]) -> Vec<bool> {
+    let small = contents.iter().map(|it| &it.1[..]).filter(|bytes| bytes.len() < LARGE_BYTES);
+    let mut small = Digest::of_each(&Vec::from_iter(small)).into_iter();
+    let is_sound = |(chunk, bytes, subtrees): &mut Content| {
+        let digest = if bytes.len() < LARGE_BYTES {
+            small.next()
+        } else {
+            *subtrees = Subtrees::of(bytes);
+            subtrees.digest()
+        };
+        (bytes.len(), digest) == (chunk.size as usize, Some(chunk.digest))
+    };
+    contents.iter_mut().map(is_sound).collect()
+}
 
 /// One filling of a segment file. It is encoded as one number, which in format 1 was the file's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -174,28 +199,20 @@ fn split_borrowable(bytes: &[u8]) -> (&[u8], &[u8]) {
 
 impl<'a> Layout<'a> {
     /// `start` is on a block boundary.
-    pub fn new(
-        segment: SegmentId,
-        start: u64,
-        chunks: &[&'a (Chunk, Bytes)],
-        pool: &Buffers,
-    ) -> Self {
-        let end = chunks.iter().fold(0, |end, (chunk, _)| end_after(end, chunk)) as usize;
-        let borrowed: usize = chunks.iter().map(|(_, bytes)| split_borrowable(bytes).0.len()).sum();
+    pub fn new(segment: SegmentId, start: u64, chunks: &[&'a Content], pool: &Buffers) -> Self {
+        let end = chunks.iter().fold(0, |end, (chunk, ..)| end_after(end, chunk)) as usize;
+        let borrowed: usize =
+            chunks.iter().map(|(_, bytes, _)| split_borrowable(bytes).0.len()).sum();
         // With few sizes, the pool is likely to have one.
         let room = (end.next_multiple_of(BLOCK_BYTES) - borrowed).next_power_of_two();
         let mut layout = Layout::empty(start, pool.take(room));
-        for (chunk, bytes) in chunks {
+        for (chunk, bytes, subtrees) in chunks {
             if bytes.len() >= LARGE_BYTES {
                 layout.pad_to(layout.end.next_multiple_of(BLOCK));
             }
-            let header = encode_header(segment, layout.end, chunk);
-            let extent = Extent::new(segment, layout.end, header.len(), chunk.size);
-            layout.copy(&header);
-            layout.pad_to(extent.payload().start);
+            let extent = layout.add_header(segment, chunk, subtrees);
             layout.add_payload(bytes);
             layout.pad_to(extent.end());
-            layout.extents.push(extent);
         }
         layout.pad_to(layout.end.next_multiple_of(BLOCK));
         layout
@@ -212,17 +229,27 @@ impl<'a> Layout<'a> {
         pool: &Buffers,
     ) -> Self {
         assert!(chunk.size as usize >= LARGE_BYTES && offset.is_multiple_of(BLOCK_BYTES));
-        let extent = Extent::new(segment, start, BLOCK_BYTES, chunk.size);
-        let part_start = extent.payload().start + offset as u64;
+        let part_start = start + BLOCK + offset as u64;
         let staged = pool.take(2 * BLOCK_BYTES + split_borrowable(part).1.len());
         let mut layout = Layout::empty(if offset == 0 { start } else { part_start }, staged);
         if offset == 0 {
-            layout.copy(&encode_header(segment, start, chunk));
-            layout.pad_to(part_start);
+            layout.add_header(segment, chunk, &Subtrees::default());
         }
         layout.add_payload(part);
         layout.pad_to(layout.end.next_multiple_of(BLOCK));
-        layout.extents.push(extent);
+        layout
+    }
+
+    /// Such a record's header again, once its subtrees are known.
+    pub fn of_header(
+        segment: SegmentId,
+        start: u64,
+        chunk: &Chunk,
+        subtrees: &Subtrees,
+        pool: &Buffers,
+    ) -> Self {
+        let mut layout = Layout::empty(start, pool.take(BLOCK_BYTES));
+        layout.add_header(segment, chunk, subtrees);
         layout
     }
 
@@ -235,6 +262,19 @@ impl<'a> Layout<'a> {
             staged_bytes: 0,
             borrowed: Vec::new(),
         }
+    }
+
+    fn add_header(&mut self, segment: SegmentId, chunk: &Chunk, subtrees: &Subtrees) -> Extent {
+        let header = encode_header(segment, self.end, chunk);
+        let extent = Extent::new(segment, self.end, header.len(), chunk.size);
+        self.copy(&header);
+        if chunk.size as usize >= LARGE_BYTES {
+            self.pad_to(extent.start + SUBTREES_OFFSET as u64);
+            self.copy(subtrees.as_bytes());
+        }
+        self.pad_to(extent.payload().start);
+        self.extents.push(extent);
+        extent
     }
 
     fn add_payload(&mut self, bytes: &'a [u8]) {
@@ -287,7 +327,7 @@ mod tests {
             let mut assembly = crate::assembler()(size);
             assembly.put(0, &vec![9; size]);
             let bytes = assembly.finish();
-            (Chunk::of(ChunkId::new("run/1").unwrap(), &bytes).unwrap(), bytes)
+            (Chunk::of(ChunkId::new("run/1").unwrap(), &bytes).unwrap(), bytes, Subtrees::default())
         });
         let layout =
             Layout::new(SegmentId::first_in(3), 0, &chunks.each_ref(), &Buffers::default());
@@ -295,7 +335,7 @@ mod tests {
         assert!(layout.parts().into_iter().all(is_aligned));
 
         let file = layout.parts().concat();
-        for ((chunk, bytes), extent) in chunks.iter().zip(&layout.extents) {
+        for ((chunk, bytes, _), extent) in chunks.iter().zip(&layout.extents) {
             let record = &file[extent.start as usize..];
             assert_eq!(decode_header(3, extent.start, record), Some((chunk.clone(), *extent)));
             assert_eq!(decode_header(3, extent.start + BLOCK, record), None);

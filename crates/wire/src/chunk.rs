@@ -160,24 +160,6 @@ impl Digest {
     }
 }
 
-/// Computes a [`Digest`] from bytes that come in parts.
-#[derive(Default)]
-pub struct DigestHasher(blake3::Hasher);
-
-impl DigestHasher {
-    pub fn update(&mut self, part: &[u8]) {
-        self.0.update(part);
-    }
-
-    pub fn hashed_bytes(&self) -> usize {
-        self.0.count() as usize
-    }
-
-    pub fn finish(&self) -> Digest {
-        Digest(self.0.finalize().into())
-    }
-}
-
 impl fmt::Display for Digest {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         blake3::Hash::from(self.0).fmt(f)

@@ -21,7 +21,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use chunkcast_disk::{Access, Aligned, Disk, File};
-use chunkcast_wire::Chunk;
+use chunkcast_wire::{Chunk, Subtrees};
 
 pub(crate) use self::allocator::FileState;
 use self::allocator::{Allocator, Grant, OpenSegment};
@@ -30,7 +30,10 @@ use self::budget::Taken;
 pub(crate) use self::reservation::Reservation;
 pub(crate) use self::scan::{Scanned, scan};
 use crate::buffer::{Buffer, Buffers, LARGE_BYTES};
-use crate::record::{Extent, Layout, SegmentId, decode_header, directory_of, shared_directory};
+use crate::record::{
+    Content, Extent, Layout, SUBTREES_OFFSET, SegmentId, decode_header, directory_of,
+    shared_directory,
+};
 use crate::{BLOCK, Meter, StoreConfig, lock};
 
 /// Each directory in a batch costs a sync of its own. Small chunks of more directories than this
@@ -195,13 +198,13 @@ impl Segments {
     }
 
     /// Writes and syncs `chunks`, each directory's together.
-    pub fn append(&self, chunks: &[&(Chunk, Bytes)], writer: Writer) -> Appended {
+    pub fn append(&self, chunks: &[&Content], writer: Writer) -> Appended {
         let mut places = vec![None; chunks.len()];
         let written = streams(chunks).into_iter().try_for_each(|(directory, members)| {
             let stream = Vec::from_iter(members.iter().map(|&member| chunks[member]));
             let mut done = 0;
             while done < stream.len() {
-                let left = Vec::from_iter(stream[done..].iter().map(|(chunk, _)| chunk));
+                let left = Vec::from_iter(stream[done..].iter().map(|(chunk, ..)| chunk));
                 let Some(grant) = self.grant(directory, &left, writer, 0)? else {
                     self.refused_bytes.fetch_max(stream[done].0.size.into(), Relaxed);
                     self.wanted_bytes.fetch_max(stream[done].0.size.into(), Relaxed);
@@ -246,11 +249,7 @@ impl Segments {
         Ok(allocator.grant(directory, writer, chunks, &budget, allowance as u64))
     }
 
-    fn write(
-        &self,
-        mut grant: Grant,
-        chunks: &[&(Chunk, Bytes)],
-    ) -> io::Result<Vec<(Extent, Pin)>> {
+    fn write(&self, mut grant: Grant, chunks: &[&Content]) -> io::Result<Vec<(Extent, Pin)>> {
         if let Err(error) = self.prepare(&mut grant) {
             return Err(self.abandon_unprepared(grant, error));
         }
@@ -281,11 +280,7 @@ impl Segments {
         error
     }
 
-    fn write_granted(
-        &self,
-        grant: &mut Grant,
-        chunks: &[&(Chunk, Bytes)],
-    ) -> io::Result<Vec<Extent>> {
+    fn write_granted(&self, grant: &mut Grant, chunks: &[&Content]) -> io::Result<Vec<Extent>> {
         let segment = &mut grant.segment;
         let layout = Layout::new(segment.id, segment.end, &chunks[..grant.chunks], &self.buffers);
         self.write_layout(segment, &layout)?;
@@ -382,6 +377,13 @@ impl Segments {
 
     pub fn read(&self, extent: Extent) -> io::Result<Bytes> {
         read(&*self.reader(extent.segment.file)?, extent, &self.buffers)
+    }
+
+    /// Those of a large record, unchecked.
+    pub fn read_subtrees(&self, extent: Extent) -> io::Result<Subtrees> {
+        let mut block = self.buffers.take(BLOCK as usize);
+        self.reader(extent.segment.file)?.read_at(extent.start, &mut block)?;
+        Ok(Subtrees::decode(extent.size as usize, &block[SUBTREES_OFFSET..]))
     }
 
     /// Unchecked bytes of a large record's payload, from the start of a block on. A spare block
@@ -504,9 +506,9 @@ impl Segments {
 
 /// Splits a batch into the parts that are written together: each with its directory, and the places
 /// of its chunks in the batch.
-fn streams<'a>(chunks: &[&'a (Chunk, Bytes)]) -> Vec<(&'a str, Vec<usize>)> {
+fn streams<'a>(chunks: &[&'a Content]) -> Vec<(&'a str, Vec<usize>)> {
     let mut directories: BTreeMap<&str, Vec<usize>> = BTreeMap::new();
-    for (place, (chunk, _)) in chunks.iter().enumerate() {
+    for (place, (chunk, ..)) in chunks.iter().enumerate() {
         directories.entry(directory_of(chunk)).or_default().push(place);
     }
     let is_small = |(_, members): &(&str, Vec<usize>)| {

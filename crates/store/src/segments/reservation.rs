@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::{Arc, Mutex};
 
-use chunkcast_wire::Chunk;
+use chunkcast_wire::{Chunk, Subtrees};
 
 use super::allocator::{Allocator, OpenSegment};
 use super::{Pin, Segments, Writer};
@@ -66,12 +66,21 @@ impl Segments {
         Ok(reservation)
     }
 
-    /// Writes the chunk's last bytes and syncs the record.
-    pub fn complete(&self, mut reservation: Reservation, rest: &[u8]) -> io::Result<(Extent, Pin)> {
-        let extent = self.write_next(&mut reservation, rest)?;
-        assert_eq!(reservation.written_bytes, extent.size as usize);
+    /// Writes the chunk's last bytes and its subtrees, and syncs the record.
+    pub fn complete(
+        &self,
+        mut reservation: Reservation,
+        rest: &[u8],
+        subtrees: &Subtrees,
+    ) -> io::Result<(Extent, Pin)> {
+        self.write_next(&mut reservation, rest)?;
         let mut segment = reservation.take_segment();
-        if let Err(error) = segment.sync_up_to(extent.end()) {
+        let header =
+            Layout::of_header(segment.id, segment.end, &reservation.chunk, subtrees, &self.buffers);
+        let extent = header.extents[0];
+        assert_eq!(reservation.written_bytes, extent.size as usize);
+        let written = self.write_layout(&segment, &header);
+        if let Err(error) = written.and_then(|()| segment.sync_up_to(extent.end())) {
             return Err(self.abandon(segment, error));
         }
         let pin = segment.pin.clone();
@@ -79,7 +88,7 @@ impl Segments {
         Ok((extent, pin))
     }
 
-    fn write_next(&self, reservation: &mut Reservation, part: &[u8]) -> io::Result<Extent> {
+    fn write_next(&self, reservation: &mut Reservation, part: &[u8]) -> io::Result<()> {
         let segment = reservation.take_segment();
         let (chunk, offset) = (&reservation.chunk, reservation.written_bytes);
         let layout = Layout::of_part(segment.id, segment.end, chunk, offset, part, &self.buffers);
@@ -88,6 +97,6 @@ impl Segments {
         }
         reservation.segment = Some(segment);
         reservation.written_bytes += part.len();
-        Ok(layout.extents[0])
+        Ok(())
     }
 }

@@ -12,7 +12,7 @@ use chunkcast_wire::Space;
 
 use super::{Change, Progress, Store};
 use crate::index::Occupancy;
-use crate::record::SegmentId;
+use crate::record::{self, SegmentId};
 use crate::segments::{Budget, FileState, Writer, file_name};
 use crate::{Failure, lock};
 
@@ -216,16 +216,19 @@ impl Store {
             Ok(payloads) => payloads,
             Err(error) => return unreadable(error),
         };
-        let records = chunks.into_iter().zip(payloads).zip(extents);
+        let unhashed = |(chunk, bytes)| (chunk, bytes, Default::default());
+        let mut contents = Vec::from_iter(chunks.into_iter().zip(payloads).map(unhashed));
+        let records =
+            record::hash(&mut contents).into_iter().zip(contents.into_iter().zip(extents));
         let (survivors, sources): (Vec<_>, Vec<_>) =
-            records.filter(|((chunk, bytes), _)| chunk.matches(bytes)).unzip();
+            records.filter_map(|(is_sound, record)| is_sound.then_some(record)).unzip();
 
         let appended = self.segments.append(&Vec::from_iter(&survivors), Writer::Compaction);
         let failure = appended.error.map_or(Failure::Full, |error| self.fail_unless_full(error));
         let all_written = appended.places.iter().all(Option::is_some);
         written.extend(appended.places.iter().flatten().map(|(extent, _)| extent.segment));
         let moves = survivors.into_iter().zip(sources).zip(appended.places);
-        let moves = moves.filter_map(|(((chunk, _), from), place)| {
+        let moves = moves.filter_map(|(((chunk, ..), from), place)| {
             place.map(|(to, pin)| Change::Moved { chunk, from, to, _pin: pin })
         });
         self.commit_all(moves.collect())?;

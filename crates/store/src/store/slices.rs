@@ -45,7 +45,8 @@ impl Store {
     }
 
     fn slice_by_subtrees(&self, digest: Digest, extent: Extent, slice: Slice) -> Option<Bytes> {
-        let subtrees = self.made_subtrees.0.get(&digest)?;
+        let stored = || self.segments.read_subtrees(extent).ok().map(Arc::new);
+        let subtrees = self.made_subtrees.0.get(&digest).or_else(stored)?;
         let around = slice.whole_subtrees();
         let mut buffer = self.segments.read_part(extent, around.clone()).ok()?;
         let proof = slice.prove(digest, &subtrees, &buffer)?;

@@ -9,7 +9,7 @@ use crate::*;
 const SEGMENT: &str = "segment-0000000000";
 const SIZE: usize = 4_000_000;
 /// A subtree of a chunk of that size, and a header.
-const SHORT_READ_BYTES: u64 = (64 + 4) << 10;
+pub const SHORT_READ_BYTES: u64 = (64 + 4) << 10;
 
 impl Frame {
     /// Checks the bytes and their proof.
@@ -52,6 +52,23 @@ fn any_range_of_a_copy_of_any_size_comes_with_its_proof() {
 }
 
 #[test]
+fn the_first_range_of_a_copy_reads_one_subtree() {
+    let (disk, store, frame) = stored(SIZE);
+    assert!(frame.cost_of_a_range(&disk, &store) <= SHORT_READ_BYTES);
+}
+
+#[test]
+fn compaction_keeps_the_subtrees() {
+    let (disk, config) = (SimDisk::new(0), StoreConfig { segment_bytes: 4 << 20, ..config() });
+    let (store, _) = Store::open(disk.shared(), config).unwrap();
+    let frames = Vec::from_iter((0..20).map(|n| Frame::new(n, 300_000)));
+    frames.iter().for_each(|frame| drop(one(&store, frame.keep()).unwrap()));
+    frames[1..].iter().for_each(|frame| drop(one(&store, frame.free()).unwrap()));
+    disk.flip_bit(SEGMENT, 4096, 0);
+    assert!(frames[0].cost_of_a_range(&disk, &store) <= SHORT_READ_BYTES);
+}
+
+#[test]
 fn a_copy_with_no_sound_subtrees_is_read_whole_only_once() {
     let (disk, store, frame) = stored(SIZE);
     assert!(disk.flip_bit(SEGMENT, 1000, 0));
@@ -62,7 +79,6 @@ fn a_copy_with_no_sound_subtrees_is_read_whole_only_once() {
 #[test]
 fn damage_fails_the_ranges_near_it_and_no_others() {
     let (disk, store, frame) = stored(SIZE);
-    frame.read_range(&store, 2_000_000..2_004_000).unwrap();
     assert!(disk.flip_bit(SEGMENT, 4096 + 2_001_000, 0));
     assert_eq!(frame.read_range(&store, 2_000_000..2_004_000), Err(Failure::Damaged));
     assert_eq!(frame.read_range(&store, 0..4000), Ok(()));

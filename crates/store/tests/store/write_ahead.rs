@@ -312,3 +312,12 @@ fn workers_may_run_the_jobs_of_one_chunk_at_once() {
     let copies = audit(&RealDisk::open(&folder).unwrap()).unwrap().copies;
     assert!(copies.len() == 40 && copies.iter().all(|copy| copy.sound));
 }
+
+#[test]
+fn a_record_that_was_written_ahead_has_its_subtrees() {
+    let (disk, frame) = (SimDisk::new(0), Frame::new(1, SIZE));
+    let (store, mut arrival) = (admitted(&disk, roomy_config()).unwrap(), Arrival::of(&frame));
+    arrival.write_all_parts(&store);
+    one(&store, arrival.keep()).unwrap();
+    assert!(frame.cost_of_a_range(&disk, &store) <= crate::slices::SHORT_READ_BYTES);
+}
