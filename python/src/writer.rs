@@ -7,10 +7,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
 
-use chunkcast_client::{Bytes, ChunkId, Client, Error};
+use chunkcast_client::{ChunkId, Error};
 use chunkcast_files::Files;
-use chunkcast_wire::Backoff;
-use chunkcast_wire::timeouts::CALL_RETRY;
 use pyo3::exceptions::PyBaseException;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
@@ -151,21 +149,6 @@ impl Shared {
     }
 }
 
-/// One `put` gives up early when the majority is lost. A detector's buffer is there to ride that out.
-async fn write(client: Client, id: ChunkId, bytes: Bytes, deadline: Instant) -> Result<(), Error> {
-    let left = || deadline.saturating_duration_since(Instant::now());
-    let mut backoff = Backoff::new(CALL_RETRY);
-    loop {
-        let pause = backoff.next_pause(&mut rand::rng());
-        match Files::new(client.with_timeout(left())).put(id.clone(), bytes.clone()).await {
-            Err(error) if error.is_transient() && left() > 2 * pause => {
-                tokio::time::sleep(pause).await;
-            }
-            outcome => return outcome.map(drop),
-        }
-    }
-}
-
 impl Writer {
     pub fn new(link: Link, capacity: usize, timeout: Duration) -> Writer {
         Writer { link, shared: Arc::default(), capacity, timeout }
@@ -195,9 +178,12 @@ impl Writer {
             return Ok(false);
         }
         let deadline = Instant::now() + self.timeout;
-        let writing = write(threads.client.clone(), id.clone(), borrow(data.clone()), deadline);
+        let (files, name, bytes) =
+            (Files::new(threads.client.clone()), id.clone(), borrow(data.clone()));
         let (shared, number) = (self.shared.clone(), buffer.taken);
-        let task = threads.runtime.spawn(async move { shared.settle(number, writing.await) });
+        let task = threads.runtime.spawn(async move {
+            shared.settle(number, files.put_until(name, bytes, deadline).await.map(drop))
+        });
         let put_by = thread::current().id();
         let frame = Frame { id: id.clone(), data: data.clone().unbind(), size, put_by };
         buffer.caller();

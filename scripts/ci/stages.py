@@ -62,11 +62,12 @@ STAGES = [
     ),
     # These share the lock of target/debug, so they go in the order in which others wait for them.
     Stage("wheel", "scripts/test-python --step wheel", needs=("venv",), behind=("build",)),
+    Stage("c-build", "scripts/test-c --build", behind=("build", "wheel")),
     Stage(
         "clippy",
         "cargo clippy --workspace --all-targets --locked -- -D warnings",
         Load.BACKGROUND,
-        behind=("build", "wheel"),
+        behind=("build", "wheel", "c-build"),
     ),
     Stage("product", "scripts/ci/check-product", Load.BACKGROUND, behind=("clippy",)),
     Stage(
@@ -90,6 +91,13 @@ STAGES = [
         'CHUNKCAST_BIN="$TARGET/debug/chunkcast" scripts/test-python --step tests',
         Load.CLUSTERS,
         needs=("build", "wheel"),
+    ),
+    Stage(
+        "c",
+        "scripts/test-c --built",
+        Load.CLUSTERS,
+        needs=("c-build",),
+        obstacle=needs_program("cmake") or needs_program("pkg-config"),
     ),
     Stage(
         "repro",

@@ -1,5 +1,8 @@
 use bytes::Bytes;
+use chunkcast_net::NetError;
 use chunkcast_wire::{BadChunk, Wait};
+
+use crate::ConnectError;
 
 /// Why a call failed.
 ///
@@ -60,19 +63,67 @@ pub enum Error {
     Stopped,
 }
 
+/// What a program can act on. The numbers are the command's exit codes, and the C library's statuses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ErrorKind {
+    Other = 1,
+    BadInput = 2,
+    NotFound = 3,
+    Unavailable = 4,
+    NoMajority = 5,
+    Busy = 6,
+    Conflict = 7,
+    Retired = 8,
+    Denied = 9,
+}
+
+impl ErrorKind {
+    pub const TRANSIENT: [ErrorKind; 3] =
+        [ErrorKind::Unavailable, ErrorKind::NoMajority, ErrorKind::Busy];
+
+    pub fn of_network(error: &NetError) -> ErrorKind {
+        match error {
+            NetError::NoRoute { .. } => ErrorKind::Unavailable,
+            NetError::Io(_) => ErrorKind::Other,
+            _ => ErrorKind::BadInput,
+        }
+    }
+}
+
 impl Error {
+    pub fn kind(&self) -> ErrorKind {
+        match self {
+            Error::BadChunk(_) | Error::UnknownServer | Error::CursorInFuture { .. } => {
+                ErrorKind::BadInput
+            }
+            Error::NotFound => ErrorKind::NotFound,
+            Error::Unavailable | Error::Waiting(_) => ErrorKind::Unavailable,
+            Error::NoMajority | Error::AwaitingVoters | Error::RecoveryInMinority => {
+                ErrorKind::NoMajority
+            }
+            Error::Busy | Error::NoSpace => ErrorKind::Busy,
+            Error::Conflict => ErrorKind::Conflict,
+            Error::Denied => ErrorKind::Denied,
+            Error::Retired => ErrorKind::Retired,
+            Error::Stopped => ErrorKind::Other,
+        }
+    }
+
     /// Whether the same call may succeed later.
     pub fn is_transient(&self) -> bool {
-        matches!(
-            self,
-            Error::Unavailable
-                | Error::NoMajority
-                | Error::Waiting(_)
-                | Error::AwaitingVoters
-                | Error::RecoveryInMinority
-                | Error::Busy
-                | Error::NoSpace
-        )
+        ErrorKind::TRANSIENT.contains(&self.kind())
+    }
+}
+
+impl ConnectError {
+    pub fn kind(&self) -> ErrorKind {
+        match self {
+            ConnectError::Key(_) | ConnectError::Network(NetError::WrongCluster { .. }) => {
+                ErrorKind::Denied
+            }
+            ConnectError::Network(error) => ErrorKind::of_network(error),
+            ConnectError::Thread(_) => ErrorKind::Other,
+        }
     }
 }
 

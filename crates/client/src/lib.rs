@@ -40,6 +40,6 @@ pub use chunkcast_wire::{
 
 pub use self::client::{Client, ConnectError, Options, Page, default_key};
 pub use self::core::Located;
-pub use self::error::{Error, PutError};
+pub use self::error::{Error, ErrorKind, PutError};
 pub use self::follower::Follower;
 pub use self::hashed::Hashed;

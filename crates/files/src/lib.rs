@@ -23,6 +23,7 @@
 //! # Ok(()) }
 //! ```
 
+mod follower;
 mod format;
 mod listing;
 mod pins;
@@ -34,10 +35,11 @@ use std::collections::BTreeSet;
 use std::time::Instant;
 
 use chunkcast_client::{Bytes, ChunkId, Client, Error, Hashed, Located, Placement, Record};
-use chunkcast_wire::{BadChunk, Chunk, Digest, MAX_CHUNK_BYTES};
+use chunkcast_wire::{Backoff, BadChunk, Chunk, Digest, MAX_CHUNK_BYTES, timeouts};
 
 pub use chunkcast_wire::INTERNAL_PREFIX;
 
+pub use self::follower::Follower;
 use self::format::{MANIFEST_BYTES, Manifest, Naming};
 pub use self::format::{PART_BYTES, Part, internal_id, is_internal};
 pub use self::listing::{Entry, Page, is_undecided};
@@ -149,6 +151,28 @@ impl Files {
                 self.settle_conflict(&file, digest).await
             }
             outcome => outcome.map_err(|failed| failed.error),
+        }
+    }
+
+    /// One `put` gives up early when the majority is lost. This rides that out, as a detector's buffer
+    /// is there to do.
+    pub async fn put_until(
+        &self,
+        id: ChunkId,
+        bytes: Bytes,
+        deadline: Instant,
+    ) -> Result<Placement, Error> {
+        let left = || deadline.saturating_duration_since(Instant::now());
+        let mut backoff = Backoff::new(timeouts::CALL_RETRY);
+        loop {
+            let pause = backoff.next_pause(&mut rand::rng());
+            match Files::new(self.client.with_timeout(left())).put(id.clone(), bytes.clone()).await
+            {
+                Err(error) if error.is_transient() && left() > 2 * pause => {
+                    tokio::time::sleep(pause).await;
+                }
+                outcome => return outcome,
+            }
         }
     }
 

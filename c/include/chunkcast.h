@@ -1,0 +1,149 @@
+/* The C interface of chunkcast. chunkcast.hpp wraps it for C++.
+ *
+ * Threads may share a client. Strings are UTF-8, end with a zero byte, and are copied. A function
+ * writes its results only if it returns CHUNKCAST_OK. The library installs no signal handler, and its
+ * threads block signals. After fork, the child gets CHUNKCAST_BAD_INPUT from its parent's handles.
+ */
+#ifndef CHUNKCAST_H
+#define CHUNKCAST_H
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+/* The numbers from 0 up are the exit codes of the `chunkcast` command. Releases may add more. */
+typedef int32_t chunkcast_status;
+enum {
+    CHUNKCAST_NOTHING_NEW = -1, /* only from a follower */
+    CHUNKCAST_OK = 0,
+    CHUNKCAST_OTHER = 1,
+    CHUNKCAST_BAD_INPUT = 2,
+    CHUNKCAST_NOT_FOUND = 3,
+    CHUNKCAST_UNAVAILABLE = 4,
+    CHUNKCAST_NO_MAJORITY = 5,
+    CHUNKCAST_BUSY = 6,
+    CHUNKCAST_CONFLICT = 7,
+    CHUNKCAST_RETIRED = 8,
+    CHUNKCAST_DENIED = 9
+};
+
+/* Whether the call may succeed later. A write that ends so may still take effect. Writing the same
+ * bytes under the same ID settles it. */
+bool chunkcast_is_transient(chunkcast_status status);
+
+/* Why this thread's last failed call failed. It is valid until the thread's next call. */
+const char *chunkcast_last_error(void);
+
+const char *chunkcast_version(void);
+
+/* Connecting */
+
+typedef struct chunkcast_client chunkcast_client;
+
+/* Zero it first. A field that is zero takes its default. */
+typedef struct chunkcast_options {
+    const char *cluster;      /* the cluster file; $CHUNKCAST_CLUSTER */
+    const char *key;          /* $CHUNKCAST_KEY, or the admin's, writer's or reader's of the cluster */
+    const char *host;         /* a place in a local cluster, such as "writer:0"; $CHUNKCAST_HOST */
+    uint32_t timeout_ms;      /* how long each call keeps trying; 10,000 */
+    uint32_t rate_limit_mbit; /* a bound on all that is sent, repairs included; none */
+    uint32_t hash_threads;    /* at most 256; one for each core, up to 8 */
+    uint32_t fanout;          /* 1 sends three unicast copies, where multicast does not arrive */
+    uint64_t reserved[8];
+} chunkcast_options;
+
+/* `options` may be NULL. It does not wait for the cluster: the calls do. */
+chunkcast_status chunkcast_connect(const chunkcast_options *options, chunkcast_client **client);
+
+/* Waits for every callback, and frees the client. Writes that callbacks start meanwhile are refused.
+ * No other thread may be using the client. NULL is allowed. */
+chunkcast_status chunkcast_close(chunkcast_client *client);
+
+/* Writing */
+
+/* CHUNKCAST_OK means that the bytes are verified and fsynced on three servers. They may have any size,
+ * and are not copied up to 64 MiB. Writing them again is harmless; others get CHUNKCAST_CONFLICT. */
+chunkcast_status chunkcast_put(chunkcast_client *client, const char *id, const void *data, size_t size);
+
+/* Tells how a write has ended. `error` is "" for CHUNKCAST_OK, and valid until the callback returns.
+ *
+ * A client's callbacks run one at a time, in any order, on a thread of its own. They may call any
+ * function but chunkcast_wait and chunkcast_close, and must not throw or longjmp. */
+typedef void (*chunkcast_callback)(void *context, chunkcast_status status, const char *error);
+
+#define CHUNKCAST_MAX_OPEN_WRITES 1048576
+
+/* Starts a chunkcast_put and returns at once.
+ *
+ * After CHUNKCAST_OK, `callback` is called exactly once, perhaps before this returns. Until then the
+ * library reads `data`, which must stay in place and unchanged. From then on it never touches it.
+ * After any other status it has not taken `data`, and calls nothing. That is CHUNKCAST_BUSY while
+ * CHUNKCAST_MAX_OPEN_WRITES callbacks are owed. */
+chunkcast_status chunkcast_put_async(chunkcast_client *client, const char *id, const void *data,
+                                     size_t size, chunkcast_callback callback, void *context);
+
+/* Waits until the callbacks of all writes started so far have returned. Only they tell of failures. */
+chunkcast_status chunkcast_wait(chunkcast_client *client);
+
+/* Reading. Every byte is verified. */
+
+typedef struct chunkcast_bytes {
+    const uint8_t *data;
+    size_t size;
+    void *owner; /* the library's */
+} chunkcast_bytes;
+
+/* The bytes are valid until chunkcast_bytes_free, even if the client is closed. They have no
+ * particular alignment. */
+chunkcast_status chunkcast_get(chunkcast_client *client, const char *id, chunkcast_bytes *bytes);
+
+/* Zeroes `bytes`. It does nothing for NULL, or if they are zero already. */
+void chunkcast_bytes_free(chunkcast_bytes *bytes);
+
+/* Like pread: fetches `length` bytes from `offset` on, or as many as there are, and sets `size` to
+ * their number. A read that fails may have filled a part of `buffer`. */
+chunkcast_status chunkcast_get_range(chunkcast_client *client, const char *id, uint64_t offset,
+                                     void *buffer, size_t length, size_t *size);
+
+typedef struct chunkcast_info {
+    uint64_t size;
+    uint8_t digest[32]; /* BLAKE3 */
+} chunkcast_info;
+
+chunkcast_status chunkcast_stat(chunkcast_client *client, const char *id, chunkcast_info *info);
+
+/* Following */
+
+/* Gives each ID under a prefix once, in the order of commit. It is for one thread at a time, and may
+ * outlive its client. */
+typedef struct chunkcast_follower chunkcast_follower;
+
+typedef struct chunkcast_commit {
+    uint64_t cursor; /* where another follower would go on from. It never expires */
+    bool may_repeat; /* `recover` has lost the cursor's exact place, so earlier IDs may come again */
+    char id[257];
+} chunkcast_commit;
+
+#define CHUNKCAST_OLDEST UINT64_C(0xfffffffffffffffe)
+#define CHUNKCAST_NEWEST UINT64_C(0xffffffffffffffff)
+
+/* `from` is CHUNKCAST_OLDEST, CHUNKCAST_NEWEST for what commits after this call, or a cursor. */
+chunkcast_status chunkcast_follow(chunkcast_client *client, const char *prefix, uint64_t from,
+                                  chunkcast_follower **follower);
+
+/* CHUNKCAST_NOTHING_NEW if the cluster has no further commit after `timeout_ms`. A negative timeout
+ * waits for ever, through elections and cuts. It may be called again after any status. */
+chunkcast_status chunkcast_follower_next(chunkcast_follower *follower, int32_t timeout_ms,
+                                         chunkcast_commit *commit);
+
+/* NULL is allowed. */
+void chunkcast_follower_free(chunkcast_follower *follower);
+
+#ifdef __cplusplus
+}
+#endif
+#endif

@@ -1,0 +1,141 @@
+// chunkcast.h for C++11: handles that free themselves, exceptions, and any callable as a callback.
+// That header says what each call promises.
+#ifndef CHUNKCAST_HPP
+#define CHUNKCAST_HPP
+
+#include <memory>
+#include <stdexcept>
+#include <string>
+#include <utility>
+
+#include "chunkcast.h"
+
+namespace chunkcast {
+
+class Error : public std::runtime_error {
+public:
+    Error(chunkcast_status status, const char *words) : std::runtime_error(words), status_(status) {}
+    chunkcast_status status() const noexcept { return status_; }
+    bool is_transient() const noexcept { return chunkcast_is_transient(status_); }
+
+private:
+    chunkcast_status status_;
+};
+
+namespace detail {
+
+inline void check(chunkcast_status status) {
+    if (status != CHUNKCAST_OK) throw Error(status, chunkcast_last_error());
+}
+
+struct Free {
+    void operator()(chunkcast_client *client) const noexcept { chunkcast_close(client); }
+    void operator()(chunkcast_follower *follower) const noexcept { chunkcast_follower_free(follower); }
+};
+
+template <typename Callback>
+void call_once(void *context, chunkcast_status status, const char *error) noexcept {
+    std::unique_ptr<Callback> callback(static_cast<Callback *>(context));
+    (*callback)(status, error);
+}
+
+} // namespace detail
+
+struct Options : chunkcast_options {
+    Options() noexcept : chunkcast_options() {}
+};
+
+class Bytes {
+public:
+    Bytes() noexcept : bytes_() {}
+    Bytes(Bytes &&other) noexcept : Bytes() { std::swap(bytes_, other.bytes_); }
+    Bytes &operator=(Bytes other) noexcept {
+        std::swap(bytes_, other.bytes_);
+        return *this;
+    }
+    ~Bytes() { chunkcast_bytes_free(&bytes_); }
+
+    const uint8_t *data() const noexcept { return bytes_.data; }
+    size_t size() const noexcept { return bytes_.size; }
+    const uint8_t *begin() const noexcept { return data(); }
+    const uint8_t *end() const noexcept { return data() + size(); }
+
+private:
+    friend class Client;
+    chunkcast_bytes bytes_;
+};
+
+class Follower {
+public:
+    // False if there is no further commit after `timeout_ms`.
+    bool next(chunkcast_commit &commit, int32_t timeout_ms = -1) {
+        chunkcast_status status = chunkcast_follower_next(handle_.get(), timeout_ms, &commit);
+        if (status == CHUNKCAST_NOTHING_NEW) return false;
+        detail::check(status);
+        return true;
+    }
+
+private:
+    friend class Client;
+    explicit Follower(chunkcast_follower *handle) noexcept : handle_(handle) {}
+    std::unique_ptr<chunkcast_follower, detail::Free> handle_;
+};
+
+// Its destructor waits for every callback. So declare it after whatever they and their buffers need,
+// and never destroy it in a callback.
+class Client {
+public:
+    explicit Client(const Options &options = Options()) {
+        chunkcast_client *client = nullptr;
+        detail::check(chunkcast_connect(&options, &client));
+        handle_.reset(client);
+    }
+
+    void put(const std::string &id, const void *data, size_t size) {
+        detail::check(chunkcast_put(handle(), id.c_str(), data, size));
+    }
+
+    // Borrows `data` until `callback(chunkcast_status, const char *error)`, unless it throws.
+    // If the callback throws, the program ends.
+    template <typename Callback>
+    void put_async(const std::string &id, const void *data, size_t size, Callback callback) {
+        std::unique_ptr<Callback> context(new Callback(std::move(callback)));
+        detail::check(chunkcast_put_async(handle(), id.c_str(), data, size,
+                                          detail::call_once<Callback>, context.get()));
+        context.release();
+    }
+
+    void wait() { detail::check(chunkcast_wait(handle())); }
+
+    Bytes get(const std::string &id) {
+        Bytes bytes;
+        detail::check(chunkcast_get(handle(), id.c_str(), &bytes.bytes_));
+        return bytes;
+    }
+
+    size_t get_range(const std::string &id, uint64_t offset, void *buffer, size_t length) {
+        size_t size = 0;
+        detail::check(chunkcast_get_range(handle(), id.c_str(), offset, buffer, length, &size));
+        return size;
+    }
+
+    chunkcast_info stat(const std::string &id) {
+        chunkcast_info info;
+        detail::check(chunkcast_stat(handle(), id.c_str(), &info));
+        return info;
+    }
+
+    Follower follow(const std::string &prefix, uint64_t from = CHUNKCAST_OLDEST) {
+        chunkcast_follower *follower = nullptr;
+        detail::check(chunkcast_follow(handle(), prefix.c_str(), from, &follower));
+        return Follower(follower);
+    }
+
+    chunkcast_client *handle() const noexcept { return handle_.get(); }
+
+private:
+    std::unique_ptr<chunkcast_client, detail::Free> handle_;
+};
+
+} // namespace chunkcast
+#endif

@@ -1,0 +1,78 @@
+//! `chunkcast_follower`.
+
+use std::mem::{ManuallyDrop, MaybeUninit};
+use std::sync::Arc;
+use std::time::Duration;
+
+use chunkcast_client::{ChunkId, Cursor};
+use chunkcast_wire::MAX_ID_BYTES;
+
+use crate::boundary::{Failure, NOTHING_NEW, Status, Text, bad_input, given, guarded};
+use crate::connection::{Connection, Link};
+
+const OLDEST: u64 = u64::MAX - 1;
+const NEWEST: u64 = u64::MAX;
+
+struct Follower {
+    files: chunkcast_files::Follower,
+    link: Arc<Link>,
+}
+
+/// `chunkcast_commit`.
+#[repr(C)]
+struct Commit {
+    cursor: u64,
+    may_repeat: bool,
+    id: [u8; MAX_ID_BYTES + 1],
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn chunkcast_follow(
+    client: Option<&Connection>,
+    prefix: Text,
+    from: u64,
+    follower: Option<&mut MaybeUninit<Box<Follower>>>,
+) -> Status {
+    guarded(|| {
+        let (link, follower) = (Link::of(client)?.clone(), given(follower, "follower")?);
+        let prefix = prefix.string("prefix")?;
+        if !prefix.is_empty() {
+            ChunkId::new(prefix).map_err(bad_input)?;
+        }
+        let from = match from {
+            OLDEST => Cursor::Oldest,
+            NEWEST => Cursor::Newest,
+            cursor => Cursor::At(cursor),
+        };
+        let files = link.runtime.block_on(link.files.follow(prefix, from))?;
+        follower.write(Box::new(Follower { files, link }));
+        Ok(())
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn chunkcast_follower_next(
+    follower: Option<&mut Follower>,
+    timeout_ms: i32,
+    commit: Option<&mut MaybeUninit<Commit>>,
+) -> Status {
+    guarded(|| {
+        let (Follower { files, link }, commit) =
+            (given(follower, "follower")?, given(commit, "commit")?);
+        link.check_process()?;
+        let timeout = timeout_ms.try_into().ok().map(Duration::from_millis);
+        let Some(next) = link.runtime.block_on(files.next(timeout))? else {
+            return Err(Failure { status: NOTHING_NEW, words: c"there is no new commit".into() });
+        };
+        let (mut id, text) = ([0; MAX_ID_BYTES + 1], next.id.as_str().as_bytes());
+        id[..text.len()].copy_from_slice(text);
+        commit.write(Commit { cursor: next.cursor, may_repeat: files.may_repeat(), id });
+        Ok(())
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn chunkcast_follower_free(follower: Option<Box<Follower>>) {
+    let Some(follower) = follower.map(ManuallyDrop::new) else { return };
+    guarded(|| follower.link.check_process().map(|()| drop(ManuallyDrop::into_inner(follower))));
+}

@@ -1,0 +1,243 @@
+// What chunkcast.h promises, on a cluster of `chunkcast dev up`. scripts/test-c runs it.
+#include <chunkcast.hpp>
+
+#include <dirent.h>
+#include <signal.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cassert>
+#include <cstring>
+#include <fstream>
+#include <functional>
+#include <map>
+#include <thread>
+#include <vector>
+
+using chunkcast::Client;
+using std::to_string;
+
+static Client connect(uint32_t timeout_ms = 60000, uint32_t rate_limit_mbit = 0) {
+    chunkcast::Options options;
+    options.timeout_ms = timeout_ms;
+    options.rate_limit_mbit = rate_limit_mbit;
+    return Client(options);
+}
+
+static chunkcast_status status_of(const std::function<void()> &call) try {
+    call();
+    return CHUNKCAST_OK;
+} catch (const chunkcast::Error &error) {
+    return error.status();
+}
+
+static void dev(const std::string &verb, const std::string &rest = "") {
+    std::string line = "\"$CHUNKCAST_BIN\" dev " + verb + " cluster " + rest;
+    assert(system(line.c_str()) == 0);
+}
+
+// The sanitizers cannot see into the library, so each callback makes its buffer's pages unreadable.
+// Returns how many writes ended in each status. Frame N is filled with the byte N.
+static std::map<chunkcast_status, int> put_guarded(Client client, const std::string &run, int count,
+                                                   size_t size) {
+    std::map<chunkcast_status, int> ends;
+    for (int index = 0; index < count; index++) {
+        void *data = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        memset(data, index, size);
+        client.put_async(run + to_string(index), data, size,
+                         [=, &ends](chunkcast_status status, const char *error) {
+                             assert(mprotect(data, size, PROT_NONE) == 0);
+                             assert(madvise(data, size, MADV_DONTNEED) == 0);
+                             assert((status == CHUNKCAST_OK) == (*error == 0));
+                             ends[status]++;
+                         });
+    }
+    client.wait();
+    return std::map<chunkcast_status, int>(ends);
+}
+
+static void assert_holds(Client &client, const std::string &run, int count, size_t size) {
+    for (int index = 0; index < count; index++) {
+        chunkcast::Bytes bytes = client.get(run + to_string(index));
+        assert(bytes.size() == size && !memcmp(bytes.data(), std::string(size, index).data(), size));
+    }
+}
+
+static void a_buffer_is_not_touched_after_its_callback() {
+    Client client = connect();
+    for (size_t size : {1, 4000, 300000, 4000000, 70000000}) {
+        int count = std::min<size_t>(300, 1 + 20000000 / size);
+        std::string run = "lent/" + to_string(size) + "/";
+        assert(put_guarded(connect(), run, count, size)[CHUNKCAST_OK] == count);
+        assert_holds(client, run, count, size);
+    }
+    assert(put_guarded(connect(), "lent/1/", 5, 2000000)[CHUNKCAST_CONFLICT] == 5);
+}
+
+static void a_buffer_is_not_touched_after_a_timeout_in_mid_transfer() {
+    for (uint32_t timeout_ms : {20, 60, 200}) {
+        assert(put_guarded(connect(timeout_ms, 50), "late/", 4, 8000000)[CHUNKCAST_OK] == 0);
+        for (auto end : put_guarded(connect(timeout_ms), "late/", 8, 8000000)) {
+            assert(end.first == CHUNKCAST_OK || chunkcast_is_transient(end.first));
+        }
+    }
+}
+
+static void ranges_are_cut_at_the_end() {
+    Client client = connect();
+    std::string data;
+    while (data.size() < 1000000) data += to_string(data.size());
+    client.put("range/0", data.data(), data.size());
+    assert(client.stat("range/0").size == data.size());
+    for (size_t offset : {size_t(0), size_t(500001), data.size() - 7, data.size(), SIZE_MAX}) {
+        std::vector<char> buffer(4000);
+        size_t size = client.get_range("range/0", offset, buffer.data(), buffer.size());
+        assert(std::string(buffer.data(), size) == data.substr(std::min(offset, data.size()), 4000));
+    }
+    client.put("range/empty", nullptr, 0);
+    assert(client.get("range/empty").size() == 0 && client.stat("range/empty").digest[0] == 0xaf);
+    assert(client.get_range("range/0", 0, nullptr, 0) == 0);
+    assert(status_of([&] { client.get("range/none"); }) == CHUNKCAST_NOT_FOUND);
+}
+
+static void bad_input_gets_an_error_and_no_callback() {
+    Client client = connect();
+    chunkcast_client *handle = client.handle();
+    auto refuses = [](chunkcast_status status, const char *words) {
+        return status == CHUNKCAST_BAD_INPUT && strstr(chunkcast_last_error(), words);
+    };
+    chunkcast_callback never = [](void *, chunkcast_status, const char *) { abort(); };
+    assert(refuses(chunkcast_put_async(nullptr, "a", "", 0, never, nullptr), "`client` is NULL"));
+    assert(refuses(chunkcast_put_async(handle, nullptr, "", 0, never, nullptr), "`id` is NULL"));
+    assert(refuses(chunkcast_put_async(handle, "", "", 0, never, nullptr), "empty"));
+    assert(refuses(chunkcast_put_async(handle, "\xff", "", 0, never, nullptr), "UTF-8"));
+    assert(refuses(chunkcast_put_async(handle, "a", nullptr, 1, never, nullptr), "NULL"));
+    assert(refuses(chunkcast_put_async(handle, "a", "", SIZE_MAX, never, nullptr), "negative"));
+    assert(refuses(chunkcast_put_async(handle, "a", "", 0, nullptr, nullptr), "`callback`"));
+    assert(refuses(chunkcast_get(handle, "a", nullptr), "`bytes`"));
+    assert(refuses(chunkcast_follower_next(nullptr, 0, nullptr), "`follower`"));
+    chunkcast::Options options;
+    options.key = "none.key";
+    assert(chunkcast_connect(&options, &handle) == CHUNKCAST_DENIED);
+    options.cluster = "none.toml";
+    assert(refuses(chunkcast_connect(&options, &handle), "none.toml"));
+    options.reserved[7] = 1;
+    assert(refuses(chunkcast_connect(&options, &handle), "`reserved`"));
+    assert(handle == client.handle() && chunkcast_close(nullptr) == CHUNKCAST_OK);
+    chunkcast_bytes_free(nullptr);
+    chunkcast_follower_free(nullptr);
+}
+
+static void a_callback_may_read_and_write_but_not_wait() {
+    int calls = 0;
+    Client client = connect();
+    client.put_async("inner/0", "zero", 4, [&](chunkcast_status, const char *) {
+        client.put("inner/1", "one", 3);
+        assert(client.get("inner/0").size() == 4);
+        assert(chunkcast_wait(client.handle()) == CHUNKCAST_BAD_INPUT);
+        assert(chunkcast_close(client.handle()) == CHUNKCAST_BAD_INPUT);
+        client.put_async("inner/2", "two", 3, [&](chunkcast_status, const char *) { calls++; });
+    });
+    client.wait();
+    client.wait();
+    assert(calls == 1);
+}
+
+static void closing_waits_for_the_writes_of_all_threads() {
+    std::atomic<int> stored(0);
+    {
+        Client client = connect();
+        auto write = [&](std::string run) {
+            for (int index = 0; index < 500; index++) {
+                client.put_async(run + to_string(index), "frame", 5,
+                                 [&](chunkcast_status status, const char *) { stored += !status; });
+            }
+        };
+        std::thread other(write, "closing/a/");
+        write("closing/b/");
+        other.join();
+    }
+    assert(stored == 1000);
+}
+
+static void a_follower_resumes_and_outlives_its_client() {
+    Client client = connect();
+    client.put("followed/0", "", 0);
+    chunkcast::Follower all = connect().follow("followed/");
+    chunkcast::Follower newer = client.follow("followed/", CHUNKCAST_NEWEST);
+    chunkcast_commit commit;
+    assert(!newer.next(commit, 30));
+    assert(all.next(commit) && !strcmp(commit.id, "followed/0") && !commit.may_repeat);
+    chunkcast::Follower resumed = client.follow("followed/", commit.cursor);
+    std::string longest = "followed/" + std::string(247, 'x');
+    client.put(longest, "", 0);
+    for (chunkcast::Follower *follower : {&all, &newer, &resumed}) {
+        assert(follower->next(commit) && commit.id == longest && !follower->next(commit, 0));
+    }
+}
+
+static void a_forked_child_is_refused_and_harms_nothing() {
+    Client client = connect();
+    chunkcast::Follower follower = client.follow("forked/");
+    chunkcast_commit commit;
+    pid_t child = fork();
+    if (child == 0) {
+        alarm(60);
+        _exit(chunkcast_put(client.handle(), "forked/0", "", 0) + chunkcast_close(client.handle()));
+    }
+    int ending = 0;
+    assert(waitpid(child, &ending, 0) == child && WEXITSTATUS(ending) == 2 * CHUNKCAST_BAD_INPUT);
+    client.put("forked/0", "parent", 6);
+    assert(follower.next(commit));
+}
+
+static void its_threads_block_signals_and_the_callers_does_not() {
+    Client client = connect();
+    client.put("signals/0", "", 0);
+    DIR *threads = opendir("/proc/self/task");
+    int blocking = 0;
+    while (dirent *thread = readdir(threads)) {
+        if (thread->d_name[0] == '.') continue;
+        std::ifstream status(std::string("/proc/self/task/") + thread->d_name + "/status");
+        for (std::string line; getline(status, line);) {
+            if (line.rfind("SigBlk:", 0) != 0) continue;
+            bool blocks = stoull(line.substr(7), nullptr, 16) >> (SIGPIPE - 1) & 1;
+            assert(blocks == (atoi(thread->d_name) != getpid()));
+            blocking += blocks;
+        }
+    }
+    closedir(threads);
+    assert(blocking >= 3);
+}
+
+static void writes_ride_out_the_loss_of_the_majority() {
+    dev("fault", "partition voters:3");
+    std::thread mender([] {
+        sleep(3);
+        dev("heal");
+    });
+    assert(put_guarded(connect(), "cut/", 20, 300000)[CHUNKCAST_OK] == 20);
+    mender.join();
+    Client client = connect();
+    assert_holds(client, "cut/", 20, 300000);
+}
+
+#define RUN(test) (puts(#test), fflush(stdout), test(), passed++)
+
+int main() {
+    int passed = 0;
+    RUN(a_buffer_is_not_touched_after_its_callback);
+    RUN(a_buffer_is_not_touched_after_a_timeout_in_mid_transfer);
+    RUN(ranges_are_cut_at_the_end);
+    RUN(bad_input_gets_an_error_and_no_callback);
+    RUN(a_callback_may_read_and_write_but_not_wait);
+    RUN(closing_waits_for_the_writes_of_all_threads);
+    RUN(a_follower_resumes_and_outlives_its_client);
+    RUN(a_forked_child_is_refused_and_harms_nothing);
+    RUN(its_threads_block_signals_and_the_callers_does_not);
+    RUN(writes_ride_out_the_loss_of_the_majority);
+    printf("%d passed, 0 failed\n", passed);
+}
