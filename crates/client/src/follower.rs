@@ -1,15 +1,11 @@
 //! Following commits as they happen.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use chunkcast_wire::{ChunkId, Commit, Cursor, FollowPage, Reply, Request};
 
 use crate::core::Call;
 use crate::{Client, Error};
-
-/// How long a follower that has seen everything waits before it asks again.
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(20);
 
 /// Gives each chunk under a prefix once, in the order in which the log committed them.
 ///
@@ -54,10 +50,12 @@ impl Follower {
         if !self.ready.is_empty() {
             return Ok(std::mem::take(&mut self.ready).into());
         }
-        let (from, after) = (self.place.cursor, self.place.after.clone());
-        let request = Request::Follow { prefix: self.prefix.clone(), from, after };
-        let delay = if self.caught_up { ASK_AGAIN_AFTER } else { Duration::ZERO };
-        match self.client.reply_to(Call::AskVoterLater(delay, request)).await? {
+        let prefix = self.prefix.clone();
+        let request = match self.place.cursor {
+            Cursor::At(from) if self.caught_up => Request::FollowWhenNew { prefix, from },
+            from => Request::Follow { prefix, from, after: self.place.after.clone() },
+        };
+        match self.client.reply_to(Call::AskVoter(request)).await? {
             Reply::Followed(mut page) => {
                 self.first_asked.get_or_insert(page.from);
                 self.place.advance(&mut page);

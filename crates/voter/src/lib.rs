@@ -15,6 +15,7 @@ mod connections;
 mod counts;
 mod deferral;
 mod folder;
+mod followers;
 mod gauge;
 mod headroom;
 mod intake;

@@ -217,6 +217,12 @@ pub enum Request {
         from: Cursor,
         after: Option<ChunkId>,
     },
+    /// `Follow`, from a follower that has seen all before `from`. The voter holds it until it knows of
+    /// a newer commit under `prefix`, for [`FOLLOWER_HELD`](crate::timeouts::FOLLOWER_HELD) at most.
+    FollowWhenNew {
+        prefix: String,
+        from: u64,
+    },
     /// To a voter, from an admin: delete a run, and refuse its IDs for ever. If there is no such
     /// chunk, nothing happens and the answer is `Located(None)`.
     Retire(Retirement),

@@ -48,6 +48,8 @@ pub const PEER_UNUSED: Duration = ms(5000);
 
 /// How long a voter waits for the leader's status before it gives its own view.
 pub const LEADER_STATUS: Duration = ms(500);
+/// The longest that a voter holds the request of a follower that has seen every commit.
+pub const FOLLOWER_HELD: Duration = ms(20);
 /// How long a voter waits for an admin's order to take effect before it says `busy`.
 pub const ADMIN_ORDER: Duration = ms(2000);
 /// How long the leader lets a chunk's first two claims wait for the third, to share its log entry.

@@ -65,6 +65,12 @@ impl RecordStore {
         Ok(Some(page))
     }
 
+    /// The first commit from `from` on that may be under `prefix`, going by one page in memory.
+    pub fn skip_other_commits(&self, prefix: &str, from: u64) -> u64 {
+        let recent = self.layers().find_map(|layer| layer.feed.read(prefix, from));
+        recent.map_or(from, |it| it.commits.first().map_or(it.end, |&(number, _)| number))
+    }
+
     /// The cursor's number, and that of the commit with which its follower goes on.
     fn resolve(&self, own: &Range<u64>, cursor: Cursor) -> (u64, u64) {
         let from = match cursor {

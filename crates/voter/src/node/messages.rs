@@ -292,6 +292,9 @@ impl VoterCore {
             }
             Request::Retirements { .. } => Refusal::Denied,
             Request::Recovery(request) => return self.on_recovery_request(asker, request, net),
+            Request::FollowWhenNew { prefix, from } => {
+                return self.followers.hold(asker, prefix, from, &mut self.queries);
+            }
             Request::Locate(_) if planted(Flaw::NotFoundFromLaggingVoter) => {
                 return self.queries.skip_majority(asker, request);
             }

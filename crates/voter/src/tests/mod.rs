@@ -59,6 +59,24 @@ fn a_cursor_beyond_the_newest_commit_is_refused_by_every_voter() {
 }
 
 #[test]
+fn a_follower_that_has_seen_all_is_answered_when_its_run_grows_or_its_time_is_up() {
+    let mut cluster = Cluster::start(9, 8);
+    cluster.write(0..1, &[5, 6, 7]);
+    for (number, prefix) in (1..11).zip(["run/", "other/"].into_iter().cycle()) {
+        cluster.run(SECOND);
+        for server in [5, 6, 7] {
+            cluster.connection(server).claim(chunk(number), ClaimKind::Holds);
+        }
+        let (began, from) = (cluster.now, number as u64);
+        let request = Request::FollowWhenNew { prefix: prefix.into(), from };
+        let Reply::Followed(page) = cluster.ask(number as u16 % 5, request) else { panic!() };
+        let (has_news, took) = (prefix == "run/", cluster.now - began);
+        assert_eq!((page.commits.len(), page.next), (has_news.into(), from + 1));
+        assert_eq!(took < chunkcast_wire::timeouts::FOLLOWER_HELD, has_news, "{took:?}");
+    }
+}
+
+#[test]
 fn a_flood_makes_large_entries_and_says_busy() {
     let mut cluster = Cluster::start(9, 2);
     cluster.write(0..40_000, &[0, 1, 2, 3, 4, 5, 6, 7, 8]);
