@@ -14,8 +14,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use chunkcast_client::{ChunkId, Error, Options, Run};
 use chunkcast_console::block_on;
-use chunkcast_files::{FileInfo, Files};
+use chunkcast_files::{FileInfo, Files, Writer, Written};
 use chunkcast_wire::MAX_CHUNK_BYTES;
+use futures_util::future::join_all;
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 use rustix::process::{Resource, getrlimit};
 use serde_json::json;
@@ -36,9 +37,13 @@ const MOST_PUT_JOBS: u64 = 64;
 /// The C library reserves 64 MiB of addresses for each thread.
 const ROOM_FOR_A_JOB: [(Resource, u64); 2] = [(Resource::Nofile, 4), (Resource::As, 256 << 20)];
 
+/// Small files need far more in flight than there are jobs, so a job writes a group of them at once.
+const MAX_GROUP_FILES: usize = 32;
+const MAX_GROUP_BYTES: u64 = 512 << 10;
+
 #[derive(clap::Args)]
 pub struct Parallel {
-    /// For a folder: how many files at once [default: 16; for put up to 64, as memory allows]
+    /// For a folder: how many files at once [default: 16; for put up to 64, or 2048 small ones]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
     jobs: Option<u16>,
 }
@@ -93,30 +98,25 @@ pub fn put(
         }
         Ok(())
     })?;
-    let write = |LocalFile { id, path, stamp }: &LocalFile| {
-        let timeout = options.timeout.saturating_add(time_to_send(stamp.size, options));
-        let store = Files::new(store.client().with_timeout(timeout));
-        let seen = lock(&looks).get(id).copied();
-        let written = local_files::open(path)
-            .and_then(|input| local_files::upload(&store, id.clone(), input, seen));
-        written.with_context(|| path.display().to_string())
-    };
+    let upload = Upload { store, options, looks: &lock(&looks), summary };
+    let most = if how.jobs.is_some() { 1 } else { MAX_GROUP_FILES.min(files.len() / copying.jobs) };
     let recorded = Mutex::new(Vec::new());
-    let untried = files.iter().map(|file| Ok((file, false)));
-    let outcome = for_each(untried, &mut copying.jobs, |(file, is_new)| {
-        *is_new = *is_new || block_on(store.client().locate(file.id.clone())).is_err();
-        if !*is_new {
-            lock(&recorded).push(*file);
-            return Ok(());
+    let untried = groups(files.iter(), most).map(|group| Ok((group, false)));
+    let outcome = for_each(untried, &mut copying.jobs, |(group, is_new)| {
+        if !std::mem::replace(is_new, true) {
+            let lookups = group.iter().map(|file| store.client().locate(file.id.clone()));
+            let mut located = block_on(join_all(lookups)).into_iter();
+            let is_recorded = |_: &mut _| located.next().is_some_and(|it| it.is_ok());
+            lock(&recorded).extend(group.extract_if(.., is_recorded));
         }
-        write(file).map(|written| summary.count(written.size, true))
+        upload.write(group, true)
     });
     // A record does not show that its holders are alive, and the user may delete the folder next.
     // Only a write has three holders confirm their copies.
     let outcome = outcome.and_then(|()| {
-        for_each(lock(&recorded).iter().map(Ok), &mut copying.jobs, |file| {
-            write(file).map(|written| summary.count(written.size, false))
-        })
+        let recorded = std::mem::take(&mut *lock(&recorded));
+        let groups = groups(recorded.into_iter(), most).map(Ok);
+        for_each(groups, &mut copying.jobs, |group| upload.write(group, false))
     });
     let outcome = outcome.and_then(|()| match files_in(folder, run)? == files {
         true => Ok(()),
@@ -126,6 +126,73 @@ pub fn put(
         ))),
     });
     copying.report(outcome, json)
+}
+
+/// Each has one file at least.
+fn groups<'a>(
+    files: impl Iterator<Item = &'a LocalFile>,
+    most: usize,
+) -> impl Iterator<Item = Vec<&'a LocalFile>> {
+    let mut files = files.peekable();
+    std::iter::from_fn(move || {
+        let mut group = vec![files.next()?];
+        let mut bytes = group[0].stamp.size;
+        while group.len() < most
+            && let Some(file) = files.next_if(|it| bytes + it.stamp.size <= MAX_GROUP_BYTES)
+        {
+            bytes += file.stamp.size;
+            group.push(file);
+        }
+        Some(group)
+    })
+}
+
+struct Upload<'a> {
+    store: &'a Files,
+    options: &'a Options,
+    looks: &'a BTreeMap<ChunkId, Look>,
+    summary: &'a Summary,
+}
+
+impl Upload<'_> {
+    /// Leaves in `group` the files that are not written. It fails only if one has failed by itself.
+    fn write(&self, group: &mut Vec<&LocalFile>, is_new: bool) -> Result<()> {
+        let mut at_once = group.len();
+        while !group.is_empty() {
+            let (mut outcomes, mut failure) =
+                (self.write_at_once(&group[..at_once])?.into_iter(), None);
+            group.retain(|file| match outcomes.next() {
+                Some(Ok(written)) => {
+                    self.summary.count(written.size, is_new);
+                    false
+                }
+                Some(Err(error)) => {
+                    failure.get_or_insert((error, file.path.display().to_string()));
+                    true
+                }
+                None => true,
+            });
+            match failure {
+                Some((Error::Busy | Error::Unavailable, _)) if at_once > 1 => at_once = 1,
+                Some((error, path)) => return Err(error).context(path),
+                None => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn write_at_once(&self, files: &[&LocalFile]) -> Result<Vec<Result<Written, Error>>> {
+        let to_send = time_to_send(files.iter().map(|it| it.stamp.size).sum(), self.options);
+        let timeout = self.options.timeout.saturating_add(to_send);
+        let store = Files::new(self.store.client().with_timeout(timeout));
+        let read = |LocalFile { id, path, .. }: &&LocalFile| {
+            let seen = self.looks.get(id).copied();
+            let writer = local_files::open(path)
+                .and_then(|input| local_files::read_in(&store, id.clone(), input, seen));
+            writer.map(Writer::finish).with_context(|| path.display().to_string())
+        };
+        Ok(run_tasks(join_all(files.iter().map(read).collect::<Result<Vec<_>>>()?)))
+    }
 }
 
 /// The user's own limit must not make a file time out. It may be sent to each holder by itself.

@@ -10,7 +10,7 @@ use std::time::Instant;
 use anyhow::Result;
 use chunkcast_client::{Bytes, ChunkId, Error};
 use chunkcast_files::saving::{self, SaveError};
-use chunkcast_files::{FileInfo, Files, Reader, Written};
+use chunkcast_files::{FileInfo, Files, Reader, Writer, Written};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::connection::run_tasks;
@@ -30,7 +30,12 @@ pub fn open(path: &Path) -> Result<File> {
 
 /// Stores the rest of `input`. A plain file that changes meanwhile or is still open for writing is
 /// refused, and its ID stays free. Files that were all `seen` earlier share one wait for unseen writers.
-pub fn upload(files: &Files, id: ChunkId, mut input: File, seen: Option<Look>) -> Result<Written> {
+pub fn upload(files: &Files, id: ChunkId, input: File, seen: Option<Look>) -> Result<Written> {
+    Ok(run_tasks(read_in(files, id, input, seen)?.finish())?)
+}
+
+/// All of [`upload`] but finishing the writer.
+pub fn read_in(files: &Files, id: ChunkId, mut input: File, seen: Option<Look>) -> Result<Writer> {
     let unreadable = |error| bad_input(format_args!("cannot read the input: {error}"));
     let mut watch = Watch::begin(&mut input).map_err(unreadable)?;
     let mut writer = files.writer(id)?;
@@ -59,7 +64,7 @@ pub fn upload(files: &Files, id: ChunkId, mut input: File, seen: Option<Look>) -
             )));
         }
     }
-    Ok(run_tasks(writer.finish())?)
+    Ok(writer)
 }
 
 fn read_stream(input: &File) -> io::Result<Bytes> {

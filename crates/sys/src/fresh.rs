@@ -16,6 +16,7 @@ const ALIGNMENT: usize = 64 << 10;
 /// A direct read has no read-ahead, so only its size keeps a network busy.
 const DIRECT_READ_BYTES: usize = 8 << 20;
 const CACHED_READ_BYTES: usize = 1 << 20;
+const LEAST_READ_BYTES: u64 = 4 << 10;
 
 /// The next bytes of a plain file from `offset`, or none at its end. Its position does not move.
 pub fn read_fresh(file: &impl AsRawFd, offset: u64) -> io::Result<Bytes> {
@@ -35,7 +36,7 @@ pub fn read_fresh(file: &impl AsRawFd, offset: u64) -> io::Result<Bytes> {
 fn read_direct(file: RawFd, offset: u64) -> io::Result<Bytes> {
     let skipped = (offset % ALIGNMENT as u64) as usize;
     let from = offset - skipped as u64;
-    let length = worth_reading(file, from, DIRECT_READ_BYTES)?;
+    let length = worth_reading(file, from, DIRECT_READ_BYTES)?.next_multiple_of(ALIGNMENT);
     let mut buffer = vec![0; length + ALIGNMENT];
     let start = buffer.as_ptr().align_offset(ALIGNMENT);
     // The flag is set on this descriptor, since the caller may have no right to open the file again.
@@ -49,7 +50,7 @@ fn read_direct(file: RawFd, offset: u64) -> io::Result<Bytes> {
     Ok(Bytes::from(buffer).slice(start..start + count?.max(skipped)).slice(skipped..))
 }
 
-/// An aligned length above zero, so that a small file costs no large buffer.
+/// A small file costs no large buffer. One that has no size, as in `/proc`, is still read by pages.
 fn worth_reading(file: RawFd, offset: u64, most: usize) -> io::Result<usize> {
     // SAFETY: all zeros are a valid `stat`, and the call gets a pointer to a live one.
     let size = unsafe {
@@ -57,7 +58,7 @@ fn worth_reading(file: RawFd, offset: u64, most: usize) -> io::Result<usize> {
         checked(libc::fstat(file, &mut status))?;
         status.st_size as u64
     };
-    Ok((size.saturating_sub(offset).clamp(1, most as u64) as usize).next_multiple_of(ALIGNMENT))
+    Ok(size.saturating_sub(offset).clamp(LEAST_READ_BYTES, most as u64) as usize)
 }
 
 fn read_at(file: RawFd, buffer: &mut [u8], offset: u64) -> io::Result<usize> {

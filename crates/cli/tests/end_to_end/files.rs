@@ -389,3 +389,19 @@ fn a_range_gives_its_bytes_of_a_chunk_or_of_a_file_in_parts() {
         lab.run(&format!("get run/100 --range {range}")).fails(2, "an offset and a length");
     }
 }
+
+#[test]
+fn small_files_that_are_written_together_each_get_their_own_answer() {
+    let lab = Lab::up("--servers 3");
+    let path = |folder: &str, n: u64| lab.dir().join(format!("{folder}/{n:03}"));
+    fs::create_dir(lab.dir().join("in")).unwrap();
+    (0..600).for_each(|n| fs::write(path("in", n), frame(n, 1000)).unwrap());
+    lab.put("run/123", &frame(123, 1000));
+    let report = lab.run("put run in --json --timeout 60").ok().json();
+    assert_eq!((&report["copied"], &report["skipped"]), (&599.into(), &1.into()));
+    lab.run("get run -r -o out --timeout 60").ok();
+    (0..600).for_each(|n| assert_eq!(fs::read(path("out", n)).unwrap(), frame(n, 1000)));
+
+    lab.put("taken/345", b"other bytes");
+    lab.run("put taken in --timeout 60").fails(7, "in/345");
+}
