@@ -142,6 +142,16 @@ impl Writer {
         self.has_room(&self.wait_until(patience, |state| self.has_room(state)))
     }
 
+    /// Stops at once. Frames that have no answer get none, and may still take effect.
+    pub fn abandon(mut self) {
+        self.stop();
+    }
+
+    fn stop(&mut self) {
+        // An ordinary drop of a runtime panics within async code.
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+
     fn has_room(&self, state: &State) -> bool {
         state.core.memory_bytes() < self.memory_bytes
     }
@@ -167,9 +177,10 @@ impl Writer {
 
 impl Drop for Writer {
     fn drop(&mut self) {
-        self.wait_for_answers(Duration::MAX);
-        // An ordinary drop of a runtime panics within async code.
-        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+        if self.runtime.is_some() {
+            self.wait_for_answers(Duration::MAX);
+            self.stop();
+        }
     }
 }
 

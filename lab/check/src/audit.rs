@@ -61,7 +61,7 @@ pub(crate) fn check(story: &Story, history: &History, faults: &Faults, found: &m
     let Some(audit) = history.audit.as_ref().filter(|_| !story.retirement.happened()) else {
         return;
     };
-    if let Some(witness) = witness.filter(|_| story.records.is_empty()) {
+    if let Some(witness) = witness.filter(|_| story.records.is_empty() && !story.is_frame()) {
         let acked = story.ops.iter().any(|op| matches!(op.outcome, Outcome::Acked(_)));
         let rule = if acked { Rule::Survives } else { Rule::OnlyCommittedBytes };
         found.add(rule, story.id, || format!("the log has no record after {}", witness.op));

@@ -11,6 +11,7 @@ mod audit;
 mod availability;
 mod excuse;
 mod faults;
+mod frames;
 mod history;
 mod names;
 mod outages;
@@ -24,6 +25,7 @@ mod story;
 mod violation;
 
 pub use excuse::Excuse;
+pub use frames::*;
 pub use history::*;
 pub use names::*;
 pub use violation::*;

@@ -123,7 +123,8 @@ fn contents_agree(story: &Story, faults: &Faults, found: &mut Findings) {
             found.add(Rule::OneContent, story.id, || format!("{} and {record:?}", first.op));
         }
     }
-    for record in story.records.iter().filter(|record| !written.contains_key(&record.content)) {
+    let records = story.records.iter().filter(|_| !crate::holds_series(story.id));
+    for record in records.filter(|record| !written.contains_key(&record.content)) {
         found.add(Rule::OnlyWrittenBytes, story.id, || format!("{record:?}"));
     }
     let winner = first.map(|(_, content)| content).or(story.records.first().map(|at| at.content));

@@ -93,6 +93,12 @@ pub(crate) struct Story<'a> {
     pub retirement: Retirement,
 }
 
+impl Story<'_> {
+    pub fn is_frame(&self) -> bool {
+        crate::frame_of(self.id).is_some()
+    }
+}
+
 enum Item<'a> {
     Op(&'a Op),
     Record(&'a Record),

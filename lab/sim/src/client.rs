@@ -22,6 +22,7 @@ use crate::hollow;
 use crate::machine::{CLUSTER, seed_map};
 use crate::network::Socket;
 use crate::process::{Pid, Program, running};
+use crate::series::SeriesHost;
 use crate::world::World;
 
 const CLIENTS: Ipv4Addr = Ipv4Addr::new(10, 128, 0, 0);
@@ -42,6 +43,7 @@ pub struct ClientHost {
     /// The answers to [`World::start_inspection`], and when they came.
     pub answers: BTreeMap<u64, (Time, Result<Answer, Error>)>,
     pub follower: Follower,
+    pub series: SeriesHost,
     inspections: u64,
     puts: BTreeMap<u64, Chunk>,
     /// The tokens of the open orders to retire a run.
@@ -53,7 +55,7 @@ pub struct ClientHost {
 impl ClientHost {
     /// The load's last writes may be open for a second after its end.
     pub fn has_open_writes(&self) -> bool {
-        !self.puts.is_empty()
+        !self.puts.is_empty() || self.series.is_writing()
     }
 }
 
@@ -104,6 +106,7 @@ impl World {
         let client = self.client(host);
         client.puts.clear();
         client.pryings.clear();
+        client.series = SeriesHost::default();
         client.follower.token = None;
         client.load.iter_mut().for_each(|load| load.abandon(now));
         if let Some(pid) = client.pid.take() {
@@ -137,8 +140,12 @@ impl World {
         let (now, mut bill) = (self.elapsed(), None::<Bill>);
         while let Some(request) = self.client(host).load.as_mut().and_then(|load| load.next(now)) {
             let bill = bill.get_or_insert_default();
-            bill.add(Cost::Call, 1);
             tracing::debug!("starts {request:?}");
+            if self.workload.writers.series && request.action != Action::Retire {
+                self.start_frame_call(host, request, bill);
+                continue;
+            }
+            bill.add(Cost::Call, 1);
             let call = match request.action {
                 Action::Put(payload) => {
                     bill.add(Cost::PayloadByte, payload.size as usize);
@@ -155,6 +162,9 @@ impl World {
             };
             self.start_call(host, request.token, call, request.timeout);
         }
+        if self.workload.writers.series {
+            self.send_due_packs(host);
+        }
         if let Some((pid, mut bill)) = self.client(host).pid.zip(bill) {
             bill.add(Cost::CallBatch, 1);
             self.start_worker(pid, &bill, None);
@@ -162,8 +172,9 @@ impl World {
     }
 
     pub fn load_wakes_at(&self, host: Host) -> Time {
-        let load = self.clients[&host].load.as_ref().filter(|load| !load.is_done(self.elapsed()));
-        load.map_or(Time::NEVER, |load| Time(self.origin.0 + load.wake_at()))
+        let ClientHost { load, series, .. } = &self.clients[&host];
+        let load = load.as_ref().filter(|load| !load.is_done(self.elapsed()));
+        load.map_or(Time::NEVER, |load| Time(self.origin.0 + load.wake_at())).min(series.wake_at())
     }
 
     pub fn on_finished(&mut self, host: Host, Finished { token, result, counters }: Finished) {
@@ -179,6 +190,9 @@ impl World {
         }
         if client.follower.token == Some(token) {
             return self.on_followed(host, result);
+        }
+        if let Some(purpose) = client.series.calls.remove(&token) {
+            return self.on_series_answer(host, purpose, result);
         }
         if token > FIRST_INSPECTION {
             client.answers.insert(token, (now, result));

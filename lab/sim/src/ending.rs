@@ -204,7 +204,9 @@ impl World {
 
     fn read_back(&mut self) {
         let ids = self.history.promised_ids().into_iter().filter_map(|id| ChunkId::new(id).ok());
-        let mut ids = ids.collect::<Vec<_>>().into_iter();
+        let (frames, ids): (Vec<_>, _) = ids.partition(|id| check::frame_of(id.as_str()).is_some());
+        self.read_frames_back(frames);
+        let mut ids = ids.into_iter();
         let mut open = BTreeMap::new();
         loop {
             for id in ids.by_ref().take(MAX_OPEN_READS - open.len()) {

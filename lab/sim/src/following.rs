@@ -69,7 +69,8 @@ impl World {
         };
         let written = ids_of(|call| matches!(call, check::Call::Put(_)));
         let retired = ids_of(|call| *call == check::Call::Retire);
-        let promised = self.history.promised_ids().into_iter();
+        let promised =
+            self.history.promised_ids().into_iter().filter(|id| check::frame_of(id).is_none());
         let kept = promised.filter(|id| !retired.iter().any(|run| id.starts_with(run)));
         let kept: Vec<ChunkId> = kept.filter_map(|id| ChunkId::new(id).ok()).collect();
         let mut order = BTreeMap::new();
@@ -81,7 +82,7 @@ impl World {
             self.run_until(ASK_EVERY, CATCH_UP_WITHIN, |world| missing(world).is_none());
             let mut wrongs = Vec::from_iter(missing(self).map(|id| format!("never saw {id}")));
             for (id, &cursor) in &self.client(host).follower.seen {
-                if !written.contains(id.as_str()) {
+                if !written.contains(id.as_str()) && !check::holds_series(id.as_str()) {
                     wrongs.push(format!("saw {id}, which nobody wrote"));
                 } else if *order.entry(id.clone()).or_insert(cursor) != cursor {
                     wrongs.push(format!("saw {id} at {cursor}, and another follower elsewhere"));

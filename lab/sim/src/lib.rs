@@ -24,6 +24,7 @@ mod process;
 mod processors;
 mod seeds;
 mod send_lanes;
+mod series;
 mod stream_lanes;
 mod trial;
 mod world;

@@ -37,6 +37,11 @@ pub fn run_with(
 ) -> Result<(Report, History), CannotRun> {
     workload.validate().map_err(|why| CannotRun(why.0))?;
     let hollow = most_bytes(workload) > MAX_REAL_BYTES;
+    if hollow && workload.writers.series {
+        let why =
+            "packs need real bytes, so with writers.series set writers.stop_after_gb to 3 or less";
+        return Err(CannotRun(why.into()));
+    }
     let mut world = World::new(workload, fabric_config(workload)?, transport, hazards, hollow);
     world.boot()?;
     let measured = world.run_load();

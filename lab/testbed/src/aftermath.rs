@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use chunkcast_check::{Call, DiskCopy, History, Op, Record};
+use chunkcast_check::{Call, DiskCopy, History, Op, Outcome, Record, frame_id, frame_of};
 use chunkcast_client::Client;
 use chunkcast_disk::RealDisk;
 use chunkcast_wire::timeouts::REST_BEFORE_MOVE;
@@ -28,6 +28,8 @@ const READ_FAILURES_MAX: usize = 256;
 const READ_BYTES_IN_FLIGHT: usize = 256 << 20;
 const MIN_READS_IN_FLIGHT: usize = 64;
 const MAX_READS_IN_FLIGHT: usize = 1024;
+/// Frames of series are read in batches, each half as large as the number of reads in flight.
+const BATCHES_IN_FLIGHT: usize = 8;
 
 /// Has every server verify its disk, which ends only after it has claimed again what it must.
 pub fn scrub(client: &Client, servers: &[u16]) -> Result<()> {
@@ -135,7 +137,10 @@ pub fn read_back(
     clock: Clock,
 ) -> Result<Vec<Op>> {
     tokio::runtime::Builder::new_multi_thread().build()?.block_on(async {
-        let (mut ops, mut reads) = (Vec::with_capacity(ids.len()), JoinSet::new());
+        let (frames, ids): (Vec<&str>, _) = ids.iter().partition(|id| frame_of(id).is_some());
+        let mut ops = read_frames_back(clients, &frames, in_flight, clock).await?;
+        ops.reserve(ids.len());
+        let mut reads = JoinSet::new();
         let mut waiting = ids.iter().zip(clients.iter().cycle());
         let mut failures = 0;
         loop {
@@ -146,17 +151,55 @@ pub fn read_back(
                 reads.spawn(read(client.with_timeout(READ_PATIENCE), ChunkId::new(id)?, clock));
             }
             let Some(op) = reads.join_next().await.transpose()? else { return Ok(ops) };
-            failures += usize::from(op.outcome == chunkcast_check::Outcome::Unavailable);
+            failures += usize::from(op.outcome == Outcome::Unavailable);
             ops.push(op);
             interrupt::check()?;
         }
     })
 }
 
+async fn read_frames_back(
+    clients: &[Client],
+    ids: &[&str],
+    in_flight: usize,
+    clock: Clock,
+) -> Result<Vec<Op>> {
+    let readers = Vec::from_iter(clients.iter().map(|it| (it, load::series::Readers::default())));
+    let frames = Vec::from_iter(ids.iter().filter_map(|id| frame_of(id)));
+    let batches = frames.chunk_by(|a, b| a.0 == b.0).flat_map(|run| run.chunks(in_flight / 2));
+    let mut waiting = batches.zip(readers.iter().cycle());
+    let (mut ops, mut reads, mut failures) = (Vec::with_capacity(ids.len()), JoinSet::new(), 0);
+    loop {
+        while reads.len() < BATCHES_IN_FLIGHT
+            && failures < READ_FAILURES_MAX
+            && let Some((batch, (client, readers))) = waiting.next()
+        {
+            let (client, readers) = (client.with_timeout(READ_PATIENCE), readers.clone());
+            let (run, numbers) =
+                (batch[0].0.to_owned(), Vec::from_iter(batch.iter().map(|it| it.1)));
+            reads.spawn(async move {
+                let invoke_ns = clock.now();
+                let outcomes = readers.read(&client, &run, numbers.clone()).await;
+                let op =
+                    |(number, outcome)| read_op(frame_id(&run, number), invoke_ns, clock, outcome);
+                Vec::from_iter(numbers.into_iter().zip(outcomes).map(op))
+            });
+        }
+        let Some(batch) = reads.join_next().await.transpose()? else { return Ok(ops) };
+        failures += usize::from(batch[0].outcome == Outcome::Unavailable);
+        ops.extend(batch);
+        interrupt::check()?;
+    }
+}
+
 async fn read(client: Client, id: ChunkId, clock: Clock) -> Op {
     let invoke_ns = clock.now();
     let outcome = load::get(&client, id.clone()).await;
-    let (host, id, call) = (Host::Conductor, id.to_string(), Call::Get);
+    read_op(id.to_string(), invoke_ns, clock, outcome)
+}
+
+fn read_op(id: String, invoke_ns: lab::Nanos, clock: Clock, outcome: Outcome) -> Op {
+    let (host, call) = (Host::Conductor, Call::Get);
     Op { host, id, call, due_ns: invoke_ns, invoke_ns, return_ns: clock.now(), outcome }
 }
 

@@ -4,6 +4,7 @@
 //! happen on worker threads, so that no call is late because another was large.
 
 mod buffers;
+pub(crate) mod series;
 
 use std::collections::HashMap;
 use std::path::PathBuf;
@@ -11,7 +12,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use chunkcast_check::{Content, Outcome};
+use chunkcast_check::{Content, Outcome, frame_of};
 use chunkcast_client::{Client, ClusterFile, Error, Options, SenderCounters};
 use chunkcast_wire::{ChunkId, Run};
 use chunkcast_workload::{self as lab, Action, Host, Load, Payload, Request, Workload};
@@ -42,6 +43,7 @@ const ATTACH_PATIENCE: Duration = Duration::from_secs(60);
 
 enum Event {
     Answer { token: u64, at: lab::Nanos, outcome: Outcome },
+    Answers { frames: Vec<chunkcast_series::Ticket>, at: lab::Nanos, outcome: Outcome },
     Crash,
     Revive,
 }
@@ -49,6 +51,8 @@ enum Event {
 /// A client and the tasks that use it. Dropping it ends them all without a word to anybody.
 struct Life {
     workers: Runtime,
+    writers: Option<series::Writers>,
+    readers: series::Readers,
     client: Client,
 }
 
@@ -60,6 +64,8 @@ pub struct Runner {
     drain_end: lab::Nanos,
     workers: usize,
     works_in_rounds: bool,
+    /// How many writers take turns in a run, if runs are series.
+    series_hosts: Option<u32>,
     loss_file: Option<PathBuf>,
     life: Option<Life>,
     buffers: Buffers,
@@ -92,6 +98,7 @@ impl Runner {
             works_in_rounds: writes
                 && workload.writers.chunks_per_s
                     >= ROUNDS_FROM_PER_S * f64::from(workload.writers.count),
+            series_hosts: workload.writers.series.then(|| workload.writers_per_run().into()),
             loss_file: None,
             life: None,
             buffers: Buffers::default(),
@@ -115,7 +122,10 @@ impl Runner {
     fn be_born(&self) -> Result<Life> {
         let workers =
             tokio::runtime::Builder::new_multi_thread().worker_threads(self.workers).build()?;
-        Ok(Life { workers, client: Client::connect(&self.cluster, self.options.clone())? })
+        let client = Client::connect(&self.cluster, self.options.clone())?;
+        let writers = (self.series_hosts)
+            .map(|hosts| series::Writers::new(client.clone(), hosts, self.events.0.clone()));
+        Ok(Life { workers, writers, readers: Default::default(), client })
     }
 
     /// Lets faults reach this host by signal. It must be the only host of its process.
@@ -152,13 +162,22 @@ impl Runner {
                 self.look_for_loss(clock.now())?;
                 look_at = clock.now() + LOOK_FOR_LOSS_EVERY;
             }
-            let wake = match &self.life {
+            let wake = match &mut self.life {
                 Some(life) => {
                     while let Some(request) = self.load.next(clock.now()) {
+                        if let (Some(writers), Action::Put(payload)) =
+                            (&mut life.writers, request.action)
+                        {
+                            if let Some(refusal) = writers.put(&request, payload, clock)? {
+                                self.load.answer(clock.now(), request.token, refusal);
+                            }
+                            continue;
+                        }
                         let (client, buffers) = (life.client.clone(), self.buffers.clone());
                         life.workers.spawn(answer(
                             client,
                             buffers,
+                            life.readers.clone(),
                             request,
                             clock,
                             self.events.0.clone(),
@@ -178,6 +197,9 @@ impl Runner {
             while let Some(event) = next {
                 match event {
                     Event::Answer { token, at, outcome } => self.load.answer(at, token, outcome),
+                    Event::Answers { frames, at, outcome } => {
+                        frames.iter().for_each(|it| self.load.answer(at, it.tag, outcome.clone()));
+                    }
                     Event::Crash => {
                         self.life = None;
                         self.load.abandon(clock.now());
@@ -217,6 +239,7 @@ pub(crate) fn contents(payloads: &[Payload]) -> Result<HashMap<Payload, Content>
 async fn answer(
     client: Client,
     buffers: Buffers,
+    readers: series::Readers,
     request: Request,
     clock: Clock,
     events: Sender<Event>,
@@ -228,7 +251,10 @@ async fn answer(
             Ok(placement) => lab::acked(&placement),
             Err(failed) => refusal(failed.error),
         },
-        Action::Get => get(&client, id).await,
+        Action::Get => match frame_of(id.as_str()) {
+            Some((run, number)) => readers.read(&client, run, vec![number]).await.remove(0),
+            None => get(&client, id).await,
+        },
         Action::Locate => client
             .locate(id)
             .await

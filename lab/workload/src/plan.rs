@@ -1,6 +1,7 @@
 //! Every frame of a run as a pure function of the workload. Hosts may be separate processes, and
 //! this is how a reader knows what to read, and a writer what its neighbour is sending.
 
+use chunkcast_check::frame_id;
 use chunkcast_wire::ChunkId;
 
 use crate::{Nanos, Payload, Runs, Workload, Writers, mix, nanos, seconds};
@@ -20,6 +21,8 @@ enum Choice {
 /// A closed loop has no timetable from which to tell a frame's run, so the run's number is kept in
 /// the frame's number, above this many bits.
 const CLOSED_LOOP_INDEX_BITS: u32 = 32;
+/// No writer has so many turns in one run. Higher numbers are folded, so that a series can hold them.
+const TURN_LIMIT: u64 = 1 << 36;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Plan {
@@ -28,6 +31,7 @@ pub(crate) struct Plan {
     pub runs: Runs,
     /// Each writer's share of the load.
     shares: Vec<f64>,
+    writers_per_run: u64,
 }
 
 /// A second write of a frame's ID: a retry if the payload is the same, or else a conflict.
@@ -44,7 +48,8 @@ impl Plan {
         let weights = (1..=writers.count).map(|rank| f64::from(rank).powf(-writers.skew));
         let total: f64 = weights.clone().sum();
         let shares = weights.map(|weight| weight / total).collect();
-        Plan { seed: workload.seed, writers, runs: workload.runs.clone(), shares }
+        let writers_per_run = workload.writers_per_run().into();
+        Plan { seed: workload.seed, writers, runs: workload.runs.clone(), shares, writers_per_run }
     }
 
     pub fn is_open_loop(&self) -> bool {
@@ -67,7 +72,14 @@ impl Plan {
             false => 0,
         };
         let prefix = self.run_prefix(self.series_of(writer), run);
-        ChunkId::new(&format!("{prefix}{writer}-{frame:07}")).expect("a short, plain ID")
+        let id = match self.writers.series {
+            true => {
+                let turn = frame.min(TURN_LIMIT + frame % TURN_LIMIT);
+                frame_id(&prefix, turn * self.writers_per_run + u64::from(writer / self.runs.count))
+            }
+            false => format!("{prefix}{writer}-{frame:07}"),
+        };
+        ChunkId::new(&id).expect("a short, plain ID")
     }
 
     /// The series of runs that a writer contributes to.

@@ -98,6 +98,8 @@ pub struct Report {
     pub offered: u64,
     pub acked: u64,
     pub frames_lost: u64,
+    /// How many the log had at the end.
+    pub records: Option<u64>,
     /// Writes, the workload's own retries and conflicts too, that never had a final answer.
     pub unsettled: u64,
     pub conflicts: u64,
@@ -180,6 +182,7 @@ impl Report {
             offered: writes.frames.len() as u64,
             acked: frames().filter(|frame| frame.acked).count() as u64,
             frames_lost: frames().filter(lost).count() as u64,
+            records: history.audit.as_ref().map(|audit| audit.records.len() as u64),
             unsettled: writes.unsettled,
             conflicts: count(puts.clone(), &[Outcome::Conflict]),
             refused_busy: count(puts.clone(), &[Outcome::Busy]).max(measured.told_busy),

@@ -158,6 +158,8 @@ pub struct Writers {
     pub resend_after_ms: f64,
     /// With false, small chunks never share a transfer, and so stand in for large ones, which cannot.
     pub share_transfers: bool,
+    /// Each run is a series, whose writers take turns. Every count and check is then of its frames.
+    pub series: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -296,6 +298,7 @@ impl Default for Writers {
             conflict_share: 0.0,
             resend_after_ms: 0.0,
             share_transfers: true,
+            series: false,
         }
     }
 }
@@ -437,6 +440,11 @@ impl Workload {
     pub fn server_link_bits(&self) -> Option<u64> {
         let bits = (self.fabric.server_link_mbit * 1e6) as u64;
         (bits > 0 && self.fabric.rates_known).then_some(bits)
+    }
+
+    /// The most writers that share a run.
+    pub fn writers_per_run(&self) -> u16 {
+        self.writers.count.div_ceil(self.runs.count)
     }
 
     pub fn history_header(&self) -> chunkcast_check::Header {

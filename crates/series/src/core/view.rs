@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use chunkcast_wire::Record;
+use chunkcast_wire::{ChunkId, Record};
 
 use crate::Error;
 use crate::format::{Block, Index, Layout, Slots};
@@ -36,6 +36,10 @@ pub struct Extent {
 impl ChainView {
     pub fn new(layout: Arc<Layout>, block: Block) -> ChainView {
         ChainView { layout, block, links: Vec::new() }
+    }
+
+    pub fn id_of(&self, link: u32) -> ChunkId {
+        self.layout.pack_id(self.block, link)
     }
 
     /// The wanted frames that are known to be decided, and what is needed to tell about the others.
@@ -72,7 +76,7 @@ impl ChainView {
     /// Takes those that continue the chain, from records in order of ID. Returns its known length.
     pub fn add_records(&mut self, records: impl IntoIterator<Item = Record>) -> u32 {
         for record in records {
-            if record.chunk.id == self.layout.pack_id(self.block, self.links.len() as u32) {
+            if record.chunk.id == self.id_of(self.links.len() as u32) {
                 self.links.push((record, None));
             }
         }

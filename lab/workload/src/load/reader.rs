@@ -12,7 +12,8 @@ use crate::{MILLISECOND, Nanos, Pick, Readers, Workload, mix, nanos};
 const MAX_OPEN_READS: usize = 1024;
 /// How long after an open loop's frame is due a reader expects to find it.
 const WRITTEN_AFTER: Nanos = 200 * MILLISECOND;
-/// This share of the reads is followed by a `locate`, which gives the checker placements.
+/// This share of the reads is followed by a `locate`, which gives the checker placements. A frame
+/// of a series has no record to locate.
 const LOCATE_SHARE: f64 = 0.25;
 /// This share of a closed loop's reads looks ahead, to learn how far a writer has come.
 const PROBE_SHARE: f64 = 0.125;
@@ -94,7 +95,7 @@ impl Reader {
         let (frame, is_probe) = self.pick(writer, due);
         let id = self.plan.id(writer, frame);
         let read = Read { id, action: Action::Get, due, writer, frame, is_probe };
-        if self.rng.random_bool(LOCATE_SHARE) {
+        if self.rng.random_bool(LOCATE_SHARE) && !self.plan.writers.series {
             self.locate = Some(Read { action: Action::Locate, is_probe: false, ..read.clone() });
         }
         Some(read)

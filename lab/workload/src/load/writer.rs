@@ -12,6 +12,7 @@ use crate::{MILLISECOND, Nanos, Payload, Workload};
 /// memory, and their waits still run from when they were due.
 const MAX_HELD_BYTES: u64 = 256 << 20;
 const MAX_HELD_WRITES: usize = 4096;
+const MAX_HELD_FRAMES: usize = 65_536;
 
 const FIRST_BACKOFF: Nanos = 10 * MILLISECOND;
 const MAX_BACKOFF: Nanos = 200 * MILLISECOND;
@@ -64,6 +65,7 @@ impl Writer {
             held: 0,
             held_bytes: 0,
             max_held: match plan.is_open_loop() {
+                true if writers.series => MAX_HELD_FRAMES,
                 true => MAX_HELD_WRITES,
                 false => (in_flight.round() as usize).max(1),
             },

@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 
+use chunkcast_series::MAX_FRAME_BYTES;
 use chunkcast_wire::{MAX_CHUNK_BYTES, REPLICAS, VOTERS, VOTERS_OF_LARGE_CLUSTER};
 
 use super::{BadWorkload, FaultSpec, Workload};
@@ -91,6 +92,9 @@ impl Workload {
         self.validate_readers()?;
         self.validate_discard()?;
         self.validate_sizes()?;
+        for &(size, _) in writers.sizes.iter().filter(|_| writers.series) {
+            within("a size of a series' frames", size.into(), 0.0..=MAX_FRAME_BYTES as f64)?;
+        }
         self.validate_stages()?;
         for (number, fault) in self.faults.iter().enumerate() {
             self.validate_times(&format!("fault.{number}"), fault)?;
