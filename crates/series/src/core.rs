@@ -64,4 +64,6 @@ pub struct Answers {
     pub frames: Vec<Ticket>,
     /// `Ok` means that each frame is verified and fsynced on the three servers named.
     pub result: Result<Placement, Error>,
+    /// After an error, each frame as it was put, so that it can be put again or kept elsewhere.
+    pub failed_bytes: Vec<Bytes>,
 }

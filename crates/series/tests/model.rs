@@ -101,10 +101,11 @@ impl World {
         }
     }
 
-    fn judge(&mut self, Answers { module, frames, result }: Answers) {
-        for Ticket { number, tag } in frames {
+    fn judge(&mut self, Answers { module, frames, result, failed_bytes }: Answers) {
+        for (at, Ticket { number, tag }) in frames.into_iter().enumerate() {
             let (_, frame, bytes) = self.unanswered.remove(&tag).expect("one answer for a put");
             assert_eq!(frame, (module, number));
+            assert_eq!(failed_bytes.get(at), result.is_err().then_some(&bytes));
             match &result {
                 Ok(placement) => {
                     assert_eq!(self.read(frame), Ok(Some(bytes)));
@@ -207,9 +208,9 @@ impl World {
         }
     }
 
-    fn fail_call(&mut self, at: usize) {
+    fn fail_call(&mut self, at: usize, error: ClusterError) {
         self.strays.push(self.calls[at].call.clone());
-        self.calls[at].reply = Some(Err(ClusterError::NoMajority));
+        self.calls[at].reply = Some(Err(error));
         self.step_call(at);
     }
 
@@ -271,7 +272,9 @@ fn run(seed: u64) -> World {
             }
             30..40 => world.pass(Duration::from_millis(rng.random_range(0..12))),
             40..43 if has_faults && !world.calls.is_empty() => {
-                world.fail_call(rng.random_range(0..world.calls.len()));
+                let error =
+                    if rng.random() { ClusterError::NoMajority } else { ClusterError::Unavailable };
+                world.fail_call(rng.random_range(0..world.calls.len()), error);
             }
             43..45 if !world.strays.is_empty() => {
                 let stray = world.strays.swap_remove(rng.random_range(0..world.strays.len()));
@@ -343,11 +346,19 @@ fn a_frame_leaves_within_20_ms_even_if_earlier_packs_have_no_answer() {
 }
 
 #[test]
-fn a_pack_that_fails_does_not_take_later_ones_with_it() {
+fn a_pack_that_times_out_does_not_take_later_ones_with_it() {
     let mut world = three_packs_under_way();
-    world.fail_call(0);
+    world.fail_call(0, ClusterError::Unavailable);
     world.settle();
     assert_eq!((world.count("failed"), world.count("acknowledged")), (1, 2));
+}
+
+#[test]
+fn the_packs_that_wait_behind_a_refused_one_are_refused_with_it() {
+    let mut world = three_packs_under_way();
+    (0..4).for_each(|_| world.step_call(1));
+    world.fail_call(0, ClusterError::NoMajority);
+    assert_eq!(world.count("failed"), 3);
 }
 
 #[test]

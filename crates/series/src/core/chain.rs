@@ -5,9 +5,9 @@
 //! writer's, it is sent ahead to the name that it will probably reach.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use chunkcast_client::Error as ClusterError;
 use chunkcast_wire::{Placement, Time};
 
@@ -35,19 +35,15 @@ pub(super) struct Calls {
     last_token: u64,
 }
 
-impl Context<'_> {
-    fn answer(&mut self, frames: Vec<Frame>, result: Result<Placement, Error>) {
-        if !frames.is_empty() {
-            let frames = frames.iter().map(|frame| frame.ticket).collect();
-            self.out.push(Effect::Answer(Answers { module: self.block.module, frames, result }));
-        }
-    }
-}
-
 #[derive(Clone, Copy)]
 pub(super) struct Frame {
     pub ticket: Ticket,
     pub slot: u16,
+}
+
+fn bytes_of(frames: &[Frame], pack: &Pack) -> Vec<Bytes> {
+    let ranges = BTreeMap::from_iter(pack.index.frames());
+    frames.iter().map(|frame| pack.bytes.slice(ranges[&frame.slot].clone())).collect()
 }
 
 /// What the writer knows of a name. Of a name that may be free it knows nothing.
@@ -108,7 +104,17 @@ impl Parcel {
     }
 
     fn finish(&mut self, result: Result<Placement, Error>, cx: &mut Context) {
-        cx.answer(std::mem::take(&mut self.frames), result);
+        let frames = std::mem::take(&mut self.frames);
+        self.answer(&frames, result, cx);
+    }
+
+    fn answer(&self, frames: &[Frame], result: Result<Placement, Error>, cx: &mut Context) {
+        if frames.is_empty() {
+            return;
+        }
+        let failed_bytes = if result.is_ok() { Vec::new() } else { bytes_of(frames, &self.pack) };
+        let (module, frames) = (cx.block.module, frames.iter().map(|it| it.ticket).collect());
+        cx.out.push(Effect::Answer(Answers { module, frames, result, failed_bytes }));
     }
 
     /// Returns false, having failed, if its time is up.
@@ -129,16 +135,13 @@ impl Parcel {
     /// Gives up the frames that `theirs`, the link reached, has decided. Those with the same bytes
     /// come back as a parcel that puts `theirs` again, since a retry too needs three live holders.
     fn yield_to(&mut self, theirs: &Pack, cx: &mut Context) -> Option<Parcel> {
-        let decided = *theirs.index.slots() & self.slots;
-        let ranges = |pack: &Pack| -> BTreeMap<u16, Range<usize>> {
-            pack.index.frames().filter(|(slot, _)| decided.contains(*slot)).collect()
-        };
-        let (mine, stored) = (ranges(&self.pack), ranges(theirs));
-        let taken = self.take(|slot| decided.contains(slot));
-        let (same, other): (Vec<_>, _) = taken.into_iter().partition(|Frame { slot, .. }| {
-            self.pack.bytes[mine[slot].clone()] == theirs.bytes[stored[slot].clone()]
-        });
-        cx.answer(other, Err(Error::Conflict("this frame already has other bytes".into())));
+        let decided = self.take(|slot| theirs.index.slots().contains(slot));
+        let contents = bytes_of(&decided, &self.pack).into_iter().zip(bytes_of(&decided, theirs));
+        let (mut same, mut other) = (Vec::new(), Vec::new());
+        for (frame, (mine, stored)) in decided.into_iter().zip(contents) {
+            if mine == stored { same.push(frame) } else { other.push(frame) }
+        }
+        self.answer(&other, Err(Error::Conflict("this frame already has other bytes".into())), cx);
         if same.is_empty() {
             return None;
         }
@@ -177,7 +180,7 @@ impl Chain {
     pub fn on_reply(&mut self, token: u64, reply: Result<Reply, ClusterError>, cx: &mut Context) {
         let has_call = |parcel: &&mut Parcel| parcel.call.is_some_and(|it| it.token == token);
         let Some(parcel) = self.parcels.iter_mut().find(has_call) else { return };
-        let link = parcel.call.take().expect("it was found by its call").link;
+        let OpenCall { link, is_put, .. } = parcel.call.take().expect("it was found by its call");
         if matches!(self.links.get(&link), Some(Link::Sending(_))) {
             self.links.remove(&link);
         }
@@ -206,9 +209,22 @@ impl Chain {
                 };
                 self.links.insert(link, known);
             }
+            // A read does not tell whether the majority is lost, and a listing does.
+            Err(ClusterError::Unavailable) if !is_put => _ = self.links.insert(link, Link::Taken),
             // Only a `recover` that lost the pack can bring this about.
             Err(ClusterError::NotFound) => parcel.finish(Err(ClusterError::Unavailable.into()), cx),
-            Err(error) => parcel.finish(Err(error.into()), cx),
+            // This call's time is up, but younger packs have more.
+            Err(
+                error @ (ClusterError::Busy | ClusterError::Unavailable | ClusterError::Waiting(_)),
+            ) => {
+                parcel.finish(Err(error.into()), cx);
+            }
+            // The packs that wait would be refused too, but only one after another.
+            Err(error) => {
+                for waiting in self.parcels.iter_mut().filter(|it| it.call.is_none()) {
+                    waiting.finish(Err(error.clone().into()), cx);
+                }
+            }
         }
         self.advance(cx);
     }
@@ -247,7 +263,8 @@ impl Chain {
                 Some(Link::Sending(_)) => return self.send_ahead(parcel, cx),
                 Some(known) if !known.may_have_any(parcel.slots) => parcel.reached += 1,
                 Some(Link::Malformed { last, error }) => {
-                    cx.answer(parcel.take(|slot| slot <= *last), Err(error.clone()));
+                    let blocked = parcel.take(|slot| slot <= *last);
+                    parcel.answer(&blocked, Err(error.clone()), cx);
                 }
                 Some(Link::Taken) => {
                     let (prefix, after) = cx.layout.listing(cx.block, link);
