@@ -37,6 +37,9 @@ fn code(error: &anyhow::Error) -> ErrorKind {
     if let Some(error) = error.downcast_ref::<ConnectError>() {
         return error.kind();
     }
+    if let Some(error) = error.downcast_ref::<chunkcast_series::Error>() {
+        return error.kind();
+    }
     let is_bad_input = error.is::<BadInput>()
         || error.is::<ClusterFileError>()
         || error.is::<KeyError>()

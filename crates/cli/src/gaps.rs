@@ -44,6 +44,15 @@ struct Gap {
 
 /// Prints the gaps, and fails with `not-found` if there are any or if the run does not exist.
 pub fn report(files: &Files, run: &Run, expectation: &Expectation, json: bool) -> Result<()> {
+    match chunkcast_console::block_on(chunkcast_series::Series::open(files.client(), run.clone())) {
+        Ok(_) if expectation.expect.is_some() || expectation.pattern.is_some() => {
+            let why = format!("{run} is a series, whose end says what to expect; give no options");
+            return Err(bad_input(why));
+        }
+        Ok(series) => return crate::series::report_missing(&series, json),
+        Err(chunkcast_series::Error::Cluster(error)) => return Err(error.into()),
+        Err(_) => {}
+    }
     let for_each_name = |visit: &mut dyn FnMut(&str)| {
         let mut is_empty = true;
         for page in pages(|after| files.list_records(run.prefix(), after)) {
@@ -435,7 +444,7 @@ impl Indices {
     }
 }
 
-fn parse_range(text: &str) -> Result<RangeInclusive<u64>, &'static str> {
+pub fn parse_range(text: &str) -> Result<RangeInclusive<u64>, &'static str> {
     let parse = |(first, last): (&str, &str)| Some(first.parse().ok()?..=last.parse().ok()?);
     let range = text.split_once('-').and_then(parse).filter(|range| !range.is_empty());
     range.ok_or("give the first index and the last, like 0-9999")

@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use chunkcast_client::{Bytes, ChunkId, Error};
-use chunkcast_files::saving::{self, SaveError};
+use chunkcast_files::saving::{self, SaveError, Source};
 use chunkcast_files::{FileInfo, Files, Reader, Writer, Written};
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -153,7 +153,7 @@ impl Watch {
 
 struct Download<'a>(&'a mut Reader);
 
-impl saving::Source for Download<'_> {
+impl Source for Download<'_> {
     type Error = Error;
 
     fn next(&mut self) -> Result<Option<Bytes>, Error> {
@@ -163,17 +163,28 @@ impl saving::Source for Download<'_> {
 
 /// Writes all that `reader` gives to `path` and syncs it, or leaves `path` alone.
 pub fn download(reader: &mut Reader, path: &Path) -> Result<()> {
-    let saved = saving::save(&mut Download(reader), path);
+    save(&mut Download(reader), path)
+}
+
+pub fn save(source: &mut impl Source<Error: Into<anyhow::Error>>, path: &Path) -> Result<()> {
+    let saved = saving::save(source, path);
     saved.map_err(|error| explain(error, format!("cannot write {}", path.display())))
 }
 
 /// The stream gets the whole verified file or nothing.
 pub fn download_to_stream(reader: &mut Reader, stream: &mut impl Write) -> Result<()> {
-    let poured = saving::pour(&mut Download(reader), stream);
+    pour(&mut Download(reader), stream)
+}
+
+pub fn pour(
+    source: &mut impl Source<Error: Into<anyhow::Error>>,
+    stream: &mut impl Write,
+) -> Result<()> {
+    let poured = saving::pour(source, stream);
     poured.map_err(|error| explain(error, "the output did not take the whole file".into()))
 }
 
-fn explain(error: SaveError<Error>, output_failed: String) -> anyhow::Error {
+fn explain(error: SaveError<impl Into<anyhow::Error>>, output_failed: String) -> anyhow::Error {
     match error {
         SaveError::Source(error) => error.into(),
         SaveError::Gathering(error) => anyhow::Error::new(error)

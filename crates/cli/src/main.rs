@@ -19,6 +19,7 @@ mod resume;
 mod run_list;
 #[cfg(feature = "s3")]
 mod s3;
+mod series;
 mod setup;
 mod status;
 
@@ -84,6 +85,9 @@ enum Command {
     Runs(run_list::Runs),
     /// Print IDs as they commit, each once and in order
     Follow(follow::Follow),
+    /// Write and read numbered frames, packed so that a million a second can be stored
+    #[command(subcommand)]
+    Series(series::Command),
     /// Store a detector's stream as it comes
     #[command(subcommand)]
     #[cfg(feature = "ingest")]
@@ -157,6 +161,7 @@ fn run(Arguments { connection, json, command }: Arguments) -> Result<()> {
         Command::Ls(it) => it.run(&connection, json),
         Command::Runs(it) => it.run(&connection, json),
         Command::Follow(it) => it.run(&connection, json),
+        Command::Series(it) => it.run(&connection, json),
         #[cfg(feature = "ingest")]
         Command::Ingest(it) => it.run(&connection, json),
         Command::Retire(it) => it.run(&connection, json),

@@ -1,3 +1,4 @@
+use chunkcast_client::ErrorKind;
 use chunkcast_wire::{BadChunk, ChunkId};
 
 /// Why a call on a series failed.
@@ -19,6 +20,16 @@ pub enum Error {
 }
 
 impl Error {
+    pub fn kind(&self) -> ErrorKind {
+        match self {
+            Error::Invalid(_) => ErrorKind::BadInput,
+            Error::NotFound(_) => ErrorKind::NotFound,
+            Error::Conflict(_) => ErrorKind::Conflict,
+            Error::Malformed { .. } => ErrorKind::Other,
+            Error::Cluster(error) => error.kind(),
+        }
+    }
+
     /// Whether the same call may succeed later.
     pub fn is_transient(&self) -> bool {
         matches!(self, Error::Cluster(error) if error.is_transient())

@@ -1,4 +1,4 @@
-//! Series on a real cluster, through the Rust API.
+//! Series on a real cluster, through the Rust API and the command line.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -229,4 +229,35 @@ fn bad_input_and_foreign_chunks_get_clear_errors() {
     says(block_on(series.get(0, 3)).err(), "it is no pack");
     says(block_on(series.survey()).err(), "it is no pack");
     says(block_on(series.follow(0).next()).err(), "it is no pack");
+}
+
+#[test]
+fn the_command_line_writes_checks_and_reads_a_series_and_its_copy() {
+    let lab = &Lab::up("--servers 3");
+    let create = "series create run --shape 2,25 --dtype uint16 --hosts 2";
+    lab.run(&format!("{create} --metadata {{\"energy\":12.398419843320026}}")).ok();
+    lab.run(create).fails(7, "another description");
+    lab.run("series create bad --shape 0 --dtype uint8").fails(2, "none of 0");
+    lab.run("series show bad").fails(3, "bad is no series");
+
+    let frames = frame(1, 1000);
+    let turns = |first| Vec::from_iter(frames.chunks(100).skip(first).step_by(2)).concat();
+    assert_eq!(lab.feed("series put run 0 - --step 2", &turns(0)).ok().text(), "run: 5 frames\n");
+    lab.run("series end run 12").ok();
+    assert_eq!(lab.run("series missing run").exits(3).text(), "1\n3\n5\n7\n9-11\n");
+    lab.run("series get run 0-9").fails(3, "lacks frame 1");
+    lab.feed("series put run 1 - --step 2", &turns(1)).ok();
+    lab.feed("series put run 0 -", &frames).ok();
+    lab.feed("series put run 1 -", &frames[..100]).fails(7, "other bytes");
+    lab.feed("series put run 10 -", &frames[..99]).fails(2, "frame 10: the frame has 99 bytes");
+    assert_eq!(lab.run("ls --missing run").exits(3).text(), "10-11\n");
+    assert_eq!(lab.run("series get run 3").ok().stdout, frames[300..400]);
+    assert_eq!(lab.run("series follow run --from 9 --timeout 3").ok().text(), "9\n");
+
+    lab.run("get -r run -o archive").ok();
+    lab.run("put copy archive").ok();
+    assert_eq!(lab.run("series get copy 0-9").ok().stdout, frames);
+    let shown = lab.run("series show copy --json").ok().json();
+    assert_eq!((shown["end"].as_u64(), shown["newest"].as_u64()), (Some(12), Some(9)));
+    assert_eq!(shown["metadata"]["energy"], 12.398419843320026);
 }
