@@ -55,6 +55,18 @@ impl Client {
         };
         if is_retired { Err(Error::Retired) } else { read }
     }
+
+    /// The same without asking whether the run was retired, for a read that has just got the record.
+    pub async fn get_located_range(
+        &self,
+        record: &Record,
+        range: Range<u64>,
+    ) -> Result<Bytes, Error> {
+        if record.chunk.digest == WITHHELD_DIGEST {
+            return self.get_range(record.chunk.id.clone(), range).await;
+        }
+        self.read(range, |wanted| Call::GetListed(Box::new(record.clone()), wanted)).await
+    }
 }
 
 /// By the run's name.

@@ -101,7 +101,7 @@ impl Series {
         let blocks = || modules.clone().map(|module| Block { first, module });
         let found = try_join_all(blocks().map(|block| self.find(block, wanted, None))).await?;
         let mut parts = vec![(0, 0); self.description().block_frames as usize];
-        for (slot, range) in found.iter().flatten().flat_map(|extent| &extent.frames) {
+        for (slot, range) in found.iter().flat_map(|it| &it.extents).flat_map(|it| &it.frames) {
             let (count, bytes) = &mut parts[usize::from(*slot)];
             (*count, *bytes) = (*count + 1, *bytes + range.len());
         }

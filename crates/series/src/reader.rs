@@ -50,6 +50,21 @@ impl SharedView {
     }
 }
 
+pub(crate) struct Found {
+    pub extents: Vec<Extent>,
+    /// If not, all was known already, and nothing has shown that the run is not retired.
+    asked_voter: bool,
+}
+
+fn exactly(length: usize, read: Result<Bytes, ClusterError>) -> Result<Bytes, Error> {
+    match read {
+        Ok(bytes) if bytes.len() == length => Ok(bytes),
+        // Only a `recover` that lost the pack can bring these about.
+        Ok(_) | Err(ClusterError::NotFound) => Err(ClusterError::Unavailable.into()),
+        Err(error) => Err(error.into()),
+    }
+}
+
 impl Series {
     /// Reads one module's part of a frame, verified.
     pub async fn get(&self, module: u16, number: u64) -> Result<Bytes, Error> {
@@ -92,11 +107,11 @@ impl Series {
         block: Block,
         wanted: Slots,
     ) -> Result<Vec<(u16, Bytes)>, Error> {
-        let extents = self.find(block, wanted, None).await?;
+        let Found { extents, asked_voter } = self.find(block, wanted, None).await?;
         let mut reads = Vec::new();
         for Extent { record, frames } in &extents {
             let neighbours = frames.chunk_by(|a, b| b.1.start - a.1.end <= MAX_GAP_BYTES);
-            reads.extend(neighbours.map(|frames| self.read_neighbours(record, frames)));
+            reads.extend(neighbours.map(|it| self.read_neighbours(record, it, asked_voter)));
         }
         let mut frames = stream::iter(reads).buffer_unordered(RANGES_AT_ONCE).try_concat().await?;
         frames.sort_by_key(|&(slot, _)| slot);
@@ -107,20 +122,22 @@ impl Series {
         &self,
         record: &Record,
         frames: &[(u16, Range<usize>)],
+        asked_voter: bool,
     ) -> Result<Vec<(u16, Bytes)>, Error> {
         let (start, end) = (frames[0].1.start, frames[frames.len() - 1].1.end);
-        let bytes = self.read_range(record, start..end).await?;
+        let range = start as u64..end as u64;
+        let read = match asked_voter {
+            true => self.client.get_located_range(record, range).await,
+            false => self.client.get_listed_range(record, range).await,
+        };
+        let bytes = exactly(end - start, read)?;
         let cut = |at: &Range<usize>| bytes.slice(at.start - start..at.end - start);
         Ok(frames.iter().map(|(slot, at)| (*slot, cut(at))).collect())
     }
 
-    async fn read_range(&self, record: &Record, range: Range<usize>) -> Result<Bytes, Error> {
-        match self.client.get_listed_range(record, range.start as u64..range.end as u64).await {
-            Ok(bytes) if bytes.len() == range.len() => Ok(bytes),
-            // Only a `recover` that lost the pack can bring these about.
-            Ok(_) | Err(ClusterError::NotFound) => Err(ClusterError::Unavailable.into()),
-            Err(error) => Err(error.into()),
-        }
+    async fn read_tail(&self, record: &Record) -> Result<Bytes, Error> {
+        let Range { start, end } = Index::tail(&self.layout, record.chunk.size);
+        exactly(end - start, self.client.get_located_range(record, start as u64..end as u64).await)
     }
 
     /// Those of the wanted frames that [`Self::find`] finds.
@@ -130,7 +147,7 @@ impl Series {
         wanted: Slots,
         listed: Option<Vec<Record>>,
     ) -> Result<Slots, Error> {
-        let extents = self.find(block, wanted, listed).await?;
+        let extents = self.find(block, wanted, listed).await?.extents;
         Ok(extents.iter().flat_map(|extent| &extent.frames).map(|&(slot, _)| slot).collect())
     }
 
@@ -141,25 +158,24 @@ impl Series {
         block: Block,
         wanted: Slots,
         listed: Option<Vec<Record>>,
-    ) -> Result<Vec<Extent>, Error> {
+    ) -> Result<Found, Error> {
         let new = || SharedView(Arc::new(Mutex::new(ChainView::new(self.layout.clone(), block))));
         let view = self.views.0.get(&block).map_or_else(new, |(view, _)| view);
         let mut has_seen_end = listed.is_some();
         view.lock().add_records(listed.into_iter().flatten());
-        let (mut has_learnt, mut may_list) = (false, true);
+        let (mut has_learnt, mut asked_voter, mut may_list) = (false, false, true);
         loop {
-            let (found, need) = view.lock().find(wanted);
+            let (extents, need) = view.lock().find(wanted);
             match need {
                 Some(Need::Records(link)) if !has_seen_end => {
                     let (records, are_all) = self.records(block, link, &mut may_list).await?;
-                    has_seen_end = are_all;
+                    (has_seen_end, asked_voter) = (are_all, true);
                     view.lock().add_records(records);
                 }
                 Some(Need::Indexes(links)) => {
                     let view = &view;
                     let reads = stream::iter(links).map(|(link, record)| async move {
-                        let tail = Index::tail(&self.layout, record.chunk.size);
-                        let tail = self.read_range(&record, tail).await?;
+                        let tail = self.read_tail(&record).await?;
                         view.lock().add_index(link, &tail)
                     });
                     reads.buffered(RANGES_AT_ONCE).try_collect::<()>().await?;
@@ -169,7 +185,7 @@ impl Series {
                         let bytes = view.lock().memory_bytes() as u64;
                         self.views.0.insert(block, (view, bytes));
                     }
-                    return Ok(found);
+                    return Ok(Found { extents, asked_voter });
                 }
             }
             has_learnt = true;
