@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use chunkcast_client::{Bytes, Run};
 use chunkcast_console::block_on;
 use chunkcast_files::saving::Source;
-use chunkcast_series::{Description, Error, MAX_FRAME_BYTES, Series};
+use chunkcast_series::{Description, Error, MAX_FRAME_BYTES, Series, WriterOptions};
 use serde_json::{Map, Value, json};
 
 use crate::connection::{Connection, Patience};
@@ -143,8 +143,10 @@ impl Put {
         let size = series.description().frame_bytes();
         let has_failed = Arc::new(AtomicBool::new(false));
         let failing = has_failed.clone();
-        let writer =
-            series.writer(move |it| _ = failing.fetch_or(it.result.is_err(), Ordering::Relaxed))?;
+        let options = WriterOptions { outlast_refusals: false, ..WriterOptions::default() };
+        let writer = series.writer_with(options, move |it| {
+            _ = failing.fetch_or(it.result.is_err(), Ordering::Relaxed)
+        })?;
         let (mut frame, mut frames) = (Vec::new(), 0);
         while !has_failed.load(Ordering::Relaxed) && (size.is_some() || frames == 0) {
             frame.clear();

@@ -45,7 +45,7 @@ use self::format::Layout;
 pub use self::format::{Description, FRAME_LIMIT, MAX_BLOCK_FRAMES, MAX_FRAME_BYTES, MAX_MODULES};
 use self::reader::Views;
 pub use self::survey::Survey;
-pub use self::writer::Writer;
+pub use self::writer::{Writer, WriterOptions};
 
 /// An open series. Clones share what it has learnt of where the frames lie.
 #[derive(Clone)]

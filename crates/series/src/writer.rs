@@ -6,7 +6,8 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use chunkcast_client::{Client, Error as ClusterError, Options};
-use chunkcast_wire::Time;
+use chunkcast_wire::timeouts::CALL_RETRY;
+use chunkcast_wire::{Backoff, Time};
 use tokio::runtime::{Handle, Runtime};
 use tokio::sync::Notify;
 
@@ -19,17 +20,32 @@ const MAX_THREADS: usize = 4;
 /// A block is copied in pieces of about this size, so that answers do not wait for all of it.
 const BYTES_PER_LOCK: usize = 256 << 10;
 
+#[derive(Clone, Copy, Debug)]
+pub struct WriterOptions {
+    /// Bounds the packs under way. The default is that of [`Options::memory_bytes`].
+    pub memory_bytes: usize,
+    /// Goes on trying until the timeout when the cluster has no majority or no room, so that the
+    /// writer's memory bridges a short outage. Otherwise frames fail as early as [`Client::put`] does.
+    pub outlast_refusals: bool,
+}
+
+impl Default for WriterOptions {
+    fn default() -> WriterOptions {
+        WriterOptions { memory_bytes: Options::default().memory_bytes, outlast_refusals: true }
+    }
+}
+
 /// Puts frames into a series. Its methods block, so async code calls them from a thread of its own.
 ///
 /// Dropping it [flushes](Self::flush), so every frame that it has taken is answered.
 pub struct Writer {
     shared: Arc<Shared>,
     runtime: Option<Runtime>,
-    memory_bytes: usize,
 }
 
 struct Shared {
     client: Client,
+    options: WriterOptions,
     layout: Arc<Layout>,
     epoch: Instant,
     threads: Handle,
@@ -53,6 +69,14 @@ impl Series {
         &self,
         on_answers: impl Fn(Answers) + Send + Sync + 'static,
     ) -> std::io::Result<Writer> {
+        self.writer_with(WriterOptions::default(), on_answers)
+    }
+
+    pub fn writer_with(
+        &self,
+        options: WriterOptions,
+        on_answers: impl Fn(Answers) + Send + Sync + 'static,
+    ) -> std::io::Result<Writer> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(cores.min(MAX_THREADS))
@@ -62,6 +86,7 @@ impl Series {
         let core = WriterCore::new(self.layout.clone(), self.client.timeout());
         let shared = Arc::new(Shared {
             client: self.client.clone(),
+            options,
             layout: self.layout.clone(),
             epoch: Instant::now(),
             threads: runtime.handle().clone(),
@@ -71,17 +96,11 @@ impl Series {
             timer_set: Notify::new(),
         });
         runtime.spawn(shared.clone().keep_time());
-        Ok(Writer { shared, runtime: Some(runtime), memory_bytes: Options::default().memory_bytes })
+        Ok(Writer { shared, runtime: Some(runtime) })
     }
 }
 
 impl Writer {
-    /// Bounds the memory of the packs under way. The default is that of [`Options::memory_bytes`].
-    pub fn with_memory_bytes(mut self, bytes: usize) -> Writer {
-        self.memory_bytes = bytes.max(1);
-        self
-    }
-
     /// Copies one module's part of a frame into its pack. Its answer will carry `tag`.
     ///
     /// It waits while the writer's memory is full, and is `busy` if that outlasts the timeout. After
@@ -153,7 +172,7 @@ impl Writer {
     }
 
     fn has_room(&self, state: &State) -> bool {
-        state.core.memory_bytes() < self.memory_bytes
+        state.core.memory_bytes() < self.shared.options.memory_bytes.max(1)
     }
 
     fn admit(&self) -> Result<MutexGuard<'_, State>, Error> {
@@ -231,16 +250,7 @@ impl Shared {
     async fn perform(self: Arc<Self>, effect: Effect) {
         match effect {
             Effect::Call { token, call, timeout } => {
-                let client = self.client.with_timeout(timeout);
-                let reply = match call {
-                    Call::Put(id, bytes) => {
-                        client.put(id, bytes).await.map(Reply::Placed).map_err(|it| it.error)
-                    }
-                    Call::Get(id) => client.get(id).await.map(Reply::Bytes),
-                    Call::List { prefix, after } => {
-                        client.list(&prefix, after).await.map(|page| Reply::Listed(page.records))
-                    }
-                };
+                let reply = self.call_patiently(call, timeout).await;
                 self.step(self.state(), |it, now, out| it.core.on_reply(now, token, reply, out));
             }
             Effect::Answer(answers) => {
@@ -253,6 +263,29 @@ impl Shared {
             }
         }
         self.progress.notify_all();
+    }
+
+    async fn call_patiently(&self, call: Call, timeout: Duration) -> Result<Reply, ClusterError> {
+        let (client, began) = (self.client.with_timeout(timeout), Instant::now());
+        let mut backoff = Backoff::new(CALL_RETRY);
+        loop {
+            let client = client.with_time_left(began);
+            let reply = match call.clone() {
+                Call::Put(id, bytes) => {
+                    client.put(id, bytes).await.map(Reply::Placed).map_err(|it| it.error)
+                }
+                Call::Get(id) => client.get(id).await.map(Reply::Bytes),
+                Call::List { prefix, after } => {
+                    client.list(&prefix, after).await.map(|page| Reply::Listed(page.records))
+                }
+            };
+            let pause = backoff.next_pause(&mut rand::rng());
+            let may_retry = self.options.outlast_refusals && began.elapsed() + 2 * pause < timeout;
+            if !may_retry || !reply.as_ref().is_err_and(ClusterError::is_transient) {
+                return reply;
+            }
+            tokio::time::sleep(pause).await;
+        }
     }
 
     async fn keep_time(self: Arc<Self>) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use chunkcast_client::{Client, ClusterFile, Error as ClusterError, Options};
 use chunkcast_console::block_on;
-use chunkcast_series::{Description, Error, FRAME_LIMIT, MAX_FRAME_BYTES, Series};
+use chunkcast_series::{Description, Error, FRAME_LIMIT, MAX_FRAME_BYTES, Series, WriterOptions};
 
 use crate::lab::{Lab, frame};
 
@@ -32,8 +32,8 @@ fn put(
     frames: impl IntoIterator<Item = (u64, Vec<u8>)>,
 ) -> Vec<Result<(), Error>> {
     let (sender, answers) = mpsc::channel();
-    let writer = series.writer(move |answers| sender.send(answers).unwrap()).unwrap();
-    let writer = writer.with_memory_bytes(16 << 20);
+    let options = WriterOptions { memory_bytes: 16 << 20, ..WriterOptions::default() };
+    let writer = series.writer_with(options, move |it| sender.send(it).unwrap()).unwrap();
     let mut results = Vec::new();
     for (number, bytes) in frames {
         writer.put(module, number, &bytes, results.len() as u64).unwrap();

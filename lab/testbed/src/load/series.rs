@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use anyhow::Result;
 use chunkcast_check::{Outcome, frame_of};
 use chunkcast_client::Client;
-use chunkcast_series::{Answers, Description, Error, Series, Writer};
+use chunkcast_series::{Answers, Description, Error, Series, Writer, WriterOptions};
 use chunkcast_wire::Run;
 use chunkcast_workload::{self as lab, Payload, Request};
 
@@ -57,7 +57,8 @@ impl Writers {
             self.open.retain(|_, writer| !writer.wait_for_answers(Default::default()));
         }
         let events = self.events.clone();
-        let writer = series.writer(move |Answers { frames, result, .. }| {
+        let options = WriterOptions { outlast_refusals: false, ..WriterOptions::default() };
+        let writer = series.writer_with(options, move |Answers { frames, result, .. }| {
             let outcome = result.map_or_else(refusal, |placement| lab::acked(&placement));
             // The host has stopped listening if its drain has ended.
             let _ = events.send(Event::Answers { frames, at: clock.now(), outcome });
