@@ -179,6 +179,12 @@ impl Follower {
         if let End::At(frames) = self.end { Some(frames) } else { None }
     }
 
+    /// Whether it has given all that was committed when it last asked.
+    pub fn is_caught_up(&self) -> bool {
+        let is_idle = self.ready.is_empty() && self.reads.is_empty() && self.changed.is_empty();
+        is_idle && self.commits.is_caught_up()
+    }
+
     /// A follower that starts from this frame misses nothing that this one has yet to give.
     pub fn resume_from(&self) -> u64 {
         self.ready.iter().map(|frame| frame.number).fold(self.complete_below, u64::min)

@@ -108,6 +108,11 @@ impl Series {
         self.layout.description()
     }
 
+    /// Whether a writer would take a frame of so many bytes.
+    pub fn check_frame(&self, module: u16, number: u64, bytes: usize) -> Result<(), Error> {
+        self.layout.place(module, number).and_then(|_| self.layout.check_size(bytes))
+    }
+
     /// Says, once and for ever, that the detector made frames 0 to `frames - 1`. It refuses no frame,
     /// so other hosts and late retries can still fill gaps.
     pub async fn end(&self, frames: u64) -> Result<(), Error> {

@@ -294,10 +294,7 @@ impl Shared {
                 state.core.on_time(now, out);
                 state.core.wake_at()
             });
-            match wake_at {
-                Time::NEVER => self.timer_set.notified().await,
-                _ => tokio::time::sleep(wake_at - self.now()).await,
-            }
+            let _ = tokio::time::timeout(wake_at - self.now(), self.timer_set.notified()).await;
         }
     }
 }

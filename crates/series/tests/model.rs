@@ -362,6 +362,18 @@ fn the_packs_that_wait_behind_a_refused_one_are_refused_with_it() {
 }
 
 #[test]
+fn a_retry_is_refused_without_waiting_for_its_read() {
+    let mut world = three_packs_under_way();
+    world.settle();
+    world.put(0, (0, 1), content((0, 1), 1));
+    (0..2).for_each(|_| world.pass(Duration::from_millis(500)));
+    assert!(matches!(world.calls[0].call, Call::Get(_)));
+    world.fail_call(1, ClusterError::NoMajority);
+    assert_eq!(world.count("failed"), 1);
+    world.settle();
+}
+
+#[test]
 fn a_new_writer_joins_a_long_chain_without_reading_it() {
     let mut world = three_packs_under_way();
     world.settle();

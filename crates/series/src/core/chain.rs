@@ -28,11 +28,25 @@ pub(super) struct Context<'a> {
     pub out: &'a mut Vec<Effect>,
 }
 
-/// The block of each open call.
+/// The chains' open calls, by token.
 #[derive(Default)]
 pub(super) struct Calls {
     pub blocks: BTreeMap<u64, Block>,
+    /// Those that read a pack, and when they began.
+    pub reads: BTreeMap<u64, Time>,
     last_token: u64,
+}
+
+impl Calls {
+    pub fn new_token(&mut self) -> u64 {
+        self.last_token += 1;
+        self.last_token
+    }
+}
+
+/// Whether a call has run out of time, as opposed to being refused.
+pub(super) fn is_timeout(error: &ClusterError) -> bool {
+    matches!(error, ClusterError::Busy | ClusterError::Unavailable | ClusterError::Waiting(_))
 }
 
 #[derive(Clone, Copy)]
@@ -124,8 +138,10 @@ impl Parcel {
             self.finish(Err(ClusterError::Unavailable.into()), cx);
             return false;
         }
-        cx.calls.last_token += 1;
-        let token = cx.calls.last_token;
+        let token = cx.calls.new_token();
+        if matches!(call, Call::Get(_)) {
+            cx.calls.reads.insert(token, cx.now);
+        }
         cx.calls.blocks.insert(token, cx.block);
         self.call = Some(OpenCall { token, link, is_put: matches!(call, Call::Put(..)) });
         cx.out.push(Effect::Call { token, call, timeout });
@@ -210,15 +226,13 @@ impl Chain {
                 self.links.insert(link, known);
             }
             // A read does not tell whether the majority is lost, and a listing does.
-            Err(ClusterError::Unavailable) if !is_put => _ = self.links.insert(link, Link::Taken),
+            Err(error) if is_timeout(&error) && !is_put && cx.now < parcel.deadline => {
+                self.links.insert(link, Link::Taken);
+            }
+            // Younger packs have more time.
+            Err(error) if is_timeout(&error) => parcel.finish(Err(error.into()), cx),
             // Only a `recover` that lost the pack can bring this about.
             Err(ClusterError::NotFound) => parcel.finish(Err(ClusterError::Unavailable.into()), cx),
-            // This call's time is up, but younger packs have more.
-            Err(
-                error @ (ClusterError::Busy | ClusterError::Unavailable | ClusterError::Waiting(_)),
-            ) => {
-                parcel.finish(Err(error.into()), cx);
-            }
             // The packs that wait would be refused too, but only one after another.
             Err(error) => {
                 for waiting in self.parcels.iter_mut().filter(|it| it.call.is_none()) {

@@ -8,14 +8,17 @@ use bytes::Bytes;
 use chunkcast_wire::Time;
 
 use super::buffers::{Buffer, Pool};
-use super::chain::{Calls, Chain, Context, Frame, Parcel};
-use super::{Effect, Reply, Ticket};
+use super::chain::{Calls, Chain, Context, Frame, Parcel, is_timeout};
+use super::{Call, Effect, Reply, Ticket};
 use crate::Error;
 use crate::format::{Block, Index, Layout, PACK_BYTES, Pack, Slots};
 
 /// How long a pack stays open for more frames. It is half of the 20 ms that a frame may wait, so a
 /// late timer has the other half.
 pub const LINGER: Duration = Duration::from_millis(10);
+/// A read can do without a majority, so it may try for long. A writer must be refused within 2 s, so
+/// while it reads a pack it asks the voters this often.
+const PROBE_EVERY: Duration = Duration::from_millis(250);
 /// What is known of so many chains is kept for later frames. Any other is learnt again from a conflict.
 const MAX_IDLE_CHAINS: usize = 4096;
 
@@ -30,6 +33,9 @@ pub struct WriterCore {
     /// When each open pack is due, the earliest first. Some may have gone already.
     due: VecDeque<(Time, Block)>,
     calls: Calls,
+    /// The token of the open probe, and when the last one ended.
+    probe: Option<u64>,
+    probed_at: Time,
     memory_bytes: usize,
     /// The next pack will probably be as large.
     last_pack_bytes: usize,
@@ -63,6 +69,8 @@ impl WriterCore {
             blocks: BTreeMap::new(),
             due: VecDeque::new(),
             calls: Calls::default(),
+            probe: None,
+            probed_at: Time::ZERO,
             memory_bytes: 0,
             last_pack_bytes: 0,
             sweep_above: MAX_IDLE_CHAINS,
@@ -119,10 +127,20 @@ impl WriterCore {
     }
 
     pub fn wake_at(&self) -> Time {
-        self.due.front().map_or(Time::NEVER, |&(due, _)| due)
+        self.due.front().map_or(Time::NEVER, |&(due, _)| due).min(self.probe_at())
+    }
+
+    fn probe_at(&self) -> Time {
+        let oldest_read = self.calls.reads.values().next().filter(|_| self.probe.is_none());
+        oldest_read.map_or(Time::NEVER, |&began| began.max(self.probed_at) + PROBE_EVERY)
     }
 
     pub fn on_time(&mut self, now: Time, out: &mut Vec<Effect>) {
+        if self.probe_at() <= now {
+            let token = *self.probe.insert(self.calls.new_token());
+            let call = Call::List { prefix: self.layout.end_id().to_string(), after: None };
+            out.push(Effect::Call { token, call, timeout: self.timeout });
+        }
         while let Some((_, block)) = self.due.pop_front_if(|(due, _)| *due <= now) {
             if self.open_pack(block).is_some_and(|open| open.since + LINGER <= now) {
                 self.seal(now, block, out);
@@ -137,7 +155,14 @@ impl WriterCore {
         reply: Result<Reply, chunkcast_client::Error>,
         out: &mut Vec<Effect>,
     ) {
-        if let Some(block) = self.calls.blocks.remove(&token) {
+        if self.probe.take_if(|probe| *probe == token).is_some() {
+            self.probed_at = now;
+            let Some(refusal) = reply.err().filter(|error| !is_timeout(error)) else { return };
+            for read in std::mem::take(&mut self.calls.reads).into_keys() {
+                self.on_reply(now, read, Err(refusal.clone()), out);
+            }
+        } else if let Some(block) = self.calls.blocks.remove(&token) {
+            self.calls.reads.remove(&token);
             self.with_chain(now, block, out, |chain, cx| chain.on_reply(token, reply, cx));
         }
     }
