@@ -1,11 +1,18 @@
 //! What must be there at the end: the read-back, the log's records and the disks.
 
 use crate::faults::Faults;
+use crate::frames::LostPacks;
 use crate::story::{Story, Timed};
 use crate::violation::seconds;
 use crate::{Audit, Findings, History, Host, Outcome, Rule};
 
-pub(crate) fn check(story: &Story, history: &History, faults: &Faults, found: &mut Findings) {
+pub(crate) fn check(
+    story: &Story,
+    history: &History,
+    faults: &Faults,
+    lost_packs: &LostPacks,
+    found: &mut Findings,
+) {
     let witness = story.ops.iter().find(|op| op.witnessed().is_some());
     if let (Some(witness), Some(healed)) = (witness, history.healed_ns) {
         let mut tries =
@@ -13,7 +20,7 @@ pub(crate) fn check(story: &Story, history: &History, faults: &Faults, found: &m
         // Other rules judge whether `retired` was the right one of these two answers.
         let read_back =
             tries.clone().any(|op| matches!(op.outcome, Outcome::Read(_) | Outcome::Retired));
-        if !read_back && !faults.destroyed(story) {
+        if !read_back && !faults.destroyed(story) && !lost_packs.may_hide(story.id) {
             found.add(Rule::Survives, story.id, || match tries.next_back() {
                 Some(last) => format!("{} after {}", last.op, witness.op),
                 None => format!("never read back after {}", witness.op),

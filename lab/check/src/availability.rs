@@ -15,7 +15,9 @@ pub(crate) fn check(story: &Story, faults: &Faults, found: &mut Findings) {
                 found.add(rule, story.id, || format!("{} on the minority's side", op.op));
             }
         }
-        if !matches!(op.outcome, Outcome::Unavailable | Outcome::NoMajority) {
+        // A frame's holder does not suffice, as only its whole chain shows which pack has decided it.
+        // With a majority in reach, the rule that refusals need a cause demands an answer all the same.
+        if story.is_frame() || !matches!(op.outcome, Outcome::Unavailable | Outcome::NoMajority) {
             continue;
         }
         let ack = first_ack.filter(|ack| op.call == Call::Get && ack.outer().to < op.outer().from);

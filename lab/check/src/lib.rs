@@ -47,6 +47,7 @@ pub fn judge(history: &History) -> Judgement {
     let faults = &Faults::new(history);
     let outages = &Outages::new(&faults.blows, faults.servers_ever, faults.repair_after);
     let refusals = Refusals { history, faults, outages, overload: Overload::new(history) };
+    let lost_packs = LostPacks::new(history);
     let mut space = Space::new(history);
     let mut found = Findings::default();
     story::for_each(history, &Retirements::new(history), |story| {
@@ -54,8 +55,10 @@ pub fn judge(history: &History) -> Judgement {
         safety::check(story, faults, &mut found);
         retirement::check(story, outages, &mut found);
         availability::check(story, faults, &mut found);
-        refusals.check(story, &mut found);
-        audit::check(story, history, faults, &mut found);
+        if !lost_packs.may_hide(story.id) {
+            refusals.check(story, &mut found);
+        }
+        audit::check(story, history, faults, &lost_packs, &mut found);
     });
     progress::check(history, faults, outages, &space.into_fullness(), &mut found);
     for peak in history.peaks.iter().filter(|peak| peak.over_bound() > 1.0) {

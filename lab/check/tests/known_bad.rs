@@ -772,3 +772,24 @@ fn a_race_with_other_bytes_does_not_excuse_an_unsynced_holder() {
     let history = History { unsynced: vec![seen], ..history(&ops, &[]) };
     assert_eq!(rules(&history), [Rule::SyncedWhenAcked]);
 }
+
+#[test]
+fn a_frame_needs_no_record_but_must_be_read_back_unless_an_earlier_pack_is_destroyed() {
+    let judged = |read_back: Outcome, pack: &str, wiped: &[u16]| {
+        let ops = [acked(), op(Conductor, Call::Get, (40_000, 40_001), read_back)];
+        let ops = ops.map(|op| Op { id: frame_id("run/", 7), ..op });
+        let id = format!("run/series.pack.{pack}.000.000000");
+        let copy = |server| DiskCopy { server, id: id.clone(), content: B, good: true };
+        let copies = (8..11).filter(|server| !wiped.contains(server)).map(copy).collect();
+        let records = vec![Record { id, content: B, placement: at(1, [8, 9, 10]) }];
+        let audit = Some(Audit { servers: (0..12).collect(), records, copies });
+        let wipe = fault(FaultKind::Wipe, &Vec::from_iter(wiped.iter().copied().map(Server)));
+        rules(&History { healed_ns: Some(40 * SECOND), audit, ..history(&ops, &[wipe]) })
+    };
+    assert_eq!(judged(Read(A), "0", &[]), []);
+    assert!(judged(Read(B), "0", &[]).contains(&Rule::OneContent));
+    assert!(judged(Unavailable, "0", &[8, 9]).contains(&Rule::Survives));
+    assert!(judged(Unavailable, "8", &[8, 9, 10]).contains(&Rule::Survives));
+    assert_eq!(judged(Unavailable, "0", &[8, 9, 10]), []);
+    assert_eq!(judged(NotFound, "0", &[8, 9, 10]), [Rule::StaysFound]);
+}

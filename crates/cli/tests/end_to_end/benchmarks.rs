@@ -266,3 +266,13 @@ fn a_search_finds_the_rate_that_a_writers_link_allows() {
     assert!(findings["failed_at_chunks_per_s"].as_f64().unwrap() <= rate * 1.05);
     run(room.dir(), "bench w.toml --search --binary ./absent").fails(2, "absent");
 }
+
+#[test]
+fn a_series_keeps_every_promise_for_its_frames_while_a_writer_and_the_leader_die() {
+    let room = room_with(&(fault(1, "kill", "writer:0") + &fault(2, "kill", "leader")));
+    let line = "bench w.toml --json --dir . --set writers.series=true \
+                --set writers.chunks_per_s=1000 --set writers.sizes=[[0,0.1],[500,0.9]]";
+    let report = run(room.dir(), line).ok().json();
+    assert_eq!((report["violations"].as_u64(), report["acked"].as_u64()), (Some(0), Some(3000)));
+    assert!(report["conflicts"].as_u64() > Some(0) && report["records"].as_u64() < Some(3000));
+}
