@@ -66,6 +66,8 @@ pub struct Connection {
     /// Epoll reports only changes, so these are set until the socket would block.
     pub readable: bool,
     pub writable: bool,
+    /// Until then, a read that leaves room in its buffer has emptied the socket.
+    has_ended: bool,
 }
 
 impl Connection {
@@ -109,6 +111,7 @@ impl Connection {
             encrypted_bytes: 0,
             readable,
             writable,
+            has_ended: false,
         })
     }
 
@@ -117,7 +120,8 @@ impl Connection {
     }
 
     pub fn on_ready(&mut self, event: &Event) {
-        self.readable |= event.is_readable() || event.is_read_closed() || event.is_error();
+        self.has_ended |= event.is_read_closed() || event.is_error();
+        self.readable |= event.is_readable() || self.has_ended;
         self.writable |= event.is_writable();
     }
 
@@ -147,6 +151,7 @@ impl Connection {
             Ok(len) => len,
             Err(error) => return retry_later(error, &mut self.readable),
         };
+        self.readable = len == scratch.len() || self.has_ended;
         let mut input = &scratch[..len];
         while !input.is_empty() {
             if self.tls.read_tls(&mut input)? == 0 {

@@ -84,6 +84,14 @@ impl Deframer {
 
     /// Consumes `input` up to the end of the next message, or all of it.
     pub fn next(&mut self, input: &mut &[u8]) -> Result<Option<Message>, FrameError> {
+        if self.frame.is_empty()
+            && let Some((&[ENCODED, ref len @ ..], rest)) = input.split_first_chunk::<HEAD_BYTES>()
+            && let Some((body, rest)) = rest.split_at_checked(u32::from_be_bytes(*len) as usize)
+        {
+            self.peer.check(ENCODED, body.len())?;
+            *input = rest;
+            return Ok(Some(codec::decode(body)?));
+        }
         self.fill(HEAD_BYTES, input);
         let Some(&[form, ref len @ ..]) = self.frame.first_chunk::<HEAD_BYTES>() else {
             return Ok(None);
@@ -183,6 +191,7 @@ impl SendQueue {
                 BytesMut::new()
             }
         };
+        frames.reserve(HEAD_BYTES + start.len());
         frames.extend_from_slice(&[form]);
         frames.extend_from_slice(&(len as u32).to_be_bytes());
         frames.extend_from_slice(start);
