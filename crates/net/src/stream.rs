@@ -1,6 +1,7 @@
 //! The stream half of an endpoint: all its connections, served in turn.
 
 mod connection;
+mod crowds;
 mod framing;
 mod key_budgets;
 mod lane;
@@ -16,13 +17,14 @@ use std::time::Duration;
 
 use chunkcast_wire::relay::{Place, Preamble};
 use chunkcast_wire::timeouts::STREAM_HANDSHAKE;
-use chunkcast_wire::{Addr, Role, StreamEvent, StreamId, StreamOp, Time};
+use chunkcast_wire::{Addr, Crowd, Role, StreamEvent, StreamId, StreamOp, Time};
 use mio::event::Event;
 use mio::net::TcpListener;
 use mio::{Interest, Registry, Waker};
 use socket2::{Domain, SockRef, Socket, Type};
 
 use self::connection::{Break, Connection, SLICE_BYTES, bulk_bytes_of};
+use self::crowds::Crowds;
 use self::key_budgets::{Charge, KeyBudgets};
 use self::lane::Report;
 use self::lanes::{Lanes, Loan, News};
@@ -62,6 +64,7 @@ pub struct Streams {
     /// The streams that have something to read, or to write. Each is queued at most once.
     to_read: ReadLine,
     to_write: VecDeque<StreamId>,
+    pub crowds: Crowds,
     scratch: Vec<u8>,
     spares: Spares,
     lanes: Lanes,
@@ -89,6 +92,8 @@ struct Stream {
     in_line: [bool; 2],
     /// It goes to the head of both lines. See [`NetOut::prioritize`](chunkcast_wire::NetOut::prioritize).
     prioritized: bool,
+    /// Its socket is in a crowd's epoll set, and never goes to a lane.
+    is_in_crowd: bool,
     /// Set once the peer is known to be a client.
     charge: Option<Charge>,
 }
@@ -143,6 +148,7 @@ impl Streams {
             handshakes: Default::default(),
             to_read: ReadLine::default(),
             to_write: VecDeque::new(),
+            crowds: Crowds::default(),
             scratch: vec![0; SLICE_BYTES],
             spares,
             lanes,
@@ -223,11 +229,29 @@ impl Streams {
                     stream.prioritized = true;
                 }
             }
+            StreamOp::Gather(crowd) => {
+                if let Err(error) = self.join(id, crowd, registry) {
+                    self.fail(id, error.into());
+                }
+            }
             StreamOp::Close => {
                 self.remove(id);
                 self.events.retain(|(stream, _)| *stream != id);
             }
         }
+    }
+
+    /// With no descriptor left for the crowd's set, the stream stays as it is.
+    fn join(&mut self, id: StreamId, crowd: Crowd, registry: &Registry) -> io::Result<()> {
+        if let Some(stream) = self.streams.get_mut(&id).filter(|it| !it.is_in_crowd)
+            && let Some(Connection { socket, .. }) = stream.holder.here()
+            && let Ok(set) = self.crowds.registry(crowd)
+        {
+            stream.is_in_crowd = true;
+            registry.deregister(socket)?;
+            set.register(socket, token_of(id), Interest::READABLE | Interest::WRITABLE)?;
+        }
+        Ok(())
     }
 
     pub fn next_event(&mut self) -> Option<(StreamId, StreamEvent)> {
@@ -341,9 +365,8 @@ impl Streams {
     /// Lends the stream to a lane if the bulk bytes that it has just `moved`, and those that it has
     /// ahead, are more than the event loop's allowance.
     fn lend_if_bulky(&mut self, id: StreamId, moved: usize, registry: &Registry) {
-        let Some(connection) = self.streams.get_mut(&id).and_then(|it| it.holder.here()) else {
-            return;
-        };
+        let stream = self.streams.get_mut(&id).filter(|it| !it.is_in_crowd);
+        let Some(connection) = stream.and_then(|it| it.holder.here()) else { return };
         if self.lanes.loop_may_move(moved, connection.bulk_ahead()) {
             return;
         }
@@ -460,6 +483,7 @@ impl Streams {
                         holder: Holder::EventLoop(Box::new(connection)),
                         in_line: [false; 2],
                         prioritized: false,
+                        is_in_crowd: false,
                         charge: None,
                     },
                 );

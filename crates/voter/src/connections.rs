@@ -7,9 +7,10 @@ use bytes::Bytes;
 use chunkcast_placement::{MapHistory, Notice, StateMachine};
 use chunkcast_wire::{
     Chunk, Founding, KeyFingerprint, LeaderStatus, LogPosition, MAX_PAGE_SITES, Message, NetOut,
-    Outcome, Role, ServerId, ServerSites, Session, StreamId, Time, timeouts,
+    Role, ServerId, ServerSites, Session, StreamId, Time, timeouts,
 };
 
+use crate::outcomes::Outcomes;
 use crate::receipts::Receipts;
 use crate::voter_message::LogIdentity;
 
@@ -50,8 +51,9 @@ pub(crate) struct Connections {
     streams: BTreeMap<StreamId, Connection>,
     /// The active stream of each server that uses this voter.
     servers: BTreeMap<ServerId, StreamId>,
-    /// Gathered during one turn, to leave as one message for each server.
-    outcomes: BTreeMap<ServerId, (Session, Vec<(u64, Outcome)>)>,
+    outcomes: BTreeMap<ServerId, Outcomes>,
+    /// Since when some of those have waited.
+    owed_since: Option<Time>,
     replaced: BTreeMap<ServerId, Vec<Chunk>>,
     /// These leave before the outcomes.
     positions: BTreeMap<ServerId, Vec<LogPosition>>,
@@ -77,6 +79,7 @@ impl Connections {
             streams: BTreeMap::new(),
             servers: BTreeMap::new(),
             outcomes: BTreeMap::new(),
+            owed_since: None,
             replaced: BTreeMap::new(),
             positions: BTreeMap::new(),
             receipts,
@@ -264,12 +267,19 @@ impl Connections {
                 if !self.servers.contains_key(&server) {
                     return;
                 }
-                self.update_position(server, state_machine);
-                if self.outcomes.get(&server).is_some_and(|(open, _)| *open != session) {
-                    self.send_outcomes(server, net);
+                let owed = match self.outcomes.get_mut(&server) {
+                    Some(owed) if owed.session == session => owed,
+                    other => {
+                        if other.is_some() {
+                            self.send_outcomes(server, net);
+                        }
+                        self.outcomes.entry(server).or_insert(Outcomes::new(session))
+                    }
+                };
+                owed.add(number, outcome);
+                if std::mem::replace(&mut owed.index, state_machine.index()) != owed.index {
+                    self.update_position(server, state_machine);
                 }
-                let (_, gathered) = self.outcomes.entry(server).or_insert((session, Vec::new()));
-                gathered.push((number, outcome));
                 if let Some(chunk) = held {
                     self.receipts.owe(server, number, chunk, state_machine.map());
                 }
@@ -301,7 +311,7 @@ impl Connections {
         }
     }
 
-    fn send_outcomes(&mut self, server: ServerId, net: &mut NetOut) {
+    pub fn send_outcomes(&mut self, server: ServerId, net: &mut NetOut) {
         if let Some(positions) = self.positions.remove(&server).filter(|it| !it.is_empty())
             && let Some(&stream) = self.servers.get(&server)
         {
@@ -316,10 +326,10 @@ impl Connections {
             connection.voucher = voucher.cloned().or(connection.voucher.take());
             net.send(stream, Message::Receipts { voucher: voucher.cloned(), branches });
         }
-        if let Some((session, outcomes)) = self.outcomes.remove(&server)
+        if let Some(outcomes) = self.outcomes.remove(&server)
             && let Some(&stream) = self.servers.get(&server)
         {
-            net.send(stream, Message::Outcomes { session, outcomes });
+            net.send(stream, outcomes.message());
         }
     }
 
@@ -373,13 +383,15 @@ impl Connections {
         attached.map(|(stream, _)| *stream).collect()
     }
 
-    /// Sends all that is owed. `map_history` is `None` until this voter has a map from the log.
+    /// Sends all that is owed, but for outcomes that have waited less than `patience`. `map_history`
+    /// is `None` until this voter has a map from the log.
     pub fn flush(
         &mut self,
         now: Time,
         status: LeaderStatus,
         majority_age: Option<Duration>,
         map_history: Option<&MapHistory>,
+        patience: Duration,
         net: &mut NetOut,
     ) -> Time {
         let mut wake = Time::NEVER;
@@ -396,8 +408,13 @@ impl Connections {
                     .for_each(|stream| self.update_map(stream, map_history, net));
             }
         }
-        while let Some(&server) = self.outcomes.keys().chain(self.positions.keys()).next() {
-            self.send_outcomes(server, net);
+        let since = self.owed_since.take().unwrap_or(now);
+        if now < since + patience && status == self.status && !self.outcomes.is_empty() {
+            (self.owed_since, wake) = (Some(since), wake.min(since + patience));
+        } else {
+            while let Some(&server) = self.outcomes.keys().chain(self.positions.keys()).next() {
+                self.send_outcomes(server, net);
+            }
         }
         for (server, chunks) in std::mem::take(&mut self.replaced) {
             self.tell(server, Message::Replaced(chunks), net);

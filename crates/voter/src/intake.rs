@@ -1,17 +1,17 @@
 //! Commands on their way into the log.
 //!
 //! A follower forwards what one turn gathered. The leader proposes at once unless several entries are
-//! already on their way, the batch can decide nothing (see [`Deferral`]), or gigabytes are committed
-//! each second (see [`Spacing`]). So entries are as large as the log is busy.
+//! already on their way, the batch can decide nothing (see [`Deferral`]), or the log works in
+//! cycles (see [`Cadence`]). So entries are as large as the log is busy.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 
 use bytes::Bytes;
 use chunkcast_placement::Command;
 use chunkcast_wire::plant::{Flaw, planted};
-use chunkcast_wire::{Claims, Coalescing, Time};
+use chunkcast_wire::{Claims, Time};
 
+use crate::cadence::Cadence;
 use crate::deferral::Deferral;
 
 /// Beyond this, commands are dropped. The servers' windows keep the queue well below it.
@@ -24,9 +24,8 @@ const MAX_CLAIMS_PER_COMMAND: usize = 128;
 const MAX_BATCH_BYTES: usize = 64 << 10;
 /// Enough to keep the leader's disk, the network and the followers' disks all busy.
 const MAX_SMALL_ENTRIES_IN_FLIGHT: u64 = 4;
-/// Committed bytes a second, over which the leader begins to space its entries. An entry costs the
-/// voters as much as a megabyte costs its keepers, and lone writes do not reach these rates.
-const SPACING_RATES: Range<f64> = 1e9..2e9;
+/// About 40 decisions, which bear the cost of an entry as well as a cycle's do at ordinary rates.
+const WORTHWHILE_BATCH_BYTES: usize = 8 << 10;
 
 /// First in, first out, which keeps each server's claims in order.
 #[derive(Default)]
@@ -35,19 +34,9 @@ pub(crate) struct Intake {
     bytes: usize,
     losses: u32,
     deferral: Deferral,
-    spacing: Spacing,
-}
-
-/// Keeps entries that are not full up to 2 ms apart.
-struct Spacing {
-    coalescing: Coalescing,
-    next_entry_at: Time,
-}
-
-impl Default for Spacing {
-    fn default() -> Spacing {
-        Spacing { coalescing: Coalescing::new(SPACING_RATES), next_entry_at: Time::ZERO }
-    }
+    /// Since the queue was last empty: when the leader first looked at it, and the most that it held.
+    waits_since: Option<Time>,
+    peak_bytes: usize,
 }
 
 impl Intake {
@@ -67,9 +56,7 @@ impl Intake {
 
     pub fn drop_all(&mut self) {
         if !self.batches.is_empty() {
-            self.batches.clear();
-            self.bytes = 0;
-            self.deferral.start_next_batch();
+            while self.pop().is_some() {}
             self.report_loss();
         }
     }
@@ -102,6 +89,7 @@ impl Intake {
             return false;
         }
         self.bytes += batch.len();
+        self.peak_bytes = self.peak_bytes.max(self.bytes);
         match self.batches.back_mut() {
             Some(last) if last.len() + batch.len() <= MAX_BATCH_BYTES && !unbatched() => {
                 last.extend_from_slice(batch);
@@ -112,36 +100,34 @@ impl Intake {
     }
 
     /// The next batch, if it should be proposed with so many entries not yet committed.
-    pub fn due(&mut self, now: Time, in_flight: u64) -> Option<&[u8]> {
+    pub fn due(&mut self, now: Time, in_flight: u64, cadence: &Cadence) -> Option<&[u8]> {
         let window = if unbatched() { 1 } else { MAX_SMALL_ENTRIES_IN_FLIGHT };
         let full = self.bytes >= FULL_BATCH_BYTES && !unbatched();
-        let batch = self
-            .batches
-            .front()
-            .filter(|_| full || (in_flight < window && now >= self.spacing.next_entry_at))?;
-        let is_ripe = self.deferral.propose_at(now, batch) <= now;
-        (is_ripe || self.batches.len() > 1).then_some(batch)
+        let batch = self.batches.front()?;
+        self.waits_since.get_or_insert(now);
+        let has_turn = full || (in_flight < window && self.turn_at(cadence) <= Some(now));
+        let is_due =
+            has_turn && (self.deferral.propose_at(now, batch) <= now || self.batches.len() > 1);
+        is_due.then_some(batch)
     }
 
-    /// When a deferred batch becomes due.
-    pub fn wake_at(&self, now: Time) -> Time {
-        let spaced = (!self.batches.is_empty()).then_some(self.spacing.next_entry_at);
-        self.deferral.deadline().max(spaced).filter(|&at| at > now).unwrap_or(Time::NEVER)
+    fn turn_at(&self, cadence: &Cadence) -> Option<Time> {
+        let is_worth_an_entry = self.peak_bytes >= WORTHWHILE_BATCH_BYTES;
+        self.waits_since.map(|since| cadence.propose_at(since, is_worth_an_entry))
     }
 
-    pub fn on_proposed(&mut self, now: Time) {
-        self.pop();
-        self.spacing.next_entry_at = now + 2 * self.spacing.coalescing.gathering();
-    }
-
-    /// Call on every turn, with the bytes of the chunks that it has committed.
-    pub fn on_committed(&mut self, now: Time, bytes: u64) {
-        self.spacing.coalescing.count(now, bytes);
+    /// When a batch that waits becomes due.
+    pub fn wake_at(&self, now: Time, cadence: &Cadence) -> Time {
+        let due_at = self.deferral.deadline().max(self.turn_at(cadence));
+        due_at.filter(|&at| at > now).unwrap_or(Time::NEVER)
     }
 
     pub fn pop(&mut self) -> Option<Bytes> {
         let batch = self.batches.pop_front()?;
         self.bytes -= batch.len();
+        if self.batches.is_empty() {
+            (self.waits_since, self.peak_bytes) = (None, 0);
+        }
         self.deferral.start_next_batch();
         Some(batch.into())
     }
@@ -166,27 +152,27 @@ mod tests {
 
     #[test]
     fn a_small_batch_waits_only_for_a_busy_log() {
-        let mut intake = Intake::default();
+        let (mut intake, calm) = (Intake::default(), &Cadence::default());
         // The third claim on a chunk may decide it, so it is not deferred.
         intake.push_claims(claims(3));
-        assert!(intake.due(Time::ZERO, 0).is_some());
-        assert!(intake.due(Time::ZERO, MAX_SMALL_ENTRIES_IN_FLIGHT).is_none());
+        assert!(intake.due(Time::ZERO, 0, calm).is_some());
+        assert!(intake.due(Time::ZERO, MAX_SMALL_ENTRIES_IN_FLIGHT, calm).is_none());
         intake.push_claims(claims(1000));
-        assert!(intake.due(Time::ZERO, MAX_SMALL_ENTRIES_IN_FLIGHT).is_some());
+        assert!(intake.due(Time::ZERO, MAX_SMALL_ENTRIES_IN_FLIGHT, calm).is_some());
     }
 
     #[test]
     fn small_entries_are_spaced_only_while_bytes_come_fast() {
-        for (bytes_per_s, wait_ns) in [(900_000_000, 0), (3_000_000_000, 2_000_000)] {
+        for (bytes_per_s, wait_ns) in [(900_000_000, 0), (3_000_000_000, 3_375_000)] {
             let (mut intake, now) = (Intake::default(), Time(1_000_000_000));
-            intake.on_committed(now, bytes_per_s);
+            let cadence = &mut crate::cadence::tests::after(1, bytes_per_s);
+            cadence.follow_log(now, 1, 1);
             intake.push_claims(claims(3));
-            intake.on_proposed(now);
-            intake.push_claims(claims(3));
-            let due_at = if intake.due(now, 0).is_some() { now } else { intake.wake_at(now) };
-            assert!(due_at.0 == now.0 + wait_ns && intake.due(due_at, 0).is_some());
+            let is_due = intake.due(now, 0, cadence).is_some();
+            let due_at = if is_due { now } else { intake.wake_at(now, cadence) };
+            assert!(due_at.0 == now.0 + wait_ns && intake.due(due_at, 0, cadence).is_some());
             intake.push_claims(claims(1000));
-            assert!(intake.due(now, 0).is_some());
+            assert!(intake.due(now, 0, cadence).is_some());
         }
     }
 

@@ -9,6 +9,7 @@
 //! [`VoterDisk::run`]. It only keeps counts in its [`BootNote`].
 
 mod applier;
+mod cadence;
 mod channel;
 mod comparison;
 mod connections;
@@ -22,6 +23,7 @@ mod intake;
 mod leader;
 mod lookahead;
 mod node;
+mod outcomes;
 mod peers;
 mod queries;
 mod receipts;

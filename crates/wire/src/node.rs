@@ -138,7 +138,44 @@ pub enum StreamOp {
     Open(Addr),
     Send(Message),
     Prioritize,
+    Gather(Crowd),
     Close,
+}
+
+/// Streams whose messages may be left to gather in their sockets, and are then read together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Crowd {
+    Servers,
+    Clients,
+}
+
+impl Crowd {
+    pub const ALL: [Crowd; 2] = [Crowd::Servers, Crowd::Clients];
+}
+
+/// Until when each [`Crowd`] need not be read. A driver may read it sooner.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct GatherUntil {
+    pub servers: Time,
+    pub clients: Time,
+}
+
+impl GatherUntil {
+    pub fn of(self, crowd: Crowd) -> Time {
+        match crowd {
+            Crowd::Servers => self.servers,
+            Crowd::Clients => self.clients,
+        }
+    }
+
+    pub fn due(self, now: Time) -> impl Iterator<Item = Crowd> {
+        Crowd::ALL.into_iter().filter(move |&crowd| self.of(crowd) <= now)
+    }
+
+    /// When one more crowd becomes due.
+    pub fn next(self, now: Time) -> Time {
+        [self.servers, self.clients].into_iter().filter(|&at| at > now).fold(Time::NEVER, Time::min)
+    }
 }
 
 /// What a core wants of the network. The driver empties the fields that the core fills.
@@ -150,6 +187,8 @@ pub struct NetOut {
     pub joins: Option<Vec<Addr>>,
     /// Set by the driver before each poll, for the core to read.
     pub backlog: send_lanes::Backlog,
+    /// Holds until the core changes it.
+    pub gather_until: GatherUntil,
     streams_opened: u64,
 }
 
@@ -178,6 +217,11 @@ impl NetOut {
     /// From now on the stream is read and written before all ordinary ones. It must carry little.
     pub fn prioritize(&mut self, stream: StreamId) {
         self.stream_ops.push((stream, StreamOp::Prioritize));
+    }
+
+    /// From now on the stream is read with this crowd. It must be up, and carry no bulk replies.
+    pub fn gather(&mut self, stream: StreamId, crowd: Crowd) {
+        self.stream_ops.push((stream, StreamOp::Gather(crowd)));
     }
 
     /// Drops the stream with whatever it has not sent.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap, VecDeque};
 
 use chunkcast_fabric::Delivery;
-use chunkcast_wire::{Body, StreamId, Time};
+use chunkcast_wire::{Body, Crowd, StreamId, Time};
 
 use crate::network::{Incoming, Sent};
 
@@ -29,6 +29,10 @@ pub struct Inbox {
     stream_events: Vec<Incoming>,
     /// The streams that are read before all others.
     pub prioritized: BTreeSet<StreamId>,
+    /// The streams that are read only when their crowd is due, and what waits for that.
+    pub crowds: HashMap<StreamId, Crowd>,
+    pub gather_until: [Time; Crowd::ALL.len()],
+    gathered: [Vec<Incoming>; Crowd::ALL.len()],
 }
 
 /// What one turn has read.
@@ -57,6 +61,28 @@ fn stream_and_bytes(event: &Incoming) -> (Option<StreamId>, usize) {
 }
 
 impl Inbox {
+    /// Returns the event, unless it waits for its crowd and so wakes nobody.
+    pub fn gather(&mut self, now: Time, incoming: Incoming) -> Option<Incoming> {
+        let crowd = stream_and_bytes(&incoming).0.and_then(|stream| self.crowds.get(&stream));
+        let waits = |&it: &usize| now < self.gather_until[it] || !self.gathered[it].is_empty();
+        let Some(crowd) = crowd.map(|&it| it as usize).filter(waits) else { return Some(incoming) };
+        self.gathered[crowd].push(incoming);
+        None
+    }
+
+    pub fn gathered_due_at(&self) -> Time {
+        let waiting = self.gathered.iter().zip(self.gather_until).filter(|(it, _)| !it.is_empty());
+        waiting.map(|(_, until)| until).fold(Time::NEVER, Time::min)
+    }
+
+    pub fn release_gathered(&mut self, now: Time) {
+        for (gathered, until) in self.gathered.iter_mut().zip(self.gather_until) {
+            if until <= now {
+                self.stream_events.append(gathered);
+            }
+        }
+    }
+
     /// Returns how many packets were dropped because their socket held `capacity` bytes already.
     pub fn push(&mut self, now: Time, incoming: Incoming, capacity: usize) -> usize {
         let Incoming::Datagrams(delivery) = incoming else {

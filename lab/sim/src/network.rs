@@ -209,7 +209,7 @@ impl Network {
                     self.disown(end);
                     self.reset(now, end);
                 }
-                (StreamOp::Prioritize, _) | (_, None) => {}
+                (StreamOp::Prioritize | StreamOp::Gather(_), _) | (_, None) => {}
             }
         }
     }

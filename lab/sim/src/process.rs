@@ -8,7 +8,8 @@ use chunkcast_fabric::Delivery;
 use chunkcast_server::ServerCore;
 use chunkcast_voter::VoterCore;
 use chunkcast_wire::{
-    Body, Core, Held, Message, NetOut, Outbox, Reply, Source, StreamEvent, StreamId, StreamOp, Time,
+    Body, Core, Crowd, Held, Message, NetOut, Outbox, Reply, Source, StreamEvent, StreamId,
+    StreamOp, Time,
 };
 use chunkcast_workload::Host;
 
@@ -258,10 +259,13 @@ impl Process {
             self.outgoing.transmits.append(&mut out.net.transmits);
             self.outgoing.stream_ops.append(&mut out.net.stream_ops);
             self.outgoing.joins = out.net.joins.take();
+            let until = |crowd| self.clock.world_time(out.net.gather_until.of(crowd));
+            self.inbox.gather_until = Crowd::ALL.map(until);
             wake
         });
         self.send_lanes.take_from(now, &mut self.outgoing.transmits);
         self.wants_at = self.send_lanes.loads.next_poll(now, self.clock.world_time(wake));
+        self.wants_at = self.wants_at.min(self.inbox.gathered_due_at());
         self.outgoing.transmits.iter().for_each(|transmit| self.bill.add_transmit(transmit));
         let mut streams_written = BTreeSet::new();
         for (stream, op) in &self.outgoing.stream_ops {
@@ -272,6 +276,7 @@ impl Process {
                 }
                 StreamOp::Close => _ = self.closed.insert(*stream),
                 StreamOp::Prioritize => _ = self.inbox.prioritized.insert(*stream),
+                StreamOp::Gather(crowd) => _ = self.inbox.crowds.insert(*stream, *crowd),
                 StreamOp::Open(_) => {}
             }
         }

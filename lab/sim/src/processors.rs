@@ -248,6 +248,7 @@ impl World {
             .min(self.processors.machines[process.machine].idle)
             .min((self.processors.cores() / 2).clamp(1, MAX_RECEIVING_LANES));
         let budgets = if catching_up { CATCH_UP_BUDGETS } else { 1 + lanes };
+        process.inbox.release_gathered(now);
         process.inbox.read(budgets, &mut batch);
         process.has_news = false;
         process.has_backlog = !process.inbox.is_empty();

@@ -230,6 +230,10 @@ impl World {
 
     pub fn put_in_inbox(&mut self, pid: Pid, incoming: Incoming) {
         let Some(process) = &mut self.processes[pid.0] else { return };
+        let Some(incoming) = process.inbox.gather(self.now, incoming) else {
+            let due_at = process.wants_at.min(process.inbox.gathered_due_at());
+            return self.set_timer(pid, due_at.max(self.now));
+        };
         self.socket_drops +=
             process.inbox.push(self.now, incoming, self.processors.socket_bytes()) as u64;
         self.stir(pid);

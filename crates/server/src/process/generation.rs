@@ -7,7 +7,6 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::time::Duration;
 
 use chunkcast_voter::{VoterCore, VoterEffect, VoterInput};
 use chunkcast_wire::{Core, Outbox, StreamEvent, StreamId, Time};
@@ -82,9 +81,5 @@ impl Core for Watched {
             self.0.on_input(now, VoterInput::Resumed, out);
         }
         self.0.poll(now, out)
-    }
-
-    fn gather_for(&self) -> Duration {
-        self.0.gather_for()
     }
 }

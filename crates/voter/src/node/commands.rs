@@ -33,11 +33,11 @@ impl VoterCore {
             let since_1970 =
                 self.proposer.calendar.map(|(read_at, reading)| reading + (now - read_at));
             let time = since_1970.and_then(|it| CommitTime::from_millis(it.as_millis() as u64));
-            while let Some(batch) =
-                self.intake.due(now, self.replica.last_proposed() - self.replica.commit_index())
+            while let in_flight = self.replica.last_proposed() - self.replica.commit_index()
+                && let Some(batch) = self.intake.due(now, in_flight, &self.cadence)
                 && self.replica.propose(dated_entry(batch, time)).is_ok()
             {
-                self.intake.on_proposed(now);
+                self.intake.pop();
                 proposed = true;
             }
         } else if let Some(leader) =
@@ -53,6 +53,7 @@ impl VoterCore {
             self.intake.drop_all();
         }
         self.proposer.last_reached_leader = now;
+        self.cadence.follow_log(now, self.replica.last_index(), self.replica.last_proposed());
         proposed
     }
 

@@ -3,7 +3,7 @@
 use chunkcast_placement::Command;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
-    Chunk, MAX_PAGE_RETIREMENTS, Message, NetOut, Receipt, RecoveryRequest, Refusal, Reply,
+    Chunk, Crowd, MAX_PAGE_RETIREMENTS, Message, NetOut, Receipt, RecoveryRequest, Refusal, Reply,
     Request, Requester, Role, ServerId, StreamEvent, StreamId, Time,
 };
 
@@ -140,6 +140,14 @@ impl VoterCore {
         net: &mut NetOut,
     ) -> bool {
         let stream = from.stream;
+        let crowd = if matches!(role, Role::Server(_)) { Crowd::Servers } else { Crowd::Clients };
+        match (&message, role) {
+            (Message::Voter(_), _) => {}
+            (Message::Claims(_), _) => self.cadence.on_heard(crowd),
+            // Outcomes that wait are for the stream that the server used until now, and precede any answer.
+            (_, Role::Server(server)) => self.connections.send_outcomes(server, net),
+            _ => self.cadence.on_heard(crowd),
+        }
         if let (Message::Attach { .. } | Message::Activate, Role::Writer | Role::Admin) =
             (&message, role)
         {
@@ -147,6 +155,7 @@ impl VoterCore {
         }
         match (message, role) {
             (Message::Attach { map_version, founding }, _) => {
+                net.gather(stream, crowd);
                 self.connections.attach(stream, map_version, founding, net);
             }
             (Message::Standby, _) => self.connections.set_active(stream, false),
