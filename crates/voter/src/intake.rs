@@ -22,6 +22,8 @@ const FULL_BATCH_BYTES: usize = 48 << 10;
 const MAX_CLAIMS_PER_COMMAND: usize = 128;
 /// No voter makes a larger batch, as a heartbeat can overtake no entry, on a link or in a turn.
 const MAX_BATCH_BYTES: usize = 64 << 10;
+/// Room for a few claims, so that most commands are allocated once.
+const USUAL_COMMAND_BYTES: usize = 1 << 10;
 /// Enough to keep the leader's disk, the network and the followers' disks all busy.
 const MAX_SMALL_ENTRIES_IN_FLIGHT: u64 = 4;
 /// About 40 decisions, which bear the cost of an entry as well as a cycle's do at ordinary rates.
@@ -31,6 +33,8 @@ const WORTHWHILE_BATCH_BYTES: usize = 8 << 10;
 #[derive(Default)]
 pub(crate) struct Intake {
     batches: VecDeque<Vec<u8>>,
+    /// These follow the batches.
+    last_claims: Option<Claims>,
     bytes: usize,
     losses: u32,
     deferral: Deferral,
@@ -55,6 +59,7 @@ impl Intake {
     }
 
     pub fn drop_all(&mut self) {
+        self.encode_last_claims();
         if !self.batches.is_empty() {
             while self.pop().is_some() {}
             self.report_loss();
@@ -62,14 +67,33 @@ impl Intake {
     }
 
     pub fn push(&mut self, command: &Command) {
-        let mut batch = Vec::new();
+        let mut batch = Vec::with_capacity(USUAL_COMMAND_BYTES);
         command.append_to(&mut batch);
         if !self.push_batch(&batch) {
             self.report_loss();
         }
     }
 
-    pub fn push_claims(&mut self, mut all: Claims) {
+    /// Those that follow each other from one disk become one command, which is cheaper to apply.
+    pub fn push_claims(&mut self, mut new: Claims) {
+        let source = |it: &Claims| (it.server, it.session, it.disk);
+        match &mut self.last_claims {
+            Some(last) if source(last) == source(&new) => {
+                last.mark = last.mark.max(new.mark);
+                last.claims.append(&mut new.claims);
+            }
+            _ => {
+                self.encode_last_claims();
+                self.last_claims = Some(new);
+            }
+        }
+        if self.last_claims.as_ref().is_some_and(|it| it.claims.len() >= MAX_CLAIMS_PER_COMMAND) {
+            self.encode_last_claims();
+        }
+    }
+
+    fn encode_last_claims(&mut self) {
+        let Some(mut all) = self.last_claims.take() else { return };
         let most = if unbatched() { 1 } else { MAX_CLAIMS_PER_COMMAND };
         if all.claims.is_empty() {
             // It carries only the disk's mark.
@@ -85,6 +109,7 @@ impl Intake {
     /// Returns whether there was room.
     #[must_use]
     pub fn push_batch(&mut self, batch: &[u8]) -> bool {
+        self.encode_last_claims();
         if batch.len() > MAX_BATCH_BYTES || (self.bytes >= MAX_QUEUED_BYTES && !unbatched()) {
             return false;
         }
@@ -101,6 +126,7 @@ impl Intake {
 
     /// The next batch, if it should be proposed with so many entries not yet committed.
     pub fn due(&mut self, now: Time, in_flight: u64, cadence: &Cadence) -> Option<&[u8]> {
+        self.encode_last_claims();
         let window = if unbatched() { 1 } else { MAX_SMALL_ENTRIES_IN_FLIGHT };
         let full = self.bytes >= FULL_BATCH_BYTES && !unbatched();
         let batch = self.batches.front()?;
@@ -123,6 +149,7 @@ impl Intake {
     }
 
     pub fn pop(&mut self) -> Option<Bytes> {
+        self.encode_last_claims();
         let batch = self.batches.pop_front()?;
         self.bytes -= batch.len();
         if self.batches.is_empty() {
