@@ -1,7 +1,7 @@
 //! What is kept for each committed chunk, and how healthy it is.
 
 use chunkcast_wire::{
-    Chunk, ChunkId, ClusterMap, CommitTime, Digest, Holder, Placement, REPLICAS, Record,
+    Chunk, ChunkId, ClusterMap, CommitTime, Digest, Holder, Member, Placement, REPLICAS, Record,
     RecoveryStage, ServerId, WITHHELD_DIGEST,
 };
 use serde::{Deserialize, Serialize};
@@ -129,9 +129,17 @@ impl Entry {
 
     /// Judged from the map each time, so that a fence rewrites no record.
     pub fn standings(&self, map: &ClusterMap) -> [CopyHealth; REPLICAS] {
+        self.standings_among(self.members(map))
+    }
+
+    fn members<'a>(&self, map: &'a ClusterMap) -> [Option<&'a Member>; REPLICAS] {
+        self.placement.servers().map(|server| map.members.get(&server))
+    }
+
+    fn standings_among(&self, members: [Option<&Member>; REPLICAS]) -> [CopyHealth; REPLICAS] {
         std::array::from_fn(|place| {
             let holder = self.placement.holders[place];
-            match map.members.get(&holder.server) {
+            match members[place] {
                 _ if self.damaged & (1 << place) != 0 => CopyHealth::Lost,
                 Some(member) if !member.incarnations.contains(holder.incarnation) => {
                     CopyHealth::Lost
@@ -145,17 +153,25 @@ impl Entry {
     }
 
     pub fn condition(&self, map: &ClusterMap) -> Condition {
-        let standings = self.standings(map);
-        match standings.iter().filter(|copy_health| copy_health.is_sound()).count() {
-            REPLICAS if standings.contains(&CopyHealth::Draining) => Condition::ToMove,
-            REPLICAS => Condition::Settled,
-            sound => Condition::Short(sound as u8),
-        }
+        self.condition_and_racks(map).0
     }
 
     /// How many racks its holders are in.
     pub fn racks(&self, map: &ClusterMap) -> usize {
-        count_distinct(self.placement.servers().map(|it| map.location(it).map(|at| at.rack)))
+        self.condition_and_racks(map).1
+    }
+
+    #[inline]
+    pub(crate) fn condition_and_racks(&self, map: &ClusterMap) -> (Condition, usize) {
+        let members = self.members(map);
+        let standings = self.standings_among(members);
+        let condition = match standings.iter().filter(|copy_health| copy_health.is_sound()).count()
+        {
+            REPLICAS if standings.contains(&CopyHealth::Draining) => Condition::ToMove,
+            REPLICAS => Condition::Settled,
+            sound => Condition::Short(sound as u8),
+        };
+        (condition, count_distinct(members.map(|it| it.map(|member| member.location.rack))))
     }
 
     /// Whether all three copies are sound.

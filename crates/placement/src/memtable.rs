@@ -44,8 +44,15 @@ impl Rows {
 }
 
 impl Memtable {
-    pub fn with_capacity(rows: usize) -> Memtable {
-        Memtable { index: HashTable::with_capacity(rows), ..Memtable::default() }
+    /// An empty one with room for a little more.
+    pub fn successor(&self) -> Memtable {
+        let ids = String::with_capacity(self.rows.ids.len() * 9 / 8);
+        let rows = Rows { ids, entries: Vec::with_capacity(self.len() * 9 / 8) };
+        Memtable {
+            rows,
+            index: HashTable::with_capacity(self.len() * 9 / 8),
+            order: Mutex::default(),
+        }
     }
 
     pub fn len(&self) -> usize {

@@ -1,13 +1,14 @@
 //! Claims on IDs that are not committed yet.
 
 use std::collections::BTreeMap;
-use std::collections::hash_map::Entry;
 use std::hash::{Hash, Hasher};
 
-use ahash::HashMap;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{ChunkId, Digest, Holder, REPLICAS, Retirable, ServerId, Session};
+use indexmap::IndexMap;
+use indexmap::map::Entry;
 use serde::{Deserialize, Serialize, Serializer};
+use smallvec::SmallVec;
 
 /// The most IDs with pending claims. A claim on one more expires at once. Voters report overload
 /// long before, so only servers that ignore them get this far.
@@ -25,26 +26,39 @@ pub(crate) struct PendingClaim {
     pub index: u64,
 }
 
+pub(crate) type IdClaims = SmallVec<[PendingClaim; REPLICAS]>;
+
 /// Each ID's claims are in the log's order, and from open sessions only.
 ///
-/// Every claim looks its ID up here, so this is a hash map. Its order differs between voters, so
-/// whatever leaves it is sorted first.
+/// Every claim looks its ID up here, so this is a hash map, and one whose entries lie side by side. Its
+/// order differs between voters, so whatever leaves it is sorted first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
-pub(crate) struct Pending(HashMap<ChunkId, Vec<PendingClaim>>);
+#[serde(from = "BTreeMap<ChunkId, Vec<PendingClaim>>")]
+pub(crate) struct Pending(IndexMap<ChunkId, IdClaims, ahash::RandomState>);
+
+impl From<BTreeMap<ChunkId, Vec<PendingClaim>>> for Pending {
+    fn from(saved: BTreeMap<ChunkId, Vec<PendingClaim>>) -> Pending {
+        Pending(saved.into_iter().map(|(id, claims)| (id, claims.into())).collect())
+    }
+}
 
 impl Serialize for Pending {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        BTreeMap::from_iter(&self.0).serialize(serializer)
+        self.sorted().serialize(serializer)
     }
 }
 
 impl Hash for Pending {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        BTreeMap::from_iter(&self.0).hash(state);
+        self.sorted().hash(state);
     }
 }
 
 impl Pending {
+    fn sorted(&self) -> BTreeMap<&ChunkId, &[PendingClaim]> {
+        self.0.iter().map(|(id, claims)| (id, &claims[..])).collect()
+    }
+
     pub fn chunks(&self) -> usize {
         self.0.len()
     }
@@ -65,10 +79,10 @@ impl Pending {
         id: &ChunkId,
         claim: PendingClaim,
         admit: impl FnOnce([ServerId; REPLICAS]) -> bool,
-    ) -> Option<Vec<PendingClaim>> {
+    ) -> Option<IdClaims> {
         let mut place = match self.0.entry(id.clone()) {
             Entry::Occupied(place) => place,
-            Entry::Vacant(place) => place.insert_entry(Vec::with_capacity(REPLICAS)),
+            Entry::Vacant(place) => place.insert_entry(IdClaims::new()),
         };
         let claims = place.get_mut();
         if !planted(Flaw::DuplicateClaimCounts) {
@@ -81,7 +95,7 @@ impl Pending {
             return None;
         }
         claims.push(claim);
-        let decided = holders.map(|_| place.remove());
+        let decided = holders.map(|_| place.swap_remove());
         // Checkpoints copy the whole map, so it must not stay as large as its worst backlog.
         if self.0.capacity() > MIN_CAPACITY.max(8 * self.0.len()) {
             self.0.shrink_to(2 * self.0.len());
@@ -93,17 +107,17 @@ impl Pending {
         if let Entry::Occupied(mut place) = self.0.entry(id.clone()) {
             place.get_mut().retain(|claim| !claim.is(server, content));
             if place.get().is_empty() {
-                place.remove();
+                place.swap_remove();
             }
         }
     }
 
-    pub fn take_id(&mut self, id: &ChunkId) -> Vec<PendingClaim> {
-        self.0.remove(id).unwrap_or_default()
+    pub fn take_id(&mut self, id: &ChunkId) -> IdClaims {
+        self.0.swap_remove(id).unwrap_or_default()
     }
 
     pub fn take_under(&mut self, target: &Retirable) -> Vec<PendingClaim> {
-        let taken = self.0.extract_if(|id, _| target.covers(id.as_str()));
+        let taken = self.0.extract_if(.., |id, _| target.covers(id.as_str()));
         in_log_order(taken.flat_map(|(_, claims)| claims).collect())
     }
 
@@ -111,7 +125,8 @@ impl Pending {
     pub fn take(&mut self, doomed: impl Fn(&PendingClaim) -> bool) -> Vec<PendingClaim> {
         let mut taken = Vec::new();
         self.0.retain(|_, claims| {
-            taken.extend(claims.extract_if(.., |claim| doomed(claim)));
+            taken.extend(claims.iter().copied().filter(&doomed));
+            claims.retain(|claim| !doomed(claim));
             !claims.is_empty()
         });
         in_log_order(taken)

@@ -547,9 +547,9 @@ impl StateMachine {
         for claim in claims.iter().filter(|claim| claim.content == third.content) {
             records.confirm(confirmed(&id, claim));
         }
-        let condition = entry.condition(self.map());
+        let (condition, racks) = entry.condition_and_racks(self.map());
         self.ever_flagged |= condition != Condition::Settled;
-        if condition != Condition::Settled || entry.racks(self.map()) < REPLICAS {
+        if condition != Condition::Settled || racks < REPLICAS {
             notices.push(Notice::Changed { id: id.clone(), condition, entry });
         }
         self.insert(id, entry, records)

@@ -33,7 +33,6 @@ use self::layer::Layer;
 pub use self::view::{RecordView, Scope};
 use crate::feed::Origin;
 use crate::fingerprint::fingerprint;
-use crate::memtable::Memtable;
 use crate::retirements::{RetirementChanges, RetirementRows};
 use crate::rows::{FIRST_RECORD_KEY, TableEdit, damaged, record_row, saved_entry, scan_records};
 use crate::state_machine::{Copysets, format3, format4};
@@ -158,8 +157,8 @@ impl RecordStore {
     }
 
     /// What [`Records::confirm`] has been told.
-    pub fn take_confirmed(&mut self) -> Vec<Confirmed> {
-        std::mem::take(&mut self.confirmed)
+    pub fn take_confirmed(&mut self) -> impl Iterator<Item = Confirmed> {
+        self.confirmed.drain(..)
     }
 
     /// Looks at the next `limit` runs directly within `within`, and returns those that have chunks.
@@ -248,10 +247,7 @@ impl RecordStore {
             return None;
         }
         self.confirmed.clear();
-        let next = Layer {
-            records: Memtable::with_capacity(self.fresh.records.len()),
-            ..Layer::default()
-        };
+        let next = Layer { records: self.fresh.records.successor(), ..Layer::default() };
         Some(Checkpoint {
             table: self.table.clone(),
             state_machine: state_machine.clone(),
