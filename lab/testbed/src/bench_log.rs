@@ -5,6 +5,7 @@
 //! claimants, and checks what the log tells all three.
 
 mod claimant;
+mod couriers;
 mod dealer;
 
 use std::net::Ipv4Addr;

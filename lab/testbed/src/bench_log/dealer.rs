@@ -10,6 +10,7 @@ use chunkcast_wire::{Chunk, ChunkId, Digest, Outcome, Placement, REPLICAS, Recor
 use chunkcast_workload::{Nanos, mix};
 
 use super::claimant::{Hand, News};
+use super::couriers::Couriers;
 use crate::interrupt;
 
 const WRITERS: u64 = 64;
@@ -95,6 +96,8 @@ impl<'a> Dealer<'a> {
 
     /// Runs the load, and waits for its last outcomes.
     pub fn run(&mut self) -> Result<()> {
+        let couriers =
+            Couriers::start(&Vec::from_iter(self.claimants.iter().map(|it| it.1.clone())))?;
         let (began, end) = (Instant::now(), Duration::from_secs(self.offering.seconds));
         loop {
             while let Ok(news) = self.inbox.try_recv() {
@@ -102,7 +105,7 @@ impl<'a> Dealer<'a> {
             }
             let now = began.elapsed();
             if now < end {
-                self.deal(now);
+                couriers.send(self.deal(now));
             } else if self.open.is_empty() || now >= end + DRAIN_PATIENCE {
                 self.tally.wrong += self.dealt - self.tally.decided;
                 return Ok(());
@@ -111,7 +114,7 @@ impl<'a> Dealer<'a> {
         }
     }
 
-    fn deal(&mut self, now: Duration) {
+    fn deal(&mut self, now: Duration) -> Vec<Hand> {
         let mut hands = vec![Hand::new(); self.claimants.len()];
         while let Some(due) = self.next_due(now) {
             let servers = self.servers(self.dealt);
@@ -131,11 +134,7 @@ impl<'a> Dealer<'a> {
                 }
             }
         }
-        for ((_, claimant), hand) in self.claimants.iter().zip(hands) {
-            if !hand.is_empty() {
-                claimant.send(hand);
-            }
-        }
+        hands
     }
 
     fn next_due(&self, now: Duration) -> Option<Duration> {
