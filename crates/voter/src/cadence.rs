@@ -19,6 +19,8 @@ use chunkcast_wire::{Coalescing, Crowd, GatherUntil, Time};
 const DECISION_RATES: Range<f64> = 1000.0..8000.0;
 /// The same in committed bytes a second. An entry costs the voters as much as a megabyte costs its keepers.
 const BYTE_RATES: Range<f64> = 1e9..2e9;
+/// So the longest gap is 4 ms.
+const GATHERINGS_PER_GAP: u32 = 4;
 
 pub(crate) struct Cadence {
     decisions: Coalescing,
@@ -72,7 +74,7 @@ impl Cadence {
     }
 
     pub fn gap(&self) -> Duration {
-        (4 * self.decisions.gathering()).max(3 * self.bytes.gathering())
+        GATHERINGS_PER_GAP * self.decisions.gathering().max(self.bytes.gathering())
     }
 
     /// When the cycle ends that was under way at `since`. Entries that keep coming put it off by
