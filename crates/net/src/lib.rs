@@ -20,7 +20,7 @@ use chunkcast_sys as sys;
 pub use clock::now;
 pub use cluster::{ClusterFile, ClusterFileError, Fabric};
 pub use counters::NetCounters;
-pub use driver::{Driver, Handle};
+pub use driver::{Driver, Handle, Relieved};
 pub use endpoint::{AMPLE_SOCKET_BYTES, Endpoint, EndpointConfig};
 pub use error::NetError;
 pub use keys::Credential;

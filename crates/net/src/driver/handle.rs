@@ -47,7 +47,7 @@ impl<I> Handle<I> {
         *self.shared.counters.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn wake(&self) {
+    pub(super) fn wake(&self) {
         if !self.shared.woken.swap(true, SeqCst) {
             // Writing to an open eventfd cannot fail.
             let _ = self.shared.waker.wake();

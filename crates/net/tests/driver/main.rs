@@ -7,5 +7,6 @@ mod multicast;
 mod puppet;
 mod receiving;
 mod relay;
+mod relief;
 mod stream_lanes;
 mod streams;

@@ -1,9 +1,12 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::time::Duration;
 
 use chunkcast_net::{Endpoint, Fabric, NetError, keys};
 use chunkcast_wire::StreamEvent::{BytesSent, Closed, Up};
-use chunkcast_wire::{MAX_CHUNK_BYTES, Message, Reply, Role, ServerId, StreamEvent, StreamId};
+use chunkcast_wire::{
+    Crowd, MAX_CHUNK_BYTES, Message, Reply, Role, ServerId, StreamEvent, StreamId, Time,
+};
 
 use crate::puppet::*;
 
@@ -126,4 +129,26 @@ fn replies_that_one_key_does_not_read_are_bounded_over_all_its_streams() {
     for _ in 0..3 {
         assert!(matches!(admin.hear_stream(), (it, StreamEvent::Message(_)) if it == opened));
     }
+}
+
+#[test]
+fn a_crowd_is_read_when_it_is_due_and_holds_up_no_other_stream() {
+    let cluster = Cluster::new(Fabric::Unicast {});
+    let (server, reader) = (cluster.server(0), cluster.client(Role::Reader));
+    let [(gathered, in_crowd), (plain, alone)] =
+        [(); 2].map(|()| connect(&reader, Role::Reader, &server));
+    server.order(move |net| {
+        net.gather(in_crowd, Crowd::Clients);
+        net.gather_until.clients = Time::NEVER;
+    });
+    for stream in [gathered, plain] {
+        reader.order(move |net| net.send(stream, Message::Ping));
+    }
+    reader.order(move |net| net.close(gathered));
+    assert_eq!(server.hear_stream(), (alone, PING));
+    let due_at = chunkcast_net::now() + Duration::from_millis(50);
+    server.order(move |net| net.gather_until.clients = due_at);
+    assert_eq!(server.hear_stream(), (in_crowd, PING));
+    assert!(chunkcast_net::now() >= due_at);
+    assert_eq!(server.hear_stream(), (in_crowd, Closed { denied: false }));
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, io};
 
 use chunkcast_disk::{Disk, OpenFolder, is_shortage};
-use chunkcast_net::{ClusterFile, Credential, Driver, Endpoint, EndpointConfig, Handle};
+use chunkcast_net::{ClusterFile, Credential, Driver, Endpoint, EndpointConfig, Handle, Relieved};
 use chunkcast_store::VoterSpace;
 use chunkcast_voter::{
     BootNote, OpenError, VoterConfig, VoterCore, VoterEffect, VoterInput, WORKERS, Work,
@@ -298,7 +298,8 @@ impl SeatHost {
                 );
             }
             let tell = |event| drop(events.send(event));
-            let result = driver.run(Watched(core, generation), |effect| match effect {
+            let core = Relieved::new(Watched(core, generation), inputs.clone());
+            let result = driver.run(core, |effect| match effect {
                 VoterEffect::Work(work) => drop(workers[work.worker()].send(work)),
                 VoterEffect::Space { used_bytes, reserve_bytes } => {
                     space.set(used_bytes, reserve_bytes);
