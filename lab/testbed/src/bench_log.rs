@@ -7,6 +7,7 @@
 mod claimant;
 mod couriers;
 mod dealer;
+mod troupe;
 
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
@@ -25,6 +26,7 @@ use serde::Serialize;
 use self::claimant::{Claimant, Hand, News};
 use self::dealer::Dealer;
 pub use self::dealer::Offering;
+use self::troupe::CLAIMANTS_PER_TROUPE;
 use crate::child::Child;
 use crate::cluster::{FIRST_SERVER_PORT, private_loopback};
 use crate::process::Lifetime;
@@ -77,9 +79,7 @@ pub fn run(settings: &Settings, tell: &dyn Fn(&str)) -> Result<LogReport> {
         slot.start(command, Lifetime::Tied)?;
     }
     let (news, inbox) = mpsc::channel();
-    let start = |at: &Location| Ok((at.server, start_claimant(&file, *at, news.clone())?));
-    let claimants =
-        Claimants(file.servers[file.voters.len()..].iter().map(start).collect::<Result<_>>()?);
+    let claimants = start_claimants(&file, &news)?;
     let admin = Client::connect(&file, Options::default())?;
     let before = await_all_up(&admin, &file, &slots)?;
 
@@ -177,19 +177,21 @@ impl Drop for Claimants {
     }
 }
 
-fn start_claimant(
-    file: &ClusterFile,
-    location: Location,
-    news: mpsc::Sender<News>,
-) -> Result<Handle<Hand>> {
-    let credential = file.credential(Role::Server(location.server))?;
-    let driver = Driver::new(Endpoint::bind(file, &credential, EndpointConfig::default())?);
-    let core = Claimant::new(location, file.seed_map(), chunkcast_net::now());
-    let handle = driver.handle();
-    // A claimant whose driver fails leaves its chunks undecided, which the report counts.
-    let run = move || drop(driver.run(core, |it| drop(news.send(it))));
-    std::thread::Builder::new().name("claimant".into()).spawn(run)?;
-    Ok(handle)
+fn start_claimants(file: &ClusterFile, news: &mpsc::Sender<News>) -> Result<Claimants> {
+    let (mut claimants, map) = (Claimants(Vec::new()), file.seed_map());
+    for locations in file.servers[file.voters.len()..].chunks(CLAIMANTS_PER_TROUPE) {
+        let (mut troupe, news) = (Vec::new(), news.clone());
+        for &location in locations {
+            let credential = file.credential(Role::Server(location.server))?;
+            let driver = Driver::new(Endpoint::bind(file, &credential, EndpointConfig::default())?);
+            claimants.0.push((location.server, driver.handle()));
+            troupe.push((driver, Claimant::new(location, map.clone(), chunkcast_net::now())));
+        }
+        // Claimants whose driver fails leave their chunks undecided, which the report counts.
+        let run = move || drop(troupe::run(troupe, &news));
+        std::thread::Builder::new().name("claimants".into()).spawn(run)?;
+    }
+    Ok(claimants)
 }
 
 fn await_all_up(admin: &Client, file: &ClusterFile, voters: &[Slot]) -> Result<ClusterStatus> {

@@ -1,7 +1,6 @@
 //! Threads that take the dealer's hands to the claimants.
 //!
-//! Waking a thread costs a virtual machine tens of microseconds. One thread that woke 600 claimants in
-//! turn would take longer over that than the log takes to decide.
+//! Each hand costs a system call, and with 600 claimants those would fill the dealer's thread.
 
 use std::io;
 use std::sync::mpsc::{self, Sender};
@@ -10,7 +9,7 @@ use chunkcast_net::Handle;
 
 use super::claimant::Hand;
 
-const CLAIMANTS_PER_COURIER: usize = 100;
+const CLAIMANTS_PER_COURIER: usize = 2 * super::troupe::CLAIMANTS_PER_TROUPE;
 
 /// The threads end with this. The dealer bounds the chunks that are on their way.
 pub struct Couriers(Vec<Sender<Vec<Hand>>>);
