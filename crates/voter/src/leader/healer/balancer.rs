@@ -27,6 +27,9 @@ use crate::applier::Applier;
 
 const ROUND_EVERY: Duration = Duration::from_millis(20);
 const MAX_MOVES_PER_ROUND: usize = 128;
+/// Each round allows one more move, and each move that ends this many. A burst would have every server
+/// shake hands with its sources at the same moment, which writes on a busy cluster feel.
+const MOVES_PER_FINISHED: usize = 2;
 /// A round ends after this many chunks whose servers were busy.
 const MAX_MISSES_PER_ROUND: usize = 16;
 const MAX_OPEN_MOVES: usize = 4096;
@@ -45,6 +48,8 @@ pub(super) struct Balancer {
     /// The old holder of each move that is under way, and how many each has.
     open: BTreeMap<ChunkId, ServerId>,
     leaving: BTreeMap<ServerId, usize>,
+    /// How many may start now. It is not saved up while there is nothing to move.
+    allowance: usize,
     next_round: Time,
     next_review: Time,
 }
@@ -59,6 +64,7 @@ impl Balancer {
             levelling: Levelling::default(),
             open: BTreeMap::new(),
             leaving: BTreeMap::new(),
+            allowance: 0,
             next_round: Time::ZERO,
             next_review: Time::ZERO,
         }
@@ -77,6 +83,7 @@ impl Balancer {
 
     pub fn on_changed(&mut self, now: Time, id: &ChunkId, entry: &Entry, map: &ClusterMap) {
         if let Some(from) = self.open.remove(id) {
+            self.allowance += MOVES_PER_FINISHED;
             self.leaving.entry(from).and_modify(|count| *count -= 1);
         }
         self.sweeps.iter_mut().for_each(|sweep| sweep.remove(id));
@@ -173,6 +180,7 @@ impl Balancer {
         if now < self.next_round().min(self.next_review) {
             return;
         }
+        let is_under_way = !self.open.is_empty() || now < self.next_round + ROUND_EVERY;
         self.next_round = now + ROUND_EVERY;
         let state_machine = &applier.state_machine;
         let planner = Planner::new(state_machine, servers);
@@ -190,7 +198,11 @@ impl Balancer {
             }
         }
         let mut misses = 0;
+        self.allowance = MAX_MOVES_PER_ROUND.min(1 + self.allowance * usize::from(is_under_way));
         for _ in 0..MAX_MOVES_PER_ROUND.min(MAX_OPEN_MOVES - self.open.len()) {
+            if self.allowance == 0 {
+                break;
+            }
             let Some(sweep) = self.sweeps.iter_mut().find(|it| it.next_due() <= now) else { break };
             let (need, (id, entry)) = (sweep.need(), sweep.first());
             if repair_tasks.has(&id) || self.open.contains_key(&id) {
@@ -204,6 +216,7 @@ impl Balancer {
                 |it| state_machine.replaced_count(it) + self.leaving.get(&it).unwrap_or(&0);
             match planner.plan(now, need, &entry, &self.levelling, &leaving, repair_tasks) {
                 Plan::Move(planned) => {
+                    self.allowance -= 1;
                     if need == Need::Room {
                         self.levelling.charge(planned, entry.size);
                     }
