@@ -23,8 +23,9 @@ use crate::Out;
 use crate::applier::Applier;
 use crate::survey::{Backlog, Survey};
 
+/// A full round is followed in half of this time.
 const ROUND_EVERY: Duration = Duration::from_millis(4);
-/// That is 128,000 a second. The records of twice as many are fetched ahead.
+/// That is 256,000 a second. The records of twice as many are fetched ahead.
 const MAX_CHUNKS_PER_ROUND: usize = 512;
 /// A round ends after this many chunks for which no server was free.
 const MAX_MISSES_PER_ROUND: usize = 16;
@@ -190,6 +191,9 @@ impl Healer {
             if misses == MAX_MISSES_PER_ROUND {
                 break;
             }
+        }
+        if advice.rebuild.values().map(Vec::len).sum::<usize>() == MAX_CHUNKS_PER_ROUND {
+            self.next_round = now + ROUND_EVERY / 2;
         }
         Ok(advice)
     }
