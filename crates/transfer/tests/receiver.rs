@@ -254,7 +254,8 @@ fn a_backlogged_transfer_gives_way_to_others() {
         sender.set_map(&ClusterMap::seed(source(9, true).addr, &[at(0), at(1), at(2)], &[]));
         sender.start(Time::ZERO, 1, offer(0, 1).chunks.remove(0), PIECE.to_vec().into());
         let mut net = NetOut::default();
-        net.backlog.transfers = backlogged.into();
+        net.backlog.transfers =
+            backlogged.iter().map(|&it| (it, chunkcast_wire::send_lanes::GRANT_BYTES)).collect();
         sender.poll(Time::ZERO, &mut net);
         let transfer = |transmit: Transmit| match transmit.body {
             Body::Burst(burst) => Some(burst.transfer),

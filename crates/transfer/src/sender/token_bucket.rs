@@ -88,6 +88,11 @@ impl TokenBucket {
         self.rate
     }
 
+    /// The most bytes that tokens and the lanes' backlog may come to together.
+    pub fn room(&self) -> f64 {
+        self.room
+    }
+
     /// The part of the bound that data has lately used.
     pub fn load(&self, now: Time) -> f64 {
         let (load, at) = self.load;

@@ -26,8 +26,8 @@ pub const MAX_LAG: Duration = crate::timeouts::MEMBER_SILENCE_MIN;
 /// a poll.
 #[derive(Clone, Debug, Default)]
 pub struct Backlog {
-    /// The transfers whose lanes are full. The core should turn to others.
-    pub transfers: Vec<TransferId>,
+    /// Each transfer that is in a lane, with all the wire bytes that its lane holds.
+    pub transfers: Vec<(TransferId, usize)>,
     pub wire_bytes: usize,
     pub busy_lanes: usize,
 }
@@ -62,9 +62,10 @@ impl Loads {
     }
 
     pub fn backlog(&self) -> Backlog {
-        let full = self.0.iter().filter(|load| load.wire_bytes >= GRANT_BYTES);
+        let held =
+            self.0.iter().flat_map(|load| load.transfers.iter().map(|&it| (it, load.wire_bytes)));
         Backlog {
-            transfers: full.flat_map(|load| load.transfers.iter().copied()).collect(),
+            transfers: held.collect(),
             wire_bytes: self.0.iter().map(|load| load.wire_bytes).sum(),
             busy_lanes: self.0.iter().filter(|load| !load.transfers.is_empty()).count(),
         }
@@ -201,7 +202,8 @@ mod tests {
     fn a_transfer_stays_with_its_lane_and_a_new_one_takes_the_idlest() {
         let mut loads = Loads::for_cores(3);
         assert_eq!(turn(&mut loads, &[(1, GRANT_BYTES), (2, MIN_HANDED_BYTES)]), [(1, 0), (2, 1)]);
-        assert_eq!(loads.backlog().transfers, [TransferId(1)]);
+        let is_full = |(transfer, held): (TransferId, _)| (transfer.0, held >= GRANT_BYTES);
+        assert!(loads.backlog().transfers.into_iter().map(is_full).eq([(1, true), (2, false)]));
         assert_eq!(turn(&mut loads, &[(3, 1), (1, 1)]), [(1, 0)]);
         assert_eq!(turn(&mut loads, &[(3, MIN_HANDED_BYTES)]), [(3, 1)]);
         assert_eq!(loads.backlog().busy_lanes, 2);
