@@ -42,7 +42,7 @@ impl ServerCore {
                 self.check_note(&chunk, result.is_ok());
                 self.copies.on_done(chunk, disk, result, &mut self.jobs)
             }
-            (Purpose::WriteAhead, _) => self.data_path.on_written_ahead(),
+            (Purpose::WriteAhead(arrival), _) => self.data_path.on_written_ahead(arrival),
             (Purpose::Read(read), result) => self.on_read(now, read, result, net),
             (Purpose::Lookup(from), result) => {
                 let is_sure = result.is_ok() && self.disks.readable() == self.configured_disks;

@@ -1,6 +1,7 @@
 //! Remembering why each job was given to the store.
 
 use chunkcast_store::Job;
+use chunkcast_transfer::ArrivalId;
 use chunkcast_wire::{
     Chunk, ChunkId, DiskNumber, Holding, Requester, Run, SerialMap, Slice, Source, StreamId,
 };
@@ -19,7 +20,7 @@ pub struct Read {
 pub enum Purpose {
     /// A step in the life of a copy.
     Copy(Chunk),
-    WriteAhead,
+    WriteAhead(ArrivalId),
     Read(Read),
     /// One of the IDs in a reader's `Lookup`.
     Lookup(Requester),

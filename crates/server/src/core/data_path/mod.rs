@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_store::{Done, Failure, Job, PartialRecord};
-use chunkcast_transfer::{Keep, Receiver, ReceiverConfig, Ticket};
+use chunkcast_transfer::{ArrivalId, Keep, Receiver, ReceiverConfig, Ticket};
 use chunkcast_wire::{
     Assembler, Chunk, Coalescing, Control, Destination, Ingest, NetOut, Pieces, Refusal, Reply,
     Source, Stage, StreamId, Suspects, Time, TransferId,
@@ -114,8 +114,8 @@ impl DataPath {
     }
 
     /// A job for [`Purpose::WriteAhead`] has ended, well or not.
-    pub fn on_written_ahead(&mut self) {
-        self.write_ahead.on_job_done();
+    pub fn on_written_ahead(&mut self, arrival: ArrivalId) {
+        self.write_ahead.on_job_done(arrival);
     }
 
     /// False if the reader has too many reads waiting.

@@ -16,10 +16,11 @@ use crate::core::jobs::{Jobs, Purpose};
 
 /// Each partial record has a segment to itself.
 const MAX_PARTIAL_RECORDS: usize = 4;
-/// The disk has a queue when it has been given this much that it has not yet written.
-const MAX_UNWRITTEN_BYTES: usize = 4 << 20;
-/// One part is hashed while the one before it is written. The store's other threads stay free for
-/// whole chunks. What arrives while both jobs are open makes the next part larger.
+/// The disk has a queue when it has been given so many parts' worth that it has not yet written. A larger
+/// chunk puts up with as much as its own size.
+const MAX_UNWRITTEN_PARTS: usize = 8;
+/// One part of a chunk is hashed while the one before it is written. What arrives while both jobs are
+/// open makes the next part larger.
 const MAX_OPEN_JOBS: usize = 2;
 /// Only a chunk's first part may be smaller, so that the disk starts early.
 const MIN_PART_BYTES: usize = 512 << 10;
@@ -36,9 +37,11 @@ pub struct WriteAhead {
     open_jobs: usize,
 }
 
+#[derive(Default)]
 struct Progress {
     partial: PartialRecord,
     grew_at: Time,
+    open_jobs: usize,
 }
 
 impl WriteAhead {
@@ -50,29 +53,30 @@ impl WriteAhead {
     }
 
     fn on_prefix(&mut self, now: Time, id: ArrivalId, chunk: Chunk, bytes: Bytes, jobs: &mut Jobs) {
+        let part_bytes = if self.wants_large_parts { LARGE_PART_BYTES } else { MIN_PART_BYTES };
+        let queue_bytes = (MAX_UNWRITTEN_PARTS * part_bytes).max(chunk.size as usize);
+        // Small parts share two jobs, so that the store's other threads stay free for whole chunks.
         let disk_keeps_up =
-            self.open_jobs < MAX_OPEN_JOBS && jobs.unwritten_bytes() < MAX_UNWRITTEN_BYTES;
+            self.open_jobs < queue_bytes / LARGE_PART_BYTES && jobs.unwritten_bytes() < queue_bytes;
         if disk_keeps_up && self.arrivals.len() < MAX_PARTIAL_RECORDS && !self.stalled.contains(&id)
         {
-            self.arrivals
-                .entry(id)
-                .or_insert_with(|| Progress { partial: PartialRecord::default(), grew_at: now });
+            self.arrivals.entry(id).or_default();
         }
         let Some(progress) = self.arrivals.get_mut(&id) else { return };
         progress.grew_at = now;
         let submitted = progress.partial.submitted_bytes();
-        let is_long_enough = match self.wants_large_parts {
-            true => bytes.len() >= submitted + LARGE_PART_BYTES,
-            false => submitted == 0 || bytes.len() >= submitted + MIN_PART_BYTES,
-        };
-        if disk_keeps_up && is_long_enough {
+        let is_long_enough =
+            bytes.len() >= submitted + part_bytes || (submitted == 0 && !self.wants_large_parts);
+        if disk_keeps_up && is_long_enough && progress.open_jobs < MAX_OPEN_JOBS {
+            progress.open_jobs += 1;
             self.open_jobs += 1;
-            jobs.submit(progress.partial.write_ahead(chunk, bytes), Purpose::WriteAhead);
+            jobs.submit(progress.partial.write_ahead(chunk, bytes), Purpose::WriteAhead(id));
         }
     }
 
     /// A failure needs no handling here, because the chunk's `Keep` meets it too.
-    pub fn on_job_done(&mut self) {
+    pub fn on_job_done(&mut self, id: ArrivalId) {
+        self.arrivals.entry(id).and_modify(|progress| progress.open_jobs -= 1);
         self.open_jobs -= 1;
     }
 
@@ -111,7 +115,7 @@ mod tests {
             self.write_ahead.on_arrival(self.now, ArrivalId(id), prefix, &mut self.jobs);
             let (tag, _, job) = self.jobs.drain_new().next()?;
             self.jobs.finish(tag);
-            self.write_ahead.on_job_done();
+            self.write_ahead.on_job_done(ArrivalId(id));
             Some(job.new_bytes())
         }
     }
@@ -139,14 +143,28 @@ mod tests {
             rig.write_ahead.on_arrival(rig.now, ArrivalId(1), prefix, &mut rig.jobs);
         }
         assert_eq!(rig.jobs.drain_new().count(), MAX_OPEN_JOBS);
-        rig.write_ahead.on_job_done();
+        rig.write_ahead.on_job_done(ArrivalId(1));
         assert_eq!(rig.prefix(1, 2048 * KIB), Some(1024 * KIB));
+    }
+
+    #[test]
+    fn very_large_chunks_have_two_jobs_each_and_others_two_in_all() {
+        let jobs = [4 << 20, 32 << 20].map(|size| {
+            let mut rig = Rig::default();
+            for (id, parts) in (1..=3).flat_map(|parts| [(1, parts), (2, parts), (3, parts)]) {
+                let bytes = vec![0; parts * 1024 * KIB].into();
+                let prefix = Arrival::Prefix { chunk: Chunk { size, ..chunk(1) }, bytes };
+                rig.write_ahead.on_arrival(rig.now, ArrivalId(id), prefix, &mut rig.jobs);
+            }
+            rig.jobs.drain_new().count()
+        });
+        assert_eq!(jobs, [2, 6]);
     }
 
     #[test]
     fn nothing_is_written_ahead_while_the_disk_has_a_queue() {
         let mut rig = Rig::default();
-        rig.jobs.submit(Job::keep(chunk(2), vec![0; MAX_UNWRITTEN_BYTES].into()), Purpose::Map);
+        rig.jobs.submit(Job::keep(chunk(2), vec![0; 4096 * KIB].into()), Purpose::Map);
         let (tag, ..) = rig.jobs.drain_new().next().unwrap();
         assert_eq!(rig.prefix(1, 256 * KIB), None);
         rig.jobs.finish(tag);
