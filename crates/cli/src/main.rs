@@ -8,6 +8,7 @@ mod exit;
 mod folders;
 mod follow;
 mod gaps;
+mod heap;
 #[cfg(feature = "ingest")]
 mod ingest;
 mod listing;
@@ -127,9 +128,6 @@ enum Command {
     Lab(chunkcast_lab::Command),
 }
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 fn main() -> ExitCode {
     chunkcast_sys::allow_advised_huge_pages();
     let arguments = Arguments::parse();
@@ -143,6 +141,9 @@ fn main() -> ExitCode {
     let quiet = if simulates { "off" } else { "error,s3s=off,chunkcast_ingest=info" };
     start_logging(if is_node { "warn,chunkcast=info" } else { quiet }, is_node && arguments.json);
     allow_many_files();
+    if is_node {
+        heap::trim_in_background();
+    }
     let outcome = run(arguments);
     // First, so that the last words find room.
     log::drain();
