@@ -2,6 +2,7 @@ use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex};
+use std::thread::available_parallelism;
 
 use chunkcast_wire::{ClusterId, ServerId};
 
@@ -38,11 +39,16 @@ impl StoreConfig {
             voter_space: VoterSpace::default(),
             checkpoint_changes: 16_384,
             index_memory_bytes: 32 << 20,
-            write_lanes: 3,
+            write_lanes: write_lanes_for(available_parallelism().map_or(1, usize::from)),
             open_files: 512,
             pulse: Pulse::default(),
         }
     }
+}
+
+/// A lane hashes and writes 1 to 2 GB/s, so a disk has one for every four cores.
+pub fn write_lanes_for(cores: usize) -> usize {
+    (cores / 4).clamp(3, 8)
 }
 
 /// Shows that work whose length grows with the disk, such as opening the store, is not hung. Clones

@@ -25,7 +25,7 @@ use std::sync::{Mutex, MutexGuard};
 
 pub use audit::{Audit, Audited, audit};
 pub use buffer::assembler;
-pub use config::{Meter, OpenError, Pulse, StoreConfig, VoterSpace};
+pub use config::{Meter, OpenError, Pulse, StoreConfig, VoterSpace, write_lanes_for};
 pub use job::*;
 pub use log_binding::LogBinding;
 #[cfg(feature = "faults")]
