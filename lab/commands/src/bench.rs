@@ -78,6 +78,10 @@ pub struct Bench {
     /// The heading of the page and the chart [default: the workload's name]
     #[arg(long, value_name = "TEXT")]
     title: Option<String>,
+    /// What work costs the simulator's processors: `fitted` to today's code, `fixed` as in tests
+    /// and seeds, or a file of your own [default: fitted]
+    #[arg(long, value_name = "NAME|FILE")]
+    costs: Option<String>,
     /// Leave the workload's faults out
     #[arg(long)]
     no_faults: bool,
@@ -120,6 +124,10 @@ impl Bench {
         if matches!(fabric, Fabric::Sim) && records > 0 {
             bail!(BadInput("the simulator starts with an empty log; leave out --records".into()))
         }
+        if !matches!(fabric, Fabric::Sim) && self.costs.is_some() {
+            bail!(BadInput("only the simulator has --costs; add --fabric sim".into()))
+        }
+        let costs = sim::costs(self.costs.as_deref().unwrap_or("fitted"))?;
         if self.cold_readers > 0 && records == 0 {
             bail!(BadInput("cold readers need records to look up; add --records".into()))
         }
@@ -139,7 +147,9 @@ impl Bench {
         let outcome = match fabric {
             Fabric::Relay => run(&workload, &settings(FabricKind::Relay))?,
             Fabric::Multicast => run(&workload, &settings(FabricKind::Multicast))?,
-            Fabric::Sim => sim::simulate(&workload, transport.into(), Default::default(), history)?,
+            Fabric::Sim => {
+                sim::simulate(&workload, transport.into(), Default::default(), costs, history)?
+            }
         };
         let name = self.workload.workload.file_stem().unwrap_or_default().to_string_lossy();
         let (report, title) = (&outcome.report, self.title.as_deref().unwrap_or(&name));
@@ -154,6 +164,7 @@ impl Bench {
         add("--fabric", name_of(&self.fabric));
         add("--transport", name_of(&self.transport));
         self.dir.iter().for_each(|dir| add("--dir", dir.into()));
+        self.costs.iter().for_each(|costs| add("--costs", costs.into()));
         if self.records > 0 {
             // Older binaries do not know the option.
             add("--records", self.records.to_string().into());

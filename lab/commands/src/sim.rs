@@ -7,8 +7,8 @@ use std::sync::{Mutex, PoisonError};
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use chunkcast_console::output;
-use chunkcast_sim::{Hazards, Transport, draw, draw_hazards, transport_of, try_seeds};
+use chunkcast_console::{BadInput, output};
+use chunkcast_sim::{Costs, Hazards, Transport, draw, draw_hazards, transport_of, try_seeds};
 use chunkcast_testbed::bench::Outcome;
 use chunkcast_workload::Workload;
 use indicatif::ProgressBar;
@@ -20,7 +20,7 @@ const DEBUGGING: &str = "\
 To see what happened in one seed:
   chunkcast sim --seed 17 --history 17.jsonl
   CHUNKCAST_LOG=debug chunkcast sim --seed 17 2> 17.log    # info: faults and leaders; trace: packets
-  chunkcast sim --seed 17 --print > 17.toml                # edit it, and run it with bench --fabric sim";
+  chunkcast sim --seed 17 --print > 17.toml                # edit it, and run it with bench --fabric sim --costs fixed";
 
 #[derive(clap::Args)]
 #[command(after_help = DEBUGGING)]
@@ -62,7 +62,7 @@ impl Sim {
         let hazards = draw_hazards(seed);
         if !self.print {
             return bench::conclude(
-                &simulate(&workload, transport, hazards, self.history)?,
+                &simulate(&workload, transport, hazards, Costs::fixed(), self.history)?,
                 json,
                 "",
             );
@@ -112,15 +112,26 @@ impl Sim {
     }
 }
 
+/// The costs that `--costs` names.
+pub fn costs(name: &str) -> Result<Costs, BadInput> {
+    let read = || std::fs::read_to_string(name).map_err(|why| why.to_string())?.parse();
+    match name {
+        "fitted" => Ok(Costs::fitted()),
+        "fixed" => Ok(Costs::fixed()),
+        _ => read().map_err(|why| BadInput(format!("cannot use the costs in {name}: {why}"))),
+    }
+}
+
 pub fn simulate(
     workload: &Workload,
     transport: Transport,
     hazards: Hazards,
+    costs: Costs,
     history_file: Option<PathBuf>,
 ) -> Result<Outcome> {
     if workload.disk.discard || workload.readers.one_server {
         let why = "the simulator has no disk.discard or readers.one_server; use --fabric multicast";
-        return Err(chunkcast_console::BadInput(why.into()).into());
+        return Err(BadInput(why.into()).into());
     }
     let create = |path: PathBuf| {
         File::create(&path).with_context(|| format!("cannot create the history {}", path.display()))
@@ -128,7 +139,7 @@ pub fn simulate(
     let history_file = history_file.map(create).transpose()?;
     let (servers, seconds) = (workload.cluster.servers, workload.duration_s);
     output::note(format_args!("Simulating {servers} servers under {seconds} s of load"));
-    let (report, history) = chunkcast_sim::run_with(workload, transport, hazards)?;
+    let (report, history) = chunkcast_sim::run_at_costs(workload, transport, hazards, costs)?;
     if let Some(file) = history_file {
         history.write(file).context("cannot write the history")?;
     }

@@ -139,7 +139,7 @@ impl World {
     pub fn offer_load(&mut self, host: Host) {
         let (now, mut bill) = (self.elapsed(), None::<Bill>);
         while let Some(request) = self.client(host).load.as_mut().and_then(|load| load.next(now)) {
-            let bill = bill.get_or_insert_default();
+            let bill = bill.get_or_insert_with(|| self.processors.new_bill());
             tracing::debug!("starts {request:?}");
             if self.workload.writers.series && request.action != Action::Retire {
                 self.start_frame_call(host, request, bill);

@@ -1,16 +1,22 @@
 //! What each piece of work costs a processor.
 //!
-//! The figures come from profiles of real processes, on real multicast and tmpfs. They include the
-//! kernel's share. `journal/decisions/simulated-processors.md` tells how they were fitted, and how well.
+//! The figures are in `lab/sim/costs`. They come from real processes, on real multicast and a disk, and
+//! include the kernel's share. `journal/decisions/simulated-processors.md` tells how well they fit.
 
+use std::collections::BTreeMap;
+use std::fmt;
+use std::rc::Rc;
+use std::str::FromStr;
 use std::time::Duration;
 
 use chunkcast_wire::{Body, Message, Reply, Transmit};
+use serde::{Deserialize, Serialize};
 
 /// The event loop does the TLS of a chunk up to this size itself.
 const EVENT_LOOP_CHUNK_BYTES: usize = 256 << 10;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Cost {
     /// Putting a thread to sleep and waking it again.
     WakeUp,
@@ -47,44 +53,114 @@ pub enum Cost {
     DiskJob,
     /// Hashing a byte and handing it to the disk.
     DiskByte,
+    /// Reading a byte and verifying it.
+    DiskByteRead,
+    /// A write of the log and its sync, on a voter's worker.
+    LogWrite,
+    /// Each byte that a voter sends to another. Most are of entries, which it passes on as they are.
+    LogByteOut,
 }
 
 impl Cost {
-    fn nanoseconds(self) -> f64 {
-        match self {
-            Cost::WakeUp => 14_000.0,
-            Cost::Turn => 13_000.0,
-            Cost::DatagramIn => 8000.0,
-            Cost::DatagramOut => 6700.0,
-            Cost::ControlByte => 110.0,
-            Cost::Packet => 280.0,
-            Cost::DataByteIn => 0.11,
-            Cost::DataByteOut => 0.25,
-            Cost::StreamRead => 5500.0,
-            Cost::StreamWrite => 12_000.0,
-            Cost::Message => 1900.0,
-            Cost::MessageByte => 10.0,
-            Cost::ChunkByte => 0.62,
-            Cost::Handshake => 430_000.0,
-            Cost::CallBatch => 100_000.0,
-            Cost::Call => 30_000.0,
-            Cost::PayloadByte => 0.42,
-            Cost::DiskBatch => 15_000.0,
-            Cost::DiskJob => 30_000.0,
-            Cost::DiskByte => 0.8,
+    pub const ALL: [Cost; 23] = [
+        Cost::WakeUp,
+        Cost::Turn,
+        Cost::DatagramIn,
+        Cost::DatagramOut,
+        Cost::ControlByte,
+        Cost::Packet,
+        Cost::DataByteIn,
+        Cost::DataByteOut,
+        Cost::StreamRead,
+        Cost::StreamWrite,
+        Cost::Message,
+        Cost::MessageByte,
+        Cost::ChunkByte,
+        Cost::Handshake,
+        Cost::CallBatch,
+        Cost::Call,
+        Cost::PayloadByte,
+        Cost::DiskBatch,
+        Cost::DiskJob,
+        Cost::DiskByte,
+        Cost::DiskByteRead,
+        Cost::LogWrite,
+        Cost::LogByteOut,
+    ];
+}
+
+/// The nanoseconds that each of [`Cost::ALL`] takes. Its text is a TOML table.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Costs(pub [f64; Cost::ALL.len()]);
+
+impl Costs {
+    /// Those of today's code, as the example `fit_costs` last found them.
+    pub fn fitted() -> Costs {
+        include_str!("../costs/fitted.toml").parse().expect("the built-in costs are valid")
+    }
+
+    /// Those of tests and seeds, whose conditions must not change with each fit.
+    pub fn fixed() -> Costs {
+        include_str!("../costs/fixed.toml").parse().expect("the built-in costs are valid")
+    }
+}
+
+impl FromStr for Costs {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Costs, String> {
+        let table: BTreeMap<Cost, f64> = toml::from_str(text).map_err(|why| why.to_string())?;
+        let is_valid = |cost: &Cost| table.get(cost).is_some_and(|ns| (0.0..=1e6).contains(ns));
+        match Cost::ALL.iter().find(|cost| !is_valid(cost)) {
+            Some(cost) => Err(format!("{cost:?} must be given, as 0 to 1,000,000 nanoseconds")),
+            None => Ok(Costs(Cost::ALL.map(|cost| table[&cost]))),
         }
     }
 }
 
+impl fmt::Display for Costs {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let table = BTreeMap::from_iter(Cost::ALL.into_iter().zip(self.0));
+        f.write_str(&toml::to_string(&table).map_err(|_| fmt::Error)?)
+    }
+}
+
+/// The kind of node that a piece of work is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Node {
+    Server,
+    Voter,
+    Writer,
+    Reader,
+}
+
+/// An amount of work: how often each of [`Cost::ALL`] is paid.
+pub type Work = [f64; Cost::ALL.len()];
+
+/// The work that all nodes of each kind did during the load.
+pub type Ledger = BTreeMap<Node, Work>;
+
 /// Work that is yet to be paid for with processor time.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Bill {
+    costs: Rc<Costs>,
+    work: Work,
     nanoseconds: f64,
 }
 
 impl Bill {
+    pub fn new(costs: Rc<Costs>) -> Bill {
+        Bill { costs, work: Work::default(), nanoseconds: 0.0 }
+    }
+
+    /// Leaves an empty bill.
+    pub fn take(&mut self) -> Bill {
+        std::mem::replace(self, Bill::new(self.costs.clone()))
+    }
+
     pub fn add(&mut self, cost: Cost, count: usize) {
-        self.nanoseconds += cost.nanoseconds() * count as f64;
+        self.work[cost as usize] += count as f64;
+        self.nanoseconds += self.costs.0[cost as usize] * count as f64;
     }
 
     pub fn add_transmit(&mut self, transmit: &Transmit) {
@@ -95,32 +171,70 @@ impl Bill {
         }
     }
 
-    /// For encrypting or decrypting a chunk that is too large for the event loop.
-    pub fn of_stream_lane(message: &Message) -> Option<Bill> {
-        let Message::Reply { reply: Reply::Bytes(chunk), .. } = message else { return None };
-        let mut bill = Bill::default();
-        bill.add(Cost::ChunkByte, chunk.len());
-        (chunk.len() > EVENT_LOOP_CHUNK_BYTES).then_some(bill)
-    }
-
-    /// The event loop's part in sending or receiving a message that takes `bytes` on its stream.
+    /// The event loop's part in receiving a message that takes `bytes` on its stream.
     pub fn add_message(&mut self, message: &Message, bytes: usize) {
         let is_chunk = matches!(message, Message::Reply { reply: Reply::Bytes(_), .. });
         self.add(Cost::Message, 1);
-        if Bill::of_stream_lane(message).is_none() {
+        if bytes_for_stream_lane(message).is_none() {
             self.add(if is_chunk { Cost::ChunkByte } else { Cost::MessageByte }, bytes);
         }
     }
 
-    pub fn add_bill(&mut self, other: Bill) {
+    pub fn add_sent_message(&mut self, message: &Message, bytes: usize) {
+        if matches!(message, Message::Voter(_)) {
+            self.add(Cost::Message, 1);
+            self.add(Cost::LogByteOut, bytes);
+        } else {
+            self.add_message(message, bytes);
+        }
+    }
+
+    pub fn add_bill(&mut self, other: &Bill) {
+        other.add_to(&mut self.work);
         self.nanoseconds += other.nanoseconds;
     }
 
-    pub fn scaled(self, factor: f64) -> Bill {
-        Bill { nanoseconds: self.nanoseconds * factor }
+    pub fn add_to(&self, total: &mut Work) {
+        total.iter_mut().zip(&self.work).for_each(|(count, more)| *count += more);
+    }
+
+    pub fn scaled(&self, factor: f64) -> Bill {
+        let (costs, work) = (self.costs.clone(), self.work.map(|count| count * factor));
+        Bill { costs, work, nanoseconds: self.nanoseconds * factor }
     }
 
     pub fn time(&self, slowdown: f64) -> Duration {
         Duration::from_nanos((self.nanoseconds * slowdown) as u64)
+    }
+}
+
+/// The size of a chunk whose TLS is too much for the event loop.
+pub fn bytes_for_stream_lane(message: &Message) -> Option<usize> {
+    let Message::Reply { reply: Reply::Bytes(chunk), .. } = message else { return None };
+    (chunk.len() > EVENT_LOOP_CHUNK_BYTES).then_some(chunk.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_cost_is_charged_at_its_own_line_of_the_file() {
+        for cost in Cost::ALL {
+            let table = BTreeMap::from(Cost::ALL.map(|it| (it, f64::from(it == cost) * 7.0)));
+            let costs: Costs = toml::to_string(&table).unwrap().parse().unwrap();
+            let mut bill = Bill::new(costs.into());
+            bill.add(cost, 3);
+            assert_eq!(bill.time(1.0), Duration::from_nanos(21), "{cost:?}");
+        }
+    }
+
+    #[test]
+    fn a_file_must_give_every_cost_a_sane_value() {
+        let text = Costs::fitted().to_string();
+        assert_eq!(text.parse(), Ok(Costs::fitted()));
+        for bad in ["#turn = ", "turn = -", "turn = nan #", "turn = 1e300 #", "turns = "] {
+            assert!(text.replace("turn = ", bad).parse::<Costs>().is_err(), "{bad}");
+        }
     }
 }

@@ -6,14 +6,14 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use chunkcast_server::JobDone;
-use chunkcast_store::Job;
+use chunkcast_store::{Job, write_lanes_for};
 use chunkcast_voter::{VoterInput, WORKERS, Work};
 use chunkcast_wire::{Core, DiskNumber};
 use chunkcast_workload::{Host, mix};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::costs::{Bill, Cost};
+use crate::costs::Cost;
 use crate::machine::Machine;
 use crate::process::{Due, Pid, Program};
 use crate::world::World;
@@ -28,8 +28,6 @@ const LOOKUPS: usize = 3;
 const SYNCS: [u32; 4] = [2, 1, 0, 0];
 
 const MAX_BATCH_BYTES: u64 = 4 << 20;
-/// So many threads of a store hash and write large chunks.
-const WRITE_LANES: usize = 3;
 const ACCESS_TIME: Duration = Duration::from_micros(30);
 /// A lookup in a voter's table takes up to this long, as if little of it were cached.
 const MAX_SEEK_TIME: Duration = Duration::from_micros(100);
@@ -126,14 +124,18 @@ impl World {
 
     fn start_work(&mut self, number: u16, pid: Pid, worker: usize) {
         let Some(work) = self.machine(number).queues.work[worker].front() else { return };
-        let Some(seeks) = work.seeks() else { return self.occupy(number, pid, worker, 1, 0, 1) };
+        let (seeks, mut bill) = (work.seeks(), self.processors.new_bill());
+        let Some(seeks) = seeks else {
+            bill.add(Cost::LogWrite, 1);
+            let takes = self.device_time(number, 0, 1);
+            return self.start_worker(pid, &bill, Some((takes, Due::Disk(worker))));
+        };
         // These dice are apart, so that one lookup more does not change every later draw of the run.
         let place = [self.workload.seed, self.now.0, number.into(), worker as u64];
         let mut dice = SmallRng::seed_from_u64(mix(&place));
         let (one_in, wait) = SLOW_LOOKUPS;
         let longest = MAX_SEEK_TIME * seeks as u32 + wait * dice.random_ratio(1, one_in).into();
         let takes = longest.mul_f64(dice.random::<f64>() / self.machine(number).disk_speed);
-        let mut bill = Bill::default();
         bill.add(Cost::DiskBatch, 1);
         self.start_worker(pid, &bill, Some((ACCESS_TIME + takes, Due::Disk(worker))));
     }
@@ -153,8 +155,8 @@ impl World {
         self.occupy(number, pid, worker, jobs, bytes, if needs_sync { SYNCS[worker] } else { 0 });
     }
 
-    /// Keeps a worker busy for as long as the workload's disk takes, give or take a tenth, and
-    /// until a worker has had the processor time for it.
+    /// Keeps a worker busy for as long as the workload's disk takes, and until a worker has had the
+    /// processor time for it.
     fn occupy(
         &mut self,
         number: u16,
@@ -164,25 +166,30 @@ impl World {
         bytes: u64,
         syncs: u32,
     ) {
-        let disk = &self.workload.disk;
-        let moving = Duration::from_secs_f64(bytes as f64 / (disk.write_mb_s * 1e6));
-        let normal = ACCESS_TIME + moving + Duration::from_micros(disk.fsync_us) * syncs;
-        let takes =
-            normal.mul_f64(self.rng.random_range(0.9..1.1) / self.machine(number).disk_speed);
-        let mut bill = Bill::default();
+        let (takes, mut bill) =
+            (self.device_time(number, bytes, syncs), self.processors.new_bill());
         bill.add(Cost::DiskBatch, 1);
         bill.add(Cost::DiskJob, jobs);
-        bill.add(Cost::DiskByte, bytes as usize);
+        bill.add(if worker == READS { Cost::DiskByteRead } else { Cost::DiskByte }, bytes as usize);
+        let most_lanes = write_lanes_for(self.processors.cores());
         // The real store would be at work on the chunks behind these already.
         let behind = self.machine(number).queues.jobs[KEEPS].waiting.iter();
-        let behind: usize = behind.take(WRITE_LANES).map(|task| task.job.new_bytes()).sum();
+        let behind: usize = behind.take(most_lanes).map(|task| task.job.new_bytes()).sum();
         let lanes = match worker == KEEPS && bytes >= MAX_BATCH_BYTES {
-            true => (1 + behind.div_ceil(MAX_BATCH_BYTES as usize)).min(WRITE_LANES),
+            true => (1 + behind.div_ceil(MAX_BATCH_BYTES as usize)).min(most_lanes),
             false => 1,
         };
         let bill = bill.scaled(1.0 / lanes as f64);
         (1..lanes).for_each(|_| self.start_worker(pid, &bill, None));
         self.start_worker(pid, &bill, Some((takes, Due::Disk(worker))));
+    }
+
+    /// How long the workload's disk takes, give or take a tenth.
+    fn device_time(&mut self, number: u16, bytes: u64, syncs: u32) -> Duration {
+        let disk = &self.workload.disk;
+        let moving = Duration::from_secs_f64(bytes as f64 / (disk.write_mb_s * 1e6));
+        let normal = ACCESS_TIME + moving + Duration::from_micros(disk.fsync_us) * syncs;
+        normal.mul_f64(self.rng.random_range(0.9..1.1) / self.machine(number).disk_speed)
     }
 
     pub fn resume_disk_work(&mut self, pid: Pid, worker: usize) {

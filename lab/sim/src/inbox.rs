@@ -11,7 +11,7 @@ use crate::network::{Incoming, Sent};
 const DATAGRAM_OVERHEAD_BYTES: usize = 768;
 
 /// As in the real event loop, a turn reads only so much, and counts a small item as a larger one.
-const DATAGRAM_BYTES_PER_TURN: usize = 1 << 20;
+pub const DATAGRAM_BYTES_PER_TURN: usize = 1 << 20;
 const LEAST_DATAGRAM_BYTES: usize = 1024;
 const STREAM_BYTES_PER_TURN: usize = 512 << 10;
 const STREAM_EVENT_BYTES: usize = 64;
@@ -23,7 +23,7 @@ pub struct Inbox {
     /// With the time at which each arrived.
     datagrams: VecDeque<(Time, Delivery<Sent>)>,
     /// How much of that is chunk data.
-    data_bytes: usize,
+    pub data_bytes: usize,
     /// What is taken of the unicast socket's buffer, and of the multicast socket's.
     socket_bytes: [usize; 2],
     stream_events: Vec<Incoming>,
@@ -103,14 +103,9 @@ impl Inbox {
         self.datagrams.is_empty() && self.stream_events.is_empty()
     }
 
-    /// How many whole budgets of chunk data are waiting.
-    pub fn turns_of_data(&self) -> usize {
-        self.data_bytes / DATAGRAM_BYTES_PER_TURN
-    }
-
-    /// Moves what so many turns' budgets allow into `batch`.
-    pub fn read(&mut self, budgets: usize, batch: &mut Batch) {
-        let mut left = DATAGRAM_BYTES_PER_TURN * budgets;
+    /// Moves into `batch` the bytes that lanes have read, and what so many turns' budgets allow.
+    pub fn read(&mut self, budgets: usize, by_lanes: usize, batch: &mut Batch) {
+        let mut left = DATAGRAM_BYTES_PER_TURN * budgets + by_lanes;
         while let Some((arrived, delivery)) = self.datagrams.pop_front_if(|_| left > 0) {
             let (socket, bytes) = socket_and_bytes(&delivery);
             self.socket_bytes[socket] -= bytes;

@@ -22,6 +22,7 @@ mod machine;
 mod network;
 mod process;
 mod processors;
+mod receiving_lanes;
 mod seeds;
 mod send_lanes;
 mod series;
@@ -30,7 +31,8 @@ mod trial;
 mod world;
 
 pub use chunkcast_transfer::Transport;
+pub use costs::{Cost, Costs, Ledger, Node, Work};
 pub use draw::{FIRST_HEAVY_SEED, draw, draw_hazards};
 pub use hazards::Hazards;
 pub use seeds::{Crash, transport_of, try_seed, try_seeds};
-pub use trial::{CannotRun, run, run_with};
+pub use trial::{CannotRun, count_work, run, run_at_costs, run_with};

@@ -3,9 +3,10 @@
 //! A stream is reset when its process dies, and falls silent when its machine loses power, freezes
 //! or is cut off. A machine that has power again resets the streams that are still written to.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use ahash::{HashMap, HashMapExt};
 use chunkcast_fabric::{Arrival, Class, Delivery, Fabric, FabricConfig, PipeId, Run};
 use chunkcast_wire::relay::Place;
 use chunkcast_wire::{
@@ -45,9 +46,15 @@ pub enum Incoming {
     /// Somebody connects. Nothing more happens until [`Network::accept`].
     Knock(EndId),
     /// With the bytes that it took on its stream.
-    Message(StreamId, Message, usize),
+    Message(StreamId, Box<Message>, usize),
     /// Any other event.
-    Stream(StreamId, StreamEvent),
+    Stream(StreamId, Box<StreamEvent>),
+}
+
+impl Incoming {
+    fn closed(stream: StreamId) -> Incoming {
+        Incoming::Stream(stream, Box::new(StreamEvent::Closed { denied: false }))
+    }
 }
 
 /// A stream's two ends differ in the lowest bit, which is 0 for the one that opened it.
@@ -60,11 +67,10 @@ impl EndId {
     }
 }
 
-#[allow(clippy::large_enum_variant, reason = "the large variant is the usual one")]
 pub enum Segment {
     Connect(Addr),
     Accept(Role),
-    Message(Message, usize),
+    Message(Box<Message>, usize),
     Reset,
 }
 
@@ -156,8 +162,7 @@ impl Network {
         let owners = [end, end.peer()].map(|end| self.ends.get(&end).and_then(|end| end.owner));
         self.forget(end);
         for (pid, stream) in owners.into_iter().flatten() {
-            let closed = StreamEvent::Closed { denied: false };
-            self.incoming.push_back((pid, Incoming::Stream(stream, closed)));
+            self.incoming.push_back((pid, Incoming::closed(stream)));
         }
     }
 
@@ -183,24 +188,11 @@ impl Network {
 
     /// Carries out all that a core has asked for.
     pub fn flush(&mut self, now: Time, pid: Pid, net: &mut NetOut, late: Duration) {
-        let socket = self.sockets[&pid];
         if let Some(joins) = net.joins.take() {
+            let socket = self.sockets[&pid];
             self.fabric.plug(socket.addr, socket.place, &joins);
         }
-        for mut transmit in net.transmits.drain(..) {
-            transmit.key = socket.key.unwrap_or(transmit.key);
-            let run = match &transmit.body {
-                Body::Burst(burst) => Run::burst(socket.addr, transmit.to, burst),
-                Body::Control(control) => {
-                    self.messages += 1;
-                    self.scratch.clear();
-                    codec::encode_into(control, &mut self.scratch);
-                    let kind = control.kind();
-                    Run::control(socket.addr, transmit.to, kind, self.scratch.len())
-                }
-            };
-            self.fabric.send(now, run, Sent { transmit, late });
-        }
+        net.transmits.drain(..).for_each(|transmit| self.transmit(now, pid, transmit, late));
         for (stream, op) in net.stream_ops.drain(..) {
             match (op, self.owned.get(&(pid, stream)).copied()) {
                 (StreamOp::Open(to), _) => self.open(now, pid, stream, to),
@@ -212,6 +204,22 @@ impl Network {
                 (StreamOp::Prioritize | StreamOp::Gather(_), _) | (_, None) => {}
             }
         }
+    }
+
+    pub fn transmit(&mut self, now: Time, pid: Pid, mut transmit: Transmit, late: Duration) {
+        let socket = self.sockets[&pid];
+        transmit.key = socket.key.unwrap_or(transmit.key);
+        let run = match &transmit.body {
+            Body::Burst(burst) => Run::burst(socket.addr, transmit.to, burst),
+            Body::Control(control) => {
+                self.messages += 1;
+                self.scratch.clear();
+                codec::encode_into(control, &mut self.scratch);
+                let kind = control.kind();
+                Run::control(socket.addr, transmit.to, kind, self.scratch.len())
+            }
+        };
+        self.fabric.send(now, run, Sent { transmit, late });
     }
 
     /// Answers a knock. Returns the new stream and its peer, unless the peer has given up.
@@ -226,8 +234,7 @@ impl Network {
 
     fn open(&mut self, now: Time, pid: Pid, stream: StreamId, to: Addr) {
         let Some(&(theirs, class)) = self.ports.get(&to) else {
-            let closed = StreamEvent::Closed { denied: false };
-            return self.incoming.push_back((pid, Incoming::Stream(stream, closed)));
+            return self.incoming.push_back((pid, Incoming::closed(stream)));
         };
         let Socket { place: ours, role, .. } = self.sockets[&pid];
         self.streams_opened += 1;
@@ -250,7 +257,12 @@ impl Network {
         }
         self.messages += 1;
         let bytes = message_bytes(&message);
-        self.write(now, id, bytes + MESSAGE_OVERHEAD_BYTES, Segment::Message(message, bytes));
+        self.write(
+            now,
+            id,
+            bytes + MESSAGE_OVERHEAD_BYTES,
+            Segment::Message(message.into(), bytes),
+        );
     }
 
     fn write(&mut self, now: Time, from: EndId, bytes: usize, segment: Segment) {
@@ -264,8 +276,7 @@ impl Network {
         let event = match (segment, end.owner) {
             (Segment::Reset, owner) => {
                 self.forget(id);
-                let closed = StreamEvent::Closed { denied: false };
-                let tell = |(pid, stream)| (pid, Incoming::Stream(stream, closed));
+                let tell = |(pid, stream)| (pid, Incoming::closed(stream));
                 return self.incoming.extend(owner.map(tell));
             }
             (Segment::Connect(to), _) if self.listeners.contains_key(&to) => {
@@ -294,7 +305,7 @@ impl Network {
 
     fn tell(&mut self, id: EndId, event: StreamEvent) {
         if let Some((pid, stream)) = self.ends.get(&id).and_then(|end| end.owner) {
-            self.incoming.push_back((pid, Incoming::Stream(stream, event)));
+            self.incoming.push_back((pid, Incoming::Stream(stream, event.into())));
         }
     }
 

@@ -7,15 +7,17 @@ use chunkcast_client::core::ClientCore;
 use chunkcast_fabric::Delivery;
 use chunkcast_server::ServerCore;
 use chunkcast_voter::VoterCore;
+use chunkcast_wire::send_lanes::REFILL_INTERVAL;
 use chunkcast_wire::{
     Body, Core, Crowd, Held, Message, NetOut, Outbox, Reply, Source, StreamEvent, StreamId,
     StreamOp, Time,
 };
 use chunkcast_workload::Host;
 
-use crate::costs::{Bill, Cost};
+use crate::costs::{Bill, Cost, Node};
 use crate::inbox::Inbox;
 use crate::network::{Sent, message_bytes};
+use crate::receiving_lanes::ReceivingLanes;
 use crate::send_lanes::SendLanes;
 use crate::stream_lanes::StreamLanes;
 
@@ -39,8 +41,11 @@ pub enum Due {
     Timer,
     /// The work of this worker of its disk is finished.
     Disk(usize),
-    /// This sending lane has sent its first job.
-    Sent(usize),
+    /// This sending lane has sent its first job, which frees a core of the machine.
+    Sent {
+        lane: usize,
+        machine: usize,
+    },
     /// The lane of this stream has finished its first message.
     Decrypted(StreamId),
     /// These two free a core of the machine, even if the process has ended meanwhile.
@@ -133,10 +138,13 @@ pub struct Process {
     pub bill: Bill,
     /// What the present turn sends when it ends.
     pub outgoing: NetOut,
+    pub receiving_lanes: ReceivingLanes,
     pub send_lanes: SendLanes,
     pub stream_lanes: StreamLanes,
     /// The processor time that the present turn needs beyond its present slice.
     pub turn_left: Duration,
+    /// The processor time of all its turns.
+    pub loop_time: Duration,
     pub last_turn_at: Time,
     /// What that turn spent on receiving datagrams.
     receive_time: Duration,
@@ -160,6 +168,7 @@ impl Process {
         cores: usize,
         program: Program,
         clock: Clock,
+        bill: Bill,
     ) -> Process {
         Process {
             host,
@@ -170,11 +179,13 @@ impl Process {
             inbox: Inbox::default(),
             has_news: false,
             has_backlog: false,
-            bill: Bill::default(),
+            bill,
             outgoing: NetOut::default(),
+            receiving_lanes: ReceivingLanes::new(cores),
             send_lanes: SendLanes::new(cores),
             stream_lanes: StreamLanes::new(),
             turn_left: Duration::ZERO,
+            loop_time: Duration::ZERO,
             last_turn_at: Time::ZERO,
             receive_time: Duration::ZERO,
             nap_until: Time::ZERO,
@@ -183,6 +194,15 @@ impl Process {
             timer_at: Time::NEVER,
             frozen: None,
             closed: BTreeSet::new(),
+        }
+    }
+
+    pub fn node(&self) -> Node {
+        match (&self.program, self.host) {
+            (Program::Server(_), _) => Node::Server,
+            (Program::Voter(_), _) => Node::Voter,
+            (Program::Client(_), Host::Writer(_)) => Node::Writer,
+            (Program::Client(_), _) => Node::Reader,
         }
     }
 
@@ -272,7 +292,7 @@ impl Process {
             match op {
                 StreamOp::Send(message) => {
                     streams_written.insert(stream);
-                    self.bill.add_message(message, message_bytes(message));
+                    self.bill.add_sent_message(message, message_bytes(message));
                 }
                 StreamOp::Close => _ = self.closed.insert(*stream),
                 StreamOp::Prioritize => _ = self.inbox.prioritized.insert(*stream),
@@ -288,7 +308,12 @@ impl Process {
         let (last_at, bytes) = self.dense_data;
         let gathering = with_core!(&mut self.program, core, _out => core.gather_for());
         if last_at == self.last_turn_at && bytes >= DENSE_BYTES {
-            return gathering.clamp(SHORTEST_NAP, 3 * SHORTEST_NAP);
+            let naps = if self.receiving_lanes.staying > 0 { 1 } else { 3 };
+            return gathering.clamp(SHORTEST_NAP, naps * SHORTEST_NAP);
+        }
+        // Statuses wait for the refill, since the lanes have work until then.
+        if self.send_lanes.loads.is_busy() && self.wants_at - now <= REFILL_INTERVAL {
+            return REFILL_INTERVAL;
         }
         let left = gathering.saturating_sub(now - self.last_turn_at);
         if left >= SHORTEST_NAP { left } else { Duration::ZERO }

@@ -8,17 +8,19 @@
 //! [`Inbox`]: crate::inbox::Inbox
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::rc::Rc;
 use std::time::Duration;
 
-use chunkcast_wire::{StreamEvent, StreamOp, Time};
+use chunkcast_wire::{Message, StreamEvent, StreamOp, Time};
 use chunkcast_workload::{self as lab, Host};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::costs::{Bill, Cost};
+use crate::costs::{Bill, Cost, Costs, Ledger, Node, bytes_for_stream_lane};
 use crate::inbox::Batch;
 use crate::network::Incoming;
 use crate::process::{Due, Pid, ThreadState};
+use crate::receiving_lanes::Help;
 use crate::world::World;
 
 /// How long a sleeping thread takes to wake. Events within this make one batch.
@@ -29,10 +31,6 @@ const TIME_SLICE: Duration = Duration::from_millis(1);
 /// `CATCH_UP_BUDGETS` turns' worth before it runs any timer.
 const HICCUP: Duration = Duration::from_millis(5);
 const CATCH_UP_BUDGETS: usize = 32;
-/// As in a real node, there is a receiving lane for every two cores, up to this many.
-const MAX_RECEIVING_LANES: usize = 3;
-/// The part of receiving that lanes cannot take from the event loop.
-const SERIAL_RECEIVE_SHARE: f64 = 0.2;
 
 pub struct Processors {
     settings: lab::Processors,
@@ -41,8 +39,11 @@ pub struct Processors {
     /// Each machine's place in `machines`, by its first host.
     numbers: BTreeMap<Host, usize>,
     machines: Vec<Cores>,
+    costs: Rc<Costs>,
     /// The processor time of the servers and the writers so far.
     pub used: Duration,
+    /// Kept only for fitting the costs.
+    pub ledger: Option<Ledger>,
     /// Reused by every turn.
     batch: Batch,
 }
@@ -63,13 +64,15 @@ enum Runnable {
 }
 
 impl Processors {
-    pub fn new(settings: lab::Processors, seed: u64) -> Processors {
+    pub fn new(settings: lab::Processors, costs: Costs, seed: u64) -> Processors {
         Processors {
             settings,
             seed,
             numbers: BTreeMap::new(),
             machines: Vec::new(),
+            costs: costs.into(),
             used: Duration::ZERO,
+            ledger: None,
             batch: Batch::default(),
         }
     }
@@ -124,10 +127,24 @@ impl Processors {
         if self.are_free() { 0.0 } else { self.settings.slowdown }
     }
 
-    fn charge(&mut self, host: Host, bill: &Bill) -> Duration {
+    pub fn new_bill(&self) -> Bill {
+        Bill::new(self.costs.clone())
+    }
+
+    /// For encrypting or decrypting a chunk that is too large for the event loop.
+    pub fn bill_of_stream_lane(&self, message: &Message) -> Option<Bill> {
+        let (bytes, mut bill) = (bytes_for_stream_lane(message)?, self.new_bill());
+        bill.add(Cost::ChunkByte, bytes);
+        Some(bill)
+    }
+
+    fn charge(&mut self, node: Node, bill: &Bill) -> Duration {
         let time = bill.time(self.slowdown());
-        if matches!(host, Host::Server(_) | Host::Writer(_)) {
+        if node != Node::Reader {
             self.used += time;
+        }
+        if let Some(ledger) = &mut self.ledger {
+            bill.add_to(ledger.entry(node).or_default());
         }
         time
     }
@@ -168,8 +185,8 @@ impl World {
     /// both the worker and the device have taken their time.
     pub fn start_worker(&mut self, pid: Pid, bill: &Bill, then: Option<(Duration, Due)>) {
         let Some(process) = self.process(pid) else { return };
-        let (host, machine) = (process.host, process.machine);
-        let left = self.processors.charge(host, bill);
+        let (node, machine) = (process.node(), process.machine);
+        let left = self.processors.charge(node, bill);
         self.processors.machines[machine].waiting.push_back((pid, Runnable::Worker { left, then }));
         self.dispatch(machine);
     }
@@ -205,6 +222,8 @@ impl World {
                     self.processors.machines[machine].waiting.push_back((pid, rest));
                     (TIME_SLICE, Due::SliceEnd { machine })
                 }
+                // Most work is a burst's, and saves an event.
+                Runnable::Worker { left, then: Some((_, due @ Due::Sent { .. })) } => (left, due),
                 Runnable::Worker { left, then } => {
                     if let Some((device_time, due)) = then {
                         self.schedule(left.max(device_time), pid, due);
@@ -228,6 +247,7 @@ impl World {
         let slice = left.min(TIME_SLICE);
         if let Some(process) = self.process_mut(pid) {
             process.turn_left = left - slice;
+            process.loop_time += slice;
         }
         slice
     }
@@ -244,34 +264,37 @@ impl World {
         let mut batch = std::mem::take(&mut self.processors.batch);
         let host = process.host;
         let catching_up = now - process.last_turn_at > HICCUP;
-        let lanes = (process.inbox.turns_of_data())
-            .min(self.processors.machines[process.machine].idle)
-            .min((self.processors.cores() / 2).clamp(1, MAX_RECEIVING_LANES));
+        let (waiting, idle) =
+            (process.inbox.data_bytes, self.processors.machines[process.machine].idle);
+        let Help { read_bytes, lanes } = process.receiving_lanes.help(now, waiting, idle);
         let budgets = if catching_up { CATCH_UP_BUDGETS } else { 1 + lanes };
         process.inbox.release_gathered(now);
-        process.inbox.read(budgets, &mut batch);
+        process.inbox.read(budgets, read_bytes, &mut batch);
         process.has_news = false;
         process.has_backlog = !process.inbox.is_empty();
         process.last_turn_at = now;
         process.bill.add(Cost::Turn, 1);
-        let other_work = std::mem::take(&mut process.bill);
+        let other_work = process.bill.take();
         for (arrived, delivery) in batch.datagrams.drain(..) {
             process.on_datagrams(now, arrived, &delivery);
         }
-        let share = (1.0 - SERIAL_RECEIVE_SHARE) / (1 + lanes) as f64;
-        let mut lane_work = vec![process.bill.scaled(share); lanes];
-        process.bill = process.bill.scaled(SERIAL_RECEIVE_SHARE + share);
+        let (bytes, time) =
+            (waiting - process.inbox.data_bytes, process.bill.time(self.processors.slowdown()));
+        let shares = process.receiving_lanes.share_out(Help { read_bytes, lanes }, bytes, time);
+        let mut lane_work =
+            Vec::from_iter((0..shares.lanes).map(|_| process.bill.scaled(shares.of_lane)));
+        process.bill = process.bill.scaled(shares.of_loop);
         process.on_receive_time(now, process.bill.time(self.processors.slowdown()));
-        process.bill.add_bill(other_work);
+        process.bill.add_bill(&other_work);
         let mut streams_read = BTreeSet::new();
         for event in batch.stream_events.drain(..) {
             match event {
                 Incoming::Message(stream, message, bytes) => {
                     streams_read.insert(stream);
                     process.bill.add_message(&message, bytes);
-                    process.on_stream(now, stream, StreamEvent::Message(message));
+                    process.on_stream(now, stream, StreamEvent::Message(*message));
                 }
-                Incoming::Stream(stream, event) => process.on_stream(now, stream, event),
+                Incoming::Stream(stream, event) => process.on_stream(now, stream, *event),
                 Incoming::Knock(end) => {
                     if let Some((stream, peer)) = self.network.accept(now, pid, end) {
                         process.on_stream(now, stream, StreamEvent::up_with_usual_key(peer));
@@ -288,12 +311,12 @@ impl World {
         let process = self.processes[pid.0].as_mut().expect("a load ends no process");
         process.poll(now);
         lane_work.extend(process.outgoing.stream_ops.iter().filter_map(|(_, op)| match op {
-            StreamOp::Send(message) => Bill::of_stream_lane(message),
+            StreamOp::Send(message) => self.processors.bill_of_stream_lane(message),
             _ => None,
         }));
-        let bill = std::mem::take(&mut process.bill);
+        let (node, bill) = (process.node(), process.bill.take());
         lane_work.iter().for_each(|work| self.start_worker(pid, work, None));
-        self.processors.charge(host, &bill)
+        self.processors.charge(node, &bill)
     }
 
     /// Sends what the turn has produced, and then goes on, naps or sleeps. If only a slice of the

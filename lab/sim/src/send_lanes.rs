@@ -8,9 +8,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use chunkcast_wire::send_lanes::{Load, Loads, MAX_LAG, MAX_LANES, ordered_transfer};
-use chunkcast_wire::{NetOut, Time, Transmit};
+use chunkcast_wire::{Time, Transmit};
 
-use crate::costs::Bill;
 use crate::process::{Due, Pid};
 use crate::world::World;
 
@@ -67,30 +66,31 @@ impl SendLanes {
 impl World {
     /// Has each idle lane of the process start on its first job. Those of a paused process wait.
     pub fn start_send_lanes(&mut self, pid: Pid) {
-        for n in 0..MAX_LANES {
-            let Some(process) = self.process_mut(pid).filter(|it| it.frozen.is_none()) else {
-                return;
-            };
-            let Some(lane) = process.send_lanes.lanes.get_mut(n) else { return };
-            let Some((_, transmit)) = lane.jobs.front().filter(|_| !lane.is_sending) else {
-                continue;
-            };
-            let mut bill = Bill::default();
-            bill.add_transmit(transmit);
-            lane.is_sending = true;
-            self.start_worker(pid, &bill, Some((Duration::ZERO, Due::Sent(n))));
+        if self.process(pid).is_some_and(|process| process.send_lanes.loads.is_busy()) {
+            (0..MAX_LANES).for_each(|lane| self.start_send_lane(pid, lane));
         }
     }
 
-    pub fn finish_sending(&mut self, pid: Pid, lane: usize) {
+    fn start_send_lane(&mut self, pid: Pid, number: usize) {
+        let Some(process) = self.processes[pid.0].as_mut().filter(|it| it.frozen.is_none()) else {
+            return;
+        };
+        let Some(lane) = process.send_lanes.lanes.get_mut(number) else { return };
+        let Some((_, transmit)) = lane.jobs.front().filter(|_| !lane.is_sending) else { return };
+        let mut bill = self.processors.new_bill();
+        bill.add_transmit(transmit);
+        lane.is_sending = true;
+        let sent = Due::Sent { lane: number, machine: process.machine };
+        self.start_worker(pid, &bill, Some((Duration::ZERO, sent)));
+    }
+
+    pub fn finish_sending(&mut self, pid: Pid, number: usize) {
         let now = self.now;
         let Some(process) = self.process_mut(pid) else { return };
-        let lane = &mut process.send_lanes.lanes[lane];
+        let lane = &mut process.send_lanes.lanes[number];
         let (queued, transmit) = lane.jobs.pop_front().expect("a worker was sending it");
         lane.is_sending = false;
-        let mut net = NetOut::default();
-        net.transmits.push(transmit);
-        self.network.flush(now, pid, &mut net, now - queued);
-        self.start_send_lanes(pid);
+        self.network.transmit(now, pid, transmit, now - queued);
+        self.start_send_lane(pid, number);
     }
 }

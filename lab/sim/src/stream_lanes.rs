@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, VecDeque};
 
 use chunkcast_wire::StreamId;
 
-use crate::costs::Bill;
 use crate::network::Incoming;
 use crate::process::{Due, Pid};
 use crate::world::World;
@@ -16,18 +15,17 @@ use crate::world::World;
 /// The events of each stream that a lane has. It is working on the first.
 pub type StreamLanes = BTreeMap<StreamId, VecDeque<Incoming>>;
 
-fn work_for_a_lane(incoming: &Incoming) -> Option<Bill> {
-    let Incoming::Message(_, message, _) = incoming else { return None };
-    Bill::of_stream_lane(message)
-}
-
 impl World {
     /// Gives `incoming` back, unless it must pass through a lane first.
     pub fn offer_to_lane(&mut self, pid: Pid, incoming: Incoming) -> Option<Incoming> {
         let (Incoming::Message(stream, ..) | Incoming::Stream(stream, _)) = incoming else {
             return Some(incoming);
         };
-        match (self.process_mut(pid)?.stream_lanes.entry(stream), work_for_a_lane(&incoming)) {
+        let work = match &incoming {
+            Incoming::Message(_, message, _) => self.processors.bill_of_stream_lane(message),
+            _ => None,
+        };
+        match (self.process_mut(pid)?.stream_lanes.entry(stream), work) {
             (Entry::Vacant(_), None) => return Some(incoming),
             (Entry::Vacant(lane), Some(bill)) => {
                 lane.insert([incoming].into());

@@ -6,15 +6,15 @@ use std::time::Duration;
 use chunkcast_check::{History, Peak, Room};
 use chunkcast_disk::BLOCK_BYTES;
 use chunkcast_fabric::{FabricConfig, Tally};
-use chunkcast_transfer::Transport;
+use chunkcast_transfer::{Hold, Transport};
 use chunkcast_wire::{REPLICAS, Time};
 use chunkcast_workload::{
     Host, Load, Measured, Rebuilds, Report, Sample, Schedule, TICK_NS, Workload,
 };
 
-use crate::Hazards;
 use crate::process::Program;
 use crate::world::World;
+use crate::{Costs, Hazards, Ledger};
 
 /// A load that may write more than this runs hollow. Real stores keep three copies in memory.
 const MAX_REAL_BYTES: f64 = 3e9;
@@ -35,18 +35,38 @@ pub fn run_with(
     transport: Transport,
     hazards: Hazards,
 ) -> Result<(Report, History), CannotRun> {
+    run_at_costs(workload, transport, hazards, Costs::fixed())
+}
+
+pub fn run_at_costs(
+    workload: &Workload,
+    transport: Transport,
+    hazards: Hazards,
+    costs: Costs,
+) -> Result<(Report, History), CannotRun> {
     workload.validate().map_err(|why| CannotRun(why.0))?;
-    let hollow = most_bytes(workload) > MAX_REAL_BYTES;
+    let (fabric, hollow) = (fabric_config(workload)?, most_bytes(workload) > MAX_REAL_BYTES);
     if hollow && workload.writers.series {
         let why =
             "packs need real bytes, so with writers.series set writers.stop_after_gb to 3 or less";
         return Err(CannotRun(why.into()));
     }
-    let mut world = World::new(workload, fabric_config(workload)?, transport, hazards, hollow);
+    let mut world = World::new(workload, fabric, transport, hazards, costs, hollow);
     world.boot()?;
     let measured = world.run_load();
     world.conclude();
     Ok((Report::new(workload, &world.history, &measured), world.history))
+}
+
+/// Runs only the load, hollow and unchecked, to count the work that it makes.
+pub fn count_work(workload: &Workload, costs: Costs) -> Result<Ledger, CannotRun> {
+    workload.validate().map_err(|why| CannotRun(why.0))?;
+    let (fabric, hazards) = (fabric_config(workload)?, Hazards::default());
+    let mut world = World::new(workload, fabric, Transport::Multicast, hazards, costs, true);
+    world.boot()?;
+    world.processors.ledger = Some(Ledger::new());
+    world.run_load();
+    Ok(world.processors.ledger.unwrap_or_default())
 }
 
 fn fabric_config(workload: &Workload) -> Result<FabricConfig, CannotRun> {
@@ -141,6 +161,7 @@ impl World {
                 self.carry_out(&step);
             }
         }
+        self.log_bottlenecks();
         let measured = Measured {
             rebuilds,
             disk_used_bytes_max: Some(most_used_bytes),
@@ -175,6 +196,24 @@ impl World {
                 open.insert(server, self.history.room.len());
                 self.history.room.push(Room { server, from_ns: now, to_ns: now });
             }
+        }
+    }
+
+    /// For each process, how long its event loop has computed, and what a writer has waited for.
+    fn log_bottlenecks(&self) {
+        for process in self.processes.iter().flatten() {
+            let counters = self.clients.get(&process.host).map(|client| client.counters);
+            let held_s = |hold| counters.map(|it| it.held_by(hold).as_secs_f64());
+            tracing::info!(
+                target: "bottlenecks",
+                host = %process.host,
+                node = ?process.node(),
+                loop_s = process.loop_time.as_secs_f64(),
+                own_link_s = held_s(Hold::OwnLink),
+                network_s = held_s(Hold::Network),
+                disks_s = held_s(Hold::Disks),
+                log_s = held_s(Hold::Log),
+            );
         }
     }
 

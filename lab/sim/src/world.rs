@@ -15,12 +15,12 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tracing::span::EnteredSpan;
 
-use crate::Hazards;
 use crate::client::ClientHost;
 use crate::machine::Machine;
 use crate::network::{Incoming, Network, Socket};
 use crate::process::{Clock, Due, Pid, Process, Program, ThreadState};
 use crate::processors::Processors;
+use crate::{Costs, Hazards};
 
 /// How often machines restart what has failed on them.
 const SUPERVISE_EVERY: Duration = Duration::from_millis(500);
@@ -64,6 +64,7 @@ impl World {
         fabric: FabricConfig,
         transport: Transport,
         hazards: Hazards,
+        costs: Costs,
         hollow: bool,
     ) -> World {
         let mut rng = SmallRng::seed_from_u64(workload.seed);
@@ -86,7 +87,7 @@ impl World {
             history: History { header, ..History::default() },
             seats: (0, Membership::default()),
             audit_ack_at: Time::ZERO,
-            processors: Processors::new(workload.processors.clone(), workload.seed),
+            processors: Processors::new(workload.processors.clone(), costs, workload.seed),
             socket_drops: 0,
             processes: Vec::new(),
             agenda: BinaryHeap::new(),
@@ -146,6 +147,7 @@ impl World {
             self.processors.cores(),
             program,
             clock,
+            self.processors.new_bill(),
         )));
         self.network.bind(pid, socket);
         self.stir(pid);
@@ -263,9 +265,12 @@ impl World {
                 self.finish_disk_work(pid, lane);
                 self.stir(pid);
             }
-            (Due::Sent(lane), Some(_)) => self.finish_sending(pid, lane),
+            (Due::Sent { lane, machine }, _) => {
+                self.finish_sending(pid, lane);
+                self.release_core(machine);
+            }
             (Due::Decrypted(stream), _) => self.finish_decrypting(pid, stream),
-            (Due::Wake | Due::Timer | Due::Disk(_) | Due::Sent(_), _) => {}
+            (Due::Wake | Due::Timer | Due::Disk(_), _) => {}
         }
     }
 

@@ -2,9 +2,10 @@
 //!
 //! Servers hang off their rack's switch. Rack switches and clients hang off the spine.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use ahash::{HashMap, HashMapExt};
 use chunkcast_wire::relay::Place;
 use chunkcast_wire::{Addr, Time};
 use rand::rngs::SmallRng;
@@ -102,7 +103,10 @@ impl Topology {
     /// The port by which a flow leaves a rack's switch for the spine.
     pub fn port_up(&self, rack: SwitchIndex, flow: u64) -> usize {
         // Each rack hashes differently, or flows that share one link would share them all.
-        (hash(flow, rack as u64) % u64::from(self.config.uplinks)) as usize
+        match self.config.uplinks {
+            1 => 0,
+            uplinks => (hash(flow, rack as u64) % u64::from(uplinks)) as usize,
+        }
     }
 
     /// The port by which a flow leaves the spine for a rack's switch.
