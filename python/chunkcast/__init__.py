@@ -20,6 +20,7 @@ from ._errors import (
     CursorTooOld,
     Denied,
     Error,
+    Malformed,
     MissingFrames,
     NoMajority,
     NoSpace,
@@ -30,6 +31,7 @@ from ._errors import (
     WriteFailed,
 )
 from ._native import __version__
+from ._series import Frame, Series, SeriesFollower, SeriesWriter
 from ._values import Commit, FailedFrame, Placement, Progress, Record, Status
 from ._writer import Writer
 
@@ -46,6 +48,8 @@ __all__ = [
     "Error",
     "FailedFrame",
     "Follower",
+    "Frame",
+    "Malformed",
     "MissingFrames",
     "NoMajority",
     "NoSpace",
@@ -54,6 +58,9 @@ __all__ = [
     "Progress",
     "Record",
     "Retired",
+    "Series",
+    "SeriesFollower",
+    "SeriesWriter",
     "Status",
     "Transient",
     "Unavailable",

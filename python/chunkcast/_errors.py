@@ -31,6 +31,10 @@ class Retired(Error):
     """The ID's run was retired, and its IDs are never used again."""
 
 
+class Malformed(Error):
+    """A chunk has a name that belongs to a series, but something else has written it."""
+
+
 class Denied(Error):
     """The key is unreadable or of another cluster, or its role does not allow the call."""
 

@@ -98,11 +98,16 @@ class Status:
 
 @dataclass(frozen=True, slots=True)
 class FailedFrame:
-    """A frame that a writer gave up on, as it was when it was put."""
+    """A frame that a writer gave up on, as it was when it was put.
+
+    Only a frame of a series has a `number` and `module`.
+    """
 
     id: str
     data: bytes = field(repr=False)
     error: Error
+    number: int | None = None
+    module: int = 0
 
 
 @dataclass(frozen=True, slots=True)

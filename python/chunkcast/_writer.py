@@ -4,41 +4,21 @@ from __future__ import annotations
 
 import contextlib
 import warnings
+from typing import TypeVar
 
 from . import _exit, _native
 from ._errors import Closed, WriteFailed
 from ._values import Data, FailedFrame, Progress, snapshot
 
+_Self = TypeVar("_Self", bound="BufferedWriter")
 
-class Writer:
-    """Keeps many writes in flight, from a bounded buffer. `Client.writer` makes one.
 
-    Every frame that `put` takes is either acknowledged or handed back, once: by `take_failed`, by
-    `abandon`, or in the `WriteFailed` that `flush` and `close` raise. Threads may share a writer.
-
-    Leaving its `with` block closes it, even on an exception or Ctrl-C, so that stopping throws
-    away no frame. A second Ctrl-C ends that wait, and `abandon` then gives back what is left.
-
-    If the interpreter exits first, it waits for the frames, and reports those that it must drop.
-    """
+class BufferedWriter:
+    """All that `Writer` and `SeriesWriter` do, apart from taking frames."""
 
     def __init__(self, native: _native.Writer) -> None:
         self._native = native
         _exit.watch(self, native)
-
-    def put(self, id: str, data: Data, *, wait: float | None = None) -> None:
-        """Takes a frame and returns, before it is durable. The caller may reuse `data` at once.
-
-        When the buffer is full it waits for room, for `wait` seconds at most if that is given.
-
-        Raises:
-            BufferFull: No room came in time, or only failed frames fill the buffer. The frame
-                was not taken.
-        """
-        self._native.put(id, snapshot(data), wait)
-        if _exit.has_begun:
-            # Nothing would wait for this frame later.
-            self.flush()
 
     def flush(self) -> None:
         """Waits for the frames put so far. Each that was not handed back is then durable.
@@ -93,7 +73,7 @@ class Writer:
         """How many frames are acknowledged, pending and failed, at one moment."""
         return Progress(*self._native.progress())
 
-    def __enter__(self) -> Writer:
+    def __enter__(self: _Self) -> _Self:
         return self
 
     def __exit__(self, *exception: object) -> None:
@@ -108,3 +88,30 @@ class Writer:
             else:
                 words = f"a writer was dropped with {pending + failed} frames unacknowledged"
                 warnings.warn(f"{words}; close it first", RuntimeWarning, stacklevel=1)
+
+
+class Writer(BufferedWriter):
+    """Keeps many writes in flight, from a bounded buffer. `Client.writer` makes one.
+
+    Every frame that `put` takes is either acknowledged or handed back, once: by `take_failed`, by
+    `abandon`, or in the `WriteFailed` that `flush` and `close` raise. Threads may share a writer.
+
+    Leaving its `with` block closes it, even on an exception or Ctrl-C, so that stopping throws
+    away no frame. A second Ctrl-C ends that wait, and `abandon` then gives back what is left.
+
+    If the interpreter exits first, it waits for the frames, and reports those that it must drop.
+    """
+
+    def put(self, id: str, data: Data, *, wait: float | None = None) -> None:
+        """Takes a frame and returns, before it is durable. The caller may reuse `data` at once.
+
+        When the buffer is full it waits for room, for `wait` seconds at most if that is given.
+
+        Raises:
+            BufferFull: No room came in time, or only failed frames fill the buffer. The frame
+                was not taken.
+        """
+        self._native.put(id, snapshot(data), wait)
+        if _exit.has_begun:
+            # Nothing would wait for this frame later.
+            self.flush()

@@ -23,6 +23,7 @@ from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, Sto
 from zarr.core.buffer import Buffer, BufferPrototype
 
 from . import BadInput, Client, Conflict, MissingFrames, NotFound
+from ._series import find_series
 
 __all__ = ["RunStore", "open_array"]
 
@@ -45,8 +46,8 @@ def open_array(
     A Zarr array keeps the length that it was opened with, so open a growing run again to see more.
 
     Args:
-        shape, dtype, encoding: Of one frame. Leave them out for a detector's series, whose
-            messages describe themselves.
+        shape, dtype, encoding: Of one frame. Leave them out for a `Series`, or for a detector's
+            messages, which describe themselves.
         channel: For a detector's series that has several.
         frames: The array's length, or the range of its indices if they do not begin at 0. By
             default, the highest index so far plus one.
@@ -57,7 +58,13 @@ def open_array(
         Conflict: A detector used the series' IDs twice, so its frames may be a mixture. Reading a
             frame that came after the array was opened checks this again.
     """
-    store = RunStore(client, run, shape, dtype, encoding, channel, frames, missing)
+    store: Store
+    if shape is None and dtype is None and (series := find_series(client, run)):
+        from ._series_zarr import SeriesStore
+
+        store = SeriesStore(series, frames, missing)
+    else:
+        store = RunStore(client, run, shape, dtype, encoding, channel, frames, missing)
     return zarr.open_array(store, path="data", mode="r", zarr_format=3)
 
 
@@ -86,10 +93,7 @@ class RunStore(Store):
             raise BadInput("give both shape and dtype, or neither for a detector's series")
         self._client, self._run = client, run.removesuffix("/")
         self._encoding, self._channel = encoding, channel
-        if frames is not None and not isinstance(frames, range):
-            frames = range(frames)
-        if frames is not None and (frames.step != 1 or not 0 <= frames.start <= frames.stop):
-            raise BadInput("give frames as a count, or as a range with no step")
+        frames = None if frames is None else _checked_range(frames)
         self._frames, self._missing = frames, missing
         self._first = 0 if frames is None else frames.start
         self._is_series = shape is None
@@ -185,20 +189,7 @@ class RunStore(Store):
 
     def _metadata(self) -> dict[str, Any]:
         frames = int(self._find_last() or -1) + 1 if self._frames is None else len(self._frames)
-        endian = "big" if self._dtype.str[0] == ">" else "little"
-        is_float = self._dtype.kind == "f"
-        axes = ["y", "x"] if len(self._shape) == 2 else [f"x{n}" for n in range(len(self._shape))]
-        return {
-            "zarr_format": 3,
-            "node_type": "array",
-            "shape": [frames, *self._shape],
-            "data_type": self._dtype.name,
-            "chunk_grid": {"name": "regular", "configuration": {"chunk_shape": [1, *self._shape]}},
-            "chunk_key_encoding": {"name": "default"},
-            "fill_value": "NaN" if is_float else int(np.iinfo(self._dtype.name).max),
-            "codecs": [{"name": "bytes", "configuration": {"endian": endian}}],
-            "dimension_names": ["frame", *axes],
-        }
+        return _array_metadata(frames, self._shape, self._dtype)
 
     def _frame(self, index: int) -> bytes | None:
         for name in sorted({f"{index:0{width}}" for width in self._widths | {1}}, key=len)[::-1]:
@@ -227,6 +218,30 @@ class RunStore(Store):
         elif len(stored) == math.prod(self._shape) * self._dtype.itemsize:
             return stored
         raise BadInput(f"{id} is not a frame of {self._shape} {self._dtype}")
+
+
+def _checked_range(frames: int | range) -> range:
+    indices = frames if isinstance(frames, range) else range(frames)
+    if indices.step != 1 or not 0 <= indices.start <= indices.stop:
+        raise BadInput("give frames as a count, or as a range with no step")
+    return indices
+
+
+def _array_metadata(frames: int, shape: tuple[int, ...], dtype: np.dtype[Any]) -> dict[str, Any]:
+    endian = "big" if dtype.str[0] == ">" else "little"
+    fill = {"f": "NaN", "c": ["NaN", 0]}.get(dtype.kind) or int(np.iinfo(dtype.name).max)
+    axes = ["y", "x"] if len(shape) == 2 else [f"x{n}" for n in range(len(shape))]
+    return {
+        "zarr_format": 3,
+        "node_type": "array",
+        "shape": [frames, *shape],
+        "data_type": dtype.name,
+        "chunk_grid": {"name": "regular", "configuration": {"chunk_shape": [1, *shape]}},
+        "chunk_key_encoding": {"name": "default"},
+        "fill_value": fill,
+        "codecs": [{"name": "bytes", "configuration": {"endian": endian}}],
+        "dimension_names": ["frame", *axes],
+    }
 
 
 def _slice(byte_range: ByteRequest | None) -> slice:

@@ -22,6 +22,7 @@ from numpy.typing import DTypeLike
 
 from . import BadInput, Client, MissingFrames, NotFound, Record, __version__
 from ._drafts import draft_of
+from ._series import find_series
 
 __all__ = ["Exported", "export"]
 
@@ -59,9 +60,9 @@ def export(
     run: str,
     path: str | os.PathLike[str],
     *,
-    frames: int | range,
-    shape: Sequence[int],
-    dtype: DTypeLike,
+    frames: int | range | None = None,
+    shape: Sequence[int] | None = None,
+    dtype: DTypeLike | None = None,
     encoding: Literal["raw", "bslz4"] = "raw",
     missing: Literal["raise", "mark"] = "raise",
     overwrite: bool = False,
@@ -69,7 +70,7 @@ def export(
     """Writes the chunks `run/INDEX` to `/entry/data/data`, one HDF5 chunk a frame.
 
     The file appears whole and fsynced, or not at all. A frame that exists but cannot be read is
-    always an error.
+    always an error. A `Series` describes itself, so it needs no frames, shape, dtype or encoding.
 
     Args:
         frames: How many frames the detector took, or the range of their indices. It is required
@@ -86,7 +87,13 @@ def export(
         NotFound, Retired: The run has none of the frames, whatever `missing` is.
         BadInput: A frame does not fit the shape, type and encoding.
     """
-    indices = frames if isinstance(frames, range) else range(frames)
+    indices = frames if frames is None or isinstance(frames, range) else range(frames)
+    if shape is None and dtype is None and (series := find_series(client, run)):
+        from ._series_hdf5 import export_series
+
+        return export_series(series, Path(path), indices, missing, overwrite)
+    if indices is None or shape is None or dtype is None:
+        raise BadInput(f"give frames, shape and dtype, or if {run} is a Series no shape or dtype")
     if encoding not in ("raw", "bslz4"):
         raise BadInput(f'set encoding to "raw" or "bslz4", not {encoding!r}')
     form = _Form(tuple(shape), np.dtype(dtype), encoding)
@@ -143,12 +150,7 @@ def _plan(
     listing: _Listing, path: Path, indices: range, missing: str, overwrite: bool, advice: str
 ) -> _Plan:
     """`advice` says what to do about missing frames."""
-    if not indices or indices.step != 1:
-        raise BadInput("give frames as a count above 0, or as a range with no step")
-    if missing not in ("raise", "mark"):
-        raise BadInput(f'set missing to "raise" or "mark", not {missing!r}')
-    if path.exists() and not overwrite:
-        raise FileExistsError(f"{path} exists; choose another name, or pass overwrite=True")
+    _check_request(path, indices, missing, overwrite)
     run = listing.run
     records: dict[int, Record] = {}
     for index, record in listing.frames:
@@ -157,13 +159,26 @@ def _plan(
     if not records:
         raise NotFound(f"{run} has none of these frames; check its name")
     gaps = _gaps(records, indices)
+    _check_gaps(run, gaps, missing, advice)
+    left_out = len(listing.frames) + len(listing.others) - len(records)
+    return _Plan(run, path, indices, records, gaps, left_out)
+
+
+def _check_request(path: Path, indices: range, missing: str, overwrite: bool) -> None:
+    if not indices or indices.step != 1:
+        raise BadInput("give frames as a count above 0, or as a range with no step")
+    if missing not in ("raise", "mark"):
+        raise BadInput(f'set missing to "raise" or "mark", not {missing!r}')
+    if path.exists() and not overwrite:
+        raise FileExistsError(f"{path} exists; choose another name, or pass overwrite=True")
+
+
+def _check_gaps(run: str, gaps: list[range], missing: str, advice: str) -> None:
     if gaps and missing == "raise":
         raise MissingFrames(f"{_describe(run, gaps)}; {advice}", gaps)
     if _count(gaps) > _MAX_MARKED_FRAMES:
         limit = f"at most {_MAX_MARKED_FRAMES:,} can be marked, so ask for fewer frames"
         raise MissingFrames(f"{_describe(run, gaps)}; {limit}", gaps)
-    left_out = len(listing.frames) + len(listing.others) - len(records)
-    return _Plan(run, path, indices, records, gaps, left_out)
 
 
 @contextmanager
@@ -258,7 +273,12 @@ def _group(parent: h5py.Group, name: str, nx_class: str, **attributes: object) -
 
 
 def _lay_out(
-    file: h5py.File, run: str, form: _Form, indices: range, gaps: list[range]
+    file: h5py.File,
+    run: str,
+    form: _Form,
+    indices: range,
+    gaps: list[range],
+    modules: tuple[int, ...] = (),
 ) -> h5py.Dataset:
     now = datetime.now(timezone.utc).isoformat(timespec="seconds")
     file.attrs.update(default="entry", creator=f"chunkcast {__version__}", file_time=now)
@@ -267,8 +287,8 @@ def _lay_out(
     detector = _group(_group(entry, "instrument", "NXinstrument"), "detector", "NXdetector")
     data = detector.create_dataset(
         "data",
-        shape=(len(indices), *form.shape),
-        chunks=(1, *form.shape),
+        shape=(len(indices), *modules, *form.shape),
+        chunks=(1, *[1] * len(modules), *form.shape),
         dtype=form.dtype,
         fillvalue=form.fill,
         **_FILTERS[form.encoding],

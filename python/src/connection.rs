@@ -33,8 +33,8 @@ type Page = (Vec<(RecordFields, Listed)>, Option<String>);
 
 #[pyclass(frozen, module = "chunkcast._native")]
 pub struct Connection {
-    link: Link,
-    timeout: Duration,
+    pub link: Link,
+    pub timeout: Duration,
 }
 
 #[pymethods]

@@ -2,13 +2,14 @@
 
 use chunkcast_client::{ConnectError, Error};
 use chunkcast_net::NetError;
+use chunkcast_series::Error as SeriesError;
 use pyo3::prelude::*;
 
 macro_rules! exceptions {
     ($($name:ident),*) => { $(pyo3::import_exception!(chunkcast._errors, $name);)* };
 }
 exceptions!(BadInput, BufferFull, Busy, Closed, Conflict, Denied);
-exceptions!(NoMajority, NoSpace, NotFound, Retired, Unavailable);
+exceptions!(Malformed, NoMajority, NoSpace, NotFound, Retired, Unavailable);
 
 pub fn of_call(error: Error) -> PyErr {
     let words = error.to_string();
@@ -27,6 +28,17 @@ pub fn of_call(error: Error) -> PyErr {
         Error::Retired => Retired::new_err(words),
         Error::Denied => Denied::new_err(words),
         Error::Stopped => Closed::new_err(words),
+    }
+}
+
+pub fn of_series(error: SeriesError) -> PyErr {
+    let words = error.to_string();
+    match error {
+        SeriesError::Invalid(_) => BadInput::new_err(words),
+        SeriesError::NotFound(_) => NotFound::new_err(words),
+        SeriesError::Conflict(_) => Conflict::new_err(words),
+        SeriesError::Malformed { .. } => Malformed::new_err(words),
+        SeriesError::Cluster(error) => of_call(error),
     }
 }
 

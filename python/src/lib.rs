@@ -8,6 +8,7 @@ mod errors;
 mod files;
 mod follower;
 mod link;
+mod series;
 mod writer;
 
 use pyo3::prelude::*;
@@ -25,6 +26,9 @@ fn native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<files::FileReader>()?;
     module.add_class::<files::FileWriter>()?;
     module.add_class::<follower::Follower>()?;
+    module.add_class::<series::Packer>()?;
+    module.add_class::<series::Series>()?;
+    module.add_class::<series::SeriesFollower>()?;
     module.add_class::<writer::Failures>()?;
     module.add_class::<writer::Writer>()
 }

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
 
-use chunkcast_client::{ChunkId, Error};
+use chunkcast_client::{Bytes, Error};
 use chunkcast_files::Files;
 use pyo3::exceptions::PyBaseException;
 use pyo3::prelude::*;
@@ -18,11 +18,12 @@ use tokio::task::AbortHandle;
 use crate::connection::{borrow, chunk_id};
 use crate::errors::{self, BufferFull, Closed};
 use crate::link::{Link, duration};
+use crate::series::Block;
 
 /// Bounds the bookkeeping when frames are tiny.
 const MAX_BUFFERED_FRAMES: usize = 65_536;
 
-type FailedFields = (String, Py<PyBytes>, Py<PyBaseException>);
+type FailedFields = (String, Py<PyBytes>, Py<PyBaseException>, Option<u64>, u16);
 
 thread_local! {
     /// Lives as long as its thread.
@@ -47,7 +48,9 @@ struct Shared {
 /// Frames are numbered in the order in which they were taken.
 #[derive(Default)]
 struct Buffer {
-    sending: BTreeMap<u64, (Frame, AbortHandle)>,
+    sending: BTreeMap<u64, (Write, AbortHandle)>,
+    /// How many frames those writes have.
+    pending: u64,
     /// They go on taking room, so that a caller who ignores them cannot run out of memory.
     failed: BTreeMap<u64, (Frame, PyErr)>,
     bytes: usize,
@@ -79,10 +82,49 @@ pub struct Failures {
 }
 
 struct Frame {
-    id: ChunkId,
-    data: Py<PyBytes>,
+    id: String,
+    data: Data,
     size: usize,
     put_by: ThreadId,
+}
+
+enum Data {
+    OfChunk(Py<PyBytes>),
+    OfSeries { number: u64, module: u16, bytes: Bytes },
+}
+
+enum Write {
+    Chunk(Frame),
+    /// Frames of a series, and the thread that put them. Only those that fail get entries of their own.
+    Block(Arc<Block>, ThreadId),
+}
+
+impl Write {
+    fn frames_and_bytes(&self) -> (u64, usize) {
+        match self {
+            Write::Chunk(frame) => (1, frame.size),
+            Write::Block(block, _) => (block.count as u64, block.bytes.len()),
+        }
+    }
+
+    /// Its frames that are not acknowledged, by their places in it. With no outcome it was abandoned.
+    fn into_failed(self, outcome: Option<Result<(), Error>>) -> Vec<(u64, (Frame, PyErr))> {
+        let abandoned = || Closed::new_err("the write was abandoned, and may still take effect");
+        match (self, outcome) {
+            (Write::Chunk(_), Some(Ok(()))) => Vec::new(),
+            (Write::Chunk(frame), Some(Err(error))) => vec![(0, (frame, errors::of_call(error)))],
+            (Write::Chunk(frame), None) => vec![(0, (frame, abandoned()))],
+            (Write::Block(block, put_by), _) => {
+                Vec::from_iter(block.unacknowledged().into_iter().map(|it| {
+                    let (id, size) = (format!("{}/{}", block.run, it.number), it.bytes.len());
+                    let data =
+                        Data::OfSeries { number: it.number, module: block.module, bytes: it.bytes };
+                    let error = it.error.map_or_else(abandoned, errors::of_series);
+                    (it.place, (Frame { id, data, size, put_by }, error))
+                }))
+            }
+        }
+    }
 }
 
 impl Buffer {
@@ -90,6 +132,15 @@ impl Buffer {
     fn has_room(&self, size: usize, capacity: usize) -> bool {
         let frames = self.sending.len() + self.failed.len();
         frames == 0 || (frames < MAX_BUFFERED_FRAMES && self.bytes + size <= capacity)
+    }
+
+    fn end(&mut self, number: u64, write: Write, outcome: Option<Result<(), Error>>) {
+        let (frames, bytes) = write.frames_and_bytes();
+        let failed = write.into_failed(outcome);
+        self.pending -= frames;
+        self.acknowledged += frames - failed.len() as u64;
+        self.bytes -= bytes - failed.iter().map(|(_, (frame, _))| frame.size).sum::<usize>();
+        self.failed.extend(failed.into_iter().map(|(place, failure)| (number + place, failure)));
     }
 
     /// The calling thread.
@@ -137,14 +188,8 @@ impl Shared {
 
     fn settle(&self, number: u64, outcome: Result<(), Error>) {
         let mut buffer = self.lock();
-        let Some((frame, _)) = buffer.sending.remove(&number) else { return };
-        match outcome {
-            Ok(()) => {
-                buffer.bytes -= frame.size;
-                buffer.acknowledged += 1;
-            }
-            Err(error) => drop(buffer.failed.insert(number, (frame, errors::of_call(error)))),
-        }
+        let Some((write, _)) = buffer.sending.remove(&number) else { return };
+        buffer.end(number, write, Some(outcome));
         self.settled.notify_waiters();
     }
 }
@@ -163,44 +208,62 @@ impl Writer {
         self.link.wait(py, self.shared.until(|it| it.sending.range(..number).next().is_none()))
     }
 
-    /// Starts writing the frame if there is room for it, and says whether there was.
-    fn take(&self, id: &ChunkId, data: &Bound<'_, PyBytes>) -> PyResult<bool> {
-        let (threads, size) = (self.link.threads()?, data.as_bytes().len());
-        let mut buffer = self.shared.lock();
-        if buffer.is_closed {
-            return Err(Closed::new_err("this writer is closed; make another"));
-        }
-        if !buffer.has_room(size, self.capacity) {
-            if buffer.sending.is_empty() {
+    pub fn put_block<F: Future<Output = ()> + Send + 'static>(
+        &self,
+        py: Python<'_>,
+        block: Arc<Block>,
+        wait: Option<f64>,
+        start: impl FnOnce(u64) -> F,
+    ) -> PyResult<()> {
+        self.take(py, Write::Block(block, thread::current().id()), wait, |number| {
+            let writing = start(number);
+            async {
+                writing.await;
+                Ok(())
+            }
+        })
+    }
+
+    /// Waits for room, and then has `start` make the write, given its number.
+    fn take<F: Future<Output = Result<(), Error>> + Send + 'static>(
+        &self,
+        py: Python<'_>,
+        write: Write,
+        wait: Option<f64>,
+        start: impl FnOnce(u64) -> F,
+    ) -> PyResult<()> {
+        let (threads, (frames, size)) = (self.link.threads()?, write.frames_and_bytes());
+        let mut buffer = self.with_room(py, size, wait)?;
+        let (shared, number) = (self.shared.clone(), buffer.taken);
+        let writing = start(number);
+        let task = threads.runtime.spawn(async move { shared.settle(number, writing.await) });
+        buffer.caller();
+        buffer.sending.insert(number, (write, task.abort_handle()));
+        buffer.taken += frames;
+        buffer.pending += frames;
+        buffer.bytes += size;
+        Ok(())
+    }
+
+    fn with_room(
+        &self,
+        py: Python<'_>,
+        size: usize,
+        wait: Option<f64>,
+    ) -> PyResult<MutexGuard<'_, Buffer>> {
+        let (began, wait) = (Instant::now(), wait.map_or(Ok(Duration::MAX), duration)?);
+        // Another thread may get the room first.
+        loop {
+            let buffer = self.shared.lock();
+            if buffer.is_closed {
+                return Err(Closed::new_err("this writer is closed; make another"));
+            } else if buffer.has_room(size, self.capacity) {
+                return Ok(buffer);
+            } else if buffer.sending.is_empty() {
                 let words = "failed frames fill the buffer; collect them with take_failed()";
                 return Err(BufferFull::new_err(words));
             }
-            return Ok(false);
-        }
-        let deadline = Instant::now() + self.timeout;
-        let (files, name, bytes) =
-            (Files::new(threads.client.clone()), id.clone(), borrow(data.clone()));
-        let (shared, number) = (self.shared.clone(), buffer.taken);
-        let task = threads.runtime.spawn(async move {
-            shared.settle(number, files.put_until(name, bytes, deadline).await.map(drop))
-        });
-        let put_by = thread::current().id();
-        let frame = Frame { id: id.clone(), data: data.clone().unbind(), size, put_by };
-        buffer.caller();
-        buffer.sending.insert(number, (frame, task.abort_handle()));
-        buffer.taken += 1;
-        buffer.bytes += size;
-        Ok(true)
-    }
-}
-
-#[pymethods]
-impl Writer {
-    fn put(&self, id: &str, data: Bound<'_, PyBytes>, wait: Option<f64>) -> PyResult<()> {
-        let (id, size) = (chunk_id(id)?, data.as_bytes().len());
-        let (began, wait) = (Instant::now(), wait.map_or(Ok(Duration::MAX), duration)?);
-        // Another thread may get the room first.
-        while !self.take(&id, &data)? {
+            drop(buffer);
             let Some(left) = wait.checked_sub(began.elapsed()) else {
                 let words =
                     "the buffer is full; wait longer, enlarge it, or keep the frame elsewhere";
@@ -209,9 +272,22 @@ impl Writer {
             let worth_trying =
                 |it: &Buffer| it.has_room(size, self.capacity) || it.sending.is_empty();
             let room = self.shared.until(worth_trying);
-            self.link.wait(data.py(), async { tokio::time::timeout(left, room).await.ok() })?;
+            self.link.wait(py, async { tokio::time::timeout(left, room).await.ok() })?;
         }
-        Ok(())
+    }
+}
+
+#[pymethods]
+impl Writer {
+    fn put(&self, id: &str, data: Bound<'_, PyBytes>, wait: Option<f64>) -> PyResult<()> {
+        let (py, name, bytes) = (data.py(), chunk_id(id)?, borrow(data.clone()));
+        let files = Files::new(self.link.threads()?.client.clone());
+        let (data, put_by) = (Data::OfChunk(data.unbind()), thread::current().id());
+        let frame = Frame { id: id.into(), data, size: bytes.len(), put_by };
+        self.take(py, Write::Chunk(frame), wait, |_| {
+            let deadline = Instant::now() + self.timeout;
+            async move { files.put_until(name, bytes, deadline).await.map(drop) }
+        })
     }
 
     /// Waits until every frame that was taken before this call is acknowledged or has failed.
@@ -245,10 +321,9 @@ impl Writer {
     /// Fails every frame that is still on its way.
     fn abandon(&self) -> PyResult<()> {
         let mut buffer = self.buffer()?;
-        for (number, (frame, task)) in take(&mut buffer.sending) {
+        for (number, (write, task)) in take(&mut buffer.sending) {
             task.abort();
-            let error = Closed::new_err("the write was abandoned, and may still take effect");
-            buffer.failed.insert(number, (frame, error));
+            buffer.end(number, write, None);
         }
         self.shared.settled.notify_waiters();
         Ok(())
@@ -267,21 +342,24 @@ impl Writer {
     /// How many frames have failed, handed back or not, and how many of them are still here.
     fn failures(&self) -> PyResult<(u64, usize)> {
         let buffer = self.buffer()?;
-        Ok((buffer.taken - buffer.acknowledged - buffer.sending.len() as u64, buffer.failed.len()))
+        Ok((buffer.taken - buffer.acknowledged - buffer.pending, buffer.failed.len()))
     }
 
     /// The ID of the first frame that is neither acknowledged nor handed back.
     fn first_open(&self) -> PyResult<Option<String>> {
         let buffer = self.buffer()?;
-        let failed = buffer.failed.values().map(|(frame, _)| frame);
-        let mut open = failed.chain(buffer.sending.values().map(|(frame, _)| frame));
-        Ok(open.next().map(|frame| frame.id.to_string()))
+        let failed = buffer.failed.values().map(|(frame, _)| frame.id.clone());
+        let sending = buffer.sending.values().map(|(write, _)| match write {
+            Write::Chunk(frame) => frame.id.clone(),
+            Write::Block(block, _) => block.run.to_string(),
+        });
+        Ok(failed.chain(sending).next())
     }
 
     /// Frames acknowledged, on their way and failed, and the bytes of the last two.
-    fn progress(&self) -> PyResult<(u64, usize, usize, usize)> {
+    fn progress(&self) -> PyResult<(u64, u64, usize, usize)> {
         let buffer = self.buffer()?;
-        Ok((buffer.acknowledged, buffer.sending.len(), buffer.failed.len(), buffer.bytes))
+        Ok((buffer.acknowledged, buffer.pending, buffer.failed.len(), buffer.bytes))
     }
 }
 
@@ -289,7 +367,13 @@ impl Writer {
 impl Failures {
     fn frames(&self, py: Python<'_>) -> Vec<FailedFields> {
         let fields = |(frame, error): &(Frame, PyErr)| {
-            (frame.id.to_string(), frame.data.clone_ref(py), error.value(py).clone().unbind())
+            let (data, number, module) = match &frame.data {
+                Data::OfChunk(data) => (data.clone_ref(py), None, 0),
+                Data::OfSeries { number, module, bytes } => {
+                    (PyBytes::new(py, bytes).unbind(), Some(*number), *module)
+                }
+            };
+            (frame.id.clone(), data, error.value(py).clone().unbind(), number, module)
         };
         self.frames.values().map(fields).collect()
     }

@@ -1,0 +1,52 @@
+"""A series behind `hdf5.export`."""
+
+from __future__ import annotations
+
+import json
+from pathlib import Path
+
+import h5py
+
+from ._drafts import draft_of
+from ._errors import NotFound
+from ._series import Series
+from ._series_array import batch_frames, pixel_form
+from .hdf5 import Exported, _check_gaps, _check_request, _count, _Form, _group, _lay_out
+
+
+def export_series(
+    series: Series, path: Path, numbers: range | None, missing: str, overwrite: bool
+) -> Exported:
+    """A frame that lacks a module counts as missing, but the modules that it has are written."""
+    form = _Form(*pixel_form(series))
+    _, length, lacking = series._open().survey(None)
+    all_gaps = [range(*gap) for gap in lacking]
+    numbers = range(max(length, 1)) if numbers is None else numbers
+    _check_request(path, numbers, missing, overwrite)
+
+    # All beyond the series' length are missing too.
+    trailing = all_gaps.pop().start if all_gaps and all_gaps[-1].stop == length else length
+    whole = trailing - _count(all_gaps)
+    all_gaps.append(range(trailing, numbers.stop))
+    cut = (range(max(gap.start, numbers.start), min(gap.stop, numbers.stop)) for gap in all_gaps)
+    gaps = [gap for gap in cut if gap]
+    if not (frames := _count([numbers]) - _count(gaps)):
+        raise NotFound(f"{series.run} has none of these frames whole")
+    _check_gaps(series.run, gaps, missing, 'write them, or pass missing="mark"')
+
+    modules = (series.modules,) if series.modules > 1 else ()
+    corner, batch_size = (0,) * len(form.shape), batch_frames(series)
+    with draft_of(path) as draft, h5py.File(draft, "x") as file:
+        data = _lay_out(file, series.run, form, numbers, gaps, modules)
+        note = _group(file["entry"], "metadata", "NXnote")
+        note["type"], note["data"] = "application/json", json.dumps(series.metadata)
+        write = data.id.write_direct_chunk
+        for start in range(numbers.start, min(numbers.stop, length), batch_size):
+            batch = range(start, min(start + batch_size, numbers.stop))
+            for module in range(series.modules):
+                place = (module, *corner) if modules else corner
+                for number, frame in zip(batch, series.read(batch, module=module), strict=True):
+                    if frame is not None:
+                        form.check(f"frame {number} of {series.run}", frame)
+                        write((number - numbers.start, *place), frame)
+    return Exported(frames, gaps, whole - frames)
