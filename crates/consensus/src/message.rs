@@ -136,6 +136,8 @@ pub(crate) struct Report {
     pub led: bool,
     /// Its own log is known to be as new as it must be.
     pub whole: bool,
+    /// Its folder is known to be a copy, and the log has yet to hold a roll call for that.
+    pub is_copy: bool,
     pub seats: Seats,
     /// Seats in the part of its log that it does not know to be committed.
     pub pending: Vec<Seats>,

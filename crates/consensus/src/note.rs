@@ -2,6 +2,7 @@
 
 use std::fmt::Debug;
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 /// The newest record's header, which has its number and its checksum, and is salted with the seat.
@@ -23,6 +24,12 @@ pub trait BootNote: Debug + Send + Sync {
     fn read(&self) -> NoteBytes;
     fn write(&self, note: NoteBytes) -> io::Result<()>;
 
+    /// Whether the folder is known to have been put in place as a copy, since a note last named one of
+    /// its records. An image of a whole disk leaves no such trace.
+    fn folder_is_a_copy(&self) -> bool {
+        false
+    }
+
     /// What was last written with `write_counts`, if anything, and perhaps other bytes after it.
     fn read_counts(&self) -> Vec<u8>;
     /// The voter's counts of round trips, which are as safe to lose as the rest. The log has no use for them.
@@ -31,11 +38,15 @@ pub trait BootNote: Debug + Send + Sync {
 
 /// The note of a simulated machine.
 #[derive(Clone, Debug, Default)]
-pub struct MemoryNote(Arc<Mutex<(NoteBytes, Vec<u8>)>>);
+pub struct MemoryNote(Arc<Mutex<(NoteBytes, Vec<u8>)>>, Arc<AtomicBool>);
 
 impl MemoryNote {
     pub fn shared(&self) -> Arc<dyn BootNote> {
         Arc::new(self.clone())
+    }
+
+    pub fn on_folder_copied(&self) {
+        self.1.store(true, Relaxed);
     }
 
     pub fn power_loss(&self) {
@@ -50,7 +61,12 @@ impl BootNote for MemoryNote {
 
     fn write(&self, note: NoteBytes) -> io::Result<()> {
         self.0.lock().expect("no holder panics").0 = note;
+        self.1.fetch_and(note == BLANK_NOTE, Relaxed);
         Ok(())
+    }
+
+    fn folder_is_a_copy(&self) -> bool {
+        self.1.load(Relaxed)
     }
 
     fn read_counts(&self) -> Vec<u8> {

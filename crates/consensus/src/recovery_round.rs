@@ -46,6 +46,8 @@ pub(crate) struct RecoveryRound {
     emptied: BTreeSet<ServerId>,
     /// Those that an operator has said to go on without.
     excused: BTreeSet<ServerId>,
+    /// Seats that have spoken, and have no vote as far as this disk knows.
+    strangers: BTreeMap<SeatId, ServerId>,
     fence: Fence,
 }
 
@@ -77,6 +79,8 @@ pub enum Basis {
     /// An operator's word, or a cover of voters that had not recovered either. A third bad disk can
     /// make it wrong.
     Trust,
+    /// Such a cover, of which a third disk is known to be empty or a copy.
+    BadCover,
     /// All the voters that have logs, though too many folders are empty for those to be a cover. One
     /// old disk can make it wrong.
     NoCover,
@@ -84,7 +88,7 @@ pub enum Basis {
 
 impl RecoveryRound {
     pub fn new(me: SeatId, nonce: u64, now: Time) -> RecoveryRound {
-        let (reports, heard, emptied, excused) = Default::default();
+        let (reports, heard, emptied, excused, strangers) = Default::default();
         RecoveryRound {
             me,
             nonce,
@@ -94,6 +98,7 @@ impl RecoveryRound {
             heard,
             emptied,
             excused,
+            strangers,
             fence: Fence::None,
         }
     }
@@ -119,7 +124,15 @@ impl RecoveryRound {
         }
         self.ask_at = now + timing.retry;
         let voters = self.electorates(own).into_iter().flat_map(|seats| seats.voters);
-        voters.filter(|(seat, _)| *seat != self.me).collect()
+        // Without a cover, they may be the only ones that know of later seats.
+        let strangers = self.strangers.clone().into_iter().filter(|_| !self.emptied.is_empty());
+        strangers.chain(voters).filter(|(seat, _)| *seat != self.me).collect()
+    }
+
+    pub fn on_stranger(&mut self, seat: SeatId, server: ServerId) {
+        if self.strangers.len() < MAX_REPORTS {
+            self.strangers.insert(seat, server);
+        }
     }
 
     pub fn on_report(&mut self, now: Time, from: SeatId, nonce: u64, report: Report) {
@@ -203,11 +216,18 @@ impl RecoveryRound {
         if !rests_on_trust && reports().any(|report| report.leading && report.term == term) {
             return Some(Finding { term, floor, basis: Basis::Proof });
         }
+        // Voters that these disks have never heard of may be starting too.
+        if !has_cover(&|_| true) && self.excused.is_empty() && waited < timing.long_grace {
+            return None;
+        }
         if let Some(promise) = self.promise() {
             let term = term.max(promise);
+            let copies = self.reports.values().chain([own]).filter(|it| it.is_copy).count();
+            let known_bad = copies + self.emptied.len();
             let basis = match has_cover(&|it| it.term >= promise) {
                 false if self.excused.is_empty() => Basis::NoCover,
                 false => Basis::Trust,
+                true if rests_on_trust && known_bad > BAD_DISKS => Basis::BadCover,
                 true if rests_on_trust => Basis::Trust,
                 true => Basis::Proof,
             };
@@ -313,7 +333,17 @@ mod tests {
     fn report(seats: &Seats, term: u64, index: u64) -> Report {
         let (last, seats) = (LogId { term: 1, index }, seats.clone());
         let (commit, pending) = (LogId { term: 1, index: 1 }, vec![]);
-        Report { term, last, commit, leading: false, led: false, whole: true, seats, pending }
+        Report {
+            term,
+            last,
+            commit,
+            leading: false,
+            led: false,
+            whole: true,
+            is_copy: false,
+            seats,
+            pending,
+        }
     }
 
     /// Tells the recovery round what these seats say, and returns the floor's index if that settles it.

@@ -1,5 +1,7 @@
 //! What goes into the rule, and what comes out.
 
+use std::collections::BTreeSet;
+
 use chunkcast_wire::codec::{self, DecodeError};
 use chunkcast_wire::{
     Admission, Chunk, ChunkId, Claims, Founding, LogPosition, Outcome, RecoveryStep, Registration,
@@ -72,7 +74,6 @@ pub enum Command {
     Inherit(Retirement),
     /// A leader's first command, which begins an epoch of this name. It begins another whenever it
     /// hears of a voter's doubt: a random number that stands for a start on disks that may be old.
-    /// [`Command::CALL_EVERY_SERVER`] may be among them.
     Begin {
         epoch: u64,
         doubts: Vec<u64>,
@@ -111,12 +112,30 @@ pub enum Command {
         server: ServerId,
         position: LogPosition,
     },
+    /// The roll call that this entry has begun excuses nobody.
+    CallEveryServer(Summons),
+    /// `Shown`, by a process whose disks the log has yet to judge.
+    ShownWithoutSession {
+        server: ServerId,
+        position: Option<LogPosition>,
+    },
+    /// The leader had seen this index committed, so no history goes by copysets that ended by then.
+    ForgetCopysets {
+        through: u64,
+    },
+}
+
+/// What a roll call awaits, besides the log's own servers, if the voters have too many bad disks.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summons {
+    /// Servers that a voter knows of and its log does not. They may have joined in a part that is lost.
+    pub strangers: BTreeSet<ServerId>,
+    /// Voters that went on beside empty folders although their own are copies. Only an admin can say
+    /// that nothing was committed since.
+    pub copies: BTreeSet<ServerId>,
 }
 
 impl Command {
-    /// Among the doubts of a `Begin`, this is none itself. It asks for a roll call that excuses nobody.
-    pub const CALL_EVERY_SERVER: u64 = u64::MAX;
-
     /// Whether the command counts only in an entry that the leader made after verifying it.
     pub fn needs_verifying(&self) -> bool {
         matches!(self, Command::Retire(_) | Command::Inherit(_))
@@ -156,6 +175,9 @@ impl Command {
             | Command::Spread { .. }
             | Command::RenewCopysets { .. }
             | Command::Saved { .. }
+            | Command::CallEveryServer(_)
+            | Command::ShownWithoutSession { .. }
+            | Command::ForgetCopysets { .. }
             | Command::Reserved => {}
         }
     }

@@ -26,7 +26,7 @@ mod totals;
 mod unsettled;
 mod vacancies;
 
-pub use command::{Command, Notice};
+pub use command::{Command, Notice, Summons};
 pub use entry::{Condition, CopyHealth, Entry, count_distinct};
 pub use knowledge::Knowledge;
 pub use map_history::MapHistory;

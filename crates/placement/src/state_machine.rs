@@ -247,7 +247,12 @@ impl StateMachine {
         let earlier_notices = notices.len();
         match command {
             Command::Begin { epoch, doubts } => self.begin_epoch(epoch, doubts),
-            Command::Shown { server, position } => self.on_shown(server, position),
+            Command::Shown { server, position } => self.on_shown(server, position, true),
+            Command::ShownWithoutSession { server, position } => {
+                self.on_shown(server, position, !self.copysets.are_kept())
+            }
+            Command::CallEveryServer(summons) => self.call_every_server(summons),
+            Command::ForgetCopysets { through } => self.forget_copysets(through),
             Command::RenewCopysets { narrow } => self.renew_copysets(narrow),
             Command::Saved { server, position } => self.on_saved(server, position),
             Command::Succeeded(server) => self.on_succeeded(server),
@@ -330,6 +335,7 @@ impl StateMachine {
                 }
             }
         }
+        self.witness_retirements();
         self.watch_racks(&notices[earlier_notices..]);
         Ok(())
     }
@@ -388,6 +394,7 @@ impl StateMachine {
                 Account { session, open: true, nonce: request.nonce, claimed: None, ..account };
             incarnations = account.admit(incarnations, &request.disks);
             self.include_in_roll_call(server);
+            self.note_lost_disks(server, incarnations);
             self.accounts.insert(server, account);
             self.silences.remove(&server);
             self.custody.foreign.remove(&server);

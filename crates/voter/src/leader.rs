@@ -94,7 +94,10 @@ impl Leader {
         // These bypass the intake, which would hand them to the next leader when they are stale.
         let mut batch = Vec::new();
         let renewal = self.copysets.due(now, state_machine);
-        let commands = self.fences_and_silences(now, state_machine).chain(expiry).chain(renewal);
+        let forget = Command::ForgetCopysets { through: state_machine.index() };
+        let upkeep = [expiry, renewal, state_machine.has_former_copysets().then_some(forget)];
+        let commands =
+            self.fences_and_silences(now, state_machine).chain(upkeep.into_iter().flatten());
         commands.for_each(|command| command.append_to(&mut batch));
         if !batch.is_empty() && replica.propose(batch_entry(&batch)).is_err() {
             self.copysets.on_refused();

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_consensus::{LogId, PeerMessage};
+use chunkcast_placement::Summons;
 use chunkcast_wire::{
     Addr, ChunkId, ClusterStatus, Founding, LogPosition, Message, Record, Retirement, SeatId,
     ServerId, Session, Space, VoterCertificate, codec,
@@ -88,7 +89,7 @@ pub(crate) enum VoterMessage {
 
     /// `Raft`, from a voter that has these doubts about the log, or whose log is in doubt and has
     /// reached this position. The flag says that it was closed for good by then.
-    RaftInDoubt(Vec<u64>, Option<(LogPosition, bool)>, PeerMessage),
+    RaftInDoubt((Vec<u64>, Option<Summons>), Option<(LogPosition, bool)>, PeerMessage),
     /// To the leader, on each tick and when one changes: the sessions of attached servers. `None`
     /// if the process has none, or has just gone.
     Sessions(Vec<(ServerId, Option<Session>)>),

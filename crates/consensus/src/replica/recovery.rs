@@ -52,6 +52,11 @@ impl Replica {
         self.basis
     }
 
+    /// Whether it went on with no cover, although its own folder is known to be a copy.
+    pub fn is_uncovered_copy(&self) -> bool {
+        self.is_copy && self.basis == Basis::NoCover
+    }
+
     /// For a voter that starts on an operator's word. It moves to a random term, as a recovery round does that
     /// rests on trust.
     pub fn skip_forgotten_terms(&mut self) {
@@ -62,6 +67,7 @@ impl Replica {
 
     /// While the note is withheld, a restart counts as one after a power cut.
     pub fn withhold_note(&mut self, withhold: bool) {
+        self.is_copy &= withhold;
         let changed = std::mem::replace(&mut self.note_is_withheld, withhold) != withhold;
         if changed && !self.is_recovering() {
             self.writes.log_changed_after(self.last_index());
@@ -113,6 +119,7 @@ impl Replica {
             leading: self.is_leader(),
             led: self.leader_in_touch().is_some(),
             whole: !self.is_recovering(),
+            is_copy: self.is_copy,
             seats: self.seats.clone(),
             pending: self.pending_seats().cloned().collect(),
         }
@@ -123,6 +130,12 @@ impl Replica {
             self.raft.become_follower(promise, raft::INVALID_ID);
             self.on_election_void();
             self.settle();
+        }
+        if let Some(recovery_round) = self.recovery_state.recovery_round()
+            && let Some(contact) = self.contacts.get(&from.seat)
+            && !self.seats.votes(from.seat)
+        {
+            recovery_round.on_stranger(from.seat, contact.server);
         }
         let report = Body::Report { nonce, report: Box::new(self.report()) };
         let is_promise = !self.writes.vote_is_durable(self.hard_state());

@@ -5,7 +5,8 @@
 //! copysets, and keeps those as few as its writers and its healing allow.
 //!
 //! A change of the copysets could be lost like any commit. So it is first only proposed, and takes
-//! effect once its position is saved by servers that a roll call would not have done without.
+//! effect once its position is saved by servers that a roll call would not have done without. A
+//! retirement has no holders, and is acknowledged only once such servers have saved its position.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,6 +18,8 @@ use crate::account::Account;
 
 /// With fewer, most sets of three share a group, and there is little to gain.
 const MIN_SERVERS: usize = 2 * CANDIDATES;
+/// Beyond so many changes between two of the leader's ticks, a roll call takes any three for a copyset.
+const MAX_FORMER: usize = 8;
 
 /// What the map said of the registered servers. A later map may be lost with the log's end.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -50,6 +53,8 @@ struct Proposal {
     index: u64,
     saved_by: BTreeSet<ServerId>,
     has_deferred_claims: bool,
+    /// How many the log had when this was proposed.
+    retirements: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -61,11 +66,28 @@ pub(crate) struct Copysets {
     needed: Shape,
     /// How many changes have taken effect for which claims were deferred.
     widenings: u64,
+    /// What was current or proposed until these entries. A backup may end in entries that were never
+    /// committed, and the history that went on without them still goes by these.
+    former: Vec<(u64, Option<Family>)>,
+    /// How many retirements the log has, and how many of them enough servers have saved.
+    retirements: u64,
+    witnessed_retirements: u64,
+    /// The servers that have come to this roll call with empty or old stores.
+    pub(super) forgetful: BTreeSet<ServerId>,
 }
 
 impl Default for Copysets {
     fn default() -> Copysets {
-        Copysets { current: None, proposal: None, needed: Shape::NARROWEST, widenings: 0 }
+        Copysets {
+            current: None,
+            proposal: None,
+            needed: Shape::NARROWEST,
+            widenings: 0,
+            former: Vec::new(),
+            retirements: 0,
+            witnessed_retirements: 0,
+            forgetful: BTreeSet::new(),
+        }
     }
 }
 
@@ -144,11 +166,22 @@ impl Family {
     }
 }
 
+/// With no family, any three servers are a copyset.
+fn is_quorum(family: &Option<Family>, servers: &BTreeSet<ServerId>) -> bool {
+    family.as_ref().map_or(servers.len() >= REPLICAS, |it| it.is_quorum(servers))
+}
+
 impl Copysets {
     /// Whether a history that went on from here could have acknowledged a chunk with only these
     /// servers knowing that it went on.
     pub(super) fn could_hide_a_commit(&self, servers: &BTreeSet<ServerId>) -> bool {
-        self.is_quorum(servers) || self.proposal.iter().any(|it| it.family.is_quorum(servers))
+        is_quorum(&self.current, servers)
+            || self.proposal.iter().any(|it| it.family.is_quorum(servers))
+            || self.former.iter().any(|(_, family)| is_quorum(family, servers))
+    }
+
+    pub(super) fn are_kept(&self) -> bool {
+        self.current.is_some()
     }
 
     /// Whether a record may name these now. If not, the claim is to be called pending.
@@ -163,10 +196,6 @@ impl Copysets {
             // A successor's record can have vacant places. No write is acknowledged with one.
             holders.iter().all(|it| accounts.contains_key(it)).then(|| Layout::of(map, accounts))
         })
-    }
-
-    fn is_quorum(&self, servers: &BTreeSet<ServerId>) -> bool {
-        self.current.as_ref().map_or(servers.len() >= REPLICAS, |it| it.is_quorum(servers))
     }
 
     fn newest(&self) -> Option<&Family> {
@@ -210,15 +239,45 @@ impl Copysets {
 
     fn propose(&mut self, index: u64, family: Family) {
         let has_deferred_claims = self.proposal.as_ref().is_some_and(|it| it.has_deferred_claims);
-        let saved_by = BTreeSet::new();
-        self.proposal = Some(Proposal { family, index, saved_by, has_deferred_claims });
+        let (saved_by, retirements) = (BTreeSet::new(), self.retirements);
+        let proposal = Proposal { family, index, saved_by, has_deferred_claims, retirements };
+        if let Some(replaced) = self.proposal.replace(proposal) {
+            self.remember(index, Some(replaced.family));
+        }
     }
 
-    fn on_saved(&mut self, server: ServerId, index: u64) {
-        let Some(mut proposal) = self.proposal.take_if(|it| index >= it.index) else { return };
+    fn remember(&mut self, index: u64, family: Option<Family>) {
+        if family != self.current {
+            self.former.push((index, family));
+        }
+        if self.former.len() > MAX_FORMER {
+            self.former = vec![(index, None)];
+        }
+    }
+
+    fn forget(&mut self, through: u64) {
+        self.former.retain(|(until, _)| *until > through);
+    }
+
+    /// Proposing the present copysets again has the servers save the position.
+    fn witness(&mut self, index: u64, retirements: u64) {
+        self.retirements = retirements;
+        match &self.current {
+            None => self.witnessed_retirements = retirements,
+            Some(family) if self.witnessed_retirements < retirements && self.proposal.is_none() => {
+                self.propose(index, family.clone())
+            }
+            Some(_) => {}
+        }
+    }
+
+    fn on_saved(&mut self, index: u64, server: ServerId, saved: u64) {
+        let Some(mut proposal) = self.proposal.take_if(|it| saved >= it.index) else { return };
         proposal.saved_by.insert(server);
-        if self.is_quorum(&proposal.saved_by) {
-            self.current = Some(proposal.family);
+        if is_quorum(&self.current, &proposal.saved_by) {
+            let replaced = self.current.replace(proposal.family);
+            self.remember(index, replaced);
+            self.witnessed_retirements = self.witnessed_retirements.max(proposal.retirements);
             self.widenings += u64::from(proposal.has_deferred_claims);
         } else {
             self.proposal = Some(proposal);
@@ -249,6 +308,29 @@ impl StateMachine {
         self.copysets.widenings
     }
 
+    /// Whether [`Command::ForgetCopysets`](crate::Command::ForgetCopysets) would be heeded.
+    pub fn has_former_copysets(&self) -> bool {
+        !self.copysets.former.is_empty() && !self.is_in_doubt()
+    }
+
+    /// How many retirements may be acknowledged, since a roll call would notice their loss.
+    pub fn witnessed_retirements(&self) -> u64 {
+        match self.copysets.are_kept() {
+            true => self.copysets.witnessed_retirements,
+            false => self.retirements(),
+        }
+    }
+
+    pub(super) fn witness_retirements(&mut self) {
+        self.copysets.witness(self.index, self.retirements());
+    }
+
+    pub(super) fn forget_copysets(&mut self, through: u64) {
+        if self.has_former_copysets() {
+            self.copysets.forget(through);
+        }
+    }
+
     pub(super) fn renew_copysets(&mut self, narrow: bool) {
         if self.keeps_copysets() {
             let layout = Layout::of(self.map(), &self.accounts);
@@ -262,7 +344,7 @@ impl StateMachine {
             && self.has_position(Some(position))
             && !self.is_in_doubt()
         {
-            self.copysets.on_saved(server, position.index);
+            self.copysets.on_saved(self.index, server, position.index);
         }
     }
 }

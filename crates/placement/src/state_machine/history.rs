@@ -6,18 +6,20 @@
 //! Voters know when they *may* have lost commits: one of them took part on the word of disks that
 //! could all be old, or on an operator's. The log then holds a *roll call*, and is in doubt until
 //! the unheard servers include no [copyset](super::copysets). No wait ends that, nor a fence. If the voters
-//! went on beside two empty folders, two holders may have lost their disks too, so every server must answer.
+//! have too many bad disks, two holders may have lost theirs too, so every server must answer.
 //!
 //! Each server has one say in a roll call, early or late, and one position that the log lacks
 //! closes it for good. At other times that takes three servers, so one stolen key cannot do it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use chunkcast_wire::{HistoryStatus, LogPosition, REPLICAS, ServerId, ServerProgress};
+use chunkcast_wire::{
+    HistoryStatus, Incarnations, LogPosition, REPLICAS, ServerId, ServerProgress,
+};
 use serde::{Deserialize, Serialize};
 
 use super::StateMachine;
-use crate::Command;
+use crate::Summons;
 
 /// A position from before so many epochs is taken to be in the log.
 const MAX_EPOCHS: usize = 1024;
@@ -50,6 +52,8 @@ enum Awaited {
     /// It counts towards the three.
     WithOthers,
     EvenAlone,
+    /// Its answer can close the log, but only an admin's word opens it.
+    UntilExcused,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -67,7 +71,7 @@ impl History {
 
     fn is_calling(&self) -> bool {
         self.awaited().nth(REPLICAS - 1).is_some()
-            || self.unheard.values().any(|it| *it == Awaited::EvenAlone)
+            || self.unheard.values().any(|it| *it >= Awaited::EvenAlone)
     }
 
     pub(super) fn has_begun(&self) -> bool {
@@ -200,9 +204,7 @@ impl StateMachine {
         })
     }
 
-    pub(super) fn begin_epoch(&mut self, name: u64, mut doubts: Vec<u64>) {
-        let calls_all = doubts.extract_if(.., |it| *it == Command::CALL_EVERY_SERVER).count() > 0;
-        let awaited = if calls_all { Awaited::EvenAlone } else { Awaited::WithOthers };
+    pub(super) fn begin_epoch(&mut self, name: u64, doubts: Vec<u64>) {
         let history = &mut self.history;
         history.epochs.push_back(Epoch { name, last: self.index });
         if history.epochs.len() > MAX_EPOCHS
@@ -226,6 +228,9 @@ impl StateMachine {
         }
         history.called_at = self.index;
         let was_calling = history.is_calling();
+        if !was_calling {
+            self.copysets.forgetful.clear();
+        }
         for (&server, member) in &self.map_history.map().members {
             // Servers that are gone for good stay in the map, fenced. But one that was fenced during
             // a roll call which is still open may be the very one that knows.
@@ -233,8 +238,35 @@ impl StateMachine {
                 let earlier = history.unheard.get(&server).copied().filter(|_| was_calling);
                 let earlier = earlier.unwrap_or(Awaited::No);
                 let counts = !member.fenced || earlier > Awaited::No;
-                history.unheard.insert(server, if counts { awaited.max(earlier) } else { earlier });
+                let awaited = if counts { Awaited::WithOthers } else { Awaited::No };
+                history.unheard.insert(server, awaited.max(earlier));
             }
+        }
+    }
+
+    /// A fenced server may have returned in the part that was lost. So only those are left out that an
+    /// admin has drained or declared lost.
+    pub(super) fn call_every_server(&mut self, Summons { strangers, copies }: Summons) {
+        if self.history.called_at != self.index {
+            return;
+        }
+        for &server in self.accounts.keys().chain(&strangers) {
+            let member = self.map_history.map().members.get(&server);
+            if !member.is_some_and(|it| it.fenced && it.draining)
+                && !self.opening.as_ref().is_some_and(|it| it.lost.contains(&server))
+            {
+                let awaited = self.history.unheard.entry(server).or_insert(Awaited::No);
+                *awaited = Awaited::EvenAlone.max(*awaited);
+            }
+        }
+        self.history.unheard.extend(copies.into_iter().map(|it| (it, Awaited::UntilExcused)));
+    }
+
+    /// A server that registers without a disk that it had may answer without knowing.
+    pub(super) fn note_lost_disks(&mut self, server: ServerId, new: Incarnations) {
+        let old = self.map().members.get(&server).map(|it| it.incarnations).unwrap_or_default();
+        if self.history.is_calling() && old.0.iter().any(|&it| it != 0 && !new.contains(it)) {
+            self.copysets.forgetful.insert(server);
         }
     }
 
@@ -242,15 +274,23 @@ impl StateMachine {
     /// not waited for, but has its say in the last roll call.
     pub(super) fn include_in_roll_call(&mut self, server: ServerId) {
         if self.history.called_at > 0 && !self.accounts.contains_key(&server) {
-            self.history.unheard.insert(server, Awaited::No);
+            self.history.unheard.entry(server).or_insert(Awaited::No);
         }
     }
 
-    pub(super) fn on_shown(&mut self, server: ServerId, position: Option<LogPosition>) {
+    pub(super) fn on_shown(
+        &mut self,
+        server: ServerId,
+        position: Option<LogPosition>,
+        may_confirm: bool,
+    ) {
         self.include_in_roll_call(server);
         if self.has_position(position) {
             self.history.ahead.remove(&server);
-            if self.answers_roll_call(position) {
+            if may_confirm
+                && self.answers_roll_call(position)
+                && self.history.unheard.get(&server) != Some(&Awaited::UntilExcused)
+            {
                 self.history.unheard.remove(&server);
                 self.end_roll_call_if_safe();
             }
@@ -265,9 +305,10 @@ impl StateMachine {
     /// Fenced servers count among the unheard, since they may have returned in the part that was lost.
     fn end_roll_call_if_safe(&mut self) {
         let history = &mut self.history;
+        let unsure = history.unheard.keys().chain(&self.copysets.forgetful);
         if history.is_calling()
             && history.unheard.values().all(|it| *it < Awaited::EvenAlone)
-            && !self.copysets.could_hide_a_commit(&history.unheard.keys().copied().collect())
+            && !self.copysets.could_hide_a_commit(&unsure.copied().collect())
         {
             history.unheard.values_mut().for_each(|it| *it = Awaited::No);
         }

@@ -13,6 +13,7 @@ mod note;
 mod opening;
 mod private_file;
 mod seat;
+mod stamp;
 
 use std::collections::BTreeSet;
 use std::io;

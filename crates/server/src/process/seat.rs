@@ -19,6 +19,7 @@ use chunkcast_wire::{ClusterMap, Location, SeatId, VoterState};
 use super::generation::{Generation, Watched};
 use super::locks::outwait_ended_holder;
 use super::note::NotePlace;
+use super::stamp::StampedNote;
 use super::{Event, OpenDisk, ServerError, VOTER_FOLDER, exists, spawn};
 
 /// Beside the voter's folder: that of the seat which was left last.
@@ -227,7 +228,7 @@ impl SeatHost {
     /// A shortage passes, and is not worth the note.
     fn open_note(&self, generation: Option<u64>) -> Result<Option<Arc<dyn BootNote>>, ServerError> {
         match self.note.clone().in_generation(generation).open(&self.folder) {
-            Ok(note) => Ok(Some(Arc::new(note))),
+            Ok(note) => Ok(Some(Arc::new(StampedNote::new(note, &self.folder)))),
             Err(error) if is_shortage(&error) => {
                 Err(ServerError::Folder { path: self.folder.clone(), error })
             }

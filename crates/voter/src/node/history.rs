@@ -4,14 +4,16 @@
 //! log, and so does each voter that hears it, until the log has begun a roll call for it. So whoever
 //! leads or reads with the help of such a voter knows of the doubt first.
 //!
-//! A doubt is *grave* if its voter went on with no cover. The roll call must then hear from every server.
+//! A doubt is *grave* if its voter went on with no cover, or a bad one. The roll call must then hear from
+//! every server.
 
 use std::collections::BTreeSet;
 
 use chunkcast_consensus::{Basis, PeerMessage};
-use chunkcast_placement::{Command, StateMachine};
+use chunkcast_placement::{Command, StateMachine, Summons};
 use chunkcast_wire::{
-    Digest, LogPosition, Message, NetOut, ServerId, ServerProgress, Session, StreamId, Time, codec,
+    Digest, LogPosition, Message, NetOut, Role, ServerId, ServerProgress, Session, StreamId, Time,
+    codec,
 };
 
 use super::{TICK, VoterCore};
@@ -27,6 +29,10 @@ pub(super) struct Doubts {
     open: BTreeSet<u64>,
     /// Those of them that are grave, or came together with one that is.
     grave: BTreeSet<u64>,
+    /// Those that have connected since this voter opened, or that a cluster file or a summons names.
+    servers: BTreeSet<ServerId>,
+    /// For the [`Summons`] of the grave doubts.
+    copies: BTreeSet<ServerId>,
     /// The weakest basis of its own that this voter has raised a doubt for.
     raised_for: Basis,
     /// The term in which this voter last began an epoch, and the doubts that it named.
@@ -47,20 +53,31 @@ impl Doubts {
         !self.open.is_empty()
     }
 
-    pub fn add(&mut self, doubts: Vec<u64>) {
-        let are_grave = doubts.contains(&Command::CALL_EVERY_SERVER);
-        for doubt in doubts.into_iter().filter(|&it| it != Command::CALL_EVERY_SERVER) {
+    /// They are grave if they come with a summons.
+    pub fn add(&mut self, (doubts, summons): (Vec<u64>, Option<Summons>)) {
+        let are_grave = summons.is_some();
+        for doubt in doubts {
             if self.open.len() < MAX_DOUBTS || are_grave && self.grave.is_empty() {
                 self.open.insert(doubt);
                 self.grave.extend(are_grave.then_some(doubt));
             }
         }
+        let Summons { strangers, copies } = summons.unwrap_or_default();
+        self.servers.extend(strangers);
+        self.copies.extend(copies);
+    }
+
+    pub fn on_peer(&mut self, peer: Role) {
+        if let Role::Server(server) = peer {
+            self.servers.insert(server);
+        }
     }
 
     /// The open doubts, as messages and the log have them.
-    fn list(&self) -> Vec<u64> {
-        let calls_all = (!self.grave.is_empty()).then_some(Command::CALL_EVERY_SERVER);
-        self.open.iter().copied().chain(calls_all).collect()
+    fn list(&self, state_machine: &StateMachine) -> (Vec<u64>, Option<Summons>) {
+        let strangers = self.servers.iter().copied().filter(|&it| state_machine.session(it).0 == 0);
+        let summons = || Summons { strangers: strangers.collect(), copies: self.copies.clone() };
+        (self.open.iter().copied().collect(), (!self.grave.is_empty()).then(summons))
     }
 
     pub fn on_closed_log_heard(&mut self, last_read: u64) {
@@ -78,7 +95,7 @@ impl Doubts {
             self.closed_at.or(state_machine.position()).filter(|_| state_machine.is_in_doubt());
         let position = position.map(|at| (at, state_machine.went_back()));
         match self.any() || position.is_some() {
-            true => VoterMessage::RaftInDoubt(self.list(), position, message),
+            true => VoterMessage::RaftInDoubt(self.list(state_machine), position, message),
             false => VoterMessage::Raft(message),
         }
     }
@@ -90,13 +107,18 @@ impl VoterCore {
         let (doubts, state_machine) = (&mut self.doubts, &self.applier.state_machine);
         let basis = self.replica.basis();
         if std::mem::replace(&mut doubts.raised_for, basis) < basis {
-            let is_grave = basis == Basis::NoCover;
-            let doubt = random_name(self.config.seed, 0, is_grave.into());
+            let is_grave = basis > Basis::Trust;
+            let doubt = random_name(self.config.seed, 0, basis as u64 - Basis::Trust as u64);
+            doubts.servers.extend(self.config.configured.members.keys());
+            doubts.copies.extend(self.replica.is_uncovered_copy().then_some(self.config.me));
             doubts.open.insert(doubt);
             doubts.grave.extend(is_grave.then_some(doubt));
         }
         doubts.open.retain(|&doubt| !state_machine.has_doubt(doubt));
         doubts.grave.retain(|doubt| doubts.open.contains(doubt));
+        if doubts.grave.is_empty() {
+            doubts.copies.clear();
+        }
         // Doubts live in memory, so a restart must raise them anew. Recovering may end in one.
         self.replica.withhold_note(doubts.any() || self.replica.is_recovering());
         doubts.closed_at =
@@ -143,7 +165,11 @@ impl VoterCore {
         }
         let (term, doubts, mut batch) = (self.replica.term(), &mut self.doubts, Vec::new());
         let epoch = random_name(self.config.seed, term, self.replica.last_proposed());
-        Command::Begin { epoch, doubts: doubts.list() }.append_to(&mut batch);
+        let (names, summons) = doubts.list(&self.applier.state_machine);
+        Command::Begin { epoch, doubts: names }.append_to(&mut batch);
+        if let Some(summons) = summons {
+            Command::CallEveryServer(summons).append_to(&mut batch);
+        }
         let proposed = self.replica.propose(batch_entry(&batch)).is_ok();
         if proposed {
             doubts.begun = Some((term, doubts.open.clone()));
@@ -162,7 +188,10 @@ impl VoterCore {
         let state_machine = &self.applier.state_machine;
         // This is ahead of the server's claims in the intake, so the log judges it before them.
         if state_machine.needs_showing(server, position) {
-            self.intake.push(&Command::Shown { server, position });
+            self.intake.push(&match session {
+                Some(_) => Command::Shown { server, position },
+                None => Command::ShownWithoutSession { server, position },
+            });
         }
         let went_back = state_machine.has_later_claims(server, &progress);
         if went_back {

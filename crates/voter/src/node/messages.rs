@@ -111,7 +111,10 @@ impl VoterCore {
         net: &mut NetOut,
     ) {
         match event {
-            StreamEvent::Up { peer, key } => self.connections.arrive(now, stream, peer, key, net),
+            StreamEvent::Up { peer, key } => {
+                self.doubts.on_peer(peer);
+                self.connections.arrive(now, stream, peer, key, net)
+            }
             StreamEvent::Closed { .. } => {
                 if let Some(server) = self.connections.leave(stream) {
                     self.report_sessions(now, vec![(server, None)], net);

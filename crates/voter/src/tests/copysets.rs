@@ -94,6 +94,41 @@ fn a_restored_log_notices_a_commit_on_servers_that_it_takes_for_no_copyset() {
 }
 
 #[test]
+fn a_holder_with_an_empty_store_counts_as_silent() {
+    let mut cluster = start(10);
+    let holders @ [a, b, emptied] = triple(&cluster, true);
+    let rack_mate = (5..24).find(|&it| it != a && it % 6 == a % 6).unwrap();
+    cluster.deaf.extend(VOTERS);
+    cluster.paused.insert(rack_mate);
+    lose_commits(&mut cluster, &holders, |cluster| _ = cluster.write(0..1, &holders));
+    cluster.kill(emptied);
+    cluster.add(emptied);
+    cluster.paused.remove(&emptied);
+    for holds_back in [true, false] {
+        cluster.connection(emptied).holds_back = holds_back;
+        cluster.run(SECOND * 2);
+        assert_closed(&mut cluster);
+    }
+    cluster.paused.remove(&b);
+    cluster.until_status("it notices", |status| status.custody.history.went_back);
+}
+
+#[test]
+fn a_retirement_is_acknowledged_only_once_a_roll_call_would_miss_it() {
+    let mut cluster = start(11);
+    cluster.write(0..1, &triple(&cluster, true));
+    let retirement = SimulatedAdmin.retire(ClusterId(1), Retirable::from_name("run/").unwrap());
+    let backup = back_up(&cluster, &VOTERS);
+    cluster.deaf.extend((0..24).filter(|it| !RACK.contains(it)));
+    assert_eq!(cluster.ask(0, Request::Retire(retirement.clone())), Reply::Refused(Refusal::Busy));
+    cluster.deaf.clear();
+    assert_eq!(cluster.ask(0, Request::Retire(retirement)), Reply::Done);
+    cluster.paused.extend(RACK);
+    restore(&mut cluster, backup);
+    cluster.until_status("it notices", |status| status.custody.history.went_back);
+}
+
+#[test]
 fn no_placement_leaves_the_copysets_until_enough_servers_have_saved_that_it_may() {
     let mut cluster = start(5);
     let holders = triple(&cluster, false);

@@ -1,6 +1,7 @@
 //! Whole voters, together.
 
 mod authority;
+mod bad_disks;
 mod balance;
 mod chaos;
 mod cluster;

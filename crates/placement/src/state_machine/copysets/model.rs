@@ -3,8 +3,9 @@
 //! The log is backed up at any moment, and goes on. Any three servers claim a chunk, the map changes,
 //! the copysets are renewed, and any server says that it has saved any earlier position. If a chunk is
 //! placed after the backup, the backup must wait for those who know of a later entry, if all are silent.
+//! So it must if a retirement is acknowledged. A backup may end in entries that the log then drops.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use super::*;
@@ -38,6 +39,8 @@ enum Flaw {
     RollCallExcusesVoters,
     NobodySavesChanges,
     OldSavesCount,
+    RollCallIgnoresFormer,
+    NobodySavesRetirements,
 }
 
 #[derive(Clone, Default, Hash)]
@@ -46,9 +49,48 @@ struct World {
     /// Only proposals are numbered.
     index: u64,
     has_second_layout: bool,
-    backup: Option<(u64, Copysets)>,
+    backup: Option<Backup>,
     /// The servers that have saved a position which the backup lacks.
     knowing: BTreeSet<ServerId>,
+}
+
+#[derive(Clone, Copy, Hash)]
+struct Backup {
+    index: u64,
+    retirements: u64,
+    /// A bit for each of the [`sets`] that its roll call would wait for.
+    awaited: u64,
+}
+
+impl Backup {
+    fn waits(&self, silent: &BTreeSet<ServerId>) -> bool {
+        self.awaited >> silent.iter().map(|it| 1 << it.0).sum::<u32>() & 1 == 1
+    }
+}
+
+/// What a backup of this state waits for, with each tail of up to two uncommitted changes.
+fn backups(world: &World, triples: &[[ServerId; REPLICAS]], flaw: Option<Flaw>) -> BTreeSet<u64> {
+    let (mut states, layout) =
+        (HashSet::from([world.copysets.clone()]), layout(world.has_second_layout));
+    for index in [world.index + 1, world.index + 2] {
+        for state in states.clone() {
+            let mut step = |change: &dyn Fn(&mut Copysets)| {
+                let mut after = state.clone();
+                change(&mut after);
+                after.forget(world.index);
+                states.insert(after);
+            };
+            for holders in triples {
+                step(&|it| _ = it.admit(index, holders, || Some(layout.clone())));
+            }
+            step(&|it| it.renew(index, layout.clone(), false));
+            step(&|it| it.renew(index, layout.clone(), true));
+            // Servers hear only of committed positions.
+            step(&|it| (0..SERVERS).for_each(|n| it.on_saved(index, ServerId(n), world.index)));
+        }
+    }
+    let awaited = |it| sets().zip(0..).map(|(set, n)| u64::from(waits(it, &set, flaw)) << n).sum();
+    states.iter().map(awaited).collect()
 }
 
 fn waits(backup: &Copysets, silent: &BTreeSet<ServerId>, flaw: Option<Flaw>) -> bool {
@@ -56,7 +98,10 @@ fn waits(backup: &Copysets, silent: &BTreeSet<ServerId>, flaw: Option<Flaw>) -> 
     let rack = |server| newest.layout.servers.get(server).map(|it| it.rack);
     match flaw {
         Some(Flaw::ExcusesAnyRack) if silent.iter().all(|it| rack(it) == Some(0)) => false,
-        Some(Flaw::RollCallIgnoresProposal) => backup.is_quorum(silent),
+        Some(Flaw::RollCallIgnoresProposal) => is_quorum(&backup.current, silent),
+        Some(Flaw::RollCallIgnoresFormer) => {
+            Copysets { former: Vec::new(), ..backup.clone() }.could_hide_a_commit(silent)
+        }
         Some(Flaw::RollCallIgnoresCurrent) => newest.is_quorum(silent),
         Some(Flaw::RollCallExcusesVoters) => {
             let mut backup = backup.clone();
@@ -72,6 +117,7 @@ fn search(proposals: u64, flaw: Option<Flaw>) -> Result<usize, BTreeSet<ServerId
     let triples: Vec<[ServerId; REPLICAS]> =
         sets().filter_map(|set| Vec::from_iter(set).try_into().ok()).collect();
     let (mut seen, mut open) = (HashSet::new(), vec![World::default()]);
+    let mut known_backups = HashMap::new();
     while let Some(world) = open.pop() {
         let (mut next, index) = (Vec::new(), world.index + 1);
         let layout = || layout(world.has_second_layout);
@@ -79,13 +125,25 @@ fn search(proposals: u64, flaw: Option<Flaw>) -> Result<usize, BTreeSet<ServerId
             let mut after = world.clone();
             let is_placed = after.copysets.admit(index, holders, || Some(layout()))
                 || flaw == Some(Flaw::NobodySavesChanges);
-            if let Some((_, backup)) = world.backup.as_ref().filter(|_| is_placed) {
+            if let Some(backup) = world.backup.filter(|_| is_placed) {
                 let silent = world.knowing.iter().chain(holders).copied().collect();
-                if !waits(backup, &silent, flaw) {
+                if !backup.waits(&silent) {
                     return Err(silent);
                 }
             }
             next.push(after);
+        }
+        let acknowledged = match flaw {
+            Some(Flaw::NobodySavesRetirements) => world.copysets.retirements,
+            _ => world.copysets.witnessed_retirements,
+        };
+        // A roll call has always done without two servers, whatever they know.
+        if let Some(backup) = world.backup.filter(|it| it.retirements < acknowledged)
+            && let Some(silent) = sets().find(|it| {
+                it.len() >= REPLICAS && it.is_superset(&world.knowing) && !backup.waits(it)
+            })
+        {
+            return Err(silent);
         }
         let mut step = |change: &dyn Fn(&mut World)| {
             next.push(world.clone());
@@ -94,24 +152,35 @@ fn search(proposals: u64, flaw: Option<Flaw>) -> Result<usize, BTreeSet<ServerId
         step(&|it| it.has_second_layout = true);
         step(&|it| it.copysets.renew(index, layout(), false));
         step(&|it| it.copysets.renew(index, layout(), true));
-        step(&|it| _ = it.backup.get_or_insert((it.index, it.copysets.clone())));
+        step(&|it| it.copysets.witness(index, 1));
+        if world.backup.is_none() {
+            let (state, retirements) = (world.copysets.clone(), world.copysets.retirements);
+            let key = (state.current, state.proposal.map(|it| it.family), state.needed);
+            let known = known_backups.entry((key, world.has_second_layout));
+            for &awaited in known.or_insert_with(|| backups(&world, &triples, flaw)).iter() {
+                step(&|it| it.backup = Some(Backup { index: it.index, retirements, awaited }));
+            }
+        }
         for server in (0..SERVERS).map(ServerId) {
             // Only the newest proposal counts, so one older position stands for all.
             for saved in BTreeSet::from([0, world.index]) {
                 let told = if flaw == Some(Flaw::OldSavesCount) { world.index } else { saved };
-                let knows = world.backup.as_ref().is_some_and(|(at, _)| saved > *at);
+                let knows = world.backup.is_some_and(|it| saved > it.index);
                 step(&|it| {
-                    it.copysets.on_saved(server, told);
+                    it.copysets.on_saved(index, server, told);
+                    it.copysets.witness(index, it.copysets.retirements);
                     it.knowing.extend(knows.then_some(server));
                 });
             }
         }
         for mut after in next {
+            // The sooner it forgets, the less a backup waits for.
+            after.copysets.forget(index);
             after.index = after.copysets.proposal.as_ref().map_or(after.index, |it| it.index);
             // Servers never forget, so a backup that waits for them now always will.
             if after.index <= proposals
                 && seen.insert(BuildHasherDefault::<DefaultHasher>::new().hash_one(&after))
-                && !after.backup.as_ref().is_some_and(|(_, it)| waits(it, &after.knowing, flaw))
+                && !after.backup.is_some_and(|it| it.waits(&after.knowing))
             {
                 open.push(after);
             }
@@ -138,6 +207,8 @@ fn every_part_of_the_rule_is_needed() {
         RollCallExcusesVoters,
         NobodySavesChanges,
         OldSavesCount,
+        RollCallIgnoresFormer,
+        NobodySavesRetirements,
     ] {
         assert!((1..=3).any(|proposals| search(proposals, Some(flaw)).is_err()), "{flaw:?}");
     }
@@ -163,7 +234,8 @@ fn two_racks_take_writes_although_one_of_their_three_voters_has_no_working_store
         Layout { servers: (0..12).map(place).collect(), voters: (0..5).map(ServerId).collect() };
     let mut copysets = Copysets::default();
     copysets.renew(1, layout.clone(), true);
-    (0..12).for_each(|server| copysets.on_saved(ServerId(server), 1));
+    (0..12).for_each(|server| copysets.on_saved(1, ServerId(server), 1));
+    copysets.forget(1);
     for rack in 0..3 {
         assert!(!copysets.could_hide_a_commit(&(rack..12).step_by(3).map(ServerId).collect()));
     }
@@ -171,7 +243,7 @@ fn two_racks_take_writes_although_one_of_their_three_voters_has_no_working_store
     let (holders, backup) = ([5, 7, 8].map(ServerId), copysets.clone());
     assert!(!copysets.admit(2, &holders, || Some(layout.clone())));
     let working = BTreeSet::from_iter((2..12).filter(|n| n % 3 != 0).map(ServerId));
-    working.iter().for_each(|&server| copysets.on_saved(server, 2));
+    working.iter().for_each(|&server| copysets.on_saved(2, server, 2));
     assert!(copysets.admit(3, &holders, || Some(layout.clone())));
     assert!(backup.could_hide_a_commit(&working));
 }

@@ -1,0 +1,155 @@
+//! Power cuts after which more voters' disks are bad than the voters alone can survive.
+
+use super::history::{HOUR, back_up, cut_power_and_empty_two, restore};
+use super::*;
+use crate::tests::cluster::location;
+
+const VOTERS: [u16; 5] = [0, 1, 2, 3, 4];
+
+fn assert_denies_nothing(cluster: &mut Cluster, awaited: &[u16]) {
+    assert_ne!(cluster.ask(0, Request::Locate(chunk(0).id)), Reply::Located(None));
+    let awaited = Vec::from_iter(awaited.iter().copied().map(ServerId));
+    assert_eq!(cluster.status().custody.history.awaited, awaited);
+}
+
+/// Servers 5, 6 and 7 join and take a chunk. The first five servers and three voters forget all that.
+fn forget_newcomers(seed: u64) -> Cluster {
+    let mut cluster = Cluster::start_with(5, seed, HOUR);
+    cluster.run(SECOND);
+    let backup = back_up(&cluster, &[0, 1, 2]);
+    cluster.deaf.extend(VOTERS);
+    (5..8).for_each(|server| cluster.add(server));
+    cluster.write(0..1, &[5, 6, 7]);
+    cluster.paused.extend(5..8);
+    VOTERS.into_iter().for_each(|voter| cluster.stop_voter(voter));
+    restore(&mut cluster, backup);
+    cluster.deaf.clear();
+    cluster
+}
+
+fn assert_closes_when_all_run(cluster: &mut Cluster) {
+    cluster.paused.clear();
+    cluster.until_status("it notices", |status| status.custody.history.went_back);
+}
+
+#[test]
+fn beside_two_empty_voters_a_newcomer_in_the_cluster_file_is_awaited() {
+    let mut cluster = forget_newcomers(1);
+    cluster.configured.members.insert(ServerId(6), Member::unregistered(location(6)));
+    cut_power_and_empty_two(&mut cluster);
+    assert_denies_nothing(&mut cluster, &[6]);
+    assert_closes_when_all_run(&mut cluster);
+}
+
+/// It reaches one voter for a moment, a second after the others could have opened the log.
+#[test]
+fn beside_two_empty_voters_a_newcomer_that_any_voter_has_seen_is_awaited() {
+    for voter in 0..3 {
+        let mut cluster = forget_newcomers(2);
+        for tenth in 0..50 {
+            say_empty(&mut cluster, [3, 4]);
+            if tenth == 15 {
+                cluster.paused.remove(&6);
+                cluster.connection(6).say_aside(location(voter).voter_addr(), Message::Ping);
+                cluster.run(Duration::from_millis(1));
+                cluster.paused.insert(6);
+            }
+        }
+        assert_ne!(cluster.ask(0, Request::Locate(chunk(0).id)), Reply::Located(None));
+        assert_closes_when_all_run(&mut cluster);
+    }
+}
+
+/// Takes a tenth of a second.
+fn say_empty(cluster: &mut Cluster, servers: [u16; 2]) {
+    for voter in Vec::from_iter(cluster.voters.keys().copied()) {
+        for server in servers {
+            cluster
+                .connection(server)
+                .say_aside(location(voter).voter_addr(), Message::SeatIsEmpty);
+        }
+    }
+    cluster.run(SECOND / 10);
+}
+
+#[test]
+fn beside_two_empty_voters_a_folder_that_is_known_to_be_a_copy_needs_an_admins_word() {
+    let mut cluster = forget_newcomers(3);
+    cluster.notes[&1].on_folder_copied();
+    cut_power_and_empty_two(&mut cluster);
+    assert_denies_nothing(&mut cluster, &[1]);
+
+    let HistoryStatus { roll_call, awaited: servers, .. } = cluster.status().custody.history;
+    let step = RecoveryRequest::Step(RecoveryStep::Excuse { roll_call, servers });
+    assert_eq!(cluster.ask(0, Request::Recovery(step)), Reply::Done);
+    cluster.write(1..2, &[0, 1, 2]);
+}
+
+#[test]
+fn beside_two_empty_voters_a_fenced_server_is_awaited_unless_it_was_drained() {
+    let mut cluster = Cluster::start(9, 4);
+    let drain = Request::Drain { server: ServerId(7), draining: true };
+    assert_eq!(cluster.ask(0, drain), Reply::Done);
+    cluster.paused.extend([7, 8]);
+    cluster.until_status("fences", |it| it.servers[7..].iter().all(|it| it.member.fenced));
+    cluster.run(SECOND);
+    let backup = back_up(&cluster, &[0, 1, 2]);
+    cluster.deaf.extend(0..7);
+    cluster.paused.remove(&8);
+    cluster.write(0..1, &[3, 4, 8]);
+    cluster.paused.insert(8);
+    restore(&mut cluster, backup);
+    VOTERS.into_iter().for_each(|voter| cluster.stop_voter(voter));
+    cluster.deaf.clear();
+    cut_power_and_empty_two(&mut cluster);
+    assert_denies_nothing(&mut cluster, &[8]);
+    assert_closes_when_all_run(&mut cluster);
+}
+
+/// Voters 3 and 4 are away while 5 and 6 join and take their seats. Then 0 and 2 lose their folders,
+/// and 1 gets its old disk back. The two newcomers start a second after the others.
+#[test]
+fn voters_that_joined_after_a_backup_are_heard_before_the_old_ones_go_on() {
+    let mut cluster = Cluster::start(5, 5);
+    cluster.run(SECOND);
+    let backup = back_up(&cluster, &[1]);
+    [3, 4].into_iter().for_each(|voter| cluster.stop_voter(voter));
+    cluster.paused.extend([3, 4]);
+    cluster.deaf.extend(VOTERS);
+    (5..7).for_each(|server| cluster.add(server));
+    cluster.until_status("they are replaced", |status| {
+        status.seats.iter().all(|it| it.joining.is_none() && ![3, 4].contains(&it.server.0))
+    });
+    cluster.write(0..1, &[0, 5, 6]);
+    (0..7).for_each(|voter| cluster.stop_voter(voter));
+    restore(&mut cluster, backup);
+    [3, 4].into_iter().for_each(|voter| cluster.open_voter(voter));
+    (cluster.paused, cluster.deaf) = ([5, 6].into(), [].into());
+    for tenth in 0..60 {
+        if tenth == 12 {
+            cluster.paused.clear();
+            [5, 6].into_iter().for_each(|voter| cluster.open_voter(voter));
+        }
+        say_empty(&mut cluster, [0, 2]);
+    }
+    let reply = cluster.ask(1, Request::Locate(chunk(0).id));
+    assert!(matches!(reply, Reply::Located(Some(_))), "{reply:?}");
+    cluster.write(1..2, &[1, 5, 6]);
+}
+
+/// One holder has forgotten the chunk too, and the other two are silent.
+#[test]
+fn three_folders_that_are_known_to_be_copies_excuse_no_server() {
+    let mut cluster = Cluster::start_with(9, 6, HOUR);
+    cluster.run(SECOND);
+    let backup = back_up(&cluster, &VOTERS);
+    cluster.deaf.extend(0..7);
+    cluster.write(0..1, &[6, 7, 8]);
+    cluster.paused.extend([7, 8]);
+    (0..3).for_each(|voter| cluster.notes[&voter].on_folder_copied());
+    restore(&mut cluster, backup);
+    cluster.deaf.clear();
+    cluster.run(SECOND * 3);
+    assert_denies_nothing(&mut cluster, &[7, 8]);
+    assert_closes_when_all_run(&mut cluster);
+}
