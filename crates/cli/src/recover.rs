@@ -272,10 +272,16 @@ async fn switch(
 
 fn await_founder(client: &Client, map: &ClusterMap, founder: ServerId) -> Result<()> {
     let addr = map.members[&founder].location.voter_addr();
-    let began = Instant::now();
+    let (began, mut last_told) = (Instant::now(), Instant::now());
     while block_on(census::describe_voter(client, founder, addr))?.map(|it| it.0)
         != Some(map.founding)
     {
+        if last_told.elapsed() >= PROGRESS_EVERY {
+            last_told = Instant::now();
+            output::note(format_args!(
+                "Waiting for {founder} to start the new log. If its disk is full, free some space"
+            ));
+        }
         if began.elapsed() > LEADER_WITHIN {
             bail!(
                 "{founder} did not start the new log; its own log says why. Mend or stop it, and repeat this"

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use chunkcast_client::{Client, ClusterStatus, Error, ServerId};
 use chunkcast_console::block_on;
 use chunkcast_net::ClusterFile;
-use chunkcast_wire::{Healing, ServerStatus, VOTERS};
+use chunkcast_wire::{Healing, ServerStatus};
 use indicatif::{DecimalBytes, HumanCount};
 use serde_json::json;
 
@@ -134,7 +134,7 @@ fn health(status: &ClusterStatus, probed: &Probed) -> &'static str {
         _ if !probed.network_faults.is_empty() || probed.failed_disks.total() > 0 => "degraded",
         _ if !status.absent_voters.is_empty() => "degraded",
         _ if status.seats.iter().any(|seat| seat.joining.is_some()) => "degraded",
-        _ if status.seats.len() < could_vote.take(VOTERS).count() => "degraded",
+        _ if status.seats.len() < could_vote.take(status.wanted_seats).count() => "degraded",
         _ if !status.custody.unexplained.is_empty() => "unexplained-copies",
         _ if !status.healing.balance.survives_a_rack() => "healing",
         _ => "healthy",
@@ -165,6 +165,10 @@ fn summary(status: &ClusterStatus, probed: &Probed) -> String {
     };
     let leader = leader.map_or("no leader".into(), |leader| format!("{leader} leads"));
     let voters = output::list(status.seats.iter().map(|seat| seat.server));
+    let voters = match status.seats.len() < status.wanted_seats.min(servers.len()) {
+        true => format!("{voters} ({} of {})", status.seats.len(), status.wanted_seats),
+        false => voters,
+    };
     let cramped = match &status.voters_short_of_space[..] {
         [] => String::new(),
         servers => format!("; short of disk space: {}", output::list(servers)),
@@ -262,6 +266,7 @@ fn to_json(status: &ClusterStatus, probed: &Probed) -> serde_json::Value {
         "leader": status.leader.map(|leader| leader.to_string()),
         "term": status.term,
         "voters": voters.clone().map(|seat| seat.server.to_string()).collect::<Vec<_>>(),
+        "wanted_voters": status.wanted_seats,
         "absent_voters": status.absent_voters.iter().map(ToString::to_string).collect::<Vec<_>>(),
         "awaited_voters": status.awaited_voters.iter().map(ToString::to_string).collect::<Vec<_>>(),
         "waiting": waiting(status),
@@ -434,5 +439,38 @@ impl Scrub {
                 .context(format!("{state}, and so not verified: {down}"));
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chunkcast_wire::{Balance, ClusterMap, Incarnations, Location, Member};
+
+    use super::*;
+
+    #[test]
+    fn five_voters_are_healthy_only_where_no_more_are_wanted() {
+        let addr = "10.0.0.1:7000".parse().unwrap();
+        let servers =
+            Vec::from_iter((0..8).map(|rack| Location { server: ServerId(rack), rack, addr }));
+        let up = |&at| ServerStatus {
+            member: Member { incarnations: Incarnations([1; _]), ..Member::unregistered(at) },
+            up: true,
+            session: 1,
+            space: None,
+        };
+        let balance = Balance { counted: true, ..Balance::default() };
+        let status = |wanted_seats| ClusterStatus {
+            leader: Some(ServerId(0)),
+            seats: ClusterMap::seed(addr, &servers, &[0, 1, 2, 3, 4].map(ServerId)).seats,
+            wanted_seats,
+            servers: servers.iter().map(up).collect(),
+            healing: Healing { surveyed: true, balance, ..Healing::default() },
+            ..ClusterStatus::default()
+        };
+        assert_eq!(
+            [5, 7].map(|it| health(&status(it), &Probed::default())),
+            ["healthy", "degraded"]
+        );
     }
 }

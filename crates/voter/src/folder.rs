@@ -46,10 +46,13 @@ pub fn succeed(disk: &dyn Disk, cluster: ClusterId, seed: &ClusterMap) -> Result
     }
     let slot = Slot::in_use(disk)?.expect("it was just made");
     let (Applier { state_machine, mut records, .. }, _) = Applier::load(slot.open(disk)?)?;
-    records.end_log(&state_machine);
-    let state_machine = state_machine.into_successor(seed.clone(), &mut records);
-    let first = records.begin_checkpoint(&state_machine).expect("no other is open");
-    first.write(no_position_row())?;
+    // An earlier attempt may have come this far.
+    if state_machine.founding() != seed.founding || !state_machine.owes_report(seat.server) {
+        records.end_log(&state_machine);
+        let state_machine = state_machine.into_successor(seed.clone(), &mut records);
+        let first = records.begin_checkpoint(&state_machine).expect("no other is open");
+        first.write(no_position_row())?;
+    }
     consensus::found(disk, cluster, seat.id, &[(seat.id, seat.server)])
 }
 

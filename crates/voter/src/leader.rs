@@ -39,7 +39,7 @@ pub(crate) struct Leader {
     lag_causes: LagCauses,
     copysets: CopysetRenewal,
     repair_after: Duration,
-    wanted_seats: Option<usize>,
+    pub wanted_seats: usize,
     listed_racks: BTreeMap<ServerId, u16>,
     last_tick: Time,
     /// How far the log had come at each recent tick: the bridge from this clock to log indexes.
@@ -56,7 +56,7 @@ impl Leader {
             has_begun_healing: false,
             reconfiguration: Reconfiguration::new(replica.seat(), repair_after),
             repair_after,
-            wanted_seats: config.seats,
+            wanted_seats: config.wanted_seats(&config.configured),
             listed_racks: listed.map(|(&server, it)| (server, it.location.rack)).collect(),
             lag_causes: LagCauses::new(now),
             copysets: CopysetRenewal::new(now),

@@ -70,6 +70,15 @@ pub struct VoterConfig {
     pub note: Option<Arc<dyn BootNote>>,
 }
 
+impl VoterConfig {
+    /// A server must not change the number by naming another rack, so only the cluster file's count.
+    fn wanted_seats(&self, map: &ClusterMap) -> usize {
+        let staying = map.members.iter().filter(|(_, member)| !member.draining);
+        let listed = staying.clone().filter_map(|(&server, _)| self.configured.location(server));
+        self.seats.unwrap_or(chunkcast_wire::seats_for(staying.count(), listed.map(|it| it.rack)))
+    }
+}
+
 #[derive(Debug)]
 pub enum VoterInput {
     Worked(Worked),

@@ -328,11 +328,13 @@ pub enum Reply {
 }
 
 /// The cluster's health, as the leader sees it, or as one voter does when there is no leader.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterStatus {
     pub leader: Option<ServerId>,
     pub term: u64,
     pub seats: Vec<Seat>,
+    /// How many voters the cluster keeps, if it has the servers.
+    pub wanted_seats: usize,
     /// Servers whose seats are silent, behind or damaged. Such a server may be up, with a new disk.
     pub absent_voters: Vec<ServerId>,
     /// A majority runs, but some of it may be on old disks. There is no leader until these servers'

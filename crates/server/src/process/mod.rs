@@ -271,6 +271,7 @@ fn start(
         vmclock: file.vmclock.clone().unwrap_or(generation::USUAL_DEVICE.into()),
         seat: None,
         is_unread: false,
+        unfounded: None,
         voter: None,
         state: state.clone(),
     };

@@ -45,6 +45,8 @@ pub struct SeatHost {
     pub seat: Option<SeatId>,
     /// A shortage has kept the folder from being read, so it may hold any seat.
     pub is_unread: bool,
+    /// The first map of a successor that could not be founded yet, as on a full disk.
+    pub unfounded: Option<ClusterMap>,
     pub voter: Option<Voter>,
     pub state: SharedVoterState,
 }
@@ -86,6 +88,10 @@ fn is_damaged(error: &ServerError) -> bool {
 impl SeatHost {
     /// Starts the voter, if the folder holds a seat and it is not running.
     pub fn resume(&mut self) -> Result<(), ServerError> {
+        if let Some(map) = &self.unfounded {
+            chunkcast_voter::succeed(&*self.open()?, self.cluster.id, map)?;
+            self.unfounded = None;
+        }
         let resumed = self.start_if_seated();
         self.is_unread = self.seat.is_none() && resumed.as_ref().is_err_and(|it| it.is_shortage());
         resumed
@@ -128,12 +134,14 @@ impl SeatHost {
 
     /// Whether there is a seat whose voter has failed or could not start.
     pub fn is_stalled(&self) -> bool {
-        (self.seat.is_some() || self.is_unread) && self.voter.is_none()
+        (self.seat.is_some() || self.is_unread || self.unfounded.is_some()) && self.voter.is_none()
     }
 
     /// Whether the folder holds a lower seat, or one that is too damaged to tell.
     pub fn may_hold_seat_below(&self, seat: SeatId) -> bool {
-        self.seat.map_or(self.state.get() == VoterState::Damaged, |own| own < seat)
+        let held =
+            self.seat.or(self.unfounded.as_ref().and_then(|map| Some(map.seats.first()?.id)));
+        held.map_or(self.state.get() == VoterState::Damaged, |own| own < seat)
     }
 
     pub fn take(&mut self, seat: SeatId, map: &ClusterMap) -> Result<(), ServerError> {
@@ -158,13 +166,13 @@ impl SeatHost {
         } else {
             self.leave()?;
         }
-        chunkcast_voter::succeed(&*self.open()?, self.cluster.id, map)?;
+        self.unfounded = Some(map.clone());
         self.resume()
     }
 
     pub fn leave(&mut self) -> Result<(), ServerError> {
         self.halt();
-        self.seat = None;
+        (self.seat, self.unfounded) = (None, None);
         self.space.set(0, 0);
         self.note.erase();
         if !exists(&self.folder)? {

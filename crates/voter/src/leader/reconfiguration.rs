@@ -12,7 +12,7 @@ use chunkcast_wire::timeouts::{
     BETTER_SEAT_STEADY, LEARNER_SILENT_MIN, SEAT_CATCH_UP, SEAT_DESERTED, SEAT_SHORT_OF_SPACE,
     SEAT_WIPED,
 };
-use chunkcast_wire::{Incarnation, Member, RecoveryStage, Seat, SeatId, ServerId, Time, seats_for};
+use chunkcast_wire::{Incarnation, Member, RecoveryStage, Seat, SeatId, ServerId, Time};
 
 const SLOWEST_RECORDS_PER_S: u64 = 20_000;
 /// A new leader takes this long at most to find that a seat is wiped, deserted or short of space.
@@ -49,8 +49,7 @@ pub(crate) struct Servers<'a> {
     pub short_of_space: &'a [ServerId],
     /// The racks of the cluster file. A server must not win a seat by naming an empty rack as its own.
     pub listed_racks: &'a BTreeMap<ServerId, u16>,
-    /// The cluster file's number, if it has one.
-    pub wanted_seats: Option<usize>,
+    pub wanted_seats: usize,
 }
 
 /// What this leader has seen of a seat.
@@ -171,9 +170,7 @@ impl Reconfiguration {
             |server| listed_racks.get(&server).copied().or(map.location(server).map(|it| it.rack));
         let rack_mates =
             |server| fit().filter(|(_, seat)| rack(seat.server) == rack(server)).count();
-        let staying = map.members.iter().filter(|(_, member)| !member.draining);
-        let racks = staying.clone().filter_map(|(server, _)| listed_racks.get(server).copied());
-        let wanted = servers.wanted_seats.unwrap_or(seats_for(staying.count(), racks));
+        let wanted = servers.wanted_seats;
         if seats.len() > wanted {
             let &(fitness, worst) = seats.iter().min_by_key(|&&(fitness, seat)| {
                 let lags = peer(seat).is_some_and(|peer| !peer.caught_up);
@@ -351,7 +348,7 @@ mod tests {
                 is_up: &|_| true,
                 has_room: &|_| true,
                 short_of_space: &[],
-                wanted_seats: None,
+                wanted_seats: 5,
                 listed_racks,
             };
             let mut reconfiguration = Reconfiguration::new(SeatId(1), Duration::from_secs(10));
@@ -381,7 +378,7 @@ mod tests {
             is_up: &|_| true,
             has_room: &|_| true,
             short_of_space: &[],
-            wanted_seats: None,
+            wanted_seats: 5,
             listed_racks: &BTreeMap::new(),
         };
         let mut at = |s| {

@@ -49,6 +49,7 @@ impl VoterCore {
         let short = self.headroom.short_voters(now, self.config.me);
         let state_machine = &self.applier.state_machine;
         if may_propose {
+            leader.wanted_seats = self.config.wanted_seats(state_machine.map());
             let certificates = &mut self.voter_certificates;
             leader.tick(now, state_machine, &mut self.replica, certificates, &has_room, &short);
         }

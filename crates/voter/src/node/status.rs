@@ -66,6 +66,7 @@ impl VoterCore {
             leader: self.replica.leader().filter(|_| in_touch),
             term: self.replica.term(),
             seats: state_machine.map().seats.clone(),
+            wanted_seats: self.config.wanted_seats(state_machine.map()),
             absent_voters: absent.into_iter().collect(),
             awaited_voters: self.awaited_voters(now).to_vec(),
             voters_short_of_space: self.headroom.short_voters(now, self.config.me),
