@@ -123,6 +123,12 @@ pub enum Command {
     ForgetCopysets {
         through: u64,
     },
+    /// The disks with which the server opened this session have no earlier log's copy in these runs.
+    LacksRuns {
+        server: ServerId,
+        session: Session,
+        runs: Vec<Run>,
+    },
 }
 
 /// What a roll call awaits, besides the log's own servers, if the voters have too many bad disks.
@@ -175,6 +181,7 @@ impl Command {
             | Command::Spread { .. }
             | Command::RenewCopysets { .. }
             | Command::Saved { .. }
+            | Command::LacksRuns { .. }
             | Command::CallEveryServer(_)
             | Command::ShownWithoutSession { .. }
             | Command::ForgetCopysets { .. }

@@ -6,6 +6,7 @@ pub(crate) mod format3;
 pub(crate) mod format4;
 mod history;
 mod moves;
+mod new_runs;
 mod opening;
 mod recovery;
 mod retiring;
@@ -30,6 +31,7 @@ use self::custody::Custody;
 use self::history::History;
 pub use self::moves::Move;
 use self::moves::{Moves, Spread};
+pub(crate) use self::new_runs::NewRuns;
 use self::opening::{Edition, Opening};
 pub use self::recovery::VOTERS_TO_OPEN;
 pub use self::retiring::is_pinned;
@@ -92,6 +94,7 @@ pub struct StateMachine {
     spread: Option<Spread>,
     /// Format 10 ends before this field.
     copysets: Copysets,
+    new_runs: NewRuns,
 }
 
 impl StateMachine {
@@ -123,6 +126,7 @@ impl StateMachine {
             moves: Moves::default(),
             spread: None,
             copysets: Copysets::default(),
+            new_runs: NewRuns::default(),
         }
     }
 
@@ -318,6 +322,9 @@ impl StateMachine {
                     self.on_reported(server, complete);
                 }
             }
+            Command::LacksRuns { server, session, runs } => {
+                self.on_lacks_runs(server, session, runs)
+            }
             Command::Foreign(server) => drop(self.custody.foreign.insert(server)),
             Command::Unexplained { server, copies } => self.set_unexplained(server, copies),
             Command::VoterCertificate(voter_certificate) => {
@@ -453,7 +460,9 @@ impl StateMachine {
                     self.adopt(id, claim, kind, records, notices)?
                 }
                 // A server that has not reported may hold other bytes under this ID.
-                (None, _) if !self.takes_new_ids() => Outcome::Expired,
+                (None, _) if !self.takes_new_ids() && !self.admit_to_new_run(&id) => {
+                    Outcome::Expired
+                }
                 (None, ClaimKind::Damaged | ClaimKind::Absent) => {
                     self.pending.withdraw(&id, server, content);
                     Outcome::Expired

@@ -35,7 +35,7 @@ use crate::feed::Origin;
 use crate::fingerprint::fingerprint;
 use crate::retirements::{RetirementChanges, RetirementRows};
 use crate::rows::{FIRST_RECORD_KEY, TableEdit, damaged, record_row, saved_entry, scan_records};
-use crate::state_machine::{Copysets, format3, format4};
+use crate::state_machine::{Copysets, NewRuns, format3, format4};
 use crate::totals::{self, Totals};
 use crate::vacancies::{Gap, Vacancies};
 use crate::{Confirmed, Entry, Records, SignatureHash, StateMachine};
@@ -43,7 +43,7 @@ use crate::{Confirmed, Entry, Records, SignatureHash, StateMachine};
 const STATE_MACHINE_KEY: &[u8] = &[0];
 /// Of the state machine and of every entry in its table.
 const FORMAT_VERSION: u8 = 11;
-/// Its state machine lacks the last field, the copysets.
+/// Its state machine ends before the copysets.
 const FORMAT_10: u8 = 10;
 /// Its state machine also lacks the two fields before, which follow here as they begin.
 const FORMAT_9: u8 = 9;
@@ -120,8 +120,8 @@ impl RecordStore {
         match row.split_first() {
             Some((format @ &(FORMAT_10 | FORMAT_9 | FORMAT_8), old)) => {
                 let moves = if *format == FORMAT_10 { &[] } else { NO_MOVES };
-                let copysets = codec::encode(&Copysets::default());
-                codec::decode(&[old, moves, &copysets].concat()).map(Some).map_err(damaged)
+                let rest = codec::encode(&(Copysets::default(), NewRuns::default()));
+                codec::decode(&[old, moves, &rest].concat()).map(Some).map_err(damaged)
             }
             Some((&FORMAT_VERSION, state_machine)) => {
                 codec::decode(state_machine).map(Some).map_err(damaged)

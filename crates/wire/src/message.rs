@@ -136,6 +136,16 @@ pub enum Message {
     PositionSaved(LogPosition),
     /// To a server: some claims that were called pending were not counted, and would be now.
     RepeatPendingClaims,
+    /// To a server that owes a successor its report, repeated: in which of these runs has it no copy
+    /// from an earlier log?
+    SearchRuns(Vec<Run>),
+    /// Answers that. `strangers` and `sites` are those of `Reported`.
+    LacksRuns {
+        session: Session,
+        runs: Vec<Run>,
+        strangers: Vec<Location>,
+        sites: Vec<ServerSites>,
+    },
 }
 
 /// How a voter sees the log.
@@ -158,6 +168,8 @@ pub struct LeaderStatus {
     /// The log is new, and waits to hear from servers that may be following another. It takes no
     /// unknown ID, and its placements are not the last word.
     pub shut: bool,
+    /// It is a shut successor that has heard from every server, and takes IDs in runs that none has.
+    pub takes_new_runs: bool,
     /// The log is a shut successor, and lacks a majority of the servers or of the former voters.
     pub in_minority: bool,
     /// Why the log calls no ID `not-found`, and why it is `shut` if it is.
@@ -166,6 +178,16 @@ pub struct LeaderStatus {
     /// writer asks them about each ID. With a third, the log is shut.
     pub foreign: [Option<ServerId>; 2],
 }
+
+impl LeaderStatus {
+    /// Whether another log may be live, and have retired a chunk that this one has.
+    pub fn may_have_a_rival(&self) -> bool {
+        self.shut && !self.takes_new_runs
+    }
+}
+
+/// The most runs in a [`Message::SearchRuns`].
+pub const MAX_ASKED_RUNS: usize = 1024;
 
 /// What a log that has a leader waits for, and how an operator ends that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

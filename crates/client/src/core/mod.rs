@@ -172,11 +172,11 @@ impl ClientCore {
         };
         let records = if let Reply::Unconfirmed(records) = reply { records } else { Vec::new() };
         let found = HashMap::from_iter(records.iter().map(|record| (&record.chunk.id, record)));
-        let is_shut = self.attachment.status().shut;
+        let may_have_a_rival = self.attachment.status().may_have_a_rival();
         for (token, id) in writes {
             if let Some(Task::Put(put)) = self.calls.stir(token) {
                 put.on_looked_up(now, found.get(&id).copied());
-                if is_shut {
+                if may_have_a_rival {
                     put.distrust_reply();
                 }
             }
@@ -187,14 +187,14 @@ impl ClientCore {
         if !matches!(reply, Reply::Unconfirmed(_)) {
             self.asked_of_voter.remove(&token);
         }
-        let is_shut = self.attachment.status().shut;
+        let may_have_a_rival = self.attachment.status().may_have_a_rival();
         match self.calls.stir(token) {
             Some(Task::Read(read)) => read.on_reply(reply),
             Some(Task::QuestionTask(question_task)) => question_task.on_reply(reply),
             Some(Task::Put(put)) => {
                 let retired = (reply == Reply::Retired).then(|| put.chunk.id.clone());
                 put.on_reply(now, reply);
-                if is_shut {
+                if may_have_a_rival {
                     put.distrust_reply();
                 }
                 retired.inspect(|id| self.end_writes_to_run_of(id));

@@ -72,7 +72,7 @@ impl StateMachine {
         self.opening.iter().flat_map(|it| it.unheard.intersection(&self.custody.foreign)).copied()
     }
 
-    fn may_not_be_first(&self) -> bool {
+    pub(super) fn may_not_be_first(&self) -> bool {
         let absent = |it: &Opening| it.unheard.union(&self.custody.foreign).take(REPLICAS).count();
         let awaits_all = self.edition >= Edition::PresumesNothing;
         let is_shut = |it: &Opening| absent(it) == REPLICAS || awaits_all && !it.unheard.is_empty();

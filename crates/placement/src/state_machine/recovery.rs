@@ -2,7 +2,7 @@
 //!
 //! Disks are lost already, so any one server, or any one of its disks, may have the last copy of a
 //! chunk. Until each has reported or an admin has declared it lost, an ID with no record is not
-//! called `not-found`, and no other bytes may take it.
+//! called `not-found`, and no other bytes may take it outside a [new run](super::new_runs).
 //!
 //! The same rule keeps two logs from being open. A server that has reported never hears an earlier
 //! log again, and stops that log's voter if it has one.
@@ -181,7 +181,15 @@ impl StateMachine {
         })
     }
 
-    fn lacks_a_disk(&self, server: ServerId) -> bool {
+    /// If nothing else keeps this successor shut, the servers that owe reports: those that are declared
+    /// lost, and the others.
+    pub(super) fn lacks_only_reports(&self) -> Option<(BTreeSet<ServerId>, BTreeSet<ServerId>)> {
+        let (recovery, opening) = (self.custody.recovery.as_ref()?, self.opening.as_ref()?);
+        (!self.map().count_is_in_doubt && self.has_enough_voters() && !self.is_in_doubt())
+            .then(|| recovery.owing.keys().partition(|it| opening.lost.contains(it)))
+    }
+
+    pub(super) fn lacks_a_disk(&self, server: ServerId) -> bool {
         let disks = (server, 0)..=(server, u8::MAX);
         self.opening.as_ref().is_some_and(|it| it.missing_disks.range(disks).next().is_some())
     }
@@ -195,7 +203,9 @@ impl StateMachine {
     /// Whether it is too late to inherit this retirement, because the log is open and has chunks
     /// under the name.
     pub fn has_overtaken(&self, records: &impl Records, target: &Retirable) -> io::Result<bool> {
-        Ok(self.recovery_stage() == RecoveryStage::Complete && records.totals(target)?.chunks > 0)
+        let is_open = self.recovery_stage() == RecoveryStage::Complete
+            || self.new_runs.overlap(target.name());
+        Ok(is_open && records.totals(target)?.chunks > 0)
     }
 
     pub fn has_taken_step(&self, step: &RecoveryStep) -> bool {
@@ -318,6 +328,7 @@ impl StateMachine {
                 opening.missing_disks.extend(failed.filter(|it| !opening.lost_disks.contains(it)));
             }
         }
+        self.new_runs.on_registered(server);
         self.set_in_touch(server, true);
     }
 
@@ -457,6 +468,7 @@ impl StateMachine {
         }
         self.upheavals += u64::from(recovery.allows_healing() != allowed_healing);
         self.custody.recovery = Some(recovery);
+        self.open_new_runs();
     }
 
     /// Settles a [`ClaimKind::Inherited`] on an ID that has no record.

@@ -99,6 +99,10 @@ impl ServerCore {
                     self.custody.log_bindings.on_archive_cleared();
                 }
             }
+            (Purpose::RunSearch, result) => {
+                let page = if let Ok(Done::Listed(copies)) = result { Some(copies) } else { None };
+                self.reporting.run_search.on_listed(page, &self.copies, &mut self.jobs);
+            }
             (Purpose::Proof, result) => self.on_receipt_found(result, net),
             (Purpose::Position, result) => {
                 self.custody.high_water_mark.on_saved(now, result.is_ok())

@@ -52,6 +52,7 @@ pub enum Purpose {
         number: u64,
     },
     Handover(u64),
+    RunSearch,
     /// To show a successor log a receipt.
     Proof,
     LogBinding(DiskNumber),

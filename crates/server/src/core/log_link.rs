@@ -75,6 +75,7 @@ impl ServerCore {
             Message::RepeatPendingClaims => self.copies.claims.repeat_due(Time::NEVER),
             Message::WentBack { number } => self.on_went_back(number),
             Message::Sites(page) => self.on_sites(page),
+            Message::SearchRuns(runs) => self.search_runs(runs),
             Message::ReportTaken => self.on_report_taken(),
             Message::ShowReceipts(ids) => self.look_up_receipts(ids),
             Message::Rebuild(records) => self.healing.rebuilder.advise(now, records),

@@ -11,11 +11,13 @@ use chunkcast_store::{Done, Failure, Job};
 use chunkcast_wire::timeouts::REPEAT_RECOVERY_PROGRESS;
 use chunkcast_wire::{
     ChunkId, DescribedDisk, Founding, Location, MAX_STRANGERS, MapUpdate, Member, Message, NetOut,
-    Record, RecoveryReply, RecoveryRequest, Refusal, Reply, ServerId, ServerSites, StreamId, Time,
+    Record, RecoveryReply, RecoveryRequest, Refusal, Reply, Run, ServerId, ServerSites, StreamId,
+    Time,
 };
 
 use super::handover::Handover;
 use super::jobs::Purpose;
+use super::run_search::RunSearch;
 use super::scrubber::ScrubReason;
 use super::{ServerCore, ServerEffect};
 
@@ -31,6 +33,7 @@ pub struct Reporting {
     open_archive_reads: usize,
     open_proofs: usize,
     pub handover: Handover,
+    pub run_search: RunSearch,
     /// Every server that the cluster file or a map has named. A successor may lack some of them, if
     /// nobody who knew of them answered `recover`.
     known: BTreeMap<ServerId, Location>,
@@ -260,7 +263,26 @@ impl ServerCore {
         self.custody.log_bindings.owes_report() && marked_are_settled && now >= send_at
     }
 
+    /// A retirement that only this server has archived may be of such a run, so those come first.
+    pub(super) fn search_runs(&mut self, runs: Vec<Run>) {
+        if self.custody.log_bindings.owes_report() && self.reporting.handover.is_done() {
+            self.reporting.run_search.begin(
+                self.session_manager.session(),
+                self.custody.log_bindings.disks(),
+                runs,
+                &mut self.jobs,
+            );
+        }
+    }
+
     pub(super) fn send_report_progress(&mut self, now: Time, route: StreamId, net: &mut NetOut) {
+        if let Some(session) = self.session_manager.session()
+            && let Some(runs) = self.reporting.run_search.take_lacked(session)
+        {
+            let strangers = self.strangers().take(MAX_STRANGERS).collect();
+            let sites = self.unconfirmed_sites();
+            net.send(route, Message::LacksRuns { session, runs, strangers, sites });
+        }
         if let Some(session) = self.session_manager.session()
             && self.is_report_due(now)
         {

@@ -244,6 +244,11 @@ impl VoterCore {
             (Message::Reported { session, complete, strangers, sites }, Role::Server(server)) => {
                 self.on_reported((server, session), complete, strangers, &sites, net)
             }
+            (Message::LacksRuns { session, runs, strangers, sites }, Role::Server(server)) => {
+                if self.takes_word_of((server, session), strangers, &sites) {
+                    self.on_lacks_runs((server, session), runs);
+                }
+            }
             (Message::Proof(chunk, receipt), Role::Server(server)) => {
                 self.postpone(now, Postponed::Proof(server, chunk, Box::new(receipt)), net)
             }

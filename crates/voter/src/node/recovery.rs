@@ -7,8 +7,8 @@ use chunkcast_placement::{Command, Records};
 use chunkcast_wire::timeouts::ANNOUNCE_SUCCESSOR;
 use chunkcast_wire::{
     Chunk, ChunkId, Location, Message, NetOut, Receipt, RecoveryReply, RecoveryRequest,
-    RecoveryStep, Refusal, Reply, Request, Retirement, ServerId, ServerSites, Session, StreamId,
-    Time,
+    RecoveryStep, Refusal, Reply, Request, Retirement, Run, ServerId, ServerSites, Session,
+    StreamId, Time,
 };
 
 use super::VoterCore;
@@ -108,28 +108,51 @@ impl VoterCore {
         net: &mut NetOut,
     ) {
         let state_machine = &self.applier.state_machine;
-        if state_machine.session(server).0 != session {
-            return;
-        }
-        // They may have a chunk's last copy, or be made up. So the report waits until they register
-        // or an admin introduces them.
-        if state_machine.owes_report(server)
-            && !state_machine.has_taken_step(&RecoveryStep::Introduce(strangers))
-        {
-            return;
-        }
-        // So may a disk that is not mounted. Only this report waits, so a liar holds up no other.
-        // Not even a part of it is taken, since that would let unmarked copies be adopted.
-        if sites
-            .iter()
-            .any(|it| state_machine.has_admitted_without(it) || state_machine.may_admit_without(it))
-        {
+        if !self.takes_word_of((server, session), strangers, sites) {
             return;
         }
         if state_machine.lacks_report(server, complete) {
             self.intake.push(&Command::Report { server, session, complete });
         } else if complete && self.can_serve() && !state_machine.owes_report(server) {
             self.connections.tell(server, Message::ReportTaken, net);
+        }
+    }
+
+    /// Whether a server may say what its disks hold, given what else it recalls of the cluster.
+    pub(super) fn takes_word_of(
+        &self,
+        (server, session): (ServerId, Session),
+        strangers: Vec<Location>,
+        sites: &[ServerSites],
+    ) -> bool {
+        let state_machine = &self.applier.state_machine;
+        // They may have a chunk's last copy, or be made up. So the report waits until they register
+        // or an admin introduces them.
+        let knows_of_strangers = state_machine.owes_report(server)
+            && !state_machine.has_taken_step(&RecoveryStep::Introduce(strangers));
+        // So may a disk that is not mounted. Only this report waits, so a liar holds up no other.
+        // Not even a part of it is taken, since that would let unmarked copies be adopted.
+        let recalls_a_mount = sites.iter().any(|it| {
+            state_machine.has_admitted_without(it) || state_machine.may_admit_without(it)
+        });
+        state_machine.session(server).0 == session && !knows_of_strangers && !recalls_a_mount
+    }
+
+    pub(super) fn ask_about_runs(&mut self, net: &mut NetOut) {
+        for server in self.connections.attached_servers() {
+            let runs = Vec::from_iter(self.applier.state_machine.runs_to_ask(server).cloned());
+            if !runs.is_empty() {
+                self.connections.tell(server, Message::SearchRuns(runs), net);
+            }
+        }
+    }
+
+    pub(super) fn on_lacks_runs(&mut self, (server, session): (ServerId, Session), runs: Vec<Run>) {
+        let (said, asked) =
+            (BTreeSet::from_iter(runs), self.applier.state_machine.runs_to_ask(server));
+        let runs = Vec::from_iter(asked.filter(|&run| said.contains(run)).cloned());
+        if !runs.is_empty() {
+            self.intake.push(&Command::LacksRuns { server, session, runs });
         }
     }
 

@@ -103,6 +103,7 @@ impl VoterCore {
             overloaded: self.gauge.is_overloaded(leading),
             full: self.headroom.log_is_full,
             shut: !self.applier.state_machine.takes_new_ids(),
+            takes_new_runs: self.applier.state_machine.takes_new_runs(),
             in_minority: self.applier.state_machine.is_in_minority(),
             in_doubt: self.applier.state_machine.is_in_doubt(),
         }

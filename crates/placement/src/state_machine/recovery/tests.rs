@@ -625,3 +625,52 @@ fn a_mount_that_is_recalled_late_is_missed_until_its_disk_has_reported_or_is_los
         assert!(!log.is_shut());
     }
 }
+
+impl Log {
+    fn lack(&mut self, numbers: std::ops::Range<u16>, run: &str) {
+        for server in servers(numbers) {
+            let (session, runs) =
+                (self.state_machine.session(server).0, vec![Run::new(run).unwrap()]);
+            self.apply(Command::LacksRuns { server, session, runs });
+        }
+    }
+}
+
+#[test]
+fn a_run_opens_once_every_server_has_reported_or_lacks_it_or_is_lost() {
+    let mut log = Log::successor(0..SERVERS - 1);
+    assert!(log.is_shut());
+    log.report(0..2, true);
+    log.lack(2..SERVERS - 1, "unknown");
+    assert!(log.is_shut(), "one is silent");
+    log.register(2);
+    log.apply(Command::Recover(RecoveryStep::DeclareLost(servers([SERVERS - 1]))));
+    assert!(log.is_shut(), "one may have other disks now");
+    log.lack(2..3, "unknown");
+    let outcomes = [0, 1, 2].map(|server| log.claim(server, "unknown/a/1", b"", ClaimKind::Holds));
+    assert!(matches!(outcomes[2], Outcome::Holder { whole: true, .. }));
+    assert_eq!(log.claim(0, "unknown2/1", b"", ClaimKind::Holds), Outcome::Expired);
+    assert!(!log.state_machine.knows_every_chunk());
+
+    let overtaken = ["unknown/", "unknown/a/", "old/"].map(|name| {
+        log.state_machine.has_overtaken(&log.records, &Retirable::from_name(name).unwrap()).unwrap()
+    });
+    assert_eq!(overtaken, [true, true, false]);
+    assert_eq!(log.status().outlived, servers([SERVERS - 1]));
+}
+
+#[test]
+fn no_run_opens_while_more_than_reports_keep_the_log_shut() {
+    let obstacles: [fn(&mut Log); 3] = [
+        |log| log.seat(3),
+        |log| log.register_with(1, vec![USED, None]),
+        |log| drop(log.apply(Command::Recover(RecoveryStep::DoubtCount(true)))),
+    ];
+    for obstacle in obstacles {
+        let mut log = Log::successor(0..SERVERS);
+        obstacle(&mut log);
+        assert!(log.is_shut());
+        log.lack(0..SERVERS, "unknown");
+        assert!(log.is_shut() && !log.state_machine.takes_new_runs());
+    }
+}

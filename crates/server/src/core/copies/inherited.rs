@@ -42,6 +42,11 @@ impl Copies {
         }
     }
 
+    /// Whether a writer has brought this copy since the server changed to its present log.
+    pub fn is_since_recovery(&self, chunk: &Chunk) -> bool {
+        self.table.get(chunk).is_some_and(|copy| copy.inherited.is_none())
+    }
+
     pub fn end_report(&mut self) {
         self.is_reporting = false;
     }

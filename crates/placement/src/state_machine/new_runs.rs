@@ -1,0 +1,111 @@
+//! The runs in which a successor takes writes before every copy has been verified and reported.
+//!
+//! An ID with no record is refused because some server may have yet to report a copy of it. That takes
+//! as long as reading every disk, but one seek tells a server that it has no copy in a whole run. So a
+//! refused claim makes the log ask about the runs around its ID. A run *opens* when the log itself would,
+//! if those who have nothing in it had finished their reports.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use chunkcast_wire::{ChunkId, MAX_ASKED_RUNS, RecoveryStage, Run, ServerId, Session};
+use serde::{Deserialize, Serialize};
+
+use super::StateMachine;
+
+/// Further runs wait for the end of the recovery.
+const MAX_OPEN_RUNS: usize = 16_384;
+/// Of the runs around an ID, so many are asked about, from the outermost on.
+const MAX_DEPTH: usize = 8;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct NewRuns {
+    asked: BTreeMap<Run, Inquiry>,
+    /// By their prefixes.
+    open: BTreeSet<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Inquiry {
+    began_at: u64,
+    lacked_by: BTreeSet<ServerId>,
+}
+
+fn prefixes(name: &str) -> impl Iterator<Item = &str> {
+    name.match_indices('/').take(MAX_DEPTH).map(|(slash, _)| &name[..=slash])
+}
+
+impl NewRuns {
+    fn cover(&self, name: &str) -> bool {
+        prefixes(name).any(|prefix| self.open.contains(prefix))
+    }
+
+    /// Whether a run or an ID of this name may have chunks that were written to the successor.
+    pub(super) fn overlap(&self, name: &str) -> bool {
+        let within = self.open.range(name.to_owned()..).next();
+        self.cover(name) || name.ends_with('/') && within.is_some_and(|it| it.starts_with(name))
+    }
+
+    /// It may have other disks now.
+    pub(super) fn on_registered(&mut self, server: ServerId) {
+        self.asked.values_mut().for_each(|it| _ = it.lacked_by.remove(&server));
+    }
+}
+
+impl StateMachine {
+    /// Whether this is a shut successor that has opened a run. No other log can then be live.
+    pub fn takes_new_runs(&self) -> bool {
+        !self.new_runs.open.is_empty() && !self.is_in_doubt() && !self.may_not_be_first()
+    }
+
+    /// The runs of which `server` has yet to say that it has no copy.
+    pub fn runs_to_ask(&self, server: ServerId) -> impl Iterator<Item = &Run> {
+        let asked = self.new_runs.asked.iter().take_while(move |_| self.owes_report(server));
+        asked.filter(move |(_, it)| !it.lacked_by.contains(&server)).map(|(run, _)| run)
+    }
+
+    /// Whether a log that is shut takes this ID, which has no record. If not, it may start to ask.
+    pub(super) fn admit_to_new_run(&mut self, id: &ChunkId) -> bool {
+        if self.new_runs.cover(id.as_str()) || self.recovery_stage() == RecoveryStage::Complete {
+            return self.takes_new_runs();
+        }
+        let asked = &mut self.new_runs.asked;
+        for run in prefixes(id.as_str()).filter_map(|prefix| Run::new(prefix).ok()) {
+            asked
+                .entry(run)
+                .or_insert(Inquiry { began_at: self.index, lacked_by: BTreeSet::new() });
+            if asked.len() > MAX_ASKED_RUNS
+                && let Some((oldest, _)) = asked.iter().min_by_key(|(_, it)| it.began_at)
+            {
+                asked.remove(&oldest.clone());
+            }
+        }
+        false
+    }
+
+    pub(super) fn on_lacks_runs(&mut self, server: ServerId, session: Session, runs: Vec<Run>) {
+        if self.session(server) == (session, true) && !self.lacks_a_disk(server) {
+            for run in runs {
+                self.new_runs.asked.entry(run).and_modify(|it| _ = it.lacked_by.insert(server));
+            }
+            self.review_recovery();
+        }
+    }
+
+    pub(super) fn open_new_runs(&mut self) {
+        if self.recovery_stage() == RecoveryStage::Complete {
+            self.new_runs = NewRuns::default();
+        }
+        if self.new_runs.asked.is_empty() {
+            return;
+        }
+        let Some((lost, reporting)) = self.lacks_only_reports() else { return };
+        let NewRuns { asked, open } = &mut self.new_runs;
+        let before = open.len();
+        let new = asked.extract_if(.., |_, it| it.lacked_by.is_superset(&reporting));
+        open.extend(new.take(MAX_OPEN_RUNS - before).map(|(run, _)| run.prefix().into()));
+        // A retirement that only they have archived must not delete what is written from now on.
+        for server in lost.into_iter().filter(|_| open.len() > before) {
+            self.map_history.set_outlived(server, true);
+        }
+    }
+}
