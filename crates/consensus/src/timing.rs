@@ -8,6 +8,8 @@ use chunkcast_wire::{BackoffPolicy, SeatId, Time, TimeoutBounds, TimeoutEstimato
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Timing {
     pub heartbeat: Duration,
+    /// 20 ms between heartbeats while there are writes, if each is answered in that time.
+    pub busy_heartbeat: Duration,
     /// 100 ms between repeats of a question.
     pub retry: Duration,
     /// 200 ms after hearing from the leader, a voter still ignores candidates, and keeps its floor.
@@ -40,6 +42,7 @@ impl Timing {
     pub fn new(heartbeat: Duration) -> Timing {
         Timing {
             heartbeat,
+            busy_heartbeat: heartbeat * 2 / 5,
             retry: heartbeat * 2,
             lease: heartbeat * 4,
             election: BackoffPolicy {
@@ -61,10 +64,10 @@ impl Timing {
     }
 
     /// For a leader that has been heard every `gap` without fail. Its lease ends 90 ms after it is
-    /// next due, and a voter stands after 100 to 130 ms.
+    /// next due, and a voter stands after 100 to 115 ms.
     pub fn for_punctual_leader(self, gap: Duration) -> Timing {
         let first_min = gap + self.heartbeat * 2;
-        let first_max = first_min + self.heartbeat * 3 / 5;
+        let first_max = first_min + self.heartbeat * 3 / 10;
         Timing {
             election: BackoffPolicy { first_min, first_max, ..self.election },
             lease: first_min - self.heartbeat / 5,

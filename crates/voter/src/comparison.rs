@@ -105,10 +105,17 @@ impl Comparison {
         Some(BYTES_PER_PROBE.min(FIRST_TRIAL_BYTES << trials.passes))
     }
 
-    pub fn on_trial_ended(&mut self, now: Time, with: ServerId, took: Duration) {
+    pub fn on_trial_ended(
+        &mut self,
+        now: Time,
+        with: ServerId,
+        (took, stalled): (Duration, Duration),
+    ) {
         let Some(trials) = self.trials.get_mut(&with) else { return };
         let (passes, next_at) = match took * BETTER <= self.worst.0 {
             true => (PASSES_NEEDED.min(trials.passes + 1), now),
+            // That says nothing of the path.
+            false if took.saturating_sub(stalled) * BETTER <= self.worst.0 => (trials.passes, now),
             false => (0, now + (took * 2 * BETTER).clamp(LEAST_PAUSE, LONGEST_PAUSE)),
         };
         tracing::debug!(%with, ?took, pace = ?self.worst.0, passes, "timed a path");

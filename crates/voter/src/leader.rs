@@ -187,7 +187,10 @@ impl Leader {
     ) {
         let seats = replica.seats();
         if self.lag_causes.is_choked(now, seats) {
-            tracing::error!("messages to or from most voters crawl or are lost; see `doctor`");
+            tracing::error!(
+                "messages to or from most voters crawl or are lost, or this process is mostly \
+                 stopped; see `doctor`"
+            );
             let mut unfit = self.lag_causes.unproven(now, seats);
             unfit.extend(self.damaged_seats());
             // Where entries crawl, no successor could catch up.

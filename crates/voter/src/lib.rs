@@ -31,6 +31,7 @@ mod retirements;
 mod scrubber;
 mod snapshot;
 mod spaces;
+mod stalls;
 mod survey;
 mod voter_certificates;
 mod voter_message;

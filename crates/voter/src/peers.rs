@@ -42,7 +42,8 @@ struct Stream {
     count: Count,
     /// Those that are unanswered. The stream is given up before many gather.
     probes: VecDeque<Probe>,
-    /// What the last echoes took, the newest first.
+    /// What the last echoes took on the way, the newest first. Where a stall at either end leaves that
+    /// open, it is as near to the one before as can be.
     delays: [Duration; LATE_ECHOES],
     unechoed_bytes: usize,
     bytes_since_probe: usize,
@@ -255,12 +256,14 @@ impl Peers {
         server: ServerId,
         channel: Channel,
         can_vote: bool,
+        stalled: Duration,
     ) -> Option<Duration> {
         let stream = self.links.get_mut(&(server, channel))?.stream.as_mut()?;
         let Probe { sent_at, count, own_bytes, is_trial, .. } = stream.probes.pop_front()?;
         let took = now - sent_at;
+        let delay = stream.delays[0].clamp(took.saturating_sub(stalled), took);
         stream.delays.rotate_right(1);
-        stream.delays[0] = took;
+        stream.delays[0] = delay;
         stream.unechoed_bytes -= own_bytes;
         stream.count.round_trips = stream.count.round_trips.max(count + 1);
         stream.detector.on_answer(now);
@@ -371,7 +374,7 @@ mod tests {
         (0..100).for_each(|_| peers.send(at(0), PEER, &batch, &map, net));
         let mut given_up = Vec::new();
         for now in (200..10_000).step_by(200).map(at) {
-            peers.on_echo(now, PEER, Channel::Bulk, true);
+            peers.on_echo(now, PEER, Channel::Bulk, true, Duration::ZERO);
             given_up.extend(peers.tick(now, &[PEER], &map, net));
         }
         assert!(

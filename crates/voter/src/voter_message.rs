@@ -28,6 +28,8 @@ pub(crate) enum VoterMessage {
         /// The oldest log for which the sender may vote, once it has learnt that. None too if it
         /// does not hear the prober.
         floor: Option<LogId>,
+        /// How long the probe may have waited for the voter's thread.
+        stalled: Duration,
     },
     Raft(PeerMessage),
 
@@ -107,6 +109,8 @@ pub(crate) enum VoterMessage {
     Gossip(Vec<Boot>),
     /// From the leader, on each tick while small messages to most voters wait in a standing queue.
     Delayed(Duration),
+    /// From a leader that is stopped most of the time, on each tick: for how long it lately was.
+    Stopped(Duration),
 }
 
 /// The log that a voter belongs to. Every log that `init` makes has the same seats, so the seats do
@@ -135,6 +139,7 @@ impl VoterMessage {
             | VoterMessage::Hindered(_)
             | VoterMessage::Crawling(_)
             | VoterMessage::Delayed(_)
+            | VoterMessage::Stopped(_)
             | VoterMessage::Awaiting(_)
             | VoterMessage::Gossip(_)
             | VoterMessage::Beacon { .. }

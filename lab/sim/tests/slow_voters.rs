@@ -208,10 +208,7 @@ fn a_slow_leader_gives_way_although_its_followers_stall_again_and_again() {
     (1..=8).for_each(|seed| assert_a_slow_leader_gives_way(SLOW_LINK, 300, seed));
 }
 
-// Known issue: it runs often enough to hold off an election, and its followers seldom blame it.
-// See journal/bugs/consensus/bug-starved-voters-hand-over.md.
 #[test]
-#[should_panic(expected = "a slow leader kept the lead")]
 fn a_leader_that_is_stopped_most_of_the_time_gives_way() {
     (1..=8).for_each(|seed| assert_a_slow_leader_gives_way(MOSTLY_STOPPED, 1000, seed));
 }

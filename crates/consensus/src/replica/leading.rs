@@ -27,6 +27,8 @@ pub(super) struct Leading {
     pub proof: MajorityProof,
     followers: BTreeMap<SeatId, Follower>,
     beat_at: Time,
+    /// Until then writers would wait for this leader, so its followers should miss it soon.
+    busy_until: Time,
     /// When its proof of a majority was last fresh, or else when it was elected.
     in_touch_at: Time,
     pub proposals: Proposals,
@@ -307,6 +309,7 @@ impl Replica {
             proof: MajorityProof::default(),
             followers: BTreeMap::new(),
             beat_at: now,
+            busy_until: now,
             in_touch_at: now,
             proposals: Proposals::default(),
             heir: None,
@@ -360,9 +363,19 @@ impl Replica {
         };
         // Followers vouch for this leader only once it has proof, so they are told at once.
         let proven = leading.proof.on_confirmed(confirmed(leading));
-        let beats = now >= leading.beat_at;
+        if !leading.proposals.waiting.is_empty() {
+            leading.busy_until = now + self.timing.patience;
+        }
+        let sooner_by = self.timing.heartbeat - self.timing.busy_heartbeat;
+        let next_beat = |leading: &Leading| match now < leading.busy_until
+            && confirmed(leading) == leading.rounds.current()
+        {
+            true => now + (leading.beat_at - now).saturating_sub(sooner_by),
+            false => leading.beat_at,
+        };
         let is_wanted = leading.rounds.is_wanted(confirmed(leading))
             || leading.proposals.want_round(leading.rounds.current(), confirmed(leading));
+        let beats = now >= next_beat(leading);
         if proven || beats || is_wanted {
             leading.rounds.begin();
             leading.proof.on_round(self.clock.real(), leading.rounds.current());
@@ -370,7 +383,7 @@ impl Replica {
             self.raft.ping();
         }
         let (confirmed, wake) =
-            (confirmed(leading), leading.beat_at.min(heard + self.timing.quorum));
+            (confirmed(leading), next_beat(leading).min(heard + self.timing.quorum));
         self.settle();
         self.log_proposals(confirmed);
         self.call_heir();

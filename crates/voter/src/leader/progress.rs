@@ -25,7 +25,7 @@ pub(crate) struct LagCause {
     /// How long its last checkpoint took, or the present one has if that is longer.
     pub checkpoint: Duration,
     /// Messages crawl between it and the leader, or large ones do, as they
-    /// [do not](crate::comparison) to another follower.
+    /// [do not](crate::comparison) to another follower. Or the leader is stopped far more than it is.
     pub is_choked: bool,
 }
 

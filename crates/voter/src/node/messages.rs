@@ -77,12 +77,13 @@ impl VoterCore {
                 }
             }
             StreamEvent::Message(Message::Voter(bytes)) => match VoterMessage::decode(&bytes) {
-                Some(VoterMessage::Echo { floor }) => {
+                Some(VoterMessage::Echo { floor, stalled }) => {
+                    let stalled = stalled.saturating_add(self.stalls.just_ended(now));
                     let can_vote = floor.is_some_and(|floor| self.replica.last_entry() >= floor);
-                    let trial = self.peers.on_echo(now, server, channel, can_vote);
+                    let trial = self.peers.on_echo(now, server, channel, can_vote, stalled);
                     self.boots.counts_are_saved = false;
                     if let Some(took) = trial {
-                        self.on_trial_ended(now, server, took, net);
+                        self.on_trial_ended(now, server, (took, stalled), net);
                     }
                 }
                 Some(VoterMessage::WentBack) if self.is_voter(server) => {
@@ -393,7 +394,8 @@ impl VoterCore {
             VoterMessage::Probe(_) => {
                 self.boots.counts_are_saved = false;
                 let floor = self.replica.floor().filter(|_| !self.unheard.contains(&from));
-                net.send(stream, VoterMessage::Echo { floor }.message());
+                let stalled = self.stalls.just_ended(now);
+                net.send(stream, VoterMessage::Echo { floor, stalled }.message());
             }
             // The replica checks the seat itself, and tells a removed one that it was.
             VoterMessage::Raft(message) => {
@@ -460,6 +462,7 @@ impl VoterCore {
             }
             VoterMessage::Crawling(pace) if leads => self.on_crawl(now, from, pace),
             VoterMessage::Delayed(delay) if leads => self.on_delay(now, from, delay, net),
+            VoterMessage::Stopped(span) if leads => self.on_leader_stopped(now, span, net),
             VoterMessage::AskStatus(token) if seated => {
                 self.say(now, from, &VoterMessage::Status(token, self.status(now)), net);
             }

@@ -9,8 +9,8 @@ use crate::comparison::Comparison;
 use crate::leader::progress::LagCause;
 use crate::voter_message::VoterMessage;
 
-/// A standing delay is one that met two probes in a row, so stalls that explain it come once a tick.
-const STALL_HOLDS: Duration = TICK;
+/// A follower must be stopped this many times less than the leader to be worth an election.
+const STEADIER: u32 = 3;
 
 impl VoterCore {
     pub(super) fn watch_progress(&mut self, now: Time, net: &mut NetOut) {
@@ -20,7 +20,8 @@ impl VoterCore {
             leader_state.give_way_if_held_up(now, &mut self.replica, waited, &crawls);
         } else if let Some(leader) = self.other_leader() {
             let checkpoint = waited.max(self.applier.last_checkpoint_took);
-            let is_choked = self.comparison.as_ref().is_some_and(|it| it.blames_leader(now));
+            let is_choked = self.comparison.as_ref().is_some_and(|it| it.blames_leader(now))
+                || self.outran_leader_at.is_some_and(|at| now - at < TICK);
             let lag_cause = LagCause { checkpoint, is_choked };
             if lag_cause.is_worth_telling() {
                 self.say(now, leader, &VoterMessage::Hindered(lag_cause), net);
@@ -38,6 +39,9 @@ impl VoterCore {
         for (server, delay) in seats.into_iter().zip(delays) {
             if let Some(delay) = delay.filter(|_| most_wait && self.leader_state.is_some()) {
                 self.say(now, server, &VoterMessage::Delayed(delay), net);
+            }
+            if let Some(span) = self.leader_state.as_ref().and(self.stalls.mostly_stopped(now)) {
+                self.say(now, server, &VoterMessage::Stopped(span), net);
             }
             match self.peers.crawl(now, server) {
                 Some(pace) if self.leader_state.is_some() => {
@@ -63,8 +67,8 @@ impl VoterCore {
         delay: Duration,
         net: &mut NetOut,
     ) {
-        // Our own stalls delay the leader's echoes too, and all the trials can fit between two.
-        if self.stalled_at.is_some_and(|at| now - at < STALL_HOLDS) {
+        // The leader counts the probes that have no echo yet, and cannot know that they waited here.
+        if self.stalls.just_ended(now) >= TICK {
             return;
         }
         self.comparison.take_if(|it| !it.is_current(now, Some(leader)));
@@ -76,7 +80,7 @@ impl VoterCore {
         &mut self,
         now: Time,
         with: ServerId,
-        took: Duration,
+        took: (Duration, Duration),
         net: &mut NetOut,
     ) {
         let Some(comparison) = &mut self.comparison else { return };
@@ -86,6 +90,13 @@ impl VoterCore {
             true if is_urgent => self.watch_progress(now, net),
             false if is_urgent => self.try_path(now, with, net),
             _ => {}
+        }
+    }
+
+    pub(super) fn on_leader_stopped(&mut self, now: Time, span: Duration, net: &mut NetOut) {
+        if self.stalls.total(now) * STEADIER <= span {
+            self.outran_leader_at = Some(now);
+            self.watch_progress(now, net);
         }
     }
 

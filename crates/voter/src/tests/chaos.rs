@@ -77,6 +77,11 @@ fn whatever_a_server_was_told_stays_true_on_every_voter() {
             seated && healed && status.servers.iter().all(|server| server.up)
         });
         cluster.run(SECOND * 5);
+        // A copy that moves between two listings makes them differ.
+        cluster.until_status("all is spread", |status| {
+            let Balance { counted, in_one_rack, in_two_racks, .. } = status.healing.balance;
+            counted && in_one_rack + in_two_racks == 0
+        });
 
         let seats = cluster.status().seats;
         let records = cluster.list(seats[0].server.0);
