@@ -309,6 +309,9 @@ pub const KEEPER_STRAGGLING: Duration = ms(500);
 pub const HOLDER_QUESTION_GAP: Duration = ms(15);
 /// How long a holder that answers may take to note the verdict, or to verify its copy.
 pub const HOLDER_CONFIRMATION: Duration = ms(2000);
+/// The same for one that is alone in being late, which follows how late the last holder usually is.
+pub const LAST_HOLDER: TimeoutBounds =
+    TimeoutBounds { min: ms(400), initial: HOLDER_CONFIRMATION, max: HOLDER_CONFIRMATION };
 /// A holder's word that it has the chunk counts for this long, or for two round trips if those take
 /// longer. If the write is still waiting for another holder then, it is asked again.
 pub const CONFIRMATION_LIFE: Duration = ms(500);

@@ -59,9 +59,7 @@ disk.fsync_us = 3000
 writers = { count = 2, chunks_per_s = 400, sizes = [[2000, 1]] }
 fault = [{ at_s = 2, for_s = 4, kind = "slow_disk", target = "server:7", factor = 0.0001 }]"#;
 
-// Known issue: see journal/bugs/placement/bug-hung-holder-costs-two-seconds.md.
 #[test]
-#[should_panic(expected = "a write waited for the hung disk")]
 fn no_write_waits_two_seconds_for_a_holder_whose_disk_hangs() {
     for seed in 1..=16 {
         let workload = Workload::parse(HANGING_DISK, &[format!("seed={seed}")]).unwrap();

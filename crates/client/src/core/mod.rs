@@ -35,6 +35,7 @@ use self::put::Put;
 use self::question::QuestionTask;
 use self::read::Read;
 use self::retired_runs::RetiredRuns;
+use self::roll_call::Experience;
 use crate::Error;
 
 /// How often all calls are looked at, for deadlines and for what the attachment says.
@@ -56,6 +57,7 @@ pub struct ClientCore {
     fallback: FallbackLookup,
     log_check: LogCheck,
     foreign: ForeignServers,
+    experience: Experience,
     fullness: Fullness,
     retired_runs: RetiredRuns,
     /// The calls to which the voter owes a reply.
@@ -100,6 +102,7 @@ struct Context<'a> {
     fallback: &'a mut FallbackLookup,
     log_check: &'a mut LogCheck,
     foreign: &'a mut ForeignServers,
+    experience: &'a mut Experience,
     asked_of_voter: &'a mut BTreeSet<u64>,
     rng: &'a mut SmallRng,
     net: &'a mut NetOut,
@@ -137,6 +140,7 @@ impl ClientCore {
             fallback: FallbackLookup::new(seed),
             log_check: LogCheck::default(),
             foreign: ForeignServers::default(),
+            experience: Experience::NONE,
             fullness: Fullness::default(),
             retired_runs: RetiredRuns::default(),
             asked_of_voter: BTreeSet::new(),
@@ -257,7 +261,11 @@ impl ClientCore {
             | SenderEvent::Shed { token }) = event;
             let Some(Task::Put(put)) = self.calls.stir(token) else { continue };
             match event {
-                SenderEvent::Decided { by, verdict, .. } => put.on_verdict(now, by, verdict),
+                SenderEvent::Decided { by, verdict, .. } => {
+                    if let Some(holder) = put.on_verdict(now, by, verdict) {
+                        self.experience.on_verdict(now, holder);
+                    }
+                }
                 SenderEvent::Refused { refusal, .. } => put.on_refused(refusal),
                 SenderEvent::Shed { .. } => put.on_shed(),
             }
@@ -305,6 +313,7 @@ impl ClientCore {
             fallback: &mut self.fallback,
             log_check: &mut self.log_check,
             foreign: &mut self.foreign,
+            experience: &mut self.experience,
             asked_of_voter: &mut self.asked_of_voter,
             rng: &mut self.rng,
             net,

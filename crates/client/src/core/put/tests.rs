@@ -83,6 +83,7 @@ fn context<'a>(core: &'a mut ClientCore, net: &'a mut NetOut) -> Context<'a> {
         fallback: &mut core.fallback,
         log_check: &mut core.log_check,
         foreign: &mut core.foreign,
+        experience: &mut core.experience,
         asked_of_voter: &mut core.asked_of_voter,
         rng: &mut core.rng,
         net,
