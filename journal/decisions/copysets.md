@@ -24,22 +24,13 @@ Old logs have neither of the two new commands, and so allow any holders, as they
 ## What the model says
 
 It runs `Copysets` itself on six servers and two maps, with a backup at any moment and up to three proposals, and finds no backup that opens without a chunk.
-Each of six omissions makes it find one: doing without any rack, ignoring the proposal, ignoring the present copysets, doing without three voters, not saving a change, and counting an older position.
+Each of eight omissions makes it find one: ignoring former copysets, not saving a retirement, doing without any rack, ignoring the proposal, ignoring the present copysets, doing without three voters, not saving a change, and counting an older position.
 It takes the servers' stores to be intact, and leaves out fences, which the voter's tests have only for healing.
 
 ## What was given up
 
-While servers keep their stores, and but for the last two cases below, the log opens wrongly in no history in which it used to wait. That cannot also hold when stores go back, for any rule that goes on without three servers X, Y and Z.
-Let a chunk be acknowledged on X, Y and a third server, and then put back every disk but theirs and Z's. What runs is exactly a cluster that lost power before the write. The old rule waited there, but only because Z was off too.
-
-So these now open, if most voters' folders are old as well, and close when a server that knows returns:
-
-- A chunk's holders are all silent, or have old or empty stores, and the silent servers include no copyset.
-- The servers that saved a loosening all have old or empty stores, or are silent. That happens if the voters' whole machines are restored, and only they and the holders were in reach when it was made.
-- Only the silent servers have saved the position of a retirement, which is acknowledged before any server has.
-- The backup ends in a change of the copysets that was not yet committed, and that the next leader dropped. The restored log commits it, and goes by copysets that the lost history never had. This was found by reading; the model backs up only committed states.
-
-In each, no other server that answers may have saved a later position, which each running one does within a second.
+While servers keep their stores, the log opens wrongly in no history in which it used to wait. That cannot also hold when stores go back, for any rule that goes on without three servers.
+The first version of the rule gave up more than it had to. [three-bad-disks.md](three-bad-disks.md) has what was closed since, and the proof for the rest.
 
 ## Cost and gain
 

@@ -20,16 +20,16 @@ A damaged folder counts as an empty one. Giving it the full roll call too would 
 ## The rule
 
 A restarted voter with no cover goes on if no voter is silent, and those with logs are a majority, and all of them promise a higher term. Its doubt is then *grave*, travels as any doubt does, and makes the leader
-add `CALL_EVERY_SERVER` to the doubts of its `Begin`. The rule also lets three voters go on beside one empty folder. [consensus.md](../../docs/internals/consensus.md#empty-and-damaged-disks) has the table of mixes.
+add `CallEveryServer` to its `Begin`. The rule also lets three voters go on beside one empty folder. [consensus.md](../../docs/internals/consensus.md#empty-and-damaged-disks) has the table of mixes.
 
-No table format changes: a roll call's boolean for each server became a third value. An old entry has that reserved number among its random ones with a chance of 2^-64.
+No table format changes: a roll call's boolean for each server became a third value.
 
 Grave doubts were first told from others by their lowest bit. That changed the first entry of every log, and so every simulated history, and two tests of congestion then failed on open faults that their seeds
-had happened to miss (seed 11000726, and 284 frames lost behind a slow leader). With the reserved number, a run without a grave doubt is as it was.
+had happened to miss (seed 11000726, and 284 frames lost behind a slow leader). With a command of its own, a run without a grave doubt is as it was.
 
 ## What was given up
 
-Three mixes used to stop, and now rest on the servers' evidence. All have more bad disks than are promised.
+Three mixes used to stop, and now rest on the servers' evidence. All have more bad disks than are promised, and [were narrowed later](three-bad-disks.md).
 
 - **Two empty and one or more old, of five; one empty and one old, of three.** A lost commit goes unnoticed only if no unfenced server knows of it. For an acknowledged chunk, all three holders must then have lost their
   disks, been rolled back, or be both slow and fenced in the old log or [unknown to it](../runs/power-cuts-with-bad-disks.md#what-stays-open), and no other server may have saved the position, which each does within a second. With no copy and no witness, the disks equal those of a
