@@ -332,6 +332,9 @@ fn combine(
             all.truncate(limit);
             (disk, Ok(Done::Listed(all)))
         }
+        // A report to a successor log would leave out that disk's copies.
+        (Job::List { .. } | Job::Walk { .. }, short @ (_, Err(Failure::Shortage)), _)
+        | (Job::List { .. } | Job::Walk { .. }, _, short @ (_, Err(Failure::Shortage))) => short,
         // The disks that lack the copy succeed too, so only a failure tells anything.
         (Job::Free(_) | Job::Retire(_), (_, Ok(_)), later) => later,
         (Job::Free(_) | Job::Retire(_), earlier, _) => earlier,
@@ -560,6 +563,14 @@ mod tests {
         assert_eq!(note_on_1(1, Ok(Done::Saved)), []);
         assert_eq!(note_on_1(0, Err(Failure::Missing)), []);
         assert_eq!(note_on_1(0, Ok(Done::Saved)), [(0, Job::Free(chunk(0)))]);
+    }
+
+    #[test]
+    fn a_listing_fails_if_a_shortage_has_kept_one_disk_out_of_it() {
+        let job = Job::Walk { after: None, limit: 9, begins: true };
+        let (listed, short) = ((0, Ok(Done::Listed(Vec::new()))), (1, Err(Failure::Shortage)));
+        assert_eq!(combine(&job, Some(listed.clone()), short.clone()), short);
+        assert_eq!(combine(&job, Some(short.clone()), listed), short);
     }
 
     #[test]
