@@ -166,14 +166,13 @@ impl<T: Send + 'static> Pool<T> {
 
 impl<T> Queue<T> {
     fn take(&mut self, limit: usize) -> Vec<T> {
-        let (mut batch, mut taken) = (Vec::new(), 0);
-        while let Some((weight, item)) =
-            self.items.pop_front_if(|(weight, _)| batch.is_empty() || taken + *weight <= limit)
+        let (mut count, mut taken) = (0, 0);
+        while let Some((weight, _)) = self.items.get(count)
+            && (count == 0 || taken + weight <= limit)
         {
-            taken += weight;
-            batch.push(item);
+            (count, taken) = (count + 1, taken + weight);
         }
         self.weight -= taken;
-        batch
+        self.items.drain(..count).map(|(_, item)| item).collect()
     }
 }

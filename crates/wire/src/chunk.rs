@@ -58,7 +58,7 @@ impl ChunkId {
             0 => Err(BadChunk::EmptyId),
             len if len > MAX_ID_BYTES => Err(BadChunk::LongId(len)),
             // Listings print one ID a line, and keys on disk end an ID with a zero byte.
-            _ if id.chars().any(char::is_control) => Err(BadChunk::ControlInId),
+            _ if has_control(id) => Err(BadChunk::ControlInId),
             _ => Ok(ChunkId(match ArrayString::from(id) {
                 Ok(short) => IdText::Inline(short),
                 Err(_) => IdText::Shared(id.into()),
@@ -73,6 +73,12 @@ impl ChunkId {
             IdText::Shared(id) => id,
         }
     }
+}
+
+/// Nearly every ID is printable ASCII, which is quicker to tell.
+fn has_control(id: &str) -> bool {
+    let is_plain = id.bytes().fold(true, |is_plain, byte| is_plain & matches!(byte, b' '..=b'~'));
+    !is_plain && id.chars().any(char::is_control)
 }
 
 impl Ord for ChunkId {

@@ -7,7 +7,7 @@ const SPARE_SLOTS: usize = 64;
 /// An empty map gives back its room beyond this.
 const IDLE_SLOTS: usize = 1024;
 
-/// A queue in which an entry is found by its distance from the end, and removed by leaving a gap.
+/// A queue in which an entry is found by its distance from either end, and removed by leaving a gap.
 ///
 /// A small chunk passes through a dozen maps of jobs, claims and calls. In a B-tree each removal
 /// of the oldest entry shifts its neighbours, which was much of a chunk's cost.
@@ -39,11 +39,18 @@ impl<V> SerialMap<V> {
     fn find(&self, number: u64) -> Result<usize, usize> {
         let slots = self.slots.len();
         let behind = self.slots.back().and_then(|last| last.0.checked_sub(number)).ok_or(slots)?;
-        match (slots as u64 - 1).checked_sub(behind) {
-            Some(at) if self.slots[at as usize].0 == number => Ok(at as usize),
-            _ if number < self.slots[0].0 => Err(0),
-            _ => self.slots.binary_search_by_key(&number, |slot| slot.0),
+        let ahead = number.checked_sub(self.slots[0].0).ok_or(0_usize)?;
+        // It would be at the first of these places if no later number were skipped, and at the last if no earlier one.
+        let mut first = (slots as u64 - 1).saturating_sub(behind) as usize;
+        let mut last = ahead.min(slots as u64 - 1) as usize;
+        if let Some(at) = [first, last].into_iter().find(|&at| self.slots[at].0 == number) {
+            return Ok(at);
         }
+        while first < last {
+            let middle = first.midpoint(last);
+            if self.slots[middle].0 < number { first = middle + 1 } else { last = middle }
+        }
+        if self.slots[first].0 == number { Ok(first) } else { Err(first) }
     }
 
     pub fn insert(&mut self, number: u64, value: V) {

@@ -3,10 +3,10 @@
 //! A fast writer has thousands open, and each is looked at half a dozen times. So nothing here
 //! searches a tree for a write that goes well.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeSet, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet};
 
 use chunkcast_wire::{ChunkId, SerialMap, Time};
+use smallvec::SmallVec;
 
 use super::Task;
 
@@ -16,10 +16,12 @@ pub struct Calls {
     open: SerialMap<Open>,
     /// The calls to look at now.
     stirred: Vec<u64>,
-    /// The calls to look at later. Some have ended, and looking at one too often does no harm.
-    timers: BinaryHeap<Reverse<(Time, u64)>>,
+    /// The calls to look at later. Those of one batch share a time. Some have ended, and looking at one
+    /// too often does no harm.
+    timers: BTreeMap<Time, SmallVec<[u64; 2]>>,
     /// Most calls end before any is sought by its ID, so they enter `by_id` only then.
-    unindexed: SerialMap<()>,
+    /// About half of these may have ended.
+    unindexed: Vec<u64>,
     by_id: BTreeSet<(ChunkId, u64)>,
 }
 
@@ -33,6 +35,7 @@ pub struct Open {
     /// Whether it was a write that [only waits for the sender](super::Put::is_sending), when last advanced.
     pub is_sending: bool,
     is_stirred: bool,
+    is_indexed: bool,
     latest_timer: Time,
 }
 
@@ -45,18 +48,20 @@ impl Calls {
             deadline,
             is_sending: false,
             is_stirred: false,
+            is_indexed: false,
             latest_timer: Time::NEVER,
         };
         self.open.insert(token, open);
-        self.unindexed.insert(token, ());
+        if self.unindexed.len() > 2 * self.open.len() {
+            self.unindexed.retain(|&token| self.open.get(token).is_some());
+        }
+        self.unindexed.push(token);
         self.stir(token);
     }
 
     pub fn end(&mut self, token: u64) -> Option<Box<Task>> {
-        let task = self.open.remove(token)?.task;
-        if self.unindexed.remove(token).is_none()
-            && let Some(id) = task.id()
-        {
+        let Open { task, is_indexed, .. } = self.open.remove(token)?;
+        if is_indexed && let Some(id) = task.id() {
             self.by_id.remove(&(id.clone(), token));
         }
         Some(task)
@@ -76,9 +81,10 @@ impl Calls {
 
     /// The calls about `first` and the IDs after it, for as long as those are wanted.
     pub fn about_ids(&mut self, first: &ChunkId, is_wanted: impl Fn(&ChunkId) -> bool) -> Vec<u64> {
-        while let Some((token, ())) = self.unindexed.pop_first() {
-            let id = self.open.get(token).and_then(|open| open.task.id());
-            self.by_id.extend(id.map(|id| (id.clone(), token)));
+        for token in self.unindexed.drain(..) {
+            let Some(open) = self.open.get_mut(token) else { continue };
+            open.is_indexed = true;
+            self.by_id.extend(open.task.id().map(|id| (id.clone(), token)));
         }
         let wanted = self.by_id.range((first.clone(), 0)..).take_while(|(id, _)| is_wanted(id));
         wanted.map(|&(_, token)| token).collect()
@@ -102,7 +108,7 @@ impl Calls {
 
     pub fn stir_at(&mut self, at: Time, token: u64) {
         if self.get_mut(token).is_some_and(|it| std::mem::replace(&mut it.latest_timer, at) != at) {
-            self.timers.push(Reverse((at, token)));
+            self.timers.entry(at).or_default().push(token);
         }
     }
 
@@ -111,18 +117,16 @@ impl Calls {
         let mut due = std::mem::take(&mut self.stirred);
         due.retain(|&token| self.get_mut(token).map(|open| open.is_stirred = false).is_some());
         due.sort_unstable();
-        while let Some(&Reverse((at, token))) = self.timers.peek()
-            && at <= now
-        {
-            self.timers.pop();
-            due.push(token);
+        for (_, mut tokens) in self.timers.extract_if(..=now, |_, _| true) {
+            tokens.sort_unstable();
+            due.extend(tokens);
         }
         due
     }
 
     pub fn next_due_at(&self) -> Time {
         match self.stirred.is_empty() {
-            true => self.timers.peek().map_or(Time::NEVER, |&Reverse((at, _))| at),
+            true => self.timers.keys().next().copied().unwrap_or(Time::NEVER),
             false => Time::ZERO,
         }
     }

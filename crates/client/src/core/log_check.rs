@@ -51,8 +51,9 @@ impl LogCheck {
         while self.due.len() >= MAX_LOOKUP_IDS
             || (!self.due.is_empty() && self.open.len() < MAX_SMALL_REQUESTS)
         {
-            let writes = std::iter::from_fn(|| self.due.pop_first()).take(MAX_LOOKUP_IDS);
-            let writes = Vec::from_iter(writes);
+            let first_left = self.due.keys().nth(MAX_LOOKUP_IDS).copied();
+            let left = first_left.map(|token| self.due.split_off(&token)).unwrap_or_default();
+            let writes = Vec::from_iter(std::mem::replace(&mut self.due, left));
             let request = Request::Lookup(writes.iter().map(|(_, id)| id.clone()).collect());
             let number = FIRST_NUMBER + self.sent;
             self.sent += 1;
