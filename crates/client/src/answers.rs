@@ -63,9 +63,9 @@ impl Answers {
         };
         let mut queue = None;
         move |turn| {
-            let turn = Vec::from_iter(turn);
-            let Some(last) = turn.last() else { return };
+            let Some(last) = turn.as_slice().last() else { return };
             *lock(&self.counters) = last.counters;
+            let turn = Vec::from_iter(turn.map(|it| (it.token, it.result)));
             if turn.len() >= MANY_ANSWERS
                 && let Some(queue) = queue.get_or_insert_with(start)
             {
@@ -76,14 +76,14 @@ impl Answers {
         }
     }
 
-    fn deliver(&self, turn: Vec<Finished>) {
+    fn deliver(&self, turn: Vec<(u64, Result<Answer, Error>)>) {
         let mut all = lock(&self.waiters);
-        let waiters = Vec::from_iter(turn.iter().map(|it| all.as_mut()?.remove(&it.token)));
+        let waiters = Vec::from_iter(turn.iter().map(|(token, _)| all.as_mut()?.remove(token)));
         drop(all);
-        for (waiter, finished) in waiters.into_iter().zip(turn) {
+        for (waiter, (_, result)) in waiters.into_iter().zip(turn) {
             // The caller may have gone in this very moment.
             if let Some(waiter) = waiter {
-                let _ = waiter.send(finished.result);
+                let _ = waiter.send(result);
             }
         }
     }
