@@ -2,6 +2,8 @@
 //!
 //! A page is a CRC-32C of the rest of the block, the length of its body (u16), and the body.
 
+use std::borrow::Borrow;
+
 use bytes::Bytes;
 use chunkcast_disk::BLOCK_BYTES;
 use chunkcast_wire::{Chunk, LogPosition, Placement, Run, SharedProof, codec};
@@ -107,24 +109,21 @@ impl Entry {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Page {
+pub(crate) struct Page<E = Entry> {
     pub number: u64,
     /// All pages below this one were synced before this page was written.
     pub synced: u64,
-    pub entries: Vec<Entry>,
+    pub entries: Vec<E>,
 }
 
-impl Page {
-    pub fn holds<'a>(entries: impl Iterator<Item = &'a Entry>) -> bool {
-        entries.map(codec::encoded_len).sum::<usize>() <= ENTRY_ROOM_BYTES
-    }
-
+/// A page that is only written can borrow its entries.
+impl<E: Borrow<Entry> + Serialize> Page<E> {
     /// One batch of pages, numbered from `first`.
-    pub fn pack(first: u64, entries: impl IntoIterator<Item = Entry>) -> Vec<Page> {
-        let mut pages: Vec<Page> = Vec::new();
+    pub fn pack(first: u64, entries: impl IntoIterator<Item = E>) -> Vec<Self> {
+        let mut pages: Vec<Self> = Vec::new();
         let (mut entries, mut room, mut together) = (entries.into_iter(), 0, Vec::new());
         while let Some(entry) = entries.next() {
-            let followers = entries.by_ref().take(entry.followers());
+            let followers = entries.by_ref().take(entry.borrow().followers());
             together.extend([entry].into_iter().chain(followers));
             let bytes = together.iter().map(codec::encoded_len).sum();
             if bytes > room {
@@ -140,6 +139,12 @@ impl Page {
 
     pub fn encode(&self) -> [u8; BLOCK_BYTES] {
         seal(&codec::encode(self))
+    }
+}
+
+impl Page {
+    pub fn holds<'a>(entries: impl Iterator<Item = &'a Entry>) -> bool {
+        entries.map(codec::encoded_len).sum::<usize>() <= ENTRY_ROOM_BYTES
     }
 
     pub fn decode(number: u64, block: &[u8]) -> Option<Page> {
