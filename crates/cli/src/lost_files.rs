@@ -3,11 +3,10 @@
 //! A listing shows a file as long as its manifest has a record. After `recover`, a part may have no
 //! record at all, and then nothing else counts it as missing.
 
-use std::collections::BTreeMap;
 
-use chunkcast_client::{ChunkId, Client, Error, Located, Record, ServerId};
+use chunkcast_client::{ChunkId, Client, Error, Located, Record};
 use chunkcast_files::{Files, is_internal, resume_after};
-use chunkcast_wire::{Holder, Member};
+use chunkcast_wire::{Holder, Member, ServerMap};
 use tokio::task::JoinSet;
 
 use crate::connection::run_tasks;
@@ -26,7 +25,7 @@ pub struct Found {
 /// Goes through the files whose IDs start with `prefix`. It reads no part, only its record.
 pub fn find(client: &Client, prefix: &str) -> Result<Found, Error> {
     run_tasks(async {
-        let mut search = Search { files: Files::new(client.clone()), members: BTreeMap::new() };
+        let mut search = Search { files: Files::new(client.clone()), members: ServerMap::new() };
         let (mut found, mut after) = (Found::default(), None);
         loop {
             let page = client.list(prefix, after).await?;
@@ -67,7 +66,7 @@ impl Found {
 
 struct Search {
     files: Files,
-    members: BTreeMap<ServerId, Member>,
+    members: ServerMap<Member>,
 }
 
 impl Search {

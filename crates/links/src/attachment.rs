@@ -677,7 +677,7 @@ impl Attachment {
         let mut gossip = self.map.clone();
         gossip.apply(update);
         for (&server, &member) in &self.map.members {
-            gossip.members.entry(server).or_insert(member);
+            gossip.members.insert_if_absent(server, member);
         }
         let seated = gossip.seats.iter().filter(|seat| voters.contains(&seat.server));
         let locations = seated.filter_map(|seat| gossip.location(seat.server));

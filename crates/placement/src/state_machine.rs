@@ -22,7 +22,7 @@ use std::time::Duration;
 use chunkcast_wire::{
     Admission, Chunk, ChunkId, Claim, ClaimKind, Claims, ClusterMap, Holder, MAX_DISKS, Member,
     Outcome, Placement, REPLICAS, RecoveryStage, RecoveryStep, Registration, Seat, ServerId,
-    Session, Site, Suspicion,
+    ServerMap, Session, Site, Suspicion,
 };
 use serde::{Deserialize, Serialize};
 
@@ -68,7 +68,7 @@ pub struct StateMachine {
     index: u64,
     term: u64,
     map_history: MapHistory,
-    accounts: BTreeMap<ServerId, Account>,
+    accounts: ServerMap<Account>,
     pending: Pending,
     counters: Counters,
     last_placing_index: u64,

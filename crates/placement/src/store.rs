@@ -157,7 +157,7 @@ impl RecordStore {
     }
 
     /// What [`Records::confirm`] has been told.
-    pub fn take_confirmed(&mut self) -> impl Iterator<Item = Confirmed> {
+    pub fn take_confirmed(&mut self) -> std::vec::Drain<'_, Confirmed> {
         self.confirmed.drain(..)
     }
 

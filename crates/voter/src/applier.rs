@@ -26,6 +26,8 @@ const DATED_ENTRY: u8 = 0x60 | ENTRY_VERSION;
 /// The same, from a leader whose voters kept the order of recent commits only.
 const OLD_DATED_ENTRY: u8 = 0x40 | ENTRY_VERSION;
 const POSITION_KEY: &[u8] = b"\0position";
+/// A chunk's three claims take 180 bytes or more, and have five outcomes.
+const BYTES_PER_NOTICE: usize = 36;
 
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(2);
 const CHECKPOINT_RECORDS: usize = 1 << 15;
@@ -168,6 +170,7 @@ impl Applier {
             self.mirror(&seats, codec::decode(body).unwrap_or(None));
             return Ok(Some(entry.command.len()));
         }
+        notices.reserve(body.len() / BYTES_PER_NOTICE);
         let verified = kind == VERIFIED_ENTRY;
         for command in commands {
             match command {

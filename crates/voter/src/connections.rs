@@ -7,7 +7,7 @@ use bytes::Bytes;
 use chunkcast_placement::{MapHistory, Notice, StateMachine};
 use chunkcast_wire::{
     Chunk, Founding, KeyFingerprint, LeaderStatus, LogPosition, MAX_PAGE_SITES, Message, NetOut,
-    Role, ServerId, ServerSites, Session, StreamId, Time, timeouts,
+    Role, ServerId, ServerMap, ServerSites, Session, StreamId, Time, timeouts,
 };
 
 use crate::outcomes::Outcomes;
@@ -50,7 +50,7 @@ struct Shown {
 pub(crate) struct Connections {
     streams: BTreeMap<StreamId, Connection>,
     /// The active stream of each server that uses this voter.
-    servers: BTreeMap<ServerId, StreamId>,
+    servers: ServerMap<StreamId>,
     outcomes: BTreeMap<ServerId, Outcomes>,
     /// Since when some of those have waited.
     owed_since: Option<Time>,
@@ -77,7 +77,7 @@ impl Connections {
     pub fn new(receipts: Receipts) -> Connections {
         Connections {
             streams: BTreeMap::new(),
-            servers: BTreeMap::new(),
+            servers: ServerMap::new(),
             outcomes: BTreeMap::new(),
             owed_since: None,
             replaced: BTreeMap::new(),
@@ -257,12 +257,12 @@ impl Connections {
     /// Passes a decision on, if its server is attached here. `held` is the chunk to sign for.
     pub fn notify(
         &mut self,
-        notice: Notice,
-        held: Option<Chunk>,
+        notice: &Notice,
+        held: Option<&Chunk>,
         state_machine: &StateMachine,
         net: &mut NetOut,
     ) {
-        match notice {
+        match *notice {
             Notice::Outcome { server, session, number, outcome } => {
                 if !self.servers.contains_key(&server) {
                     return;
@@ -281,7 +281,7 @@ impl Connections {
                     self.update_position(server, state_machine);
                 }
                 if let Some(chunk) = held {
-                    self.receipts.owe(server, number, chunk, state_machine.map());
+                    self.receipts.owe(server, number, chunk.clone(), state_machine.map());
                 }
             }
             Notice::Admitted { server, nonce, admission } => {
@@ -295,9 +295,9 @@ impl Connections {
             Notice::SessionEnded { server, session } => {
                 self.tell(server, Message::SessionEnded { session }, net);
             }
-            Notice::Replaced { server, chunk } => {
+            Notice::Replaced { server, ref chunk } => {
                 if self.servers.contains_key(&server) {
-                    self.replaced.entry(server).or_default().push(chunk);
+                    self.replaced.entry(server).or_default().push(chunk.clone());
                 }
             }
             Notice::Changed { .. } | Notice::Retired(_) => {}

@@ -6,7 +6,8 @@ use std::net::Ipv4Addr;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Addr, CANDIDATES, Founding, Incarnation, Incarnations, REPLICAS, ServerId, VoterCertificate,
+    Addr, CANDIDATES, Founding, Incarnation, Incarnations, REPLICAS, ServerId, ServerMap,
+    VoterCertificate,
 };
 
 const LAST_MULTICAST: Ipv4Addr = Ipv4Addr::new(239, 255, 255, 255);
@@ -104,7 +105,7 @@ pub struct ClusterMap {
     pub version: u64,
     /// The first multicast address. Each group takes the next four.
     pub multicast: Addr,
-    pub members: BTreeMap<ServerId, Member>,
+    pub members: ServerMap<Member>,
     pub groups: BTreeMap<GroupId, Group>,
     pub seats: Vec<Seat>,
     /// The log whose versions these are. `None` until the node has heard from one.

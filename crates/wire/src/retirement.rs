@@ -41,10 +41,14 @@ impl Retirable {
     /// The names under which `id` may have been retired, outermost first: each run that it belongs
     /// to, with the closing slash, or else the ID itself.
     pub fn names_covering(id: &str) -> impl Iterator<Item = &str> {
-        let slashes = id.match_indices('/').filter(|&(slash, _)| slash > 0);
-        let mut runs = slashes.map(|(slash, _)| &id[..=slash]).peekable();
-        let itself = runs.peek().is_none().then_some(id);
-        runs.chain(itself)
+        // Every voter walks these five times for each chunk, and `match_indices` is slow to start.
+        let mut from = 1;
+        std::iter::from_fn(move || {
+            let slash = (from..id.len()).find(|&at| id.as_bytes()[at] == b'/');
+            let end = slash.map(|at| at + 1).or((from == 1).then_some(id.len()))?;
+            from = end.max(2);
+            Some(&id[..end])
+        })
     }
 
     /// The inverse of [`Self::name`].

@@ -125,7 +125,7 @@ impl Census {
         // One that answers has shown its certificate.
         let mut known = seed.clone();
         for (&id, server) in &servers {
-            known.members.entry(id).or_insert(Member::unregistered(server.location));
+            known.members.insert_if_absent(id, Member::unregistered(server.location));
         }
         discount_lone_claims(&mut servers, &client.trust(&seed), &seed);
 
@@ -150,7 +150,10 @@ impl Census {
         let (mut map, rumoured) = accounts::merge(known, &Vec::from_iter(accounts));
         map.founding = Some(founding);
         for (id, server) in &servers {
-            map.members.entry(*id).and_modify(|it| it.location.addr = server.location.addr);
+            map.members
+                .get_mut(id)
+                .into_iter()
+                .for_each(|it| it.location.addr = server.location.addr);
         }
         let mut sites = super::sites::merge(servers.values().map(|it| &it.known_sites[..]));
         sites

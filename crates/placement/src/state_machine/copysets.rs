@@ -10,7 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use chunkcast_wire::{CANDIDATES, ClusterMap, GroupId, LogPosition, REPLICAS, ServerId};
+use chunkcast_wire::{CANDIDATES, ClusterMap, GroupId, LogPosition, REPLICAS, ServerId, ServerMap};
 use serde::{Deserialize, Serialize};
 
 use super::{StateMachine, VOTERS_TO_OPEN};
@@ -24,7 +24,7 @@ const MAX_FORMER: usize = 8;
 /// What the map said of the registered servers. A later map may be lost with the log's end.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Layout {
-    servers: BTreeMap<ServerId, Place>,
+    servers: ServerMap<Place>,
     voters: BTreeSet<ServerId>,
 }
 
@@ -103,14 +103,14 @@ impl Shape {
 }
 
 impl Layout {
-    fn of(map: &ClusterMap, accounts: &BTreeMap<ServerId, Account>) -> Layout {
+    fn of(map: &ClusterMap, accounts: &ServerMap<Account>) -> Layout {
         let registered = map.members.iter().filter(|(server, _)| accounts.contains_key(server));
-        let mut servers: BTreeMap<_, _> = registered
+        let mut servers: ServerMap<_> = registered
             .map(|(&server, it)| (server, Place { rack: it.location.rack, groups: Vec::new() }))
             .collect();
         for (&id, group) in &map.groups {
             for &member in &group.members {
-                servers.entry(member).and_modify(|place| place.groups.push(id));
+                servers.get_mut(&member).into_iter().for_each(|place| place.groups.push(id));
             }
         }
         let voters = map.seats.iter().filter(|seat| seat.joining.is_none());
@@ -190,7 +190,7 @@ impl Copysets {
         index: u64,
         holders: [ServerId; REPLICAS],
         map: &ClusterMap,
-        accounts: &BTreeMap<ServerId, Account>,
+        accounts: &ServerMap<Account>,
     ) -> bool {
         self.admit(index, &holders, || {
             // A successor's record can have vacant places. No write is acknowledged with one.

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use chunkcast_wire::{
-    Addr, ChunkId, ClusterMap, Group, GroupId, Member, Run, Seat, SeatId, ServerId,
+    Addr, ChunkId, ClusterMap, Group, GroupId, Member, Run, Seat, SeatId, ServerId, ServerMap,
 };
 use serde::Deserialize;
 
@@ -21,7 +21,7 @@ pub(crate) struct StateMachine {
     pub index: u64,
     pub term: u64,
     pub map_history: MapHistory,
-    pub accounts: BTreeMap<ServerId, Account>,
+    pub accounts: ServerMap<Account>,
     pub pending: Pending,
     pub to_purge: VecDeque<(Run, Option<ChunkId>)>,
     pub counters: Counters,
@@ -34,7 +34,7 @@ pub(crate) struct StateMachine {
 pub(crate) struct MapHistory {
     pub version: u64,
     pub multicast: Addr,
-    pub members: BTreeMap<ServerId, Member>,
+    pub members: ServerMap<Member>,
     pub groups: BTreeMap<GroupId, Group>,
     pub seats: Vec<Seat>,
     pub retired: BTreeSet<Run>,

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use chunkcast_wire::{
     Addr, Chunk, ChunkId, ClusterMap, Founding, Group, GroupId, Member, Seat, SeatId, ServerId,
-    Suspicion,
+    ServerMap, Suspicion,
 };
 use serde::Deserialize;
 
@@ -23,7 +23,7 @@ pub(crate) struct StateMachine {
     pub index: u64,
     pub term: u64,
     pub map_history: MapHistory,
-    pub accounts: BTreeMap<ServerId, Account>,
+    pub accounts: ServerMap<Account>,
     pub pending: Pending,
     pub counters: Counters,
     pub last_placing_index: u64,
@@ -39,7 +39,7 @@ pub(crate) struct StateMachine {
 pub(crate) struct MapHistory {
     pub version: u64,
     pub multicast: Addr,
-    pub members: BTreeMap<ServerId, Member>,
+    pub members: ServerMap<Member>,
     pub groups: BTreeMap<GroupId, Group>,
     pub seats: Vec<Seat>,
     pub founding: Option<Founding>,
