@@ -16,9 +16,10 @@ use rustix::time::{ClockId, clock_gettime};
 
 use super::Handle;
 
-/// Shares of one processor, which the event loop and the core take together.
-const LEAVE_ABOVE: f64 = 0.6;
-const RETURN_BELOW: f64 = 0.4;
+/// Shares of one processor, which the event loop and the core take together. Two threads take up to
+/// half as much again as one, so these need not be far apart.
+const LEAVE_ABOVE: f64 = 0.85;
+const RETURN_BELOW: f64 = 0.8;
 const PERIOD: Duration = Duration::from_millis(100);
 /// The event loop reads no more while so many events, or those of so many of its turns, wait for the
 /// core. A heartbeat thus queues for about one of the core's turns.
