@@ -3,7 +3,6 @@
 //! A listing shows a file as long as its manifest has a record. After `recover`, a part may have no
 //! record at all, and then nothing else counts it as missing.
 
-
 use chunkcast_client::{ChunkId, Client, Error, Located, Record};
 use chunkcast_files::{Files, is_internal, resume_after};
 use chunkcast_wire::{Holder, Member, ServerMap};

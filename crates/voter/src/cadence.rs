@@ -18,7 +18,8 @@ use chunkcast_wire::{Coalescing, Crowd, GatherUntil, Time};
 /// Decisions a second, over which the gap grows from nothing to its longest.
 const DECISION_RATES: Range<f64> = 1000.0..8000.0;
 /// The same in committed bytes a second. An entry costs the voters as much as a megabyte costs its keepers.
-const BYTE_RATES: Range<f64> = 1e9..2e9;
+/// But a writer with a fixed number in flight loses by every delay, so the gap grows slowly.
+const BYTE_RATES: Range<f64> = 1e9..9e9;
 /// So the longest gap is 4 ms.
 const GATHERINGS_PER_GAP: u32 = 4;
 

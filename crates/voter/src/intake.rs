@@ -190,7 +190,9 @@ mod tests {
 
     #[test]
     fn small_entries_are_spaced_only_while_bytes_come_fast() {
-        for (bytes_per_s, wait_ns) in [(900_000_000, 0), (3_000_000_000, 4_500_000)] {
+        for (bytes_per_s, wait_ns) in
+            [(900_000_000, 0), (3_000_000_000, 1_125_000), (10_000_000_000, 4_500_000)]
+        {
             let (mut intake, now) = (Intake::default(), Time(1_000_000_000));
             let cadence = &mut crate::cadence::tests::after(1, bytes_per_s);
             cadence.follow_log(now, 1, 1);
