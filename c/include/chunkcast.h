@@ -18,7 +18,8 @@ extern "C" {
 /* The numbers from 0 up are the exit codes of the `chunkcast` command. Releases may add more. */
 typedef int32_t chunkcast_status;
 enum {
-    CHUNKCAST_NOTHING_NEW = -1, /* only from a follower */
+    CHUNKCAST_ENDED = -2, /* these two come only from followers */
+    CHUNKCAST_NOTHING_NEW = -1,
     CHUNKCAST_OK = 0,
     CHUNKCAST_OTHER = 1,
     CHUNKCAST_BAD_INPUT = 2,
@@ -142,6 +143,89 @@ chunkcast_status chunkcast_follower_next(chunkcast_follower *follower, int32_t t
 
 /* NULL is allowed. */
 void chunkcast_follower_free(chunkcast_follower *follower);
+
+/* Series: numbered frames with a write-once description. Small frames share chunks, so that a million
+ * a second are possible. Each handle below may outlive the one that it was made from, and each
+ * function that frees one allows NULL. Threads may share a series or a writer. */
+
+typedef struct chunkcast_series chunkcast_series;
+
+/* `description` is JSON, such as {"dtype": "uint16", "shape": [32, 64], "modules": 2}, or {} for frames
+ * of any bytes. Every writer may create the series. Another description gets CHUNKCAST_CONFLICT. */
+chunkcast_status chunkcast_series_create(chunkcast_client *client, const char *run,
+                                         const char *description, chunkcast_series **series);
+chunkcast_status chunkcast_series_open(chunkcast_client *client, const char *run,
+                                       chunkcast_series **series);
+void chunkcast_series_free(chunkcast_series *series);
+
+/* JSON, which is valid until the series is freed. */
+const char *chunkcast_series_description(const chunkcast_series *series);
+
+chunkcast_status chunkcast_series_get(chunkcast_series *series, uint16_t module, uint64_t number,
+                                      chunkcast_bytes *bytes);
+
+/* The highest number of a frame that has all its modules, or CHUNKCAST_NOT_FOUND. */
+chunkcast_status chunkcast_series_newest(chunkcast_series *series, uint64_t *number);
+
+/* Says, once and for ever, how many frames the detector made. Late frames can still fill gaps. */
+chunkcast_status chunkcast_series_end(chunkcast_series *series, uint64_t frames);
+
+typedef struct chunkcast_writer chunkcast_writer;
+
+typedef struct chunkcast_ticket {
+    uint64_t number;
+    uint64_t tag;
+    const uint8_t *data; /* a failed frame as it was put, to be kept elsewhere. Otherwise NULL */
+    size_t size;
+} chunkcast_ticket;
+
+/* Frames whose writes have ended alike. */
+typedef struct chunkcast_answers {
+    const chunkcast_ticket *frames;
+    size_t count;
+    const char *error;
+    chunkcast_status status;
+    uint16_t module;
+} chunkcast_answers;
+
+/* `answers` is valid until this returns. A writer's callbacks run one at a time on its own threads,
+ * and hold them up. They must not throw or longjmp, and a call on any handle is refused there. */
+typedef void (*chunkcast_answers_callback)(void *context, const chunkcast_answers *answers);
+
+chunkcast_status chunkcast_writer_open(chunkcast_series *series, chunkcast_answers_callback callback,
+                                       void *context, chunkcast_writer **writer);
+
+/* Copies one module's part of a frame, so `data` is free when it returns. It waits while the writer's
+ * memory is full. After CHUNKCAST_OK, and only then, the frame is answered exactly once, with `tag`. */
+chunkcast_status chunkcast_writer_put(chunkcast_writer *writer, uint16_t module, uint64_t number,
+                                      const void *data, size_t size, uint64_t tag);
+
+/* Waits until every frame is answered. Returns the first failure of any frame since the last flush. */
+chunkcast_status chunkcast_writer_flush(chunkcast_writer *writer);
+
+/* Flushes, and frees the writer even if a frame has failed. */
+chunkcast_status chunkcast_writer_close(chunkcast_writer *writer);
+
+/* Gives each frame once, when it has all its modules. A late frame comes late, and holds up no other.
+ * It is for one thread at a time. */
+typedef struct chunkcast_frames chunkcast_frames;
+
+typedef struct chunkcast_frame {
+    uint64_t number;
+    const chunkcast_bytes *modules; /* the follower's, and valid until its next call */
+    size_t count;
+} chunkcast_frame;
+
+/* Follows the frames numbered `from` and up. */
+chunkcast_status chunkcast_series_follow(chunkcast_series *series, uint64_t from,
+                                         chunkcast_frames **frames);
+
+/* CHUNKCAST_NOTHING_NEW if none has come after `timeout_ms`, which is for ever if it is negative.
+ * CHUNKCAST_ENDED if the series has ended, and the frames that are missing have had the client's
+ * timeout to come. It may be called again after any status. */
+chunkcast_status chunkcast_frames_next(chunkcast_frames *frames, int32_t timeout_ms,
+                                       chunkcast_frame *frame);
+void chunkcast_frames_free(chunkcast_frames *frames);
 
 #ifdef __cplusplus
 }

@@ -31,6 +31,8 @@ inline void check(chunkcast_status status) {
 struct Free {
     void operator()(chunkcast_client *client) const noexcept { chunkcast_close(client); }
     void operator()(chunkcast_follower *follower) const noexcept { chunkcast_follower_free(follower); }
+    void operator()(chunkcast_series *series) const noexcept { chunkcast_series_free(series); }
+    void operator()(chunkcast_frames *frames) const noexcept { chunkcast_frames_free(frames); }
 };
 
 template <typename Callback>
@@ -38,6 +40,17 @@ void call_once(void *context, chunkcast_status status, const char *error) noexce
     std::unique_ptr<Callback> callback(static_cast<Callback *>(context));
     (*callback)(status, error);
 }
+
+template <typename Callback>
+void answer(void *context, const chunkcast_answers *answers) noexcept {
+    (*static_cast<Callback *>(context))(*answers);
+}
+
+// Keeps a writer's callback until its last answer.
+struct CloseWriter {
+    std::shared_ptr<void> callback;
+    void operator()(chunkcast_writer *writer) const noexcept { chunkcast_writer_close(writer); }
+};
 
 } // namespace detail
 
@@ -62,6 +75,7 @@ public:
 
 private:
     friend class Client;
+    friend class Series;
     chunkcast_bytes bytes_;
 };
 
@@ -79,6 +93,81 @@ private:
     friend class Client;
     explicit Follower(chunkcast_follower *handle) noexcept : handle_(handle) {}
     std::unique_ptr<chunkcast_follower, detail::Free> handle_;
+};
+
+// Its destructor waits until every frame is answered.
+class Writer {
+public:
+    void put(uint16_t module, uint64_t number, const void *data, size_t size, uint64_t tag = 0) {
+        detail::check(chunkcast_writer_put(handle_.get(), module, number, data, size, tag));
+    }
+
+    void flush() { detail::check(chunkcast_writer_flush(handle_.get())); }
+
+private:
+    friend class Series;
+    Writer(chunkcast_writer *handle, detail::CloseWriter close) noexcept : handle_(handle, close) {}
+    std::unique_ptr<chunkcast_writer, detail::CloseWriter> handle_;
+};
+
+class Frames {
+public:
+    // False if none has come after `timeout_ms`, or the series has ended.
+    bool next(chunkcast_frame &frame, int32_t timeout_ms = -1) {
+        chunkcast_status status = chunkcast_frames_next(handle_.get(), timeout_ms, &frame);
+        has_ended_ = status == CHUNKCAST_ENDED;
+        if (has_ended_ || status == CHUNKCAST_NOTHING_NEW) return false;
+        detail::check(status);
+        return true;
+    }
+
+    bool has_ended() const noexcept { return has_ended_; }
+
+private:
+    friend class Series;
+    explicit Frames(chunkcast_frames *handle) noexcept : handle_(handle) {}
+    std::unique_ptr<chunkcast_frames, detail::Free> handle_;
+    bool has_ended_ = false;
+};
+
+class Series {
+public:
+    std::string description() const { return chunkcast_series_description(handle_.get()); }
+
+    // If `callback(const chunkcast_answers &)` throws, the program ends.
+    template <typename Callback>
+    Writer writer(Callback callback) {
+        detail::CloseWriter close{std::make_shared<Callback>(std::move(callback))};
+        chunkcast_writer *writer = nullptr;
+        detail::check(chunkcast_writer_open(handle_.get(), detail::answer<Callback>,
+                                            close.callback.get(), &writer));
+        return Writer(writer, close);
+    }
+
+    void end(uint64_t frames) { detail::check(chunkcast_series_end(handle_.get(), frames)); }
+
+    Bytes get(uint16_t module, uint64_t number) {
+        Bytes bytes;
+        detail::check(chunkcast_series_get(handle_.get(), module, number, &bytes.bytes_));
+        return bytes;
+    }
+
+    uint64_t newest() {
+        uint64_t number = 0;
+        detail::check(chunkcast_series_newest(handle_.get(), &number));
+        return number;
+    }
+
+    Frames follow(uint64_t from = 0) {
+        chunkcast_frames *frames = nullptr;
+        detail::check(chunkcast_series_follow(handle_.get(), from, &frames));
+        return Frames(frames);
+    }
+
+private:
+    friend class Client;
+    explicit Series(chunkcast_series *handle) noexcept : handle_(handle) {}
+    std::unique_ptr<chunkcast_series, detail::Free> handle_;
 };
 
 // Its destructor waits for every callback. So declare it after whatever they and their buffers need,
@@ -129,6 +218,18 @@ public:
         chunkcast_follower *follower = nullptr;
         detail::check(chunkcast_follow(handle(), prefix.c_str(), from, &follower));
         return Follower(follower);
+    }
+
+    Series create_series(const std::string &run, const std::string &description) {
+        chunkcast_series *series = nullptr;
+        detail::check(chunkcast_series_create(handle(), run.c_str(), description.c_str(), &series));
+        return Series(series);
+    }
+
+    Series open_series(const std::string &run) {
+        chunkcast_series *series = nullptr;
+        detail::check(chunkcast_series_open(handle(), run.c_str(), &series));
+        return Series(series);
     }
 
     chunkcast_client *handle() const noexcept { return handle_.get(); }

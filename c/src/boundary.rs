@@ -8,6 +8,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use chunkcast_client::{ChunkId, ConnectError, Error, ErrorKind};
 
 pub type Status = i32;
+pub const ENDED: Status = -2;
 pub const NOTHING_NEW: Status = -1;
 pub const OK: Status = 0;
 
@@ -35,6 +36,14 @@ impl From<Error> for Failure {
 impl From<ConnectError> for Failure {
     fn from(error: ConnectError) -> Failure {
         Failure::new(error.kind(), error)
+    }
+}
+
+/// What a callback is told. The words live as long as `outcome`.
+pub fn told(outcome: &Outcome) -> (Status, *const c_char) {
+    match outcome {
+        Ok(()) => (OK, c"".as_ptr()),
+        Err(failure) => (failure.status, failure.words.as_ptr()),
     }
 }
 

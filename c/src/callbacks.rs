@@ -7,7 +7,7 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 
 use chunkcast_client::ErrorKind;
 
-use crate::boundary::{Failure, OK, Outcome, Status, bad_input};
+use crate::boundary::{Failure, Outcome, Status, bad_input, told};
 use crate::loan::Lender;
 
 /// `CHUNKCAST_MAX_OPEN_WRITES`.
@@ -98,16 +98,11 @@ impl Callbacks {
         let (mut window, mut first_owed, mut batch) = (VecDeque::new(), 0, Vec::new());
         while self.next_batch(first_owed, &mut batch) {
             for (Callback { number, function, context }, outcome) in batch.drain(..) {
-                let (status, words) = match &outcome {
-                    Ok(()) => (OK, c""),
-                    Err(failure) => (failure.status, &*failure.words),
-                };
+                let (status, words) = told(&outcome);
                 // Counted first, so that the callback has room to start another write.
                 self.returned.fetch_add(1, Ordering::Relaxed);
                 // SAFETY: the caller gave this function and this context to be called once.
-                unsafe {
-                    function(std::ptr::with_exposed_provenance_mut(context), status, words.as_ptr())
-                };
+                unsafe { function(std::ptr::with_exposed_provenance_mut(context), status, words) };
                 let place = (number - first_owed) as usize;
                 window.resize(window.len().max(place + 1), false);
                 window[place] = true;

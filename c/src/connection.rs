@@ -1,7 +1,8 @@
 //! `chunkcast_client`.
 
 use std::ffi::{OsStr, OsString};
-use std::mem::MaybeUninit;
+use std::mem::{ManuallyDrop, MaybeUninit};
+use std::ops::Deref;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
@@ -47,18 +48,46 @@ pub struct Link {
     process: Process,
 }
 
+/// What is made from a client, and may outlive it.
+pub struct Handle<T> {
+    pub value: T,
+    pub link: Arc<Link>,
+}
+
+impl<T> Handle<T> {
+    pub fn new(link: &Arc<Link>, value: T) -> Box<Handle<T>> {
+        Box::new(Handle { value, link: link.clone() })
+    }
+
+    pub fn usable<H: Deref<Target = Handle<T>>>(handle: Option<H>, name: &str) -> Outcome<H> {
+        let handle = given(handle, name)?;
+        handle.link.check_caller().map(|()| handle)
+    }
+
+    pub fn free(handle: Option<Box<Handle<T>>>) {
+        let Some(handle) = handle.map(ManuallyDrop::new) else { return };
+        guarded(|| handle.link.check_caller().map(|()| drop(ManuallyDrop::into_inner(handle))));
+    }
+}
+
 impl Link {
-    /// A forked child has none of the threads, so its calls would never end.
-    pub fn check_process(&self) -> Outcome {
-        match self.process == Process::current() {
-            true => Ok(()),
-            false => Err(bad_input("a client does not survive fork; connect in each process")),
+    /// A call would never end in a forked child, which has none of the threads, or on a thread that it
+    /// waits for.
+    fn check_caller(&self) -> Outcome {
+        if self.process != Process::current() {
+            return Err(bad_input("a client does not survive fork; connect in each process"));
+        }
+        match tokio::runtime::Handle::try_current() {
+            Ok(_) => {
+                Err(bad_input("a writer's callback cannot call the library; use another thread"))
+            }
+            Err(_) => Ok(()),
         }
     }
 
     pub fn of(client: Option<&Connection>) -> Outcome<&Arc<Link>> {
         let link = &given(client, "client")?.link;
-        link.check_process().map(|()| link)
+        link.check_caller().map(|()| link)
     }
 }
 
@@ -118,7 +147,7 @@ impl Connection {
     }
 
     fn check_may_wait(&self) -> Outcome {
-        self.link.check_process()?;
+        self.link.check_caller()?;
         match thread::current().id() == self.callback_thread.thread().id() {
             true => Err(bad_input(
                 "a callback cannot wait for callbacks; call this from another thread",

@@ -1,22 +1,18 @@
 //! `chunkcast_follower`.
 
-use std::mem::{ManuallyDrop, MaybeUninit};
-use std::sync::Arc;
+use std::mem::MaybeUninit;
 use std::time::Duration;
 
 use chunkcast_client::{ChunkId, Cursor};
 use chunkcast_wire::MAX_ID_BYTES;
 
 use crate::boundary::{Failure, NOTHING_NEW, Status, Text, bad_input, given, guarded};
-use crate::connection::{Connection, Link};
+use crate::connection::{Connection, Handle, Link};
 
 const OLDEST: u64 = u64::MAX - 1;
 const NEWEST: u64 = u64::MAX;
 
-struct Follower {
-    files: chunkcast_files::Follower,
-    link: Arc<Link>,
-}
+type Follower = Handle<chunkcast_files::Follower>;
 
 /// `chunkcast_commit`.
 #[repr(C)]
@@ -34,7 +30,7 @@ extern "C" fn chunkcast_follow(
     follower: Option<&mut MaybeUninit<Box<Follower>>>,
 ) -> Status {
     guarded(|| {
-        let (link, follower) = (Link::of(client)?.clone(), given(follower, "follower")?);
+        let (link, follower) = (Link::of(client)?, given(follower, "follower")?);
         let prefix = prefix.string("prefix")?;
         if !prefix.is_empty() {
             ChunkId::new(prefix).map_err(bad_input)?;
@@ -45,7 +41,7 @@ extern "C" fn chunkcast_follow(
             cursor => Cursor::At(cursor),
         };
         let files = link.runtime.block_on(link.files.follow(prefix, from))?;
-        follower.write(Box::new(Follower { files, link }));
+        follower.write(Handle::new(link, files));
         Ok(())
     })
 }
@@ -57,9 +53,8 @@ extern "C" fn chunkcast_follower_next(
     commit: Option<&mut MaybeUninit<Commit>>,
 ) -> Status {
     guarded(|| {
-        let (Follower { files, link }, commit) =
-            (given(follower, "follower")?, given(commit, "commit")?);
-        link.check_process()?;
+        let (Handle { value: files, link }, commit) =
+            (Handle::usable(follower, "follower")?, given(commit, "commit")?);
         let timeout = timeout_ms.try_into().ok().map(Duration::from_millis);
         let Some(next) = link.runtime.block_on(files.next(timeout))? else {
             return Err(Failure { status: NOTHING_NEW, words: c"there is no new commit".into() });
@@ -73,6 +68,5 @@ extern "C" fn chunkcast_follower_next(
 
 #[unsafe(no_mangle)]
 extern "C" fn chunkcast_follower_free(follower: Option<Box<Follower>>) {
-    let Some(follower) = follower.map(ManuallyDrop::new) else { return };
-    guarded(|| follower.link.check_process().map(|()| drop(ManuallyDrop::into_inner(follower))));
+    Handle::free(follower);
 }

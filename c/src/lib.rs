@@ -9,4 +9,5 @@ mod follower;
 mod loan;
 mod process;
 mod reads;
+mod series;
 mod writes;

@@ -10,10 +10,16 @@ use crate::connection::{Connection, Link};
 /// `chunkcast_bytes`.
 #[derive(Default)]
 #[repr(C)]
-struct OwnedBytes {
+pub struct OwnedBytes {
     data: *const u8,
     size: usize,
     owner: Option<Box<Bytes>>,
+}
+
+impl From<Bytes> for OwnedBytes {
+    fn from(bytes: Bytes) -> OwnedBytes {
+        OwnedBytes { data: bytes.as_ptr(), size: bytes.len(), owner: Some(Box::new(bytes)) }
+    }
 }
 
 /// `chunkcast_info`.
@@ -31,8 +37,7 @@ extern "C" fn chunkcast_get(
 ) -> Status {
     guarded(|| {
         let (link, result) = (Link::of(client)?, given(bytes, "bytes")?);
-        let bytes = Box::new(link.runtime.block_on(link.files.get(id.id()?))?);
-        result.write(OwnedBytes { data: bytes.as_ptr(), size: bytes.len(), owner: Some(bytes) });
+        result.write(link.runtime.block_on(link.files.get(id.id()?))?.into());
         Ok(())
     })
 }

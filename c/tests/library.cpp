@@ -179,6 +179,65 @@ static void a_follower_resumes_and_outlives_its_client() {
     }
 }
 
+static void each_frame_of_a_series_is_answered_once_and_followed_with_all_its_modules() {
+    const uint32_t FRAMES = 20000;
+    const char *description = R"({"dtype": "uint32", "shape": [2], "modules": 2})";
+    chunkcast::Series series = connect().create_series("series", description);
+    assert(status_of([&] { series.newest(); }) == CHUNKCAST_NOT_FOUND);
+    chunkcast::Frames frames = connect().open_series("series").follow();
+    chunkcast_frame frame;
+    assert(!frames.next(frame, 0) && !frames.has_ended());
+
+    std::vector<int> answered(2 * FRAMES), followed(FRAMES);
+    {
+        chunkcast::Writer writer = series.writer([&](const chunkcast_answers &answers) {
+            assert(answers.status == CHUNKCAST_OK);
+            assert(status_of([&] { series.newest(); }) == CHUNKCAST_BAD_INPUT);
+            for (size_t at = 0; at < answers.count; at++) {
+                assert(answers.frames[at].tag == 2 * answers.frames[at].number + answers.module);
+                answered[answers.frames[at].tag]++;
+            }
+        });
+        auto write = [&](uint16_t module) {
+            for (uint32_t number = 0; number < FRAMES; number++) {
+                uint32_t pixels[] = {module, number};
+                writer.put(module, number, pixels, sizeof pixels, 2 * number + module);
+            }
+        };
+        std::thread other(write, 0);
+        write(1);
+        other.join();
+    }
+    assert(answered == std::vector<int>(2 * FRAMES, 1));
+    series.end(FRAMES);
+    while (frames.next(frame)) {
+        uint32_t pixels[] = {1, uint32_t(frame.number)};
+        assert(frame.count == 2 && frame.modules[1].size == 8 && !memcmp(frame.modules[1].data, pixels, 8));
+        followed[frame.number]++;
+    }
+    assert(frames.has_ended() && followed == std::vector<int>(FRAMES, 1));
+    assert(series.newest() == FRAMES - 1 && series.get(0, 17).data()[4] == 17);
+}
+
+static void a_series_refuses_other_frames_and_descriptions() {
+    Client client = connect();
+    assert(status_of([&] { client.create_series("series", "{}"); }) == CHUNKCAST_CONFLICT);
+    assert(status_of([&] { client.create_series("other", "{"); }) == CHUNKCAST_BAD_INPUT);
+    assert(status_of([&] { client.open_series("other"); }) == CHUNKCAST_NOT_FOUND);
+    chunkcast::Series series = client.open_series("series");
+    assert(series.description().find("uint32") != std::string::npos);
+    std::vector<chunkcast_status> ends;
+    chunkcast::Writer writer = series.writer([&](const chunkcast_answers &it) {
+        assert(it.count == 1 && it.frames[0].size == 8 && !memcmp(it.frames[0].data, "8 others", 8));
+        ends.push_back(it.status);
+    });
+    assert(status_of([&] { writer.put(0, 17, "short", 5); }) == CHUNKCAST_BAD_INPUT);
+    assert(status_of([&] { writer.put(0, 17, nullptr, 8); }) == CHUNKCAST_BAD_INPUT);
+    writer.put(0, 17, "8 others", 8);
+    assert(status_of([&] { writer.flush(); }) == CHUNKCAST_CONFLICT);
+    assert(ends == std::vector<chunkcast_status>{CHUNKCAST_CONFLICT});
+}
+
 static void a_forked_child_is_refused_and_harms_nothing() {
     Client client = connect();
     chunkcast::Follower follower = client.follow("forked/");
@@ -197,6 +256,7 @@ static void a_forked_child_is_refused_and_harms_nothing() {
 static void its_threads_block_signals_and_the_callers_does_not() {
     Client client = connect();
     client.put("signals/0", "", 0);
+    chunkcast::Writer writer = client.create_series("signals", "{}").writer([](const chunkcast_answers &) {});
     DIR *threads = opendir("/proc/self/task");
     int blocking = 0;
     while (dirent *thread = readdir(threads)) {
@@ -236,6 +296,8 @@ int main() {
     RUN(a_callback_may_read_and_write_but_not_wait);
     RUN(closing_waits_for_the_writes_of_all_threads);
     RUN(a_follower_resumes_and_outlives_its_client);
+    RUN(each_frame_of_a_series_is_answered_once_and_followed_with_all_its_modules);
+    RUN(a_series_refuses_other_frames_and_descriptions);
     RUN(a_forked_child_is_refused_and_harms_nothing);
     RUN(its_threads_block_signals_and_the_callers_does_not);
     RUN(writes_ride_out_the_loss_of_the_majority);
