@@ -1,6 +1,8 @@
-"""Compares Python's writer, `put`, the detector's receiver and the S3 gateway with one Rust writer.
+"""Compares C++, Python, `put`, the detector's receiver and the S3 gateway with one Rust writer.
 
 cargo build --release && cargo build --release -p chunkcast-python --example rust_writer
+c/install target/c && c++ -O2 -I target/c/include c/bench/writer.cpp target/c/lib/libchunkcast.a \
+    -o target/release/examples/cpp_writer
 pip install ./python boto3 cbor2 numpy && python python/bench/goodput.py
 
 The relay is slower than any writer. To load them fully, run as root with --fabric multicast, and
@@ -66,9 +68,9 @@ def children_cpu_s() -> float:
     return usage.ru_utime + usage.ru_stime
 
 
-def time_rust(load: Load) -> Timing:
+def time_example(load: Load, name: str) -> Timing:
     numbers = map(str, [load.frames, load.size, load.in_flight, load.distinct])
-    seconds = subprocess.check_output([RELEASE / "examples/rust_writer", load.cluster, *numbers])
+    seconds = subprocess.check_output([RELEASE / "examples" / name, load.cluster, *numbers])
     return float(seconds), children_cpu_s()
 
 
@@ -118,10 +120,11 @@ def accept_as_detector(listener: socket.socket) -> socket.socket:
     return connection
 
 
-def time_ingest(load: Load, *more: str) -> Timing:
+def time_ingest(load: Load, *more: str, congestion: bytes = b"reno") -> Timing:
     """From the first image, sent as fast as it is taken, until all are acknowledged.
 
     ZeroMQ's own sender is no faster than the receiver, so this one sends pixels without a copy.
+    BBR, which some hosts use by default, holds any connection over loopback to about 2 GB/s.
     """
 
     def opening(kind: str, size: int, **fields: object) -> bytes:
@@ -132,6 +135,7 @@ def time_ingest(load: Load, *more: str) -> Timing:
 
     folder = load.cluster.parent
     with socket.create_server(("127.0.0.1", 0)) as listener, open(folder / "ring", "w+b") as ring:
+        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, congestion)
         for frame in load.ring():
             frame.tofile(ring)
         address = f"tcp://127.0.0.1:{listener.getsockname()[1]}"
@@ -187,11 +191,13 @@ def time_s3(load: Load) -> Timing:
 
 
 KINDS: dict[str, Callable[[Load], Timing]] = {
-    "rust": time_rust,
+    "rust": lambda load: time_example(load, "rust_writer"),
+    "c++": lambda load: time_example(load, "cpp_writer"),
     "bytes": lambda load: time_python(load, as_bytes=True),
     "numpy": lambda load: time_python(load, as_bytes=False),
     "put": time_put,
     "ingest": time_ingest,
+    "from-bbr": lambda load: time_ingest(load, congestion=b"bbr"),
     "no-spool": lambda load: time_ingest(load, "--spool-gb", "0"),
     "s3": time_s3,
 }
