@@ -1,15 +1,17 @@
 //! Runs a [`WriterCore`] over a client. The caller's thread only copies; the writer's own threads
-//! hash the packs, keep the time and deliver the answers.
+//! hash the packs, keep the time and deliver the answers. Those are apart, so that neither a large
+//! pack nor a slow callback makes an open pack late.
 
+use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use chunkcast_client::{Client, Error as ClusterError, Options};
 use chunkcast_wire::timeouts::CALL_RETRY;
 use chunkcast_wire::{Backoff, Time};
 use tokio::runtime::{Handle, Runtime};
-use tokio::sync::Notify;
 
 use crate::core::{Answers, Call, Effect, Layout, Reply, Ticket, WriterCore};
 use crate::error::require;
@@ -19,6 +21,8 @@ use crate::{Error, Series};
 const MAX_THREADS: usize = 4;
 /// A block is copied in pieces of about this size, so that answers do not wait for all of it.
 const BYTES_PER_LOCK: usize = 256 << 10;
+/// With so many answers waiting for the callback, the writer takes no more frames.
+const MAX_UNDELIVERED: usize = 4096;
 
 #[derive(Clone, Copy, Debug)]
 pub struct WriterOptions {
@@ -41,6 +45,7 @@ impl Default for WriterOptions {
 pub struct Writer {
     shared: Arc<Shared>,
     runtime: Option<Runtime>,
+    threads: Vec<JoinHandle<()>>,
 }
 
 struct Shared {
@@ -48,22 +53,26 @@ struct Shared {
     options: WriterOptions,
     layout: Arc<Layout>,
     epoch: Instant,
-    threads: Handle,
+    runtime: Handle,
     on_answers: Box<dyn Fn(Answers) + Send + Sync>,
     state: Mutex<State>,
     progress: Condvar,
-    timer_set: Notify,
+    timer_set: Condvar,
+    answered: Condvar,
 }
 
 struct State {
     core: WriterCore,
-    /// Frames that were taken, and for which `on_answers` has not returned.
-    unanswered: usize,
+    undelivered: VecDeque<Answers>,
+    /// How many answers the core has given, and for how many `on_answers` has returned.
+    given: u64,
+    delivered: u64,
+    is_stopped: bool,
     first_error: Option<Error>,
 }
 
 impl Series {
-    /// `on_answers` is called on the writer's threads, several at once, and must not call the writer.
+    /// `on_answers` is called on a thread of the writer's, and must not call the writer.
     /// A frame is tried for as long as the client's timeout.
     pub fn writer(
         &self,
@@ -89,14 +98,26 @@ impl Series {
             options,
             layout: self.layout.clone(),
             epoch: Instant::now(),
-            threads: runtime.handle().clone(),
+            runtime: runtime.handle().clone(),
             on_answers: Box::new(on_answers),
-            state: Mutex::new(State { core, unanswered: 0, first_error: None }),
+            state: Mutex::new(State {
+                core,
+                undelivered: VecDeque::new(),
+                given: 0,
+                delivered: 0,
+                is_stopped: false,
+                first_error: None,
+            }),
             progress: Condvar::new(),
-            timer_set: Notify::new(),
+            timer_set: Condvar::new(),
+            answered: Condvar::new(),
         });
-        runtime.spawn(shared.clone().keep_time());
-        Ok(Writer { shared, runtime: Some(runtime) })
+        let mut writer = Writer { shared, runtime: Some(runtime), threads: Vec::new() };
+        for work in [Shared::keep_time, Shared::deliver] {
+            let (shared, thread) = (writer.shared.clone(), thread::Builder::new());
+            writer.threads.push(thread.name("series".into()).spawn(move || work(shared))?);
+        }
+        Ok(writer)
     }
 }
 
@@ -143,17 +164,26 @@ impl Writer {
         }
     }
 
-    /// Sends the open packs, and waits until every frame is answered. Gives the first error that any
-    /// frame has had since the last flush.
+    /// Sends the open packs, and waits until every frame put so far is answered. Gives the first error
+    /// that any frame has had since the last flush.
     pub fn flush(&self) -> Result<(), Error> {
         self.wait_for_answers(Duration::MAX);
         self.shared.state().first_error.take().map_or(Ok(()), Err)
     }
 
-    /// Sends the open packs. Returns whether every frame was answered within `patience`.
+    /// Sends the open packs. Returns whether every frame put so far was answered within `patience`.
     pub fn wait_for_answers(&self, patience: Duration) -> bool {
-        self.shared.step(self.shared.state(), |state, now, out| state.core.flush(now, out));
-        self.wait_until(patience, |state| state.unanswered == 0).unanswered == 0
+        let began = self.shared.step(self.shared.state(), |core, now, out| {
+            core.flush(now, out);
+            now
+        });
+        let mut given = None;
+        let mut is_done = |state: &State| {
+            given = given.or_else(|| state.core.has_answered_up_to(began).then_some(state.given));
+            given.is_some_and(|given| state.delivered >= given)
+        };
+        let state = self.wait_until(patience, &mut is_done);
+        is_done(&state)
     }
 
     /// Returns whether the writer had room for a frame within `patience`.
@@ -167,12 +197,17 @@ impl Writer {
     }
 
     fn stop(&mut self) {
+        self.shared.state().is_stopped = true;
+        self.shared.timer_set.notify_one();
+        self.shared.answered.notify_one();
+        self.threads.drain(..).for_each(|thread| drop(thread.join()));
         // An ordinary drop of a runtime panics within async code.
         self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
     }
 
     fn has_room(&self, state: &State) -> bool {
         state.core.memory_bytes() < self.shared.options.memory_bytes.max(1)
+            && state.undelivered.len() < MAX_UNDELIVERED
     }
 
     fn admit(&self) -> Result<MutexGuard<'_, State>, Error> {
@@ -183,7 +218,7 @@ impl Writer {
     fn wait_until(
         &self,
         patience: Duration,
-        holds: impl Fn(&State) -> bool,
+        mut holds: impl FnMut(&State) -> bool,
     ) -> MutexGuard<'_, State> {
         let state = self.shared.state();
         if holds(&state) {
@@ -219,49 +254,41 @@ impl Shared {
         tag: u64,
         frames: impl IntoIterator<Item = (u64, &'a [u8])>,
     ) -> Result<(), Error> {
-        self.step(state, |state, now, out| {
-            for (number, bytes) in frames {
-                state.core.put(now, module, Ticket { number, tag }, bytes, out)?;
-                state.unanswered += 1;
-            }
-            Ok(())
+        self.step(state, |core, now, out| {
+            let put = |(number, bytes)| core.put(now, module, Ticket { number, tag }, bytes, out);
+            frames.into_iter().try_for_each(put)
         })
     }
 
-    /// Gives the core an event, and starts its effects once the lock is free.
+    /// Gives the core an event, and starts its effects.
     fn step<T>(
         self: &Arc<Self>,
         mut state: MutexGuard<'_, State>,
-        event: impl FnOnce(&mut State, Time, &mut Vec<Effect>) -> T,
+        event: impl FnOnce(&mut WriterCore, Time, &mut Vec<Effect>) -> T,
     ) -> T {
         let (mut effects, wake_at) = (Vec::new(), state.core.wake_at());
-        let result = event(&mut state, self.now(), &mut effects);
-        let wakes_earlier = state.core.wake_at() < wake_at;
-        drop(state);
-        if wakes_earlier {
+        let result = event(&mut state.core, self.now(), &mut effects);
+        if state.core.wake_at() < wake_at {
             self.timer_set.notify_one();
         }
         for effect in effects {
-            self.threads.spawn(self.clone().perform(effect));
+            match effect {
+                Effect::Call { token, call, timeout } => {
+                    self.runtime.spawn(self.clone().call(token, call, timeout));
+                }
+                Effect::Answer(answers) => {
+                    state.undelivered.push_back(answers);
+                    state.given += 1;
+                    self.answered.notify_one();
+                }
+            }
         }
         result
     }
 
-    async fn perform(self: Arc<Self>, effect: Effect) {
-        match effect {
-            Effect::Call { token, call, timeout } => {
-                let reply = self.call_patiently(call, timeout).await;
-                self.step(self.state(), |it, now, out| it.core.on_reply(now, token, reply, out));
-            }
-            Effect::Answer(answers) => {
-                let (frames, error) = (answers.frames.len(), answers.result.clone().err());
-                // The hook has reported a panic. It must not leave `flush` waiting for ever.
-                let _ = catch_unwind(AssertUnwindSafe(|| (self.on_answers)(answers)));
-                let mut state = self.state();
-                state.unanswered -= frames;
-                state.first_error = state.first_error.take().or(error);
-            }
-        }
+    async fn call(self: Arc<Self>, token: u64, call: Call, timeout: Duration) {
+        let reply = self.call_patiently(call, timeout).await;
+        self.step(self.state(), |core, now, out| core.on_reply(now, token, reply, out));
         self.progress.notify_all();
     }
 
@@ -288,13 +315,32 @@ impl Shared {
         }
     }
 
-    async fn keep_time(self: Arc<Self>) {
+    fn keep_time(self: Arc<Self>) {
         loop {
-            let wake_at = self.step(self.state(), |state, now, out| {
-                state.core.on_time(now, out);
-                state.core.wake_at()
-            });
-            let _ = tokio::time::timeout(wake_at - self.now(), self.timer_set.notified()).await;
+            let state = self.state();
+            match state.core.wake_at() - self.now() {
+                _ if state.is_stopped => return,
+                Duration::ZERO => self.step(state, WriterCore::on_time),
+                left => drop(self.timer_set.wait_timeout(state, left)),
+            }
+        }
+    }
+
+    fn deliver(self: Arc<Self>) {
+        let mut state = self.state();
+        while !state.is_stopped {
+            let Some(answers) = state.undelivered.pop_front() else {
+                state = self.answered.wait(state).unwrap_or_else(PoisonError::into_inner);
+                continue;
+            };
+            drop(state);
+            let error = answers.result.clone().err();
+            // The hook has reported a panic. It must not leave `flush` waiting for ever.
+            let _ = catch_unwind(AssertUnwindSafe(|| (self.on_answers)(answers)));
+            state = self.state();
+            state.delivered += 1;
+            state.first_error = state.first_error.take().or(error);
+            self.progress.notify_all();
         }
     }
 }

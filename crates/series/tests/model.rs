@@ -99,6 +99,11 @@ impl World {
                 }
             }
         }
+        let core = &self.writers[writer];
+        if core.wake_at() == Time::NEVER {
+            let has_answered = self.unanswered.values().all(|put| put.0 != writer);
+            assert_eq!(core.has_answered_up_to(self.now), has_answered);
+        }
     }
 
     fn judge(&mut self, Answers { module, frames, result, failed_bytes }: Answers) {

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::mpsc;
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 
 use chunkcast_client::{Client, ClusterFile, Error as ClusterError, Options};
 use chunkcast_console::block_on;
 use chunkcast_series::{Description, Error, FRAME_LIMIT, MAX_FRAME_BYTES, Series, WriterOptions};
 
-use crate::lab::{Lab, frame};
+use crate::lab::{Lab, eventually, frame};
 
 fn connect(lab: &Lab) -> Client {
     let cluster = ClusterFile::load(lab.dir().join("cluster.toml")).unwrap();
@@ -188,6 +188,31 @@ fn writers_that_race_while_the_leader_dies_agree_on_every_frame() {
             assert_eq!(result.is_ok(), has_won, "frame {n} of writer {writer}");
         }
     }
+}
+
+#[test]
+fn a_stuck_callback_delays_no_pack_and_a_flush_waits_only_for_earlier_frames() {
+    let lab = &Lab::up("--servers 3");
+    let series = &create(&connect(lab), "run", Description::default()).unwrap();
+    let gate = Arc::new(Mutex::new(()));
+    let passage = gate.clone();
+    let writer = &series.writer(move |_| drop(passage.lock())).unwrap();
+    let closed = gate.lock().unwrap();
+    for number in 0..8 {
+        writer.put(0, number, b"frame", 0).unwrap();
+        eventually("the frame was stored", || block_on(series.get(0, number)).is_ok());
+    }
+    drop(closed);
+
+    std::thread::scope(|scope| {
+        let flushing = scope.spawn(|| (0..20).try_for_each(|_| writer.flush()));
+        for number in (8..).take_while(|_| !flushing.is_finished()) {
+            assert!(number < 500_000, "the flushes never end");
+            writer.put(0, number, b"frame", 0).unwrap();
+            std::thread::sleep(Duration::from_micros(100));
+        }
+        flushing.join().unwrap().unwrap();
+    });
 }
 
 #[test]

@@ -5,6 +5,7 @@
 //! writer's, it is sent ahead to the name that it will probably reach.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -91,7 +92,8 @@ pub(super) struct Parcel {
     frames: Vec<Frame>,
     slots: Slots,
     memory_bytes: usize,
-    deadline: Time,
+    /// From when it was sealed until it is given up.
+    life: Range<Time>,
     /// Every earlier link is committed, and has none of `frames`.
     reached: u32,
     call: Option<OpenCall>,
@@ -106,9 +108,9 @@ struct OpenCall {
 }
 
 impl Parcel {
-    pub fn new(pack: Pack, frames: Vec<Frame>, memory_bytes: usize, deadline: Time) -> Parcel {
+    pub fn new(pack: Pack, frames: Vec<Frame>, memory_bytes: usize, life: Range<Time>) -> Parcel {
         let slots = frames.iter().map(|frame| frame.slot).collect();
-        Parcel { pack, frames, slots, memory_bytes, deadline, reached: 0, call: None, placed: None }
+        Parcel { pack, frames, slots, memory_bytes, life, reached: 0, call: None, placed: None }
     }
 
     fn take(&mut self, leaves: impl Fn(u16) -> bool) -> Vec<Frame> {
@@ -133,7 +135,7 @@ impl Parcel {
 
     /// Returns false, having failed, if its time is up.
     fn start(&mut self, link: u32, call: Call, cx: &mut Context) -> bool {
-        let timeout = self.deadline - cx.now;
+        let timeout = self.life.end - cx.now;
         if timeout.is_zero() || link >= LINK_LIMIT {
             self.finish(Err(ClusterError::Unavailable.into()), cx);
             return false;
@@ -161,7 +163,7 @@ impl Parcel {
         if same.is_empty() {
             return None;
         }
-        let mut retry = Parcel::new(theirs.clone(), same, theirs.bytes.len(), self.deadline);
+        let mut retry = Parcel::new(theirs.clone(), same, theirs.bytes.len(), self.life.clone());
         retry.reached = self.reached;
         retry.put(self.reached, cx);
         Some(retry)
@@ -186,6 +188,10 @@ impl Chain {
 
     pub fn memory_bytes(&self) -> usize {
         self.parcels.iter().map(|parcel| parcel.memory_bytes).sum()
+    }
+
+    pub fn has_answered_up_to(&self, time: Time) -> bool {
+        self.parcels.iter().all(|parcel| parcel.life.start > time || parcel.frames.is_empty())
     }
 
     pub fn add(&mut self, parcel: Parcel, cx: &mut Context) {
@@ -226,7 +232,7 @@ impl Chain {
                 self.links.insert(link, known);
             }
             // A read does not tell whether the majority is lost, and a listing does.
-            Err(error) if is_timeout(&error) && !is_put && cx.now < parcel.deadline => {
+            Err(error) if is_timeout(&error) && !is_put && cx.now < parcel.life.end => {
                 self.links.insert(link, Link::Taken);
             }
             // Younger packs have more time.

@@ -172,6 +172,12 @@ impl WriterCore {
         self.memory_bytes
     }
 
+    /// Whether every pack that was sealed by this time has all its answers.
+    pub fn has_answered_up_to(&self, time: Time) -> bool {
+        // A chain that is not idle has an open call.
+        self.calls.blocks.values().all(|block| self.blocks[block].chain.has_answered_up_to(time))
+    }
+
     fn open_pack(&self, block: Block) -> Option<&OpenPack> {
         self.blocks.get(&block)?.open.as_ref()
     }
@@ -184,7 +190,7 @@ impl WriterCore {
         let capacity = buffer.capacity();
         self.memory_bytes -= capacity;
         let pack = Pack { bytes: Bytes::from_owner(buffer), index };
-        let parcel = Parcel::new(pack, frames, capacity, now + self.timeout);
+        let parcel = Parcel::new(pack, frames, capacity, now..now + self.timeout);
         self.with_chain(now, block, out, |chain, cx| chain.add(parcel, cx));
     }
 
