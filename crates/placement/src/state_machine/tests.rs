@@ -1,6 +1,6 @@
 //! The cases that `tests/model.rs` leaves out, or that deserve to be read as examples.
 
-use chunkcast_wire::{Digest, Location, Suspects};
+use chunkcast_wire::{Claim, ClaimKind, Claims, Digest, Location, Placement, Suspects};
 
 use chunkcast_wire::{ClusterId, DiskState, Mark, Retirable, SimulatedAdmin};
 

@@ -1,0 +1,318 @@
+//! What a claim does: the first three commit a chunk, and later ones may mend its placement.
+
+use std::io;
+
+use chunkcast_wire::{
+    Chunk, ChunkId, Claim, ClaimKind, Claims, Holder, Outcome, Placement, REPLICAS, ServerId,
+};
+
+use super::{MAX_REPLACED_PER_SERVER, StateMachine, confirmed, tell};
+use crate::pending::{MAX_PENDING_CHUNKS, PendingClaim};
+use crate::{Condition, Confirmed, CopyHealth, Entry, Notice, Records};
+
+/// Beyond this many cleared suspects, further ones may be replaced although they have answered.
+const MAX_CLEARED_SUSPECTS: usize = 16_384;
+
+impl StateMachine {
+    pub(super) fn claims(
+        &mut self,
+        batch: Claims,
+        records: &mut impl Records,
+        notices: &mut Vec<Notice>,
+    ) -> io::Result<()> {
+        let Claims { server, session, disk, mark, mut claims } = batch;
+        let current = self.accounts.get_mut(&server).filter(|a| a.open && a.session == session);
+        let (Some(account), Some(member)) = (current, self.map_history.map().members.get(&server))
+        else {
+            notices.push(Notice::SessionEnded { server, session });
+            return Ok(());
+        };
+        let Some(incarnation) = member.incarnations.of(disk) else { return Ok(()) };
+        let holder = Holder { server, incarnation };
+        account.witness(disk, mark);
+        claims.retain(|claim| account.accept(claim.number));
+        let in_doubt = self.is_in_doubt() || self.history.is_ahead(server);
+        for Claim { number, chunk, kind } in claims {
+            if in_doubt {
+                let outcome = self.outcome_in_doubt(&chunk, holder, kind, records)?;
+                if matches!(outcome, Outcome::Holder { .. }) {
+                    records.confirm(Confirmed { server, session, number, chunk });
+                }
+                notices.push(Notice::Outcome { server, session, number, outcome });
+                continue;
+            }
+            let replaced_copy = self.take_replaced(server, &chunk);
+            let Chunk { id, digest, size } = chunk;
+            let content = (digest, size);
+            let claim = PendingClaim { holder, session, number, content, index: self.index };
+            // An ID with pending claims is neither retired nor committed, which spares two lookups
+            // in three.
+            let contested = self.pending.has(&id);
+            if !contested && records.is_retired(id.as_str())? {
+                notices.push(tell(&claim, Outcome::Retired));
+                continue;
+            }
+            let committed = if contested { None } else { records.get(&id)? };
+            let outcome = match (committed, kind) {
+                (Some(entry), _) => self.weigh((id, entry), claim, kind, records, notices)?,
+                (None, ClaimKind::Inherited { .. }) => {
+                    self.adopt(id, claim, kind, records, notices)?
+                }
+                // A server that has not reported may hold other bytes under this ID.
+                (None, _) if !self.takes_new_ids() && !self.admit_to_new_run(&id) => {
+                    Outcome::Expired
+                }
+                (None, ClaimKind::Damaged | ClaimKind::Absent) => {
+                    self.pending.withdraw(&id, server, content);
+                    Outcome::Expired
+                }
+                _ if !contested && self.pending.chunks() >= MAX_PENDING_CHUNKS => Outcome::Expired,
+                (None, ClaimKind::Holds | ClaimKind::Replaces(_)) => {
+                    let StateMachine { copysets, accounts, map_history, index, .. } = self;
+                    let admit =
+                        |it| copysets.admit_holders(*index, it, map_history.map(), accounts);
+                    match self.pending.add(&id, claim, admit) {
+                        None => Outcome::Pending,
+                        Some(all) => {
+                            self.commit(id, claim, &all, records, notices)?;
+                            continue;
+                        }
+                    }
+                }
+            };
+            if let Some(chunk) = replaced_copy.filter(|_| kind != ClaimKind::Absent) {
+                self.follow_replaced_copy(server, chunk, outcome);
+            }
+            notices.push(tell(&claim, outcome));
+        }
+        Ok(())
+    }
+
+    /// A log that may have lost commits only repeats to a holder what it has decided before.
+    fn outcome_in_doubt(
+        &self,
+        chunk: &Chunk,
+        claimant: Holder,
+        kind: ClaimKind,
+        records: &mut impl Records,
+    ) -> io::Result<Outcome> {
+        if kind.is_damaged() || records.is_retired(chunk.id.as_str())? {
+            return Ok(Outcome::Pending);
+        }
+        let held = records.get(&chunk.id)?.filter(|entry| {
+            (entry.digest, entry.size) == (chunk.digest, chunk.size)
+                && entry.placement.holders.contains(&claimant)
+                && !entry.has_damage()
+                && !self.is_unsettled(entry)
+        });
+        Ok(held.map_or(Outcome::Pending, |entry| Outcome::Holder {
+            placement: self.current_placement(entry.placement),
+            whole: entry.is_whole(self.map()),
+            existing: true,
+        }))
+    }
+
+    fn take_replaced(&mut self, server: ServerId, chunk: &Chunk) -> Option<Chunk> {
+        let replaced = self.replaced.get_mut(&server)?;
+        let taken = replaced.take(chunk);
+        if replaced.is_empty() {
+            self.replaced.remove(&server);
+        }
+        taken
+    }
+
+    /// Makes sure that a replaced copy which is still on its disk is freed even if its server stops.
+    fn follow_replaced_copy(&mut self, server: ServerId, chunk: Chunk, outcome: Outcome) {
+        match outcome {
+            // The server is reminded until it answers that the copy is absent.
+            Outcome::Surplus { .. } => _ = self.replaced.entry(server).or_default().insert(chunk),
+            // The copy must stay while its chunk is short of holders, which may be for ever. Only the
+            // server's memory follows it from here, so after a restart it claims all copies again.
+            Outcome::Pending => {
+                let account = self.accounts.get_mut(&server).expect("its session is open");
+                account.expiries = account.expiries.wrapping_add(1);
+            }
+            Outcome::Holder { .. }
+            | Outcome::Conflict
+            | Outcome::Expired
+            | Outcome::Retired
+            | Outcome::Withheld => {}
+        }
+    }
+
+    /// Makes the first placement of an ID from the claims that agree with `third`.
+    fn commit(
+        &mut self,
+        id: ChunkId,
+        third: PendingClaim,
+        claims: &[PendingClaim],
+        records: &mut impl Records,
+        notices: &mut Vec<Notice>,
+    ) -> io::Result<()> {
+        let mut winners = claims.iter().filter(|claim| claim.content == third.content);
+        let holders = std::array::from_fn(|_| winners.next().expect("three agree").holder);
+        let placement = Placement { generation: self.first_generation() + 1, holders };
+        let (digest, size) = third.content;
+        let entry = Entry::new(digest, size, placement);
+        // Pending claims die with their session, so all three holders are sound.
+        let won = Outcome::Holder { placement, whole: true, existing: false };
+        notices.extend(claims.iter().map(|claim| {
+            tell(claim, if claim.content == third.content { won } else { Outcome::Conflict })
+        }));
+        for claim in claims.iter().filter(|claim| claim.content == third.content) {
+            records.confirm(confirmed(&id, claim));
+        }
+        let (condition, racks) = entry.condition_and_racks(self.map());
+        self.ever_flagged |= condition != Condition::Settled;
+        if condition != Condition::Settled || racks < REPLICAS {
+            notices.push(Notice::Changed { id: id.clone(), condition, entry });
+        }
+        self.insert(id, entry, records)
+    }
+
+    pub(super) fn insert(
+        &mut self,
+        id: ChunkId,
+        entry: Entry,
+        records: &mut impl Records,
+    ) -> io::Result<()> {
+        records.announce(self.counters.commits, id.clone());
+        records.insert(id, entry)?;
+        self.counters.commits += 1;
+        self.counters.chunks += 1;
+        self.counters.bytes += u64::from(entry.size);
+        self.counters.batches += u64::from(self.last_placing_index != self.index);
+        self.last_placing_index = self.index;
+        Ok(())
+    }
+
+    /// Settles a claim on committed bytes. Retries, healing and returning servers all come here.
+    pub(super) fn revise(
+        &mut self,
+        id: ChunkId,
+        old: Entry,
+        claim: PendingClaim,
+        kind: ClaimKind,
+        records: &mut impl Records,
+        notices: &mut Vec<Notice>,
+    ) -> Outcome {
+        let claimant = claim.holder;
+        let old = Entry { placement: self.current_placement(old.placement), ..old };
+        let mut entry = old;
+        let own = old.placement.holders.iter().position(|holder| holder.server == claimant.server);
+        let kind = self.without_cleared_suspects(&id, claimant.server, kind);
+        if kind.is_damaged() {
+            entry.damaged |= own.map_or(0, |place| 1 << place);
+            self.ever_flagged = true;
+            // Only the server's memory knows that this copy may be replaced. If it was an error
+            // that passed, no scrub would free it after a restart, so that must claim all again.
+            if let Some(account) = self.accounts.get_mut(&claimant.server).filter(|_| entry != old)
+            {
+                account.expiries = account.expiries.wrapping_add(1);
+            }
+        } else if let Some(place) = own
+            .or_else(|| self.place_to_take(&old, claimant.server, kind))
+            .or_else(|| self.place_to_move_to(&id, &old, claimant.server))
+        {
+            if own.is_none() {
+                let (mut holders, map) = (old.placement.servers(), self.map_history.map());
+                holders[place] = claimant.server;
+                if !self.copysets.admit_holders(self.index, holders, map, &self.accounts) {
+                    return Outcome::Pending;
+                }
+                self.end_move(&id, claimant.server);
+                self.tell_replaced(&id, &old, place, notices);
+            }
+            entry.placement.generation += u32::from(old.placement.holders[place] != claimant);
+            entry.placement.holders[place] = claimant;
+            entry.damaged &= !(1 << place);
+            let is_inherited = matches!(kind, ClaimKind::Inherited { .. });
+            self.counters.rebuilt += u64::from(entry != old && !is_inherited);
+        }
+        if entry != old {
+            let condition = entry.condition(self.map());
+            notices.push(Notice::Changed { id: id.clone(), condition, entry });
+            records.update(id.clone(), entry);
+        }
+        let (placement, whole) = (entry.placement, entry.is_whole(self.map()));
+        match kind {
+            _ if !kind.is_damaged() && placement.names(claimant.server) => {
+                if !self.is_unsettled(&entry) {
+                    records.confirm(confirmed(&id, &claim));
+                }
+                Outcome::Holder { placement, whole, existing: true }
+            }
+            _ if whole => Outcome::Surplus { placement },
+            // The server has no copy to keep and no place to fill.
+            ClaimKind::Absent if own.is_none() => Outcome::Expired,
+            _ => Outcome::Pending,
+        }
+    }
+
+    /// A retry sends its chunk to several servers at once, and its suspects may be among them. One
+    /// that stores the chunk again has confirmed its copy, and the writer may be acknowledged with it.
+    /// The retry's other claims, which are still on their way, must then not displace it. A later
+    /// suspicion may, as the server may have died since. Those whom no writer has named go too.
+    fn without_cleared_suspects(
+        &mut self,
+        id: &ChunkId,
+        claimant: ServerId,
+        kind: ClaimKind,
+    ) -> ClaimKind {
+        let ClaimKind::Replaces(mut suspects) = kind else { return kind };
+        if suspects.contains(claimant) && self.cleared.len() < MAX_CLEARED_SUSPECTS {
+            self.cleared.insert((id.clone(), claimant, suspects.1), self.index);
+        }
+        for server in suspects.0.into_iter().flatten() {
+            if !self.is_suspected(id, server)
+                || self.cleared.contains_key(&(id.clone(), server, suspects.1))
+            {
+                suspects.remove(server);
+            }
+        }
+        ClaimKind::Replaces(suspects)
+    }
+
+    /// Lets the holder at `place` know that its copy is no longer in the record. It frees the copy
+    /// only after it has claimed it again and the log has released that claim.
+    fn tell_replaced(
+        &mut self,
+        id: &ChunkId,
+        old: &Entry,
+        place: usize,
+        notices: &mut Vec<Notice>,
+    ) {
+        let Holder { server, incarnation } = old.placement.holders[place];
+        let member = self.map().members.get(&server);
+        let has_that_disk = member.is_some_and(|it| it.incarnations.contains(incarnation));
+        if !has_that_disk || !self.session(server).1 {
+            // After a session expiry or with a new incarnation, it claims all its copies again anyway.
+            return;
+        }
+        let chunk = old.record(id.clone()).chunk;
+        if old.standings(self.map())[place] == CopyHealth::Settled {
+            // It may miss the notice, above all if a retry found it silent, so the log must remember.
+            // But it may only be overloaded, and then ending its session would overload it further.
+            let replaced = self.replaced.entry(server).or_default();
+            if replaced.len() >= MAX_REPLACED_PER_SERVER {
+                return self.expiry(server, notices);
+            }
+            replaced.insert(chunk.clone());
+        }
+        notices.push(Notice::Replaced { server, chunk });
+    }
+
+    /// The holder in the worst standing, if `claimant` is better or the claim names that holder as
+    /// a suspect. Of equals, one in the claimant's own rack.
+    fn place_to_take(&self, entry: &Entry, claimant: ServerId, kind: ClaimKind) -> Option<usize> {
+        let members = &self.map().members;
+        let rack = |server| members.get(&server).map(|member| member.location.rack);
+        let draining = members.get(&claimant).is_some_and(|member| member.draining);
+        let own = if draining { CopyHealth::Draining } else { CopyHealth::Settled };
+        let (standings, servers) = (entry.standings(self.map()), entry.placement.servers());
+        let suspected = |server| matches!(kind, ClaimKind::Replaces(it) if it.contains(server));
+        (0..servers.len())
+            .filter(|&place| standings[place] < own || suspected(servers[place]))
+            .min_by_key(|&place| (standings[place], rack(servers[place]) != rack(claimant)))
+    }
+}
