@@ -149,7 +149,9 @@ impl VoterMessage {
     }
 
     pub fn message(&self) -> Message {
-        let mut bytes = vec![VERSION];
+        // Growing would copy an append once more, for each follower.
+        let mut bytes = Vec::with_capacity(1 + codec::encoded_len(self));
+        bytes.push(VERSION);
         codec::encode_into(self, &mut bytes);
         Message::Voter(bytes.into())
     }
