@@ -45,6 +45,8 @@ pub(crate) struct Healer {
     balancer: Balancer,
     repair_tasks: RepairTasks,
     next_round: Time,
+    /// How many of the queue's first records have been asked for. It only spares asking again.
+    fetched_ahead: usize,
     /// In the order of the fields of [`Advances`].
     meters: [AdvanceMeter; 4],
 }
@@ -55,6 +57,7 @@ impl Healer {
             balancer: Balancer::new(term),
             repair_tasks: RepairTasks::default(),
             next_round: Time::ZERO,
+            fetched_ahead: 0,
             meters: Default::default(),
         }
     }
@@ -146,7 +149,12 @@ impl Healer {
             return Ok(advice);
         }
         self.next_round = now + ROUND_EVERY;
-        applier.records.fetch_first(backlog.upcoming().take(2 * MAX_CHUNKS_PER_ROUND));
+        // Other chunks may have come before them, or a checkpoint may have dropped them.
+        if !backlog.upcoming().next().is_some_and(|id| applier.records.can_locate(id)) {
+            self.fetched_ahead = 0;
+        }
+        let asked = std::mem::replace(&mut self.fetched_ahead, 2 * MAX_CHUNKS_PER_ROUND);
+        applier.records.fetch_first(backlog.upcoming().take(self.fetched_ahead).skip(asked));
         let (state_machine, map) = (&applier.state_machine, applier.state_machine.map());
         let usable = map.members.iter().filter(|(server, member)| {
             member.takes_writes() && state_machine.session(**server).1 && can_rebuild(**server)
@@ -158,6 +166,7 @@ impl Healer {
                 break;
             }
             let Some((id, history)) = backlog.pop(now) else { break };
+            self.fetched_ahead -= 1;
             // The end of its repair task puts it back in the queue.
             if self.repair_tasks.has(&id) {
                 continue;
