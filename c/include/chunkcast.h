@@ -188,8 +188,8 @@ typedef struct chunkcast_answers {
     uint16_t module;
 } chunkcast_answers;
 
-/* `answers` is valid until this returns. A writer's callbacks run one at a time on its own threads,
- * and hold them up. They must not throw or longjmp, and a call on any handle is refused there. */
+/* `answers` is valid until this returns. A writer's callbacks run one at a time on a thread of its
+ * own. They must not throw or longjmp, and a call on any handle is refused there. */
 typedef void (*chunkcast_answers_callback)(void *context, const chunkcast_answers *answers);
 
 chunkcast_status chunkcast_writer_open(chunkcast_series *series, chunkcast_answers_callback callback,

@@ -1,5 +1,6 @@
 //! `chunkcast_client`.
 
+use std::cell::Cell;
 use std::ffi::{OsStr, OsString};
 use std::mem::{ManuallyDrop, MaybeUninit};
 use std::ops::Deref;
@@ -19,6 +20,10 @@ use crate::process::{Process, SignalsBlocked};
 /// Each hashes 3 to 10 GB/s.
 const MAX_DEFAULT_HASH_THREADS: usize = 8;
 const MAX_HASH_THREADS: u32 = 256;
+
+thread_local! {
+    pub static IN_WRITERS_CALLBACK: Cell<bool> = const { Cell::new(false) };
+}
 
 /// `chunkcast_options`.
 #[derive(Clone, Copy, Default)]
@@ -77,12 +82,12 @@ impl Link {
         if self.process != Process::current() {
             return Err(bad_input("a client does not survive fork; connect in each process"));
         }
-        match tokio::runtime::Handle::try_current() {
-            Ok(_) => {
-                Err(bad_input("a writer's callback cannot call the library; use another thread"))
-            }
-            Err(_) => Ok(()),
+        if IN_WRITERS_CALLBACK.get() {
+            return Err(bad_input(
+                "a writer's callback cannot call the library; use another thread",
+            ));
         }
+        Ok(())
     }
 
     pub fn of(client: Option<&Connection>) -> Outcome<&Arc<Link>> {

@@ -2,14 +2,13 @@
 
 use std::ffi::{c_char, c_void};
 use std::mem::MaybeUninit;
-use std::sync::Mutex;
 
 use chunkcast_client::ConnectError;
 use chunkcast_series::Answers;
 
 use super::Series;
 use crate::boundary::{OK, Outcome, Status, check_buffer, given, guarded, told};
-use crate::connection::Handle;
+use crate::connection::{Handle, IN_WRITERS_CALLBACK};
 use crate::process::SignalsBlocked;
 
 type Writer = Handle<chunkcast_series::Writer>;
@@ -35,8 +34,8 @@ struct ToldAnswers {
 
 type Function = unsafe extern "C" fn(*mut c_void, *const ToldAnswers);
 
-fn one_at_a_time(function: Function, context: *mut c_void) -> impl Fn(Answers) + Send + Sync {
-    let (context, turn) = (context.expose_provenance(), Mutex::new(()));
+fn calling(function: Function, context: *mut c_void) -> impl Fn(Answers) + Send + Sync {
+    let context = context.expose_provenance();
     move |Answers { module, frames, result, failed_bytes }| {
         let tickets = Vec::from_iter(frames.iter().enumerate().map(|(at, frame)| {
             let (data, size) =
@@ -46,9 +45,10 @@ fn one_at_a_time(function: Function, context: *mut c_void) -> impl Fn(Answers) +
         let outcome = result.map(drop).map_err(Into::into);
         let ((status, error), frames) = (told(&outcome), tickets.as_ptr());
         let answers = ToldAnswers { frames, count: tickets.len(), error, status, module };
-        let _turn = turn.lock();
+        IN_WRITERS_CALLBACK.set(true);
         // SAFETY: the caller gave this function and this context for as long as the writer is open.
         unsafe { function(std::ptr::with_exposed_provenance_mut(context), &answers) };
+        IN_WRITERS_CALLBACK.set(false);
     }
 }
 
@@ -71,7 +71,7 @@ extern "C" fn chunkcast_writer_open(
         let (Handle { value, link }, result) =
             (Handle::usable(series, "series")?, given(writer, "writer")?);
         let _signals = SignalsBlocked::new();
-        let writer = value.series.writer(one_at_a_time(given(callback, "callback")?, context));
+        let writer = value.series.writer(calling(given(callback, "callback")?, context));
         result.write(Handle::new(link, writer.map_err(ConnectError::from)?));
         Ok(())
     })
