@@ -194,6 +194,16 @@ impl Bill {
         self.nanoseconds += other.nanoseconds;
     }
 
+    /// Moves all of these `costs` to a bill of their own.
+    pub fn split_off(&mut self, costs: &[Cost]) -> Bill {
+        let mut other = Bill::new(self.costs.clone());
+        for &cost in costs {
+            other.add(cost, std::mem::take(&mut self.work[cost as usize]) as usize);
+        }
+        self.nanoseconds -= other.nanoseconds;
+        other
+    }
+
     pub fn add_to(&self, total: &mut Work) {
         total.iter_mut().zip(&self.work).for_each(|(count, more)| *count += more);
     }

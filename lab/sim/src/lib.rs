@@ -23,6 +23,7 @@ mod network;
 mod process;
 mod processors;
 mod receiving_lanes;
+mod relief;
 mod seeds;
 mod send_lanes;
 mod series;

@@ -18,6 +18,7 @@ use crate::costs::{Bill, Cost, Node};
 use crate::inbox::Inbox;
 use crate::network::{Sent, message_bytes};
 use crate::receiving_lanes::ReceivingLanes;
+use crate::relief::Relief;
 use crate::send_lanes::SendLanes;
 use crate::stream_lanes::StreamLanes;
 
@@ -139,6 +140,7 @@ pub struct Process {
     /// What the present turn sends when it ends.
     pub outgoing: NetOut,
     pub receiving_lanes: ReceivingLanes,
+    pub relief: Relief,
     pub send_lanes: SendLanes,
     pub stream_lanes: StreamLanes,
     /// The processor time that the present turn needs beyond its present slice.
@@ -182,6 +184,7 @@ impl Process {
             bill,
             outgoing: NetOut::default(),
             receiving_lanes: ReceivingLanes::new(cores),
+            relief: Relief::default(),
             send_lanes: SendLanes::new(cores),
             stream_lanes: StreamLanes::new(),
             turn_left: Duration::ZERO,

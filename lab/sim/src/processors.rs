@@ -31,6 +31,8 @@ const TIME_SLICE: Duration = Duration::from_millis(1);
 /// `CATCH_UP_BUDGETS` turns' worth before it runs any timer.
 const HICCUP: Duration = Duration::from_millis(5);
 const CATCH_UP_BUDGETS: usize = 32;
+/// Smaller machines are modelled without a voter's second thread, which is harsher on them.
+const RELIEF_CORES_MIN: usize = 16;
 
 pub struct Processors {
     settings: lab::Processors,
@@ -314,7 +316,10 @@ impl World {
             StreamOp::Send(message) => self.processors.bill_of_stream_lane(message),
             _ => None,
         }));
-        let (node, bill) = (process.node(), process.bill.take());
+        let (node, mut bill) = (process.node(), process.bill.take());
+        if node == Node::Voter && self.processors.cores() >= RELIEF_CORES_MIN {
+            lane_work.extend(process.relief.take_from(now, &mut bill, self.processors.slowdown()));
+        }
         lane_work.iter().for_each(|work| self.start_worker(pid, work, None));
         self.processors.charge(node, &bill)
     }

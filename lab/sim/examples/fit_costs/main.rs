@@ -27,6 +27,9 @@ const ROUNDS: usize = 3;
 /// Some costs always come together, so no load can tell them apart. This much weight keeps them near
 /// their proportions in the fixed costs.
 const PRIOR_WEIGHT: f64 = 0.4;
+/// These keep their fixed values, which profiles measured directly. At the fit's low rates, each status
+/// and each write to a stream also wakes a cold core, and a busy node would go on paying for that.
+const PROFILED: [Cost; 3] = [Cost::ControlByte, Cost::StreamWrite, Cost::Handshake];
 /// A part that is less busy than this counts for less, since timers and noise are much of it.
 const TELLING_CORES: f64 = 0.1;
 const DESCENT: (usize, f64) = (50_000, 0.01);
@@ -190,6 +193,7 @@ fn fit(rows: &[Row]) -> Costs {
                 *slope += error * row.work[at] * costs.0[at] / ns;
             }
         }
+        PROFILED.iter().for_each(|&cost| slopes[cost as usize] = 0.0);
         costs.0.iter_mut().zip(slopes).for_each(|(ns, slope)| *ns *= (-step * slope).exp());
     }
     Costs(costs.0.map(|ns| format!("{ns:.2e}").parse().expect("a number that was just printed")))
