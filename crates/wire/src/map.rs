@@ -13,10 +13,15 @@ use crate::{
 const LAST_MULTICAST: Ipv4Addr = Ipv4Addr::new(239, 255, 255, 255);
 /// Four for each [`GroupId`]. Three are its own, and the fourth ones are a pool for trios.
 const GROUP_ADDRESSES: u32 = 4 << u16::BITS;
-/// Up to so many groups, any three members of a group have an address, and not only its halves. With so
-/// few halves, one dead or slow server would idle the ports of its partners too. At 21 for a group, that
-/// stays within a thousand addresses.
-const MAX_GROUPS_WITH_ALL_TRIOS: usize = 47;
+/// Groups get as many trios as fit in so many addresses. With halves alone, a dead or slow server idles
+/// the ports of its partners too.
+const ADDRESS_BUDGET: usize = 1000;
+/// The ways to split a group into two trios, in the order in which they get addresses. Each has a bit
+/// for the places of the trio that has the first member.
+const SPLITS: [u16; 10] = [
+    0b000_111, 0b011_001, 0b010_101, 0b001_011, 0b100_011, 0b001_101, 0b110_001, 0b010_011,
+    0b100_101, 0b101_001,
+];
 
 /// Where a server is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -224,20 +229,23 @@ impl ClusterMap {
         Addr::new(Ipv4Addr::from_bits(ip), self.multicast.port())
     }
 
-    /// The trios of a group: its halves, and in a small cluster all others that span as many racks as
-    /// three of its members can.
+    /// The trios of a group: its halves, and as far as the addresses last, the others that span as many
+    /// racks as three of its members can.
     pub fn trios(&self, id: GroupId) -> Vec<Trio> {
         let Some(Group { members }) = self.groups.get(&id) else { return Vec::new() };
         let racks = |servers: &[ServerId]| {
             BTreeSet::from_iter(servers.iter().map(|&it| self.location(it).map(|at| at.rack))).len()
         };
-        let has_all = self.groups.len() <= MAX_GROUPS_WITH_ALL_TRIOS;
+        let splits = (ADDRESS_BUDGET / self.groups.len()).saturating_sub(1) / 2;
+        let has_address = |places: u16| {
+            SPLITS.iter().take(splits).any(|&it| it == places || it == places ^ 0b111_111)
+        };
         let most_racks = racks(members).min(REPLICAS);
         let trio = |places: u16| {
             let addr = match places {
                 0b000_111 => Some(self.group_addr(id, Subgroup::FirstHalf)),
                 0b111_000 => Some(self.group_addr(id, Subgroup::SecondHalf)),
-                _ if has_all => None,
+                _ if has_address(places) => None,
                 _ => return None,
             };
             let chosen = (0..CANDIDATES).zip(members).filter(|(place, _)| places >> place & 1 == 1);
