@@ -321,7 +321,8 @@ mod tests {
 
     #[test]
     fn a_trios_address_reaches_its_members_alone_and_a_thousand_addresses_suffice() {
-        for (groups, racks, trios) in [(3, 6, 20), (3, 3, 8), (47, 6, 20), (60, 6, 2), (300, 6, 2)]
+        for (groups, racks, trios) in
+            [(3, 6, 20), (3, 3, 8), (47, 6, 20), (48, 6, 18), (60, 6, 14), (200, 6, 4), (300, 6, 2)]
         {
             let map = with_groups(groups, racks);
             let mut listeners = BTreeMap::<Addr, Vec<ServerId>>::new();

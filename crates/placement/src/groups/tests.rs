@@ -1,7 +1,5 @@
 use std::collections::BTreeSet;
 
-use chunkcast_wire::{Addr, ClusterMap, Location};
-
 use super::*;
 
 #[derive(Default)]
@@ -130,23 +128,4 @@ fn a_huge_rack_is_used_but_never_holds_a_whole_chunk() {
     let cluster = Cluster::of((0..60).map(|server| if server < 10 { 1 + server % 5 } else { 0 }));
     assert!(cluster.loads(CANDIDATES).0 >= 1);
     assert!(cluster.groups.values().all(|group| cluster.racks_among(&group.members) >= 5));
-}
-
-#[test]
-fn up_to_600_servers_join_at_most_a_thousand_addresses() {
-    for (servers, racks) in [(6, 6), (94, 10), (95, 10), (96, 10), (120, 10), (600, 30)] {
-        let cluster = Cluster::dealt(servers, racks);
-        let addr = Addr::new([10, 0, 0, 1].into(), 7400);
-        let locations =
-            cluster.racks.iter().map(|(&server, &rack)| Location { server, rack, addr });
-        let multicast = Addr::new([239, 192, 0, 0].into(), 7399);
-        let seed = ClusterMap::seed(multicast, &Vec::from_iter(locations), &[]);
-        let map = ClusterMap { groups: cluster.groups, ..seed };
-        let joined = BTreeSet::from_iter(map.members.keys().flat_map(|&server| map.joins(server)));
-        assert!(
-            (3 * map.groups.len()..=1000).contains(&joined.len()),
-            "{servers}: {}",
-            joined.len()
-        );
-    }
 }
