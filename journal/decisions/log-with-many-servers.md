@@ -1,7 +1,7 @@
 # The log with 600 servers, and with few large chunks
 
 **Problem.** `bench-log --servers 600` makes under half the decisions that 30 servers get, and half of a voter's thread goes to streams. The target
-was 2.5 times the rate of f7c1d65. **It was missed: nothing below gained more than the noise.**
+was 2.5 times the rate of f7c1d65. **It was missed: nothing below gained more than the noise.** [A later trace](log-in-cycles.md) found the bound.
 
 Runs of 3 s on 32 virtual cores without AVX-512. The host was busy during most, so runs differ by a third.
 

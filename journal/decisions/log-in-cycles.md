@@ -1,0 +1,74 @@
+# A busy log works in cycles
+
+**Problem.** With 600 servers the log made 63,000 decisions a second, and [the first attempts](log-with-many-servers.md) had not found why. At 2,000 chunks of 4 MB a second
+the voters took a seventh of the cluster's processor time. The target of 2.5 times f7c1d65's rate **is still missed: it is 1.47 times**, with seven voters against five.
+
+All runs are on 32 Zen 3 cores, of 4 or 5 s. Each figure is one run unless several are given.
+
+## Where a decision's time went
+
+`bench-log --servers 600` keeps 4,096 chunks undecided, so its rate is 4,096 over the wait. A patch noted when one chunk in 1,024 passed each stage, by the last of its three claims.
+The first two rows are on tmpfs and the rest on a virtual disk, which gave the second row's rate too.
+
+| Mean ms until | sent | read by a voter | in its log | applied | heard | counted | Thousand a second | Busiest thread |
+|---|---|---|---|---|---|---|---|---|
+| bdf74079 | 4.7 | 3.2 | 33.8 | 13.3 | 6.2 | 2.4 | 63 | not sampled |
+| Cycles, joined claims, inline IDs (fe765be4 to a5ea50ac) | 2.5 | 6.0 | 29.2 | 10.5 | 8.2 | 1.1 | 69 | 96% |
+| All of this entry but the core's own thread | 2.3 | 6.4 | 18.4 | 9.6 | 7.4 | 1.0 | 90 | 97% |
+| **All (47647a72)** | 2.7 | 6.4 | 11.5 | 6.5 | 7.0 | 1.1 | **112, 115, 116** | 77% |
+| f7c1d65, given the new load generator | | | | | | | 77, 78, 80 | 87% |
+
+**The bound was the busiest voter's one thread**, which we take to be the leader's. A commit crosses it three times, and each time waited for turns that applied 128 KiB and wrote to 86 servers.
+
+**The generator was no bound, but it was in the way.** Its 600 threads took 7.5 cores, and a voter paid for waking one with every write. Now eight threads run them all (2fa69715).
+That alone lifts f7c1d65 from 62,000 to 78,000, so that much of the gain is not the product's.
+
+| Each alone | Thousand a second |
+|---|---|
+| The core on its own thread, and the streams on the event loop (f368214d) | 90 to 115 |
+| Every other turn only passes messages on (836d5a25) | 105 to 115 |
+| Turns of 32 KiB, measured on the second row (836d5a25) | 69 to 77 |
+| Outcomes wait for those about to come (fe765be4) | 112 to 115, and the event loops take 3.6 cores, not 4.4 |
+| A gap of 2 ms or 1 ms, not 4 (not kept) | 121 or 126, for 15 or 25% more processor time in the voters' two threads |
+| Six threads hand out the chunks, not one (a5ea50ac) | none, but that one was 87% busy |
+
+Pending claims side by side (4f3ce4c0), joined claims (9f8daae5) and servers found by number (47647a72) were not measured apart.
+
+**What bounds it now.** The leader's core takes 6.3 µs a decision and its event loop 6.6, so either is full at about 155,000 a second. With 30 servers the log makes 157,000.
+A sixth of the core's time is copying, and every entry is encoded anew for each follower. The rule has no symbol above 7%.
+
+## The cost of an entry
+
+An entry is 24 messages between voters, five fsyncs and five signatures, or about 4.4 ms of processor time beside a fast writer. So only fewer entries help much.
+A voter used to nap for up to 1 ms at every hop. Now only claims wait, once, in sockets that wake nobody ([how](../../docs/internals/placement.md#a-busy-log)).
+
+| `ceiling-writer.toml`, 1,150 chunks a second | Voters' cores | Their CPU s/GB | Chunks an entry | MB/s |
+|---|---|---|---|---|
+| bdf74079; the run exited 1, and its report was not kept | 2.26 | 0.50 | 2.6 | 4,499 |
+| A gap of 2 ms | 1.90 | 0.42 | 3.3 | 4,577 |
+| 3 ms | 1.52 | 0.33 | 4.5 | 4,649 |
+| 4 ms | 1.25 | 0.27 | 5.7 | 4,681 |
+| 5 ms | 1.11 | 0.24 | 6.8 | 4,552 |
+
+A lone write of 8 kB took 2.36 ms before and 2.35 after.
+
+That writer was not bound by its waits. `flat-out.toml` is, and by arithmetic loses 4.5% for each millisecond. So the gap grows from nothing at 1 GB/s to 4 ms at 9 (4e4cf8a0):
+at this table's rate it is 1.8 ms, and at 8 GB/s 3.5 ms, where the voters should take about 0.21 s/GB. That was not measured.
+
+## Small writes
+
+| Writes of 4 kB, flat out | Voters' µs for each |
+|---|---|
+| f7c1d65 | 44, 42 |
+| bdf74079 | 41 |
+| Cycles, joined claims, inline IDs | 30 |
+| All, with the core leaving at 60% of a processor | 44, 43 |
+
+The second thread cost what the cycles had saved, so the core now leaves only at 85% (b511d4cb). **Neither this table nor the first was measured again after that.**
+
+## What failed
+
+- *No reply to the news of a commit* (7241ea73) was tried again. It had gained 1% before, and now two of the log's simulated scenarios failed with it, for reasons not found. It stays out.
+- *We guessed that the thread which deals the chunks was the bound*, as it took 73% of a core. With its work shared out, ten milliseconds moved from its queue to the voters'.
+- *A burst of moves.* With the new timing, a starved simulated cluster had a late spike of waits, to 427 ms. The leader had started 29 moves at once, and they made 110 handshakes.
+  Moves now start slowly (646e6e8f).
