@@ -74,8 +74,11 @@ On the Zen 5 a writer takes 0.67 to 0.76 s/GB with three servers, and 0.81 to 0.
 - `put` hashed each file four times with BLAKE3, and the gateway twice. Now each does once, XXH3 watches for changes, and up to 64 files go at once (0e81e622).
   That alone took `put` from 2.25 to 2.99 GB/s and from 4.0 to 2.8 s/GB, and the gateway from 2.93 to 3.08 GB/s and from 2.8 to 2.3 s/GB, in one run each.
 - The receiver keeps the memory that ZeroMQ frees (3a9144cb). On the Zen 5, ZeroMQ's thread fell from 0.38 to 0.29 s/GB, and one later run showed no fall.
-- **One TCP connection appears to bound the receiver**: one thread copies all of it, and the benchmark's one sending thread costs about as much.
-  More connections would lift that, but they reorder messages. Stream V1's names rest on their order, and so does the rule that a series is over when
+- **The mock detector bounded the receiver's figure.** We blamed the one TCP connection, but it was this host's default of BBR. On the Zen 5, a sink that does nothing got
+  2.0 GB/s from the same sender, and 4.35 with CUBIC. The benchmark now sets Reno, which needs no privilege, and keeps the old case as `from-bbr`.
+- Huge pages for ZeroMQ's messages, by glibc's tunables, made its thread dearer: 0.71 and 0.74 s/GB against 0.36 and 0.47.
+- `put` of 30,000 files of 16 kB took 12.2 and 9.4 s on three shared cores, with each of 64 threads waiting for one file. In groups (06a8e98d) it takes 4.4 and 4.2 s, and Rust 3.6 and 4.1.
+- One thread copies all that a receiver takes. More connections would lift that, but they reorder messages. Stream V1's names rest on their order, and so does the rule that a series is over when
   another follows it. So they were not built. A faster detector needs several receivers.
 
 ## What failed

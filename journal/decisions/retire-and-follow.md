@@ -44,4 +44,4 @@ The ring has since been replaced; see [following any run](following-any-run.md).
 
 **Choice.** The last: one write for each 1,024 commits, no deletes, and checkpoints and snapshots carry it unasked.
 The rule numbers the commits, so a cursor means the same everywhere. It holds 8.4 million, which is 14 minutes at
-full load. A follower asks every 20 ms when it has caught up; that keeps no state in the voters.
+full load. A follower asked every 20 ms when it had caught up, until [voters held its question](waking-followers.md).
