@@ -248,9 +248,11 @@ fn placement(generation: u32) -> Placement {
     Placement { generation, holders: [0, 1, 2].map(holder) }
 }
 
-/// Sizes vary, and some frames are empty.
+/// Sizes vary, some frames are empty, and half of the rivals have the same size.
 fn content((module, number): Frame, version: u64) -> Bytes {
-    format!("{module}:{number}:{version};").repeat(((number / 3 + version) % 4) as usize).into()
+    format!("{module}:{number}:{version};")
+        .repeat(((number / 3 + version * (number % 2)) % 4) as usize)
+        .into()
 }
 
 fn run(seed: u64) -> World {
@@ -353,6 +355,7 @@ fn a_frame_leaves_within_20_ms_even_if_earlier_packs_have_no_answer() {
 #[test]
 fn a_pack_that_times_out_does_not_take_later_ones_with_it() {
     let mut world = three_packs_under_way();
+    (0..4).for_each(|_| world.step_call(1));
     world.fail_call(0, ClusterError::Unavailable);
     world.settle();
     assert_eq!((world.count("failed"), world.count("acknowledged")), (1, 2));
