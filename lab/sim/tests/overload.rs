@@ -71,9 +71,7 @@ fn the_questions_of_dozens_of_writers_do_not_crowd_out_their_writes() {
     }
 }
 
-// Known issue: by fanout they all settle. See journal/bugs/transport/bug-slow-holders-are-sent-chunks-again.md.
 #[test]
-#[should_panic(expected = "the burst has not cleared")]
 fn a_larger_burst_of_dozens_of_writers_clears_by_multicast_too() {
     for seed in 1..=3 {
         let larger = ["writers.chunks_per_s=4000", "writers.count=80", &format!("seed={seed}")];
