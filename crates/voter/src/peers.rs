@@ -94,6 +94,8 @@ pub(crate) struct Peers {
     addresses: BTreeMap<ServerId, Addr>,
     /// When the newest probe left that each peer has answered while it was able to vote.
     able_to_vote_at: BTreeMap<ServerId, Time>,
+    /// Queues drain while this voter stalls, so a probe that it sends on waking shows none.
+    pub woke_at: Time,
     rng: SmallRng,
 }
 
@@ -107,6 +109,7 @@ impl Peers {
             links: BTreeMap::new(),
             addresses: BTreeMap::new(),
             able_to_vote_at: BTreeMap::new(),
+            woke_at: Time::NEVER,
             rng: SmallRng::seed_from_u64(seed),
         }
     }
@@ -128,13 +131,16 @@ impl Peers {
         (lag >= CRAWLING_LAG && control_lag.is_none_or(|it| 2 * it < lag)).then(|| lag / parts)
     }
 
-    /// If even small messages to the peer keep waiting in a queue, the least that they wait. It is
+    /// If messages to the peer, on either stream, keep waiting in a queue, the least that they wait. It is
     /// counted for each [`BYTES_PER_PROBE`] of this voter's own, which any leader would have to send.
     pub fn standing_delay(&self, now: Time, server: ServerId) -> Option<Duration> {
-        let stream = self.stream(server, Channel::Control)?;
-        let overdue = stream.probes.iter().map(|it| now - it.sent_at);
-        let delays = overdue.filter(|&it| it >= STANDING_DELAY).chain(stream.delays);
-        let least = delays.take(LATE_ECHOES).min().filter(|&it| it >= STANDING_DELAY)?;
+        let on = |channel| {
+            let stream = self.stream(server, channel)?;
+            let overdue = stream.probes.iter().map(|it| now - it.sent_at);
+            let delays = overdue.filter(|&it| it >= STANDING_DELAY).chain(stream.delays);
+            delays.take(LATE_ECHOES).min().filter(|&it| it >= STANDING_DELAY)
+        };
+        let least = on(Channel::Control).max(on(Channel::Bulk))?;
         let streams = self.links.iter().filter(|((peer, _), _)| *peer == server);
         let streams = streams.filter_map(|(_, link)| link.stream.as_ref());
         let under_way: usize = streams.map(|it| it.unechoed_bytes + it.bytes_since_probe).sum();
@@ -262,8 +268,10 @@ impl Peers {
         let Probe { sent_at, count, own_bytes, is_trial, .. } = stream.probes.pop_front()?;
         let took = now - sent_at;
         let delay = stream.delays[0].clamp(took.saturating_sub(stalled), took);
-        stream.delays.rotate_right(1);
-        stream.delays[0] = delay;
+        if sent_at != self.woke_at || delay >= STANDING_DELAY {
+            stream.delays.rotate_right(1);
+            stream.delays[0] = delay;
+        }
         stream.unechoed_bytes -= own_bytes;
         stream.count.round_trips = stream.count.round_trips.max(count + 1);
         stream.detector.on_answer(now);

@@ -48,6 +48,12 @@ impl Stalls {
         self.within(now, CATCHING_UP).sum()
     }
 
+    /// Whether a stop has just ended, and is not the first.
+    pub fn has_stopped_again(&self, now: Time) -> bool {
+        self.just_ended(now) >= STOP
+            && self.within(now, REMEMBERED).filter(|&it| it >= STOP).count() > 1
+    }
+
     pub fn total(&self, now: Time) -> Duration {
         self.within(now, REMEMBERED).sum()
     }

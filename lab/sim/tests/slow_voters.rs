@@ -201,7 +201,7 @@ fn a_slow_leader_gives_way_although_its_followers_stall_now_and_then() {
     (1..=2).for_each(|seed| assert_a_slow_leader_gives_way(SLOW_LINK, 1900, seed));
 }
 
-// Known issue: followers that stall this often cannot tell its queue from their own delays.
+// Known issue: it gives way, but on some seeds too late for writers that cannot catch up.
 #[test]
 #[should_panic(expected = "a slow leader kept the lead")]
 fn a_slow_leader_gives_way_although_its_followers_stall_again_and_again() {

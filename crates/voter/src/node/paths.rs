@@ -15,7 +15,7 @@ const STEADIER: u32 = 3;
 impl VoterCore {
     pub(super) fn watch_progress(&mut self, now: Time, net: &mut NetOut) {
         let waited = self.applier.checkpoint_waited(now);
-        if let Some(leader_state) = &self.leader_state {
+        if let Some(leader_state) = &mut self.leader_state {
             let crawls = |server| self.peers.crawl(now, server).is_some();
             leader_state.give_way_if_held_up(now, &mut self.replica, waited, &crawls);
         } else if let Some(leader) = self.other_leader() {
