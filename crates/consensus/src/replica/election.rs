@@ -22,6 +22,8 @@ pub(super) struct Election {
     /// Until when, and in which term, a leader has said that it hears this voter.
     pub in_touch_until: Time,
     pub in_touch_term: u64,
+    /// The last term whose leader has said that it resigned.
+    pub resigned_in: u64,
     /// The date of that leader's proof, in real time.
     pub proven_at: Option<Time>,
     /// Elections in a row that this voter has voted in since it last heard a leader.

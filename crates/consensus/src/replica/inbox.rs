@@ -94,6 +94,8 @@ impl Replica {
         match body {
             // Only a voter that broke its word could lead this term too.
             Body::Append { .. } | Body::Heartbeat { .. } if current && self.is_leader() => {}
+            // Entries can trail in for long behind a slow link, and would put off the election.
+            Body::Append { .. } if current && from.term == self.election.resigned_in => {}
             Body::Append { epoch, after: Mark { id: after, .. }, entries, commit } => {
                 let mut append = raft_message(MessageType::MsgAppend, from.seat, from.term);
                 (append.index, append.log_term, append.commit) = (after.index, after.term, commit);
@@ -121,6 +123,7 @@ impl Replica {
                 self.on_follower_reply(from, body);
             }
             Body::Resigned if current && self.leader_seat() == Some(from.seat) => {
+                self.election.resigned_in = from.term;
                 self.on_leader_gone(from.seat);
             }
             Body::Keep { after } if current => self.kept = Some(Kept::new(self.now(), after)),
