@@ -131,16 +131,13 @@ impl Peers {
         (lag >= CRAWLING_LAG && control_lag.is_none_or(|it| 2 * it < lag)).then(|| lag / parts)
     }
 
-    /// If messages to the peer, on either stream, keep waiting in a queue, the least that they wait. It is
+    /// If even small messages to the peer keep waiting in a queue, the least that they wait. It is
     /// counted for each [`BYTES_PER_PROBE`] of this voter's own, which any leader would have to send.
     pub fn standing_delay(&self, now: Time, server: ServerId) -> Option<Duration> {
-        let on = |channel| {
-            let stream = self.stream(server, channel)?;
-            let overdue = stream.probes.iter().map(|it| now - it.sent_at);
-            let delays = overdue.filter(|&it| it >= STANDING_DELAY).chain(stream.delays);
-            delays.take(LATE_ECHOES).min().filter(|&it| it >= STANDING_DELAY)
-        };
-        let least = on(Channel::Control).max(on(Channel::Bulk))?;
+        let stream = self.stream(server, Channel::Control)?;
+        let overdue = stream.probes.iter().map(|it| now - it.sent_at);
+        let delays = overdue.filter(|&it| it >= STANDING_DELAY).chain(stream.delays);
+        let least = delays.take(LATE_ECHOES).min().filter(|&it| it >= STANDING_DELAY)?;
         let streams = self.links.iter().filter(|((peer, _), _)| *peer == server);
         let streams = streams.filter_map(|(_, link)| link.stream.as_ref());
         let under_way: usize = streams.map(|it| it.unechoed_bytes + it.bytes_since_probe).sum();
