@@ -7,8 +7,9 @@ A frozen leader stalled writes for 280 ms, nearly all of it the election timeout
 ## Options
 
 - **Halve the timers.** Every stall of 125 to 250 ms would cost an election, since the slack that late heartbeats earn is gone within two seconds. Not built.
-- **A short timeout only after a long calm.** Chosen. A follower stands 100 to 130 ms after a heartbeat was due, if none came over 25 ms late for 30 s. Otherwise it keeps the old timers.
+- **A short timeout only after a long calm.** Chosen. A follower stands 100 to 115 ms after a heartbeat was due, if none came over 25 ms late for 30 s. Otherwise it keeps the old timers.
   A majority must be that calm, or their leases refuse the pre-vote. A replaced leader that speaks within a second counts as a late heartbeat.
+- **Heartbeats every 20 ms while there are writes.** Added, since a heartbeat could be due 50 ms after the freeze. Each waits for the last one's answers, so a slow link gets no more than before, and the silence that is tolerated stays 100 ms.
 
 ## Measured
 
@@ -20,7 +21,9 @@ Simulated, with and without the change:
 | Elections when nine servers on slow shared cores go from idle to overload twice, four seeds | 0 | 0 |
 | Elections when all voters' links fall to 4 Mb/s after a calm, four seeds | 2 | 2 |
 
-It was not measured on real processes.
+That was with heartbeats every 50 ms, and 100 to 130 ms. With both changes, the same ten seeds give a median of 121 ms, and 93 to 131.
+
+On eight real servers behind the relay, in a debug build on four shared cores, with 200 writes of 100 kB a second, seven freezes stalled writes for 112, 117, 123, 125, 126, 127 and 180 ms. In the last run the median write took four times as long as in the others, as a simulation shared those cores.
 
 ## Cost
 

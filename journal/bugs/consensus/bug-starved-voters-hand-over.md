@@ -22,6 +22,12 @@ A leader that was itself stopped for 280 ms in every 300 often kept the lead too
 - An echo says how long its probe may have waited for the voter, and the prober adds its own stall. A trial that fails by less than that is repeated.
 - At first that much was simply taken off the delay. It hid a queue of 200 ms behind stalls of 110, and the leader gave way only after 6 s. Now an echo that leaves the delay open keeps the one before.
 - A leader that was stopped for 800 ms of the last 1.2 s, in three stops of 100 ms or more, says so. Followers that stalled a third as long blame it, and it hands over to one of a majority. One freeze is no pattern, and a busy thread has no such stops.
+- A leader that stalls regularly sent every probe on waking, when its queue had drained. Those no longer count, and it probes again 150 ms later.
+  With stalls of 110 ms in every 300, it then gave way on seven seeds of eight. Timing the stream of entries too made that eight, but was dropped: an overloaded leader reads that stream late. Halving the least delay of a standing queue changed no election, nor did a further probe after each unclear echo on the seed tried.
+- A hand-over through the slow link took seconds, so the leader resigns after 200 ms of one. Its late entries then renewed its lease, and the election took 770 ms. Followers now drop them, and it took 170.
+
+**Still open.** With those stalls, two seeds of eight still dropped 1,500 and 2,800 of 4,000 frames. In a run that we read, the lead had moved after 2 s, but beside four stalling servers and a slow one, of eight, writers then only kept pace.
+They drop 270 with no slow link at all, and 420 with a slow follower.
 
 **Cost.** An idle voter wakes at least 20 times a second, as heartbeats made it do already.
 

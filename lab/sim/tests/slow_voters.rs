@@ -201,7 +201,7 @@ fn a_slow_leader_gives_way_although_its_followers_stall_now_and_then() {
     (1..=2).for_each(|seed| assert_a_slow_leader_gives_way(SLOW_LINK, 1900, seed));
 }
 
-// Known issue: it gives way, but on some seeds too late for writers that cannot catch up.
+// Known issue: on some seeds it gives way too late for the writers to catch up, or not at all.
 #[test]
 #[should_panic(expected = "a slow leader kept the lead")]
 fn a_slow_leader_gives_way_although_its_followers_stall_again_and_again() {
