@@ -5,6 +5,7 @@
 //! Neither does I/O or reads a clock. `docs/internals/transfer.md` describes the protocol.
 
 mod bitmap;
+mod cpu_load;
 mod receiver;
 mod sender;
 mod timers;

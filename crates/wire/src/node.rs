@@ -40,8 +40,9 @@ pub trait Core {
     }
 
     /// The event loop has just spent `busy` on receiving datagrams. A core reads no clock, so this is
-    /// how it learns what receiving costs.
-    fn on_receive_time(&mut self, _now: Time, _busy: Duration) {}
+    /// how it learns what receiving costs. `host_load` samples how many threads want each of the
+    /// machine's processors.
+    fn on_receive_time(&mut self, _now: Time, _busy: Duration, _host_load: f64) {}
 
     /// More of a message has come on this stream, and it is not whole yet. A driver need not say so.
     fn on_arriving(&mut self, _now: Time, _stream: StreamId) {}

@@ -241,10 +241,10 @@ impl Process {
 
     /// A simulated turn does all its work at its start, so the core hears of one turn's time at the
     /// next, when that time has passed.
-    pub fn on_receive_time(&mut self, now: Time, busy: Duration) {
+    pub fn on_receive_time(&mut self, now: Time, busy: Duration, host_load: f64) {
         let (now, busy) = (self.clock.read(now), std::mem::replace(&mut self.receive_time, busy));
         if !busy.is_zero() {
-            with_core!(&mut self.program, core, _out => core.on_receive_time(now, busy));
+            with_core!(&mut self.program, core, _out => core.on_receive_time(now, busy, host_load));
         }
     }
 

@@ -125,6 +125,11 @@ impl Processors {
         stall.contains(&offset_ns).then(|| Duration::from_nanos(stall.end - offset_ns))
     }
 
+    fn threads_per_core(&self, machine: usize) -> f64 {
+        let Cores { idle, waiting } = &self.machines[machine];
+        (self.cores().saturating_sub(*idle) + waiting.len()) as f64 / self.cores().max(1) as f64
+    }
+
     fn slowdown(&self) -> f64 {
         if self.are_free() { 0.0 } else { self.settings.slowdown }
     }
@@ -286,7 +291,8 @@ impl World {
         let mut lane_work =
             Vec::from_iter((0..shares.lanes).map(|_| process.bill.scaled(shares.of_lane)));
         process.bill = process.bill.scaled(shares.of_loop);
-        process.on_receive_time(now, process.bill.time(self.processors.slowdown()));
+        let host_load = self.processors.threads_per_core(process.machine);
+        process.on_receive_time(now, process.bill.time(self.processors.slowdown()), host_load);
         process.bill.add_bill(&other_work);
         let mut streams_read = BTreeSet::new();
         for event in batch.stream_events.drain(..) {

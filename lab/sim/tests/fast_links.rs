@@ -13,8 +13,8 @@ fabric = { writer_link_mbit = 100000, server_link_mbit = 100000, buffer_kib = 32
 disk = { write_mb_s = 4500, fsync_us = 100 }
 writers = { count = 3, chunks_per_s = 1875 }"#;
 
-/// This needs the writers' lanes, which their rate bound must not keep idle. It also needs the
-/// servers to report their busy threads, since none can receive six copies' worth.
+/// This needs the writers' lanes, which their rate bound must not keep idle. Transfers narrow,
+/// because six members' statuses take over a fifth of each writer's event loop.
 #[test]
 fn writers_send_2500_mb_a_second_each_and_spare_the_servers_threads() {
     let (report, _) = run(&Workload::parse(DENSE, &[]).unwrap(), Transport::Multicast).unwrap();

@@ -476,6 +476,10 @@ impl Core for ClientCore {
         }
     }
 
+    fn on_receive_time(&mut self, now: Time, busy: Duration, _host_load: f64) {
+        self.sender.on_receive_time(now, busy);
+    }
+
     fn on_control(&mut self, now: Time, from: Source, control: Control, net: &mut NetOut) {
         match control {
             Control::Answer { id, server, holding } => self.on_answer(now, id, server, holding),

@@ -96,8 +96,8 @@ impl Core for Monitored {
         self.core.on_arriving(now, stream);
     }
 
-    fn on_receive_time(&mut self, now: Time, busy: Duration) {
-        self.core.on_receive_time(now, busy);
+    fn on_receive_time(&mut self, now: Time, busy: Duration, host_load: f64) {
+        self.core.on_receive_time(now, busy, host_load);
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox<ServerEffect>) -> Time {

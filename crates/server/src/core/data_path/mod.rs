@@ -103,8 +103,8 @@ impl DataPath {
     }
 
     /// See [`chunkcast_wire::Core::on_receive_time`].
-    pub fn on_receive_time(&mut self, now: Time, busy: Duration) {
-        self.receiver.on_receive_time(now, busy);
+    pub fn on_receive_time(&mut self, now: Time, busy: Duration, host_load: f64) {
+        self.receiver.on_receive_time(now, busy, host_load);
     }
 
     /// How far a received chunk has come, for its writer.

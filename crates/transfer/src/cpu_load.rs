@@ -1,28 +1,35 @@
+//! When spare copies cost more processor time than a server or a writer has.
+
 use std::time::Duration;
 
 use chunkcast_wire::Time;
 
 /// Data may wait this long in the socket of a process that keeps up with ease.
 const USUAL_WAIT: Duration = Duration::from_micros(500);
-/// A thread that does nothing but receive counts as a port with this load.
-const LOAD_OF_BUSY_THREAD: f64 = 0.85;
-/// Spare copies are half of all receiving, and writers give them up between loads of 0.5 and 0.6. So
-/// the load rises this steeply at first, to get there when receiving takes a fifth of the thread. It
-/// then rests below the load at which writers would avoid the server.
+/// A thread that does nothing but receive counts as a port with this load, and so does a full machine.
+const FULL_LOAD: f64 = 0.85;
+/// Spare copies are half of all receiving, and writers give them up between loads of 0.5 and 0.6. Where
+/// no idle core can take over, the load rises this steeply at first, to get there when receiving takes a
+/// fifth of a thread. It then rests below the load at which writers would avoid a server.
 const FIRST_SLOPE: f64 = 2.5;
 const LOAD_WITHOUT_SPARES: f64 = 0.65;
+/// Up to this, a load only helps writers to choose between servers.
+const LOAD_WITH_SPARES: f64 = 0.45;
 const MEMORY_SECONDS: f64 = 0.2;
 
-/// How near this process is to the most that it can receive.
+/// How short a server is of processor time for receiving.
 ///
 /// Behind a fast port the processor is the bottleneck, and spare copies waste it just as they would
 /// waste the port. So writers are told of it as load. There are two signs, and neither is enough
 /// alone. A thread that gets no processor is seldom busy, but its data waits. A thread that is always
-/// busy may keep its queue short, because writers have only a few chunks open.
+/// busy may keep its queue short, because writers have only a few chunks open. And on a machine with
+/// few idle cores, receiving takes its time from hashing and writing.
 #[derive(Default)]
 pub struct CpuLoad {
     behind: PartOfTime,
     busy: PartOfTime,
+    /// Of the machine's cores, on average.
+    host_busy: PartOfTime,
 }
 
 /// The part of the recent past that was spent in some state.
@@ -39,15 +46,37 @@ impl CpuLoad {
         }
     }
 
-    pub fn on_receive_time(&mut self, now: Time, busy: Duration) {
+    pub fn on_receive_time(&mut self, now: Time, busy: Duration, host_load: f64) {
         self.busy.add(now, busy);
+        self.host_busy.add(now, (now - self.host_busy.at).mul_f64(host_load.clamp(0.0, 1.0)));
     }
 
     pub fn level(&self, now: Time) -> f64 {
         let busy = self.busy.level(now);
-        let by_busy = (FIRST_SLOPE * busy).min(LOAD_WITHOUT_SPARES).max(LOAD_OF_BUSY_THREAD * busy);
-        self.behind.level(now).max(by_busy)
+        let of_host = (FULL_LOAD * self.host_busy.level(now)).max(LOAD_WITH_SPARES);
+        self.behind.level(now).max(FULL_LOAD * busy).max(of_host.min(load_of_spares(busy)))
     }
+}
+
+/// How much of a writer's event loop goes on statuses. Half of them come from spares, and no lane can
+/// take any.
+#[derive(Default)]
+pub struct StatusLoad(PartOfTime);
+
+impl StatusLoad {
+    pub fn on_receive_time(&mut self, now: Time, busy: Duration) {
+        self.0.add(now, busy);
+    }
+
+    /// A load that narrows nothing counts as 0, since it would only hide which servers are idle.
+    pub fn percent(&self, now: Time) -> u8 {
+        let load = load_of_spares(self.0.level(now));
+        if load > LOAD_WITH_SPARES { (100.0 * load) as u8 } else { 0 }
+    }
+}
+
+fn load_of_spares(busy: f64) -> f64 {
+    (FIRST_SLOPE * busy).min(LOAD_WITHOUT_SPARES)
 }
 
 impl PartOfTime {
@@ -84,16 +113,24 @@ mod tests {
         assert_eq!(after_two_seconds(100, 200), 0.0);
     }
 
-    #[test]
-    fn spares_are_given_up_long_before_the_thread_is_full() {
-        let levels = [100, 300, 700].map(|busy_us| {
+    fn levels(host_load: f64) -> [f64; 3] {
+        [100, 300, 700].map(|busy_us| {
             let (mut load, end) = (CpuLoad::default(), 2_000_000_000);
             for now in (0..=end).step_by(1_000_000) {
-                load.on_receive_time(Time(now), Duration::from_micros(busy_us));
+                load.on_receive_time(Time(now), Duration::from_micros(busy_us), host_load);
             }
             (100.0 * load.level(Time(end))).round()
-        });
-        assert_eq!(levels, [25.0, 65.0, 65.0]);
+        })
+    }
+
+    #[test]
+    fn a_full_machine_gives_up_spares_long_before_the_thread_is_full() {
+        assert_eq!(levels(1.0), [25.0, 65.0, 65.0]);
+    }
+
+    #[test]
+    fn a_machine_with_idle_cores_keeps_its_spares_until_the_event_loop_is_nearly_full() {
+        assert_eq!(levels(0.4), [25.0, 45.0, 60.0]);
     }
 
     #[test]
@@ -101,7 +138,7 @@ mod tests {
         let (mut load, end) = (CpuLoad::default(), 2_000_000_000);
         for now in (0..=end).step_by(400_000) {
             load.on_packet(Time(now), Duration::from_micros(400));
-            load.on_receive_time(Time(now), Duration::from_micros(360));
+            load.on_receive_time(Time(now), Duration::from_micros(360), 1.0);
         }
         assert!((0.75..0.78).contains(&load.level(Time(end))));
     }
