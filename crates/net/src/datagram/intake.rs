@@ -31,8 +31,6 @@ pub struct Intake {
     pub asides: Vec<Aside>,
     /// Chunk bytes received so far.
     pub bulk_bytes: u64,
-    /// What the chunk of the latest of them still lacks.
-    pub bytes_to_come: usize,
     /// Whether the last turn left input in the sockets.
     pub has_input: bool,
     /// Whether lanes may have read more since. They do not wake the event loop.
@@ -72,7 +70,6 @@ impl Intake {
             gate: Gate::new(addr, clock::stamp(clock::now())),
             asides: Vec::new(),
             bulk_bytes: 0,
-            bytes_to_come: 0,
             has_input: false,
             has_busy_lanes: false,
             behind_since: None,
@@ -174,7 +171,6 @@ impl Intake {
             let bytes = offset_of(fresh.start)..offset_of(fresh.end);
             to.counters.datagrams_received += fresh.len() as u64;
             self.bulk_bytes += bytes.len() as u64;
-            self.bytes_to_come = run.bytes_to_come;
             let content = match run.payload {
                 Payload::Placed(destination) => Content::Placed { destination, bytes: bytes.len() },
                 Payload::Carried(ref carried) => Content::Carried(&carried[bytes]),

@@ -43,8 +43,6 @@ pub struct Run {
     /// The size of every piece but the last, and of all together.
     pub piece_bytes: usize,
     pub bytes: usize,
-    /// How much of the chunk lies behind them, or 0 if that is not known.
-    pub bytes_to_come: usize,
     pub payload: Payload,
 }
 
@@ -65,7 +63,6 @@ impl Run {
             && follows(&self.first, self.pieces, &left_together);
         if fits {
             (self.pieces, self.bytes) = (self.pieces + next.pieces, self.bytes + next.bytes);
-            self.bytes_to_come = next.bytes_to_come;
         }
         fits
     }
@@ -209,15 +206,15 @@ impl Sorter {
 
     /// The pieces are of one message, so all but the last are of one size.
     fn end_run(&mut self, at: SystemTime, first: Header, pieces: &[&[u8]]) {
-        let (piece_bytes, bytes) = (pieces[0].len(), pieces.iter().map(|it| it.len()).sum());
-        let (payload, bytes_to_come) = match self.destinations.of(&first) {
-            Some(to) if to.put(first.index, pieces) => {
-                (Payload::Placed(to.id), to.size - first.index as usize * to.piece_bytes - bytes)
+        let payload = match self.destinations.of(&first) {
+            Some(destination) if destination.put(first.index, pieces) => {
+                Payload::Placed(destination.id)
             }
-            _ => (Payload::Carried(pieces.concat()), 0),
+            _ => Payload::Carried(pieces.concat()),
         };
+        let (piece_bytes, bytes) = (pieces[0].len(), pieces.iter().map(|it| it.len()).sum());
         self.data_bytes += bytes;
-        let run = Run { first, pieces: pieces.len(), piece_bytes, bytes, bytes_to_come, payload };
+        let run = Run { first, pieces: pieces.len(), piece_bytes, bytes, payload };
         if let Some(Arrival { item: Item::Run(last), .. }) = self.arrivals.last_mut()
             && last.absorb(&run)
         {
@@ -244,7 +241,7 @@ mod tests {
         let (count, late_us) = (index.into(), index as u16);
         let first = Header { index, count, late_us, ..Header::new(Kind::Data, addr, addr) };
         let payload = Payload::Placed(DestinationId(1));
-        Run { first, pieces, piece_bytes: 1000, bytes: 1000 * pieces, bytes_to_come: 0, payload }
+        Run { first, pieces, piece_bytes: 1000, bytes: 1000 * pieces, payload }
     }
 
     #[test]

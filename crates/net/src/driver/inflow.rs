@@ -7,10 +7,6 @@ const DENSE_BYTES: u64 = 256 << 10;
 const LULL: Duration = Duration::from_micros(500);
 /// And it must have come at this many bytes a microsecond, however small its packets.
 const DENSE_RATE: u64 = 100;
-/// From this many bytes a microsecond on, a turn for each run would cost as much as the run's bytes.
-const FAST_RATE: u64 = 500;
-/// No one transfer is faster, since one thread sends it.
-const TOP_RATE: u64 = 4000;
 
 /// Tells when data comes so densely that napping is cheaper than being woken for each packet.
 ///
@@ -24,13 +20,6 @@ pub struct Inflow {
 }
 
 impl Inflow {
-    /// How long a chunk that lacks `bytes_to_come` is sure to stay unfinished, or nothing unless data has
-    /// just come fast. Call before [`Inflow::is_dense`].
-    pub fn respite(&self, now: Time, total: u64, bytes_to_come: usize) -> Duration {
-        let is_fast = total - self.last.1 > FAST_RATE * (now - self.last.0).as_micros() as u64;
-        Duration::from_micros(if is_fast { bytes_to_come as u64 / TOP_RATE } else { 0 })
-    }
-
     /// Takes the total of bytes received so far, once a turn.
     pub fn is_dense(&mut self, now: Time, total: u64) -> bool {
         let due = DENSE_RATE * (now - self.start.0).as_micros() as u64;
@@ -52,15 +41,6 @@ mod tests {
     fn dense_turns(gap_us: u64, bytes: u64) -> usize {
         let mut inflow = Inflow::default();
         (1..=1000).filter(|n| inflow.is_dense(Time(n * gap_us * 1000), n * bytes)).count()
-    }
-
-    #[test]
-    fn a_fast_chunk_is_left_to_gather_until_it_may_be_whole() {
-        let respite_us =
-            |bytes, to_come| Inflow::default().respite(Time(100_000), bytes, to_come).as_micros();
-        assert_eq!(respite_us(64_000, 1_000_000), 250);
-        assert_eq!(respite_us(64_000, 0), 0);
-        assert_eq!(respite_us(9000, 1_000_000), 0);
     }
 
     #[test]
