@@ -4,7 +4,7 @@ use bytes::Bytes;
 use chunkcast_wire::{Digest, MAX_CHUNK_BYTES, Subtrees};
 
 /// A larger chunk is hashed on several threads, since none of it can be sent before its digest is known.
-const BYTES_PER_THREAD: usize = 8 << 20;
+const BYTES_PER_THREAD: usize = 4 << 20;
 
 /// Bytes with their digest. A caller that needs the digest itself passes this to
 /// [`Client::put_hashed`](crate::Client::put_hashed), so that they are hashed once.

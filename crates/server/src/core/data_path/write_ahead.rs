@@ -16,15 +16,18 @@ use crate::core::jobs::{Jobs, Purpose};
 
 /// Each partial record has a segment to itself.
 const MAX_PARTIAL_RECORDS: usize = 4;
-/// The disk has a queue when it has been given so many parts' worth that it has not yet written. A larger
-/// chunk puts up with as much as its own size.
-const MAX_UNWRITTEN_PARTS: usize = 8;
+/// The disk has a queue when it has been given this much that it has not yet written, or the second
+/// while data comes fast. A larger chunk puts up with as much as its own size.
+const MAX_UNWRITTEN_BYTES: (usize, usize) = (4 << 20, 16 << 20);
+/// All chunks together have a job for each so many bytes of that bound. At low rates the store's other
+/// threads thus stay free for whole chunks.
+const BYTES_PER_JOB: usize = 2 << 20;
 /// One part of a chunk is hashed while the one before it is written. What arrives while both jobs are
 /// open makes the next part larger.
 const MAX_OPEN_JOBS: usize = 2;
 /// Only a chunk's first part may be smaller, so that the disk starts early.
 const MIN_PART_BYTES: usize = 512 << 10;
-const LARGE_PART_BYTES: usize = 2 << 20;
+const LARGE_PART_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct WriteAhead {
@@ -53,11 +56,13 @@ impl WriteAhead {
     }
 
     fn on_prefix(&mut self, now: Time, id: ArrivalId, chunk: Chunk, bytes: Bytes, jobs: &mut Jobs) {
-        let part_bytes = if self.wants_large_parts { LARGE_PART_BYTES } else { MIN_PART_BYTES };
-        let queue_bytes = (MAX_UNWRITTEN_PARTS * part_bytes).max(chunk.size as usize);
-        // Small parts share two jobs, so that the store's other threads stay free for whole chunks.
+        let (part_bytes, queue_bytes) = match self.wants_large_parts {
+            false => (MIN_PART_BYTES, MAX_UNWRITTEN_BYTES.0),
+            true => (LARGE_PART_BYTES, MAX_UNWRITTEN_BYTES.1),
+        };
+        let queue_bytes = queue_bytes.max(chunk.size as usize);
         let disk_keeps_up =
-            self.open_jobs < queue_bytes / LARGE_PART_BYTES && jobs.unwritten_bytes() < queue_bytes;
+            self.open_jobs < queue_bytes / BYTES_PER_JOB && jobs.unwritten_bytes() < queue_bytes;
         if disk_keeps_up && self.arrivals.len() < MAX_PARTIAL_RECORDS && !self.stalled.contains(&id)
         {
             self.arrivals.entry(id).or_default();
@@ -132,7 +137,7 @@ mod tests {
         let mut rig = Rig::default();
         rig.write_ahead.wants_large_parts = true;
         let parts = (1..20).filter_map(|step| rig.prefix(1, step * 256 * KIB));
-        assert_eq!(Vec::from_iter(parts), [LARGE_PART_BYTES; 2]);
+        assert_eq!(Vec::from_iter(parts), [LARGE_PART_BYTES; 4]);
     }
 
     #[test]
@@ -164,7 +169,7 @@ mod tests {
     #[test]
     fn nothing_is_written_ahead_while_the_disk_has_a_queue() {
         let mut rig = Rig::default();
-        rig.jobs.submit(Job::keep(chunk(2), vec![0; 4096 * KIB].into()), Purpose::Map);
+        rig.jobs.submit(Job::keep(chunk(2), vec![0; MAX_UNWRITTEN_BYTES.0].into()), Purpose::Map);
         let (tag, ..) = rig.jobs.drain_new().next().unwrap();
         assert_eq!(rig.prefix(1, 256 * KIB), None);
         rig.jobs.finish(tag);
