@@ -100,6 +100,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 
 ## Laboratory
 
+- [A server's pause voids a run with `disk.discard` (open)](laboratory/bug-a-pause-voids-a-discarding-run.md)
 - [Open: the checker demands writes that the cluster has reason to refuse](laboratory/bug-checker-demands-impossible-writes.md)
 - [The `slow_disk` fault could outlast its end by a minute](laboratory/bug-slow-disk-fault-outlasts-heal.md)
 - [The checker knew of no roll call](laboratory/bug-checker-knew-of-no-roll-call.md)

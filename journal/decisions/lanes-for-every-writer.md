@@ -33,7 +33,7 @@ The simulator showed the last two, with one writer on 12 servers that sends 12.1
 | 30 Gb/s, which is 3.75 GB/s | 3.22, 3.12, 2.91 | 1.4 | 15 to 16 |
 
 **10 GB/s is missed there.** That machine saturates near 25 busy cores, and servers and voters take 70% of them. The writer's loop was a third busy.
-**Open:** at 30 Gb/s the writer gets only 78 to 86% of its bound, with cores to spare. We did not find why.
+At 30 Gb/s the writer got only 78 to 86% of its bound, with cores to spare, because [a few lanes took all its room](cost-of-a-byte.md#a-bound-writer).
 
 By the bridge's counters, which `bench` now samples each millisecond, a writer bound to 8 Gb/s peaked at 0.96 to 0.98 of what is promised.
 With bytes kept and read back, single lanes were stopped by `ptrace` for 3 ms to 1.2 s. All 300 writes were acknowledged with no violation, and the longest stall was 1.24 s.
