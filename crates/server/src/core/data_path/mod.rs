@@ -157,6 +157,7 @@ impl DataPath {
 
     /// Call a few times a second, and then close each [`Self::stalled_reader`].
     pub fn on_tick(&mut self, now: Time) {
+        self.write_ahead.measure_rate(now, self.metrics.ingest.kept_bytes);
         self.write_ahead.on_tick(now);
     }
 

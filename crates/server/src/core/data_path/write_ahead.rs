@@ -5,6 +5,7 @@
 //! server writes whole chunks.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_store::PartialRecord;
@@ -16,8 +17,9 @@ use crate::core::jobs::{Jobs, Purpose};
 
 /// Each partial record has a segment to itself.
 const MAX_PARTIAL_RECORDS: usize = 4;
-/// The disk has a queue when it has been given this much that it has not yet written, or the second
-/// while data comes fast. A larger chunk puts up with as much as its own size.
+/// The disk has a queue when it has yet to write what the server keeps in this time, within these
+/// bounds. A larger chunk puts up with as much as its own size.
+const QUEUE_TIME: Duration = Duration::from_millis(12);
 const MAX_UNWRITTEN_BYTES: (usize, usize) = (4 << 20, 16 << 20);
 /// All chunks together have a job for each so many bytes of that bound. At low rates the store's other
 /// threads thus stay free for whole chunks.
@@ -33,6 +35,9 @@ const LARGE_PART_BYTES: usize = 1 << 20;
 pub struct WriteAhead {
     /// Set while data comes so fast that small parts would save little time for their cost.
     pub wants_large_parts: bool,
+    kept_bytes_per_s: f64,
+    /// When that was measured, and how much had been kept by then.
+    measured: (Time, u64),
     arrivals: BTreeMap<ArrivalId, Progress>,
     /// Transfers that have stalled are not begun again, which could write a slow chunk many times.
     /// The receiver's bound on transfers bounds these.
@@ -56,11 +61,10 @@ impl WriteAhead {
     }
 
     fn on_prefix(&mut self, now: Time, id: ArrivalId, chunk: Chunk, bytes: Bytes, jobs: &mut Jobs) {
-        let (part_bytes, queue_bytes) = match self.wants_large_parts {
-            false => (MIN_PART_BYTES, MAX_UNWRITTEN_BYTES.0),
-            true => (LARGE_PART_BYTES, MAX_UNWRITTEN_BYTES.1),
-        };
-        let queue_bytes = queue_bytes.max(chunk.size as usize);
+        let part_bytes = if self.wants_large_parts { LARGE_PART_BYTES } else { MIN_PART_BYTES };
+        let (least, most) = MAX_UNWRITTEN_BYTES;
+        let queue_bytes = (self.kept_bytes_per_s * QUEUE_TIME.as_secs_f64()) as usize;
+        let queue_bytes = queue_bytes.clamp(least, most).max(chunk.size as usize);
         let disk_keeps_up =
             self.open_jobs < queue_bytes / BYTES_PER_JOB && jobs.unwritten_bytes() < queue_bytes;
         if disk_keeps_up && self.arrivals.len() < MAX_PARTIAL_RECORDS && !self.stalled.contains(&id)
@@ -77,6 +81,13 @@ impl WriteAhead {
             self.open_jobs += 1;
             jobs.submit(progress.partial.write_ahead(chunk, bytes), Purpose::WriteAhead(id));
         }
+    }
+
+    /// Call a few times a second, with all that the server has kept so far.
+    pub fn measure_rate(&mut self, now: Time, kept_bytes: u64) {
+        let (since, before) = std::mem::replace(&mut self.measured, (now, kept_bytes));
+        self.kept_bytes_per_s =
+            (kept_bytes - before) as f64 / QUEUE_TIME.max(now - since).as_secs_f64();
     }
 
     /// A failure needs no handling here, because the chunk's `Keep` meets it too.
@@ -114,6 +125,11 @@ mod tests {
     }
 
     impl Rig {
+        fn keep_for_a_second(&mut self, mb: u64) {
+            self.now += Duration::from_secs(1);
+            self.write_ahead.measure_rate(self.now, self.write_ahead.measured.1 + mb * 1_000_000);
+        }
+
         /// Returns the size of the part that the prefix leads to, and finishes its job.
         fn prefix(&mut self, id: u64, len: usize) -> Option<usize> {
             let prefix = Arrival::Prefix { chunk: chunk(1), bytes: vec![0; len].into() };
@@ -174,6 +190,18 @@ mod tests {
         assert_eq!(rig.prefix(1, 256 * KIB), None);
         rig.jobs.finish(tag);
         assert_eq!(rig.prefix(1, 512 * KIB), Some(512 * KIB));
+    }
+
+    #[test]
+    fn a_queue_counts_only_while_it_is_long_for_the_servers_rate() {
+        let mut rig = Rig::default();
+        rig.jobs.submit(Job::keep(chunk(2), vec![0; 8 << 20].into()), Purpose::Map);
+        rig.jobs.drain_new().for_each(drop);
+        let writes_ahead = [(1, 500), (2, 1000), (3, 500)].map(|(id, mb)| {
+            rig.keep_for_a_second(mb);
+            rig.prefix(id, 1024 * KIB).is_some()
+        });
+        assert_eq!(writes_ahead, [false, true, false]);
     }
 
     #[test]
