@@ -78,7 +78,5 @@ Ignoring all queueing gave the writer 4.35, and using only halves 4.43.
 
 - Behind buffers of a dozen packets (cases 04 and 06), the window sends more bytes than the rate controller did, for more goodput. There, overflow and random loss look the same.
 - A queue that counts packets loses and delays offers as it does data, so it looks like random loss with jitter. One exponent trades the two off.
-- The sender still has several judges of a slow member, in `outbound/judge.rs` and `write/hedging.rs`. Its load probe is asked only before long writes.
-- Servers do not let their oldest transfers go first, so hundreds of writers all wait about equally long, and not in turn.
-- With 24 writers, 20% loss and 3 ms of jitter, the simulator loses 10 to 27 of about 208 frames. The rate controller lost none on the one seed tried.
+- The choice of servers, the hedging and the order of transfers were [replaced later](one-judge.md).
 - In several single runs of real processes with pauses, kills and one-way cuts, the longest wait was 0.3 to 0.85 s, two to three times the rate controller's. No frame was lost.

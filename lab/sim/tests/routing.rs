@@ -55,6 +55,22 @@ fn heavy_loss_does_not_make_jitter_pass_for_a_queue() {
 }
 
 #[test]
+fn two_dozen_writers_lose_no_frame_under_heavy_loss_and_jitter() {
+    for seed in ["seed=1", "seed=2", "seed=3"] {
+        let report = report(LOSS_AND_JITTER, &["writers.count=24", seed], Transport::Multicast);
+        assert_eq!((report.frames_lost, report.violations), (0, 0), "{report}");
+    }
+}
+
+/// All chunks together take the uplink 4.3 s.
+#[test]
+fn a_hundred_writers_take_turns_behind_a_queue_that_counts_packets() {
+    let text = include_str!("../../../workloads/congestion/08-packet-queue.toml");
+    let report = report(text, &["writers.count=128", "warmup_s=0"], Transport::Multicast);
+    assert!(report.ack_ms.unwrap().max < 12_000.0, "{report}");
+}
+
+#[test]
 fn a_flush_into_full_ports_sends_each_byte_about_once() {
     let report = report(include_str!("../../../workloads/flush.toml"), &[], Transport::Multicast);
     assert!(report.writer_bytes_per_byte.unwrap() <= 1.3 && report.violations == 0, "{report}");

@@ -31,25 +31,27 @@ const IDLE: f64 = 0.5;
 const TARGET_ROUND_TRIPS: f64 = 4.0;
 /// Stamps, kernels and bursts add up to this much delay to packets that met no queue.
 const NOISE: f64 = 200e-6;
-/// This much loss doubles the price of queueing. It rises with the square, up to the second.
-const DEAR_LOSS: (f64, f64) = (0.07, 0.3);
+/// This much loss doubles the price of queueing. It rises with the cube, up to the second.
+const DEAR_LOSS: (f64, f64) = (0.11, 0.5);
 /// A buffer of a few packets overflows before any queue is long. So under loss, a packet costs up to the
-/// first of these for having waited at all, and half as much at a loss of the second. About half of the
+/// first of these for having waited at all, and half as much at a loss of the second. Nearly half of the
 /// packets may then wait, which still keeps a link busy.
-const WAITING_PRICE: (f64, f64) = (2.25, 0.0025);
+const WAITING_PRICE: (f64, f64) = (2.9, 0.0025);
 /// A packet has waited if it queued for this multiple of the control packets' mean. Jitter does not.
-const BEYOND_JITTER: f64 = 1.75;
-/// So loss alone shrinks the window only if it takes most packets.
-const LOST_PRICE: f64 = 1.2;
+const BEYOND_JITTER: f64 = 2.0;
+/// A lost packet costs this much more than is accepted. So loss alone shrinks the window only if it takes most packets.
+const LOST_PRICE: f64 = 0.25;
 /// One late stamp must do little.
 const MOST_PRICE: f64 = 4.0;
 /// An outage says no more than its first packets do, and the loss is averaged over as many losses.
 const TELLING_LOSSES: u32 = 4;
 /// Under this price nothing queues to speak of. From twice as much on, the path is full.
 const CALM_PRICE: f64 = 0.25;
-/// A port that sets its writers' pace accepts a price this much over 1, and one whose writers are held back
-/// elsewhere this much under. Ports behind one uplink see the same prices, and would drift apart.
-const LEVELLING: f64 = 0.15;
+/// Ports behind one uplink see the same prices, and would drift apart. So each accepts up to this much
+/// more for setting its writers' pace, and as much again each time that its window falls by a factor of e
+/// under one packet, down to so many packets.
+const LEVELLING: f64 = 0.2;
+const SMALLEST_LEVELLED_WINDOW: f64 = 0.08;
 
 /// The part by which the window moves in a round trip, for each unit that the price is off 1. The clock
 /// absorbs quick changes, and a higher gain only makes the ports behind one uplink oscillate.
@@ -90,6 +92,12 @@ pub struct Controller {
     paths: BTreeMap<Source, Path>,
     /// How many writers still have data for us.
     writers: usize,
+    /// Whose data last came with little queueing, and when.
+    unqueued: Option<(Source, Time)>,
+    /// The queues that only one writer's data has lately met, and when. The paths bound it.
+    own_queues: BTreeMap<Source, (f64, Time)>,
+    /// How many transfers wait for their turn.
+    pub waiting: usize,
     /// Whether that was 0 at some time since the last run.
     was_idle: bool,
 
@@ -103,9 +111,9 @@ pub struct Controller {
     /// Of data, while nothing queues.
     round_trip: f64,
     queueing: f64,
-    /// For how long even the luckiest of the recent packets queued, as behind a stream of healing.
-    standing: f64,
     control_queueing: f64,
+    /// The last run's queueing, and by how much that usually differs from one run to the next.
+    steps: (f64, f64),
     /// How many samples that is the mean of.
     controls: f64,
     /// The parts of the packets that are lost, and that follow a gap.
@@ -136,6 +144,9 @@ impl Controller {
             link,
             paths: BTreeMap::new(),
             writers: 0,
+            waiting: 0,
+            unqueued: None,
+            own_queues: BTreeMap::new(),
             was_idle: true,
             rate: if link.is_finite() { link } else { FIRST_RATE },
             gain: 1.0,
@@ -143,8 +154,8 @@ impl Controller {
             price: CALM_PRICE,
             round_trip: FIRST_ROUND_TRIP,
             queueing: 0.0,
-            standing: 0.0,
             control_queueing: NOISE,
+            steps: (0.0, FIRST_ROUND_TRIP),
             controls: 1.0,
             loss: 0.0,
             gaps: 0.0,
@@ -208,17 +219,36 @@ impl Controller {
         blend(&mut self.gaps, gaps / count, count / (4.0 * STEADY_GAP_PACKETS));
 
         let memory = self.use_memory(now);
+        // A port whose window has closed gets too few packets to reopen it by their number alone.
+        let pause = 2.0 * (now - self.arrivals.changed_at).as_secs_f64().min(MEMORY) / MEMORY;
         let path = self.path(from);
         path.rate.add(now, bytes, memory);
         let (delays, writer_rate) = (path.on_data(now, run), path.rate.at(now, memory));
         self.fastest_writer.raise(now, writer_rate, memory);
         self.most_behind_control.raise(now, delays.behind_control, MEMORY / 4.0);
         self.most_in_hosts.raise(now, CALM_GRANT.min(f64::from(in_hosts_us(run)) * 1e-6), MEMORY);
+        // Data that another writer's has overtaken by far was in a queue of its own, as before a slow link.
+        let is_overtaken = |(other, at): (Source, Time)| {
+            let lead = delays.queueing - (now - at).as_secs_f64();
+            other != from && lead > MOST_STRETCH * self.round_trip.max(FIRST_ROUND_TRIP)
+        };
+        let is_own = self.unqueued.is_some_and(is_overtaken);
+        if is_own || !self.own_queues.is_empty() {
+            self.own_queues
+                .retain(|&writer, (_, at)| writer != from && (now - *at).as_secs_f64() < IDLE);
+        }
+        if is_own {
+            self.own_queues.insert(from, (delays.queueing, now));
+            return self.arrivals.add(now, bytes, MEMORY);
+        }
+        if delays.queueing < TARGET_ROUND_TRIPS * self.round_trip {
+            self.unqueued = Some((from, now));
+        }
         let mut queueing = delays.queueing;
         if let Some(round_trip) = delays.round_trip {
             let round_trip = round_trip - self.control_queueing.min(round_trip / 2.0);
             // Even the quickest of a new writer's packets may have queued. Its round trip shows that.
-            let hidden = delays.doubt * (round_trip - 1.0 * self.round_trip).max(0.0);
+            let hidden = delays.doubt * (round_trip - self.round_trip).max(0.0);
             queueing += hidden;
             self.follow_round_trip(round_trip - hidden, packets);
         }
@@ -228,15 +258,16 @@ impl Controller {
             packets / QUEUE_PACKETS,
         );
 
-        blend(&mut self.standing, queueing, packets / MEMORY_PACKETS);
-        self.standing = self.standing.min(queueing);
-        let standing = self.standing.max(delays.standing);
-        let has_waited = self.has_waited(queueing, standing, bytes / count);
+        let step = (queueing - std::mem::replace(&mut self.steps.0, queueing)).abs();
+        blend(&mut self.steps.1, step, packets / MEMORY_PACKETS);
+        let has_waited = self.has_waited(queueing, delays.standing, bytes / count);
         let price = self.price_of(queueing, has_waited);
         self.measure_port(now, bytes, queueing, price);
         self.is_starting &= price < CALM_PRICE;
         self.gain = match price < CALM_PRICE {
-            true => (self.gain * (self.trips(packets) / GAIN_DOUBLING_TRIPS).exp2()).min(1.0),
+            true => {
+                (self.gain * (pause + self.trips(packets) / GAIN_DOUBLING_TRIPS).exp2()).min(1.0)
+            }
             false => GAIN,
         };
         self.pay(now, price, packets);
@@ -248,7 +279,7 @@ impl Controller {
             let lost = f64::from(pieces.min(TELLING_LOSSES));
             self.loss += (1.0 - self.loss) * lost / self.loss_memory();
             self.is_starting = false;
-            self.pay(now, LOST_PRICE, lost * piece_bytes / PACKET_BYTES);
+            self.pay(now, self.accepted_price(now) + LOST_PRICE, lost * piece_bytes / PACKET_BYTES);
         }
     }
 
@@ -273,6 +304,11 @@ impl Controller {
         (2.0 * self.rate * self.round_trip + PACKET_BYTES + slack) as usize
     }
 
+    /// The part of the grant that this writer gets. One with a queue of its own needs less.
+    pub fn part_for(&self, writer: Source) -> f64 {
+        self.own_queues.get(&writer).map_or(1.0, |(queueing, _)| CALM_GRANT / queueing)
+    }
+
     /// What the path carried when it was last full. That is forgotten within two seconds, so that a slow link that has
     /// been mended comes back into use although writers avoid it.
     pub fn capacity(&self, now: Time) -> f64 {
@@ -284,6 +320,13 @@ impl Controller {
     /// The part of the capacity that has lately been in use.
     pub fn load(&self, now: Time) -> f64 {
         (self.arrivals.at(now, MEMORY) / self.capacity(now)).max(self.busy.at(now, MEMORY)).min(1.0)
+    }
+
+    /// From 0 to 1: how badly a crowd overflows the path, or makes its writers pause between packets.
+    pub fn pressure(&self, now: Time) -> f64 {
+        let overflow = self.loss_factor().min(1.0) / self.window_packets().max(1.0);
+        let pause = 2.0 * PACKET_BYTES / self.rate / IDLE;
+        self.load(now) * overflow.max(pause.min(1.0))
     }
 
     /// The load when data last came.
@@ -356,8 +399,11 @@ impl Controller {
     /// One writer's frozen host must not lengthen the round trip of all, so it rises slowly.
     fn follow_round_trip(&mut self, sample: f64, packets: f64) {
         let sample = sample.min(2.0 * self.round_trip).max(NOISE / 4.0);
-        let memory =
-            if sample < self.round_trip { 2.0 * QUEUE_PACKETS } else { MEMORY_PACKETS / 2.0 };
+        let memory = if sample < self.round_trip {
+            2.0 * QUEUE_PACKETS
+        } else {
+            MEMORY_PACKETS / 2.0 * (1.0 + 0.0 * self.loss_factor())
+        };
         blend(&mut self.round_trip, sample, packets / memory);
     }
 
@@ -375,7 +421,7 @@ impl Controller {
     }
 
     fn loss_factor(&self) -> f64 {
-        (self.loss.min(DEAR_LOSS.1) / DEAR_LOSS.0).powi(2)
+        (self.loss.min(DEAR_LOSS.1) / DEAR_LOSS.0).powi(3)
     }
 
     fn price_of(&self, queueing: f64, has_waited: bool) -> f64 {
@@ -383,22 +429,25 @@ impl Controller {
         // A larger window needs less of a queue to keep a link busy.
         let for_window = target / (self.window_packets().max(1.0) / 2.0).sqrt();
         // Loss that offers suffer too would not end if fewer packets waited, and so it does not make
-        // jitter any dearer. But far under a packet a round trip, a crowd may be overflowing a queue with both.
+        // jitter any dearer. A full queue loses and delays offers too, but its delay is steadier.
         let loss = (self.loss - 2.0 * self.offers.0 / self.offers.1).max(0.0);
-        let excused = if loss < self.loss { self.jitter() * (1.0 - loss / self.loss) } else { 0.0 };
-        let excused = excused * self.window_packets().min(1.0).powf(0.25);
+        let excused = if loss < self.loss {
+            self.jitter().min(BEYOND_JITTER * self.steps.1) * (1.0 - loss / self.loss)
+        } else {
+            0.0
+        };
         let for_loss = self.loss_factor() * (queueing - excused).max(0.0) / (target + NOISE);
         let price = queueing / (for_window + NOISE) + for_loss;
         let for_waiting = WAITING_PRICE.0 * loss / (loss + WAITING_PRICE.1);
         price.clamp(if has_waited { for_waiting } else { 0.0 }, MOST_PRICE)
     }
 
-    /// The price at which the window stays as it is. It is higher if writers pause for a good part of a
-    /// second between packets, so that no port starves its writers.
+    /// The price at which the window stays as it is.
     fn accepted_price(&self, now: Time) -> f64 {
-        let offered = self.share(now) * self.writers.max(1) as f64;
-        let unused = (1.0 - self.arrivals.at(now, MEMORY) / offered).clamp(0.0, 2.0 * LEVELLING);
-        1.0 + LEVELLING - unused + PACKET_BYTES / self.rate
+        let offered = self.share(now) * self.writers.saturating_sub(self.waiting).max(1) as f64;
+        let unused = (1.0 - self.arrivals.at(now, MEMORY) / offered).clamp(0.0, 1.5 * LEVELLING);
+        let smallness = -self.window_packets().clamp(SMALLEST_LEVELLED_WINDOW, 1.0).ln();
+        1.0 + LEVELLING * (1.0 + smallness) - unused
     }
 
     /// The law.
@@ -407,15 +456,10 @@ impl Controller {
         let used = self.fastest_writer.at(now, self.use_memory(now));
         let headroom = if self.has_no_limit_in_sight() { 2.0 * HEADROOM } else { HEADROOM };
         let (least, most) = (used / HEADROOM, headroom * used * self.stretch(now));
-        let rate = if price > LOST_PRICE && self.price > 1.0 && self.rate > most {
-            // On a full path, the part of the window that nobody uses goes quickly.
-            most.max(self.rate * (-packets / QUEUE_PACKETS).exp())
-        } else {
-            let growth = self.gain.max(GAIN * (1.0 - self.price) / CALM_PRICE);
-            let gain = if price > 1.0 { GAIN } else { growth };
-            let step = gain * (self.accepted_price(now) - price) * self.trips(packets);
-            (self.rate * step.exp()).clamp(least.min(self.rate), most.max(self.rate))
-        };
+        let growth = self.gain.max(GAIN * (1.0 - self.price) / CALM_PRICE);
+        let gain = if price > 1.0 { GAIN } else { growth };
+        let step = gain * (self.accepted_price(now) - price) * self.trips(packets);
+        let rate = (self.rate * step.exp()).clamp(least.min(self.rate), most.max(self.rate));
         self.rate = rate.max(PACKET_BYTES);
     }
 
@@ -438,3 +482,6 @@ impl Controller {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,10 +1,12 @@
 //! Admission: whether the next write may be opened, and if not, why it waits.
 //!
+//! A write passes three stages: the network, the disks and the log. It is opened when each has room, and
+//! each holds what it has lately finished in a fixed time, plus a few. [`Sender::admit`] is that rule.
+//!
 //! Writes are opened oldest first. But one batch of small chunks may pass the large writes that wait
 //! for their turn, since on crowded ports those take seconds each.
 
-use std::time::Duration;
-
+use chunkcast_wire::timeouts::SERVER_PROBE;
 use chunkcast_wire::{NetOut, ServerId, Time};
 
 use super::Sender;
@@ -18,25 +20,26 @@ const MAX_OPEN: usize = 4096;
 /// More than [`MAX_SENDING`] small writes may be sending, as each spends most of its time waiting a round trip: this
 /// many, and this many bytes for each large one, or more at a high rate.
 const MAX_SENDING_SMALL: (usize, usize) = (32, 256 << 10);
-/// How often the queue tries again while fewer than three servers are usable.
-const STUCK_RETRY: Duration = Duration::from_millis(5);
 
 /// Why no write was opened, and when to try again if nothing else happens.
 pub type Wait = (Hold, Time);
+
+/// What asks to be admitted. A batch is formed as late as possible, so its size is not known at first.
+#[derive(Clone, Copy)]
+enum Turn {
+    /// Whichever write is the oldest.
+    Next,
+    /// A batch that would pass older writes.
+    Passing,
+    /// One of those, now that it has been picked.
+    Formed { bytes: usize },
+}
 
 impl Sender {
     /// Opens the next write that is waiting.
     pub(super) fn open_next(&mut self, now: Time, net: &mut NetOut) -> Result<(), Wait> {
         if !self.has_backlog() {
             return Err((Hold::Nothing, Time::NEVER));
-        }
-        if self.writes.len() - self.queue.len() >= MAX_OPEN || !self.shared.window.has_room(now) {
-            return Err((Hold::Log, Time::NEVER));
-        }
-        let spaced_until = self.shared.window.writer_backoff.next_opening();
-        if now < spaced_until.max(self.stuck_until) {
-            let hold = if now < spaced_until { Hold::Log } else { Hold::Servers };
-            return Err((hold, spaced_until.max(self.stuck_until)));
         }
         match self.open_oldest(now, net) {
             Err((hold @ (Hold::Network | Hold::Disks), at)) => {
@@ -46,19 +49,39 @@ impl Sender {
         }
     }
 
-    fn open_oldest(&mut self, now: Time, net: &mut NetOut) -> Result<(), Wait> {
-        if !self.may_send_another(now, net) {
-            return Err((Hold::Network, Time::NEVER));
+    /// The one rule for whether a write may be opened.
+    fn admit(&mut self, now: Time, turn: Turn, net: &NetOut) -> Result<(), Wait> {
+        let window = &mut self.shared.window;
+        let spaced_until = window.writer_backoff.next_opening();
+        if self.writes.len() - self.queue.len() >= MAX_OPEN || !window.has_room(now) {
+            Err((Hold::Log, Time::NEVER))
+        } else if now < spaced_until {
+            Err((Hold::Log, spaced_until.max(self.stuck_until)))
+        } else if now < self.stuck_until {
+            Err((Hold::Servers, self.stuck_until))
+        } else {
+            let (hold, has_room) = match turn {
+                Turn::Next => (Hold::Network, self.may_send_another(now, net)),
+                Turn::Passing => {
+                    (Hold::Network, !self.sending.iter().any(|number| self.writes[number].is_batch))
+                }
+                Turn::Formed { bytes } => {
+                    (Hold::Disks, window.disks_have_room(now, bytes, self.queue.len()))
+                }
+            };
+            if has_room { Ok(()) } else { Err((hold, Time::NEVER)) }
         }
+    }
+
+    fn open_oldest(&mut self, now: Time, net: &mut NetOut) -> Result<(), Wait> {
+        self.admit(now, Turn::Next, net)?;
         let batch_due_at = self.queue_batch_if_due(now);
         let &number = self.queue.first().ok_or((Hold::Batch, batch_due_at))?;
         self.open(now, number, net)
     }
 
     fn open_passing_batch(&mut self, now: Time, net: &mut NetOut) -> Result<(), Wait> {
-        if self.sending.iter().any(|number| self.writes[number].is_batch) {
-            return Err((Hold::Network, Time::NEVER));
-        }
+        self.admit(now, Turn::Passing, net)?;
         self.passing.take_if(|number| !self.queue.contains(number));
         if self.passing.is_none() {
             let limits = self.shared.batch_limits(now);
@@ -73,18 +96,17 @@ impl Sender {
 
     fn open(&mut self, now: Time, number: u64, net: &mut NetOut) -> Result<(), Wait> {
         self.drop_unwanted_items(now, number, net);
+        let Some(write) = self.writes.get(&number) else { return Ok(()) };
+        self.admit(now, Turn::Formed { bytes: write.payload.total_bytes() }, net)?;
         let sending = self.sending.iter().map(|number| &self.writes[number]);
         let engaged: Vec<ServerId> = sending.flat_map(|w| w.members()).map(|m| m.server).collect();
-        let Some(write) = self.writes.get_mut(&number) else { return Ok(()) };
-        if !self.shared.window.disks_have_room(now, write.payload.total_bytes(), self.queue.len()) {
-            return Err((Hold::Disks, Time::NEVER));
-        }
-        if let Some(ends_at) = write.await_load_probe(now, &mut self.shared, net) {
+        let write = self.writes.get_mut(&number).expect("it has just been admitted");
+        if let Some(ends_at) = write.ask_first(now, &mut self.shared, net) {
             return Err((Hold::Network, ends_at));
         }
         if !write.open(now, &engaged, &mut self.shared, net) {
             self.tell_queue_why();
-            self.stuck_until = now + STUCK_RETRY;
+            self.stuck_until = now + SERVER_PROBE.first_max;
             return Err((Hold::Servers, self.stuck_until));
         }
         self.queue.remove(&number);
@@ -98,14 +120,17 @@ impl Sender {
 
     /// Whether few enough writes have data to send. A transfer uses one lane at a time, so each busy
     /// lane makes room for one more. So does each write that a stalled server holds up, or those would
-    /// soon be the only ones left.
+    /// soon be the only ones left. A quick writer may also be sending a quarter of what the window of
+    /// writes holds.
     fn may_send_another(&mut self, now: Time, net: &NetOut) -> bool {
         let sending = || self.sending.iter().map(|number| &self.writes[number]);
         let most = (MAX_SENDING + net.backlog.busy_lanes).min(self.shared.chunks_sent + 1);
         let held_up = sending().filter(|write| write.is_held_up(now)).count().min(2 * most);
+        let held_up = if self.shared.peers.own_queue(now).is_zero() { held_up } else { 0 };
         let (count, bytes) =
             (self.sending.len(), sending().map(|it| it.payload.total_bytes()).sum::<usize>());
-        let most_bytes = most * MAX_SENDING_SMALL.1.max(self.shared.batch_limits(now).chunk_bytes);
+        let most_bytes =
+            (most * MAX_SENDING_SMALL.1).max(self.shared.window.throughput(now).bytes / 4);
         count < most + held_up || (count < MAX_SENDING_SMALL.0 && bytes < most_bytes)
     }
 

@@ -100,3 +100,15 @@ pub enum Hold {
     /// Small chunks wait for more to share their transfer.
     Batch,
 }
+
+impl Hold {
+    /// Every reason to wait, with its name in statistics.
+    pub const NAMED: [(Hold, &str); 6] = [
+        (Hold::OwnLink, "own_link"),
+        (Hold::Network, "network"),
+        (Hold::Disks, "disks"),
+        (Hold::Log, "log"),
+        (Hold::Servers, "servers"),
+        (Hold::Batch, "batch"),
+    ];
+}

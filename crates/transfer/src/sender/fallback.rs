@@ -13,8 +13,6 @@ pub struct Fallback {
     next_trial: Time,
     /// How many trials have begun since groups last worked.
     trials: u32,
-    /// When a write last found its group throttled.
-    pub throttled_at: Time,
 }
 
 impl Fallback {

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use chunkcast_wire::timeouts::TRANSFER_RETRY;
+use chunkcast_wire::timeouts::{FULL_WINDOW_POLL_MAX, TRANSFER_RETRY};
 use chunkcast_wire::{Seen, Stamp, Time};
 
 /// Data that seemed lost may be in a long queue, so each timeout in a row is this many times the last.
@@ -45,11 +45,19 @@ impl Flight {
         }
     }
 
-    /// `echo` is the stamp of the question that the status answers, if any.
-    pub fn on_status(&mut self, now: Time, seen: Seen, window: u32, echo: Option<Stamp>) {
+    /// `echo` is the stamp of the question that the status answers, if any. Data that is younger than
+    /// `own_queue` may not have left yet.
+    pub fn on_status(
+        &mut self,
+        now: Time,
+        seen: Seen,
+        window: u32,
+        echo: Option<Stamp>,
+        own_queue: Duration,
+    ) {
         self.window = self.window.and(Some(window as usize));
         let passed = now - std::mem::replace(&mut self.told_at, now);
-        if self.timeouts > CHANCE_TIMEOUTS && self.bytes > 0 {
+        if self.is_stalled() && self.bytes > 0 {
             self.stalled += passed.min(now - self.sent_at);
         }
         let has_news = self.forget_up_to(seen);
@@ -64,7 +72,8 @@ impl Flight {
             (self.stalled, self.timeouts, self.round_trip) = (Duration::ZERO, 1, None);
         }
         if let Some(asked) = echo.filter(|_| !was_only_late) {
-            let too_old = Stamp(asked.0.wrapping_sub(self.timeout().as_micros() as u32));
+            let too_old =
+                Stamp(asked.0.wrapping_sub(self.timeout().max(own_queue).as_micros() as u32));
             if self.forget_up_to(Seen { stamp: too_old, piece: u32::MAX }) && !has_news {
                 self.timeouts = self.timeouts.saturating_add(1);
             }
@@ -99,8 +108,26 @@ impl Flight {
         self.window.map_or(usize::MAX, |window| window.min(most).saturating_sub(self.bytes))
     }
 
+    /// Whether the member has said that older transfers go first.
+    pub fn waits_its_turn(&self) -> bool {
+        self.window == Some(0) && self.seen.is_some()
+    }
+
+    /// Whether more windows in a row have been lost than chance explains.
+    pub fn is_stalled(&self) -> bool {
+        self.timeouts > CHANCE_TIMEOUTS
+    }
+
+    pub fn has_timed_out(&self) -> bool {
+        self.timeouts > 0
+    }
+
     /// When to ask the member what it has seen, if the window is full.
     pub fn overdue_at(&self) -> Option<Time> {
+        if self.waits_its_turn() {
+            // It says when the turn has come, so this only makes up for a lost status.
+            return Some(self.told_at + 2 * FULL_WINDOW_POLL_MAX);
+        }
         (self.room() == 0).then(|| self.sent_at + self.timeout())
     }
 }

@@ -5,9 +5,7 @@ use std::time::Duration;
 use chunkcast_wire::{Progress, Refusal, Report, ServerId, Time, TransferStatus, Verdict};
 
 use super::flight::Flight;
-
-/// A member is asked this often before it is taken for silent.
-pub const LEAST_TRIES: u32 = 3;
+use super::timing::TRIES_FOR_SILENCE;
 
 /// A member's progress without its details.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,18 +41,13 @@ pub struct Question {
 pub struct Member {
     pub server: ServerId,
     pub keep: bool,
-    /// Out of the pace set: data is sent without regard to its credit.
-    pub lagging: bool,
-    /// Promoted for want of a better, so it stays in the pace set however slow it is.
-    pub needed: bool,
     pub silent: bool,
-    /// When it last starved as a keeper. The later that was, the later it is promoted again.
-    pub starved_at: Option<Time>,
-    /// Much slower at its present step than the other keepers were.
-    pub late: bool,
-    /// Whether it alone held the transfer up when that was last judged, and for how long it has lately.
-    pub holds_up: bool,
-    pub held_up: Duration,
+    /// When it was found slow or late. That holds until it finishes a step, or is promoted.
+    pub slow_at: Option<Time>,
+    /// Since when its port has been far slower than that of a member which is no further behind.
+    pub straggles_since: Option<Time>,
+    /// How often it has been promoted nonetheless, for want of a better.
+    pub pardons: u32,
     /// It says that it cannot reach a majority of the voters.
     pub cut_off: bool,
     pub question: Option<Question>,
@@ -63,13 +56,8 @@ pub struct Member {
     /// How long it took over each step that it has finished.
     pub took: [Duration; Step::Ended as usize],
     pub have: u32,
-    /// When `have` last rose, and how many bursts it has been sent since.
+    /// When `have` last rose.
     pub gained_at: Time,
-    pub bursts_in_vain: u32,
-    /// When it first said that it had none of the data that was sent.
-    pub empty_since: Option<Time>,
-    /// The first offer after it seemed deaf to data. Its answer to that decides.
-    pub tested_by: Option<u32>,
     pub flight: Flight,
     /// Its verdict, if the transfer carries a single chunk.
     pub verdict: Option<Verdict>,
@@ -86,13 +74,10 @@ impl Member {
         Member {
             server,
             keep,
-            lagging: false,
-            needed: false,
             silent: false,
-            starved_at: None,
-            late: false,
-            holds_up: false,
-            held_up: Duration::ZERO,
+            slow_at: None,
+            straggles_since: None,
+            pardons: 0,
             cut_off: false,
             question: None,
             step: Step::Receiving,
@@ -100,9 +85,6 @@ impl Member {
             took: Default::default(),
             have: 0,
             gained_at: now,
-            bursts_in_vain: 0,
-            empty_since: None,
-            tested_by: None,
             flight: Flight::new(window),
             verdict: None,
             heard_at: None,
@@ -113,11 +95,17 @@ impl Member {
 
     /// Whether we rely on it for one of the three copies.
     pub fn counts(&self) -> bool {
-        self.keep && !self.silent && !self.late && !self.cut_off
+        self.keep && !self.silent && self.slow_at.is_none() && !self.cut_off
     }
 
+    /// Whether it is in the pace set. A slow keeper is, until it has been replaced.
     pub fn is_paced(&self) -> bool {
-        !self.lagging && !self.silent
+        !self.silent && (self.keep || self.slow_at.is_none())
+    }
+
+    /// The factor on its time limits, so that members which are all slow do not take turns for ever.
+    pub fn leniency(&self) -> u32 {
+        1 << (2 * self.pardons).min(8)
     }
 
     /// Whether its window is full, and holds the data back.
@@ -130,6 +118,10 @@ impl Member {
         if self.step == Step::Receiving { self.flight.room() } else { usize::MAX }
     }
 
+    pub fn waits_its_turn(&self) -> bool {
+        self.step == Step::Receiving && self.flight.waits_its_turn()
+    }
+
     /// Whether a keeper has more to tell. A chunk that is short of copies may yet become whole.
     pub fn is_awaited(&self) -> bool {
         self.keep && (self.step != Step::Ended || matches!(self.verdict, Some(Verdict::Short(_))))
@@ -137,7 +129,7 @@ impl Member {
 
     /// Whether it answers, can reach the log, and has not lost the transfer.
     pub fn is_in_touch(&self) -> bool {
-        let answers = self.question.is_none_or(|question| question.tries < LEAST_TRIES);
+        let answers = self.question.is_none_or(|question| question.tries < TRIES_FOR_SILENCE.0);
         let lacks_data =
             self.needs_offer || (self.step == Step::Receiving && self.heard_at.is_some());
         answers && !lacks_data && !self.silent && !self.cut_off
@@ -157,7 +149,13 @@ impl Member {
     }
 
     /// Returns whether the member has come further.
-    pub fn on_status(&mut self, now: Time, status: &TransferStatus, report: &Report) -> bool {
+    pub fn on_status(
+        &mut self,
+        now: Time,
+        status: &TransferStatus,
+        report: &Report,
+        own_queue: Duration,
+    ) -> bool {
         self.silent = false;
         self.cut_off = report.refusal == Some(Refusal::NoMajority);
         self.needs_offer = status.progress == Progress::Unknown;
@@ -179,19 +177,22 @@ impl Member {
             if let Some(took) = self.took.get_mut(self.step as usize) {
                 *took = now - self.step_since;
             }
-            self.late &= step < self.step;
+            self.slow_at.take_if(|_| step > self.step);
             (self.step, self.step_since, self.have, self.verdict) = (step, now, 0, None);
         }
         match status.progress {
             Progress::Receiving { have, seen, window } => {
                 if have > self.have {
-                    (self.have, self.gained_at, self.bursts_in_vain) = (have, now, 0);
+                    (self.have, self.gained_at) = (have, now);
                 }
-                self.flight.on_status(now, seen, window, report.echo);
+                if window == 0 || self.flight.waits_its_turn() {
+                    self.step_since = now;
+                }
+                self.flight.on_status(now, seen, window, report.echo, own_queue);
             }
             // It may have finished just before we named another in its place.
             _ => self.keep = true,
         }
-        (self.step, self.have) > before
+        (self.step, self.have) > before || self.waits_its_turn()
     }
 }

@@ -1,16 +1,13 @@
 //! One transfer: a write's bytes on their way to one address, be that a group, a trio or a single server.
 
-mod judge;
-
 use std::time::Duration;
 
 use chunkcast_wire::plant::{Flaw, planted};
-use chunkcast_wire::timeouts::{MEMBER_DEAF, TRANSFER_KEEPALIVE};
+use chunkcast_wire::timeouts::TRANSFER_KEEPALIVE;
 use chunkcast_wire::{
     Addr, Burst, Control, DATA_OVERHEAD_BYTES, Duty, Nack, NetOut, Offer, Seen, ServerId, Stamp,
     Time, TransferId,
 };
-use rand::Rng;
 
 use super::batcher::BASE_BATCH_BYTES;
 use super::flight::Flight;
@@ -21,18 +18,14 @@ use super::repairs::Repairs;
 use super::shared::Shared;
 use crate::LEAST_BURST_BYTES;
 
-/// What goes unasked: a millisecond's worth at the pace last granted, within these bounds.
+/// What goes unasked: one burst at the pace last granted, within these bounds.
 const PREFIX_BYTES: (f64, f64) = (16_384.0, 65_536.0);
-const PREFIX_SECONDS: f64 = 0.001;
-/// A burst is this long at its pace.
-const BURST_SECONDS: f64 = 0.0005;
+/// A burst is this long at its pace, since each costs a system call and a timer.
+const BURST_SECONDS: f64 = 0.001;
 /// A small window shows a queue, to which long bursts would add.
 const LEAST_BURSTS_PER_WINDOW: f64 = 8.0;
-/// The pause after a burst varies at random by this part for each transfer at the port, and by half at
-/// most. A crowd that began together would otherwise keep sending together.
-const SPREAD_PER_TRANSFER: f64 = 1.0 / 64.0;
-/// What fits one segmented send.
-const MOST_BURST_WIRE_BYTES: u32 = 65_535;
+/// What fits one IPv4 packet, and one segmented send.
+pub const MAX_IP_BYTES: u32 = 65_535;
 const MOST_BURST_PIECES: u32 = 64;
 
 /// Why an offer is sent.
@@ -56,19 +49,13 @@ pub struct Outbound {
     /// When the last new piece left.
     pub sent_all_at: Option<Time>,
     repairs: Repairs,
-    /// How many pieces have been sent as repairs.
-    resent: u32,
-    /// How many of those went to all members.
-    resent_to_all: u32,
-    first_repair_at: Option<Time>,
     /// All of it goes unasked, and members stay quiet unless something goes wrong.
     small: bool,
     serial: u32,
-    opened_at: Time,
-    judged_at: Time,
+    /// When it was opened, or last waited for its turn.
+    pub began_at: Time,
     offered_at: Time,
     data_stamp: Stamp,
-    first_stamp: Stamp,
     last_burst_at: Time,
     /// Polls since data last left.
     polls: u32,
@@ -77,7 +64,8 @@ pub struct Outbound {
     /// Spares have been dropped from it, and will learn so from the next offer.
     spares_dismissed: bool,
     owed: Option<Occasion>,
-    blocked_since: Option<Time>,
+    /// Since when no new piece has had credit.
+    pub blocked_since: Option<Time>,
 }
 
 impl Outbound {
@@ -92,7 +80,7 @@ impl Outbound {
     ) -> Outbound {
         let peers = servers.iter().map(|&server| &shared.peers[server]);
         let pace = peers.map(|peer| if peer.is_fresh(now) { peer.share } else { 0.0 });
-        let prefix = pace.fold(f64::INFINITY, f64::min) * PREFIX_SECONDS;
+        let prefix = pace.fold(f64::INFINITY, f64::min) * BURST_SECONDS;
         let prefix = prefix.clamp(PREFIX_BYTES.0, PREFIX_BYTES.1) as u32;
         let piece_bytes = u32::from(shared.piece_bytes);
         let pieces = payload.size().div_ceil(piece_bytes);
@@ -115,16 +103,11 @@ impl Outbound {
             pieces,
             sent_all_at: (pieces == 0).then_some(now),
             repairs: Repairs::default(),
-            resent: 0,
-            resent_to_all: 0,
-            first_repair_at: None,
             small,
             serial: 0,
-            opened_at: now,
-            judged_at: now,
+            began_at: now,
             offered_at: now,
             data_stamp: Stamp::of(now),
-            first_stamp: Stamp::of(now),
             last_burst_at: now,
             polls: 0,
             was_overdue: false,
@@ -133,7 +116,6 @@ impl Outbound {
             blocked_since: None,
         };
         shared.peers.on_chosen(keepers);
-        outbound.leave_out_slow(now, shared);
         let asked =
             outbound.members.iter().map(|m| !small || !shared.peers[m.server].is_fresh(now));
         let offer = outbound.next_offer(now, asked.collect(), payload, shared);
@@ -157,17 +139,44 @@ impl Outbound {
     /// Makes a spare a keeper.
     pub fn promote(&mut self, now: Time, at: usize) {
         let member = &mut self.members[at];
-        (member.keep, member.lagging, member.late, member.step_since) = (true, false, false, now);
-        member.needed = true;
+        (member.keep, member.step_since) = (true, now);
+        member.pardons += u32::from(member.slow_at.take().is_some());
         (self.owed, self.polls) = (Some(Occasion::Poll), 0);
     }
 
-    /// Takes a member out of the pace set, and makes it the last choice for a keeper. It stays in the
-    /// offers, so that it goes on measuring its port and reporting to us.
-    pub fn do_without(&mut self, now: Time, server: ServerId) {
-        for member in self.members.iter_mut().filter(|member| member.server == server) {
-            (member.lagging, member.starved_at) = (true, Some(now));
+    /// Makes spares of the keepers that are silent, and of the slow ones that hold a sound one back.
+    pub fn demote(&mut self, is_mended: bool) {
+        let holds_back =
+            is_mended && self.members.iter().any(|it| it.counts() && it.step == Step::Receiving);
+        for member in self.members.iter_mut().filter(|it| it.keep && it.step == Step::Receiving) {
+            // A quiet keeper of a small transfer may well have stored it.
+            let is_known = !self.small
+                || self.sent < self.pieces
+                || !member.silent && member.heard_at.is_some();
+            if is_known && (member.silent || (holds_back && member.slow_at.is_some())) {
+                (member.keep, self.owed) = (false, Some(Occasion::Poll));
+            }
         }
+    }
+
+    /// Drops a member, which learns so from the next offer.
+    pub fn dismiss(&mut self, server: ServerId) {
+        self.members.retain(|member| member.server != server);
+        self.owed = Some(Occasion::Poll);
+    }
+
+    /// Call before its members are judged.
+    pub fn note_waits(&mut self, now: Time) {
+        let waits_its_turn = self.paced().any(Member::waits_its_turn);
+        if waits_its_turn {
+            self.began_at = now;
+        }
+        let is_blocked = self.sent < self.pieces && !waits_its_turn && !self.has_credit();
+        self.blocked_since = is_blocked.then(|| self.blocked_since.unwrap_or(now));
+    }
+
+    pub fn time_sending(&self) -> Duration {
+        self.last_burst_at - self.began_at
     }
 
     /// Goes on to the keepers' own address, and releases the spares.
@@ -177,11 +186,6 @@ impl Outbound {
             let addr = shared.peers[spare.server].addr;
             shared.token_bucket.control(now, addr, Control::Release(self.id), net);
         }
-    }
-
-    /// Does not wait for these members, until they answer.
-    pub fn take_for_silent(&mut self, servers: &[ServerId]) {
-        self.members.iter_mut().for_each(|it| it.silent |= servers.contains(&it.server));
     }
 
     /// A write that is settled sends no more data. Repairs that stayed in the queue would make it
@@ -222,7 +226,7 @@ impl Outbound {
         lacking.filter(|_| self.repairs.is_empty()).collect()
     }
 
-    fn paced(&self) -> impl Iterator<Item = &Member> {
+    pub fn paced(&self) -> impl Iterator<Item = &Member> {
         self.members.iter().filter(|member| member.is_paced())
     }
 
@@ -269,9 +273,11 @@ impl Outbound {
         let bytes = shares.fold(shared.token_bucket.rate(), f64::min) * BURST_SECONDS;
         let granting = self.clocking().filter(|member| member.heard_at.is_some());
         let window = granting.filter_map(|member| member.flight.window).min();
-        let bytes = bytes.min(window.unwrap_or(usize::MAX) as f64 / LEAST_BURSTS_PER_WINDOW);
+        // But at a fast pace a small window shows a shared socket, whose reader short bursts would tire.
+        let of_window = window.unwrap_or(usize::MAX) as f64 / LEAST_BURSTS_PER_WINDOW;
+        let bytes = bytes.min(of_window.max(bytes / 16.0));
         let piece_bytes = u32::from(shared.piece_bytes);
-        let fitting = MOST_BURST_WIRE_BYTES / (piece_bytes + DATA_OVERHEAD_BYTES as u32);
+        let fitting = MAX_IP_BYTES / (piece_bytes + DATA_OVERHEAD_BYTES as u32);
         let pieces = (bytes.max(LEAST_BURST_BYTES) as u32 / piece_bytes).min(fitting);
         let room = self.room().div_ceil(shared.packet_bytes());
         let pieces = pieces.min(room.try_into().unwrap_or(u32::MAX));
@@ -280,7 +286,7 @@ impl Outbound {
 
     /// The wire bytes of the longest burst of any transfer.
     pub fn longest_burst(shared: &Shared) -> usize {
-        (shared.token_bucket.rate() * BURST_SECONDS).min(MOST_BURST_WIRE_BYTES.into()) as usize
+        (shared.token_bucket.rate() * BURST_SECONDS).min(MAX_IP_BYTES.into()) as usize
     }
 
     /// Sends repairs if any wait, else new pieces. Returns whether it has run out of both, or has
@@ -294,7 +300,6 @@ impl Outbound {
     ) -> bool {
         let (most, stamp) = (self.burst_pieces(shared), Stamp::of(now));
         (self.data_stamp, self.last_burst_at) = (stamp, now);
-        self.first_stamp = if self.sent == 0 { stamp } else { self.first_stamp };
         let repair = !self.repairs.is_empty();
         let only_to = self.repairs.next_only_to();
         let run = self.repairs.next_run(most, stamp);
@@ -304,11 +309,6 @@ impl Outbound {
         let payload = payload.bytes.slice(offset(run.start)..offset(run.end));
         if repair {
             shared.notices.counters.repair_bytes += payload.len() as u64;
-            self.resent = self.resent.saturating_add(run.end - run.start);
-            if only_to.is_none() {
-                self.resent_to_all = self.resent_to_all.saturating_add(run.end - run.start);
-            }
-            self.first_repair_at.get_or_insert(now);
         } else {
             (self.sent, self.blocked_since) = (run.end, None);
             self.sent_all_at = (self.sent == self.pieces).then_some(now);
@@ -316,25 +316,21 @@ impl Outbound {
         }
         let burst = Burst { transfer, first_index: run.start, repair, stamp, piece_bytes, payload };
         let wire_bytes = shared.token_bucket.burst(now, self.address(only_to, shared), burst, net);
-        shared.egress.on_burst(now, wire_bytes);
         shared.repair_rate.on_burst(wire_bytes, repair);
-        shared.last_sent_to.clear();
-        let crowd = self.paced().map(|it| shared.peers[it.server].transfers).max().unwrap_or(0);
-        let spread = (f64::from(crowd) * SPREAD_PER_TRANSFER).min(0.5);
-        let paced_bytes = wire_bytes as f64 * (1.0 + spread * shared.rng.random_range(-1.0..1.0));
         let hears =
             |it: &&mut Member| it.is_paced() && only_to.is_none_or(|only| only == it.server);
         for member in self.members.iter_mut().filter(hears) {
-            shared.last_sent_to.push(member.server);
-            member.bursts_in_vain = member.bursts_in_vain.saturating_add(1);
-            shared.peers[member.server].on_burst(shared.due, paced_bytes as usize);
+            shared.peers[member.server].on_burst(shared.due, wire_bytes);
             if member.step == Step::Receiving && (member.keep || !repair) {
+                if repair {
+                    // Only the first copy of a small transfer goes unasked.
+                    member
+                        .flight
+                        .window
+                        .get_or_insert(PREFIX_BYTES.0.min(4.0 * wire_bytes as f64) as usize);
+                }
                 member.flight.on_burst(now, Seen { stamp, piece: run.start }, wire_bytes);
             }
-        }
-        if shared.last_sent_to.is_empty() {
-            // It went to one member outside the pace set, and nobody else can confirm that it left.
-            shared.last_sent_to.extend(only_to);
         }
         self.polls = 0;
         if !self.has_unsent() && (repair || !self.small) {
@@ -351,7 +347,7 @@ impl Outbound {
         shared: &mut Shared,
         net: &mut NetOut,
     ) {
-        if shared.egress.is_queued(now, nack.settled) {
+        if shared.peers.is_still_queued(now, nack.settled) {
             return;
         }
         // Eight pieces in a row were lost in an outage, which the others are likely to have had too.
@@ -384,21 +380,18 @@ impl Outbound {
             return self.poll_overdue_members(now, payload, shared);
         }
         let due = (self.offer_due_at(payload, shared) <= now).then(|| self.overdue_occasion());
-        if due.is_some() {
-            self.was_overdue = true;
-            if self.members.iter().any(|member| !member.silent && member.question.is_some()) {
-                shared.budget.on_retry();
-            }
-        }
+        self.was_overdue |= due.is_some();
         if let Some(occasion) = self.owed.take().max(due) {
             let poll = occasion != Occasion::Marker;
             self.polls += u32::from(poll);
             let has_unsent = self.has_unsent();
             // The members of a small transfer tell of a new share only if they are asked.
-            let paces = |member: &Member| member.blocks() || (self.small && member.is_paced());
+            // And if one member gets nothing, only the others' answers show whether they do.
+            let asks_all =
+                self.small || self.paced().any(|it| it.blocks() && it.flight.is_stalled());
+            let paces = |member: &Member| member.blocks() || (asks_all && member.is_paced());
             let asked = self.members.iter().map(|member| {
                 member.question.is_some()
-                    || member.tested_by.is_some_and(|test| member.serial < test)
                     || (poll && (member.is_awaited() || (has_unsent && paces(member))))
             });
             let offer = self.next_offer(now, asked.collect(), payload, shared);
@@ -409,12 +402,7 @@ impl Outbound {
                 _ => shared.token_bucket.control(now, self.to, Control::Offer(offer), net),
             }
         }
-        let gives_up = self.blocked_since.map(|since| since + shared.timing.patience());
-        let gives_up = gives_up.filter(|&at| at > now).unwrap_or(Time::NEVER);
-        // A member that gets no data has no reason to speak, so nothing else would bring a review.
-        let empty_since = self.members.iter().filter_map(|member| member.empty_since).min();
-        let doubts = empty_since.map(|since| (since + MEMBER_DEAF).max(now + MEMBER_DEAF / 8));
-        self.offer_due_at(payload, shared).min(gives_up).min(doubts.unwrap_or(Time::NEVER))
+        self.offer_due_at(payload, shared)
     }
 
     /// Whether no member is known to need anything more of us. The transfer then sends no packets of
@@ -445,10 +433,7 @@ impl Outbound {
             }
             wake = wake.min(now + shared.timing.retry());
             self.was_overdue = true;
-            if shared.servers_to_poll.insert(member.server) && member.question.is_some() {
-                shared.budget.on_retry();
-                repeats = true;
-            }
+            repeats |= shared.servers_to_poll.insert(member.server) && member.question.is_some();
         }
         if repeats {
             // A member counts as silent only if others answer meanwhile, so they are asked too.

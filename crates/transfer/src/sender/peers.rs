@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use chunkcast_wire::timeouts::{
     BLOCKED_PROBE_REPEAT, BUSY_SERVER_PROBE, DEAF_SERVER_AVOIDED, FULL_SERVER_PROBE,
-    LATE_KEEPER_AVOIDED, MEMBER_DEAF, REPORT_LIFE, SERVER_PROBE, SLOW_MEMBER_DEAF,
+    LATE_KEEPER_AVOIDED, MEMBER_DEAF, REPORT_LIFE, SERVER_PROBE, SLOW_ANSWER, SLOW_MEMBER_DEAF,
 };
-use chunkcast_wire::{Addr, ClusterMap, REPLICAS, Refusal, Report, ServerId, Stamp, Time};
+use chunkcast_wire::{Addr, ClusterMap, Refusal, Report, ServerId, Stamp, Time};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
+use super::batcher::BASE_BATCH_BYTES;
 use super::log_relief::LogRelief;
 use super::questions::QuestionWindow;
 use super::window::MAX_SENDING;
@@ -22,31 +23,20 @@ const ROUND_TRIP_RISE: Duration = Duration::from_millis(4);
 /// A question overtakes the data at a port, and on average waits only for half of the packet that is
 /// leaving. Data behind a queue of a hundred packets waits this many times as long.
 const DATA_WAIT_PER_QUESTION_WAIT: u32 = 200;
-/// A port straggles if its capacity is under this part of the best one's in its half. Behind a full
-/// uplink the estimates of sound ports differ fourfold.
-pub const STRAGGLING_PORT: f64 = 0.2;
-/// A server is slow if its whole port is under this part of the pace that the best three allow, or
-/// of the third best port. One that is merely shared is not: overrunning it would hurt other writers.
-const SLOW_AGAINST_PACE: f64 = 0.75;
-const SLOW_AGAINST_PORTS: f64 = 0.25;
-/// A writer that uses this much of its bound is held back by that, and not by the servers.
-const OWN_LOAD_AT_BOUND: f64 = 0.92;
-/// A port that has room is never slow for a transfer that it carries in this time.
-const NEGLIGIBLE_SECONDS: f64 = 0.01;
-/// But under this many bytes a second, even a few small transfers at once would make a queue.
-pub const LEAST_FIT_CAPACITY: f64 = 12.5e6;
-/// A server with this multiple of the mean number of our copies makes no other server slow.
-const OVERUSED_LOAD: f64 = 1.5;
 /// From this load on, data queues at a port.
 pub const CROWDED_LOAD: f64 = 0.75;
-/// A server averages its load over about this long, so an older report says little about it.
-const LOAD_LIFE: Duration = Duration::from_millis(250);
-/// A disk is slow at this multiple of another's delay, plus a margin for disks that are idle.
-const SLOW_DISK: (u32, Duration) = (4, Duration::from_millis(10));
-/// The counts of copies are halved whenever their mean passes this, so that old choices fade.
-const MOST_MEAN_COPIES: f64 = 32.0;
-/// A lower mean is taken to be this, as a few copies say nothing about balance.
-const LEAST_MEAN_COPIES: f64 = 4.0;
+/// A port's crowd changes in about this time, so a report of this age counts for half.
+const CROWD_LIFE: Duration = Duration::from_millis(250);
+/// What every write takes, however quick its servers are. Smaller differences between them are no
+/// reason to choose one.
+pub const LEAST_SECONDS: f64 = 0.005;
+/// What is usual is the mean of about so many samples.
+pub const MEMORY_SAMPLES: f64 = 64.0;
+
+/// Adds a sample to what is `usual`.
+pub fn follow(usual: &mut f64, sample: f64) {
+    *usual += (sample - *usual) / MEMORY_SAMPLES;
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Health {
@@ -73,12 +63,12 @@ pub struct Peer {
     jitter: SmallRng,
     refused_at: Option<Time>,
     late_at: Option<Time>,
+    /// When a transfer last went on faster than its port, which closes its window for the others.
+    pub overrun_at: Option<Time>,
     /// It got offers but no data, and is avoided until then. Its answers to probes do not end that.
     deaf_until: Time,
     /// How often in a row it has been found so.
     times_deaf: u32,
-    /// The stamp of the newest data that it has had from us, and when it first said so.
-    arrived: Option<(Stamp, Time)>,
     /// How many copies we have lately asked it to keep.
     copies: f64,
     heard_at: Option<Time>,
@@ -89,6 +79,7 @@ pub struct Peer {
     pub questions: QuestionWindow,
     /// Wire bytes a second.
     pub share: f64,
+    log_share: f64,
     pub capacity: f64,
     pub load: f64,
     /// How many transfers, of all writers, have data for it.
@@ -113,9 +104,9 @@ impl Peer {
             jitter: SmallRng::seed_from_u64(seed),
             refused_at: None,
             late_at: None,
+            overrun_at: None,
             deaf_until: Time::ZERO,
             times_deaf: 0,
-            arrived: None,
             copies: 0.0,
             heard_at: None,
             back_at: None,
@@ -123,6 +114,7 @@ impl Peer {
             least_round_trip: Duration::MAX,
             questions: QuestionWindow::default(),
             share: f64::INFINITY,
+            log_share: 0.0,
             capacity: f64::INFINITY,
             load: 0.0,
             transfers: 0,
@@ -153,15 +145,35 @@ impl Peer {
         self.heard_at.map_or(Duration::MAX, |at| now - at)
     }
 
-    /// About 0 for an idle port, and 1 for a full one that four transfers share. The count shows a
-    /// crowd that has just gathered, long before the load does.
-    pub fn crowd(&self) -> f64 {
-        self.load / 2.0 + f64::from(self.transfers.min(64)) / 8.0
+    /// How many transfers a new one would share the port with. Their count shows a crowd that has just
+    /// gathered, and the load shows the small ones that come and go.
+    fn crowd(&self) -> f64 {
+        f64::from(self.transfers) + self.load
     }
 
-    /// Whether data is known to queue at its port now.
-    fn is_full(&self, now: Time) -> bool {
-        self.load >= CROWDED_LOAD && self.report_age(now) < LOAD_LIFE
+    /// From 1 down to 0: how much its last report still says about its port.
+    fn trust(&self, now: Time) -> f64 {
+        1.0 / (1.0 + self.report_age(now).as_secs_f64() / CROWD_LIFE.as_secs_f64())
+    }
+
+    pub fn capacity(&self, now: Time) -> f64 {
+        if self.is_fresh(now) { self.capacity } else { f64::INFINITY }
+    }
+
+    pub fn disk_seconds(&self, now: Time) -> f64 {
+        LEAST_SECONDS + if self.is_fresh(now) { self.disk.as_secs_f64() } else { 0.0 }
+    }
+
+    /// How long it would take to receive and store `bytes`, if they came no faster than at `pace`.
+    pub fn seconds_to_store(&self, now: Time, bytes: usize, pace: f64) -> f64 {
+        with_company(bytes) / self.capacity(now).min(pace) + self.disk_seconds(now)
+    }
+
+    /// Whether even its whole port would delay `bytes` that go at `pace`. One that is merely shared can
+    /// keep up: overrunning it would hurt other writers. While it has room, a short delay does no harm.
+    pub fn cannot_keep_up(&self, now: Time, pace: f64, bytes: usize) -> bool {
+        let delay = with_company(bytes) * (1.0 / self.capacity - 1.0 / (CROWDED_LOAD * pace));
+        delay > 2.0 * LEAST_SECONDS * (1.0 - self.load) && self.is_fresh(now)
     }
 
     /// Whether its port is nearly full, and mostly with other writers' data.
@@ -169,15 +181,9 @@ impl Peer {
         self.load >= CROWDED_LOAD && self.capacity.is_finite() && self.capacity > 2.0 * self.share
     }
 
-    /// Whether we stay well under our own `bound`, of which we have lately used the part `own_load`.
-    /// A server that is short of processor time grants a large share all the same.
-    pub fn holds_back(&self, bound: f64, own_load: f64) -> bool {
-        self.share < SLOW_AGAINST_PACE * bound || own_load < OWN_LOAD_AT_BOUND
-    }
-
     /// Whether so many writers keep its port busy that overflow may explain any loss.
     pub fn may_overflow(&self) -> bool {
-        self.load > CROWDED_LOAD / 2.0 && usize::from(self.transfers) > 2 * MAX_SENDING
+        self.load * f64::from(self.transfers) > MAX_SENDING as f64
     }
 
     pub fn refusal(&self) -> Option<Refusal> {
@@ -190,6 +196,10 @@ impl Peer {
 
     pub fn was_late_lately(&self, now: Time) -> bool {
         self.late_at.is_some_and(|at| now - at < LATE_KEEPER_AVOIDED)
+    }
+
+    pub fn was_overrun_lately(&self, now: Time) -> bool {
+        self.overrun_at.is_some_and(|at| now - at < LATE_KEEPER_AVOIDED)
     }
 
     pub fn on_late(&mut self, now: Time) {
@@ -214,12 +224,6 @@ impl Peer {
             self.deaf_until = now + DEAF_SERVER_AVOIDED.pause(earlier, &mut self.jitter);
             self.times_deaf = earlier.saturating_add(1);
         }
-    }
-
-    /// Whether it has been getting data that is older than `stamp` since `since`. What was sent
-    /// with that stamp may then be in a queue, and not lost.
-    pub fn is_catching_up(&self, stamp: Stamp, since: Time) -> bool {
-        self.arrived.is_some_and(|(newest, at)| at > since && stamp.since(newest) > 0)
     }
 
     pub fn is_only_busy(&self) -> bool {
@@ -304,6 +308,15 @@ impl Peer {
     }
 }
 
+fn age_of(now: Time, stamp: Stamp) -> Duration {
+    Duration::from_micros(Stamp::of(now).since(stamp).max(0) as u64)
+}
+
+/// Small transfers come several at a time, so a port is judged as if they were one batch.
+pub fn with_company(bytes: usize) -> f64 {
+    bytes.max(BASE_BATCH_BYTES / 2) as f64
+}
+
 /// Indexed by server number. Every server that a map has ever named has an entry.
 #[derive(Default)]
 pub struct Peers {
@@ -316,8 +329,12 @@ pub struct Peers {
     pub mean_load: f64,
     /// The mean of their [`Peer::crowd`].
     pub crowd: f64,
-    /// The same for the seconds that a byte takes at our share.
-    seconds_per_byte: f64,
+    /// The same for the bytes a second that they carry.
+    pub carried: f64,
+    /// The sum of the logarithms of our latest shares, and how many servers have told one.
+    log_shares: (f64, f64),
+    /// The newest of our data that any server has had, when we heard so, and how long it had taken.
+    arrived: Option<(Stamp, Time, Duration)>,
     pub log_relief: LogRelief,
     /// How many servers take writes.
     writable: usize,
@@ -379,7 +396,7 @@ impl Peers {
             self[server].copies += 1.0;
             self.copies += 1.0;
         }
-        if self.mean_copies() > MOST_MEAN_COPIES {
+        if self.mean_copies() > MEMORY_SAMPLES / 2.0 {
             self.peers.iter_mut().for_each(|peer| peer.copies /= 2.0);
             self.copies /= 2.0;
         }
@@ -387,7 +404,8 @@ impl Peers {
 
     /// The copies that we have lately given to `server`, as a multiple of the mean over all servers.
     pub fn relative_load(&self, server: ServerId) -> f64 {
-        self[server].copies / self.mean_copies().max(LEAST_MEAN_COPIES)
+        // A few copies say nothing about balance.
+        self[server].copies / self.mean_copies().max(MEMORY_SAMPLES / 16.0)
     }
 
     fn mean_copies(&self) -> f64 {
@@ -396,7 +414,35 @@ impl Peers {
 
     /// The share that a port usually grants us, in bytes a second.
     pub fn usual_share(&self) -> f64 {
-        1.0 / self.seconds_per_byte
+        let (sum, count) = self.log_shares;
+        if count > 0.0 { (sum / count).exp() } else { f64::INFINITY }
+    }
+
+    /// The crowd that we would meet at `server`, with `ours` of our own transfers, as a part of the usual
+    /// one. What we know of a crowd fades as its transfers end.
+    pub fn relative_crowd(&self, now: Time, server: ServerId, ours: usize) -> f64 {
+        let peer = &self[server];
+        let others = self.crowd + (peer.crowd() - self.crowd) * peer.trust(now);
+        (others + ours as f64) / (self.crowd + 1.0)
+    }
+
+    /// For how long data may be waiting in front of our own link, where control packets overtake it. No
+    /// single server can see that. But once any has a packet, all that were sent before it have left.
+    pub fn own_queue(&self, now: Time) -> Duration {
+        match self.arrived {
+            Some((_, at, took))
+                if now - at < MEMBER_DEAF.max(took / 2) && took > SLOW_ANSWER / 2 =>
+            {
+                2 * (took + (now - at))
+            }
+            _ => Duration::ZERO,
+        }
+    }
+
+    /// Whether the data with `stamp` is evidently still in that queue.
+    pub fn is_still_queued(&self, now: Time, stamp: Stamp) -> bool {
+        self.arrived.is_some_and(|(newest, ..)| stamp.since(newest) > 0)
+            && age_of(now, stamp) < self.own_queue(now)
     }
 
     pub fn knows(&self, server: ServerId) -> bool {
@@ -412,19 +458,26 @@ impl Peers {
     ) -> Option<Duration> {
         (self.heard_at, self.last_heard) = (now, Some(report.server));
         let load = f64::from(report.load_percent) / 100.0;
-        self.mean_load += (load - self.mean_load) / 64.0;
+        follow(&mut self.mean_load, load);
+        // Stamps wrap, so an old one cannot be compared.
+        self.arrived.take_if(|(_, at, _)| now - *at > REPORT_LIFE);
+        if let Some(stamp) = report.arrived
+            && self.arrived.is_none_or(|(newest, ..)| stamp.since(newest) > 0)
+        {
+            // A report may come long after the data that it tells of. The one before did not have it.
+            let took = age_of(now, stamp).saturating_sub(self[report.server].report_age(now));
+            self.arrived = Some((stamp, now, took));
+        }
         if report.refusal == Some(Refusal::NoMajority) {
             self.log_relief.on_no_majority(now, report.server);
         }
-        let peer = &mut self[report.server];
+        let peer = &mut self.peers[usize::from(report.server.0)];
+        let log_share = (1e3 * f64::from(report.share_kb_s.max(1))).ln();
+        self.log_shares.0 += log_share - std::mem::replace(&mut peer.log_share, log_share);
+        self.log_shares.1 += f64::from(peer.heard_at.is_none());
         (peer.heard_at, peer.probed_at) = (Some(now), None);
         (peer.share, peer.capacity) =
             (from_kb_s(report.share_kb_s), from_kb_s(report.capacity_kb_s));
-        if let Some(stamp) = report.arrived
-            && peer.arrived.is_none_or(|(newest, _)| newest != stamp)
-        {
-            peer.arrived = Some((stamp, now));
-        }
         peer.transfers = report.transfers;
         (peer.load, peer.disk) = (load, Duration::from_micros(report.disk_us.into()));
 
@@ -450,60 +503,11 @@ impl Peers {
             peer.rests_until = now;
         }
         peer.health = report.refusal.map_or(Health::Good, Health::Refusing);
-        self.crowd += (self[report.server].crowd() - self.crowd) / 64.0;
-        self.seconds_per_byte += (1.0 / self[report.server].share - self.seconds_per_byte) / 64.0;
-        took
-    }
-
-    /// Those of `servers` whose disks take far longer than the third quickest.
-    pub fn slow_disks_among(&self, now: Time, servers: &[ServerId]) -> Vec<ServerId> {
-        let known = || servers.iter().copied().filter(|&server| self[server].is_fresh(now));
-        let mut disks: Vec<Duration> = known().map(|server| self[server].disk).collect();
-        disks.sort();
-        let Some(&third) = disks.get(REPLICAS - 1) else { return Vec::new() };
-        known().filter(|&server| self[server].disk > SLOW_DISK.0 * third + SLOW_DISK.1).collect()
-    }
-
-    /// Those of `servers` that would hold the best three back in a transfer of `bytes`. `bound` is our
-    /// own highest rate.
-    ///
-    /// Capacities are estimates, and one that nobody tests does not improve. If the best three were
-    /// always the measure, they could take every copy. So a server that already has far more than its
-    /// part of our copies is no measure for the others, except for those whose ports are full.
-    ///
-    /// A queue on a writer's side also lowers the estimates, of whichever servers it happens to reach.
-    /// Avoiding those would gain a small transfer nothing, and would crowd the others.
-    pub fn slow_among(
-        &self,
-        now: Time,
-        servers: &[ServerId],
-        bound: f64,
-        bytes: usize,
-    ) -> Vec<ServerId> {
-        let known = || servers.iter().copied().filter(|&server| self[server].is_fresh(now));
-        let with_room = known().filter(|&server| self.relative_load(server) < OVERUSED_LOAD);
-        let least_if_full = self.least_fit_capacity(known(), bound);
-        let quick_enough = (bytes as f64 / NEGLIGIBLE_SECONDS).max(LEAST_FIT_CAPACITY);
-        let least = self.least_fit_capacity(with_room, bound).min(quick_enough);
-        let is_slow = |peer: &Peer| {
-            peer.capacity < least || (peer.capacity < least_if_full && peer.is_full(now))
-        };
-        known().filter(|&server| is_slow(&self[server])).collect()
-    }
-
-    /// The capacity under which a port is slow beside the best three of `servers`.
-    fn least_fit_capacity(&self, servers: impl Iterator<Item = ServerId>, bound: f64) -> f64 {
-        let (mut shares, mut capacities) = ([0.0; REPLICAS], [0.0; REPLICAS]);
-        for peer in servers.map(|server| &self[server]) {
-            for (best, rate) in [(&mut shares, peer.share), (&mut capacities, peer.capacity)] {
-                best[0] = rate.max(best[0]);
-                best.sort_by(f64::total_cmp);
-            }
+        follow(&mut self.crowd, peer.crowd());
+        if peer.capacity.is_finite() {
+            follow(&mut self.carried, peer.capacity * load);
         }
-        f64::max(
-            SLOW_AGAINST_PACE * bound.min(shares[0]),
-            SLOW_AGAINST_PORTS * bound.min(capacities[0]),
-        )
+        took
     }
 }
 
@@ -541,14 +545,12 @@ mod tests {
 
     #[test]
     fn a_port_with_room_is_slow_only_for_a_transfer_that_it_would_delay() {
-        let (mut peers, servers) = (Peers::default(), [0, 1, 2, 3].map(ServerId));
-        peers.grow_to(servers.len());
-        servers.iter().for_each(|&server| peers[server].heard_at = Some(Time::ZERO));
-        (peers[servers[0]].capacity, peers[servers[0]].load) = (50e6, 0.4);
-        let slow = |peers: &Peers, bytes| peers.slow_among(Time::ZERO, &servers, 1e9, bytes).len();
-        assert_eq!([slow(&peers, 200_000), slow(&peers, 4_000_000)], [0, 1]);
-        peers[servers[0]].load = 0.9;
-        assert_eq!(slow(&peers, 200_000), 1);
+        let heard_at = Some(Time::ZERO);
+        let mut peer = Peer { heard_at, capacity: 50e6, load: 0.4, ..Peer::unknown(1) };
+        let is_slow = |peer: &Peer, bytes| peer.cannot_keep_up(Time::ZERO, 1e9, bytes);
+        assert!(!is_slow(&peer, 200_000) && is_slow(&peer, 4_000_000));
+        peer.load = 0.9;
+        assert!(is_slow(&peer, 200_000));
     }
 
     #[test]

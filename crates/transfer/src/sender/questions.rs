@@ -50,6 +50,11 @@ impl QuestionWindow {
         self.unanswered.front().map_or(Duration::ZERO, |&(asked_at, _)| now - asked_at)
     }
 
+    /// Whether a question that left at `at` or later is unanswered.
+    pub fn is_open_since(&self, at: Time) -> bool {
+        self.asked_at >= at && !self.unanswered.is_empty()
+    }
+
     /// While the window is full, the gap between polls is a quarter of the wait so far, and no less
     /// than an answer has lately taken.
     pub fn may_poll(&self, now: Time) -> bool {

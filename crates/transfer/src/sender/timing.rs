@@ -5,6 +5,8 @@ use std::time::Duration;
 use chunkcast_wire::timeouts::{MEMBER_SILENCE_MIN, TRANSFER_RETRY};
 use chunkcast_wire::{Time, TimeoutEstimator};
 
+use super::peers::MEMORY_SAMPLES;
+
 /// The round trip that is assumed until one has been measured.
 const FIRST_ROUND_TRIP: Duration = Duration::from_millis(2);
 /// Longer than any network that a cluster is built on.
@@ -13,6 +15,9 @@ const LONG_ROUND_TRIP: Duration = Duration::from_millis(20);
 /// other has counted since its question was asked, so at most once in each of its round trips.
 const STALE_ANSWER_PATIENCES: u32 = 4;
 const PEAK_HALF_LIFE_SECONDS: f64 = 0.5;
+/// A member is asked until loss alone would leave it unheard only with this chance, within bounds.
+const CHANCE_OF_SILENCE: f64 = 1e-4;
+pub const TRIES_FOR_SILENCE: (u32, u32) = (3, 12);
 
 /// The time that servers take to answer, scheduling noise included.
 pub struct Timing {
@@ -20,12 +25,29 @@ pub struct Timing {
     /// The slowest recent answer. Noise has a long tail that the estimator's deviation does not show.
     peak: Duration,
     peak_at: Option<Time>,
+    /// Of the recent questions that were answered in the end: the tries in vain, and all tries.
+    tries: (f64, f64),
 }
 
 impl Timing {
     pub fn new() -> Timing {
         let estimator = TimeoutEstimator::new(TRANSFER_RETRY);
-        Timing { estimator, peak: TRANSFER_RETRY.initial, peak_at: None }
+        Timing { estimator, peak: TRANSFER_RETRY.initial, peak_at: None, tries: (0.2, 1.0) }
+    }
+
+    /// Takes the answer to a question that was asked `tries` times.
+    pub fn on_tries(&mut self, tries: u32) {
+        // A server that wakes from a freeze says no more than its first tries do.
+        let (tries, kept) = (f64::from(tries.min(TRIES_FOR_SILENCE.0)), 1.0 - 1.0 / MEMORY_SAMPLES);
+        self.tries = (kept * self.tries.0 + tries - 1.0, kept * self.tries.1 + tries);
+    }
+
+    /// Whether a member that was asked so often in vain may be taken for silent.
+    pub fn is_enough(&self, tries: u32) -> bool {
+        let (least, most) = TRIES_FOR_SILENCE;
+        tries >= most
+            || (tries >= least
+                && (self.tries.0 / self.tries.1).powi(tries as i32) < CHANCE_OF_SILENCE)
     }
 
     pub fn on_answer(&mut self, now: Time, took: Duration) {

@@ -1,0 +1,269 @@
+//! The one judge of whether a write should go on waiting for a member.
+//!
+//! Every test is relative. A member is judged against the other members, or against what a stand-in
+//! would take. So what slows all servers, such as an election or the writer's own link, faults none,
+//! and no timer doubles every write just when the cluster is weakest.
+
+use std::time::Duration;
+
+use chunkcast_wire::timeouts::{
+    KEEPER_STARVED, KEEPER_STRAGGLING, LONGEST_PORT_QUEUE, MEMBER_DEAF,
+};
+use chunkcast_wire::{REPLICAS, Time};
+
+use super::member::{Member, Step};
+use super::outbound::Outbound;
+use super::peers::{CROWDED_LOAD, LEAST_SECONDS, Peer};
+use super::shared::Shared;
+use super::write::Write;
+
+/// Sound ports behind one uplink, and busy disks, differ by nearly this factor by chance.
+pub const MARGIN: f64 = 4.0;
+/// A member that gets nothing for this part of the time is better served by unicast.
+const MOST_STALLED: f64 = 0.4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// It does not answer, while other servers do.
+    Silent,
+    /// It answers, but the data does not reach it.
+    Deaf,
+    /// By its own reports, the write would end far sooner without it.
+    Slow,
+    /// It has kept the write waiting far longer than the other members did.
+    Late,
+}
+
+pub struct Judge<'a> {
+    now: Time,
+    write: &'a Write,
+    shared: &'a Shared,
+    /// When a member that is sound now will be at fault, if nothing is heard until then.
+    pub next_at: Time,
+}
+
+/// Starts and stops the clocks that the judge reads. Call before each judging.
+pub fn note_waits(now: Time, write: &mut Write, shared: &Shared) {
+    let capacity = |it: &Member| shared.peers[it.server].capacity.min(shared.token_bucket.rate());
+    // A queue in front of our own link lowers the capacity of just the members that it has reached.
+    let reached = write.members().filter(|it| {
+        it.flight.window.is_none()
+            || ((it.step, it.have) > (Step::Receiving, 0) && !it.flight.has_timed_out())
+    });
+    let best = reached.map(capacity).fold(0.0, f64::max);
+    for outbound in &mut write.outbounds {
+        outbound.note_waits(now);
+        for member in &mut outbound.members {
+            let straggles = MARGIN * capacity(member) < best;
+            member.straggles_since = straggles.then(|| member.straggles_since.unwrap_or(now));
+        }
+    }
+}
+
+impl<'a> Judge<'a> {
+    pub fn new(now: Time, write: &'a Write, shared: &'a Shared) -> Judge<'a> {
+        Judge { now, write, shared, next_at: Time::NEVER }
+    }
+
+    /// What is newly wrong with `member` of `outbound`.
+    pub fn fault_of(&mut self, outbound: &Outbound, member: &Member) -> Option<Fault> {
+        if member.silent {
+            None
+        } else if self.is_silent(member) {
+            Some(Fault::Silent)
+        } else if self.write.is_settled() {
+            None
+        } else if self.is_deaf(outbound, member) {
+            Some(Fault::Deaf)
+        } else if member.slow_at.is_some() {
+            None
+        } else if self.is_slow(outbound, member) {
+            Some(Fault::Slow)
+        } else {
+            let deadline = self.credit_due_at(outbound, member).min(self.step_due_at(member));
+            if deadline > self.now {
+                self.next_at = self.next_at.min(deadline);
+            }
+            (deadline <= self.now).then_some(Fault::Late)
+        }
+    }
+
+    /// Whether the data has stopped now and then for most of a group, as under storm control.
+    pub fn has_faltered(&self, outbound: &Outbound) -> bool {
+        // Once groups have failed, one lost window is enough. A throttle may let just enough trickle through.
+        let is_suspect = self.shared.fallback.is_on();
+        let falters = |it: &&Member| {
+            self.has_stalled(outbound, it, MOST_STALLED / MARGIN)
+                || (is_suspect && it.step == Step::Receiving && it.flight.has_timed_out())
+        };
+        let faltering = outbound.paced().filter(falters).count();
+        outbound.is_multicast() && 2 * faltering > outbound.paced().count()
+    }
+
+    /// Whether a transfer has barely moved in a second, while other servers report far quicker ports than
+    /// any of its own. No member is then slow beside another.
+    pub fn crawls(&self, outbound: &Outbound) -> bool {
+        let (now, peers) = (self.now, &self.shared.peers);
+        if outbound.time_sending() < 2 * KEEPER_STRAGGLING
+            || MARGIN * f64::from(outbound.sent) > f64::from(outbound.pieces)
+        {
+            return false;
+        }
+        let best = outbound.paced().map(|it| peers[it.server].capacity).fold(0.0, f64::max);
+        let others = self.shared.router.servers.iter().map(|&server| &peers[server]);
+        let is_quicker =
+            |it: &&Peer| it.is_usable(now) && it.is_fresh(now) && it.share > MARGIN * MARGIN * best;
+        others.filter(is_quicker).count() >= REPLICAS
+    }
+
+    fn is_silent(&self, member: &Member) -> bool {
+        let Shared { peers, timing, .. } = self.shared;
+        let Some(question) = member.question.filter(|it| timing.is_enough(it.tries)) else {
+            return false;
+        };
+        let (peer, patience) = (&peers[member.server], self.shared.patience_with(member.server));
+        // A slow server is asked one question at a time, so this one may never have left.
+        let answers_others = peer.questions.is_slow() && peer.report_age(self.now) < patience;
+        !answers_others && peers.heard_at > question.since + patience * self.write.leniency()
+    }
+
+    fn is_deaf(&self, outbound: &Outbound, member: &Member) -> bool {
+        let Shared { peers, fallback, .. } = self.shared;
+        let stalled = member.flight.stalled;
+        if member.step > Step::Receiving {
+            return false;
+        }
+        // Once groups have failed, one that is under way or on trial is given up sooner.
+        (fallback.is_on() && self.has_faltered(outbound))
+            || (stalled > peers[member.server].longest_wait_for_data()
+                && self.has_stalled(outbound, member, MOST_STALLED))
+    }
+
+    /// Whether the member has answered and yet got nothing for over `part` of the time, with no crowd to
+    /// explain that.
+    fn has_stalled(&self, outbound: &Outbound, member: &Member, part: f64) -> bool {
+        member.flight.stalled.as_secs_f64() > part * outbound.time_sending().as_secs_f64()
+            && !self.shared.peers[member.server].may_overflow()
+    }
+
+    fn is_slow(&self, outbound: &Outbound, member: &Member) -> bool {
+        let (now, peers) = (self.now, &self.shared.peers);
+        if outbound.sent == outbound.pieces || member.step > Step::Receiving {
+            return false;
+        }
+        let (peer, bytes) = (&peers[member.server], self.write.payload.total_bytes());
+        if !member.keep {
+            let keepers = outbound.paced().filter(|it| it.keep).map(|it| peers[it.server].share);
+            let pace = keepers.fold(self.shared.token_bucket.rate(), f64::min);
+            return outbound.paced().count() > REPLICAS && peer.cannot_keep_up(now, pace, bytes);
+        }
+        let pace = self.best_pace();
+        let left = (outbound.pieces - outbound.sent) as usize * self.shared.packet_bytes();
+        let seconds = |it: &Member| peers[it.server].seconds_to_store(now, left, pace);
+        let (quick, is_full) = (seconds(member) / MARGIN, peer.load >= CROWDED_LOAD);
+        let is_quick = |it: &&Member| {
+            let other = &peers[it.server];
+            let overruns_it = is_full && peer.cannot_keep_up(now, other.share.min(pace), bytes);
+            it.slow_at.is_none() && other.is_fresh(now) && (overruns_it || seconds(it) < quick)
+        };
+        if (quick > LEAST_SECONDS || is_full)
+            && outbound.paced().filter(is_quick).count() >= REPLICAS
+        {
+            return true;
+        }
+        // A stand-in from outside costs our link another copy, and a report may dip for a moment. So we
+        // wait as long as the stand-in would take, and then only if more than that is left.
+        let Some(since) = member.straggles_since else { return false };
+        let anew = 2.0 * bytes as f64 / pace + MEMBER_DEAF.as_secs_f64();
+        let is_stand_in = |&server| {
+            peers[server].is_usable(now)
+                && peers[server].capacity(now) > MARGIN * peer.capacity(now)
+                && self.write.members().all(|it| it.server != server || !it.keep)
+        };
+        let waited = (now - since).as_secs_f64();
+        let parts_left =
+            f64::from(outbound.pieces - outbound.sent) / f64::from(outbound.sent.max(1));
+        waited.min((left as f64 / peer.share).max(waited * parts_left)) > anew
+            && self.shared.router.servers.iter().any(is_stand_in)
+    }
+
+    /// Whether a spare is worth promoting, and the seconds that it would then need.
+    pub fn fitness_of(&self, spare: &Member) -> (bool, f64) {
+        let (peer, pace) = (&self.shared.peers[spare.server], self.best_pace());
+        let bytes = self.write.payload.total_bytes();
+        let left = bytes.saturating_sub(spare.have as usize * usize::from(self.shared.piece_bytes));
+        let is_quick =
+            spare.straggles_since.is_none() || !peer.cannot_keep_up(self.now, pace, left);
+        (is_quick && spare.slow_at.is_none(), peer.seconds_to_store(self.now, left, pace))
+    }
+
+    /// The pace that a stand-in might reach.
+    fn best_pace(&self) -> f64 {
+        let shares = self.write.members().map(|it| self.shared.peers[it.server].share);
+        let best = shares.filter(|share| share.is_finite()).reduce(f64::max);
+        best.unwrap_or(f64::INFINITY).min(self.shared.token_bucket.rate())
+    }
+
+    /// When a member is late whose full window holds back three others.
+    fn credit_due_at(&self, outbound: &Outbound, member: &Member) -> Time {
+        let Some(since) = outbound.blocked_since.filter(|_| member.blocks()) else {
+            return Time::NEVER;
+        };
+        if member.flight.waits_its_turn()
+            || outbound
+                .paced()
+                .filter(|it| !it.blocks() && (it.step, it.have) > (member.step, member.have))
+                .count()
+                < REPLICAS
+        {
+            return Time::NEVER;
+        }
+        // Credit from a port that others have filled is late because our data queues there. Sending past
+        // it would lengthen the queue, until every writer had left the port out.
+        let is_crowded = self.shared.peers[member.server].is_crowded();
+        let queue = if is_crowded { LONGEST_PORT_QUEUE } else { Duration::ZERO };
+        let trip = member.flight.round_trip.unwrap_or_default();
+        let allowed = self.shared.timing.patience() + 2 * trip + queue;
+        since.max(member.step_since) + allowed * member.leniency()
+    }
+
+    /// When a keeper is late with its present step.
+    fn step_due_at(&self, member: &Member) -> Time {
+        let is_queued =
+            member.step == Step::Receiving && !self.shared.peers.own_queue(self.now).is_zero();
+        if !member.counts() || (is_queued && self.write.outbounds.len() > 1) {
+            return Time::NEVER;
+        }
+        let class = self.shared.class(&self.write.payload);
+        let ahead = || self.write.members().filter(|it| it.keep && it.step > member.step);
+        let (allowed, may_hedge) = match ahead().map(|it| it.took[member.step as usize]).max() {
+            Some(took) => {
+                // Ports differ more than disks do, as they are shared with different writers.
+                let factor = if member.step == Step::Receiving { 4 } else { 2 };
+                let allowed = factor * took.max(class.settling()) + self.shared.timing.patience();
+                (allowed, class.may_hedge())
+            }
+            // The disks of all its keepers may hang at once, while other servers' disks go on.
+            None if member.step == Step::Writing => {
+                let usual_end = member.step_since + 4 * class.settling();
+                let others_go_on = self.shared.window.last_decided_at() > usual_end;
+                (4 * class.settling() + KEEPER_STARVED, others_go_on || class.may_hedge())
+            }
+            None => return Time::NEVER,
+        };
+        // A stand-in that began later and was quick shows nothing about the time before it.
+        let since =
+            self.write.outbounds.iter().map(|it| it.began_at).fold(member.step_since, Time::max);
+        let since = if member.step == Step::Receiving { since } else { member.step_since };
+        let deadline = since + if may_hedge { allowed } else { 8 * allowed };
+        // That may be many seconds, which is too long to wait for one that gets no further at all. But
+        // one whose data waits behind our older writes has had no chance.
+        let had_chance = member.flight.has_timed_out() || !self.write.has_unsent();
+        match ahead().map(|it| it.step_since).max() {
+            Some(at) if had_chance || member.step > Step::Receiving => {
+                deadline.min(at.max(member.step_since).max(member.gained_at) + KEEPER_STARVED)
+            }
+            _ => deadline,
+        }
+    }
+}
