@@ -48,7 +48,7 @@ const FAILED_POLL: Duration = Duration::from_secs(1);
 const SYNC_EVERY: Duration = Duration::from_millis(10);
 
 pub struct Delivery {
-    files: Files,
+    pub(crate) files: Files,
     pub disk: Disk,
     pub counters: Counters,
     pub tracker: Tracker,

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use chunkcast_client::Hold;
 use chunkcast_watch::{Response, Sheet};
 
 use crate::delivery::Delivery;
@@ -65,6 +66,14 @@ impl Delivery {
         ] {
             sheet.counter(name, help, counter.load(Relaxed));
         }
+        let sent = self.files.client().counters();
+        let held = Hold::NAMED.map(|(hold, name)| (name, sent.held_by(hold)));
+        sheet.durations(
+            "ingest_held_seconds",
+            "Time that the next write has waited",
+            "reason",
+            held,
+        );
         let spool = self.disk.spool.get().map(|spool| spool.usage()).unwrap_or_default();
         sheet.gauge("ingest_spool_messages", "Messages in the spool", spool.messages);
         sheet.gauge("ingest_spool_bytes", "Space that they take", spool.bytes);

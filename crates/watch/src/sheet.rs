@@ -1,12 +1,13 @@
 //! Metrics that are filled in when Prometheus asks, so that counting them needs no atomics.
 
 use std::fmt;
+use std::time::Duration;
 
 use chunkcast_wire::Waits;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
-use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
@@ -45,6 +46,21 @@ impl Sheet {
         let family = Family::<[(&str, String); 1], Gauge>::default();
         for (key, value) in values {
             family.get_or_create(&[(label, key.to_string())]).set(value as i64);
+        }
+        self.0.register(name, help, family);
+    }
+
+    /// A counter of seconds for each value of one label.
+    pub fn durations(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &'static str,
+        values: impl IntoIterator<Item = (&'static str, Duration)>,
+    ) {
+        let family = Family::<[(&str, &str); 1], Counter<f64>>::default();
+        for (key, time) in values {
+            family.get_or_create(&[(label, key)]).inc_by(time.as_secs_f64());
         }
         self.0.register(name, help, family);
     }
