@@ -1,10 +1,11 @@
 # A server's pause voids a run with `disk.discard` (open)
 
 **How it showed.** One run of ceiling-writer.toml in six exited with an error, and about half do with 96 writes in flight on a host that stalls. Each had one incident:
-`server:0 had to read bytes that it had discarded`. Stopping one server for 60 ms a dozen times brought it about at the first try.
+`server:0 had to read bytes that it had discarded`. Stopping one server for 60 ms a dozen times brought it about in three runs of three.
 
-**Cause**, from the code. A holder that has not given its verdict 15 ms after the commit, and that the writer takes for silent, is sent `Verify`. If it has noted the commit when it
+**Cause.** A holder that has not given its verdict 15 ms after the commit, and that the writer takes for silent, is sent `Verify`. If it has noted the commit when it
 reads that, it reads its copy back. A discarding disk gives zeros, so the copy counts as damaged, and healing then finds the same at the other holders.
+A writer that was patched to send no `Verify` passed both of its runs with those stops.
 
 With bytes kept, this costs one needless read for each such chunk, and no answer is wrong.
 
