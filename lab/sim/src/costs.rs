@@ -59,10 +59,12 @@ pub enum Cost {
     LogWrite,
     /// Each byte that a voter sends to another. Most are of entries, which it passes on as they are.
     LogByteOut,
+    /// What a voter's turn takes beyond any other: driving Raft, and looking over its streams.
+    VoterTurn,
 }
 
 impl Cost {
-    pub const ALL: [Cost; 23] = [
+    pub const ALL: [Cost; 24] = [
         Cost::WakeUp,
         Cost::Turn,
         Cost::DatagramIn,
@@ -86,6 +88,7 @@ impl Cost {
         Cost::DiskByteRead,
         Cost::LogWrite,
         Cost::LogByteOut,
+        Cost::VoterTurn,
     ];
 }
 

@@ -281,6 +281,7 @@ impl World {
         process.has_backlog = !process.inbox.is_empty();
         process.last_turn_at = now;
         process.bill.add(Cost::Turn, 1);
+        process.bill.add(Cost::VoterTurn, usize::from(process.node() == Node::Voter));
         let other_work = process.bill.take();
         for (arrived, delivery) in batch.datagrams.drain(..) {
             process.on_datagrams(now, arrived, &delivery);

@@ -28,8 +28,9 @@ const ROUNDS: usize = 3;
 /// their proportions in the fixed costs.
 const PRIOR_WEIGHT: f64 = 0.4;
 /// These keep their fixed values, which profiles measured directly. At the fit's low rates, each status
-/// and each write to a stream also wakes a cold core, and a busy node would go on paying for that.
-const PROFILED: [Cost; 3] = [Cost::ControlByte, Cost::StreamWrite, Cost::Handshake];
+/// and each use of a stream also wakes a cold core, and a busy node would go on paying for that.
+const PROFILED: [Cost; 4] =
+    [Cost::ControlByte, Cost::StreamRead, Cost::StreamWrite, Cost::Handshake];
 /// A part that is less busy than this counts for less, since timers and noise are much of it.
 const TELLING_CORES: f64 = 0.1;
 const DESCENT: (usize, f64) = (50_000, 0.01);
@@ -180,6 +181,7 @@ fn fit(rows: &[Row]) -> Costs {
     let (mut fixed, (steps, step)) = (Costs::fixed().0, DESCENT);
     // The fixed costs charge a leader for the claims in an entry once more with each follower.
     fixed[Cost::LogByteOut as usize] = fixed[Cost::ChunkByte as usize];
+    fixed[Cost::VoterTurn as usize] = fixed[Cost::Turn as usize];
     let mut costs = Costs(fixed);
     for _ in 0..steps {
         let moved = Cost::ALL.map(|it| (costs.0[it as usize] / fixed[it as usize]).ln());
