@@ -7,7 +7,7 @@ three units. Waits reached 3.7 s on [the matrix](../runs/congestion-matrix.md), 
 
 ## The decision
 
-[transport.md](../../docs/internals/transport.md) has the rules. These mechanisms went:
+[transport.md](../../docs/internals/transport.md) has the rules. These mechanisms went in f42c31fd:
 
 | Gone | What does its work |
 |---|---|
@@ -61,5 +61,6 @@ Pricing a writer's own queue against that writer alone mended seed 12000580, whe
 
 - The crate has about 160 named constants, where the aim was 100. About a third bound queues and packets. The controller has a sixth, and the defences against an overloaded log another.
 - Three keepers that all crawl are left only after a second.
-- Behind a buffer of 12 packets and a queue of 16, the longest wait lies between 2 and 3 s, by the seed.
+- The longest waits are 4.1 s in case 03, where they were 3.1, and 3.0 s in case 14. The aim is 2.5. Neither was traced.
+- The failed variants were settings of a working copy, and have no commits.
 - Hosts whose stalls no stamp shows still look like full ports, and make a writer narrow.

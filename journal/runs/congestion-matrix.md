@@ -92,6 +92,31 @@ The stress cases, at ac968d07:
 
 Flat out: 82% of the optimum on average, and 54% at worst.
 
+## One cost and one judge
+
+[The decision](../decisions/one-judge.md) has the steps. With the transport of f42c31fd, and no runs of `fanout`:
+
+| Case | Optimum, MB/s | MB/s | % of optimum | % of fanout | Longest wait, s | Bytes a byte | Jain | Six wide, % | Messages a chunk | Violations |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 01-incast | 24.7 | 22.8 | 92 |  | 1.97 | 1.04 | 1.00 | 0 | 266 | 0 |
+| 02-full-ports | 197.7 | 191.5 | 97 |  | 1.85 | 1.03 | 1.00 | 0 | 273 | 0 |
+| 03-full-uplinks | 98.8 | 96.0 | 97 |  | 4.06 | 1.06 | 1.00 | 0 | 326 | 0 |
+| 04-buffer-12 | 24.7 | 20.3 | 82 |  | 2.44 | 1.74 | 1.00 | 0 | 400 | 0 |
+| 05-buffer-4000 | 98.8 | 97.6 | 99 |  | 2.22 | 1.02 | 1.00 | 0 | 216 | 0 |
+| 06-fast-shallow | 494.2 | 457.3 | 93 |  | 0.92 | 1.82 | 1.00 | 0 | 833 | 0 |
+| 07-no-priority | 7.4 | 7.3 | 99 |  | 1.18 | 1.07 | 1.00 | 0 | 213 | 1456 |
+| 08-packet-queue | 7.4 | 7.1 | 96 |  | 2.29 | 1.34 | 1.00 | 0 | 228 | 1636 |
+| 09-loss-5 | 47.0 | 45.3 | 97 |  | 0.74 | 1.17 | 1.00 | 0 | 221 | 0 |
+| 10-data-loss-15 | 24.5 | 19.3 | 79 |  | 0.69 | 1.51 | 1.00 | 0 | 272 | 0 |
+| 11-slow-port | 210.0 | 203.0 | 97 |  | 1.30 | 1.05 | 1.00 | 1 | 434 | 0 |
+| 12-slow-writer | 1.0 | 1.0 | 98 |  | 1.72 | 1.02 | 1.00 | 61 | 710 | 0 |
+| 13-dead-server | 288.3 | 280.1 | 97 |  | 0.33 | 1.02 | 1.00 | 1 | 150 | 0 |
+| 14-mixed-sizes | 49.4 | 42.2 |  |  | 3.00 | 1.02 | 0.86 | 3 | 166 | 0 |
+| 15-pulses | 988.4 | 800.0 |  |  | 0.59 | 1.04 | 1.00 | 1 | 228 | 0 |
+| 16-larkspur-fifth | 16062.1 | 8108.6 |  |  | 0.04 | 1.01 | 1.00 | 100 | 83 | 0 |
+
+Flat out: 94% of the optimum on average, and 79% at worst.
+
 ## The rate controller's violations
 
 They are of two kinds, going by seed 1 of cases 01, 07 and 08 and of stress case 08. The others were not looked at.

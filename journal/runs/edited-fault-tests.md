@@ -48,7 +48,7 @@ Stricter: the simulator has no operator (7f0f8b20), and the tests of mended know
 
 | Change | Verdict |
 |---|---|
-| `freezes_cost_a_narrowed_cluster_little_more…` demands 95% of at most 186 MB/s, and no longer 95% of the calm goodput | **Weaker as a ratio.** On seeds 1 to 4 the window keeps 93.5 to 94.6%, and so misses the old limit. That is back as `freezes_cost_a_narrowed_cluster_under_a_twentieth`, which expects to fail. The new floor stays too: it is 177 MB/s, where the old one came to 173. The window has 180 to 182 with freezes, and the rate controller had 175 to 177 |
+| `freezes_cost_a_narrowed_cluster_little_more…` demands 95% of at most 186 MB/s, and no longer 95% of the calm goodput | **Weaker as a ratio.** On seeds 1 to 4 the window keeps 93.5 to 94.6%, and so misses the old limit. That is back as `freezes_cost_a_narrowed_cluster_under_a_twentieth`, which passes since f42c31fd. The new floor stays too: it is 177 MB/s, where the old one came to 173. The window has 180 to 182 with freezes, and the rate controller had 175 to 177 |
 | Nine unit tests of `RateLimit`, `PathMonitor` and `LossTrial` are gone | So are those types |
 | Nine that fed packets to `RateController` are gone | They read its share and capacity. What they protected is still tested on the switch model: `link_rates_need_not_be_configured`, `random_loss_…`, `overflow_that_shows_no_delay…`, `collapse_runs_near_its_ceilings` with stalls, and `a_server_that_returns_is_used_again`. The window's law has no unit test |
 | Two members' requests for a piece, in `repairs.rs` | The rule changed, and both of its sides are tested |

@@ -20,3 +20,4 @@ A false `full` in the last tenth is still excused, which the first checker refus
 **Still open.** The seed passes by its timing. With its workload and other seeds, the checker still calls this silence a breach in 5 runs of 150 at c94502b9. In each of the five, under three servers had lasting room,
 and one that lacked it came to only 84 to 90% by the checker's count. What took the rest of its space was not looked at. A lower bound would come close to the 80% that must be caught,
 so the mend is for the simulator to record what each store holds.
+With a draft of the choice of servers of f42c31fd, it was 9 runs of 60, this seed among them. In each, one or two servers had lasting room.
