@@ -29,7 +29,7 @@ Not built: a new server holds nothing until a fourth has saved its joining. That
 
 ## What no rule can close
 
-Both need a disk to be put back as a whole image, which has no trace of that. Take a moment T, at which every disk is copied.
+Both need a disk to be put back as a whole image, which has no trace of that, or a folder from a release that made no stamp. Take a moment T, at which every disk is copied.
 
 **Beside two empty voters.** Servers 3 and 4 of five are switched off at T.
 
@@ -44,6 +44,11 @@ The five that run have the same disks in both, and hear the same. In the first e
 2. A chunk is acknowledged on X, Y and Z. All power fails, and every other disk that knows of it, Z's too, is that of T again.
 
 These are the same too, and in the first writes must go on. If one rack is silent and chunks span three, it takes two such holders. The log closes as soon as a server that knows returns.
+
+## On real processes
+
+The outside check's `seven-voters`, `forgotten-voters` and `restored-voters-and-an-emptied-holder` broke no promise, in a debug build on four shared cores. In an earlier run of the second, at a load of 45,
+one read by a new client took 3.5 s against a limit of 3. That was not traced. Earlier runs of the other two were staged wrongly.
 
 ## Cost
 
