@@ -133,3 +133,27 @@ When the product gained receiving and stream lanes, the model followed. A turn t
 among up to eight lanes; the fifth is a guess. A chunk over 256 KiB is decrypted by a worker, one at a time for each stream. A store
 with a queue hashes on three threads. With the costs unchanged, `campus-quarter.toml` went from 19.9 of 50 GB/s to 39.4 with the first two, and to
 41.9 with the third.
+
+## Fitting by a command
+
+The example `fit_costs` runs nine loads on real processes and reads each thread's time from `/proc`. The simulator counts the work in the same loads,
+and least squares of the logarithms give the costs. Tests keep the earlier costs: when the model changed under them, six of the first 47 failed.
+
+The costs of 0cb77543 are from one run of each load, on four cores of a busy Zen 5, and of the code just before 671db91c and f42c31fd. On what they were not fitted to:
+
+| Check | Real | Simulated |
+|---|---|---|
+| `held-out.toml`: cores of all threads | 1.97 | 1.64; 8 to 29% low by kind of thread |
+| `ceiling-writer.toml`, against ed157a62 on 32 cores | 7.9 GB/s, 3.1 s/GB | 8.3, 2.9 |
+| `ceiling-server.toml`, the same | 8.4 GB/s, 2.7 s/GB | 6.7, 3.0 |
+
+So the model is too cheap for an idle cluster, and too slow for a full server. The real time of one load varied by up to 1.8 times with the machine's other work.
+
+| What failed | |
+|---|---|
+| Data on tmpfs | New pages cost 0.9 to 2.2 ns a byte, by the run. A disk with direct writes, as a campus has, costs 0.25. |
+| Simulating the four shared cores too | High costs overloaded the model, which then batched more, which raised the costs. |
+| Fitting every cost | A stream's write took 57 µs, and with that held, its read took 45. A profile of busy voters shows 15 and 6. Those two, a control byte and a handshake now keep their profiled values, and a voter's turn has its own cost. |
+| Lanes that help only within a turn | A server stopped at 5.4 GB/s. Lanes that stay, as real ones do, gave 6.6. |
+
+Still not modelled: a client's bound on memory, the wait for its hash before a write, and a reader's check of the bytes.

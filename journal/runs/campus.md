@@ -1,0 +1,87 @@
+# The campus in the simulator, and the transport's evidence
+
+`chunkcast bench workloads/campus.toml --fabric sim` offers 200 GB/s to 120 servers. The aim is no frame lost, 99% of that rate, at most 1.15 bytes
+sent a byte, and a p99 under 60 ms without faults. **With faults it is not met.** Each figure here is one run of seed 1, on a busy Zen 5.
+
+| At 0cb77543 | GB/s | Frames lost | p99, ms | Bytes a byte | The simulator took |
+|---|---|---|---|---|---|
+| `--no-faults --set duration_s=1` | 201.8 | 0 | 62 | 1.02 | 85 CPU s |
+| With its faults | 176.1 | 2,537 of 108,997 | 728 | 1.04 | 181 CPU s and 1.3 GB |
+
+Goodput is back 100 ms after the rack's loss. The election stops it for 336 ms of a frame's 600, and it then takes 300 ms more to pass 230 GB/s.
+
+## The bottlenecks, in the order found
+
+The [costs](../decisions/simulated-processors.md#fitting-by-a-command) changed on the way, so compare only within a row.
+
+| Bottleneck | Change | Load | Before | After |
+|---|---|---|---|---|
+| | None: bdf74079 | campus | 124.8 GB/s, 37,161 lost, 230 CPU s | |
+| Three write lanes keep under 4 GB/s, by arithmetic | They follow the cores | | not measured alone | |
+| 25 transfers share 12 MB of credit | [More credit than the socket holds](#credit), b8502194 | quarter | 38.5 GB/s, 6,008 lost | 48.4, none |
+| With halves alone, a dead rack idles its partners | 14 trios a group, dacf782c | campus | survivors take 0.02 to 1.43 of the mean | 0.84 to 1.11, with other costs too |
+| The leader's thread is full | The model gained the real voter's second thread, and a wrong fit was mended | campus, no faults | reads wait 20 ms | 6 ms |
+
+The result is sensitive to the costs. All three rows ran the code of b8502194:
+
+| Costs | No faults: p99, ms | With faults |
+|---|---|---|
+| Set by hand: the profiled ones, and no extra for a voter's turn | 30 | 195.2 GB/s, none lost, longest wait 587 ms |
+| Fitted, with 45 µs for each read of a stream | 65 | 170.1 GB/s, 2,961 lost |
+| The same, `campus-quarter.toml` | | 49.7 of 50 GB/s, none lost |
+
+Without faults, 91% of transfers narrowed then, and 31% do at 0cb77543, whose sockets drop five times as much. We suspect 671db91c, which keeps spares
+for longer, but did not try it alone. Writers of 3 GB/s or less also spend the election held by their window of writes, while the disks stand idle.
+
+## Credit
+
+A server granted three quarters of its socket, divided among its transfers. At 25 transfers that is 480 kB each, for a round trip of about 1 ms through
+both hosts. Each status then freed too little to start a sending lane, so writers stayed at 1 GB/s and kept 25 transfers open. On the quarter:
+
+| Option | GB/s | Frames lost | Packets that sockets dropped |
+|---|---|---|---|
+| As it was | 35.7 | 7,362 | 0 |
+| Lanes start for the sum of all large transfers; the rows below include this | 38.5 | 6,008 | 0 |
+| The six oldest transfers get three quarters of the credit | 29.2 | 12,461 | 0 |
+| Each gets at least a sixth | 44.5 | 77 | 831,000 |
+| 8 ms of the arrival rate more, while the socket is far from full | 48.4 | 0 | 80,000 |
+| The same with 16 ms | 47.9 | 0 | 272,000 |
+
+We kept the larger of the old credit and 12 ms of the rate, which leaves slow servers as they were. The change to the lanes gained nothing beside it, and was dropped.
+The losers were not committed. The price is repairs when a host stalls: stress case 12 went from 1.01 to 1.04 bytes a byte. It has not been measured on real processes.
+
+## Through the kernel's queues
+
+`scripts/kernel-queues` gives the share of the links' raw rate, and the longest wait in seconds. Case 01 ran at 0cb77543, and the others at b8502194.
+All shared four cores with simulations. TCP's waits end with the run, and its servers store nothing.
+
+| Case | chunkcast | Bytes a byte | Violations | Three CUBIC streams | Three BBR streams |
+|---|---|---|---|---|---|
+| 01-incast | 92%; 1.6 | 1.20 | 0 | **95%**; 19.9 | 90%; 14.3 |
+| 04-buffer-12 | 60%; 3.1 | 1.60 | 0 | **65%**; 15.3 | **66%**; 14.4 |
+| 07-no-priority | 95%; 1.1 | 1.06 | 0 | 30%; 20.0 | 29%; 20.0 |
+| 08-packet-queue | 94%; 2.5 | 1.29 | 0 | 32%; 19.9 | 30%; 20.0 |
+| 12-slow-writer | 98%; 1.2 | 1.07 | 0 | 33%; 3.0 | 33%; 5.9 |
+
+Case 04 is harsher than in the model: its queues share nothing, and each holds one full packet.
+
+## Larkspur, NACKs and stalls
+
+All are simulated. The bursts ran with `--costs fixed` (f7c1d65 with its own), and were cut to 1.1 and 7 s.
+
+| Workload | Figure | f7c1d65 | 0cb77543 |
+|---|---|---|---|
+| `larkspur.toml`, 0.7 s | Frames lost; p99 | | 0; 34 ms |
+| | Six wide; messages a chunk | | 98%; 78 |
+| `larkspur-burst.toml` | NACKs for each transfer that lost data | 1.25 | 1.03 |
+| | Bytes repaired for each lost | 1.03 | 0.72 |
+| | Six wide | 100% | **88%** |
+| `nack-burst.toml` | NACKs for each transfer that lost data | 1.47 | **1.62** |
+| | Bytes repaired for each lost | 0.94 | 0.80 |
+| | Messages a chunk | 455 | **601** |
+| `congestion/stress/12-stalling-hosts.toml`, three seeds | Of the optimum; bytes a byte | | 86%; 1.09 |
+
+A test in `crates/wire/src/map.rs` holds 120 and 600 servers to 1,000 multicast addresses. Each has 900.
+
+Of `flush.toml` on the relay, only the first flush ran (`--set 'fault=[]' --set duration_s=14`), on four cores. It acknowledged 264 of 628 writes,
+at 0.87 bytes a byte, with a longest wait of 23.8 s and 66 violations.
