@@ -363,10 +363,12 @@ fn a_pack_that_times_out_does_not_take_later_ones_with_it() {
 
 #[test]
 fn the_packs_that_wait_behind_a_refused_one_are_refused_with_it() {
-    let mut world = three_packs_under_way();
-    (0..4).for_each(|_| world.step_call(1));
-    world.fail_call(0, ClusterError::NoMajority);
-    assert_eq!(world.count("failed"), 3);
+    for refusal in [ClusterError::NoMajority, ClusterError::Busy] {
+        let mut world = three_packs_under_way();
+        (0..4).for_each(|_| world.step_call(1));
+        world.fail_call(0, refusal);
+        assert_eq!(world.count("failed"), 3);
+    }
 }
 
 #[test]

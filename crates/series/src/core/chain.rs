@@ -235,8 +235,13 @@ impl Chain {
             Err(error) if is_timeout(&error) && !is_put && cx.now < parcel.life.end => {
                 self.links.insert(link, Link::Taken);
             }
-            // Younger packs have more time.
-            Err(error) if is_timeout(&error) => parcel.finish(Err(error.into()), cx),
+            // Younger packs have more time. But `busy` is a refusal if it comes early.
+            Err(error)
+                if is_timeout(&error)
+                    && (error != ClusterError::Busy || cx.now >= parcel.life.end) =>
+            {
+                parcel.finish(Err(error.into()), cx)
+            }
             // Only a `recover` that lost the pack can bring this about.
             Err(ClusterError::NotFound) => parcel.finish(Err(ClusterError::Unavailable.into()), cx),
             // The packs that wait would be refused too, but only one after another.
