@@ -60,7 +60,7 @@ pub fn judge(history: &History) -> Judgement {
         }
         audit::check(story, history, faults, &lost_packs, &mut found);
     });
-    progress::check(history, faults, outages, &space.into_fullness(), &mut found);
+    progress::check(history, faults, outages, &space.into_fullness(), &lost_packs, &mut found);
     for peak in history.peaks.iter().filter(|peak| peak.over_bound() > 1.0) {
         found.add(Rule::RateBound, &peak.host.to_string(), || {
             format!("sent {} bytes in 100 ms, {:.2} times its bound", peak.bytes, peak.over_bound())

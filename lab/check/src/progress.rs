@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::faults::Faults;
+use crate::frames::LostPacks;
 use crate::outages::Outages;
 use crate::space::Fullness;
 use crate::story::{Span, Timed};
@@ -27,11 +28,14 @@ pub(crate) fn check(
     faults: &Faults,
     outages: &Outages,
     fullness: &Fullness,
+    lost_packs: &LostPacks,
     found: &mut Findings,
 ) {
     let mut by_host = BTreeMap::<Host, Vec<Timed>>::new();
     for op in history.ops.iter().map(|op| Timed::new(op, history)) {
-        if op.sent().is_some() && !matches!(op.outcome, Outcome::Failed(_)) {
+        // A frame cannot be compared with a pack of which every copy is destroyed.
+        let is_blocked = !op.outcome.settles() && lost_packs.may_hide(&op.id);
+        if op.sent().is_some() && !matches!(op.outcome, Outcome::Failed(_)) && !is_blocked {
             by_host.entry(op.host).or_default().push(op);
         }
     }
