@@ -19,23 +19,31 @@ a block of frames is a chain of chunks, and the first that has a frame decides i
 
 ## What the tests found
 
-- **A minority refused frames too late**, on 2 of 300 simulated seeds. The first guess was that packs which wait for each other are refused one by one. That was true and is mended, but was not the cause: a retry reads the earlier pack, and a read does without a majority for over 3 s. The writer now asks the voters while it reads.
-- **A destroyed pack can hide later ones**, on 2 of 300 seeds, both with three disks wiped at once. A reader must know that no earlier link has the frame, and a pack that was sent ahead cannot vouch for that. The answer is `unavailable`. The checker allows it, and [the guide](../../docs/guide/series.md#limits) says so.
+- **A minority refused frames too late**, on 2 of 300 simulated seeds. The first guess was that packs which wait for each other are refused one by one. That was true and is mended, but was not the cause: a retry reads the earlier pack, and a read does without a majority for over 3 s. The writer now asks the voters while it reads. A later seed showed that an early `busy` must be shared like any other refusal.
+- **A destroyed pack can hide later ones**, on 2 of 300 seeds, both with three disks wiped at once. A reader must know that no earlier link has the frame, and a pack that was sent ahead cannot vouch for that. The answer is `unavailable`, also to a retry of a frame of that pack. The checker allows both, and [the guide](../../docs/guide/series.md#limits) says so.
 - Of 14 faults planted in the cores and the format, the tests caught 12 at first. They now catch the other two.
 
 ## Measured
 
-Frames have 4,096 bytes, on real multicast and tmpfs. The first table is of 3dedf4f6, with 12 servers on 32 Zen 3 cores.
+Frames have 4,096 bytes, on real multicast and tmpfs, with 12 servers on 32 virtual EPYC cores.
+`workloads/series.toml` kills a server and the leader. These are single runs of 5 s at 94a770d6. Every frame was stored in the end, and no promise was broken.
 
-| | Frames a second | |
+| Offered a second | Acknowledged a second | Lost (over 2 s late) | p99, ms | Records in all | CPU s/GB | Cores busy |
+|---|---|---|---|---|---|---|
+| 600,000 | all | 0 | 470 | 5,889 | 10.8 | 26.6 |
+| 800,000 | 538,000 | 1.0 of 4 million | 2,717 | 8,005 | 11.9 | 26.6 |
+| 1,000,000 | 592,000 | 2.5 of 5 million | 3,746 | 9,967 | 11.3 | 27.1 |
+
+**A million is missed.** The processors waited 29 to 78 s for their host during each run and its checks. An earlier run at 3dedf4f6, in which they waited 267 s, acknowledged only 121,000 a second.
+
+| Calm and flat out, at 3dedf4f6 | Frames a second | |
 |---|---|---|
-| `workloads/series.toml`: a million offered, with a server and the leader killed | **120,600, and 4.76 of 5 million lost**; no violation | One run, the machine's first. Its processors waited 267 s for their host, against 2 s in later runs, so it may not show the product's bound |
-| The same with 114,500 offered, 2 runs | none lost; p99 22 and 41 ms | 780 records a second |
-| One Rust writer, flat out and calm (`series_speed`) | 597,000 and 595,000 | 309,000 in the disturbed run |
+| One Rust writer (`series_speed`) | 597,000 and 595,000 | 309,000 in the disturbed run |
 | One Python writer, in blocks (`python/bench/series.py`) | 558,000 twice | 469,000 in the disturbed run |
 | One follower | 272,000 and 277,000 | It verifies on one thread |
 
-A million frames are 4.1 GB/s, and those cores keep about 3.3 GB/s of plain 4 MB chunks. So bytes are now the bound, and not records.
+A million frames are 4.1 GB/s, and those cores keep about 3.3 GB/s of plain 4 MB chunks. The cores are nearly full, and the profile is led by work on bytes: the keepers' hashing 13%, the copy into tmpfs 8%, the writers' hashing 4% and their copy into packs 3%.
+But plain chunks cost only about 7 s/GB on six calm servers. How much of the difference is due to the faults, the backlog, the load's own calls or packs was not separated.
 On three shared Zen 5 cores, a series cost 6.9 to 12.9 CPU s/GB in 8 runs, and plain chunks 5.6 to 8.2 in 6. The profile did not explain the difference, and the noise is as large.
 
 | A read at random, on those three cores; one run each | Lone chunk, µs | A pack's first frame | A later one |
