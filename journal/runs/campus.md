@@ -85,3 +85,4 @@ A test in `crates/wire/src/map.rs` holds 120 and 600 servers to 1,000 multicast 
 
 Of `flush.toml` on the relay, only the first flush ran (`--set 'fault=[]' --set duration_s=14`), on four cores. It acknowledged 264 of 628 writes,
 at 0.87 bytes a byte, with a longest wait of 23.8 s and 66 violations.
+**So writers starved.** bdf74079 did worse there, with 72. The nodes got only one or two of the cores, so the relay was probably the limit. It needs a run on 32.
