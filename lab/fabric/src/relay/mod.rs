@@ -79,10 +79,7 @@ impl Relay {
         };
         let polls: Vec<_> = (0..lanes).map(|_| mio::Poll::new()).collect::<io::Result<_>>()?;
         let wakers = polls.iter().map(|poll| mio::Waker::new(poll.registry(), proxy::WAKER));
-        // TCP goes first: the UDP sockets would gladly share their port with another relay.
-        let (listener, addr) = listen(file.listen)?;
-        let bind = |_| inlet::bind(addr).map_err(|error| cannot_listen(addr, error));
-        let inlets: Vec<_> = (0..lanes).map(bind).collect::<io::Result<_>>()?;
+        let (listener, addr, inlets) = take_port(file.listen, lanes)?;
         let transmitters = inlets.iter().map(|socket| socket.try_clone().map(Transmitter::new));
         let transmitters = transmitters.collect::<io::Result<_>>()?;
         let hub = Arc::new(Hub::new(file, transmitters, wakers.collect::<io::Result<_>>()?));
@@ -202,6 +199,23 @@ impl Drop for Relay {
         for thread in self.threads.drain(..) {
             thread.thread().unpark();
             let _ = thread.join();
+        }
+    }
+}
+
+/// For TCP and UDP both. A port that the kernel picks for one may be in use for the other.
+fn take_port(wanted: Addr, lanes: usize) -> io::Result<(TcpListener, Addr, Vec<UdpSocket>)> {
+    // Held, so that none is picked twice.
+    let mut unfit = Vec::new();
+    loop {
+        // TCP goes first: the UDP sockets would gladly share their port with another relay.
+        let (listener, addr) = listen(wanted)?;
+        match (0..lanes).map(|_| inlet::bind(addr)).collect::<io::Result<_>>() {
+            Ok(inlets) => return Ok((listener, addr, inlets)),
+            Err(error) if wanted.port() == 0 && error.kind() == io::ErrorKind::AddrInUse => {
+                unfit.push(listener);
+            }
+            Err(error) => return Err(cannot_listen(addr, error)),
         }
     }
 }
