@@ -40,6 +40,11 @@ pub trait Disk: Send + Sync {
     /// Fails if the folder is no longer where a restart would look for it. Writers ask often, and so
     /// stop confirming what would then be lost.
     fn free_bytes(&self) -> io::Result<u64>;
+    /// Whether this is the laboratory's disk that drops chunks' bytes.
+    #[cfg(feature = "faults")]
+    fn discards(&self) -> bool {
+        false
+    }
     /// Opens the table, creating it empty if there is none. It caches about `memory_bytes`.
     fn table(&self, name: &str, memory_bytes: u64) -> io::Result<Arc<dyn Table>>;
     /// Opens a table for reading without writing to this disk, which may be read-only.

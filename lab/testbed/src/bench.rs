@@ -234,8 +234,8 @@ fn examine_log(
     cluster.down()
 }
 
-/// A writer that is short of answers asks for its copies to be verified. A server that has dropped
-/// them then finds damage, and sets about a healing that no real disk would have caused.
+/// A server that is asked for bytes which it has dropped finds damage, and sets about a healing that no
+/// real disk would have caused.
 fn check_no_sink_was_read(cluster: &Cluster, admin: &Client) -> Result<()> {
     for server in cluster.servers() {
         let vitals = chunkcast_console::block_on(admin.vitals(ServerId(server)))?;

@@ -17,7 +17,7 @@ pub struct DiscardingDisk<D> {
     sinks: Mutex<BTreeMap<String, Arc<Sink>>>,
 }
 
-/// A file that has only a size. It reads as zeros, so a chunk that is read from it counts as damaged.
+/// A file that has only a size. It reads as zeros, so a chunk that is served from it counts as damaged.
 #[derive(Default)]
 struct Sink {
     size: AtomicU64,
@@ -69,6 +69,10 @@ impl<D: Disk> Disk for DiscardingDisk<D> {
 
     fn free_bytes(&self) -> io::Result<u64> {
         self.inner.free_bytes()
+    }
+
+    fn discards(&self) -> bool {
+        true
     }
 
     fn table(&self, name: &str, memory_bytes: u64) -> io::Result<Arc<dyn Table>> {

@@ -7,7 +7,7 @@ use std::process::{Child, Stdio};
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::lab::{Ran, Room, command, eventually, finish, has_namespaces, run, signal};
+use crate::lab::{Lab, Ran, Room, command, eventually, finish, has_namespaces, run, signal};
 
 const LIGHT: &str = "\
 duration_s = 3
@@ -90,14 +90,9 @@ fn a_lossy_relay_breaks_no_promise_and_check_sees_a_forged_one() {
     assert!(run(room.dir(), "check h").exits(1).text().contains("holders-hold"));
 }
 
-/// For `disk.discard`. A writer whose host holds it up asks for its copies to be read, which rightly
-/// voids the figures. Any other incident fails.
 #[track_caller]
-fn sound_or_void(room: &Room, options: &str) -> Ran {
-    let ran = run(room.dir(), &format!("bench w.toml {options}"));
-    let incidents = ran.stderr.split_once("the run had incidents:\n").map(|it| it.1);
-    let is_void = incidents.is_some_and(|it| it.lines().all(|it| it.contains("are void")));
-    ran.exits(is_void.into())
+fn sound(room: &Room, options: &str) -> Ran {
+    run(room.dir(), &format!("bench w.toml {options}")).exits(0)
 }
 
 #[test]
@@ -106,16 +101,26 @@ fn discarding_commits_every_chunk_keeps_no_bytes_and_says_so() {
     let workload = "duration_s = 2\ndrain_s = 40\ncluster.servers = 3\ndisk.discard = true\n\
                     [writers]\ncount = 1\nchunks_per_s = 20\nsizes = [[4000000, 3], [5000, 1]]";
     fs::write(room.dir().join("w.toml"), workload).unwrap();
-    let report = all_acknowledged(&room, sound_or_void(&room, "--json").json());
+    let report = all_acknowledged(&room, sound(&room, "--json").json());
     assert_eq!((&report["durable"], &report["readback_mb_s"]), (&false.into(), &Value::Null));
     let journal_only = report["disk_bytes_per_byte"].as_f64().unwrap();
     assert!(0.0 < journal_only && journal_only < 0.1, "{journal_only}");
-    let text = sound_or_void(&room, "--set duration_s=0.2").text();
+    let text = sound(&room, "--set duration_s=0.2").text();
     assert!(text.starts_with("NOT DURABLE") && !text.contains("Every promise held"), "{text}");
 
     for option in ["--fabric sim", "--set readers.count=1", "--set duration_s=60"] {
         run(room.dir(), &format!("bench w.toml {option}")).fails(2, "disk.discard");
     }
+}
+
+#[test]
+fn verifying_a_discarded_copy_starts_no_healing() {
+    let lab = Lab::up("--servers 3 --discard");
+    lab.put("run/0", &[7; 100_000]);
+    lab.run("scrub").ok();
+    let log = fs::read_to_string(lab.dir().join("server-0/log")).unwrap();
+    assert!(!log.contains("damaged"), "{log}");
+    lab.await_status("health", |it| it["health"] == "healthy");
 }
 
 #[test]
@@ -155,7 +160,7 @@ fn the_kernels_counters_show_a_greedy_writer_within_its_bound() {
     let workload = "duration_s = 2\ndrain_s = 40\ncluster.servers = 3\ndisk.discard = true\n\
                     [writers]\ncount = 1\nin_flight = 16\nrate_limit_mbit = 4000";
     fs::write(room.dir().join("w.toml"), workload).unwrap();
-    let report = all_acknowledged(&room, sound_or_void(&room, "--json --fabric multicast").json());
+    let report = all_acknowledged(&room, sound(&room, "--json --fabric multicast").json());
     let over_bound = report["rate_over_bound"].as_f64().unwrap();
     assert!(0.0 < over_bound && over_bound <= 1.0, "{over_bound}");
 }
