@@ -23,6 +23,13 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [One writer on many cores: sending lanes against shards](decisions/sending-lanes.md)
 - [A server's receive path: streaming stores, and two threads that take turns](decisions/receive-path.md)
 - [Sealing datagrams, and refusing replays without trusting clocks](decisions/datagram-replays.md)
+- [Runs, statuses and windows: what the data path and the transport agree on](decisions/runs-statuses-and-windows.md)
+- [One clocked window in place of the rate controller](decisions/clocked-window.md)
+- [One cost, one judge, and turns](decisions/one-judge.md)
+- [Lanes for every writer, and the other ways in](decisions/lanes-for-every-writer.md)
+- [Receiving lanes, and what a byte costs a server](decisions/receiving-lanes.md)
+- [Stream lanes](decisions/stream-lanes.md)
+- [Batches follow the writer's rate](decisions/batches-follow-the-rate.md)
 
 ## Deciding who holds it
 
@@ -49,6 +56,16 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [Signed retirements, without limit](decisions/signed-retirements.md)
 - [An identity for each founding](decisions/foundings.md)
 - [Recovering when the voters' disks are lost](decisions/recovery.md)
+- [The log with 600 servers, and with few large chunks](decisions/log-with-many-servers.md)
+- [A busy log works in cycles](decisions/log-in-cycles.md)
+- [No disk on the thread that commits](decisions/lookups-off-the-log.md)
+- [Surveys and snapshots that outlast a leader](decisions/walks-that-outlast-a-leader.md)
+- [A punctual leader is missed sooner](decisions/punctual-leaders.md)
+- [Two empty or damaged voters need no operator](decisions/empty-and-damaged-voters.md)
+- [A roll call does without servers that include no copyset](decisions/copysets.md)
+- [Seven voters in a large cluster](decisions/seven-voters.md)
+- [A start with three bad disks uses all the evidence](decisions/three-bad-disks.md)
+- [New runs take writes during `recover`](decisions/new-runs-during-recover.md)
 
 ## Keeping it
 
@@ -58,6 +75,10 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [Freeing files without holding up syncs](decisions/freeing-files.md)
 - [Knowing which servers are full](decisions/fullness.md)
 - [Several disks in one server](decisions/several-disks.md)
+- [The store's share of a large write](decisions/large-writes.md)
+- [Copies that were signed together share a receipt](decisions/shared-receipts.md)
+- [Healing and scrubbing follow the hardware](decisions/healing-follows-the-hardware.md)
+- [Moving the copies of whole chunks](decisions/moving-whole-chunks.md)
 
 ## Speed and scale
 
@@ -68,6 +89,9 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [Large chunks at and above the disks' peak](decisions/disks-at-their-peak.md)
 - [Ten thousand small writes a second](decisions/small-writes.md)
 - [What 600 servers showed that the simulator did not](decisions/scale.md)
+- [What a byte costs on its way in](decisions/cost-of-a-byte.md)
+- [The cost of a small chunk](decisions/cost-of-a-small-chunk.md)
+- [What bounds durable ingest](decisions/what-bounds-durable-ingest.md)
 
 ## The laboratory
 
@@ -76,6 +100,8 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [Giving the simulator processors](decisions/simulated-processors.md)
 - [Judging a history](decisions/judging-histories.md)
 - [Clusters on one machine](decisions/local-clusters.md)
+- [CI's stages run side by side](decisions/parallel-ci.md)
+- [Timing one writer, one server or one reader](decisions/timing-one-part.md)
 
 ## For users and operators
 
@@ -83,35 +109,18 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [Files in parts, and a gateway with no state](decisions/files-in-parts.md)
 - [The detector's receiver](decisions/detector-receiver.md)
 - [Watching a cluster](decisions/watching-a-cluster.md)
-
-## Other decisions
-
-- [A punctual leader is missed sooner](decisions/punctual-leaders.md)
-- [A roll call does without servers that include no copyset](decisions/copysets.md)
-- [Batches follow the writer's rate](decisions/batches-follow-the-rate.md)
-- [CI's stages run side by side](decisions/parallel-ci.md)
-- [Copies that were signed together share a receipt](decisions/shared-receipts.md)
+- [Series: frames in chains of packs](decisions/series.md)
+- [Verified ranges](decisions/verified-ranges.md)
+- [The C library](decisions/c-library.md)
 - [Following a run of any age](decisions/following-any-run.md)
-- [Healing and scrubbing follow the hardware](decisions/healing-follows-the-hardware.md)
-- [Lanes for every writer, and the other ways in](decisions/lanes-for-every-writer.md)
-- [Moving the copies of whole chunks](decisions/moving-whole-chunks.md)
-- [No disk on the thread that commits](decisions/lookups-off-the-log.md)
-- [One clocked window in place of the rate controller](decisions/clocked-window.md)
-- [Receiving lanes, and what a byte costs a server](decisions/receiving-lanes.md)
-- [Runs, statuses and windows: what the data path and the transport agree on](decisions/runs-statuses-and-windows.md)
-- [Seven voters in a large cluster](decisions/seven-voters.md)
-- [Stream lanes](decisions/stream-lanes.md)
-- [Surveys and snapshots that outlast a leader](decisions/walks-that-outlast-a-leader.md)
+- [Waking followers](decisions/waking-followers.md)
 - [Telling a bucket from the gateway's name](decisions/s3-host-names.md)
-- [The log with 600 servers, and with few large chunks](decisions/log-with-many-servers.md)
-- [The store's share of a large write](decisions/large-writes.md)
-- [Timing one writer, one server or one reader](decisions/timing-one-part.md)
-- [Two empty or damaged voters need no operator](decisions/empty-and-damaged-voters.md)
 
 ## Runs
 
 Measurements and checks of past commits.
 
+- [A table of 100 million records, and the rate of healing](runs/hundred-million-records.md)
 - [Are the edited fault tests as strict as before?](runs/edited-fault-tests.md)
 - [Breaking fetched rows, resumed copies, moves and surveys](runs/breaking-lookups-copies-and-moves.md)
 - [Checking the promises near and past capacity](runs/promises-under-load.md)
@@ -123,8 +132,11 @@ Measurements and checks of past commits.
 - [Runs on separate machines](runs/many-machines.md)
 - [Scale](runs/scale.md)
 - [The baseline](runs/baseline.md)
+- [The campus in the simulator, and the transport's evidence](runs/campus.md)
+- [The clocked window and the lanes, on separate machines](runs/window-on-separate-machines.md)
 - [The congestion matrix](runs/congestion-matrix.md)
 - [The data path, against f7c1d65 and Ceph](runs/data-path.md)
+- [The new layout, names and seams changed no behaviour](runs/groundwork.md)
 - [The three failures that bite at scale](runs/three-failures.md)
 - [What the fixes between fcecef5 and f7c1d65 cost](runs/cost-of-the-fixes.md)
 - [What the placement log can take](runs/log.md)

@@ -104,6 +104,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [Open: the checker demands writes that the cluster has reason to refuse](laboratory/bug-checker-demands-impossible-writes.md)
 - [The `slow_disk` fault could outlast its end by a minute](laboratory/bug-slow-disk-fault-outlasts-heal.md)
 - [The checker knew of no roll call](laboratory/bug-checker-knew-of-no-roll-call.md)
+- [The outside check took `busy` on two full cores for a breach](laboratory/bug-busy-on-two-full-cores.md)
 - [The simulated Eiger swallowed every second message](laboratory/bug-simulated-eiger-swallows-messages.md)
 - [Two pinned seeds passed without their fixes](laboratory/bug-pinned-seeds-tested-nothing.md)
 
@@ -143,6 +144,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A retirement was undone, and later deleted new chunks](recovery/bug-24-retirement-undone.md)
 - [A second `init` denied a chunk and changed it](recovery/bug-22-second-init-changes-a-chunk.md)
 - [A server's report counted although one of its disks was missing](recovery/bug-18-report-without-a-disk.md)
+- [A shortage of descriptors could hide a disk's copies from a report](recovery/bug-shortage-hides-a-disk-from-a-report.md)
 - [A successor could give a disk the incarnation that its sibling had given it](recovery/bug-sibling-repeats-an-incarnation.md)
 - [A successor that was still shut acknowledged retries and retirements](recovery/bug-shut-successor-acknowledges.md)
 - [A successor that was still shut confirmed placements](recovery/bug-shut-successor-confirms-placements.md)

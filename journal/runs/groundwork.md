@@ -1,0 +1,31 @@
+# The new layout, names and seams changed no behaviour
+
+## Histories
+
+`chunkcast sim --seed N --history FILE` gives the same bytes at f7c1d65 and at bacae609 for each of the seeds 0 to 199.
+By bacae609 the layout, the names and the seams were all in place.
+
+## Tests before and after
+
+Counted as test functions in the Rust and Python sources, f7c1d65 has 1,398 and bdf74079 has 1,623. Of the old names, 54 are gone:
+
+| Commit | Names | What became of them |
+|---|---|---|
+| 6e7d6718 | 19 | Renamed with the words in them, such as `fuzz_council`. The commit adds and removes no test. |
+| bf55b768 | `the_readmes_examples_run_word_for_word` | Now `the_quick_start_runs_word_for_word`. |
+| f5d53556 | `a_file_of_the_second_version_is_read`, `a_late_mount_in_a_log_of_the_release_before_demands_no_report` | Deleted with formats that no release wrote, as were the renamed tests of the table's formats 5 to 7. |
+| 883b1d61 | `fuzz_request`, `a_silent_visitor_does_not_shut_out_the_next` | The first went with our HTTP parser. The second is now `a_request_is_answered_while_25_earlier_connections_stay_idle`. |
+| 65557e75 | 18 | Deleted with the rate controller, and [reviewed](edited-fault-tests.md#the-clocked-window). |
+| bbabff37, d4764dc8, 7f0f8b20, 6432b710, 1c0bc242, 94c7b1e7, 0c707450 | 12 | Changed or replaced by fixes and by the data path's work, which do change behaviour. |
+
+## CI
+
+Runs of `.ci/run` on bdf74079, in order, with none left out. Each that we ran has 1,784 checks.
+
+| Cores | Builds | Time | Result |
+|---|---|---|---|
+| 32 | warm | 6 min 35 s | green |
+| 32 | cold | 8 min 6 s | green |
+| 32 | on the CI service | 8 min 4 s | green |
+| 32, shared with eight builds | warm | 9 min 12 s | green |
+| 2 | warm | 53 min 25 s | One check failed: the outside check's judge [took `busy` on full cores for a breach](../bugs/laboratory/bug-busy-on-two-full-cores.md) |
