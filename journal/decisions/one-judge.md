@@ -16,7 +16,7 @@ three units. Waits reached 3.7 s on [the matrix](../runs/congestion-matrix.md), 
 | Separate tests for deaf, throttled, ailing, starved and straggling members | One measure: the time for which a member answered and got nothing. Repairs of small transfers are now clocked, so it covers them. |
 | Costs for groups, trios, disks, ports and keepers | One forecast in seconds. |
 | The load probe's own rules for late answers | A late answer only raises the cost. |
-| The controller's quick cut, its second estimate of standing delay, and random pauses | Nothing. No case was more than a point or two worse without them. |
+| The controller's second estimate of standing delay, and random pauses | Nothing. No case was more than a point or two worse without them. |
 
 ## What each change gained
 
@@ -44,6 +44,7 @@ Pricing a writer's own queue against that writer alone mended seed 12000580, whe
 | Tried | Result |
 |---|---|
 | Turns on every full port, as in the prototype | Case 01 fell from 96% to 85%. A transfer holds its turn at one port while it waits at another. |
+| No quick cut of a window that nobody uses | The matrix was as good, but packets overflowed on one of the 60 seeds of `a_port_that_overestimates…`. |
 | Taking a turn away again | No better in the crowd, and case 01's longest wait rose from 2.0 to 2.3 s. |
 | Choosing by the share that a port grants | Case 01 fell to 70%. Writers pile onto whichever port has the largest window. |
 | Judging keepers by their shares | A port that is only shared was left out and overrun: 1,293 packets overflowed in `a_burst_at_204_receivers…`. |
@@ -60,6 +61,7 @@ Pricing a writer's own queue against that writer alone mended seed 12000580, whe
 ## What is left
 
 - The crate has about 160 named constants, where the aim was 100. About a third bound queues and packets. The controller has a sixth, and the defences against an overloaded log another.
+- In the crowd, 99% of the writes take under 5.5 s, but two that started afresh took 14 s. `a_hundred_writers_take_turns…` is expected to fail.
 - Three keepers that all crawl are left only after a second.
 - The longest waits are 4.1 s in case 03, where they were 3.1, and 3.0 s in case 14. The aim is 2.5. Neither was traced.
 - The failed variants were settings of a working copy, and have no commits.

@@ -456,6 +456,13 @@ impl Controller {
         let used = self.fastest_writer.at(now, self.use_memory(now));
         let headroom = if self.has_no_limit_in_sight() { 2.0 * HEADROOM } else { HEADROOM };
         let (least, most) = (used / HEADROOM, headroom * used * self.stretch(now));
+        let is_lossless = self.loss == 0.0 && self.offers.0 == 0.0;
+        if is_lossless && self.price > 1.0 && self.rate > most && price > self.accepted_price(now) {
+            // On a full path, the part of the window that nobody uses goes quickly. But under loss,
+            // timeouts keep writers from using a window that they need.
+            self.rate = most.max(self.rate * (-packets / QUEUE_PACKETS).exp()).max(PACKET_BYTES);
+            return;
+        }
         let growth = self.gain.max(GAIN * (1.0 - self.price) / CALM_PRICE);
         let gain = if price > 1.0 { GAIN } else { growth };
         let step = gain * (self.accepted_price(now) - price) * self.trips(packets);
