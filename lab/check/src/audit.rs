@@ -20,7 +20,8 @@ pub(crate) fn check(
         // Other rules judge whether `retired` was the right one of these two answers.
         let read_back =
             tries.clone().any(|op| matches!(op.outcome, Outcome::Read(_) | Outcome::Retired));
-        if !read_back && !faults.destroyed(story) && !lost_packs.may_hide(story.id) {
+        let is_hidden = || tries.clone().any(|op| lost_packs.excuse(op));
+        if !read_back && !faults.destroyed(story) && !is_hidden() {
             found.add(Rule::Survives, story.id, || match tries.next_back() {
                 Some(last) => format!("{} after {}", last.op, witness.op),
                 None => format!("never read back after {}", witness.op),

@@ -7,7 +7,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Host};
+use crate::{Blocks, Digest, Host};
 
 pub const FORMAT_VERSION: u32 = 1;
 
@@ -46,6 +46,9 @@ pub struct Header {
     /// When hosts stop waiting for answers, if that is known.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub calls_end_ns: Option<Nanos>,
+    /// If the runs are series. Otherwise every ID is judged as a chunk's, whatever its name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub series: Option<Blocks>,
 }
 
 /// One call of a client. A write that is refused and sent again is several.

@@ -55,9 +55,7 @@ pub fn judge(history: &History) -> Judgement {
         safety::check(story, faults, &mut found);
         retirement::check(story, outages, &mut found);
         availability::check(story, faults, &mut found);
-        if !lost_packs.may_hide(story.id) {
-            refusals.check(story, &mut found);
-        }
+        refusals.check(story, &lost_packs, &mut found);
         audit::check(story, history, faults, &lost_packs, &mut found);
     });
     progress::check(history, faults, outages, &space.into_fullness(), &lost_packs, &mut found);

@@ -34,7 +34,7 @@ pub(crate) fn check(
     let mut by_host = BTreeMap::<Host, Vec<Timed>>::new();
     for op in history.ops.iter().map(|op| Timed::new(op, history)) {
         // A frame cannot be compared with a pack of which every copy is destroyed.
-        let is_blocked = !op.outcome.settles() && lost_packs.may_hide(&op.id);
+        let is_blocked = lost_packs.may_block(&op);
         if op.sent().is_some() && !matches!(op.outcome, Outcome::Failed(_)) && !is_blocked {
             by_host.entry(op.host).or_default().push(op);
         }

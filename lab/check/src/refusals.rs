@@ -5,6 +5,7 @@
 
 use crate::excuse::Cause;
 use crate::faults::{Faults, REPLICAS};
+use crate::frames::LostPacks;
 use crate::outages::{Outages, RECONNECT_WITHIN, Severity};
 use crate::overload::Overload;
 use crate::story::{Span, Story, Timed};
@@ -21,8 +22,8 @@ pub(crate) struct Refusals<'a> {
 }
 
 impl Refusals<'_> {
-    pub fn check(&self, story: &Story, found: &mut Findings) {
-        for op in &story.ops {
+    pub fn check(&self, story: &Story, lost_packs: &LostPacks, found: &mut Findings) {
+        for op in story.ops.iter().filter(|op| !lost_packs.excuse(op)) {
             let is_read = matches!(op.call, Call::Get | Call::Locate);
             let end = Span { from: op.inner().to, to: op.outer().to };
             let overload = || self.overload.during(op.outer());

@@ -123,7 +123,7 @@ fn contents_agree(story: &Story, faults: &Faults, found: &mut Findings) {
             found.add(Rule::OneContent, story.id, || format!("{} and {record:?}", first.op));
         }
     }
-    let records = story.records.iter().filter(|_| !crate::holds_series(story.id));
+    let records = story.records.iter().filter(|_| !story.holds_series());
     for record in records.filter(|record| !written.contains_key(&record.content)) {
         found.add(Rule::OnlyWrittenBytes, story.id, || format!("{record:?}"));
     }

@@ -91,11 +91,16 @@ pub(crate) struct Story<'a> {
     /// No copy is older than this.
     pub first_sent: Nanos,
     pub retirement: Retirement,
+    runs_are_series: bool,
 }
 
 impl Story<'_> {
     pub fn is_frame(&self) -> bool {
-        crate::frame_of(self.id).is_some()
+        self.runs_are_series && crate::frame_of(self.id).is_some()
+    }
+
+    pub fn holds_series(&self) -> bool {
+        self.runs_are_series && crate::holds_series(self.id)
     }
 }
 
@@ -136,6 +141,7 @@ pub(crate) fn for_each<'a>(
         let puts = story.ops.iter().filter(|op| op.sent().is_some());
         story.first_sent = puts.map(|op| op.outer().from).min().unwrap_or(0);
         story.retirement = retirements.of(story.id);
+        story.runs_are_series = history.header.series.is_some();
         judge(&story);
     }
 }

@@ -773,23 +773,49 @@ fn a_race_with_other_bytes_does_not_excuse_an_unsynced_holder() {
     assert_eq!(rules(&history), [Rule::SyncedWhenAcked]);
 }
 
+/// Frame 7, which has slot 3 of block 1, is acknowledged and read back. One chunk's holders are wiped.
+fn series_history(read_back: Outcome, name: &str, last_slot: u32, wiped: &[u16]) -> History {
+    let ops = [acked(), op(Conductor, Call::Get, (40_000, 40_001), read_back)];
+    let ops = ops.map(|op| Op { id: frame_id("run/", 7), ..op });
+    let (id, content) = (format!("run/series.{name}"), Content { size: 100 + last_slot, ..B });
+    let copy = |server| DiskCopy { server, id: id.clone(), content, good: true };
+    let copies = (8..11).filter(|server| !wiped.contains(server)).map(copy).collect();
+    let records = vec![Record { id, content, placement: at(1, [8, 9, 10]) }];
+    let audit = Some(Audit { servers: (0..12).collect(), records, copies });
+    let wipe = fault(FaultKind::Wipe, &Vec::from_iter(wiped.iter().copied().map(Server)));
+    let mut history = History { healed_ns: Some(40 * SECOND), audit, ..history(&ops, &[wipe]) };
+    history.header.series = Some(Blocks { hosts: 2, block_frames: 10 });
+    history
+}
+
 #[test]
 fn a_frame_needs_no_record_but_must_be_read_back_unless_an_earlier_pack_is_destroyed() {
-    let judged = |read_back: Outcome, pack: &str, wiped: &[u16]| {
-        let ops = [acked(), op(Conductor, Call::Get, (40_000, 40_001), read_back)];
-        let ops = ops.map(|op| Op { id: frame_id("run/", 7), ..op });
-        let id = format!("run/series.pack.{pack}.000.000000");
-        let copy = |server| DiskCopy { server, id: id.clone(), content: B, good: true };
-        let copies = (8..11).filter(|server| !wiped.contains(server)).map(copy).collect();
-        let records = vec![Record { id, content: B, placement: at(1, [8, 9, 10]) }];
-        let audit = Some(Audit { servers: (0..12).collect(), records, copies });
-        let wipe = fault(FaultKind::Wipe, &Vec::from_iter(wiped.iter().copied().map(Server)));
-        rules(&History { healed_ns: Some(40 * SECOND), audit, ..history(&ops, &[wipe]) })
-    };
-    assert_eq!(judged(Read(A), "0", &[]), []);
-    assert!(judged(Read(B), "0", &[]).contains(&Rule::OneContent));
-    assert!(judged(Unavailable, "0", &[8, 9]).contains(&Rule::Survives));
-    assert!(judged(Unavailable, "8", &[8, 9, 10]).contains(&Rule::Survives));
-    assert_eq!(judged(Unavailable, "0", &[8, 9, 10]), []);
-    assert_eq!(judged(NotFound, "0", &[8, 9, 10]), [Rule::StaysFound]);
+    let judged = |read_back, wiped| rules(&series_history(read_back, "pack.1.0.0", 3, wiped));
+    assert_eq!(judged(Read(A), &[]), []);
+    assert!(judged(Read(B), &[]).contains(&Rule::OneContent));
+    assert!(judged(Unavailable, &[8, 9]).contains(&Rule::Survives));
+    assert_eq!(judged(Unavailable, &[8, 9, 10]), []);
+    assert!(judged(NotFound, &[8, 9, 10]).contains(&Rule::StaysFound));
+    assert!(judged(NoMajority, &[8, 9, 10]).contains(&Rule::NoMajorityHasCause));
+}
+
+#[test]
+fn a_destroyed_pack_excuses_no_other_block_no_later_slot_and_no_earlier_call() {
+    let lost = |name, last_slot| series_history(Unavailable, name, last_slot, &[8, 9, 10]);
+    for (name, last_slot) in [("pack.21.0.0", 9), ("pack.0.0.0", 9), ("pack.1.0.0", 2), ("end", 9)]
+    {
+        assert!(rules(&lost(name, last_slot)).contains(&Rule::Survives), "{name}");
+    }
+    assert_eq!(rules(&lost("json", 0)), []);
+    let mut early = lost("pack.1.0.0", 3);
+    early.ops.push(Op { id: frame_id("run/", 7), ..get((20, 30), Unavailable) });
+    assert_eq!(rules(&early), [Rule::UnavailableHasCause]);
+}
+
+#[test]
+fn a_chunk_that_is_named_like_a_frame_or_a_pack_is_judged_as_a_chunk() {
+    let mut history = series_history(Read(A), "pack.1.0.0", 3, &[]);
+    history.header.series = None;
+    let rules = rules(&history);
+    assert!(rules.contains(&Rule::Survives) && rules.contains(&Rule::OnlyWrittenBytes));
 }

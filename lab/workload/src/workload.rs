@@ -453,6 +453,10 @@ impl Workload {
             repair_after_ns: nanos(self.cluster.repair_after_s),
             disk_bytes: self.disk_bytes(),
             calls_end_ns: Some(self.drain_end_ns()),
+            series: self.writers.series.then(|| chunkcast_check::Blocks {
+                hosts: self.writers_per_run(),
+                block_frames: chunkcast_series::MAX_BLOCK_FRAMES,
+            }),
         }
     }
 }
