@@ -284,7 +284,7 @@ impl World {
         self.client(host).pryings.insert(token, began);
     }
 
-    fn audit_ack(&mut self, chunk: &Chunk, placement: &Placement) {
+    pub fn audit_ack(&mut self, chunk: &Chunk, placement: &Placement) {
         if !self.hollow && self.now < self.audit_ack_at {
             return;
         }

@@ -18,6 +18,9 @@ use crate::costs::{Bill, Cost};
 use crate::world::World;
 
 const MAX_OPEN_READS: usize = 64;
+/// Disks are shrunk so that a short run fills them, some to less than one pack. So the host flushes
+/// often enough for a disk to hold this many packs, as it does of the largest drawn chunks.
+const LEAST_PACKS_ON_A_DISK: u64 = 16;
 const AWAIT_EVERY: Duration = Duration::from_micros(500);
 
 /// What one client's process knows of series.
@@ -27,13 +30,15 @@ pub struct SeriesHost {
     /// The puts that wait for their series' description to be stored.
     creating: BTreeMap<String, Vec<lab::Request>>,
     views: BTreeMap<(String, series::Block), ChainView>,
+    unflushed_bytes: u64,
     /// By the token of the client's call.
     pub calls: BTreeMap<u64, Purpose>,
 }
 
 pub enum Purpose {
     Create(String),
-    Write(String, u64),
+    /// The run, the writer's token, and the pack if it is put.
+    Write(String, u64, Option<Chunk>),
     Read(Read, Step),
 }
 
@@ -115,6 +120,15 @@ impl World {
     fn put_frame(&mut self, host: Host, request: &lab::Request) {
         let Action::Put(payload) = request.action else { unreachable!("only puts wait") };
         let (run, number) = frame(&request.id);
+        let most = self.workload.disk_bytes().map_or(u64::MAX, |it| it / LEAST_PACKS_ON_A_DISK);
+        let state = &mut self.client(host).series;
+        state.unflushed_bytes += u64::from(payload.size);
+        if state.unflushed_bytes > most {
+            state.unflushed_bytes = payload.size.into();
+            for run in Vec::from_iter(state.writers.keys().cloned()) {
+                self.tell_writer(host, &run, WriterCore::flush);
+            }
+        }
         self.tell_writer(host, run, |core, now, out| {
             let ticket = Ticket { number, tag: request.token };
             core.put(now, 0, ticket, &payload.bytes(), out).expect("the workload is valid");
@@ -149,7 +163,11 @@ impl World {
                             Call::AskVoter(Request::List { prefix, after, limit: MAX_PAGE_RECORDS })
                         }
                     };
-                    self.call_for(host, Purpose::Write(run.into(), token), call, timeout);
+                    let pack = match &call {
+                        Call::Put { chunk, .. } => Some(chunk.clone()),
+                        _ => None,
+                    };
+                    self.call_for(host, Purpose::Write(run.into(), token, pack), call, timeout);
                 }
                 Effect::Answer(Answers { frames, result, .. }) => {
                     let outcome = result.map_or_else(|it| self.refusal(it), |it| lab::acked(&it));
@@ -197,7 +215,10 @@ impl World {
         });
         match purpose {
             Purpose::Create(run) => self.on_created(host, run, reply.err()),
-            Purpose::Write(run, token) => {
+            Purpose::Write(run, token, pack) => {
+                if let (Some(pack), Ok(series::Reply::Placed(placement))) = (pack, &reply) {
+                    self.audit_ack(&pack, placement);
+                }
                 self.tell_writer(host, &run, |core, now, out| core.on_reply(now, token, reply, out))
             }
             Purpose::Read(read, step) => self.on_read(host, read, step, reply),
