@@ -56,3 +56,13 @@ Stricter: the simulator has no operator (7f0f8b20), and the tests of mended know
 | Eight tests no longer expect to fail | Stricter, with the same limits |
 
 No test had heavy loss together with jitter. On the relay with busy cores and 20% loss, the window carried 8 to 19 MB/s of the 30 offered, and f7c1d65 25 to 30. That led to ac968d07.
+
+## Series
+
+| Change | Verdict |
+|---|---|
+| f146388c and 5fab401b excuse frames behind a destroyed pack | **Weaker, and narrowed.** They excused every refusal of every later frame of the run, even before the loss, and a lost end excused the whole run. Now it is that block's frames up to the pack's last slot, after the loss, and never `no-majority`. Frames in the block's earlier packs are still excused, as the history does not say which pack had them |
+| Frames need no record, and packs no writer | **Weaker for chunks with such names, and restored.** The history's header now says whether runs are series |
+| `holder-serves` is not asked of frames | Weaker, as the guide says: a reader in a minority needs the whole chain |
+| The simulator did not ask whether acknowledged packs were synced | It does now |
+| With limited disks, simulated hosts flush every sixteenth of a disk | A change of workload. On seed 4 a pack of 1.6 MB fitted none of nine empty disks of 3 MB, which were sized for a few of the largest chunks, of 150 kB. Seeds, disks, frames and limits are the same. A writer [does not split a pack](../../docs/reference/known-issues.md) that finds no room |
