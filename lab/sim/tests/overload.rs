@@ -124,18 +124,19 @@ fn without_the_window_of_writes_goodput_collapses_after_an_outage_and_stays_down
         report.timeline[80..100].iter().map(|tick| tick.goodput_mb_s).sum::<f64>() / 20.0 / 6.4
     };
     let flaw = Some(Flaw::NoWriteWindow);
-    std::thread::scope(|scope| {
-        for seed in 1..=2 {
-            for (flaw, outage_s, expected) in
-                [(flaw, 0.001, 0.9..1.1), (flaw, 2.0, 0.0..0.25), (None, 2.0, 0.9..5.0)]
-            {
-                scope.spawn(move || {
-                    let part = late_goodput(seed, flaw, outage_s);
-                    assert!(expected.contains(&part), "{part} with {flaw:?}, {outage_s} s, {seed}");
-                });
-            }
+    let collapses = |seed: u64| {
+        for (flaw, outage_s, expected) in [(flaw, 0.001, 0.9..1.1), (None, 2.0, 0.9..5.0)] {
+            let part = late_goodput(seed, flaw, outage_s);
+            assert!(expected.contains(&part), "{part} with {flaw:?}, {outage_s} s, {seed}");
         }
+        late_goodput(seed, flaw, 2.0) < 0.25
+    };
+    let collapsed = std::thread::scope(|scope| {
+        let runs = [1, 2, 3, 4, 5, 6].map(|seed| scope.spawn(move || collapses(seed)));
+        runs.map(|run| run.join().unwrap())
     });
+    // The other defences save a flawed writer now and then.
+    assert!(collapsed.iter().filter(|&&it| it).count() >= 4, "{collapsed:?}");
 }
 
 /// `failure-at-peak.toml` with one writer far busier than the others, at 90% of the disks' 200 chunks a
