@@ -30,8 +30,8 @@ The result is sensitive to the costs. All three rows ran the code of b8502194:
 | Fitted, with 45 µs for each read of a stream | 65 | 170.1 GB/s, 2,961 lost |
 | The same, `campus-quarter.toml` | | 49.7 of 50 GB/s, none lost |
 
-Without faults, 91% of transfers narrowed then, and 31% do at 0cb77543, whose sockets drop five times as much. We suspect 671db91c, which keeps spares
-for longer, but did not try it alone. Writers of 3 GB/s or less also spend the election held by their window of writes, while the disks stand idle.
+Without faults, 91% of transfers narrowed then, and 31% do at 0cb77543, whose sockets drop five times as much. The cause was 671db91c, which keeps spares
+for longer. With [that mended](../bugs/transport/bug-spares-overflow-fast-sockets.md), the run with faults carries 193.2 GB/s and loses 6 frames. Writers of 3 GB/s or less also spend the election held by their window of writes, while the disks stand idle.
 
 ## Credit
 

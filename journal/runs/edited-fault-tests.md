@@ -66,3 +66,15 @@ No test had heavy loss together with jitter. On the relay with busy cores and 20
 | `holder-serves` is not asked of frames | Weaker, as the guide says: a reader in a minority needs the whole chain |
 | The simulator did not ask whether acknowledged packs were synced | It does now |
 | With limited disks, simulated hosts flush every sixteenth of a disk | A change of workload. On seed 4 a pack of 1.6 MB fitted none of nine empty disks of 3 MB, which were sized for a few of the largest chunks, of 150 kB. Seeds, disks, frames and limits are the same. A writer [does not split a pack](../../docs/reference/known-issues.md) that finds no room |
+
+## One judge, and more trios
+
+| Commit | Change | Verdict |
+|---|---|---|
+| f42c31fd | `a_clogged_link_is_not_flooded_again…` went with the egress window | It read that type's state. Its bug was found by `a_writer_whose_own_link_crawls_keeps_its_queue_short_and_recovers` on 20 seeds, which is unchanged and passes on all 20 |
+| f42c31fd | `a_port_with_room_is_slow_only…` asks of one peer, and no longer counts among four | It had lost the check that a sound port is not slow. That is back |
+| f42c31fd | `freezes_cost_a_narrowed_cluster_under_a_twentieth` no longer expects to fail | Stricter, with the same limit |
+| dacf782c, 38104b91 | The test of trios expects 14 for 60 groups, and tries 48 and 200 too | Stricter. The listeners and the thousand addresses are checked as before |
+| f42c31fd | `Flaw::NoWriteWindow` also takes away the growing patience and the spreading of questions | The product is held to the same limits. The flawed runs show what these defences do together, and not what the window does alone |
+| | `without_the_window_of_writes_goodput_collapses…` wants the flawed writer to collapse on four of six seeds, where it was both of two | Stricter for the product, which must pass six. Weaker for the planted flaw, which still shows that the load can tip a cluster |
+| 637b4b21 | On bounded disks, simulated series flush at a sixteenth of a disk, and packs' acknowledgements are audited | Faults and limits are the same, and the audit is new. The load is lighter: a pack that fits no disk is no longer tried |

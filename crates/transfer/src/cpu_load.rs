@@ -56,6 +56,11 @@ impl CpuLoad {
         let of_host = (FULL_LOAD * self.host_busy.level(now)).max(LOAD_WITH_SPARES);
         self.behind.level(now).max(FULL_LOAD * busy).max(of_host.min(load_of_spares(busy)))
     }
+
+    /// The level of a server whose socket any stall would overflow. Idle cores do not make up for that.
+    pub fn level_without_slack(&self, now: Time) -> f64 {
+        self.level(now).max(load_of_spares(self.busy.level(now)))
+    }
 }
 
 /// How much of a writer's event loop goes on statuses. Half of them come from spares, and no lane can

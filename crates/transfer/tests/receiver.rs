@@ -121,6 +121,36 @@ fn a_slow_disk_gets_no_long_queue_however_large_the_memory() {
     assert!((150 << 20..250 << 20).contains(&receiver.held_bytes()));
 }
 
+/// The load that a server reports after a second of 200 MB/s, which took a third of one of its idle cores.
+fn load_percent_with_idle_cores(socket_bytes: usize) -> u8 {
+    let (me, memory_bytes) = (ServerId(0), 1 << 20);
+    let config =
+        ReceiverConfig { me, memory_bytes, socket_bytes, link_bits: Some(100 << 30), seed: 1 };
+    let mut receiver = Receiver::new(config, Box::new(|size| Box::new(vec![0; size])));
+    let (writer, end, mut net) = (source(1, true), Time(1_000_000_000), NetOut::default());
+    for now in (0..=end.0).step_by(5000).map(Time) {
+        receiver.on_data(now, writer, Data { stamp: Stamp::of(now), ..piece(0) });
+        receiver.on_receive_time(now, Duration::from_nanos(1700), 0.1);
+    }
+    receiver.on_control(
+        end,
+        writer,
+        Control::Offer(Offer { stamp: Stamp::of(end), ..offer(1, 2) }),
+    );
+    receiver.poll(end, &mut net);
+    let load = |sent: &Transmit| match &sent.body {
+        Body::Control(Control::Status(status)) => Some(status.report.load_percent),
+        _ => None,
+    };
+    net.transmits.iter().find_map(load).unwrap()
+}
+
+#[test]
+fn a_server_with_idle_cores_gives_up_spares_once_its_credit_outgrows_its_socket() {
+    let loads = [1 << 20, 16 << 20].map(load_percent_with_idle_cores);
+    assert!(loads[0] > 60 && loads[1] < 50, "{loads:?}");
+}
+
 /// Sends `pieces`, and returns the length of the prefix that the receiver then hands out.
 fn prefix_after(receiver: &mut Receiver, pieces: std::ops::Range<u32>) -> Option<usize> {
     pieces.for_each(|index| receiver.on_data(Time::ZERO, source(1, true), piece(index)));

@@ -21,7 +21,8 @@ pub enum Flaw {
     NoBatching,
     /// A retry is acknowledged on the word of the log, although holders stay silent.
     RetryTrustsSilentHolders,
-    /// A writer opens every write at once, each in a transfer of its own that polls for itself.
+    /// A writer opens every write at once, each in a transfer of its own that polls for itself. Its patience
+    /// does not grow, and its repeated questions are not spread.
     NoWriteWindow,
     /// A write that committed its chunk is acknowledged although holders stay silent.
     FirstAttemptTrustsSilentHolders,

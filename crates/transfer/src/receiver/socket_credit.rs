@@ -36,6 +36,11 @@ impl SocketCredit {
         self.most_queued.raise(now, queued, MEMORY);
     }
 
+    /// Whether the present rate needs more credit than fits the socket.
+    pub fn is_overcommitted(&self, now: Time) -> bool {
+        self.rate.at(now, IN_HOSTS) * IN_HOSTS > self.socket_bytes * PART_OF_SOCKET
+    }
+
     /// The largest window for each of so many transfers.
     pub fn for_each_of(&self, now: Time, transfers: usize) -> usize {
         let safe = self.socket_bytes * PART_OF_SOCKET;

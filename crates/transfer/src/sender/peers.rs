@@ -551,6 +551,8 @@ mod tests {
         assert!(!is_slow(&peer, 200_000) && is_slow(&peer, 4_000_000));
         peer.load = 0.9;
         assert!(is_slow(&peer, 200_000));
+        peer.capacity = f64::INFINITY;
+        assert!(!is_slow(&peer, 200_000) && !is_slow(&peer, 4_000_000));
     }
 
     #[test]
