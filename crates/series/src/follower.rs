@@ -2,16 +2,18 @@
 //!
 //! A commit only says which block to look at again. Bytes are fetched once a frame has all the
 //! modules that are followed, so no bytes pile up behind a dead module.
+//!
+//! No read stays open between calls. Nothing would poll it, and it would keep its place among the
+//! client's open reads from all others.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use chunkcast_client::Cursor;
-use futures_util::future::{BoxFuture, try_join_all};
-use futures_util::stream::FuturesOrdered;
-use futures_util::{FutureExt, StreamExt};
+use futures_util::future::{join_all, try_join_all};
 
 use crate::core::{Block, Slots};
 use crate::{Error, FRAME_LIMIT, Series};
@@ -21,6 +23,9 @@ const BATCH_BYTES: usize = 16 << 20;
 const BATCHES_AHEAD: usize = 8;
 /// No more commits are asked for while so many blocks wait to be read.
 const MAX_CHANGED_BLOCKS: usize = 4096;
+/// A block that cannot be read takes about a tenth of the time from those that can.
+const RETRY_GIVES_WAY_AFTER: Duration = Duration::from_millis(100);
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// A frame, with a part for each module that is followed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,8 +42,10 @@ pub struct Follower {
     commits: chunkcast_client::Follower,
     /// Blocks, by their first frames, that have had a commit since they were last read.
     changed: BTreeSet<u64>,
-    reading: BTreeSet<u64>,
-    reads: FuturesOrdered<BoxFuture<'static, (u64, Result<Batch, Error>)>>,
+    /// Those whose last read failed, in the order of their next tries.
+    failed: VecDeque<u64>,
+    retry_at: Instant,
+    batches: VecDeque<(u64, Result<Batch, Error>)>,
     /// What has been given of each block since the first gap: 136 bytes for about 4 MB of frames.
     given: BTreeMap<u64, Slots>,
     end: End,
@@ -81,8 +88,9 @@ impl Series {
             patience: self.client.timeout(),
             commits: self.client.follow(&self.layout.prefix(), Cursor::Oldest),
             changed: BTreeSet::new(),
-            reading: BTreeSet::new(),
-            reads: FuturesOrdered::new(),
+            failed: VecDeque::new(),
+            retry_at: Instant::now(),
+            batches: VecDeque::new(),
             given: BTreeMap::new(),
             end: End::Unknown,
             complete_below: from,
@@ -151,23 +159,32 @@ impl Follower {
         if !self.ready.is_empty() {
             return Ok(Some(std::mem::take(&mut self.ready).into()));
         }
-        let is_idle = self.reads.is_empty() && self.changed.is_empty();
+        let is_idle = self.batches.is_empty() && self.changed.is_empty();
         if is_idle || !self.commits.is_caught_up() && self.changed.len() < MAX_CHANGED_BLOCKS {
             self.hear_commits().await?;
         }
         if self.end == End::Committed {
             self.end = self.series.ended().await?.map_or(End::Unknown, End::At);
         }
-        self.start_reads();
-        let Some((first, batch)) = self.reads.next().await else {
+        if self.batches.is_empty() && self.retry_at <= Instant::now() {
+            self.retry().await?;
+        }
+        if self.batches.is_empty() {
+            self.read_changed().await;
+        }
+        let Some((first, batch)) = self.batches.pop_front() else {
             let is_over =
                 |end| self.complete_below >= end || self.last_news.elapsed() >= self.patience;
-            let is_over = self.commits.is_caught_up() && self.end().is_some_and(is_over);
+            let is_over = self.is_caught_up() && self.end().is_some_and(is_over);
             return Ok((!is_over).then(Vec::new));
         };
-        self.reading.remove(&first);
-        if batch.as_ref().map_or_else(|it| !matches!(it, Error::Malformed { .. }), |it| it.more) {
-            self.changed.insert(first);
+        match &batch {
+            Ok(Batch { more: true, .. }) => _ = self.changed.insert(first),
+            Ok(_) | Err(Error::Malformed { .. }) => {}
+            Err(_) => {
+                self.changed.remove(&first);
+                self.failed.push_back(first);
+            }
         }
         let Batch { slots, frames, .. } = batch?;
         self.note_given(first, slots);
@@ -181,8 +198,8 @@ impl Follower {
 
     /// Whether it has given all that was committed when it last asked.
     pub fn is_caught_up(&self) -> bool {
-        let is_idle = self.ready.is_empty() && self.reads.is_empty() && self.changed.is_empty();
-        is_idle && self.commits.is_caught_up()
+        let is_idle = self.ready.is_empty() && self.batches.is_empty() && self.changed.is_empty();
+        is_idle && self.failed.is_empty() && self.commits.is_caught_up()
     }
 
     /// A follower that starts from this frame misses nothing that this one has yet to give.
@@ -198,6 +215,7 @@ impl Follower {
             if let Some((Block { first, module }, _)) = layout.parse(&commit.id)
                 && self.modules.contains(&module)
                 && first + layout.block_span() > self.complete_below
+                && !self.failed.contains(&first)
             {
                 self.changed.insert(first);
             } else if commit.id == end {
@@ -207,19 +225,42 @@ impl Follower {
         Ok(())
     }
 
-    fn start_reads(&mut self) {
-        while self.reads.len() < BATCHES_AHEAD
-            && let Some(&first) = self.changed.difference(&self.reading).next()
-        {
-            self.changed.remove(&first);
-            self.reading.insert(first);
-            let (series, modules) = (self.series.clone(), self.modules.clone());
-            let (block, numbers) = (Block { first, module: 0 }, self.complete_below..FRAME_LIMIT);
-            let given = self.given.get(&first).copied().unwrap_or_default();
-            let wanted = series.layout.slots_within(block, &numbers) - given;
-            let read = async move { (first, series.read_whole(first, modules, wanted).await) };
-            self.reads.push_back(read.boxed());
+    fn read(&self, first: u64) -> impl Future<Output = (u64, Result<Batch, Error>)> + use<> {
+        let (series, modules) = (self.series.clone(), self.modules.clone());
+        let (block, numbers) = (Block { first, module: 0 }, self.complete_below..FRAME_LIMIT);
+        let given = self.given.get(&first).copied().unwrap_or_default();
+        let wanted = series.layout.slots_within(block, &numbers) - given;
+        async move { (first, series.read_whole(first, modules, wanted).await) }
+    }
+
+    async fn read_changed(&mut self) {
+        let blocks = Vec::from_iter(self.changed.iter().copied().take(BATCHES_AHEAD));
+        self.batches = join_all(blocks.iter().map(|&first| self.read(first))).await.into();
+        blocks.iter().for_each(|first| _ = self.changed.remove(first));
+    }
+
+    /// Tries one of the failed blocks again, until others have waited for too long.
+    async fn retry(&mut self) -> Result<(), Error> {
+        let (began, Some(&first)) = (Instant::now(), self.failed.front()) else { return Ok(()) };
+        let mut read = pin!(self.read(first));
+        while self.changed.is_empty() || began.elapsed() < RETRY_GIVES_WAY_AFTER {
+            tokio::select! {
+                batch = &mut read => {
+                    match batch.1 {
+                        // It may have had a commit during this read.
+                        Ok(_) => _ = self.changed.insert(first),
+                        Err(_) => self.retry_at = Instant::now() + RETRY_PAUSE,
+                    }
+                    self.failed.pop_front();
+                    self.batches.push_back(batch);
+                    return Ok(());
+                }
+                heard = self.hear_commits() => heard?,
+            }
         }
+        self.failed.rotate_left(1);
+        self.retry_at = Instant::now() + RETRY_PAUSE;
+        Ok(())
     }
 
     fn note_given(&mut self, first: u64, slots: Slots) {

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
 use chunkcast_client::{Error as ClusterError, Record};
+use chunkcast_wire::WITHHELD_DIGEST;
 use chunkcast_wire::timeouts::SLOW_LOCATE;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use quick_cache::Weighter;
@@ -63,6 +64,11 @@ fn exactly(length: usize, read: Result<Bytes, ClusterError>) -> Result<Bytes, Er
         Ok(_) | Err(ClusterError::NotFound) => Err(ClusterError::Unavailable.into()),
         Err(error) => Err(error.into()),
     }
+}
+
+/// A view stops at a withheld pack, which is not the chain's end. A lookup of it gives the error.
+fn withholds(records: &[Record]) -> bool {
+    records.iter().any(|it| it.chunk.digest == WITHHELD_DIGEST)
 }
 
 impl Series {
@@ -161,7 +167,7 @@ impl Series {
     ) -> Result<Found, Error> {
         let new = || SharedView(Arc::new(Mutex::new(ChainView::new(self.layout.clone(), block))));
         let view = self.views.0.get(&block).map_or_else(new, |(view, _)| view);
-        let mut has_seen_end = listed.is_some();
+        let mut has_seen_end = listed.as_ref().is_some_and(|it| !withholds(it));
         view.lock().add_records(listed.into_iter().flatten());
         let (mut has_learnt, mut asked_voter, mut may_list) = (false, false, true);
         loop {
@@ -207,6 +213,7 @@ impl Series {
             let (prefix, after) = self.layout.listing(block, link);
             let client = self.client.with_timeout(self.client.timeout().min(SLOW_LOCATE));
             match client.list(&prefix, after).await {
+                Ok(page) if withholds(&page.records) => *may_list = false,
                 Ok(page) if !page.more || page.records.iter().any(|it| it.chunk.id == id) => {
                     return Ok((page.records, !page.more));
                 }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use chunkcast_client::Error as ClusterError;
 use chunkcast_series::core::{Call, ChainView, Effect, Index, Layout, Need, Reply, WriterCore};
 use chunkcast_series::{Answers, Description, Error, Ticket};
-use chunkcast_wire::{Chunk, ChunkId, Holder, Placement, Record, ServerId, Time};
+use chunkcast_wire::{Chunk, ChunkId, Holder, Placement, Record, ServerId, Time, WITHHELD_DIGEST};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -35,6 +35,8 @@ struct World {
     layout: Arc<Layout>,
     writers: Vec<WriterCore>,
     chunks: BTreeMap<ChunkId, Bytes>,
+    /// After a `recover`, this chunk is listed with no size, and cannot be read or put.
+    withheld: Option<ChunkId>,
     calls: Vec<OpenCall>,
     /// Puts that nobody waits for, and that may yet take effect.
     strays: Vec<Call>,
@@ -59,6 +61,7 @@ impl World {
             writers: (0..writers).map(|_| WriterCore::new(layout.clone(), TIMEOUT)).collect(),
             layout,
             chunks: BTreeMap::new(),
+            withheld: None,
             calls: Vec::new(),
             strays: Vec::new(),
             puts: 0,
@@ -160,7 +163,12 @@ impl World {
                 (_, Some(Need::Records(link))) => {
                     let (prefix, after) = self.layout.listing(block, link);
                     if view.add_records(self.list(&prefix, &after)) == link {
-                        return Ok(None);
+                        let is_withheld = self.withheld == Some(view.id_of(link));
+                        return if is_withheld {
+                            Err(ClusterError::Unavailable.into())
+                        } else {
+                            Ok(None)
+                        };
                     }
                 }
                 (_, Some(Need::Indexes(links))) => {
@@ -176,12 +184,18 @@ impl World {
     fn list(&self, prefix: &str, after: &Option<ChunkId>) -> Vec<Record> {
         let is_wanted = |id: &ChunkId| id.as_str().starts_with(prefix) && Some(id) > after.as_ref();
         let chunks = self.chunks.iter().filter(|(id, _)| is_wanted(id)).take(PAGE_RECORDS);
-        let chunks = chunks.map(|(id, bytes)| Chunk::of(id.clone(), bytes).unwrap());
+        let chunks = chunks.map(|(id, bytes)| match Some(id) == self.withheld.as_ref() {
+            true => Chunk { id: id.clone(), digest: WITHHELD_DIGEST, size: 0 },
+            false => Chunk::of(id.clone(), bytes).unwrap(),
+        });
         chunks.map(|chunk| Record::new(chunk, placement(0))).collect()
     }
 
     fn apply(&mut self, call: &Call) -> Result<Reply, ClusterError> {
         match call {
+            Call::Get(id) | Call::Put(id, _) if Some(id) == self.withheld.as_ref() => {
+                Err(ClusterError::Unavailable)
+            }
             Call::Get(id) => Ok(Reply::Bytes(self.chunks[id].clone())),
             Call::List { prefix, after } => Ok(Reply::Listed(self.list(prefix, after))),
             Call::Put(id, bytes) => match self.chunks.entry(id.clone()).or_insert(bytes.clone()) {
@@ -391,6 +405,45 @@ fn a_new_writer_joins_a_long_chain_without_reading_it() {
     world.put(0, (0, 3), content((0, 3), 0));
     world.settle();
     assert_eq!(world.count("calls"), 3 + 3, "a conflict, a listing and a put");
+}
+
+#[test]
+fn a_withheld_pack_is_not_passed_over() {
+    let mut world = three_packs_under_way();
+    world.settle();
+    world.kill(0);
+    world.withheld = world.chunks.keys().nth(1).cloned();
+    world.put(0, (0, 1), "other bytes".into());
+    world.pass(Duration::from_millis(20));
+    (0..100).for_each(|_| world.step_any_call());
+    world.pass(TIMEOUT);
+    world.settle();
+    assert_eq!((world.count("acknowledged"), world.count("failed")), (3, 1));
+    assert_eq!(world.find((0, 1)), Err(ClusterError::Unavailable.into()));
+}
+
+#[test]
+fn a_new_frame_does_not_wait_with_a_retry_for_a_pack_out_of_reach() {
+    let mut world = three_packs_under_way();
+    world.settle();
+    (2..4).for_each(|number| world.put(0, (0, number), content((0, number), 1)));
+    (0..2).for_each(|_| world.pass(Duration::from_millis(500)));
+    while let Some(at) = world.calls.iter().position(|it| !matches!(it.call, Call::Get(_))) {
+        world.step_call(at);
+    }
+    assert_eq!(world.count("acknowledged"), 4);
+    world.settle();
+    assert_eq!(world.count("acknowledged"), 5);
+}
+
+#[test]
+fn a_read_of_two_frames_needs_no_pack_between_them() {
+    let mut world = three_packs_under_way();
+    world.settle();
+    let mut view = ChainView::new(world.layout.clone(), world.layout.place(0, 0).unwrap().0);
+    view.add_records(world.list("", &None));
+    let (_, Some(Need::Indexes(links))) = view.find([0, 2].into_iter().collect()) else { panic!() };
+    assert_eq!(Vec::from_iter(links.iter().map(|it| it.0)), [0, 2]);
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result};
 use chunkcast_client::{ChunkId, Client, ClusterStatus, Error, Record, ServerId};
 use chunkcast_console::block_on;
+use chunkcast_series::close_gaps;
 use chunkcast_wire::{
     Holder, MAX_STEP_IDS, RecoveryRequest, RecoveryStage, RecoveryStatus, RecoveryStep,
     WITHHELD_DIGEST,
@@ -78,6 +79,7 @@ pub fn print(
         None => (status.custody.unheard.is_empty(), &status.custody.unheard[..]),
     };
     let can_list = complete && status.custody.foreign.is_empty();
+    let gaps = if can_list { block_on(close_gaps(client))? } else { Default::default() };
     let [withheld, lost] =
         if can_list { chunks_without_a_copy(client, status)? } else { Default::default() };
     let mut files = if can_list { lost_files::find(client, "")? } else { Default::default() };
@@ -95,6 +97,8 @@ pub fn print(
             "withheld_chunks": withheld,
             "files_that_lost_a_part": files.lost,
             "files_not_checked": files.unchecked,
+            "series_gaps_closed": gaps.closed,
+            "series_gaps_open": gaps.open,
             "unverified_retirements": Vec::from_iter(inherited.unverified.iter().map(ToString::to_string)),
             "unreadable_archives": names(&inherited.unreadable),
         }))?;
@@ -121,6 +125,19 @@ pub fn print(
         ));
     }
     files.explain();
+    if !gaps.closed.is_empty() {
+        output::note(format_args!(
+            "These packs were lost or never written; `chunkcast series missing` lists their frames: {}.",
+            output::list(&gaps.closed)
+        ));
+    }
+    if !gaps.open.is_empty() {
+        output::note(format_args!(
+            "The frames behind these lost packs are `not-found` until `chunkcast recover` is repeated \
+             with the next pack readable and room for a copy of it: {}.",
+            output::list(&gaps.open)
+        ));
+    }
     output::note(
         "A chunk that lost all its copies and is in no surviving voter's table cannot be named; \
          check your runs with `chunkcast ls --missing`.",

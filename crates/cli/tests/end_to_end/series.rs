@@ -286,3 +286,66 @@ fn the_command_line_writes_checks_and_reads_a_series_and_its_copy() {
     assert_eq!((shown["end"].as_u64(), shown["newest"].as_u64()), (Some(12), Some(9)));
     assert_eq!(shown["metadata"]["energy"], 12.398419843320026);
 }
+
+#[test]
+fn a_follower_that_rests_holds_up_no_other_read_of_its_client() {
+    let lab = &Lab::up("--servers 3");
+    let description = Description { modules: 8, block_frames: 4, ..Description::default() };
+    let series = create(&connect(lab), "run", description).unwrap();
+    let writer = series.writer(drop).unwrap();
+    (0..800).for_each(|n| writer.put(n % 8, (n / 8).into(), &[7; 100_000], 0).unwrap());
+    writer.flush().unwrap();
+    let reading = std::thread::spawn(move || {
+        let mut follower = series.follow(0);
+        for _ in 0..100 {
+            let frame = block_on(follower.next()).unwrap().unwrap();
+            assert!(*block_on(series.get(0, frame.number)).unwrap() == [7; 100_000]);
+        }
+    });
+    eventually("the reads ended", || reading.is_finished());
+    reading.join().unwrap();
+}
+
+#[test]
+fn a_pack_out_of_reach_keeps_a_follower_from_no_other_block() {
+    let lab = &Lab::up("--servers 9 --repair-after 600");
+    let description = Description { block_frames: 1, ..Description::default() };
+    let series = &create(&connect(lab), "run", description).unwrap();
+    let servers = lab.servers();
+    let votes =
+        |name: &String| servers.iter().any(|it| it["name"] == **name && it["voter"] == true);
+    let store = |n: u64| {
+        put_all(series, 0, [(n, vec![1])]);
+        (n, lab.holders(&format!("run/series.pack.{n:015}.000.000000")))
+    };
+    let (hidden, holders) = (0..).map(store).find(|it| !it.1.iter().all(votes)).unwrap();
+    lab.run(&format!("dev fault . pause {}", holders.join(","))).ok();
+    let mut follower = series.with_timeout(Duration::from_secs(2)).follow(hidden);
+    let mut comes = |number: u64| {
+        let batch = block_on(follower.next_batch());
+        batch.is_ok_and(|frames| frames.unwrap().iter().any(|it| it.number == number))
+    };
+    for number in hidden + 1..hidden + 3 {
+        store(number);
+        eventually("a later frame came", || comes(number));
+    }
+    lab.run("dev heal .").ok();
+    eventually("the hidden frame came", || comes(hidden));
+}
+
+#[test]
+fn recover_brings_back_the_frames_behind_a_pack_whose_record_is_lost() {
+    let lab = &Lab::up("--servers 5");
+    let client = &connect(lab);
+    let [whole, series] =
+        ["whole", "run"].map(|run| create(client, run, Description::default()).unwrap());
+    (0..6).for_each(|n| put_all(&whole, 0, [(n, frame(n, 10))]));
+    for link in [1, 4, 5] {
+        let name = format!("series.pack.000000000000000.000.{link:06}");
+        lab.put(&format!("run/{name}"), &lab.run(&format!("get whole/{name}")).ok().stdout);
+    }
+    lab.run("recover --yes --force --timeout 60").ok();
+    assert_eq!(lab.run("series missing run --timeout 60").exits(3).text(), "0\n2-3\n");
+    let results = put(&series, 0, [(2, frame(2, 10)), (4, frame(4, 10)), (5, frame(0, 10))]);
+    assert!(matches!(results[..], [Ok(()), Ok(()), Err(Error::Conflict(_))]), "{results:?}");
+}

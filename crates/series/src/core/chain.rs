@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_client::Error as ClusterError;
-use chunkcast_wire::{Placement, Time};
+use chunkcast_wire::{Placement, Time, WITHHELD_DIGEST};
 
 use super::{Answers, Call, Effect, Reply, Ticket};
 use crate::Error;
@@ -219,7 +219,11 @@ impl Chain {
                 for chunk in records.iter().map(|record| &record.chunk) {
                     let Some((_, link)) = cx.layout.parse(&chunk.id) else { continue };
                     if matches!(self.links.get(&link), None | Some(Link::Taken)) {
-                        self.links.insert(link, Link::UpTo(cx.layout.last_slot(chunk.size)));
+                        let last = match chunk.digest {
+                            WITHHELD_DIGEST => u16::MAX,
+                            _ => cx.layout.last_slot(chunk.size),
+                        };
+                        self.links.insert(link, Link::UpTo(last));
                     }
                 }
             }
@@ -233,6 +237,7 @@ impl Chain {
             }
             // A read does not tell whether the majority is lost, and a listing does.
             Err(error) if is_timeout(&error) && !is_put && cx.now < parcel.life.end => {
+                self.split_waiting();
                 self.links.insert(link, Link::Taken);
             }
             // Younger packs have more time. But `busy` is a refusal if it comes early.
@@ -252,6 +257,25 @@ impl Chain {
             }
         }
         self.advance(cx);
+    }
+
+    /// A read is slow, and its pack may be lost.
+    pub fn on_slow_read(&mut self, cx: &mut Context) {
+        self.split_waiting();
+        self.advance(cx);
+    }
+
+    /// Lets the frames that the link reached cannot have go on without the others.
+    fn split_waiting(&mut self) {
+        let ahead = Vec::from_iter(self.parcels.iter_mut().filter_map(|parcel| {
+            let link =
+                self.links.get(&parcel.reached).filter(|it| !matches!(it, Link::Sending(_)))?;
+            let free = parcel.take(|slot| !link.may_have_any(Slots::from_iter([slot])));
+            let ahead =
+                Parcel::new(parcel.pack.clone(), free, parcel.memory_bytes, parcel.life.clone());
+            (!ahead.frames.is_empty()).then_some(Parcel { reached: parcel.reached + 1, ..ahead })
+        }));
+        self.parcels.extend(ahead);
     }
 
     fn compare(&mut self, link: u32, theirs: &Pack, cx: &mut Context) -> Link {

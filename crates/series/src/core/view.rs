@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use chunkcast_wire::{ChunkId, Record};
+use chunkcast_wire::{ChunkId, Record, WITHHELD_DIGEST};
 
 use crate::Error;
 use crate::format::{Block, Index, Layout, Slots};
@@ -46,24 +46,24 @@ impl ChainView {
     pub fn find(&self, mut wanted: Slots) -> (Vec<Extent>, Option<Need>) {
         let (mut found, mut unread) = (Vec::new(), Vec::new());
         for (link, (record, index)) in (0..).zip(&self.links) {
-            let last = Some(self.layout.last_slot(record.chunk.size));
+            let last = self.layout.last_slot(record.chunk.size);
             if wanted.is_empty() {
                 break;
-            } else if last < wanted.first() {
+            } else if Some(last) < wanted.first() {
                 continue;
             }
             match index {
-                None => unread.push((link, record.clone())),
+                None => {
+                    unread.push((link, record.clone()));
+                    // If the frames were put in order, it has them. If not, the next call goes on.
+                    wanted = wanted - wanted.iter().take_while(|&slot| slot <= last).collect();
+                }
                 Some(index) if unread.is_empty() && !(wanted & *index.slots()).is_empty() => {
                     let frames = index.frames().filter(|(slot, _)| wanted.contains(*slot));
                     found.push(Extent { record: record.clone(), frames: frames.collect() });
                     wanted = wanted - *index.slots();
                 }
-                Some(_) => {}
-            }
-            // If the frames were put in order, no later link has any of them.
-            if !unread.is_empty() && last >= wanted.last() {
-                break;
+                Some(index) => wanted = wanted - *index.slots(),
             }
         }
         let need = match unread.is_empty() {
@@ -74,9 +74,12 @@ impl ChainView {
     }
 
     /// Takes those that continue the chain, from records in order of ID. Returns its known length.
+    ///
+    /// A pack that `recover` withholds is listed with no size, so nothing beyond it can be known.
     pub fn add_records(&mut self, records: impl IntoIterator<Item = Record>) -> u32 {
         for record in records {
-            if record.chunk.id == self.id_of(self.links.len() as u32) {
+            let is_next = record.chunk.id == self.id_of(self.links.len() as u32);
+            if is_next && record.chunk.digest != WITHHELD_DIGEST {
                 self.links.push((record, None));
             }
         }

@@ -140,6 +140,10 @@ impl WriterCore {
             let token = *self.probe.insert(self.calls.new_token());
             let call = Call::List { prefix: self.layout.end_id().to_string(), after: None };
             out.push(Effect::Call { token, call, timeout: self.timeout });
+            let slow = self.calls.reads.iter().filter(|&(_, &began)| began + PROBE_EVERY <= now);
+            for block in Vec::from_iter(slow.map(|(read, _)| self.calls.blocks[read])) {
+                self.with_chain(now, block, out, Chain::on_slow_read);
+            }
         }
         while let Some((_, block)) = self.due.pop_front_if(|(due, _)| *due <= now) {
             if self.open_pack(block).is_some_and(|open| open.since + LINGER <= now) {

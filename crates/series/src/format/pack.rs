@@ -153,6 +153,12 @@ pub(crate) struct Pack {
     pub index: Index,
 }
 
+impl Pack {
+    pub fn has_footer(bytes: &[u8]) -> bool {
+        split_footer(bytes).is_some()
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -81,6 +81,23 @@ pub(crate) struct Readers(Arc<Mutex<HashMap<String, Series>>>);
 impl Readers {
     /// Reads frames and hashes each anew, trusting nothing of the client's own check.
     pub async fn read(&self, client: &Client, run: &str, numbers: Vec<u64>) -> Vec<Outcome> {
+        let mut outcomes = self.read_together(client, run, numbers.clone()).await;
+        // One lost pack fails them all, but each frame is judged by itself.
+        if numbers.len() > 1 && outcomes[0] == Outcome::Unavailable {
+            let reads = Vec::from_iter(numbers.into_iter().map(|number| {
+                let (readers, client, run) = (self.clone(), client.clone(), run.to_owned());
+                tokio::spawn(
+                    async move { readers.read_together(&client, &run, vec![number]).await },
+                )
+            }));
+            for (outcome, read) in outcomes.iter_mut().zip(reads) {
+                *outcome = read.await.expect("a read does not panic").remove(0);
+            }
+        }
+        outcomes
+    }
+
+    async fn read_together(&self, client: &Client, run: &str, numbers: Vec<u64>) -> Vec<Outcome> {
         let count = numbers.len();
         let frames = match self.open(client, run).await {
             Ok(series) => series.with_timeout(client.timeout()).read(0, numbers).await,
