@@ -408,6 +408,22 @@ fn a_new_writer_joins_a_long_chain_without_reading_it() {
 }
 
 #[test]
+fn a_new_writer_joins_a_chain_while_a_recovery_refuses_listings() {
+    let mut world = three_packs_under_way();
+    world.settle();
+    world.kill(0);
+    world.put(0, (0, 3), content((0, 3), 0));
+    world.pass(Duration::from_millis(20));
+    for _ in 0..100 {
+        match world.calls.iter().position(|it| matches!(it.call, Call::List { .. })) {
+            Some(at) => world.fail_call(at, ClusterError::Unavailable),
+            None => world.step_any_call(),
+        }
+    }
+    assert_eq!(world.count("acknowledged"), 4);
+}
+
+#[test]
 fn a_withheld_pack_is_not_passed_over() {
     let mut world = three_packs_under_way();
     world.settle();

@@ -19,6 +19,9 @@ use crate::format::{Block, Index, LINK_LIMIT, Layout, Pack, Slots};
 /// An acknowledgement names holders that have just answered. A pack that has waited longer than this
 /// for earlier links is put again, which asks them anew.
 const PLACEMENT_STALE_AFTER: Duration = Duration::from_millis(500);
+/// During a recovery a new run takes writes, but nothing is listed. So after this long, in which a lost
+/// majority would have shown, the links are read instead.
+const LISTING_PATIENCE: Duration = Duration::from_secs(3);
 
 /// What a chain needs from its writer for one event.
 pub(super) struct Context<'a> {
@@ -140,6 +143,8 @@ impl Parcel {
             self.finish(Err(ClusterError::Unavailable.into()), cx);
             return false;
         }
+        let is_listing = matches!(call, Call::List { .. });
+        let timeout = if is_listing { timeout.min(LISTING_PATIENCE) } else { timeout };
         let token = cx.calls.new_token();
         if matches!(call, Call::Get(_)) {
             cx.calls.reads.insert(token, cx.now);
@@ -179,6 +184,8 @@ pub(super) struct Chain {
     links: BTreeMap<u32, Link>,
     /// The oldest first.
     parcels: VecDeque<Parcel>,
+    /// Whether it learns of other packs by reading or by listing. When one fails, it tries the other.
+    reads_links: bool,
 }
 
 impl Chain {
@@ -238,6 +245,7 @@ impl Chain {
             // A read does not tell whether the majority is lost, and a listing does.
             Err(error) if is_timeout(&error) && !is_put && cx.now < parcel.life.end => {
                 self.split_waiting();
+                self.reads_links = !self.reads_links;
                 self.links.insert(link, Link::Taken);
             }
             // Younger packs have more time. But `busy` is a refusal if it comes early.
@@ -315,11 +323,11 @@ impl Chain {
                     let blocked = parcel.take(|slot| slot <= *last);
                     parcel.answer(&blocked, Err(error.clone()), cx);
                 }
-                Some(Link::Taken) => {
+                Some(Link::Taken) if !self.reads_links => {
                     let (prefix, after) = cx.layout.listing(cx.block, link);
                     return self.inquire(parcel, Call::List { prefix, after }, cx);
                 }
-                Some(Link::UpTo(_) | Link::Has(_)) => {
+                Some(Link::Taken | Link::UpTo(_) | Link::Has(_)) => {
                     return self.inquire(parcel, Call::Get(cx.layout.pack_id(cx.block, link)), cx);
                 }
             }
