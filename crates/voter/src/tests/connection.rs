@@ -170,6 +170,16 @@ impl Connection {
         self.repeat_at = Time::NEVER;
     }
 
+    fn repeat_claims(&mut self) {
+        let claims = std::mem::take(&mut self.open_claims);
+        claims.into_values().for_each(|it| self.claim(it.chunk, it.kind));
+    }
+
+    pub fn switch_voter(&mut self) {
+        self.leave_at = Time::ZERO;
+        self.repeat_claims();
+    }
+
     pub fn poll(&mut self, now: Time) -> Vec<(StreamId, StreamOp)> {
         if now >= self.leave_at {
             self.stream.inspect(|&stream| self.net.close(stream));
@@ -214,9 +224,7 @@ impl Connection {
         }
         if now >= self.repeat_at {
             self.repeat_at = now + Duration::from_secs(1);
-            std::mem::take(&mut self.open_claims)
-                .into_values()
-                .for_each(|c| self.claim(c.chunk, c.kind));
+            self.repeat_claims();
         }
         if let (Some(location), Some(session)) = (self.location, self.session)
             && self.sent_through < self.last_number

@@ -87,6 +87,27 @@ fn a_flood_makes_large_entries_and_says_busy() {
     assert_eq!(cluster.list(0).len(), 40_000);
 }
 
+/// At 20,000 decisions a second, voters hold outcomes back. No timer makes up for one that is lost.
+#[test]
+fn a_busy_log_tells_every_outcome_while_servers_switch_voters() {
+    let mut cluster = Cluster::start(9, 11);
+    cluster.connections.values_mut().for_each(|it| it.be_patient());
+    for step in 0..200 {
+        for number in step * 100..(step + 1) * 100 {
+            for server in number..number + 3 {
+                cluster.connection(server as u16 % 9).claim(chunk(number), ClaimKind::Holds);
+            }
+        }
+        if step % 7 == 0 {
+            cluster.connection(step as u16 % 9).switch_voter();
+        }
+        cluster.run(Duration::from_millis(5));
+    }
+    cluster.run(Duration::from_millis(100));
+    let outcomes = cluster.connections.values().flat_map(|it| &it.outcomes);
+    assert_eq!(outcomes.filter(|(_, it)| matches!(it, Outcome::Holder { .. })).count(), 60_000);
+}
+
 #[test]
 fn without_batching_each_chunk_takes_its_own_entries() {
     plant(Some(Flaw::NoBatching));
