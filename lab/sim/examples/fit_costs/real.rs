@@ -81,12 +81,12 @@ fn look(process: &Path, seen: &mut Seen) {
 fn part_of(arguments: &str, thread: &str) -> Option<Part> {
     let is_a = |kind: &str| arguments.contains(kind);
     let node = match thread {
-        "voter" | "voter-disk" | "voter-reader" => Node::Voter,
+        "voter" | "voter-core" | "voter-disk" | "voter-reader" => Node::Voter,
         _ if is_a("\0server\0") => Node::Server,
         _ if is_a("\0client\0writer:") => Node::Writer,
         _ if is_a("\0client\0reader:") => Node::Reader,
         _ => return None,
     };
-    let on_network = ["server", "voter", "client", "receive", "lane", "stream-lane"];
+    let on_network = ["server", "voter", "voter-core", "client", "receive", "lane", "stream-lane"];
     Some((node, if on_network.contains(&thread) { Threads::Network } else { Threads::Workers }))
 }
