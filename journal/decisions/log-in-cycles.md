@@ -72,3 +72,20 @@ The second thread cost what the cycles had saved, so the core now leaves only at
 - *We guessed that the thread which deals the chunks was the bound*, as it took 73% of a core. With its work shared out, ten milliseconds moved from its queue to the voters'.
 - *A burst of moves.* With the new timing, a starved simulated cluster had a late spike of waits, to 427 ms. The leader had started 29 moves at once, and they made 110 handshakes.
   Moves now start slowly (646e6e8f).
+
+## With the busy paths forced
+
+Ordinary tests are too light to reach these paths. So a patch, which was not kept, forced the longest gap and a backlog at every rate. On real processes it also kept the core on its own thread,
+or moved it every 100 ms. No bug was found. The machine was heavily loaded, so these runs say nothing of rates or waits.
+
+| Tried | Outcome |
+|---|---|
+| Seeds 9100000 to 9100399, and 9200000 to 9200399 with followers that send `FollowWhenNew` | All pass. The simulator's own followers still send `Follow` |
+| The voter's tests | All pass but the three that expect a shorter gap |
+| End-to-end tests of faults, history, old disks and upgrades | All pass, among them those of a resumed snapshot |
+| Those of recovery, operators, runs, batches and space | One failure, in `withhold_an_id`: `recover` named no ID. That set-up needs a write to reach a server soon after the voters' end. By hand, 14 tries within 0.5 s left a copy, which was named, and two after 1 s or more left none. So load is the likely cause, but that run's disks were not kept |
+| `chaos.toml` with smaller chunks, cold lookups beside 5,000 writes a second, and `bench-log --servers 600` | No violation |
+| Six followers while voters were stopped or killed 13 times | Each saw all 52,500 IDs once, in one order. SIGTERM took 0.25 s at most |
+
+`the_backlog_of_an_outage_keeps_away_from_the_voters_machine` does not pass by luck. At 4b736d4b its workload clears in 4.2 to 5.4 s on seeds 1 to 24, within the limit of 5.5 s.
+At bdf74079, seeds 1 to 12 took 4.3 to 5.0 s, but for seed 11 with 7.2 s.

@@ -78,3 +78,13 @@ No test had heavy loss together with jitter. On the relay with busy cores and 20
 | f42c31fd | `Flaw::NoWriteWindow` also takes away the growing patience and the spreading of questions | The product is held to the same limits. The flawed runs show what these defences do together, and not what the window does alone |
 | | `without_the_window_of_writes_goodput_collapses…` wants the flawed writer to collapse on four of six seeds, where it was both of two | Stricter for the product, which must pass six. Weaker for the planted flaw, which still shows that the load can tip a cluster |
 | 637b4b21 | On bounded disks, simulated series flush at a sixteenth of a disk, and packs' acknowledgements are audited | Faults and limits are the same, and the audit is new. The load is lighter: a pack that fits no disk is no longer tried |
+
+## The log in cycles
+
+No fault test was edited or deleted.
+
+| Change | Verdict |
+|---|---|
+| fe765be4 and 4e4cf8a0 change the waits in `small_entries_are_spaced_only_while_bytes_come_fast` | That is the new rule. The waits are still exact, at three rates now, and a full batch must still go at once |
+| `a_small_batch_waits_only_for_a_busy_log` passes a calm cadence | The assertions are the same |
+| The voter's rig ignores `Gather` | It reads at once, as a driver may. The simulator and the driver's own test do hold crowds back |

@@ -6,6 +6,7 @@
 **Cause.** A holder that has not given its verdict 15 ms after the commit, and that the writer takes for silent, is sent `Verify`. If it has noted the commit when it
 reads that, it reads its copy back. A discarding disk gives zeros, so the copy counts as damaged, and healing then finds the same at the other holders.
 A writer that was patched to send no `Verify` passed both of its runs with those stops.
+bdf74079 has it too: stopping a server for 400 ms gave that incident, no violation and exit code 1. The two older failures that kept no report fit this, but cannot be proven to be it.
 
 With bytes kept, this costs one needless read for each such chunk, and no answer is wrong.
 
