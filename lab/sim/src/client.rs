@@ -57,6 +57,10 @@ impl ClientHost {
     pub fn has_open_writes(&self) -> bool {
         !self.puts.is_empty() || self.series.is_writing()
     }
+
+    pub fn is_prying(&self) -> bool {
+        !self.pryings.is_empty()
+    }
 }
 
 pub fn retire_call(prefix: &str) -> Call {

@@ -203,6 +203,9 @@ impl World {
     }
 
     fn read_back(&mut self) {
+        // A read that is still open may yet add to what was promised.
+        let is_quiet = |world: &mut World| !world.clients.values().any(|it| it.is_prying());
+        self.run_until(AWAIT_EVERY, READ_TIMEOUT + ANSWER_WITHIN, is_quiet);
         let ids = self.history.promised_ids().into_iter().filter_map(|id| ChunkId::new(id).ok());
         let (frames, ids): (Vec<_>, _) = ids.partition(|id| check::frame_of(id.as_str()).is_some());
         self.read_frames_back(frames);

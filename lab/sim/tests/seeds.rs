@@ -60,6 +60,11 @@ fn assert_each_seed_passes(seeds: &[u64]) {
 }
 
 #[test]
+fn a_chunk_that_is_first_seen_as_the_cluster_heals_is_read_back() {
+    assert_each_seed_passes(&[22_001_164]);
+}
+
+#[test]
 fn an_overloaded_reader_is_told_busy() {
     assert_each_seed_passes(&[12_000_945, 12_001_863, 12_007_062]);
 }
