@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -98,7 +98,8 @@ pub fn put(
         }
         Ok(())
     })?;
-    let upload = Upload { store, options, looks: &lock(&looks), summary };
+    let at_once = AtomicUsize::new(MAX_GROUP_FILES);
+    let upload = Upload { store, options, looks: &lock(&looks), summary, at_once };
     let most = if how.jobs.is_some() { 1 } else { MAX_GROUP_FILES.min(files.len() / copying.jobs) };
     let recorded = Mutex::new(Vec::new());
     let untried = groups(files.iter(), most).map(|group| Ok((group, false)));
@@ -152,13 +153,25 @@ struct Upload<'a> {
     options: &'a Options,
     looks: &'a BTreeMap<ChunkId, Look>,
     summary: &'a Summary,
+    /// Of one group's files. It falls to 1 for good when a group runs out of time.
+    at_once: AtomicUsize,
+}
+
+/// Marks the failure of a file that shared the link with others of its group.
+#[derive(Debug)]
+struct InGroup;
+
+impl std::fmt::Display for InGroup {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("a group of small files")
+    }
 }
 
 impl Upload<'_> {
-    /// Leaves in `group` the files that are not written. It fails only if one has failed by itself.
+    /// Leaves in `group` the files that are not written.
     fn write(&self, group: &mut Vec<&LocalFile>, is_new: bool) -> Result<()> {
-        let mut at_once = group.len();
         while !group.is_empty() {
+            let at_once = self.at_once.load(Relaxed).min(group.len());
             let (mut outcomes, mut failure) =
                 (self.write_at_once(&group[..at_once])?.into_iter(), None);
             group.retain(|file| match outcomes.next() {
@@ -173,7 +186,10 @@ impl Upload<'_> {
                 None => true,
             });
             match failure {
-                Some((Error::Busy | Error::Unavailable, _)) if at_once > 1 => at_once = 1,
+                Some((error @ (Error::Busy | Error::Unavailable), _)) if at_once > 1 => {
+                    self.at_once.store(1, Relaxed);
+                    return Err(error).context(InGroup);
+                }
                 Some((error, path)) => return Err(error).context(path),
                 None => {}
             }
@@ -331,7 +347,7 @@ fn for_each<T: Send>(
                 .collect()
         });
         let done = done.into_inner();
-        let was_alone = done == 0 && failures.len() == 1;
+        let was_alone = done == 0 && matches!(&failures[..], [(_, it)] if !it.is::<InGroup>());
         if failures.is_empty() {
             return Ok(());
         }
