@@ -38,7 +38,7 @@ const DEAR_LOSS: (f64, f64) = (0.11, 0.5);
 /// packets may then wait, which still keeps a link busy.
 const WAITING_PRICE: (f64, f64) = (2.9, 0.0025);
 /// A packet has waited if it queued for this multiple of the control packets' mean. Jitter does not.
-const BEYOND_JITTER: f64 = 2.0;
+const BEYOND_JITTER: f64 = 1.75;
 /// A lost packet costs this much more than is accepted. So loss alone shrinks the window only if it takes most packets.
 const LOST_PRICE: f64 = 0.25;
 /// One late stamp must do little.
@@ -399,11 +399,8 @@ impl Controller {
     /// One writer's frozen host must not lengthen the round trip of all, so it rises slowly.
     fn follow_round_trip(&mut self, sample: f64, packets: f64) {
         let sample = sample.min(2.0 * self.round_trip).max(NOISE / 4.0);
-        let memory = if sample < self.round_trip {
-            2.0 * QUEUE_PACKETS
-        } else {
-            MEMORY_PACKETS / 2.0 * (1.0 + 0.0 * self.loss_factor())
-        };
+        let memory =
+            if sample < self.round_trip { 2.0 * QUEUE_PACKETS } else { MEMORY_PACKETS / 2.0 };
         blend(&mut self.round_trip, sample, packets / memory);
     }
 

@@ -35,7 +35,6 @@ impl Turns {
             self.waiting.remove(&number);
             self.running.insert(number);
         } else {
-            self.running.remove(&number);
             self.waiting.insert(number, key);
         }
         runs

@@ -227,6 +227,22 @@ impl<'a> Judge<'a> {
         since.max(member.step_since) + allowed * member.leniency()
     }
 
+    /// When a keeper is late that gets nothing, while the others wait for it with idle ports. It holds
+    /// them at its own step, so none is ever a step ahead.
+    fn starves_at(&self, member: &Member) -> Time {
+        let waits = |it: &&Member| {
+            it.keep
+                && f64::from(it.have) > MARGIN * f64::from(member.have.max(1))
+                && self.shared.peers[it.server].load < CROWDED_LOAD / MARGIN
+        };
+        match member.step == Step::Receiving
+            && self.write.members().filter(waits).count() >= REPLICAS - 1
+        {
+            true => member.gained_at.max(member.step_since) + KEEPER_STARVED,
+            false => Time::NEVER,
+        }
+    }
+
     /// When a keeper is late with its present step.
     fn step_due_at(&self, member: &Member) -> Time {
         let is_queued =
@@ -249,7 +265,7 @@ impl<'a> Judge<'a> {
                 let others_go_on = self.shared.window.last_decided_at() > usual_end;
                 (4 * class.settling() + KEEPER_STARVED, others_go_on || class.may_hedge())
             }
-            None => return Time::NEVER,
+            None => return self.starves_at(member),
         };
         // A stand-in that began later and was quick shows nothing about the time before it.
         let since =

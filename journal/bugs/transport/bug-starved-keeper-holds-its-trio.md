@@ -1,0 +1,10 @@
+# A keeper that got nothing held its trio for five seconds
+
+**How it showed.** Seed 7011000, once `BEYOND_JITTER` was back at 1.75. At 2.0, `fanout` had repaired 16% of its bytes behind shallow buffers, where its test allows 15%. At 1.75 it repairs 11 to 12%.
+
+**Cause.** A keeper's link had fallen to 2 Mb/s. It had no piece after 2.5 s, while the other two had 15 and idle ports. No test of the judge fitted: its reported capacity swung between a twentieth and
+the whole of its link, it held back two members and not three, and by holding them it kept both from getting a step ahead.
+
+**Fix.** A keeper that gains nothing for 1.5 s is late if two others have four times its pieces and nearly idle ports. Why its reports swing was not traced.
+
+**Test.** `seeds_that_once_stalled_large_chunks_keep_every_promise`, which failed before.
