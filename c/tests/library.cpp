@@ -86,6 +86,13 @@ static void a_buffer_is_not_touched_after_a_timeout_in_mid_transfer() {
     }
 }
 
+// Whether a sending lane has packets of a write just as it ends is chance, so this takes many tries.
+static void a_buffer_is_not_touched_after_a_timeout_while_the_lanes_are_busy() {
+    for (uint32_t round = 0; round < 60; round++) {
+        put_guarded(connect(5 + round), "busy/", 12, 3000000);
+    }
+}
+
 static void ranges_are_cut_at_the_end() {
     Client client = connect();
     std::string data;
@@ -291,6 +298,7 @@ int main() {
     int passed = 0;
     RUN(a_buffer_is_not_touched_after_its_callback);
     RUN(a_buffer_is_not_touched_after_a_timeout_in_mid_transfer);
+    RUN(a_buffer_is_not_touched_after_a_timeout_while_the_lanes_are_busy);
     RUN(ranges_are_cut_at_the_end);
     RUN(bad_input_gets_an_error_and_no_callback);
     RUN(a_callback_may_read_and_write_but_not_wait);

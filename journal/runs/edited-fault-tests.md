@@ -88,3 +88,15 @@ No fault test was edited or deleted.
 | fe765be4 and 4e4cf8a0 change the waits in `small_entries_are_spaced_only_while_bytes_come_fast` | That is the new rule. The waits are still exact, at three rates now, and a full batch must still go at once |
 | `a_small_batch_waits_only_for_a_busy_log` passes a calm cadence | The assertions are the same |
 | The voter's rig ignores `Gather` | It reads at once, as a driver may. The simulator and the driver's own test do hold crowds back |
+
+## The store, hashing and the C library
+
+| Change | Verdict |
+|---|---|
+| `a_fast_flow_is_written_in_large_parts` expects four parts for two, and the other tests of `write_ahead` follow new signatures | As strict. The part was halved, the sizes are still exact, and the queue under test is still 4 MiB |
+| The test of `send_lanes` reads each lane's bytes from the backlog | As strict: the same lane is full, and the other must now be listed too |
+| `spares_are_given_up_long_before_the_thread_is_full` is now about a full machine | The same levels. The rule changed for a machine with idle cores, which has its own test |
+| The tree hasher's test also compares with `blake3::hash` | As strict. It had to, since `Digest::of` now uses that hasher |
+| `damage_fails_the_ranges_near_it_and_no_others` reads no range before the damage | Stricter: the stored subtrees must serve |
+| The client's tests moved to `read/tests.rs` and `put/tests.rs` | No word changed in the move. Later edits only follow signatures |
+| The C library's tests passed with a buffer that was returned at the write's answer | **Too weak.** `a_buffer_is_not_touched_after_a_timeout_while_the_lanes_are_busy` caught that flaw in five runs of six |

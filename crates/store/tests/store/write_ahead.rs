@@ -321,3 +321,46 @@ fn a_record_that_was_written_ahead_has_its_subtrees() {
     one(&store, arrival.keep()).unwrap();
     assert!(frame.cost_of_a_range(&disk, &store) <= crate::slices::SHORT_READ_BYTES);
 }
+
+/// Three threads write ahead, abandon and free, so that compaction moves what they read.
+#[test]
+fn copies_and_their_ranges_outlast_compaction_beside_a_disk_that_fills_or_fails() {
+    let seeds = std::env::var("CHUNKCAST_SEEDS").map_or(12, |seeds| seeds.parse().unwrap());
+    let size = |number: u64| [SIZE, STEP_BYTES + 1, 3000, 4 * STEP_BYTES][number as usize % 4];
+    let frames = Vec::from_iter((0..90).map(|number| Frame::new(number, size(number))));
+    for seed in 0..seeds {
+        let disk = SimDisk::new(seed);
+        let store = admitted(&disk, roomy_config()).unwrap();
+        let work = |thread: usize| {
+            let (mut rng, mut kept) = (SmallRng::seed_from_u64(3 * seed + thread as u64), vec![]);
+            for frame in frames.iter().skip(thread).step_by(3) {
+                let mut arrival = Arrival::of(frame);
+                if seed % 3 == 1 && frame.chunk == frames[20 + seed as usize % 40].chunk {
+                    disk.fail_next_sync();
+                }
+                while let Some(job) = arrival.next_part() {
+                    disk.set_full(seed % 3 == 2 && rng.random_bool(0.2));
+                    drop(one(&store, job));
+                }
+                if rng.random_bool(0.8) && one(&store, arrival.keep()).is_ok() {
+                    kept.push(frame);
+                }
+                if kept.len() > 3 {
+                    drop(one(&store, kept.remove(rng.random_range(1..4)).free()));
+                }
+                kept.iter().for_each(|it| assert_eq!(it.read_range(&store, 1500..9000), Ok(())));
+            }
+            kept
+        };
+        let kept = std::thread::scope(|scope| {
+            [0, 1, 2].map(|thread| scope.spawn(move || work(thread))).map(|it| it.join().unwrap())
+        });
+        disk.power_loss();
+        disk.set_full(false);
+        let (store, _) = Store::open(disk.shared(), roomy_config()).unwrap();
+        for frame in kept.concat() {
+            assert_eq!(frame.read(&store), Ok(false));
+            assert!(frame.cost_of_a_range(&disk, &store) <= crate::slices::SHORT_READ_BYTES);
+        }
+    }
+}

@@ -305,6 +305,21 @@ mod tests {
     }
 
     #[test]
+    fn fuzz_digests_equal_those_of_the_library_at_any_size_alignment_and_split() {
+        let (_, memory) = chunk_of(1 << 20);
+        bolero::check!().with_type::<(u8, u32, [u8; 4])>().for_each(|&(skip, size, parts)| {
+            let bytes = &memory[skip.into()..][..LEAF_BYTES + 1 + size as usize % 1_000_000];
+            let mut hasher = TreeHasher::new(bytes.len());
+            let mut parts = parts.iter().map(|&it| (usize::from(it) + 1) * LEAF_BYTES).cycle();
+            while let rest @ [_, ..] = &bytes[hasher.hashed_bytes()..] {
+                hasher.update(&rest[..rest.len().min(parts.next().unwrap())]);
+            }
+            let expected = Digest(blake3::hash(bytes).into());
+            assert_eq!((Digest::of(bytes), hasher.finish().digest()), (expected, Some(expected)));
+        });
+    }
+
+    #[test]
     fn every_range_has_a_slice_that_matches_and_is_hardly_larger() {
         for (chunk, bytes) in sizes().map(chunk_of) {
             let (size, subtrees) = (bytes.len() as u64, Subtrees::of(&bytes));
