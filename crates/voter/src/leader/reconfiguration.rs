@@ -17,6 +17,9 @@ use chunkcast_wire::{Incarnation, Member, RecoveryStage, Seat, SeatId, ServerId,
 const SLOWEST_RECORDS_PER_S: u64 = 20_000;
 /// A new leader takes this long at most to find that a seat is wiped, deserted or short of space.
 const FAULTS_SHOW_WITHIN: Duration = SEAT_DESERTED.saturating_add(SEAT_WIPED);
+/// How long writes wait for a successor's first slow learner, beyond the time for a snapshot. It
+/// doubles for each further one, since all may be slow.
+const SLOW_LEARNER_WAIT: Duration = Duration::from_secs(3);
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Move {
@@ -55,6 +58,8 @@ pub(crate) struct Servers<'a> {
 /// What this leader has seen of a seat.
 struct Watch {
     since: Time,
+    /// The time for a slow snapshot of the table as it then was.
+    first_copying: Duration,
     last_caught_up: Time,
     server_last_down: Time,
     last_had_space: Time,
@@ -68,6 +73,8 @@ pub(crate) struct Reconfiguration {
     known: BTreeMap<SeatId, Watch>,
     /// How often each server failed to take a seat, so that others are tried first.
     failures: BTreeMap<ServerId, u32>,
+    /// Those that were only slow to take one.
+    passed_over: BTreeSet<ServerId>,
     damaged: BTreeSet<SeatId>,
     /// Since when each server that could take a seat has been able to, without a break.
     able_since: BTreeMap<ServerId, Time>,
@@ -80,6 +87,7 @@ impl Reconfiguration {
             repair_after,
             known: BTreeMap::new(),
             failures: BTreeMap::new(),
+            passed_over: BTreeSet::new(),
             damaged: BTreeSet::new(),
             able_since: BTreeMap::new(),
         }
@@ -154,15 +162,30 @@ impl Reconfiguration {
             }
             // One with no room is tried for want of a better, and must not keep that one waiting.
             let silence = peer(learner).map_or(Duration::ZERO, |peer| peer.silent_for);
-            let mut others = free.map(|member| member.location.server);
+            let Watch { since, first_copying, .. } = self.known[&learner.id];
+            let mut others = free
+                .map(|member| member.location.server)
+                .filter(|&it| has_room(it) && !self.failures.contains_key(&it));
             if !has_room(learner.server)
-                && silence.min(now - self.known[&learner.id].since) >= SEAT_WIPED
-                && others.any(|it| has_room(it) && !self.failures.contains_key(&it))
+                && silence.min(now - since) >= SEAT_WIPED
+                && others.clone().next().is_some()
             {
                 return Some(remove(learner));
             }
-            let ready = peer(learner).is_some_and(|peer| peer.caught_up);
-            return ready.then_some(Move::Change(SeatChange::Promote(learner.id), None));
+            if peer(learner).is_some_and(|peer| peer.caught_up) {
+                return Some(Move::Change(SeatChange::Promote(learner.id), None));
+            }
+            let writes_wait = seats.len() <= VOTERS_TO_OPEN
+                && state_machine.recovery_stage() != RecoveryStage::Complete;
+            let patience = SLOW_LEARNER_WAIT * 2u32.saturating_pow(self.passed_over.len() as u32);
+            if writes_wait
+                && now - since >= first_copying + patience
+                && others.any(|it| !self.passed_over.contains(&it))
+            {
+                self.passed_over.insert(learner.server);
+                return Some(remove(learner));
+            }
+            return None;
         }
 
         let fit = || seats.iter().filter(|(fitness, _)| *fitness == Fitness::Fit);
@@ -224,6 +247,7 @@ impl Reconfiguration {
             (
                 !has_room(server),
                 failures(server),
+                self.passed_over.contains(&server),
                 rack_mates(server),
                 !listed_racks.contains_key(&server),
             )
@@ -267,19 +291,20 @@ impl Reconfiguration {
         let Some(member) = state_machine.map().members.get(&seat.server) else {
             return Fitness::Gone;
         };
+        let copying = Duration::from_secs(state_machine.counters().chunks / SLOWEST_RECORDS_PER_S);
         let first = Watch {
             since: now,
+            first_copying: copying,
             last_caught_up: now,
             server_last_down: now,
             last_had_space: now,
             incarnation: member.incarnations.first(),
         };
-        let Watch { since, last_caught_up, server_last_down, last_had_space, incarnation } =
+        let Watch { since, last_caught_up, server_last_down, last_had_space, incarnation, .. } =
             self.known.entry(seat.id).or_insert(first);
         if peer.is_none_or(|peer| peer.caught_up) {
             *last_caught_up = now;
         }
-        let copying = Duration::from_secs(state_machine.counters().chunks / SLOWEST_RECORDS_PER_S);
         if now - *last_caught_up >= self.repair_after + SEAT_CATCH_UP + copying {
             return Fitness::Gone;
         }
@@ -324,7 +349,9 @@ impl Reconfiguration {
 #[cfg(test)]
 mod tests {
     use chunkcast_placement::{Command, MemoryRecords};
-    use chunkcast_wire::{ClusterMap, Location, Registration};
+    use chunkcast_wire::{
+        ClusterMap, DiskState, Founding, Location, Mark, RecoveryStep, Registration,
+    };
 
     use super::*;
 
@@ -358,6 +385,52 @@ mod tests {
                 .any(|now| reconfiguration.next_move(now, &state_machine, &[], &servers).is_some())
         };
         assert_eq!([Some(0), None, Some(1)].map(gets_a_seat), [false, false, true]);
+    }
+
+    #[test]
+    fn a_successor_passes_over_each_slow_learner_once_and_waits_longer_each_time() {
+        let addr = "10.0.0.1:7000".parse().unwrap();
+        let locations = [0, 1, 2, 3].map(|rack| Location { server: ServerId(rack), rack, addr });
+        let mut map = ClusterMap::seed(addr, &locations, &[ServerId(0)]);
+        let founding = *map.founding.insert(Founding { lineage: 1, recoveries: 1, nonce: 1 });
+        let (founder, records) = (map.seats[0], &mut MemoryRecords::default());
+        let mut state_machine = StateMachine::found(map.clone()).into_successor(map, records);
+        let registrations = locations.map(|location| {
+            let mark = Mark { session: 1, ..Mark::default() };
+            let disks = vec![Some(DiskState { incarnation: 1, mark })];
+            let replaces = founding.counter_base();
+            Command::Register(Registration { location, nonce: 1, replaces, disks })
+        });
+        let adopt = Command::Recover(RecoveryStep::Adopt { heard: Vec::new() });
+        for command in [adopt].into_iter().chain(registrations) {
+            state_machine.apply(command, records, &mut Vec::new()).unwrap();
+        }
+        let servers = Servers {
+            is_up: &|_| true,
+            has_room: &|_| true,
+            short_of_space: &[],
+            wanted_seats: 5,
+            listed_racks: &BTreeMap::new(),
+        };
+        let mut reconfiguration = Reconfiguration::new(founder.id, Duration::from_secs(600));
+        let (mut peers, mut tried) = (Vec::new(), Vec::new());
+        for tick in 0..600 {
+            let now = Time::ZERO + Duration::from_millis(100 * tick);
+            match reconfiguration.next_move(now, &state_machine, &peers, &servers) {
+                Some(Move::Change(SeatChange::AddLearner(seat, server), joining)) => {
+                    tried.push((tick / 10, server.0));
+                    state_machine.set_seats(vec![founder, Seat { id: seat, server, joining }]);
+                    let silent_for = Duration::ZERO;
+                    peers = vec![PeerStatus { seat, server, silent_for, caught_up: false }];
+                }
+                Some(Move::Change(SeatChange::Remove(_), _)) => {
+                    state_machine.set_seats(vec![founder]);
+                    peers.clear();
+                }
+                other => assert_eq!(other, None),
+            }
+        }
+        assert_eq!(tried, [(0, 1), (3, 2), (9, 3)], "the second, and the server");
     }
 
     #[test]
