@@ -424,6 +424,19 @@ fn a_new_writer_joins_a_chain_while_a_recovery_refuses_listings() {
 }
 
 #[test]
+fn a_replay_over_many_small_packs_does_not_time_out_while_it_advances() {
+    let mut world = three_packs_under_way();
+    world.settle();
+    (0..3).for_each(|number| world.put(0, (0, number), content((0, number), 1)));
+    world.event(0, WriterCore::flush);
+    for _ in 0..10 {
+        world.now += TIMEOUT / 2;
+        (0..2 * world.calls.len()).for_each(|_| world.step_call(0));
+    }
+    assert_eq!(world.count("acknowledged"), 6);
+}
+
+#[test]
 fn a_withheld_pack_is_not_passed_over() {
     let mut world = three_packs_under_way();
     world.settle();

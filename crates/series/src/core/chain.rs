@@ -26,6 +26,7 @@ const LISTING_PATIENCE: Duration = Duration::from_secs(3);
 /// What a chain needs from its writer for one event.
 pub(super) struct Context<'a> {
     pub now: Time,
+    pub timeout: Duration,
     pub layout: &'a Layout,
     pub block: Block,
     pub calls: &'a mut Calls,
@@ -159,6 +160,11 @@ impl Parcel {
     /// come back as a parcel that puts `theirs` again, since a retry too needs three live holders.
     fn yield_to(&mut self, theirs: &Pack, cx: &mut Context) -> Option<Parcel> {
         let decided = self.take(|slot| theirs.index.slots().contains(slot));
+        if decided.is_empty() {
+            return None;
+        }
+        // A replay may have to pass a thousand links in turn, and each has its own time.
+        self.life.end = cx.now + cx.timeout;
         let contents = bytes_of(&decided, &self.pack).into_iter().zip(bytes_of(&decided, theirs));
         let (mut same, mut other) = (Vec::new(), Vec::new());
         for (frame, (mine, stored)) in decided.into_iter().zip(contents) {

@@ -206,7 +206,8 @@ impl WriterCore {
         event: impl FnOnce(&mut Chain, &mut Context),
     ) {
         let state = self.blocks.entry(block).or_default();
-        let mut cx = Context { now, layout: &self.layout, block, calls: &mut self.calls, out };
+        let (timeout, layout) = (self.timeout, &self.layout);
+        let mut cx = Context { now, timeout, layout, block, calls: &mut self.calls, out };
         self.memory_bytes -= state.chain.memory_bytes();
         event(&mut state.chain, &mut cx);
         self.memory_bytes += state.chain.memory_bytes();
