@@ -65,6 +65,11 @@ fn holder_in_reach(read: &Timed, ack: &Timed, story: &Story, faults: &Faults) ->
     // A retired chunk leaves no record for the audit, so only a later call could show where it went.
     let mut later = story.ops.iter().filter(|op| op.outer().from > read.outer().to);
     let end_is_unknown = story.retirement.happened() && later.all(|op| op.placement().is_none());
+    // A copy that a drain moved away may have been moved back since.
+    let seen = || story.placements.iter().map(|it| it.generation);
+    let has_unseen_move = (ack.placement()?.generation.saturating_add(1)
+        ..seen().max().unwrap_or(0))
+        .any(|generation| seen().all(|it| it != generation));
     ack.placement()?.holders.iter().copied().find(|&number| {
         let holder = Host::Server(number);
         let hides = |blow: &Blow| match blow.fault.kind {
@@ -77,7 +82,8 @@ fn holder_in_reach(read: &Timed, ack: &Timed, story: &Story, faults: &Faults) ->
                 && !later.holders.contains(&number)
         });
         let released = faults.felt(since_ack).any(|blow| {
-            let may_have_moved = end_is_unknown && blow.fault.drained.contains(&holder);
+            let may_have_moved =
+                (end_is_unknown || has_unseen_move) && blow.fault.drained.contains(&holder);
             (replaced || may_have_moved) && may_release(blow, holder, read, faults)
         }) || replaced
             && a_retry_may_have_replaced(holder, ack, read, story, faults);

@@ -245,6 +245,21 @@ fn a_short_drain_excuses_only_the_drained_holder() {
 }
 
 #[test]
+fn a_drained_copy_may_have_left_and_come_back_only_in_a_generation_that_nobody_saw() {
+    let after_drain_of = |drained, generations: &[u32]| {
+        let mut ops = vec![acked(), get((25_000, 25_100), Unavailable)];
+        ops.extend(generations.iter().map(|&it| locate((40_000, 40_001), at(it, [5, 6, 7]), true)));
+        let brief = Fault { end_ns: Some(11 * SECOND), ..fault(FaultKind::DiskFull, &[Server(6)]) };
+        let cut = fault(FaultKind::Partition, &[Reader(0), Server(6)]);
+        rules(&history(&ops, &[Fault { drained, ..brief }, Fault { start_ns: 20 * SECOND, ..cut }]))
+    };
+    assert_eq!(after_drain_of(vec![Server(6)], &[3]), []);
+    assert_eq!(after_drain_of(vec![Server(6)], &[2, 3]), [Rule::HolderServes]);
+    assert_eq!(after_drain_of(vec![Server(6)], &[2]), [Rule::HolderServes]);
+    assert_eq!(after_drain_of(vec![Server(5)], &[3]), [Rule::HolderServes]);
+}
+
+#[test]
 fn a_drain_may_have_moved_a_chunk_that_was_retired_before_anybody_located_it() {
     let after_drain_of = |drained, later: &[Op]| {
         let ops = [&[acked(), get((25_000, 25_100), Unavailable)], later].concat();
