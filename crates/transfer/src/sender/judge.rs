@@ -222,6 +222,8 @@ impl<'a> Judge<'a> {
         // it would lengthen the queue, until every writer had left the port out.
         let is_crowded = self.shared.peers[member.server].is_crowded();
         let queue = if is_crowded { LONGEST_PORT_QUEUE } else { Duration::ZERO };
+        // No stand-in would get past a queue in front of our own link either.
+        let queue = queue.max(self.shared.peers.own_queue(self.now));
         let trip = member.flight.round_trip.unwrap_or_default();
         let allowed = self.shared.timing.patience() + 2 * trip + queue;
         since.max(member.step_since) + allowed * member.leniency()
