@@ -332,9 +332,6 @@ fn combine(
             all.truncate(limit);
             (disk, Ok(Done::Listed(all)))
         }
-        // A report to a successor log would leave out that disk's copies.
-        (Job::List { .. } | Job::Walk { .. }, short @ (_, Err(Failure::Shortage)), _)
-        | (Job::List { .. } | Job::Walk { .. }, _, short @ (_, Err(Failure::Shortage))) => short,
         // The disks that lack the copy succeed too, so only a failure tells anything.
         (Job::Free(_) | Job::Retire(_), (_, Ok(_)), later) => later,
         (Job::Free(_) | Job::Retire(_), earlier, _) => earlier,
@@ -508,6 +505,27 @@ mod tests {
         assert!(matches!(disk_set.finished[..], [(1, _, Ok(_))]) && disk_set.dropped.is_empty());
     }
 
+    /// A report to a successor log would otherwise leave out that disk's copies.
+    #[test]
+    fn a_listing_waits_for_the_one_disk_that_meets_a_shortage() {
+        for short in 0..2 {
+            let mut disk_set = DiskSet::new(0..2);
+            disk_set.submit(1, None, Job::Walk { after: None, limit: 9, begins: true });
+            let copy = Ok(Done::Listed(vec![Copy { chunk: chunk(1), noted: None }]));
+            for outcome in [Err(Failure::Shortage), copy.clone()] {
+                assert_eq!(disk_set.finished, []);
+                disk_set.on_tick(Time::ZERO);
+                disk_set.to_run.retain(|(.., job)| *job != Job::Measure);
+                for (tag, disk, _) in std::mem::take(&mut disk_set.to_run) {
+                    let none = Ok(Done::Listed(Vec::new()));
+                    let outcome = if disk == short { outcome.clone() } else { none };
+                    disk_set.on_done(Time::ZERO, tag, outcome);
+                }
+            }
+            assert!(matches!(&disk_set.finished[..], [(1, _, outcome)] if *outcome == copy));
+        }
+    }
+
     #[test]
     fn a_disk_that_stays_too_full_for_a_session_is_dropped_if_another_has_room() {
         let session = Job::SaveIdentity(Default::default());
@@ -563,14 +581,6 @@ mod tests {
         assert_eq!(note_on_1(1, Ok(Done::Saved)), []);
         assert_eq!(note_on_1(0, Err(Failure::Missing)), []);
         assert_eq!(note_on_1(0, Ok(Done::Saved)), [(0, Job::Free(chunk(0)))]);
-    }
-
-    #[test]
-    fn a_listing_fails_if_a_shortage_has_kept_one_disk_out_of_it() {
-        let job = Job::Walk { after: None, limit: 9, begins: true };
-        let (listed, short) = ((0, Ok(Done::Listed(Vec::new()))), (1, Err(Failure::Shortage)));
-        assert_eq!(combine(&job, Some(listed.clone()), short.clone()), short);
-        assert_eq!(combine(&job, Some(short.clone()), listed), short);
     }
 
     #[test]
