@@ -29,4 +29,5 @@ Now it is acknowledged 4.7 s after `recover` began, in a debug build, while an u
 
 ## What still waits
 
-Listings, `follow` and `not-found`, in a new run too. So does a run that was being written when the log was lost, until its holders have reported.
+`follow` and healing, in a new run too. So does a run that was being written when the log was lost, until its holders have reported.
+Listings and `not-found` [waited at first](../bugs/recovery/bug-series-stalls-in-a-new-run.md). One writer opens about 25 runs a second, as each holds a place in its window until it opens.

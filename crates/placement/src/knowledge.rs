@@ -1,10 +1,12 @@
 //! What a log can vouch for, as of one entry.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use chunkcast_wire::{ChunkId, Placement, Record, RecoveryStage, ServerId};
 
 use crate::Entry;
+use crate::state_machine::open_run_around;
 
 /// All that readers of records need of the [`StateMachine`](crate::StateMachine). It goes to
 /// another thread with a [`RecordView`](crate::RecordView) of the same moment.
@@ -16,11 +18,18 @@ pub struct Knowledge {
     pub knows_every_commit: bool,
     pub commit_numbers: Range<u64>,
     pub retirements: u64,
+    /// The prefixes of the runs that a shut successor has opened, as far as they are asked about.
+    pub(crate) open_runs: BTreeSet<String>,
     pub(crate) allows_healing: bool,
     pub(crate) first_generation: u32,
 }
 
 impl Knowledge {
+    /// Whether the log has a record of every chunk whose ID starts like this.
+    pub fn knows_every_chunk_under(&self, prefix: &str) -> bool {
+        self.knows_every_chunk || open_run_around(&self.open_runs, prefix).is_some()
+    }
+
     /// The record as this log gives it out, unless no client may see it yet.
     pub fn settled_record(&self, id: ChunkId, entry: &Entry) -> Option<Record> {
         (!entry.is_unsettled(self.recovery_stage)).then(|| self.current(entry.record(id)))

@@ -31,7 +31,7 @@ use self::custody::Custody;
 use self::history::History;
 pub use self::moves::Move;
 use self::moves::{Moves, Spread};
-pub(crate) use self::new_runs::NewRuns;
+pub(crate) use self::new_runs::{NewRuns, open_run_around};
 use self::opening::{Edition, Opening};
 pub use self::recovery::VOTERS_TO_OPEN;
 pub use self::retiring::is_pinned;
@@ -145,13 +145,15 @@ impl StateMachine {
         self.counters
     }
 
-    pub fn knowledge(&self) -> Knowledge {
+    /// For questions about these IDs and prefixes.
+    pub fn knowledge<'a>(&self, names: impl IntoIterator<Item = &'a str>) -> Knowledge {
         Knowledge {
             recovery_stage: self.recovery_stage(),
             knows_every_chunk: self.knows_every_chunk(),
             knows_every_commit: !self.may_lack_commits() && self.takes_new_ids(),
             commit_numbers: self.commit_numbers(),
             retirements: self.retirements(),
+            open_runs: self.known_runs_around(names),
             allows_healing: self.allows_healing(),
             first_generation: self.first_generation(),
         }

@@ -35,10 +35,15 @@ impl StateMachine {
         self.map().founding
     }
 
-    /// Whether an ID with no record here may be called `not-found`. A server of another founding is
-    /// evidence that the cluster has acknowledged chunks of which this log knows nothing.
+    /// Whether an ID with no record here may be called `not-found`.
     pub fn knows_every_chunk(&self) -> bool {
-        self.custody.foreign.is_empty() && self.takes_new_ids() && !self.history.is_disputed()
+        self.takes_new_ids() && !self.is_contradicted()
+    }
+
+    /// A server of another founding is evidence that the cluster has acknowledged chunks of which this
+    /// log knows nothing. So is one that has seen entries which it lacks.
+    pub(super) fn is_contradicted(&self) -> bool {
+        !self.custody.foreign.is_empty() || self.history.is_disputed()
     }
 
     pub fn is_foreign(&self, server: ServerId) -> bool {

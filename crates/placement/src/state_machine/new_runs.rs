@@ -34,9 +34,13 @@ fn prefixes(name: &str) -> impl Iterator<Item = &str> {
     name.match_indices('/').take(MAX_DEPTH).map(|(slash, _)| &name[..=slash])
 }
 
+pub(crate) fn open_run_around<'a>(open: &BTreeSet<String>, name: &'a str) -> Option<&'a str> {
+    prefixes(name).find(|&prefix| open.contains(prefix))
+}
+
 impl NewRuns {
     fn cover(&self, name: &str) -> bool {
-        prefixes(name).any(|prefix| self.open.contains(prefix))
+        open_run_around(&self.open, name).is_some()
     }
 
     /// Whether a run or an ID of this name may have chunks that were written to the successor.
@@ -55,6 +59,18 @@ impl StateMachine {
     /// Whether this is a shut successor that has opened a run. No other log can then be live.
     pub fn takes_new_runs(&self) -> bool {
         !self.new_runs.open.is_empty() && !self.is_in_doubt() && !self.may_not_be_first()
+    }
+
+    /// The open runs around these names, if an ID with no record there may be called `not-found`.
+    pub(super) fn known_runs_around<'a>(
+        &self,
+        names: impl IntoIterator<Item = &'a str>,
+    ) -> BTreeSet<String> {
+        if !self.takes_new_runs() || self.is_contradicted() {
+            return BTreeSet::new();
+        }
+        let runs = names.into_iter().filter_map(|it| open_run_around(&self.new_runs.open, it));
+        runs.map(String::from).collect()
     }
 
     /// The runs of which `server` has yet to say that it has no copy.

@@ -2,7 +2,7 @@
 //!
 //! Disks are lost already, so any one server, or any one of its disks, may have the last copy of a
 //! chunk. Until each has reported or an admin has declared it lost, an ID with no record is not
-//! called `not-found`, and no other bytes may take it outside a [new run](super::new_runs).
+//! called `not-found`, and no other bytes may take it, unless it is in a [new run](super::new_runs).
 //!
 //! The same rule keeps two logs from being open. A server that has reported never hears an earlier
 //! log again, and stops that log's voter if it has one.

@@ -183,7 +183,7 @@ impl VoterCore {
             proposed.forget_at = now + FORGET_PROOFS_EVERY;
         }
         if !proposed.ids.contains(&chunk.id)
-            && awaited_witness(&state_machine.knowledge(), &self.applier.records, &chunk.id)
+            && awaited_witness(&state_machine.knowledge([]), &self.applier.records, &chunk.id)
                 .is_ok_and(|it| it == Some(server))
             && let Ok(Some(entry)) = self.applier.records.find(&chunk.id)
             && (entry.digest, entry.size) == (chunk.digest, chunk.size)

@@ -46,7 +46,8 @@ impl QueryBatch {
         applier: &Applier,
         requests: Vec<(Asker, Request)>,
     ) -> io::Result<QueryBatch> {
-        let (knowledge, mut view) = (applier.state_machine.knowledge(), applier.records.view()?);
+        let knowledge = applier.state_machine.knowledge(requests.iter().map(|(_, it)| name_in(it)));
+        let mut view = applier.records.view()?;
         let mut widen = |scope| applier.records.widen(&mut view, scope);
         for (_, request) in &requests {
             widen(Scope::Find(ids_of(request)));
@@ -86,6 +87,16 @@ fn ids_of(request: &Request) -> &[ChunkId] {
         Request::Locate(id) => std::slice::from_ref(id),
         Request::Lookup(ids) => &ids[..ids.len().min(MAX_LOOKUP_IDS)],
         _ => &[],
+    }
+}
+
+/// How every ID starts that the reply could deny or leave out.
+pub(super) fn name_in(request: &Request) -> &str {
+    match request {
+        Request::Locate(id) => id.as_str(),
+        Request::List { prefix, .. } | Request::RetiredRuns { prefix, .. } => prefix,
+        Request::Runs { within: Some(run), .. } => run.prefix(),
+        _ => "",
     }
 }
 
@@ -157,6 +168,7 @@ fn look_up(
     cost: &mut usize,
 ) -> io::Result<Reply> {
     let unavailable = Reply::Refused(Refusal::Unavailable);
+    let knows_every_chunk = knowledge.knows_every_chunk_under(name_in(request));
     Ok(match request {
         &Request::Retirements { from: first } => {
             let numbers = (first..knowledge.retirements).take(MAX_PAGE_RETIREMENTS);
@@ -173,7 +185,7 @@ fn look_up(
                 None => unavailable,
                 record => Reply::Located(record),
             },
-            None => not_found(knowledge),
+            None => not_found(knows_every_chunk),
         },
         Request::Lookup(_) => {
             let mut found = Vec::new();
@@ -197,7 +209,7 @@ fn look_up(
         }
         // A listing that leaves a chunk out says that there is no such chunk.
         Request::List { .. } | Request::Runs { .. } | Request::RetiredRuns { .. }
-            if !knowledge.knows_every_chunk =>
+            if !knows_every_chunk =>
         {
             unavailable
         }
@@ -225,8 +237,8 @@ fn look_up(
     })
 }
 
-pub(super) fn not_found(knowledge: &Knowledge) -> Reply {
-    match knowledge.knows_every_chunk {
+pub(super) fn not_found(knows_every_chunk: bool) -> Reply {
+    match knows_every_chunk {
         true => Reply::Located(None),
         false => Reply::Refused(Refusal::Unavailable),
     }

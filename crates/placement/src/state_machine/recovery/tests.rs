@@ -660,6 +660,23 @@ fn a_run_opens_once_every_server_has_reported_or_lacks_it_or_is_lost() {
 }
 
 #[test]
+fn every_chunk_of_an_open_run_is_known_unless_a_server_follows_another_log() {
+    let names = ["unknown/", "unknown/series.pack.", "unknown/a/1", "unknown", "unknown2/1", ""];
+    let known = |log: &Log| {
+        let knowledge = log.state_machine.knowledge(names);
+        Vec::from_iter(names.into_iter().filter(|it| knowledge.knows_every_chunk_under(it)))
+    };
+    let mut log = Log::successor(0..SERVERS);
+    assert!(log.is_shut());
+    log.lack(1..SERVERS, "unknown");
+    assert_eq!(known(&log), names[..0]);
+    log.lack(0..1, "unknown");
+    assert_eq!(known(&log), names[..3]);
+    log.apply(Command::Foreign(ServerId(99)));
+    assert_eq!(known(&log), names[..0]);
+}
+
+#[test]
 fn no_run_opens_while_more_than_reports_keep_the_log_shut() {
     let obstacles: [fn(&mut Log); 3] = [
         |log| log.seat(3),
