@@ -100,3 +100,15 @@ No fault test was edited or deleted.
 | `damage_fails_the_ranges_near_it_and_no_others` reads no range before the damage | Stricter: the stored subtrees must serve |
 | The client's tests moved to `read/tests.rs` and `put/tests.rs` | No word changed in the move. Later edits only follow signatures |
 | The C library's tests passed with a buffer that was returned at the write's answer | **Too weak.** `a_buffer_is_not_touched_after_a_timeout_while_the_lanes_are_busy` caught that flaw in five runs of six |
+
+## Three bad disks, slow leaders and the last holder
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 43d2790b | `whatever_a_server_was_told…` waits for copies to spread | Stricter. It keeps its faults and assertions, and also demands three racks |
+| 43d2790b | `a_vote_from_before_the_restart…` puts off a heartbeat | As strict: it still asserts the forgotten vote, and the old leader's commit after it. But it is weak. Both forms pass even if votes count unconfirmed and a recovery round asks for no new term |
+| 03a002f4 | The model of copysets keeps what a backup waits for, not the backup | Stricter. The plain backup is still among those tried, every earlier flaw must still be found, and two more |
+| 03a002f4 | `two_racks_take_writes…` first forgets the former copysets | That is the new rule. A backup from before the leader's next tick now waits for a silent rack. The rig's tests of a rack that is off go through the real forgetting |
+| 03a002f4 | `stop_voter` blanks the note, and no longer drops it | The same, but that a folder stays a copy |
+| 43d2790b, dbf07a58, 46841776 | Three tests no longer expect to fail | Stricter, with the same limits |
+| 46841776 | `Flaw::NoWriteWindow` also restores the old timer of a roll call | No demand on the product changed. The flaw stands for a dozen defences, so its tests do not show what the window gains alone |
