@@ -112,3 +112,4 @@ No fault test was edited or deleted.
 | 03a002f4 | `stop_voter` blanks the note, and no longer drops it | The same, but that a folder stays a copy |
 | 43d2790b, dbf07a58, 46841776 | Three tests no longer expect to fail | Stricter, with the same limits |
 | 46841776 | `Flaw::NoWriteWindow` also restores the old timer of a roll call | No demand on the product changed. The flaw stands for a dozen defences, so its tests do not show what the window gains alone |
+| 1c6684d8 | `voter-runs-out-of-descriptors` sets `repair_after` to 60 s, and allows 8 s for the return, not 30 | As strict. The shortages are the same, and a voter that stays down or gives up its seat still fails it. It no longer shows that the default outlasts the first shortage, of 3 s |
