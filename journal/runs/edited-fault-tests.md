@@ -113,3 +113,15 @@ No fault test was edited or deleted.
 | 43d2790b, dbf07a58, 46841776 | Three tests no longer expect to fail | Stricter, with the same limits |
 | 46841776 | `Flaw::NoWriteWindow` also restores the old timer of a roll call | No demand on the product changed. The flaw stands for a dozen defences, so its tests do not show what the window gains alone |
 | 1c6684d8 | `voter-runs-out-of-descriptors` sets `repair_after` to 60 s, and allows 8 s for the return, not 30 | As strict. The shortages are the same, and a voter that stays down or gives up its seat still fails it. It no longer shows that the default outlasts the first shortage, of 3 s |
+
+## The outside check's scenarios for recovery
+
+78f0844d, 2ca069d8 and 94a770d6 were read and run by someone who did not write them. They weaken no earlier scenario or rule: with five seats, `healthy` demands what it did. 24fd0814 has the changes below.
+
+| Scenario | Verdict | Now |
+|---|---|---|
+| `seven-voters` | 2ca069d8 dropped its followers and its lister, because they saw probes that the record lacked. Its log is never replaced, so they belong there | Probes are recorded and read back, and the observers are back |
+| `new-runs-during-recover` | It retired unread the one write that it demands, and did not check that `recover` still ran at the power cut. The wait of 94a770d6 is fair, but 20 s and then 30 s are far more than the documents' "within seconds" | It does both. The limits are the same |
+| `restored-voters-and-an-emptied-holder` | `recover` must succeed without `--lost`, which is no weaker. A retirement that failed went unnoticed | That is a failure to stage |
+| `forgotten-voters` | Sound for answers and lost chunks. It takes either `resume` or `recover --force`, so it does not judge which is needed, and its check of `status` would pass on one from before the power cut | Unchanged |
+| `stalling-leader` | It judges what it claims, though B14 promises no change of leader | Unchanged |

@@ -365,3 +365,42 @@ Every scenario was staged, and none had wrong bytes, a second content, not-found
 All 12 answers came while the command ran, and a copy of the record with that event added has no breach. The scenario now records it, and demands the same.
 
 Copysets begin at 12 servers, which few scenarios have, and none used `resume`. The two new ones have 18. They were not tried on a build with a planted flaw. No scenario has seven voters.
+
+## After the sender's one judge, on 4b736d4b
+
+Run 27 had all 64 scenarios, once each, with seed 8202, by someone who wrote none of the code. The program and the package were release builds without LTO, and upgrades were from f7c1d65.
+Up to three scenarios at a time, briefly four, shared 4 to 8 cores with builds and all of CI. The machine's load rose to 486, on 32 cores. The judge had no [allowance for full cores](../bugs/laboratory/bug-busy-on-two-full-cores.md) yet.
+
+Of 3,685,765 puts, gets and locates, none had wrong bytes, a second content, or not-found for a known chunk. All 1,149,499 chunks were read back, and no server crashed. The run says nothing of later commits, some of which change the sender again.
+
+Two scenarios did not get through their faults. `new-runs-during-recover` met [a new bug](../bugs/recovery/bug-slow-learner-holds-up-recover.md), which 7d6fdd3b mends. In `overload`, two of the first three floods never began.
+
+| Promise | Breaches | Where, and why |
+|---|---|---|
+| B8, D2 | **11** | `busy` in `seven-voters`, `multicast`, `recover-beside-the-log` and `new-runs-during-recover`. The cores were idle for at most 0.3% of each call. Seven were frames; see below |
+| D7 | **2** | `multicast` and `recover-on-both-sides`: a writer of frames got none through for over 4 s after a power cut; see below |
+| D7 | **1** | `strangers`, by a fault of the judge, which is unchanged. The client writes every 2 s, and its one write in that span was rightly told `retired` |
+| B10 | **26** | `multicast-minority` and `upgrade`: nine chunks that were committed at a cut and [never acknowledged](../bugs/consensus/bug-unacknowledged-chunk-in-a-minority.md) |
+| B10 | **1** | `overloaded-readers`: `unavailable` for an acknowledged chunk, to a reader that [asks for many times what its link carries](../bugs/transport/bug-overloaded-reader-is-told-unavailable.md#still-open) |
+| B10 | **4** | `seven-voters` and `restored-voters-and-an-emptied-holder`: reads of acknowledged chunks said `busy` after 2 s, on full cores. One client had stalled for 1.9 s. The other had for 0.5 s, while all voters were paused, so its cause is not proved |
+| B11 | **4** | `starved`: new clients were told `no-majority`, [as when voters give no sign for 1.4 s](../bugs/consensus/bug-slow-majority-or-none.md) |
+| D6, D15 | **23, 129** | Late answers in eight scenarios, all in the processes that make a client for each call. Wherever it was looked up, the cores were idle for at most 0.2%, and those processes stalled for up to 5 s |
+| D15 | **2** | `overload`: those two floods were ended before Python had set up their handler for the signal |
+
+These runs followed, with the same seed. They do not undo run 27.
+
+| Scenario | Why | Result |
+|---|---|---|
+| `new-runs-during-recover` | [Its stricter form](edited-fault-tests.md#the-outside-checks-scenarios-for-recovery), before and after the fix | Before, it was again not staged, with 1 `busy` (D2). After, it was staged and its probe was read back, with 1 `busy` (B8) and 15 late calls (D15), at a load of 220 |
+| `seven-voters` | Its stricter form | 1 late call (D15), in a client for each call |
+| `slow-fsyncs`, `recover-with-full-disks` | Their probes are now recorded | Held |
+| `overload` | To stage it, with CI gone from the cores | Held |
+| `recover-without-a-server` | To see whether its 38 late calls need full cores | Held, with the cores about 7% idle |
+
+**Frames are slow after a power cut, on full cores.** In several records, puts of 4 MB took 2 to 5 s for the first 5 to 10 s, while small ones took 0.3 s, as frames had before the cut.
+The cause was not found. Fresh windows may take the hosts' delays for queues. One run of each on two cores, with release builds, suggests that it has got worse:
+
+| | f7c1d65 | 4b736d4b |
+|---|---|---|
+| `multicast`: a frame's mean time, in each of the first 4 s after the power cut | 1.2 to 1.7 s | 2.7 to 3.4 s |
+| `crashes`, seed 1: `busy` with no fault to explain it | 1 | 8 |

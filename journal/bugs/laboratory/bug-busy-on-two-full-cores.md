@@ -10,7 +10,7 @@ The judge knew of overload only where a scenario declares it. Its loads are made
 
 The slice ran once more on 2 cores, at 4b736d4b, with a release program and a debug package as in CI. It broke that rule alone, for 11 puts of frames.
 During each of them the cores were idle for 0 to 0.2% of the time. Tests of low priority could use the same cores, but the slice's own processes took 98 to 99% of them at those times, about two thirds of that in the servers and the relay.
-So `busy` was the answer that B11 asks for.
+So `busy` was the answer that B11 asks for. On 2 cores f7c1d65 breaks the rule too, though [less often](../../runs/outside-check-runs.md#after-the-senders-one-judge-on-4b736d4b).
 
 ## Fix
 
