@@ -5,7 +5,7 @@
 Two simulator seeds break a promise about progress, on 97fe7f1 too. No chunk is lost and no answer is wrong.
 
 - **4004514**, the one failure among the 10,000 seeds from 4,000,000 on c6a2583, breaks `writes-settle`. Two of six servers are paused for 47 s. From 24.4 s on, two of the other four say that they are full, and no write settles until the pause ends. Where such a wait ends within the run, the same finding is named `majority-writes`.
-- **17009631** breaks `no-majority-has-cause`. One of four voters is wiped and unseated, and then another is paused.
+- **17009631** breaks `no-majority-has-cause`. One of four voters is wiped and unseated, and then another is paused. In 22003197, at 61bdb608, the other loses its packets instead.
 
 ## Cause
 
