@@ -108,3 +108,71 @@ Ceph's runs were 6 s with no warm-up and ours 10 s with one, so an allowance for
 
 Reads meet their 8 GB/s. A writer and a server miss their 10, with 23 or 24 cores busy; at this cost 10 GB/s would take 27 to 31.
 The clocked window first cut `writer` from 7,845 (7cf10217) to 5,794 (65557e75), in one run each. c01bffbf stopped holding a fast writer to its mean rate.
+
+## f7c1d65 and 43f3f837
+
+On Zen 3 cores, as in the first series, with 86 GB warmed before each turn. No run in these tables lost a frame or broke a promise.
+
+| Case | Commit | MB/s | CPU s/GB | Median wait, ms | p99, ms | Ratio of rates |
+|---|---|---|---|---|---|---|
+| `tmpfs` | f7c1d65 | 2,881 / 2,851 / 2,806 | 8.21 / 8.30 / 7.96 | 22.6 / 22.8 / 23.4 | 36 / 36 / 34 | |
+| | 43f3f837 | 3,177 / 3,159 / 3,240 | 7.31 / 7.47 / 7.28 | 20.2 / 20.4 / 20.0 | 28 / 29 / 28 | 1.11 |
+| `size-16k` | f7c1d65 | 478 / 659 / 590 | 24.34 / 20.32 / 21.59 | 267.7 / 195.9 / 206.4 | 300 / 218 / 288 | |
+| | 43f3f837 | 1,619 / 1,592 / 1,665 | 15.28 / 15.82 / 15.20 | 74.4 / 76.3 / 72.9 | 110 / 108 / 103 | 2.74 |
+| `size-70k` | f7c1d65 | 470 / 413 / 386 | 21.51 / 23.16 / 25.39 | 261.9 / 302.5 / 326.7 | 355 / 414 / 422 | |
+| | 43f3f837 | 2,616 / 2,698 / 2,679 | 9.74 / 9.48 / 9.42 | 47.1 / 46.2 / 46.1 | 66 / 65 / 68 | 6.5 |
+| `size-4000k` | f7c1d65 | 2,237 / 2,684 / 2,504 | 9.33 / 9.30 / 9.52 | 56.4 / 47.4 / 50.5 | 76 / 61 / 79 | |
+| | 43f3f837 | 3,887 / 3,431 / 3,653 | 6.85 / 7.62 / 7.29 | 32.2 / 36.5 / 34.2 | 46 / 54 / 49 | 1.46 |
+| `size-32000k` | f7c1d65 | 1,760 / 1,749 / 1,760 | 7.82 / 7.94 / 7.87 | 71.3 / 72.3 / 71.1 | 102 / 96 / 98 | |
+| | 43f3f837 | 2,347 / 2,315 / 2,325 | 6.74 / 6.76 / 6.76 | 53.7 / 55.0 / 54.2 | 69 / 68 / 68 | 1.32 |
+| `lone` | f7c1d65 | | 647 / 671 / 716 | 2.4 / 2.4 / 2.6 | 3 / 4 / 4 | |
+| | 43f3f837 | | 686 / 606 / 635 | 2.4 / 2.2 / 2.3 | 3 / 3 / 3 | |
+
+So 16 kB still misses three times f7c1d65, and 32 MB has 64% of the rate at 4 MB, where 70% was the aim.
+
+| | Figure | f7c1d65 | 43f3f837 |
+|---|---|---|---|
+| Writes of 4,096 bytes: `one-writer.toml` for 3 s, with 8 servers, 2 writers and `in_flight=1024` | CPU µs for each | 202 / 181 / 195 | 139 / 130 / 133 |
+| | A second | 67,850 / 73,713 / 68,104 | 75,087 / 77,511 / 76,414 |
+| `bench-log --servers 600 --seconds 5 --dir /var/tmp` | Decisions a second | 63,981 / 61,863 / 71,190 | 119,876 / 115,002 / 122,125 |
+| | Median wait, ms | 63 / 64 / 56 | 31 / 32 / 31 |
+| | p99, ms | 106 / 108 / 93 | 101 / 106 / 94 |
+| | A voter's cores | 1.03 / 1.04 / 1.01 | 1.70 / 1.71 / 1.71 |
+| | A voter's MiB | 136 / 145 / 151 | 205 / 195 / 195 |
+| `series.toml` for 4 s, with no faults, and `in_flight=16384` in place of its rate | Frames a second | | 797,965 / 788,819 / 790,511 |
+| | Records in all | | 6,185 / 6,118 / 6,119 |
+| | p99, ms | | 303 / 328 / 293 |
+| | CPU s/GB | | 8.70 / 8.62 / 8.83 |
+
+`series.toml` as it stands gave **no report** in three runs. Each was allowed 55 s, and was ended while it still waited for healing.
+After 6 s they had committed 18.1, 16.7 and 18.5 GB of the 20.5 offered in five.
+
+## The shift, at f7c1d65 and a41cd16d
+
+On a second Zen 3 machine, warmed once: `shift.toml` for 60 s with its faults, on multicast and tmpfs, with `cluster.disk_gb=4.5`.
+Each build began at 850 chunks a second, and went up or down by the result. A run ended at its first lost frame. None broke a promise.
+Rows are in the order run. The last column is how long the machine's cores waited for the host's during the turn, which included other cases.
+
+| Commit | Chunks a second | MB/s | Frames lost | Median; p99; longest wait, ms | CPU s/GB | Host's delay, s |
+|---|---|---|---|---|---|---|
+| f7c1d65 | 850 | 2,863 | 0 | 26; 61; 303 | 8.80 | 8 |
+| a41cd16d | 850 | 2,549 | **388**, ended at 15.9 s | 33; 3,064; 3,326 | 8.49 | **335** |
+| f7c1d65 | 1,000 | | **714**, ended at 3.0 s | | 10.01 | **75** |
+| a41cd16d | 650 | 2,189 | 0 | 16; 30; 240 | 8.39 | 1 |
+| f7c1d65 | 925 | 3,118 | 0 | 36; 114; 319 | 8.37 | 3 |
+| a41cd16d | 750 | 2,527 | 0 | 16; 31; 254 | 8.48 | 3 |
+
+**This shows no gain, and does not rule out a loss.** Both failures fell in disturbed turns, and a41cd16d's waits hardly grew from 650 to 750.
+But its first lost frame was due at about 14 s, when the killed servers return. It needs calm runs at 850 and 925.
+
+The other cases of those turns follow. A star marks a disturbed turn. On the disk, each system wrote 1,152 objects of 4 MiB. Time cut some third runs.
+
+| | MB/s | CPU s/GB | Wait, ms | p99, ms |
+|---|---|---|---|---|
+| Disk, a41cd16d, with no warm-up | 378 / 680 | 7.19 / 6.92 | median 62 / 64 | 540 / 542 |
+| Disk, Ceph | 518 / 437* | 7.39 / 8.87 | mean 130 / 153 | |
+| Disk, SeaweedFS, which syncs one copy | 719* / 1,107* / 1,110 | 19.59 / 16.98 / 16.89 | median 88 / 57 / 57 | 342 / 204 / 219 |
+| tmpfs, Ceph | 1,307 / 1,263* / 1,222 | 9.50 / 9.41 / 9.79 | mean 51 / 53 / 55 | |
+| tmpfs, SeaweedFS | 1,197 / 1,176* / 1,203 | 17.90 / 17.88 / 17.84 | median 53 / 54 / 53 | 88 / 95 / 102 |
+| `writer`, a41cd16d, not durable | 2,504* / 4,803 | 5.79 / 5.34 | median 49 / 26 | 79 / 36 |
+| `server`, a41cd16d, not durable | 2,446* / 4,876 | 5.11 / 5.12 | median 51 / 26 | 79 / 36 |
