@@ -15,7 +15,6 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A minority refused a chunk that was committed but never acknowledged](consensus/bug-unacknowledged-chunk-in-a-minority.md)
 - [A minority refused acknowledged chunks whose holder it could reach](consensus/bug-07-minority-refuses.md)
 - [A new leader that found six seats removed a healthy one](consensus/bug-new-leader-unseats-a-healthy-voter.md)
-- [With a rack off, one dead disk stops all writes](consensus/bug-copysets-need-every-voters-store.md)
 - [A postponed note moved a disk's saved position of the log back](consensus/bug-postponed-note-moves-the-position-back.md)
 - [A power cut just after a promotion stopped every election](consensus/bug-16-floor-that-only-a-learner-reaches.md)
 - [A recovered log lost its fourth vote for good, and `recover` waited for a full `voter_data`](consensus/bug-fourth-vote-is-not-given-back.md)
@@ -25,6 +24,8 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A voter that missed half a minute of log had to copy the whole table](consensus/bug-54-returned-voter-stalls-the-majority.md)
 - [A voter that went back without starting lost commits](consensus/bug-resumed-voter.md)
 - [A voter with a bad sector in its table was never replaced](consensus/bug-58-voter-table-bad-sector.md)
+- [After a `chown`, a voter's folder passes for a copy](consensus/bug-chown-passes-for-a-copy.md)
+- [After a power cut, voters waited 3.5 s for a wiped one (open)](consensus/bug-slow-restart-beside-a-wiped-voter.md)
 - [After a restore, a voter that got its own folder back denied chunks](consensus/bug-two-leaders-after-a-restore.md)
 - [After a wrong `--trust-disk`, the voters that returned reopened the log](consensus/bug-two-leaders-after-wrong-trust.md)
 - [Bug 76: a majority behind slow links was called `no-majority`](consensus/bug-76-no-majority-behind-slow-voters.md)
@@ -42,6 +43,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [Voters of two histories passed for a majority, and `status` said `busy` for good](consensus/bug-diverged-voters-pass-for-a-majority.md)
 - [Voters that returned to three resumed ones denied chunks](consensus/bug-return-to-three-resumed-voters.md)
 - [With a low limit on open files, the stores took the voter's descriptors](consensus/bug-stores-take-the-voters-descriptors.md)
+- [With a rack off, one dead disk stops all writes](consensus/bug-copysets-need-every-voters-store.md)
 - [With no leader, running servers were called down, and too many voters were blamed](consensus/bug-untrue-words-with-no-leader.md)
 
 ## Interfaces
@@ -61,6 +63,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A receiver that was told to stop first sent its whole spool](interfaces/bug-stop-waits-for-the-spool.md)
 - [A retired run listed as empty, so `rclone sync` deleted the archive's copy](interfaces/bug-retired-run-lists-as-empty.md)
 - [A retired series stopped the receiver for good](interfaces/bug-43-retired-series-wedges-receiver.md)
+- [A series can say `busy` for too long in a minority](interfaces/bug-series-says-busy-in-a-minority.md)
 - [A series that awaited its trigger was called incomplete](interfaces/bug-armed-series-is-given-up.md)
 - [A series that was cut short by a kill got no verdict](interfaces/bug-42-no-verdict-after-a-kill.md)
 - [A series with no `end` got no verdict if the next one was short](interfaces/bug-aborted-series-gets-no-verdict.md)
@@ -72,6 +75,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [Behind a TLS proxy, boto3's uploads got 411](interfaces/bug-50-streamed-uploads.md)
 - [Ctrl-C in `close()` lost the frames that it was handing back](interfaces/bug-47-ctrl-c-loses-failed-frames.md)
 - [Files that had lost a part passed every check after `recover`](interfaces/bug-25-files-with-lost-parts.md)
+- [Frames of a series waited for others](interfaces/bug-series-frames-wait-for-others.md)
 - [NXmx files were wrong, and the export exited 0](interfaces/bug-nxmx-has-wrong-geometry.md)
 - [No bug: `status` says `healthy` while a large file lacks a part](interfaces/bug-healthy-with-a-lost-part.md)
 - [One bad file kept the whole spool shut](interfaces/bug-one-bad-file-shuts-the-spool.md)
@@ -104,8 +108,10 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [Open: the checker demands writes that the cluster has reason to refuse](laboratory/bug-checker-demands-impossible-writes.md)
 - [The `slow_disk` fault could outlast its end by a minute](laboratory/bug-slow-disk-fault-outlasts-heal.md)
 - [The checker knew of no roll call](laboratory/bug-checker-knew-of-no-roll-call.md)
+- [The checker missed that a drained copy had left and come back](laboratory/bug-checker-misses-a-move-and-back.md)
 - [The outside check took `busy` on two full cores for a breach](laboratory/bug-busy-on-two-full-cores.md)
 - [The simulated Eiger swallowed every second message](laboratory/bug-simulated-eiger-swallows-messages.md)
+- [The simulator's read-back missed a chunk that a late read had seen](laboratory/bug-read-back-misses-a-late-read.md)
 - [Two pinned seeds passed without their fixes](laboratory/bug-pinned-seeds-tested-nothing.md)
 
 ## Network
@@ -143,6 +149,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A restored log went on taking IDs although a server had shown that it went back](recovery/bug-late-witnesses.md)
 - [A retirement was undone, and later deleted new chunks](recovery/bug-24-retirement-undone.md)
 - [A second `init` denied a chunk and changed it](recovery/bug-22-second-init-changes-a-chunk.md)
+- [A series stalled in a new run during `recover`](recovery/bug-series-stalls-in-a-new-run.md)
 - [A server's report counted although one of its disks was missing](recovery/bug-18-report-without-a-disk.md)
 - [A shortage of descriptors could hide a disk's copies from a report](recovery/bug-shortage-hides-a-disk-from-a-report.md)
 - [A successor could give a disk the incarnation that its sibling had given it](recovery/bug-sibling-repeats-an-incarnation.md)
@@ -151,9 +158,11 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A successor was open with one voter](recovery/bug-23-successor-with-one-voter.md)
 - [A voter whose own disk was mounted late never started](recovery/bug-late-mount-of-the-voters-disk.md)
 - [After `recover`, an ID that lost every copy can read as a rival's bytes](recovery/bug-recover-adopts-a-rival.md)
+- [After `recover`, intact frames of a series were `not-found` and took other bytes](recovery/bug-recover-breaks-a-chain.md)
 - [Chunks under a name that `recover` had freed were deleted](recovery/bug-20-freed-name-swallows-chunks.md)
 - [During `recover`, a rival could beat a last copy whose disk is not mounted](recovery/bug-rival-beats-an-unmounted-disk.md)
 - [One completely full disk could keep a successor log shut](recovery/bug-full-disk-after-a-retirement-holds-up-recover.md)
+- [One slow disk kept a successor from seating its voters](recovery/bug-slow-learner-holds-up-recover.md)
 - [Open: `recover` is wrong if what it is told is wrong](recovery/bug-recover-takes-the-operators-word.md)
 - [Open: a map that could not be saved is not saved again](recovery/bug-map-is-not-saved-again.md)
 - [Open: a shut successor gives generations above those of a log that is still live](recovery/bug-shut-successors-generation.md)
@@ -203,6 +212,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [Merging open segments could loop for ever](storage/bug-61-packing-never-ends.md)
 - [One full disk stopped retirements and writes on a server's other disks](storage/bug-56-one-full-disk-stops-the-others.md)
 - [One server's hung disk kept the other voters of its machine from starting](storage/bug-hung-disk-stops-its-neighbours.md)
+- [Open: on slow disks, small writes wait behind very large chunks](storage/bug-large-chunks-take-every-write-lane.md)
 - [Partly open: a disk with no journal page left freed no segment that runs share](storage/bug-full-disk-keeps-shared-segments.md)
 - [Receipts for old copies used up the reserve of a full disk](storage/bug-receipts-use-a-full-disks-reserve.md)
 - [Under steady writes no scrub ever ended](storage/bug-08-scrub-never-ends.md)
@@ -216,6 +226,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 ## Transport
 
 - [128 writers behind one uplink collapse (open)](transport/bug-collapse-with-128-writers.md)
+- [A keeper that got nothing held its trio for five seconds](transport/bug-starved-keeper-holds-its-trio.md)
 - [A keeper whose port crawled was never replaced](transport/bug-crawling-keeper-paces-its-group.md)
 - [A read over a slow link failed, with time to spare](transport/bug-read-over-a-slow-link.md)
 - [A server that answered a survey late was flooded](transport/bug-late-answer-to-a-survey-floods-a-port.md)
@@ -232,6 +243,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [Bug 80: clock drift passed for a queue](transport/bug-80-clock-drift-passes-for-a-queue.md)
 - [Bug 81: the cluster said that it was full while two servers were 90% empty](transport/bug-81-room-left-unused.md)
 - [Dozens of writers on a lossy path waited for seconds](transport/bug-many-writers-on-a-lossy-path.md)
+- [Fast servers with idle cores kept spares that overflowed their sockets](transport/bug-spares-overflow-fast-sockets.md)
 - [Goodput collapses behind a full uplink that gives control packets no priority (open)](transport/bug-collapse-without-priority.md)
 - [Group addresses could run out of the multicast range](transport/bug-69-group-addresses.md)
 - [Links that crawled for a moment passed for deafness, and cost 8 s of unicast](transport/bug-crawling-links-pass-for-deafness.md)
@@ -246,6 +258,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [Overload ended writes with `unavailable`](transport/bug-70-overload-says-unavailable.md)
 - [Overloaded holders are sent their chunks again (partly open)](transport/bug-slow-holders-are-sent-chunks-again.md)
 - [Ports share a full uplink unequally (partly open)](transport/bug-ports-share-an-uplink-unequally.md)
+- [Ports starved behind an uplink, and writers herded after stalls](transport/bug-ports-starve-and-writers-herd.md)
 - [Servers that heard offers but no data were not routed around](transport/bug-75-deaf-to-data.md)
 - [Under storm control, a writer flooded its link with repairs](transport/bug-throttled-multicast.md)
 - [With dozens of writers, an overload fed itself for half a minute](transport/bug-questions-crowd-out-writes.md)

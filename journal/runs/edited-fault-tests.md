@@ -125,3 +125,13 @@ No fault test was edited or deleted.
 | `restored-voters-and-an-emptied-holder` | `recover` must succeed without `--lost`, which is no weaker. A retirement that failed went unnoticed | That is a failure to stage |
 | `forgotten-voters` | Sound for answers and lost chunks. It takes either `resume` or `recover --force`, so it does not judge which is needed, and its check of `status` would pass on one from before the power cut | Unchanged |
 | `stalling-leader` | It judges what it claims, though B14 promises no change of leader | Unchanged |
+
+## The outside check on few cores, and a listing in a shortage
+
+| Edit | Verdict |
+|---|---|
+| 3f66c152 allows a write's `busy` on fewer than eight cores that were full | As strict on eight or more. Three new lies guard its edges. |
+| 24fd0814 reads probes back | Stricter. |
+| 860415e7 replaces a test of `combine` with one of the whole disk set | As strict: it shows that the listing waits for the disk. |
+| ac1bdd16 excuses a drained holder if a generation was never seen | Narrow: it needs both, and its test shows that either alone is still a breach. |
+| 25c45545 rewrites the checker's case for frames | Stricter. |

@@ -1,6 +1,6 @@
 # A keeper that got nothing held its trio for five seconds
 
-**How it showed.** Seed 7011000, once `BEYOND_JITTER` was back at 1.75. At 2.0, `fanout` had repaired 16% of its bytes behind shallow buffers, where its test allows 15%. At 1.75 it repairs 11 to 12%.
+**How it showed.** Seed 7011000, after [a change of timing](bug-ports-starve-and-writers-herd.md).
 
 **Cause.** A keeper's link had fallen to 2 Mb/s. It had no piece after 2.5 s, while the other two had 15 and idle ports. No test of the judge fitted: its reported capacity swung between a twentieth and
 the whole of its link, it held back two members and not three, and by holding them it kept both from getting a step ahead.

@@ -38,7 +38,8 @@ const DEAR_LOSS: (f64, f64) = (0.11, 0.5);
 /// packets may then wait, which still keeps a link busy.
 const WAITING_PRICE: (f64, f64) = (2.9, 0.0025);
 /// A packet has waited if it queued for this multiple of the control packets' mean. Jitter does not.
-const BEYOND_JITTER: f64 = 1.75;
+/// The second holds under heavy loss, when part of that mean is the full queue itself.
+const BEYOND_JITTER: (f64, f64) = (2.0, 1.85);
 /// A lost packet costs this much more than is accepted. So loss alone shrinks the window only if it takes most packets.
 const LOST_PRICE: f64 = 0.25;
 /// One late stamp must do little.
@@ -52,6 +53,9 @@ const CALM_PRICE: f64 = 0.25;
 /// under one packet, down to so many packets.
 const LEVELLING: f64 = 0.2;
 const SMALLEST_LEVELLED_WINDOW: f64 = 0.08;
+/// In a crowd all windows are smaller than that, and heavy loss drives them apart. So a port then accepts
+/// up to 1 more as its writers' pause between packets grows from the first of these to the second.
+const STARVING_PAUSE: (f64, f64) = (0.01, 0.11);
 
 /// The part by which the window moves in a round trip, for each unit that the price is off 1. The clock
 /// absorbs quick changes, and a higher gain only makes the ports behind one uplink oscillate.
@@ -414,7 +418,13 @@ impl Controller {
     }
 
     fn jitter(&self) -> f64 {
-        (BEYOND_JITTER * self.control_queueing).min(self.round_trip)
+        let factor = if self.loss_weight() >= 1.0 { BEYOND_JITTER.1 } else { BEYOND_JITTER.0 };
+        (factor * self.control_queueing).min(self.round_trip)
+    }
+
+    /// From 0 to 1, which is heavy loss: half of what doubles the price.
+    fn loss_weight(&self) -> f64 {
+        (2f64.powi(3) * self.loss_factor()).min(1.0)
     }
 
     fn loss_factor(&self) -> f64 {
@@ -429,7 +439,7 @@ impl Controller {
         // jitter any dearer. A full queue loses and delays offers too, but its delay is steadier.
         let loss = (self.loss - 2.0 * self.offers.0 / self.offers.1).max(0.0);
         let excused = if loss < self.loss {
-            self.jitter().min(BEYOND_JITTER * self.steps.1) * (1.0 - loss / self.loss)
+            self.jitter().min(BEYOND_JITTER.1 * self.steps.1) * (1.0 - loss / self.loss)
         } else {
             0.0
         };
@@ -444,7 +454,9 @@ impl Controller {
         let offered = self.share(now) * self.writers.saturating_sub(self.waiting).max(1) as f64;
         let unused = (1.0 - self.arrivals.at(now, MEMORY) / offered).clamp(0.0, 1.5 * LEVELLING);
         let smallness = -self.window_packets().clamp(SMALLEST_LEVELLED_WINDOW, 1.0).ln();
-        1.0 + LEVELLING * (1.0 + smallness) - unused
+        let (from, to) = STARVING_PAUSE;
+        let starving = ((PACKET_BYTES / self.rate - from) / (to - from)).clamp(0.0, 1.0);
+        1.0 + LEVELLING * (1.0 + smallness) + starving * self.loss_weight() - unused
     }
 
     /// The law.
