@@ -14,7 +14,7 @@ use chunkcast_wire::{REPLICAS, Time};
 use super::member::{Member, Step};
 use super::outbound::Outbound;
 use super::peers::{CROWDED_LOAD, LEAST_SECONDS, Peer};
-use super::shared::Shared;
+use super::shared::{OWN_LOAD_AT_BOUND, Shared};
 use super::write::Write;
 
 /// Sound ports behind one uplink, and busy disks, differ by nearly this factor by chance.
@@ -175,6 +175,9 @@ impl<'a> Judge<'a> {
         // wait as long as the stand-in would take, and then only if more than that is left.
         let Some(since) = member.straggles_since else { return false };
         let anew = 2.0 * bytes as f64 / pace + MEMBER_DEAF.as_secs_f64();
+        // At our own bound, the other writes lose as much time again.
+        let is_bound = self.shared.token_bucket.load(now) >= OWN_LOAD_AT_BOUND;
+        let anew = if is_bound { 2.0 * anew } else { anew };
         let is_stand_in = |&server| {
             peers[server].is_usable(now)
                 && peers[server].capacity(now) > MARGIN * peer.capacity(now)
