@@ -151,7 +151,6 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A second `init` denied a chunk and changed it](recovery/bug-22-second-init-changes-a-chunk.md)
 - [A series stalled in a new run during `recover`](recovery/bug-series-stalls-in-a-new-run.md)
 - [A server's report counted although one of its disks was missing](recovery/bug-18-report-without-a-disk.md)
-- [A shortage of descriptors could hide a disk's copies from a report](recovery/bug-shortage-hides-a-disk-from-a-report.md)
 - [A successor could give a disk the incarnation that its sibling had given it](recovery/bug-sibling-repeats-an-incarnation.md)
 - [A successor that was still shut acknowledged retries and retirements](recovery/bug-shut-successor-acknowledges.md)
 - [A successor that was still shut confirmed placements](recovery/bug-shut-successor-confirms-placements.md)

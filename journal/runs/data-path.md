@@ -176,3 +176,17 @@ The other cases of those turns follow. A star marks a disturbed turn. On the dis
 | tmpfs, SeaweedFS | 1,197 / 1,176* / 1,203 | 17.90 / 17.88 / 17.84 | median 53 / 54 / 53 | 88 / 95 / 102 |
 | `writer`, a41cd16d, not durable | 2,504* / 4,803 | 5.79 / 5.34 | median 49 / 26 | 79 / 36 |
 | `server`, a41cd16d, not durable | 2,446* / 4,876 | 5.11 / 5.12 | median 51 / 26 | 79 / 36 |
+
+## bdf74079 and abf0481e on a Zen 5
+
+In turn, with one of the 32 cores busy with a simulation. Figures are MB/s, with CPU s/GB in brackets, and are not durable.
+
+| Case | bdf74079 | abf0481e |
+|---|---|---|
+| `writer` | 6,949 (3.18); 7,729 (3.01); 7,700 (3.03) | 7,100 (2.98); 6,919 (2.98); 7,306 (2.94) |
+| `server` | 7,300 (2.86); 8,179 (2.72); 8,095 (2.74) | 7,304 (2.56); 7,322 (2.53); 7,151 (2.63) |
+
+**The medians fell by 8 and 10%**, although a byte costs less. These cases keep 32 writes in flight, and the median wait rose by 1 to 2 ms, so only 19 to 21 cores are busy now.
+The [gap between the log's entries](../decisions/log-in-cycles.md) is the likely cause. That was not tested alone.
+
+heal-small.toml had not ended after 70 s there, for a reason that was not traced.
