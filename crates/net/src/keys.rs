@@ -126,7 +126,10 @@ impl Secret {
     }
 
     pub fn client_key(&self, id: KeyId) -> Secret {
-        self.derive("chunkcast 1 client key", &id.0.to_be_bytes())
+        match u32::try_from(id.0) {
+            Ok(short) => self.derive("chunkcast 1 client key", &short.to_be_bytes()),
+            Err(_) => self.derive("chunkcast 1 limited key", &id.0.to_be_bytes()),
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 //! The header is in the clear and in network byte order, so a switch reads it without keys.
 //!
 //! ```text
-//!  0 version   1 kind    2 to (6)     8 from (6)       14 key (4)     18 sealer (12)
+//!  0 version   1 kind    2 to (6)     8 from (6)       14 key (8)     22 sealer (8)
 //! 30 count (6)          36 stamp (7) 43 transfer (8)   51 index (3)   54 sent (4)
 //! 58 late (2)           60 payload ...       seal (16)
 //! ```
@@ -50,7 +50,7 @@ impl Kind {
 
 /// Names one run of one sending process. Drawn at random, and never used twice.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct SealerId(pub [u8; 12]);
+pub struct SealerId(pub [u8; 8]);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Header {
@@ -110,8 +110,8 @@ impl Header {
         bytes[1] = self.kind as u8;
         bytes[2..8].copy_from_slice(&encode_addr(self.to));
         bytes[8..14].copy_from_slice(&encode_addr(self.from));
-        bytes[14..18].copy_from_slice(&self.key.0.to_be_bytes());
-        bytes[18..30].copy_from_slice(&self.sealer.0);
+        bytes[14..22].copy_from_slice(&self.key.0.to_be_bytes());
+        bytes[22..30].copy_from_slice(&self.sealer.0);
         bytes[30..36].copy_from_slice(&self.count.to_be_bytes()[2..]);
         bytes[36..43].copy_from_slice(&self.stamp.to_be_bytes()[1..]);
         bytes[43..51].copy_from_slice(&self.transfer.0.to_be_bytes());
@@ -134,8 +134,8 @@ impl Header {
             kind: *kind.ok_or(BadFrame::Kind(datagram[1]))?,
             to: decode_addr(field(datagram, 2)),
             from: decode_addr(field(datagram, 8)),
-            key: KeyId(u32::from_be_bytes(field(datagram, 14))),
-            sealer: SealerId(field(datagram, 18)),
+            key: KeyId(u64::from_be_bytes(field(datagram, 14))),
+            sealer: SealerId(field(datagram, 22)),
             count: u64::from_be_bytes(field(datagram, 28)) & ((1 << 48) - 1),
             stamp: u64::from_be_bytes(field(datagram, 35)) & ((1 << 56) - 1),
             transfer: TransferId(u64::from_be_bytes(field(datagram, 43))),
@@ -170,8 +170,8 @@ mod tests {
             kind: Kind::Repair,
             to: "239.1.2.3:7000".parse().unwrap(),
             from: "10.0.0.9:41000".parse().unwrap(),
-            key: KeyId::new(7, true),
-            sealer: SealerId(*b"twelve bytes"),
+            key: KeyId::limited("mx1", 7, true),
+            sealer: SealerId(*b"my bytes"),
             count: (1 << 47) + 5,
             stamp: (1 << 56) - 2,
             transfer: TransferId(99),

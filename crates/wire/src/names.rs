@@ -64,17 +64,41 @@ pub struct TransferId(pub u64);
 
 /// Names the client key that seals an exchange of datagrams. Servers can derive every such key; a
 /// client has only its own, so it cannot speak to, or for, another client.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct KeyId(pub u32);
+///
+/// The upper half names the beamline of a limited key, and is zero for any other.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct KeyId(pub u64);
 
 impl KeyId {
-    const MAY_WRITE: u32 = 1 << 31;
+    const MAY_WRITE: u64 = 1 << 31;
+    pub(crate) const LIMITED: u64 = 1 << 63;
 
     pub fn new(number: u32, may_write: bool) -> KeyId {
-        KeyId(number & !Self::MAY_WRITE | if may_write { Self::MAY_WRITE } else { 0 })
+        KeyId(u64::from(number) & !Self::MAY_WRITE | if may_write { Self::MAY_WRITE } else { 0 })
+    }
+
+    pub fn limited(beamline: &str, number: u32, may_write: bool) -> KeyId {
+        let hash = blake3::hash(beamline.as_bytes());
+        let hash = u32::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"));
+        KeyId(Self::LIMITED | u64::from(hash) << 32 | KeyId::new(number, may_write).0)
     }
 
     pub fn may_write(self) -> bool {
         self.0 & Self::MAY_WRITE != 0
     }
+
+    /// Whether the key has fewer rights than its role gives.
+    pub fn is_limited(self) -> bool {
+        self.0 & Self::LIMITED != 0
+    }
+
+    pub fn beamline(self) -> Beamline {
+        Beamline(if self.is_limited() { self.0 >> 32 << 32 } else { self.0 })
+    }
 }
+
+/// The keys that get one share of a node between them. A key with no limits is a beamline of its own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Beamline(pub u64);

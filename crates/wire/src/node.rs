@@ -5,8 +5,8 @@ pub mod send_lanes;
 use std::time::Duration;
 
 use crate::{
-    Addr, Burst, Control, DATA_OVERHEAD_BYTES, Destination, KeyId, Message, Pieces, Role, Time,
-    TransferId,
+    Addr, Beamline, Burst, Control, DATA_OVERHEAD_BYTES, Destination, KeyId, Message, Pieces, Role,
+    Time, TransferId,
 };
 
 /// Protocol logic with no I/O, threads, clock or unseeded randomness.
@@ -130,7 +130,23 @@ pub struct KeyFingerprint(pub u64);
 impl KeyFingerprint {
     pub fn of(public_key: &[u8]) -> KeyFingerprint {
         let hash = blake3::hash(public_key);
-        KeyFingerprint(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes")))
+        let hash = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"));
+        KeyFingerprint(hash & !KeyId::LIMITED)
+    }
+
+    pub fn is_limited(self) -> bool {
+        KeyId(self.0).is_limited()
+    }
+
+    pub fn beamline(self) -> Beamline {
+        KeyId(self.0).beamline()
+    }
+}
+
+/// A limited key has one name on streams and in datagrams.
+impl From<KeyId> for KeyFingerprint {
+    fn from(key: KeyId) -> KeyFingerprint {
+        KeyFingerprint(key.0)
     }
 }
 

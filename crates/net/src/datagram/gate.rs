@@ -36,7 +36,7 @@ const QUERIES_MAX: u32 = 2000;
 const SECOND: u64 = 1_000_000;
 
 /// A sealer's name and a stamp: for a query, whom it asks and zero; for an answer, who asked and when.
-pub type ClockPayload = [u8; 20];
+pub type ClockPayload = [u8; 16];
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Admission {
@@ -145,8 +145,8 @@ impl Gate {
         }
         let reply = |kind, stamp: u64| {
             let mut payload = ClockPayload::default();
-            payload[..12].copy_from_slice(&header.sealer.0);
-            payload[12..].copy_from_slice(&stamp.to_be_bytes());
+            payload[..8].copy_from_slice(&header.sealer.0);
+            payload[8..].copy_from_slice(&stamp.to_be_bytes());
             let reply = Header { key: header.key, ..Header::new(kind, header.from, self.addr) };
             Admission::Reply(reply, payload)
         };

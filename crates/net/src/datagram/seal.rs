@@ -50,10 +50,12 @@ impl Subkey {
     }
 }
 
+/// The stamp keeps two processes apart even if they have drawn the same name.
 fn nonce(header: &Header) -> Nonce {
     let mut nonce = Nonce::default();
     nonce[..6].copy_from_slice(&frame::encode_addr(header.to));
     nonce[6..12].copy_from_slice(&header.count.to_be_bytes()[2..]);
+    nonce[12..].copy_from_slice(&header.stamp.to_be_bytes()[4..]);
     nonce
 }
 

@@ -104,7 +104,7 @@ impl Authority {
         let file = CredentialFile {
             version: VERSION,
             cluster: self.file.cluster,
-            key_id: key_id.map(|id| id.0),
+            key_id: key_id.map(|id| id.0 as u32),
             secret: key_id.map_or_else(|| master.clone(), |id| master.client_key(id)),
             private_key: key.serialize_der(),
             certificate: certificate.der().to_vec(),

@@ -83,7 +83,7 @@ impl Credential {
         let datagrams = match (role, file.key_id) {
             (Role::Server(_), None) => DatagramKeys::Master(file.secret.clone()),
             (Role::Server(_), Some(_)) | (_, None) => return Err("its parts do not match".into()),
-            (_, Some(id)) => DatagramKeys::Client(KeyId(id), file.secret.clone()),
+            (_, Some(id)) => DatagramKeys::Client(KeyId(id.into()), file.secret.clone()),
         };
         let (opening, accepting) = tls_configs(&file).map_err(|error| error.to_string())?;
         let (opening, accepting) = (Arc::new(opening), Arc::new(accepting));

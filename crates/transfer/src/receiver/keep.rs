@@ -1,7 +1,7 @@
 //! What a [`Receiver`](crate::Receiver) hands to the disk.
 
 use bytes::Bytes;
-use chunkcast_wire::{Chunk, Suspects};
+use chunkcast_wire::{Chunk, KeyId, Suspects};
 
 use super::arrival::ArrivalId;
 
@@ -13,6 +13,8 @@ pub struct Ticket(pub u64);
 #[derive(Clone, Debug)]
 pub struct Keep {
     pub ticket: Ticket,
+    /// The key of its writer.
+    pub key: KeyId,
     pub chunk: Chunk,
     pub bytes: Bytes,
     /// The holders that this copy may replace.

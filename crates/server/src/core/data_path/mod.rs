@@ -167,7 +167,7 @@ impl DataPath {
     }
 
     pub fn next_received(&mut self, now: Time) -> Option<Received> {
-        let Keep { ticket, chunk, bytes, suspects, arrival } = self.receiver.next_keep()?;
+        let Keep { ticket, chunk, bytes, suspects, arrival, .. } = self.receiver.next_keep()?;
         self.newly_received += 1;
         self.metrics.on_keep(now, ticket, chunk.size);
         let partial = arrival.and_then(|id| self.write_ahead.take(id));
