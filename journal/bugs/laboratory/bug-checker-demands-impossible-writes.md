@@ -15,8 +15,9 @@ In the second, [three voters that have been four need all three](../consensus/bu
 
 ## Fix
 
-None was tried. A wider excuse needs a review that shows it hides nothing else.
+The second is mended: the checker needs all of three voters once a fault has shown four. Seed 23003205 was the same. The first is open.
 
 ## Test
 
-`a_run_with_two_of_six_servers_paused_and_two_full_passes` and `a_run_with_one_of_four_voters_unseated_and_another_paused_passes` in lab/sim/tests/seeds.rs, which CI expects to fail.
+`a_run_with_two_of_six_servers_paused_and_two_full_passes` in lab/sim/tests/seeds.rs, which CI expects to fail.
+For the second, `a_run_with_one_of_four_voters_unseated_and_another_paused_passes` there, and `only_three_voters_that_have_been_four_need_all_three` in lab/check.

@@ -88,11 +88,20 @@ fn holder_in_reach(read: &Timed, ack: &Timed, story: &Story, faults: &Faults) ->
         }) || replaced
             && a_retry_may_have_replaced(holder, ack, read, story, faults);
         !released
+            && !was_lost_after_leaving(number, read, story, faults)
             && read.outer().to < story.retirement.asked
             && !faults.felt(read.outer()).any(hides)
             && !faults.harmed(number, story, read.outer().to)
             && !faults.felt(since_ack).any(|blow| may_have_freed(blow, holder, read, faults))
     })
+}
+
+/// Copies move with no fault too, to spread over racks and new servers. Such a move surely came
+/// before the read if the chunk's last three holders had all lost their copies by then.
+fn was_lost_after_leaving(holder: u16, read: &Timed, story: &Story, faults: &Faults) -> bool {
+    let had_lost_it = |&it: &u16| it != holder && faults.last_harmed_by(it, story, read.outer().to);
+    story.copies.iter().all(|copy| !copy.good)
+        && story.records.iter().any(|record| record.placement.holders.iter().all(had_lost_it))
 }
 
 /// The copies of a drained server or a failed disk, and even those that an old disk kept, are rebuilt elsewhere. It

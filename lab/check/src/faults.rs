@@ -176,6 +176,11 @@ impl<'a> Faults<'a> {
         self.harms(server, story, until).next().is_some()
     }
 
+    /// The same, and none may have done so later.
+    pub fn last_harmed_by(&self, server: u16, story: &Story, until: Nanos) -> bool {
+        self.harms(server, story, Nanos::MAX).last().is_some_and(|it| it.fault.start_ns <= until)
+    }
+
     fn harms(&self, server: u16, story: &Story, until: Nanos) -> impl Iterator<Item = &Blow<'a>> {
         let stored_by = move || {
             let first = |op: &&crate::story::Timed| {

@@ -226,6 +226,12 @@ impl<'a> Outages<'a> {
         (faults.flat_map(|it| &it.voters).copied().collect(), seats)
     }
 
+    /// Whether four or more had voted by `at`. Three voters that have been four need all three.
+    fn had_four(&self, at: Nanos) -> bool {
+        let mut earlier = self.telling_of_seats(Span { from: 0, to: at });
+        earlier.any(|it| it.voters.len() >= 4 + it.learners.len())
+    }
+
     /// The newest of the faults that together may have left no majority of voters that were able
     /// to vote, and in reach of `client`, throughout `span`.
     fn majority_outage(&self, client: Host, span: Span, severity: Severity) -> Option<Cause> {
@@ -241,7 +247,8 @@ impl<'a> Outages<'a> {
             voters.into_iter().filter_map(|voter| Some((voter, blame(voter)?))).unzip();
         // An absent learner matters only if it has become a voter, and then it adds a seat too.
         let learners = absent.iter().filter(|&&it| self.was_only_a_learner(it, span)).count();
-        if absent.len() * 2 < (seats + learners).min(seats.max(VOTERS)) {
+        let lacks_one_of_three = seats == 3 && absent.len() > learners && self.had_four(span.from);
+        if absent.len() * 2 < (seats + learners).min(seats.max(VOTERS)) && !lacks_one_of_three {
             return None;
         }
         // If a history does not say who voted, any fault may have been the one.

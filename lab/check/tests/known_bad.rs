@@ -834,3 +834,30 @@ fn a_chunk_that_is_named_like_a_frame_or_a_pack_is_judged_as_a_chunk() {
     let rules = rules(&history);
     assert!(rules.contains(&Rule::Survives) && rules.contains(&Rule::OnlyWrittenBytes));
 }
+
+#[test]
+fn only_three_voters_that_have_been_four_need_all_three() {
+    let judge = |voters_before: u16, paused: u16| {
+        let before =
+            Fault { voters: (0..voters_before).collect(), ..during((1, 2), FaultKind::Kill, &[7]) };
+        let pause = during((10, 30), FaultKind::Pause, &[paused]);
+        let pause = Fault { voters: (0..4).collect(), learners: vec![3], ..pause };
+        may_say_no_majority(&[before, pause], 20_000)
+    };
+    assert_eq!([judge(4, 0), judge(3, 0), judge(4, 3), judge(4, 7)], [true, false, false, false]);
+}
+
+#[test]
+fn a_former_holder_is_excused_only_if_all_three_later_ones_were_destroyed_before_the_read() {
+    let blames_former_holder = |wipes: &[Fault]| {
+        let ops = [acked(), get((25_000, 25_100), Unavailable)];
+        let mut audit = audited(&[]).audit.unwrap();
+        audit.records[0].placement = at(2, [5, 8, 7]);
+        rules(&History { audit: Some(audit), ..history(&ops, wipes) }).contains(&Rule::HolderServes)
+    };
+    let wipe = |at, servers: &[u16]| during((at, at + 1), FaultKind::Wipe, servers);
+    assert!(!blames_former_holder(&[wipe(10, &[5, 7, 8])]));
+    assert!(blames_former_holder(&[wipe(10, &[5, 7])]));
+    assert!(blames_former_holder(&[wipe(10, &[5, 7]), wipe(26, &[8])]));
+    assert!(blames_former_holder(&[wipe(10, &[5, 7, 8]), wipe(26, &[8])]));
+}

@@ -706,9 +706,7 @@ fn a_run_with_two_of_six_servers_paused_and_two_full_passes() {
     }
 }
 
-// Known issue: see journal/bugs/laboratory/bug-checker-demands-impossible-writes.md.
 #[test]
-#[should_panic(expected = "no-majority-has-cause")]
 fn a_run_with_one_of_four_voters_unseated_and_another_paused_passes() {
     assert_each_seed_passes(&[17_009_631]);
 }
