@@ -50,7 +50,8 @@ pub struct Fetched {
 ///
 /// Large fetches wait their turn while holders that are not silent owe a window of bytes. More would
 /// only share the same link, until each took so long that it was given up. The window, and the number
-/// of streams to a holder, grow with the rate at which replies come.
+/// of streams to a holder, grow with the rate at which replies come. A small fetch that would wait
+/// long behind large replies takes a stream of its own.
 ///
 /// The owner bounds the number of fetches.
 pub struct Fetcher {
@@ -129,6 +130,8 @@ type LineId = (ServerId, u8);
 
 /// The line that a holder's first request opens. Further ones get requests only once they are up.
 const FIRST: u8 = 0;
+/// The line by which small replies pass large ones.
+const BYPASS: u8 = u8::MAX;
 
 fn lines_to(lines: &BTreeMap<LineId, Line>, server: ServerId) -> impl Iterator<Item = (u8, &Line)> {
     lines.range((server, FIRST)..=(server, u8::MAX)).map(|(&(_, index), line)| (index, line))
@@ -148,6 +151,8 @@ struct Line {
     arriving_at: Time,
     has_replied: bool,
     silent: bool,
+    /// Of a first line: a bypass beside it was closed before its first reply.
+    has_lost_bypass: bool,
 }
 
 impl Line {
@@ -161,6 +166,7 @@ impl Line {
             arriving_at: Time::ZERO,
             has_replied: false,
             silent: false,
+            has_lost_bypass: false,
         }
     }
 
@@ -175,6 +181,11 @@ impl Line {
 
     fn owed_bytes(&self) -> u64 {
         self.requests.values().map(|&(_, size)| u64::from(size) + 1).sum()
+    }
+
+    fn owed_in_large_replies(&self) -> u64 {
+        let sizes = self.requests.values().map(|&(_, size)| size);
+        sizes.filter(|&size| size >= TELLING_REPLY_BYTES).map(u64::from).sum()
     }
 }
 
@@ -340,9 +351,7 @@ impl Fetcher {
         if is_needed && matches!(event, StreamEvent::Up { .. }) {
             if let Some(newer) = self.drop_line(now, (server, FIRST)) {
                 self.unwanted.push(newer.stream);
-                for (token, _) in newer.requests.values() {
-                    self.fetches.entry(*token).and_modify(|fetch| fetch.untried.push(server));
-                }
+                self.ask_again(server, &newer);
             }
             let line = Line { active_at: now, pinged_at: None, heard_at: Some(now), ..slow };
             self.lines.insert((server, FIRST), line);
@@ -438,7 +447,17 @@ impl Fetcher {
             return;
         };
         let streams = self.holder_rates.get(&holder.server).map_or(1, |rate| rate.streams(now));
-        let line = choose_line(&mut self.lines, now, holder, streams, net);
+        let mut id = choose_line(&mut self.lines, now, holder, streams, net);
+        let first = &self.lines[&(holder.server, FIRST)];
+        if fetch.reply_bytes() < TELLING_REPLY_BYTES
+            && first.heard_at.is_some()
+            && !first.has_lost_bypass
+            && self.lines[&id].owed_in_large_replies() as f64 * self.nanos_per_byte
+                >= timeouts::HOLDER_SILENT.as_nanos() as f64
+        {
+            id.1 = BYPASS;
+        }
+        let line = self.lines.entry(id).or_insert_with(|| Line::new(now, net.open(holder.addr)));
         if line.requests.is_empty() {
             line.active_at = now;
             if fetch.reply_bytes() >= TELLING_REPLY_BYTES {
@@ -518,8 +537,15 @@ impl Fetcher {
         }
     }
 
-    fn drop_line(&mut self, now: Time, id @ (server, _): LineId) -> Option<Line> {
+    fn drop_line(&mut self, now: Time, id @ (server, index): LineId) -> Option<Line> {
         let line = self.lines.remove(&id)?;
+        if index == BYPASS
+            && !line.has_replied
+            && let Some(first) = self.lines.get_mut(&(server, FIRST))
+        {
+            first.has_lost_bypass = true;
+            self.ask_again(server, &line);
+        }
         if lines_to(&self.lines, server).next().is_none() {
             self.holder_rates.remove(&server);
         }
@@ -528,6 +554,13 @@ impl Fetcher {
             self.on_failed(token, number);
         }
         Some(line)
+    }
+
+    /// The holder is not to blame for the loss of this line.
+    fn ask_again(&mut self, holder: ServerId, dropped: &Line) {
+        for (token, _) in dropped.requests.values() {
+            self.fetches.entry(*token).and_modify(|fetch| fetch.untried.push(holder));
+        }
     }
 
     fn on_failed(&mut self, token: u64, number: u64) {
@@ -542,13 +575,13 @@ impl Fetcher {
 
 /// The least busy of a holder's first `streams` lines. If even that is busy, and none is in its
 /// handshake, one more is opened for later requests.
-fn choose_line<'a>(
-    lines: &'a mut BTreeMap<LineId, Line>,
+fn choose_line(
+    lines: &mut BTreeMap<LineId, Line>,
     now: Time,
     Location { server, addr, .. }: Location,
     streams: u8,
     net: &mut NetOut,
-) -> &'a mut Line {
+) -> LineId {
     lines.entry((server, FIRST)).or_insert_with(|| Line::new(now, net.open(addr)));
     let wanted = || lines_to(lines, server).take_while(|&(index, _)| index < streams);
     let usable = wanted().filter(|(index, line)| *index == FIRST || line.heard_at.is_some());
@@ -560,5 +593,5 @@ fn choose_line<'a>(
     {
         lines.insert((server, index), Line::new(now, net.open(addr)));
     }
-    lines.get_mut(&(server, best)).expect("it was just chosen")
+    (server, best)
 }

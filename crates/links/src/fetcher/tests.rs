@@ -275,3 +275,33 @@ fn one_stream_that_stalls_is_replaced_while_the_others_to_its_holder_go_on() {
     assert!(flow.fetched - before >= 500 * 14, "{}", flow.fetched - before);
     assert!(!flow.streams.contains_key(&frozen) && flow.streams.len() == 16);
 }
+
+/// One holder owes 32 MB on a stream that is up, and a small chunk of its own is wanted next.
+fn with_a_small_fetch_behind_a_large_one(net: &mut NetOut) -> (Fetcher, StreamId) {
+    let mut fetcher = started_on(32_000_000);
+    fetcher.fetches.get_mut(&7).unwrap().untried.truncate(1);
+    let (large, _) = asked(&mut fetcher, ms(0), net).unwrap();
+    fetcher.on_stream(ms(1), large, StreamEvent::up_with_usual_key(Role::Server(ServerId(0))));
+    fetcher.start(8, started().fetches.remove(&7).unwrap().record, None);
+    fetcher.fetches.get_mut(&8).unwrap().untried.truncate(1);
+    (fetcher, large)
+}
+
+#[test]
+fn a_small_fetch_does_not_wait_behind_large_replies() {
+    let net = &mut NetOut::default();
+    let (mut fetcher, large) = with_a_small_fetch_behind_a_large_one(net);
+    let (small, number) = asked(&mut fetcher, ms(2), net).unwrap();
+    assert_ne!(small, large);
+    fetcher.on_stream(ms(3), small, reply(number, Reply::Bytes("frame".into())));
+    assert_eq!(fetcher.next_fetched().unwrap().token, 8);
+}
+
+#[test]
+fn a_small_fetch_takes_its_turn_at_a_holder_that_refuses_another_stream() {
+    let net = &mut NetOut::default();
+    let (mut fetcher, large) = with_a_small_fetch_behind_a_large_one(net);
+    let (small, _) = asked(&mut fetcher, ms(2), net).unwrap();
+    fetcher.on_stream(ms(3), small, StreamEvent::Closed { denied: false });
+    assert_eq!(asked(&mut fetcher, ms(3), net).map(|it| it.0), Some(large));
+}
