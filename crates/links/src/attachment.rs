@@ -570,7 +570,10 @@ impl Attachment {
         let hears_some = connections.any(|it| it.status.is_some() && now < it.suspect_at());
         let stuck_after = match self.own_server {
             _ if self.majority.is_slow(now) => timeouts::STANDBY_STUCK,
-            Some(_) if hears_some => timeouts::STANDBY_STUCK,
+            // A server with a seat may be the one that restarted voters wait to hear from.
+            Some(own) if hears_some && self.map.seats.iter().all(|seat| seat.server != own) => {
+                timeouts::STANDBY_STUCK
+            }
             _ => timeouts::VOTER_STUCK * self.crowd_factor().min(MAX_DIAL_STRETCH),
         };
         // One at a time, so that each gets longer. A starved voter needs that for its handshakes.

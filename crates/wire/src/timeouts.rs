@@ -101,7 +101,7 @@ pub const VOTER_SEARCH: BackoffPolicy = BackoffPolicy::new(ms(25), ms(150));
 /// How long a stream to a voter may be silent before it is replaced, while no voter is of use. The
 /// reason is that of [`PEER_STUCK`].
 pub const VOTER_STUCK: Duration = ms(1000);
-/// The same for a server that still hears some voter, or for any node that has a good one. Its own
+/// The same for a server with no seat that hears some voter, or any node that has a good one. Its own
 /// network works, so the silent voter is probably frozen, and handshakes would pile up there.
 pub const STANDBY_STUCK: Duration = ms(8000);
 /// The pause before a stream is opened to a voter that is not needed yet. It spreads the handshakes,

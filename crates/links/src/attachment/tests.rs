@@ -502,3 +502,16 @@ fn a_write_that_begins_just_after_slow_voters_are_cut_off_is_told_no_majority() 
     rig.until(|rig| quorum(rig) != Quorum::Awaited);
     assert_eq!(quorum(&rig), Quorum::Lost, "a minority was called slow");
 }
+
+#[test]
+fn with_no_leader_only_a_server_with_a_seat_soon_replaces_streams_that_died_in_silence() {
+    let replaced = [3, 5].map(|server| {
+        let mut rig = Rig::new(6, Some(ServerId(server)), 0);
+        rig.run(3000);
+        rig.streams.retain(|_, (voter, _)| ![1, 4].contains(voter));
+        rig.announce(|status| status.leader_term = None);
+        rig.run(3000);
+        rig.handshakes - 5
+    });
+    assert_eq!(replaced, [2, 0]);
+}
