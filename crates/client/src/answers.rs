@@ -6,6 +6,7 @@ use std::thread::{self, Scope};
 use std::vec::Drain;
 
 use chunkcast_transfer::SenderCounters;
+use chunkcast_wire::Founding;
 use tokio::sync::oneshot;
 
 use crate::Error;
@@ -21,6 +22,7 @@ pub struct Answers {
     /// `None` once the thread has ended.
     waiters: Mutex<Option<Waiters>>,
     counters: Mutex<SenderCounters>,
+    founding: Mutex<Option<Founding>>,
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -29,11 +31,19 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 impl Answers {
     pub fn new() -> Answers {
-        Answers { waiters: Mutex::new(Some(Waiters::new())), counters: Mutex::default() }
+        Answers {
+            waiters: Mutex::new(Some(Waiters::new())),
+            counters: Mutex::default(),
+            founding: Mutex::default(),
+        }
     }
 
     pub fn counters(&self) -> SenderCounters {
         *lock(&self.counters)
+    }
+
+    pub fn founding(&self) -> Option<Founding> {
+        *lock(&self.founding)
     }
 
     pub fn expect(&self, token: u64) -> Result<oneshot::Receiver<Result<Answer, Error>>, Error> {
@@ -65,6 +75,7 @@ impl Answers {
         move |turn| {
             let Some(last) = turn.as_slice().last() else { return };
             *lock(&self.counters) = last.counters;
+            *lock(&self.founding) = last.founding;
             let turn = Vec::from_iter(turn.map(|it| (it.token, it.result)));
             if turn.len() >= MANY_ANSWERS
                 && let Some(queue) = queue.get_or_insert_with(start)

@@ -5,6 +5,7 @@ mod copysets;
 mod custody;
 pub(crate) mod format3;
 pub(crate) mod format4;
+mod gaps;
 mod history;
 mod moves;
 mod new_runs;
@@ -28,6 +29,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::copysets::Copysets;
 use self::custody::Custody;
+pub(crate) use self::gaps::links_before;
 use self::history::History;
 pub use self::moves::Move;
 use self::moves::{Moves, Spread};

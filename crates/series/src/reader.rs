@@ -6,8 +6,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
 use chunkcast_client::{Error as ClusterError, Record};
-use chunkcast_wire::WITHHELD_DIGEST;
 use chunkcast_wire::timeouts::SLOW_LOCATE;
+use chunkcast_wire::{Founding, WITHHELD_DIGEST};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -25,7 +25,10 @@ const RANGES_AT_ONCE: usize = 32;
 /// Frames that lie closer than this are fetched as one range, which costs less than two requests.
 const MAX_GAP_BYTES: usize = 32 << 10;
 
-pub(crate) struct Views(Cache<Block, (SharedView, u64), ByMemory>);
+/// What one log has said of a chain may not hold in its successor.
+type ViewKey = (Option<Founding>, Block);
+
+pub(crate) struct Views(Cache<ViewKey, (SharedView, u64), ByMemory>);
 
 #[derive(Clone)]
 pub(crate) struct SharedView(Arc<Mutex<ChainView>>);
@@ -33,8 +36,8 @@ pub(crate) struct SharedView(Arc<Mutex<ChainView>>);
 #[derive(Clone)]
 struct ByMemory;
 
-impl Weighter<Block, (SharedView, u64)> for ByMemory {
-    fn weight(&self, _: &Block, (_, bytes): &(SharedView, u64)) -> u64 {
+impl Weighter<ViewKey, (SharedView, u64)> for ByMemory {
+    fn weight(&self, _: &ViewKey, (_, bytes): &(SharedView, u64)) -> u64 {
         *bytes
     }
 }
@@ -166,11 +169,15 @@ impl Series {
         listed: Option<Vec<Record>>,
     ) -> Result<Found, Error> {
         let new = || SharedView(Arc::new(Mutex::new(ChainView::new(self.layout.clone(), block))));
-        let view = self.views.0.get(&block).map_or_else(new, |(view, _)| view);
+        let mut founding = self.client.founding();
+        let mut view = self.views.0.get(&(founding, block)).map_or_else(new, |(view, _)| view);
         let mut has_seen_end = listed.as_ref().is_some_and(|it| !withholds(it));
         view.lock().add_records(listed.into_iter().flatten());
         let (mut has_learnt, mut asked_voter, mut may_list) = (false, false, true);
         loop {
+            if founding != self.client.founding() {
+                (founding, view, has_seen_end) = (self.client.founding(), new(), false);
+            }
             let (extents, need) = view.lock().find(wanted);
             match need {
                 Some(Need::Records(link)) if !has_seen_end => {
@@ -189,7 +196,7 @@ impl Series {
                 _ => {
                     if has_learnt {
                         let bytes = view.lock().memory_bytes() as u64;
-                        self.views.0.insert(block, (view, bytes));
+                        self.views.0.insert((founding, block), (view, bytes));
                     }
                     return Ok(Found { extents, asked_voter });
                 }

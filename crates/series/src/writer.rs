@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use chunkcast_client::{Client, Error as ClusterError, Options};
 use chunkcast_wire::timeouts::CALL_RETRY;
-use chunkcast_wire::{Backoff, Time};
+use chunkcast_wire::{Backoff, Founding, Time};
 use tokio::runtime::{Handle, Runtime};
 
 use crate::core::{Answers, Call, Effect, Layout, Reply, Ticket, WriterCore};
@@ -63,6 +63,8 @@ struct Shared {
 
 struct State {
     core: WriterCore,
+    /// The log from which the core has learnt what it knows.
+    founding: Option<Founding>,
     undelivered: VecDeque<Answers>,
     /// How many answers the core has given, and for how many `on_answers` has returned.
     given: u64,
@@ -102,6 +104,7 @@ impl Series {
             on_answers: Box::new(on_answers),
             state: Mutex::new(State {
                 core,
+                founding: self.client.founding(),
                 undelivered: VecDeque::new(),
                 given: 0,
                 delivered: 0,
@@ -288,7 +291,15 @@ impl Shared {
 
     async fn call(self: Arc<Self>, token: u64, call: Call, timeout: Duration) {
         let reply = self.call_patiently(call, timeout).await;
-        self.step(self.state(), |core, now, out| core.on_reply(now, token, reply, out));
+        let mut state = self.state();
+        let founding = self.client.founding();
+        let is_new_log = std::mem::replace(&mut state.founding, founding) != founding;
+        self.step(state, |core, now, out| {
+            if is_new_log {
+                core.on_new_log(now, out);
+            }
+            core.on_reply(now, token, reply, out);
+        });
         self.progress.notify_all();
     }
 

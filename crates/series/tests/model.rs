@@ -452,6 +452,30 @@ fn a_withheld_pack_is_not_passed_over() {
 }
 
 #[test]
+fn a_writer_that_outlives_the_end_of_its_chain_puts_nothing_behind_the_gap() {
+    let mut world = three_packs_under_way();
+    world.settle();
+    world.put(0, (0, 3), content((0, 3), 0));
+    world.pass(Duration::from_millis(20));
+    world.chunks.pop_last();
+    world.event(0, WriterCore::on_new_log);
+    world.settle();
+    assert_eq!(world.count("acknowledged"), 4);
+}
+
+#[test]
+fn bytes_that_lost_a_conflict_do_not_take_the_place_of_a_lost_pack() {
+    let mut world = three_packs_under_way();
+    world.settle();
+    world.put(0, (0, 1), "other bytes".into());
+    world.put(0, (0, 3), content((0, 3), 0));
+    world.settle();
+    assert_eq!(world.count("conflict"), 1);
+    world.chunks.values_mut().nth(1).unwrap().clear();
+    assert_eq!((world.find((0, 1)), world.find((0, 3))), (Ok(None), Ok(Some(content((0, 3), 0)))));
+}
+
+#[test]
 fn a_new_frame_does_not_wait_with_a_retry_for_a_pack_out_of_reach() {
     let mut world = three_packs_under_way();
     world.settle();

@@ -152,7 +152,9 @@ impl Applier {
         replica: &mut Replica,
         notices: &mut Vec<Notice>,
     ) -> io::Result<Option<usize>> {
-        let Some((entry, commands)) = self.lookahead.take(replica, &mut self.records) else {
+        let Some((entry, commands)) =
+            self.lookahead.take(replica, &mut self.records, &self.state_machine)
+        else {
             return Ok(None);
         };
         let (kind, time, body) = open_entry(&entry.command).ok_or_else(|| {

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use chunkcast_consensus::{Committed, Replica};
-use chunkcast_placement::{Command, RecordStore};
+use chunkcast_placement::{Command, RecordStore, StateMachine};
 use chunkcast_wire::ChunkId;
 use chunkcast_wire::codec::DecodeError;
 
@@ -79,6 +79,7 @@ impl Lookahead {
         &mut self,
         replica: &mut Replica,
         records: &mut RecordStore,
+        state_machine: &StateMachine,
     ) -> Option<(Committed, Commands)> {
         if replica.taken_index() >= replica.commit_index() {
             return None;
@@ -87,7 +88,14 @@ impl Lookahead {
         if self.entries.is_empty() {
             self.decode_another(replica);
         }
-        let next = self.entries.pop_front_if(|next| next.fetch(records))?;
+        let next = self.entries.pop_front_if(|next| {
+            next.fetch(records)
+                && next
+                    .commands
+                    .iter()
+                    .flatten()
+                    .all(|it| records.fetch_earlier_links(it, state_machine))
+        })?;
         self.bytes -= next.bytes.len();
         Some((replica.next_committed().expect("the log has it"), next.commands))
     }

@@ -10,16 +10,34 @@ Thirty frames were put one by one on twelve servers. Six servers were wiped, wit
 - A pack with no copy and no record leaves a free name, which reads as the end of its chain.
 - A withheld pack is listed with size 0. Readers and writers took that to mean that it had no slot above 0, and passed it.
 
-## Fix
+## The first fix, and what it left
 
-`recover` fills each gap with a copy of a neighbouring pack (`crates/series/src/gaps.rs`). The same trial then misses only the frames of the destroyed packs.
-A withheld pack may have any slot, so the frames behind it are `unavailable` until it is adopted.
+`recover` ended by listing every chunk, and filled each gap with a copy of a neighbouring pack. But the log had opened before that, so for a while the frames were still `not-found` and could take other bytes.
+And a surviving pack could hold bytes that had lost a conflict to the destroyed one, which then counted.
 
-## What remains
+## Options
 
-The log opens before the gaps are closed. And a surviving pack may hold bytes that lost a conflict to the destroyed one, which then count.
-A reader cannot tell either from what a dead writer leaves, since a pack does not say which links were committed before it.
+| | Weakness |
+|---|---|
+| Each pack names the links before it | A pack is sent ahead, before those are decided. It is the same whether its writer's earlier pack won the link, lost it, or never arrived |
+| No pack is sent ahead, so that every gap is a loss | A frame waits for the last pack's acknowledgement. And a writer must list before each put, which a pause still defeats |
+| The log stays shut until `recover` has closed the gaps | Ingest waits for a listing of the whole table |
+| **The log withholds the free names before each pack that is reported** | The log must know a pack's name. Chosen |
+
+No client can tell a loss from the gap of a dead writer, and the log can: only a recovery loses records. The rule costs ordinary writes nothing, needs no scan, and is in force before the log opens.
+The bytes behind a gap count only on the operator's word, `--adopt`, as do the unmarked copies of a chunk. That holds after the loss of few servers too, since the pack may have been destroyed earlier.
+
+Two more faults were found by reading:
+
+- A writer that outlived a recovery went on at link 7 although links 5 and 6 were gone, and acknowledged frames that no reader could find. A reader's cache could hide new frames likewise. Both now forget their chains when the log changes.
+- After a conflict, the rest of a pack went on with the refused bytes still in it. They are now left out.
+
+## What cannot be fixed
+
+If no later pack of the block survives, nothing shows the loss. Those frames are like [a chunk that has lost every copy and record](bug-recover-adopts-a-rival.md#what-cannot-be-fixed).
+One claim looks back over 1,024 links, which is as many as a block has frames.
 
 ## Tests
 
-`recover_brings_back_the_frames_behind_a_pack_whose_record_is_lost` and `a_withheld_pack_is_not_passed_over`.
+`recover_brings_back_the_frames_behind_a_pack_whose_record_is_lost`, `a_lost_link_is_withheld_from_the_moment_the_log_opens_and_is_adopted_as_an_empty_chunk`, `a_gap_is_found_behind_records_that_the_successor_has_inherited`,
+`a_withheld_pack_is_not_passed_over`, `a_writer_that_outlives_the_end_of_its_chain_puts_nothing_behind_the_gap` and `bytes_that_lost_a_conflict_do_not_take_the_place_of_a_lost_pack`.

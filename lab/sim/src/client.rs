@@ -181,7 +181,7 @@ impl World {
         load.map_or(Time::NEVER, |load| Time(self.origin.0 + load.wake_at())).min(series.wake_at())
     }
 
-    pub fn on_finished(&mut self, host: Host, Finished { token, result, counters }: Finished) {
+    pub fn on_finished(&mut self, host: Host, Finished { token, result, counters, .. }: Finished) {
         let (now, elapsed) = (self.now, self.elapsed());
         let client = self.client(host);
         client.counters = counters;

@@ -5,9 +5,8 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result};
 use chunkcast_client::{ChunkId, Client, ClusterStatus, Error, Record, ServerId};
 use chunkcast_console::block_on;
-use chunkcast_series::close_gaps;
 use chunkcast_wire::{
-    Holder, MAX_STEP_IDS, RecoveryRequest, RecoveryStage, RecoveryStatus, RecoveryStep,
+    Digest, Holder, MAX_STEP_IDS, RecoveryRequest, RecoveryStage, RecoveryStatus, RecoveryStep,
     WITHHELD_DIGEST,
 };
 use indicatif::HumanCount;
@@ -51,6 +50,11 @@ pub fn adopt(client: &Client, status: &ClusterStatus, prefixes: &[String]) -> Re
     Ok(())
 }
 
+/// An adopted gap of a series is an empty chunk, which needs no copy to be written again.
+fn restore_if_empty(client: &Client, Record { chunk, .. }: &Record) -> bool {
+    chunk.digest == Digest::of(&[]) && block_on(client.put(chunk.id.clone(), Vec::new())).is_ok()
+}
+
 /// The chunks that have a record and no reported copy: those that are withheld, and the others.
 fn chunks_without_a_copy(client: &Client, status: &ClusterStatus) -> Result<[Vec<ChunkId>; 2]> {
     if status.healing.short[0] == 0 {
@@ -62,7 +66,8 @@ fn chunks_without_a_copy(client: &Client, status: &ClusterStatus) -> Result<[Vec
     let has_copy =
         |it: &Holder| members.get(&it.server).is_some_and(|disks| disks.contains(it.incarnation));
     let lacking = find(client, "", |it| !it.placement.holders.iter().any(has_copy))?;
-    let (withheld, lost) = lacking.into_iter().partition(is_withheld);
+    let (withheld, mut lost): (Vec<_>, Vec<_>) = lacking.into_iter().partition(is_withheld);
+    lost.retain(|it| !restore_if_empty(client, it));
     Ok([withheld, lost].map(ids))
 }
 
@@ -79,7 +84,6 @@ pub fn print(
         None => (status.custody.unheard.is_empty(), &status.custody.unheard[..]),
     };
     let can_list = complete && status.custody.foreign.is_empty();
-    let gaps = if can_list { block_on(close_gaps(client))? } else { Default::default() };
     let [withheld, lost] =
         if can_list { chunks_without_a_copy(client, status)? } else { Default::default() };
     let mut files = if can_list { lost_files::find(client, "")? } else { Default::default() };
@@ -97,8 +101,6 @@ pub fn print(
             "withheld_chunks": withheld,
             "files_that_lost_a_part": files.lost,
             "files_not_checked": files.unchecked,
-            "series_gaps_closed": gaps.closed,
-            "series_gaps_open": gaps.open,
             "unverified_retirements": Vec::from_iter(inherited.unverified.iter().map(ToString::to_string)),
             "unreadable_archives": names(&inherited.unreadable),
         }))?;
@@ -113,8 +115,9 @@ pub fn print(
     if !withheld.is_empty() {
         output::note(format_args!(
             "Withheld: the first {} IDs listed have copies that may be the last of a chunk, or the \
-             bytes of a refused write. They are kept, and answer `unavailable`. If no writer offered \
-             two contents under one ID, take them with `chunkcast recover --adopt PREFIX`.",
+             bytes of a refused write, or they are packs that are missing from a series. They answer \
+             `unavailable`, like the frames behind such a pack. If no writer offered two contents \
+             for one ID or frame, take them with `chunkcast recover --adopt PREFIX`.",
             HumanCount(withheld.len() as u64)
         ));
     }
@@ -125,19 +128,6 @@ pub fn print(
         ));
     }
     files.explain();
-    if !gaps.closed.is_empty() {
-        output::note(format_args!(
-            "These packs were lost or never written; `chunkcast series missing` lists their frames: {}.",
-            output::list(&gaps.closed)
-        ));
-    }
-    if !gaps.open.is_empty() {
-        output::note(format_args!(
-            "The frames behind these lost packs are `not-found` until `chunkcast recover` is repeated \
-             with the next pack readable and room for a copy of it: {}.",
-            output::list(&gaps.open)
-        ));
-    }
     output::note(
         "A chunk that lost all its copies and is in no surviving voter's table cannot be named; \
          check your runs with `chunkcast ls --missing`.",

@@ -1,6 +1,6 @@
 //! Series on a real cluster, through the Rust API and the command line.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
@@ -334,6 +334,30 @@ fn a_pack_out_of_reach_keeps_a_follower_from_no_other_block() {
 }
 
 #[test]
+fn a_writer_and_a_reader_outlive_a_recovery_that_loses_the_end_of_their_chain() {
+    let lab = &Lab::up("--servers 9 --repair-after 600");
+    let client = &connect(lab);
+    let series = create(client, "run", Description::default()).unwrap();
+    let writer = series.writer(drop).unwrap();
+    let put_and_read = |n| {
+        writer.put(0, n, &frame(n, 10), 0).and_then(|()| writer.flush()).unwrap();
+        assert_eq!(block_on(series.get(0, n)).unwrap(), frame(n, 10));
+    };
+    (0..2).for_each(put_and_read);
+
+    let mut lost = BTreeSet::from_iter(lab.holders("run/series.pack.000000000000000.000.000001"));
+    lost.extend((0..5).map(|voter| format!("server:{voter}")));
+    let lost = Vec::from_iter(lost).join(",");
+    lab.run(&format!("dev fault . wipe {lost}")).ok();
+    lost.split(',').for_each(|server| drop(lab.run(&format!("dev start . {server}"))));
+    lab.run(&format!("recover --yes --servers 9 --lost {lost}")).ok();
+
+    put_and_read(2);
+    let newcomer = create(&connect(lab), "run", Description::default()).unwrap();
+    assert_eq!(block_on(newcomer.get(0, 2)).unwrap(), frame(2, 10));
+}
+
+#[test]
 fn recover_brings_back_the_frames_behind_a_pack_whose_record_is_lost() {
     let lab = &Lab::up("--servers 5");
     let client = &connect(lab);
@@ -344,7 +368,13 @@ fn recover_brings_back_the_frames_behind_a_pack_whose_record_is_lost() {
         let name = format!("series.pack.000000000000000.000.{link:06}");
         lab.put(&format!("run/{name}"), &lab.run(&format!("get whole/{name}")).ok().stdout);
     }
-    lab.run("recover --yes --force --timeout 60").ok();
+    let withheld = lab.run("recover --yes --force --timeout 60").ok().text();
+    assert_eq!(Vec::from_iter(withheld.lines().map(|id| &id[id.len() - 1..])), ["0", "2", "3"]);
+    let hasty = series.with_timeout(Duration::from_secs(2));
+    assert!(block_on(hasty.get(0, 4)).is_err_and(|error| error.is_transient()));
+    assert!(put(&hasty, 0, [(5, frame(0, 10))])[0].as_ref().is_err_and(Error::is_transient));
+
+    assert_eq!(lab.run("recover --adopt run/ --timeout 60").ok().text(), "");
     assert_eq!(lab.run("series missing run --timeout 60").exits(3).text(), "0\n2-3\n");
     let results = put(&series, 0, [(2, frame(2, 10)), (4, frame(4, 10)), (5, frame(0, 10))]);
     assert!(matches!(results[..], [Ok(()), Ok(()), Err(Error::Conflict(_))]), "{results:?}");

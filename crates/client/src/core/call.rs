@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_transfer::SenderCounters;
-use chunkcast_wire::{Addr, Chunk, ChunkId, Placement, Record, Reply, Request, ServerId, Slice};
+use chunkcast_wire::{
+    Addr, Chunk, ChunkId, Founding, Placement, Record, Reply, Request, ServerId, Slice,
+};
 
 use crate::Error;
 
@@ -65,6 +67,8 @@ pub struct Finished {
     pub result: Result<Answer, Error>,
     /// What the transport has done so far, for all calls together.
     pub counters: SenderCounters,
+    /// The log that the client follows by now.
+    pub founding: Option<Founding>,
 }
 
 #[derive(Debug)]

@@ -283,7 +283,8 @@ impl ClientCore {
             let is_shut = self.attachment.status().shut;
             let error = if is_shut { unavailable(&self.attachment) } else { Error::Busy };
             let (result, counters) = (Err(error), self.sender.counters());
-            out.effects.push(Finished { token, result, counters });
+            let founding = self.attachment.map().founding;
+            out.effects.push(Finished { token, result, counters, founding });
         }
     }
 
@@ -347,7 +348,8 @@ impl ClientCore {
                     error => error,
                 });
                 self.end(now, token, &mut out.net);
-                out.effects.push(Finished { token, result, counters: self.counters() });
+                let (counters, founding) = (self.counters(), self.attachment.map().founding);
+                out.effects.push(Finished { token, result, counters, founding });
             }
         }
     }

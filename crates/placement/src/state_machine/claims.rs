@@ -53,11 +53,17 @@ impl StateMachine {
                 continue;
             }
             let committed = if contested { None } else { records.get(&id)? };
+            if matches!(kind, ClaimKind::Inherited { .. }) {
+                self.withhold_gaps_before((&id, committed), records, notices)?;
+            }
             let outcome = match (committed, kind) {
-                (Some(entry), _) => self.weigh((id, entry), claim, kind, records, notices)?,
-                (None, ClaimKind::Inherited { .. }) => {
-                    self.adopt(id, claim, kind, records, notices)?
+                (Some(entry), _) if !entry.is_gap() => {
+                    self.weigh((id, entry), claim, kind, records, notices)?
                 }
+                (gap, ClaimKind::Inherited { .. }) => {
+                    self.adopt((id, gap), claim, kind, records, notices)?
+                }
+                (Some(_), _) => Outcome::Expired,
                 // A server that has not reported may hold other bytes under this ID.
                 (None, _) if !self.takes_new_ids() && !self.admit_to_new_run(&id) => {
                     Outcome::Expired

@@ -39,7 +39,7 @@ pub(crate) fn open_run_around<'a>(open: &BTreeSet<String>, name: &'a str) -> Opt
 }
 
 impl NewRuns {
-    fn cover(&self, name: &str) -> bool {
+    pub(super) fn cover(&self, name: &str) -> bool {
         open_run_around(&self.open, name).is_some()
     }
 

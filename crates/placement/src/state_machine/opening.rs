@@ -23,6 +23,8 @@ pub(crate) enum Edition {
     CountsWitnesses,
     /// Only an admin gives up a listed server, an empty disk, or the doubt about an unmarked copy.
     PresumesNothing,
+    /// A successor withholds the [gaps](super::gaps) in the chains of series.
+    WithholdsGaps,
 }
 
 /// A log from a release before this rule has none, and applies its entries as that release did.

@@ -103,7 +103,7 @@ impl StateMachine {
             },
             ever_flagged: true,
             opening: Some(opening),
-            edition: Edition::PresumesNothing,
+            edition: Edition::WithholdsGaps,
             sites: self.sites,
             ..StateMachine::found(seed)
         };
@@ -253,7 +253,7 @@ impl StateMachine {
         crate::knowledge::raised_to(placement, self.first_generation())
     }
 
-    pub(super) fn first_generation(&self) -> u32 {
+    pub(crate) fn first_generation(&self) -> u32 {
         self.opening.as_ref().map_or(self.counter_base(), |opening| opening.first_generation)
     }
 
@@ -471,10 +471,10 @@ impl StateMachine {
         self.open_new_runs();
     }
 
-    /// Settles a [`ClaimKind::Inherited`] on an ID that has no record.
+    /// Settles a [`ClaimKind::Inherited`] on an ID that has no record, or only that of a `gap`.
     pub(super) fn adopt(
         &mut self,
-        id: ChunkId,
+        (id, gap): (ChunkId, Option<Entry>),
         claim: PendingClaim,
         kind: ClaimKind,
         records: &mut impl Records,
@@ -493,16 +493,31 @@ impl StateMachine {
         let Some(entry) = self.reported_entry(claim, kind, evidence) else {
             return Ok(Outcome::Pending);
         };
-        // Only a server that returns late can meet the claims of a new write. That is repeated.
-        let overtaken = self.pending.take_id(&id);
-        notices.extend(overtaken.iter().map(|claim| tell(claim, Outcome::Expired)));
-        self.insert(id.clone(), entry, records)?;
+        let entry = match gap {
+            Some(Entry { committed_at, is_in_feed, .. }) => {
+                let entry = Entry { committed_at, is_in_feed, ..entry };
+                self.counters.bytes += u64::from(entry.size);
+                records.replace(id.clone(), 0, entry)?;
+                entry
+            }
+            None => {
+                self.expire_overtaken_claims(&id, notices);
+                self.insert(id.clone(), entry, records)?;
+                entry
+            }
+        };
         if evidence == Evidence::Unmarked {
             let condition = entry.condition(self.map());
             notices.push(Notice::Changed { id: id.clone(), condition, entry });
             return Ok(withhold((id, entry), claim, kind, records));
         }
         Ok(self.revise(id, entry, claim, kind, records, notices))
+    }
+
+    /// Only a server that returns late can meet the claims of a new write. That is repeated.
+    pub(super) fn expire_overtaken_claims(&mut self, id: &ChunkId, notices: &mut Vec<Notice>) {
+        let overtaken = self.pending.take_id(id);
+        notices.extend(overtaken.iter().map(|claim| tell(claim, Outcome::Expired)));
     }
 
     pub(super) fn reported_entry(

@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 
 use chunkcast_disk::{View, Visitor};
-use chunkcast_wire::{ChunkId, Retirable};
+use chunkcast_wire::{ChunkId, ClaimKind, Retirable};
 
 use super::RecordStore;
 use super::layer::Layer;
@@ -16,11 +16,14 @@ use super::row_cache::RowCache;
 use crate::fingerprint::fingerprint;
 use crate::retirements::{RetirementRows, SHALLOW_NAMES, has_saved_within, saved_signature};
 use crate::rows::saved_entry;
+use crate::state_machine::links_before;
 use crate::vacancies::Gap;
-use crate::{Command, Entry, SignatureHash, Totals, command, totals};
+use crate::{Command, Entry, SignatureHash, StateMachine, Totals, command, totals};
 
 /// With more rows than this in the caches, they start afresh.
 const MAX_CACHED_ROWS: usize = 1 << 15;
+/// How far back a chain must be read shows only as it is read.
+const LINKS_AT_ONCE: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Caches {
@@ -191,6 +194,28 @@ impl RecordStore {
     pub fn fetch_for(&mut self, command: &Command) -> bool {
         let mut has_all = true;
         command.for_each_id(|id| has_all &= self.fetch(id));
+        has_all
+    }
+
+    /// The same, for the links that the rule reads besides, if the command reports packs of a series.
+    pub fn fetch_earlier_links(&mut self, command: &Command, log: &StateMachine) -> bool {
+        let Command::Claims(batch) = command else { return true };
+        let reported =
+            batch.claims.iter().filter(|it| matches!(it.kind, ClaimKind::Inherited { .. }));
+        let is_claimed = |entry: Entry| entry.was_claimed_since(log.first_generation());
+        let (mut has_all, mut previous) = (true, None);
+        for id in reported.map(|claim| &claim.chunk.id) {
+            let mut missing = 0;
+            for link in links_before(id).take_while(|link| Some(link) != previous) {
+                missing += usize::from(!self.fetch(&link));
+                if missing == LINKS_AT_ONCE
+                    || self.entry_in_memory(&link).flatten().is_some_and(is_claimed)
+                {
+                    break;
+                }
+            }
+            (has_all, previous) = (has_all && missing == 0, Some(id));
+        }
         has_all
     }
 

@@ -232,11 +232,12 @@ impl Chain {
                 for chunk in records.iter().map(|record| &record.chunk) {
                     let Some((_, link)) = cx.layout.parse(&chunk.id) else { continue };
                     if matches!(self.links.get(&link), None | Some(Link::Taken)) {
-                        let last = match chunk.digest {
-                            WITHHELD_DIGEST => u16::MAX,
-                            _ => cx.layout.last_slot(chunk.size),
+                        let known = match (chunk.digest, chunk.size) {
+                            (WITHHELD_DIGEST, _) => Link::UpTo(u16::MAX),
+                            (_, 0) => Link::Has(Slots::default()),
+                            (_, size) => Link::UpTo(cx.layout.last_slot(size)),
                         };
-                        self.links.insert(link, Link::UpTo(last));
+                        self.links.insert(link, known);
                     }
                 }
             }
@@ -244,6 +245,7 @@ impl Chain {
                 let size = bytes.len() as u32;
                 let known = match Index::decode(cx.layout, (cx.block, link), size, &bytes) {
                     Ok(index) => self.compare(link, &Pack { bytes, index }, cx),
+                    Err(_) if size == 0 => Link::Has(Slots::default()),
                     Err(error) => Link::Malformed { last: cx.layout.last_slot(size), error },
                 };
                 self.links.insert(link, known);
@@ -269,6 +271,15 @@ impl Chain {
                     waiting.finish(Err(error.clone().into()), cx);
                 }
             }
+        }
+        self.advance(cx);
+    }
+
+    /// Every parcel begins again at link 0. Open calls are given up.
+    pub fn start_over(&mut self, cx: &mut Context) {
+        self.links.clear();
+        for parcel in &mut self.parcels {
+            (parcel.reached, parcel.call, parcel.placed) = (0, None, None);
         }
         self.advance(cx);
     }
@@ -341,7 +352,14 @@ impl Chain {
     }
 
     fn send(&mut self, parcel: &mut Parcel, link: u32, cx: &mut Context) {
-        if parcel.call.is_none() && parcel.put(link, cx) {
+        if parcel.call.is_some() {
+            return;
+        }
+        // Bytes that were refused must not be stored: they would count if the winner's pack were lost.
+        if parcel.slots != *parcel.pack.index.slots() && !self.links.contains_key(&link) {
+            parcel.pack = parcel.pack.with_only(parcel.slots, cx.layout, cx.block);
+        }
+        if parcel.put(link, cx) {
             self.links.entry(link).or_insert(Link::Sending(*parcel.pack.index.slots()));
         }
     }

@@ -1,4 +1,4 @@
-//! What a reader knows of one chain. All of it stays true, so it can be kept for any time.
+//! What a reader knows of one chain. All of it stays true until `recover` replaces the log.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -76,11 +76,13 @@ impl ChainView {
     /// Takes those that continue the chain, from records in order of ID. Returns its known length.
     ///
     /// A pack that `recover` withholds is listed with no size, so nothing beyond it can be known.
+    /// An empty chunk, which it leaves in the place of a lost pack, has no frames.
     pub fn add_records(&mut self, records: impl IntoIterator<Item = Record>) -> u32 {
         for record in records {
             let is_next = record.chunk.id == self.id_of(self.links.len() as u32);
             if is_next && record.chunk.digest != WITHHELD_DIGEST {
-                self.links.push((record, None));
+                let index = (record.chunk.size == 0).then(Box::default);
+                self.links.push((record, index));
             }
         }
         self.links.len() as u32

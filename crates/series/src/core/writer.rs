@@ -171,6 +171,15 @@ impl WriterCore {
         }
     }
 
+    /// Call this before any reply of a log that has replaced the last. Links that were known may be gone.
+    pub fn on_new_log(&mut self, now: Time, out: &mut Vec<Effect>) {
+        self.calls.blocks.clear();
+        self.calls.reads.clear();
+        for block in Vec::from_iter(self.blocks.keys().copied()) {
+            self.with_chain(now, block, out, Chain::start_over);
+        }
+    }
+
     /// What the packs under way hold. It is 0 exactly when nothing is left to do.
     pub fn memory_bytes(&self) -> usize {
         self.memory_bytes

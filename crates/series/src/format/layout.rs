@@ -140,20 +140,9 @@ impl Layout {
         format!("{}{first:015}.{module:03}.", self.packs_prefix())
     }
 
+    /// The log knows names of this shape, so that `recover` leaves no gap in a chain.
     pub fn pack_id(&self, block: Block, link: u32) -> ChunkId {
-        Self::link_id(&self.chain_prefix(block), link)
-    }
-
-    /// For what is named like a pack of any series: the prefix of its chain, and its link.
-    pub(crate) fn chain_of(id: &ChunkId) -> Option<(&str, u32)> {
-        let name = id.as_str().rsplit_once('/')?.1;
-        let link = name.strip_prefix(PREFIX)?.strip_prefix("pack.")?.rsplit_once('.')?.1;
-        let chain = id.as_str().strip_suffix(link)?;
-        (name.len() == PACK_NAME_BYTES && link.len() == 6).then_some((chain, link.parse().ok()?))
-    }
-
-    pub(crate) fn link_id(chain: &str, link: u32) -> ChunkId {
-        id(format!("{chain}{:06}", link.min(LINK_LIMIT - 1)))
+        id(format!("{}{:06}", self.chain_prefix(block), link.min(LINK_LIMIT - 1)))
     }
 
     /// The block and link that an ID names. Any other ID is no part of the series.

@@ -154,8 +154,15 @@ pub(crate) struct Pack {
 }
 
 impl Pack {
-    pub fn has_footer(bytes: &[u8]) -> bool {
-        split_footer(bytes).is_some()
+    /// A pack of some of its frames.
+    pub fn with_only(&self, slots: Slots, layout: &Layout, block: Block) -> Pack {
+        let (mut bytes, mut index) = (Vec::new(), Index::default());
+        for (slot, range) in self.index.frames().filter(|(slot, _)| slots.contains(*slot)) {
+            index.push(slot, range.len() as u32);
+            bytes.extend_from_slice(&self.bytes[range]);
+        }
+        bytes.extend(index.trailer(layout, block));
+        Pack { bytes: bytes.into(), index }
     }
 }
 

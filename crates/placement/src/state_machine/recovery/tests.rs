@@ -691,3 +691,48 @@ fn no_run_opens_while_more_than_reports_keep_the_log_shut() {
         assert!(log.is_shut() && !log.state_machine.takes_new_runs());
     }
 }
+
+fn link(number: u32) -> String {
+    format!("run/series.pack.000000000001024.000.{number:06}")
+}
+
+#[test]
+fn a_lost_link_is_withheld_from_the_moment_the_log_opens_and_is_adopted_as_an_empty_chunk() {
+    let mut log = Log::successor(0..SERVERS);
+    for (server, number) in [(0, 5), (1, 1), (2, 4)] {
+        assert!(matches!(
+            log.claim(server, &link(number), b"pack", MARKED),
+            Outcome::Holder { .. }
+        ));
+    }
+    assert_eq!(log.claim(3, &link(3), b"pack", UNMARKED), Outcome::Pending);
+    log.report(0..SERVERS, false);
+    assert!(matches!(log.claim(3, &link(3), b"pack", UNMARKED), Outcome::Holder { .. }));
+    log.report(0..SERVERS, true);
+    assert!(log.state_machine.knows_every_chunk());
+
+    let (listed, _) = log.records.list("run/", None, 10).unwrap();
+    let withheld = Vec::from_iter(listed.iter().map(|it| it.chunk.digest == WITHHELD_DIGEST));
+    assert_eq!(withheld, [true, false, true, false, false, false]);
+    assert_eq!(log.state_machine.counters().bytes, 3 + 4 * 4);
+    assert_eq!(log.claim(0, &link(2), b"other", ClaimKind::Holds), Outcome::Expired);
+    assert_eq!(log.claim(0, &link(6), b"other", ClaimKind::Holds), Outcome::Pending);
+
+    log.apply(Command::Recover(RecoveryStep::AdoptWithheld(vec![link(2).parse().unwrap()])));
+    assert_eq!((log.shows(&link(0), b""), log.shows(&link(2), b"")), (None, Some(true)));
+}
+
+#[test]
+fn a_gap_is_found_behind_records_that_the_successor_has_inherited() {
+    let mut log = Log::first(Command::Found);
+    (0..3).for_each(|server| log.register(server));
+    for (server, number) in (0..3).flat_map(|server| [(server, 1), (server, 2)]) {
+        log.claim(server, &link(number), b"pack", ClaimKind::Holds);
+    }
+    let mut log = log.succeed(9, 0..SERVERS);
+    log.claim(0, &link(2), b"pack", MARKED);
+    log.claim(0, "run/000002", b"no pack", MARKED);
+    let (listed, _) = log.records.list("run/", None, 10).unwrap();
+    let ids = Vec::from_iter(listed.iter().map(|it| it.chunk.id.to_string()));
+    assert_eq!(ids, ["run/000002".into(), link(0), link(1), link(2)]);
+}

@@ -1,0 +1,82 @@
+//! The names that a successor withholds because a later link of their chain has survived.
+//!
+//! A series stores its frames in *chains* of chunks with numbered names. The first link that has a frame
+//! decides it, and the first free name ends the chain. So a link that is lost without trace would hide
+//! the frames behind it, and let other bytes take their places. Only the log can prevent that, since a
+//! writer that dies leaves the same *gap*.
+//!
+//! So whenever a link is reported, each free name before it gets the record of a
+//! [withheld](super::withheld) empty chunk. Any copy that is reported later takes that record's place.
+
+use std::io;
+
+use chunkcast_wire::{ChunkId, Digest};
+
+use super::StateMachine;
+use super::opening::Edition;
+use crate::entry::Evidence;
+use crate::{Entry, Notice, Records};
+
+/// A link's name within its run. Each 0 stands for a digit, and the last six number the link.
+const LINK_NAME: &str = "series.pack.000000000000000.000.000000";
+const LINK_DIGITS: usize = 6;
+/// A chain holds at most so many frames. This also bounds what one claim can cost.
+const MAX_GAP_LINKS: usize = 1024;
+
+/// The links before this one, the nearest first. An ID that is no link has none.
+pub(crate) fn links_before(id: &ChunkId) -> impl Iterator<Item = ChunkId> {
+    let (chain, link) = chain_and_link(id.as_str()).unwrap_or_default();
+    let name = move |link| ChunkId::new(&format!("{chain}{link:0LINK_DIGITS$}")).ok();
+    (0..link).rev().take(MAX_GAP_LINKS).filter_map(name)
+}
+
+fn chain_and_link(id: &str) -> Option<(&str, u32)> {
+    let name = id.rsplit_once('/')?.1;
+    let shape = name.bytes().map(|it| if it.is_ascii_digit() { b'0' } else { it });
+    let (chain, link) = shape.eq(LINK_NAME.bytes()).then(|| id.split_at(id.len() - LINK_DIGITS))?;
+    Some((chain, link.parse().ok()?))
+}
+
+impl Entry {
+    pub(super) fn is_gap(&self) -> bool {
+        let has_no_copy = || self.placement.holders.iter().all(|it| it.incarnation == 0);
+        self.is_withheld() && self.size == 0 && has_no_copy()
+    }
+
+    /// Whether the log that starts at this generation has given it a holder. No gap before it is open then.
+    pub(crate) fn was_claimed_since(&self, first_generation: u32) -> bool {
+        self.placement.generation > first_generation
+    }
+}
+
+impl StateMachine {
+    pub(super) fn withhold_gaps_before(
+        &mut self,
+        (reported, known): (&ChunkId, Option<Entry>),
+        records: &mut impl Records,
+        notices: &mut Vec<Notice>,
+    ) -> io::Result<()> {
+        // A gap before what this log has taken from a writer is no loss.
+        let may_be_new = self.new_runs.cover(reported.as_str())
+            || self.takes_new_ids()
+                && known.is_some_and(|it| it.was_claimed_since(self.first_generation()));
+        if self.edition < Edition::WithholdsGaps || may_be_new {
+            return Ok(());
+        }
+        for id in links_before(reported) {
+            match records.get(&id)? {
+                Some(entry) if entry.was_claimed_since(self.first_generation()) => break,
+                Some(_) => {}
+                None => {
+                    let gap = self.first_entry((Digest::of(&[]), 0), [], Evidence::Unmarked);
+                    let Some(entry) = gap else { break };
+                    self.expire_overtaken_claims(&id, notices);
+                    self.insert(id.clone(), entry, records)?;
+                    let condition = entry.condition(self.map());
+                    notices.push(Notice::Changed { id, condition, entry });
+                }
+            }
+        }
+        Ok(())
+    }
+}
