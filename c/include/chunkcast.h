@@ -29,7 +29,8 @@ enum {
     CHUNKCAST_BUSY = 6,
     CHUNKCAST_CONFLICT = 7,
     CHUNKCAST_RETIRED = 8,
-    CHUNKCAST_DENIED = 9
+    CHUNKCAST_DENIED = 9,
+    CHUNKCAST_SEALED = 10
 };
 
 /* Whether the call may succeed later. A write that ends so may still take effect. Writing the same

@@ -31,6 +31,10 @@ class Retired(Error):
     """The ID's run was retired, and its IDs are never used again."""
 
 
+class Sealed(Error):
+    """The ID is new, and its run was closed to new IDs."""
+
+
 class Malformed(Error):
     """A chunk has a name that belongs to a series, but something else has written it."""
 

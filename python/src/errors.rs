@@ -9,7 +9,7 @@ macro_rules! exceptions {
     ($($name:ident),*) => { $(pyo3::import_exception!(chunkcast._errors, $name);)* };
 }
 exceptions!(BadInput, BufferFull, Busy, Closed, Conflict, Denied);
-exceptions!(Malformed, NoMajority, NoSpace, NotFound, Retired, Unavailable);
+exceptions!(Malformed, NoMajority, NoSpace, NotFound, Retired, Sealed, Unavailable);
 
 pub fn of_call(error: Error) -> PyErr {
     let words = error.to_string();
@@ -26,6 +26,7 @@ pub fn of_call(error: Error) -> PyErr {
         Error::NoSpace => NoSpace::new_err(words),
         Error::Conflict => Conflict::new_err(words),
         Error::Retired => Retired::new_err(words),
+        Error::Sealed => Sealed::new_err(words),
         Error::Denied => Denied::new_err(words),
         Error::Stopped => Closed::new_err(words),
     }

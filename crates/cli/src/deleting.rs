@@ -51,7 +51,7 @@ impl Retire {
         unpin(&client, &target)?;
         let outcome = match target.clone() {
             Retirable::Run(run) => block_on(client.retire(run)),
-            Retirable::Chunk(id) => block_on(client.retire_chunk(id)),
+            chunk => block_on(client.retire_chunk(chunk.first_id())),
         };
         match outcome {
             Err(Error::NotFound) => match give_up_upload(&client, &target)? {

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use chunkcast_client::{Client, Error, Options, Run};
+use chunkcast_client::{Client, Error, Options, Run, RunStage};
 use chunkcast_console::node::stop_on_signal;
 use chunkcast_console::{TransportKind, block_on};
 use chunkcast_ingest::{CLIENT_MEMORY_BYTES, Config, Progress, Receiver, Stream, Verdict};
@@ -70,12 +70,14 @@ impl Ingest {
         let mut receiver = arguments.start(connection)?;
         let mut report = Report::new(json);
         let (mut refused, mut is_retired) = (0, false);
+        let (mut late, mut is_sealed) = (0, false);
         while stop.recv_timeout(CHECK_EVERY).is_err() && !receiver.has_stopped() {
             let progress = receiver.progress();
             report.show_progress(progress);
             // A receiver that can never write must not take frames.
             is_retired = replace(&mut refused, progress.retired) < refused && receiver.is_retired();
-            if is_retired {
+            is_sealed = replace(&mut late, progress.sealed) < late && receiver.is_sealed();
+            if is_retired || is_sealed {
                 break;
             }
             // While the cluster is away there is no verdict to give, and the log says why.
@@ -98,6 +100,11 @@ impl Ingest {
         output::note(describe(progress));
         if is_retired {
             return Err(Error::Retired).context(format!("{} takes no more series", arguments.run));
+        }
+        if is_sealed {
+            let (run, kept) = (&arguments.run, progress.in_spool);
+            return Err(Error::Sealed)
+                .context(format!("{run} takes no more series; {kept} messages stay in the spool"));
         }
         if let Err(why) = closed {
             return Err(Error::Unavailable).context(format!("messages may be in the spool: {why}"));
@@ -177,8 +184,13 @@ impl Dectris {
         if !Credential::load(connection.key(file))?.role().may_write() {
             return Err(Error::Denied.into());
         }
-        match block_on(client.with_timeout(FIRST_CHECK_TIMEOUT).locate(self.run.first_id())) {
+        let client = client.with_timeout(FIRST_CHECK_TIMEOUT);
+        match block_on(client.locate(self.run.first_id())) {
             Err(error @ (Error::Retired | Error::Denied)) => Err(error.into()),
+            Ok(_) | Err(Error::NotFound) => match block_on(client.run_state(self.run.clone())) {
+                Ok(it) if it.summary.stage != RunStage::Open => Err(Error::Sealed.into()),
+                _ => Ok(()),
+            },
             _ => Ok(()),
         }
     }

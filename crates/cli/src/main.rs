@@ -1,5 +1,6 @@
 //! The `chunkcast` command.
 
+mod archiving;
 mod chunks;
 mod deleting;
 mod doctor;
@@ -50,7 +51,7 @@ To try it on this machine:
 
 const FOR_SCRIPTS: &str = "\
 Exit codes: 0 ok, 1 other, 2 usage or bad input, 3 not-found, 4 unavailable, 5 no-majority, 6 busy,
-7 conflict, 8 retired, 9 denied. After 4, 5 or 6 a write may still take effect; repeating it
+7 conflict, 8 retired, 9 denied, 10 sealed. After 4, 5 or 6 a write may still take effect; repeating it
 settles that.
 
 CHUNKCAST_LOG sets how much is logged, for example CHUNKCAST_LOG=debug.";
@@ -93,6 +94,8 @@ enum Command {
     #[command(subcommand)]
     #[cfg(feature = "ingest")]
     Ingest(ingest::Ingest),
+    /// Close a run to new IDs, for ever
+    Seal(archiving::Seal),
     /// Delete a run and free its space, for ever
     Retire(deleting::Retire),
     /// Show the cluster's health, once or as a web page
@@ -165,6 +168,7 @@ fn run(Arguments { connection, json, command }: Arguments) -> Result<()> {
         Command::Series(it) => it.run(&connection, json),
         #[cfg(feature = "ingest")]
         Command::Ingest(it) => it.run(&connection, json),
+        Command::Seal(it) => it.run(&connection, json),
         Command::Retire(it) => it.run(&connection, json),
         Command::Status(it) => it.run(&connection, json),
         Command::Doctor(it) => it.run(&connection, json),

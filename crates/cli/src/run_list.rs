@@ -1,7 +1,7 @@
 //! `runs`: the runs in a cluster, with their sizes and times.
 
 use anyhow::Result;
-use chunkcast_client::{CommitTime, Run, RunSummary};
+use chunkcast_client::{CommitTime, Run, RunStage, RunSummary};
 use chunkcast_console::block_on;
 use indicatif::{DecimalBytes, HumanCount};
 use serde_json::json;
@@ -13,6 +13,7 @@ use crate::output;
 #[derive(clap::Args)]
 #[command(after_help = "\
 A run counts all that is in the runs within it, and each part of a large file counts as a chunk.
+CHUNKS and SIZE are what the cluster holds, and EVICTED is what only archives do.
 Times are by the clock of the log's leader. Chunks from before times were kept have none.")]
 pub struct Runs {
     /// List the runs directly within this one, such as a detector's series [default: the outermost]
@@ -39,22 +40,28 @@ impl Runs {
         if json {
             return output::json(&Vec::from_iter(runs.iter().map(to_json)));
         }
-        let heading = ["RUN", "CHUNKS", "SIZE", "FIRST COMMIT", "LAST COMMIT"];
+        let heading = ["RUN", "CHUNKS", "SIZE", "FIRST COMMIT", "LAST COMMIT", "STAGE", "EVICTED"];
         output::line(output::table(heading, runs.iter().map(to_row).collect()))
     }
 }
 
 fn to_json(run: &RunSummary) -> serde_json::Value {
-    json!({
+    let mut json = json!({
         "run": run.run.to_string(),
         "chunks": run.chunks,
         "bytes": run.bytes,
         "first_commit": run.first_commit.map(output::time),
         "last_commit": run.last_commit.map(output::time),
-    })
+    });
+    if run.stage != RunStage::Open || run.evicted_chunks > 0 {
+        json["stage"] = run.stage.to_string().into();
+        json["evicted_chunks"] = run.evicted_chunks.into();
+        json["evicted_bytes"] = run.evicted_bytes.into();
+    }
+    json
 }
 
-fn to_row(run: &RunSummary) -> [String; 5] {
+fn to_row(run: &RunSummary) -> [String; 7] {
     let time = |time: Option<CommitTime>| time.map_or("-".into(), output::time);
     [
         run.run.to_string(),
@@ -62,5 +69,7 @@ fn to_row(run: &RunSummary) -> [String; 5] {
         DecimalBytes(run.bytes).to_string(),
         time(run.first_commit),
         time(run.last_commit),
+        run.stage.to_string(),
+        DecimalBytes(run.evicted_bytes).to_string(),
     ]
 }

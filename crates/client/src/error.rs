@@ -1,6 +1,6 @@
 use bytes::Bytes;
 use chunkcast_net::NetError;
-use chunkcast_wire::{BadChunk, Wait};
+use chunkcast_wire::{BadChunk, Bar, Wait};
 
 use crate::ConnectError;
 
@@ -50,6 +50,8 @@ pub enum Error {
     Conflict,
     #[error("retired: this run was retired, and its IDs are never used again; choose another run")]
     Retired,
+    #[error("sealed: this run was closed, and takes no new ID; choose another run")]
+    Sealed,
     #[error(
         "the cursor lies beyond this cluster's newest commit, {newest}, so it is mistyped or of \
          another cluster; follow from the beginning"
@@ -75,6 +77,7 @@ pub enum ErrorKind {
     Conflict = 7,
     Retired = 8,
     Denied = 9,
+    Sealed = 10,
 }
 
 impl ErrorKind {
@@ -105,6 +108,7 @@ impl Error {
             Error::Conflict => ErrorKind::Conflict,
             Error::Denied => ErrorKind::Denied,
             Error::Retired => ErrorKind::Retired,
+            Error::Sealed => ErrorKind::Sealed,
             Error::Stopped => ErrorKind::Other,
         }
     }
@@ -112,6 +116,14 @@ impl Error {
     /// Whether the same call may succeed later.
     pub fn is_transient(&self) -> bool {
         ErrorKind::TRANSIENT.contains(&self.kind())
+    }
+}
+
+impl From<Bar> for Error {
+    fn from(bar: Bar) -> Error {
+        match bar {
+            Bar::Sealed => Error::Sealed,
+        }
     }
 }
 

@@ -29,13 +29,14 @@ mod error;
 mod follower;
 mod hashed;
 mod listed;
+mod run_life;
 
 pub use bytes::Bytes;
 pub use chunkcast_net::ClusterFile;
 pub use chunkcast_transfer::{Hold, SenderCounters, Transport};
 pub use chunkcast_wire::{
-    ChunkId, ClusterStatus, Commit, CommitTime, Cursor, Placement, Record, RetiredPage, Run,
-    RunPage, RunSummary, ServerId, Wait,
+    Archived, ChunkId, ClusterStatus, Commit, CommitTime, Cursor, Placement, Record, RetiredPage,
+    Run, RunPage, RunStage, RunState, RunStep, RunSummary, ServerId, Wait,
 };
 
 pub use self::client::{Client, ConnectError, Options, Page, default_key};

@@ -13,6 +13,7 @@ pub struct Counters {
     pub spool_errors: AtomicU64,
     pub set_aside: AtomicU64,
     pub retired: AtomicU64,
+    pub sealed: AtomicU64,
     pub complete_series: AtomicU64,
     pub incomplete_series: AtomicU64,
     pub is_connected: AtomicBool,

@@ -376,6 +376,14 @@ impl Delivery {
                 self.counters.conflicts.fetch_add(1, Relaxed);
             }
         }
+        if outcome == Err(Error::Sealed) {
+            let count = self.counters.sealed.fetch_add(1, Relaxed) + 1;
+            let late = crate::naming::late(&self.tracker.run, id, message);
+            outcome = self.files.put(late.clone(), message.clone()).await;
+            if outcome.is_ok() && count.is_power_of_two() {
+                tracing::error!(count, "{id} came after its run was sealed, and is kept as {late}");
+            }
+        }
         // A retired run says nothing about the cluster.
         if outcome != Err(Error::Retired) {
             self.counters.count_write(outcome.as_ref().err(), message.len());

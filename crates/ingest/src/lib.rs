@@ -172,6 +172,12 @@ impl Receiver {
         matches!(located, Err(chunkcast_client::Error::Retired))
     }
 
+    /// The same for one that was sealed.
+    pub fn is_sealed(&self) -> bool {
+        let state = self.runtime.block_on(self.files.client().run_state(self.run.clone()));
+        state.is_ok_and(|it| it.summary.stage != chunkcast_client::RunStage::Open)
+    }
+
     /// Whether some message in the spool has yet to be sent, or may be in one that is slow to open.
     pub fn is_resending(&self) -> bool {
         let is_opening = self.delivery.disk.spool.get().is_none();

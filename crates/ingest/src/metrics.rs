@@ -18,6 +18,8 @@ pub struct Progress {
     pub malformed: u64,
     /// Refused because their runs were retired.
     pub retired: u64,
+    /// Writes that were refused because their runs were sealed.
+    pub sealed: u64,
     /// Messages of retired runs for which the spool had no room.
     pub dropped: u64,
 }
@@ -31,6 +33,7 @@ impl Delivery {
             in_spool: self.only_in_spool(),
             malformed: self.counters.malformed.load(Relaxed),
             retired: self.counters.retired.load(Relaxed),
+            sealed: self.counters.sealed.load(Relaxed),
             dropped: self.counters.dropped.load(Relaxed),
         }
     }
@@ -58,6 +61,7 @@ impl Delivery {
             ("ingest_set_aside", "Spooled messages that can never be sent", &all.set_aside),
             ("ingest_retired", "Messages whose runs were retired", &all.retired),
             ("ingest_dropped", "Such messages that the spool had no room for", &all.dropped),
+            ("ingest_sealed", "Writes that came after their runs were sealed", &all.sealed),
             ("ingest_malformed", "Messages that were not understood", &all.malformed),
             ("ingest_conflicts", "Messages whose IDs held other bytes", &all.conflicts),
             ("ingest_stalls", "Times that the detector was made to wait", &all.stalls),

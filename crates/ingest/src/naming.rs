@@ -82,3 +82,14 @@ fn unique_id() -> String {
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
     format!("{:08x}{:08x}", now.as_secs() as u32, rand::random::<u32>())
 }
+
+/// For a message whose series was sealed. Each minute has a run of its own, as these get sealed too.
+pub fn late(run: &Run, id: &ChunkId, message: &[u8]) -> ChunkId {
+    let minute = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / 60 * 60;
+    let folder = format!("{run}/late-{minute}");
+    let rest = id.as_str().strip_prefix(run.prefix()).unwrap_or(id.as_str());
+    let hash = short_hash(message);
+    ChunkId::new(&format!("{folder}/{rest}.{hash}"))
+        .or_else(|_| ChunkId::new(&format!("{folder}/{hash}")))
+        .expect("a receiver's run leaves room for this")
+}

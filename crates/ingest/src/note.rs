@@ -111,8 +111,8 @@ fn prefix_in(run: &Run) -> String {
 
 async fn put(client: &Client, id: ChunkId, series: &str) -> Result<(), Error> {
     match client.put(id, series.as_bytes().to_vec()).await.map_err(|failed| failed.error) {
-        // No receiver starts on a retired run, so none would look for the note.
-        Ok(_) | Err(Error::Retired) => Ok(()),
+        // No receiver starts on a sealed or retired run, so none would look for the note.
+        Ok(_) | Err(Error::Sealed | Error::Retired) => Ok(()),
         Err(error) => Err(error),
     }
 }

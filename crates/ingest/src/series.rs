@@ -73,7 +73,7 @@ impl fmt::Display for Verdict {
 
 /// The series of which this receiver has seen a message, and those that it has inherited.
 pub struct Tracker {
-    run: Run,
+    pub run: Run,
     all: Mutex<BTreeMap<String, Watched>>,
     /// When the detector last sent a message of any series, even one that is no longer watched. It is
     /// locked only while `all` is.

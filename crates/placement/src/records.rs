@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::{Deref, DerefMut};
 
-use chunkcast_wire::{Chunk, ChunkId, Outcome, Record, Retirable, Retirement, ServerId, Session};
+use chunkcast_wire::{
+    Chunk, ChunkId, Outcome, Record, Retirable, Retirement, RunStage, ServerId, Session,
+};
 
-use crate::{Entry, Notice, SignatureHash, Totals, signature_hash};
+use crate::{Entry, Milestone, Notice, Totals};
 
 /// A claim that is owed a [receipt](chunkcast_wire::Receipt).
 pub struct Confirmed {
@@ -34,8 +36,8 @@ pub trait Records {
     fn replace(&mut self, id: ChunkId, old_size: u32, entry: Entry) -> io::Result<()>;
     /// How much retiring this would remove. It takes no longer for a large run.
     fn totals(&self, target: &Retirable) -> io::Result<Totals>;
-    /// Removes the entries of what is about to be retired, and returns their totals. Listings lose
-    /// them at once. Lookups may still find them for a while, so ask [`Self::is_retired`] first.
+    /// Removes the entries of what is about to be freed, and returns their totals. Listings lose
+    /// them at once. Lookups may still find them for a while, so ask [`Self::is_freed`] first.
     fn remove(&mut self, target: &Retirable) -> io::Result<Totals>;
     /// The first `limit` records with this prefix that sort after `after`, and whether more follow.
     fn list(
@@ -51,17 +53,38 @@ pub trait Records {
     fn confirm(&mut self, _claim: Confirmed) {}
     /// Numbers come in order, from 0. With none, the name is retired but servers are not told.
     fn add_retirement(&mut self, number: Option<u64>, retirement: &Retirement);
-    /// The newest signature under which exactly this [name](Retirable::name) was retired, if any.
-    fn signature_of(&self, name: &str) -> io::Result<Option<SignatureHash>>;
+    /// That of exactly this [name](Retirable::name).
+    fn milestone(&self, name: &str) -> io::Result<Option<Milestone>>;
 
-    /// Whether the ID is retired, by itself or with any run that it belongs to.
+    /// The furthest of the ID itself and the runs that it belongs to.
+    fn stage(&self, id: &str) -> io::Result<RunStage> {
+        Retirable::names_covering(id).try_fold(RunStage::Open, |stage, name| {
+            Ok(self.milestone(name)?.map_or(stage, |it| it.stage.max(stage)))
+        })
+    }
+
     fn is_retired(&self, id: &str) -> io::Result<bool> {
-        for name in Retirable::names_covering(id) {
-            if self.signature_of(name)?.is_some() {
-                return Ok(true);
-            }
+        Ok(self.stage(id)? == RunStage::Retired)
+    }
+
+    /// Whether the ID is retired or evicted, and so has no entry whatever [`Self::get`] finds.
+    fn is_freed(&self, id: &str) -> io::Result<bool> {
+        Ok(self.stage(id)?.is_freed())
+    }
+
+    /// Whether this order, under any signature, or one that goes further is in force.
+    fn has_reached(&self, order: &Retirement) -> io::Result<bool> {
+        let (name, wanted) = (order.target.name(), Milestone::of(order));
+        if wanted.stage == RunStage::Retired {
+            return self.is_retired(name);
         }
-        Ok(false)
+        Ok(self.milestone(name)?.is_some_and(|it| it.rank() >= wanted.rank())
+            || self.is_within_freed_run(name)?)
+    }
+
+    fn is_within_freed_run(&self, run: &str) -> io::Result<bool> {
+        let outer = Retirable::names_covering(run).filter(|it| it.len() < run.len()).last();
+        outer.map_or(Ok(false), |it| self.is_freed(it))
     }
 }
 
@@ -69,7 +92,7 @@ pub trait Records {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct MemoryRecords {
     entries: BTreeMap<ChunkId, Entry>,
-    retired: BTreeMap<String, SignatureHash>,
+    retired: BTreeMap<String, Milestone>,
 }
 
 impl Deref for MemoryRecords {
@@ -88,10 +111,10 @@ impl DerefMut for MemoryRecords {
 
 impl Records for MemoryRecords {
     fn add_retirement(&mut self, _number: Option<u64>, retirement: &Retirement) {
-        self.retired.insert(retirement.target.name().into(), signature_hash(retirement));
+        self.retired.insert(retirement.target.name().into(), Milestone::of(retirement));
     }
 
-    fn signature_of(&self, name: &str) -> io::Result<Option<SignatureHash>> {
+    fn milestone(&self, name: &str) -> io::Result<Option<Milestone>> {
         Ok(self.retired.get(name).copied())
     }
 

@@ -4,6 +4,9 @@
 //! saved whole. Each retirement adds two rows, which checkpoints and snapshots carry like any other:
 //! one under the retired name, for the rule, and one under the retirement's number, for the servers
 //! that read them in order. Each signer's certificate is stored once.
+//!
+//! Sealing, archiving and evicting a run use the same row under its name, so a write reads no more
+//! for them. An archive has a further row, and those of evicted runs lie together for listings.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -13,7 +16,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use chunkcast_disk::{Changes, View, prefix_range};
-use chunkcast_wire::{Digest, Retirable, RetiredPage, Retirement, Run, codec};
+use chunkcast_wire::{Archived, Digest, Retirable, RetiredPage, Retirement, Run, RunStage, codec};
 
 use crate::totals::runs_of;
 
@@ -26,11 +29,45 @@ const CACHED_NAMES_PER_READ: usize = 8;
 
 type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
 
-/// Tells the signatures for one name apart.
-pub type SignatureHash = [u8; 8];
+/// The furthest order that the log has for one name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Milestone {
+    pub stage: RunStage,
+    /// That of the order's archive, or 0.
+    serial: u32,
+    /// Tells the signatures for one order apart.
+    signature: [u8; 8],
+}
 
-pub fn signature_hash(retirement: &Retirement) -> SignatureHash {
-    *Digest::of(&retirement.signature).0.first_chunk().expect("a digest has 32 bytes")
+impl Milestone {
+    pub fn of(Retirement { target, signature, .. }: &Retirement) -> Milestone {
+        Milestone {
+            stage: target.stage(),
+            serial: target.archive().map_or(0, |it| it.serial),
+            signature: *Digest::of(signature).0.first_chunk().expect("a digest has 32 bytes"),
+        }
+    }
+
+    /// Orders may reach a log in any sequence, and the highest in this counts.
+    pub fn rank(self) -> (RunStage, u32) {
+        (self.stage, self.serial)
+    }
+
+    /// That of a retired name is its signature alone.
+    fn row(self) -> Vec<u8> {
+        let mut row = self.signature.to_vec();
+        if self.stage != RunStage::Retired {
+            codec::encode_into(&self.rank(), &mut row);
+        }
+        row
+    }
+
+    fn from_row(row: &[u8]) -> Option<Milestone> {
+        let (&signature, rest) = row.split_first_chunk()?;
+        let (stage, serial) =
+            if rest.is_empty() { (RunStage::Retired, 0) } else { codec::decode(rest).ok()? };
+        Some(Milestone { stage, serial, signature })
+    }
 }
 
 /// Reads retirements from a table, and holds those that no checkpoint has written yet.
@@ -38,7 +75,7 @@ pub fn signature_hash(retirement: &Retirement) -> SignatureHash {
 pub(crate) struct RetirementRows {
     unsaved: Arc<Rows>,
     saving: Arc<Rows>,
-    cache: RefCell<HashMap<Box<str>, Option<SignatureHash>>>,
+    cache: RefCell<HashMap<Box<str>, Option<Milestone>>>,
     /// In names found in the cache.
     work: Cell<usize>,
 }
@@ -57,7 +94,10 @@ impl RetirementRows {
     pub(crate) fn add(&mut self, number: Option<u64>, retirement: &Retirement) {
         let Retirement { target, certificate, signature } = retirement;
         let unsaved = Arc::make_mut(&mut self.unsaved);
-        unsaved.insert(name_key(target.name()), signature_hash(retirement).to_vec());
+        unsaved.insert(name_key(target.name()), Milestone::of(retirement).row());
+        if let Some(archive) = target.archive() {
+            unsaved.insert(archive_key(target.name(), target.stage()), codec::encode(archive));
+        }
         self.cache.get_mut().remove(target.name());
         if let Some(number) = number {
             let signer = Digest::of(certificate);
@@ -72,12 +112,12 @@ impl RetirementRows {
         RetirementRows { unsaved, saving, ..RetirementRows::default() }
     }
 
-    /// The signature of exactly this name, if it is so new that the table may lack it.
-    pub fn recent_signature(&self, name: &str) -> Option<SignatureHash> {
+    /// The milestone of exactly this name, if it is so new that the table may lack it.
+    pub fn recent_milestone(&self, name: &str) -> Option<Milestone> {
         if self.unsaved.is_empty() && self.saving.is_empty() {
             return None;
         }
-        self.recent_row(&name_key(name))?.first_chunk().copied()
+        Milestone::from_row(self.recent_row(&name_key(name))?)
     }
 
     /// Whether this retirement, and so each later one, is in memory.
@@ -90,15 +130,15 @@ impl RetirementRows {
         self.work.update(|work| work + 1);
     }
 
-    /// The newest signature under which exactly this name was retired, if it was.
-    pub fn signature_of(&self, table: &dyn View, name: &str) -> io::Result<Option<SignatureHash>> {
+    /// That of exactly this name.
+    pub fn milestone(&self, table: &dyn View, name: &str) -> io::Result<Option<Milestone>> {
         if let Some(&known) = self.cache.borrow().get(name) {
             self.count_name();
             return Ok(known);
         }
         self.count_read();
-        let hash = match self.recent_signature(name) {
-            None => saved_signature(table, name)?,
+        let hash = match self.recent_milestone(name) {
+            None => saved_milestone(table, name)?,
             recent => recent,
         };
         let mut cache = self.cache.borrow_mut();
@@ -109,9 +149,10 @@ impl RetirementRows {
         Ok(hash)
     }
 
-    /// Whether the ID is retired, by itself or with any run that it belongs to. However deep the ID
-    /// is, the table is read only for as long as some retired name goes the same way.
-    pub fn covers(&self, table: &dyn View, id: &str) -> io::Result<bool> {
+    /// The furthest of the ID itself and the runs that it belongs to. However deep the ID
+    /// is, the table is read only for as long as some name in it goes the same way.
+    pub fn stage(&self, table: &dyn View, id: &str) -> io::Result<RunStage> {
+        let mut stage = RunStage::Open;
         for (depth, name) in Retirable::names_covering(id).enumerate() {
             if depth >= SHALLOW_NAMES
                 && !self.cache.borrow().contains_key(name)
@@ -119,15 +160,16 @@ impl RetirementRows {
             {
                 break;
             }
-            if self.signature_of(table, name)?.is_some() {
-                return Ok(true);
+            stage = self.milestone(table, name)?.map_or(stage, |it| it.stage.max(stage));
+            if stage == RunStage::Retired {
+                break;
             }
         }
-        Ok(false)
+        Ok(stage)
     }
 
     /// The retired runs that start with `prefix`, and hold `from` or sort after it. It looks at
-    /// `limit` names, of which some may be those of single chunks.
+    /// `limit` names, of which some may be those of single chunks, or of runs that are not retired.
     pub fn runs(
         &self,
         table: &dyn View,
@@ -151,8 +193,12 @@ impl RetirementRows {
         let names: Result<Vec<_>, _> = found.into_iter().take(limit + 1).map(name_of).collect();
         let mut names = names.map_err(|_| damaged())?;
         let next = (names.len() > limit).then(|| names.remove(limit));
+        let is_retired =
+            |name: &str| self.milestone(table, name).map(|it| it.is_some_and(is_retirement));
+        let kept = names.into_iter().map(|name| Ok(is_retired(&name)?.then_some(name)));
+        let mut names = kept.filter_map(Result::transpose).collect::<io::Result<Vec<_>>>()?;
         for enclosing in runs_of(from).filter(|run| run.starts_with(prefix) && *run != from) {
-            if self.signature_of(table, enclosing)?.is_some() {
+            if is_retired(enclosing)? {
                 names.insert(0, enclosing.into());
                 break;
             }
@@ -160,6 +206,28 @@ impl RetirementRows {
         let runs =
             names.iter().filter(|name| name.ends_with('/')).filter_map(|it| Run::new(it).ok());
         Ok(RetiredPage { runs: runs.collect(), next })
+    }
+
+    /// The caller knows that the run is at this stage, which has an archive.
+    pub fn archive(&self, table: &dyn View, run: &str, stage: RunStage) -> io::Result<Archived> {
+        self.count_read();
+        let row = self.row(table, &archive_key(run, stage))?.ok_or_else(damaged)?;
+        codec::decode(&row).map_err(|_| damaged())
+    }
+
+    /// The first run after `name` that was ever evicted.
+    pub fn evicted_after(&self, table: &dyn View, name: &str) -> io::Result<Option<String>> {
+        let all = archive_key("", RunStage::Evicted);
+        let keys = [&all, name.as_bytes(), &[0]].concat()..prefix_range(&all).end;
+        let mut saved = None;
+        table.scan_range(&keys.start, Some(&keys.end), &mut |key, _| {
+            saved = Some(key.to_vec());
+            ControlFlow::Break(())
+        })?;
+        let recent = [&self.unsaved, &self.saving].map(|rows| rows.range(keys.clone()).next());
+        let first = recent.into_iter().flatten().map(|(key, _)| key).chain(&saved).min();
+        let name = first.map(|key| String::from_utf8(key[all.len()..].to_vec()));
+        name.transpose().map_err(|_| damaged())
     }
 
     /// The work of all questions so far, as a number of reads of the table.
@@ -212,9 +280,9 @@ impl RetirementRows {
 }
 
 /// That of the table's retirement of exactly this name, if it has one.
-pub(crate) fn saved_signature(table: &dyn View, name: &str) -> io::Result<Option<SignatureHash>> {
+pub(crate) fn saved_milestone(table: &dyn View, name: &str) -> io::Result<Option<Milestone>> {
     let row = table.get(&name_key(name))?;
-    row.map(|row| SignatureHash::try_from(row).map_err(|_| damaged())).transpose()
+    row.map(|row| Milestone::from_row(&row).ok_or_else(damaged)).transpose()
 }
 
 pub(crate) fn has_saved_within(table: &dyn View, prefix: &str) -> io::Result<bool> {
@@ -228,6 +296,15 @@ pub(crate) fn has_saved_within(table: &dyn View, prefix: &str) -> io::Result<boo
 
 fn name_key(name: &str) -> Vec<u8> {
     [b"\0retired", name.as_bytes()].concat()
+}
+
+pub(crate) fn is_retirement(milestone: Milestone) -> bool {
+    milestone.stage == RunStage::Retired
+}
+
+fn archive_key(run: &str, stage: RunStage) -> Vec<u8> {
+    let kind: &[u8] = if stage == RunStage::Evicted { b"\0evicted" } else { b"\0archived" };
+    [kind, run.as_bytes()].concat()
 }
 
 fn number_key(number: u64) -> Vec<u8> {
@@ -261,12 +338,11 @@ mod tests {
                 table.commit(rows.begin_checkpoint().to_changes()).unwrap();
                 rows = RetirementRows::default();
             }
-            assert!(!rows.covers(&*table, &format!("new{}", slashes(250))).unwrap());
+            let is_retired = |id: String| rows.stage(&*table, &id).unwrap() == RunStage::Retired;
+            assert!(!is_retired(format!("new{}", slashes(250))));
             assert!(rows.reads() <= SHALLOW_NAMES + 1, "{} reads", rows.reads());
-            assert!(
-                !rows.covers(&*table, &format!("old{}x{}", slashes(199), slashes(50))).unwrap()
-            );
-            assert!(rows.covers(&*table, &format!("old{}x", slashes(250))).unwrap());
+            assert!(!is_retired(format!("old{}x{}", slashes(199), slashes(50))));
+            assert!(is_retired(format!("old{}x", slashes(250))));
         }
     }
 

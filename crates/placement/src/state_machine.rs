@@ -36,7 +36,7 @@ use self::moves::{Moves, Spread};
 pub(crate) use self::new_runs::{NewRuns, open_run_around};
 use self::opening::{Edition, Opening};
 pub use self::recovery::VOTERS_TO_OPEN;
-pub use self::retiring::is_pinned;
+pub use self::retiring::{is_pinned, outgrew_archive};
 use self::suspected::Suspected;
 use crate::account::Account;
 use crate::pending::{Pending, PendingClaim};
@@ -309,6 +309,7 @@ impl StateMachine {
             Command::Inherit(it) if self.has_overtaken(records, &it.target)? => {}
             Command::Inherit(retirement) => self.retire(&retirement, records, notices)?,
             Command::Retire(it) if is_pinned(records, &it.target)? => {}
+            Command::Retire(it) if outgrew_archive(records, &it.target)? => {}
             Command::Retire(retirement) => self.retire(&retirement, records, notices)?,
             Command::RetireUnsigned(run) => self.retire_unsigned(run, records, notices)?,
             Command::Recover(RecoveryStep::AdoptWithheld(ids)) => {

@@ -10,6 +10,7 @@
 //! A store reads its table whenever it must. An owner that may not wait for a disk has the rows
 //! [fetched](Fetch) first, or hands a [`RecordView`] to another thread.
 
+mod archives;
 mod fetching;
 mod following;
 mod layer;
@@ -23,8 +24,8 @@ use std::sync::Arc;
 
 use chunkcast_disk::{Changes, Table, View, prefix_range};
 use chunkcast_wire::{
-    Chunk, ChunkId, CommitTime, Record, Retirable, RetiredPage, Retirement, Run, RunPage,
-    RunSummary, codec,
+    Chunk, ChunkId, CommitTime, Record, Retirable, RetiredPage, Retirement, Run, RunPage, RunStage,
+    codec,
 };
 
 use self::fetching::Caches;
@@ -38,7 +39,7 @@ use crate::rows::{FIRST_RECORD_KEY, TableEdit, damaged, record_row, saved_entry,
 use crate::state_machine::{Copysets, NewRuns, format3, format4};
 use crate::totals::{self, Totals};
 use crate::vacancies::{Gap, Vacancies};
-use crate::{Confirmed, Entry, Records, SignatureHash, StateMachine};
+use crate::{Confirmed, Entry, Milestone, Records, StateMachine};
 
 const STATE_MACHINE_KEY: &[u8] = &[0];
 /// Of the state machine and of every entry in its table.
@@ -178,10 +179,9 @@ impl RecordStore {
         for prefix in children.iter().take(limit) {
             let run = Run::new(prefix).map_err(damaged)?;
             page.next = Some(run.clone()).filter(|_| children.len() >= limit);
-            let Totals { chunks, bytes, first_commit, last_commit } =
-                self.totals(&Retirable::Run(run.clone()))?;
-            if chunks > 0 {
-                page.runs.push(RunSummary { run, chunks, bytes, first_commit, last_commit });
+            let summary = self.run_summary(run)?;
+            if summary.chunks > 0 || summary.evicted_chunks > 0 {
+                page.runs.push(summary);
             }
         }
         Ok(page)
@@ -400,13 +400,13 @@ impl Records for RecordStore {
         self.retirements.add(number, retirement);
     }
 
-    fn signature_of(&self, name: &str) -> io::Result<Option<SignatureHash>> {
-        let known = self.signature_in_memory(name);
-        known.map_or_else(|| self.retirements.signature_of(&*self.rows, name), Ok)
+    fn milestone(&self, name: &str) -> io::Result<Option<Milestone>> {
+        let known = self.milestone_in_memory(name);
+        known.map_or_else(|| self.retirements.milestone(&*self.rows, name), Ok)
     }
 
-    fn is_retired(&self, id: &str) -> io::Result<bool> {
-        self.retired_in_memory(id).map_or_else(|| self.retirements.covers(&*self.rows, id), Ok)
+    fn stage(&self, id: &str) -> io::Result<RunStage> {
+        self.stage_in_memory(id).map_or_else(|| self.retirements.stage(&*self.rows, id), Ok)
     }
 
     fn get(&mut self, id: &ChunkId) -> io::Result<Option<Entry>> {
@@ -445,9 +445,11 @@ impl Records for RecordStore {
     }
 
     fn totals(&self, target: &Retirable) -> io::Result<Totals> {
+        let (name, stage) = (target.name(), self.stage(target.name())?);
         Ok(match target {
-            _ if self.is_retired(target.name())? => Totals::default(),
-            Retirable::Run(run) => self.run_totals(run.prefix())?,
+            _ if stage == RunStage::Retired => Totals::default(),
+            _ if stage == RunStage::Evicted && self.is_within_freed_run(name)? => Totals::default(),
+            Retirable::Run(_) | Retirable::Step(_) => self.run_totals(name)?,
             Retirable::Chunk(id) => {
                 self.find(id)?.map_or_else(Totals::default, |it| Totals::of_chunk(it.size))
             }
@@ -456,12 +458,17 @@ impl Records for RecordStore {
 
     fn remove(&mut self, target: &Retirable) -> io::Result<Totals> {
         let removed = self.totals(target)?;
-        if removed.chunks > 0 {
-            self.change_totals(target.name(), |totals| *totals -= removed)?;
+        let (evicted_chunks, evicted_bytes) =
+            target.archive().map_or((0, 0), |it| (it.chunks, it.bytes));
+        if !removed.is_empty() || evicted_chunks > 0 {
+            self.change_totals(target.name(), |totals| {
+                *totals -= removed;
+                *totals += Totals { evicted_chunks, evicted_bytes, ..Totals::default() };
+            })?;
         }
         // A run whose inner runs were all retired still has rows in the feed.
-        if removed.chunks > 0 || matches!(target, Retirable::Run(_)) {
-            Arc::make_mut(&mut self.fresh.removed).insert(target.name().into());
+        if removed.chunks > 0 || totals::is_run(target.name()) {
+            Arc::make_mut(&mut self.fresh.removed).insert(target.name().into(), target.stage());
         }
         Ok(removed)
     }

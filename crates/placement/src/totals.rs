@@ -23,9 +23,18 @@ pub struct Totals {
     /// Taking an inner run away leaves these as they were.
     pub first_commit: Option<CommitTime>,
     pub last_commit: Option<CommitTime>,
+    /// What is only in archives. In a row these two follow the other fields, unless they are 0.
+    #[serde(skip)]
+    pub evicted_chunks: u64,
+    #[serde(skip)]
+    pub evicted_bytes: u64,
 }
 
 impl Totals {
+    pub fn is_empty(&self) -> bool {
+        self.chunks == 0 && self.evicted_chunks == 0
+    }
+
     pub fn of_chunk(size: u32) -> Totals {
         Totals { chunks: 1, bytes: size.into(), ..Totals::default() }
     }
@@ -40,6 +49,9 @@ impl AddAssign for Totals {
     fn add_assign(&mut self, other: Totals) {
         self.chunks += other.chunks;
         self.bytes += other.bytes;
+        // An admin states these, and no sum may stop the rule.
+        self.evicted_chunks = self.evicted_chunks.wrapping_add(other.evicted_chunks);
+        self.evicted_bytes = self.evicted_bytes.wrapping_add(other.evicted_bytes);
         self.first_commit = self.first_commit.into_iter().chain(other.first_commit).min();
         self.last_commit = self.last_commit.max(other.last_commit);
     }
@@ -50,6 +62,8 @@ impl SubAssign for Totals {
         assert!(part.chunks <= self.chunks && part.bytes <= self.bytes, "{part:?} of {self:?}");
         self.chunks -= part.chunks;
         self.bytes -= part.bytes;
+        self.evicted_chunks = self.evicted_chunks.wrapping_sub(part.evicted_chunks);
+        self.evicted_bytes = self.evicted_bytes.wrapping_sub(part.evicted_bytes);
     }
 }
 
@@ -70,11 +84,19 @@ pub(crate) fn key(run: &str) -> Vec<u8> {
 
 /// A run with no chunks has no row.
 pub(crate) fn row(run: &str, totals: Totals) -> (Vec<u8>, Option<Vec<u8>>) {
-    (key(run), (totals.chunks > 0).then(|| codec::encode(&totals)))
+    let mut row = codec::encode(&totals);
+    if totals.evicted_chunks > 0 {
+        codec::encode_into(&(totals.evicted_chunks, totals.evicted_bytes), &mut row);
+    }
+    (key(run), (!totals.is_empty()).then_some(row))
 }
 
 pub(crate) fn read_saved(table: &dyn View, run: &str) -> io::Result<Totals> {
-    table.get(&key(run))?.map_or(Ok(Totals::default()), |row| codec::decode(&row).map_err(damaged))
+    let Some(row) = table.get(&key(run))? else { return Ok(Totals::default()) };
+    let (totals, rest) = postcard::take_from_bytes(&row).map_err(damaged)?;
+    let (evicted_chunks, evicted_bytes) =
+        if rest.is_empty() { (0, 0) } else { codec::decode(rest).map_err(damaged)? };
+    Ok(Totals { evicted_chunks, evicted_bytes, ..totals })
 }
 
 /// The prefix of the run directly within `outer` that `run` is or lies in. `outer` may be empty.

@@ -18,14 +18,18 @@ pub fn to_s3(error: Error) -> S3Error {
         | Error::RecoveryInMinority => S3ErrorCode::ServiceUnavailable,
         Error::Denied => S3ErrorCode::AccessDenied,
         Error::Retired => S3ErrorCode::Custom("Retired".into()),
+        Error::Sealed => S3ErrorCode::Custom("Sealed".into()),
         Error::BadChunk(BadChunk::TooLarge) => S3ErrorCode::EntityTooLarge,
         Error::BadChunk(BadChunk::LongId(_)) => S3ErrorCode::KeyTooLongError,
         Error::BadChunk(_) => S3ErrorCode::InvalidArgument,
         _ => S3ErrorCode::InternalError,
     };
     let mut answer = S3Error::with_message(code, error.to_string());
-    if error == Error::Retired {
-        answer.set_status_code(StatusCode::GONE);
+    match error {
+        Error::Retired => answer.set_status_code(StatusCode::GONE),
+        // Tools retry a 409.
+        Error::Sealed => answer.set_status_code(StatusCode::FORBIDDEN),
+        _ => {}
     }
     answer
 }

@@ -6,10 +6,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Admission, Advance, Branch, Chunk, ChunkId, Claims, Cursor, CustodyStatus, FollowPage,
-    Founding, Location, LogPosition, MapUpdate, Member, Outcome, Receipt, Record, RecoveryReply,
-    RecoveryRequest, Refusal, Registration, Retirable, RetiredPage, Retirement, Run, RunPage, Seat,
-    ServerId, ServerProgress, ServerSites, Session, Site, Space, Suspects, Vitals,
+    Admission, Advance, Archived, Bar, Branch, Chunk, ChunkId, Claims, Cursor, CustodyStatus,
+    FollowPage, Founding, Location, LogPosition, MapUpdate, Member, Outcome, Receipt, Record,
+    RecoveryReply, RecoveryRequest, Refusal, Registration, Retirable, RetiredPage, Retirement, Run,
+    RunPage, RunState, Seat, ServerId, ServerProgress, ServerSites, Session, Site, Space, Suspects,
+    Vitals,
 };
 
 /// The most records in one [`Reply::Listed`].
@@ -306,6 +307,11 @@ pub enum Request {
         prefix: String,
         from: String,
     },
+    /// `Locate`, from a writer whose chunk a server has called [barred](crate::Verdict::Barred). The
+    /// answer is `Barred` in place of `Located(None)`, if that is so.
+    WhyBarred(Chunk),
+    /// To a voter, like `List`.
+    RunState(Run),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -347,6 +353,17 @@ pub enum Reply {
     /// The part has a [pin](Retirable::pin), and was not retired.
     Pinned,
     HasReceipts(bool),
+    Barred(Bar),
+    RunState(Box<RunState>),
+    /// The ID, or the run that was asked about, lies in an evicted run. Only this archive knows more.
+    Evicted(Box<Archived>),
+    /// `Listed`, where these evicted runs lie before or among the records. If there are `more`, they
+    /// follow the last record and the last of these runs.
+    ListedBesideArchives {
+        records: Vec<Record>,
+        evicted: Vec<Archived>,
+        more: bool,
+    },
 }
 
 /// The cluster's health, as the leader sees it, or as one voter does when there is no leader.

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Chunk, CommitTime, DiskNumber, Founding, Incarnation, Incarnations, Location, Mark, REPLICAS,
-    Receipt, ServerId, Session, Site,
+    Bar, Chunk, CommitTime, DiskNumber, Founding, Incarnation, Incarnations, Location, Mark,
+    REPLICAS, Receipt, ServerId, Session, Site,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -21,6 +21,17 @@ pub struct Placement {
 }
 
 impl Placement {
+    /// That of a chunk which only an archive has. It follows all others, and names no real server.
+    pub const EVICTED: Placement = Placement {
+        generation: u32::MAX,
+        holders: [Holder { server: ServerId(u16::MAX), incarnation: 0 }; REPLICAS],
+    };
+
+    /// As a user is told them: an evicted chunk has none.
+    pub fn real_servers(&self) -> Vec<ServerId> {
+        if *self == Placement::EVICTED { Vec::new() } else { self.servers().into() }
+    }
+
     pub fn servers(&self) -> [ServerId; REPLICAS] {
         self.holders.map(|holder| holder.server)
     }
@@ -186,4 +197,6 @@ pub enum Outcome {
     Retired,
     /// The copy must stay, with no mark: nothing shows whether a lost log had committed it.
     Withheld,
+    /// Released: the ID has no record, and may not get one.
+    Barred(Bar),
 }

@@ -1,4 +1,4 @@
-//! An admin's signed order to delete a run.
+//! An admin's signed order to delete a run, or to [move it on](RunStep) in its life.
 //!
 //! The signature travels with the order from the admin through the log to every disk, so that a
 //! server deletes on the admin's word and not on that of whoever passed the order on.
@@ -10,10 +10,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ChunkId, ClusterId, Founding, Role, Run, ServerId, VoterCertificate};
+use crate::{
+    Archived, ChunkId, ClusterId, Founding, MAX_PLACE_BYTES, Role, Run, RunStage, RunStep,
+    ServerId, VoterCertificate,
+};
 
-/// The most retirements in one message. With their certificates they fit in a client's 64 KiB.
-pub const MAX_PAGE_RETIREMENTS: usize = 48;
+/// The most retirements in one message. With their certificates and places they fit in a client's 64 KiB.
+pub const MAX_PAGE_RETIREMENTS: usize = 32;
 /// A certificate takes about 400 bytes, and a signature 64.
 const MAX_SIGNATURE_BYTES: usize = 1024;
 /// The names of a file's parts begin with this. Listings of files leave such chunks out.
@@ -27,6 +30,8 @@ pub enum Retirable {
     Run(Run),
     /// One chunk that belongs to no run, and so could not be removed in any other way.
     Chunk(ChunkId),
+    /// Only an eviction deletes anything.
+    Step(Box<RunStep>),
 }
 
 impl Retirable {
@@ -35,7 +40,17 @@ impl Retirable {
         match self {
             Retirable::Run(run) => run.first_id(),
             Retirable::Chunk(id) => id.clone(),
+            Retirable::Step(step) => step.run().first_id(),
         }
+    }
+
+    /// Where it takes what it covers.
+    pub fn stage(&self) -> RunStage {
+        if let Retirable::Step(step) = self { step.stage() } else { RunStage::Retired }
+    }
+
+    pub fn archive(&self) -> Option<&Archived> {
+        if let Retirable::Step(step) = self { step.archive() } else { None }
     }
 
     /// The names under which `id` may have been retired, outermost first: each run that it belongs
@@ -64,6 +79,7 @@ impl Retirable {
         match self {
             Retirable::Run(run) => run.prefix(),
             Retirable::Chunk(id) => id.as_str(),
+            Retirable::Step(step) => step.run().prefix(),
         }
     }
 
@@ -75,6 +91,9 @@ impl Retirable {
     pub fn is_valid(&self) -> bool {
         match self {
             Retirable::Run(_) => true,
+            Retirable::Step(step) => {
+                step.archive().is_none_or(|it| it.place.len() <= MAX_PLACE_BYTES)
+            }
             Retirable::Chunk(id) => !id.as_str().bytes().skip(1).any(|byte| byte == b'/'),
         }
     }
@@ -89,7 +108,15 @@ impl Retirable {
 
     /// What an admin signs. No TLS handshake signs anything that begins this way.
     pub fn statement(&self, cluster: ClusterId) -> Vec<u8> {
-        format!("chunkcast 1 retirement\ncluster {cluster}\n{}", self.name()).into_bytes()
+        let order = match self.stage() {
+            RunStage::Retired => "retirement".into(),
+            stage => stage.to_string(),
+        };
+        let mut text = format!("chunkcast 1 {order}\ncluster {cluster}\n{}", self.name());
+        if let Some(Archived { run: _, place, manifest, chunks, bytes, serial }) = self.archive() {
+            text += &format!("\n{serial} {chunks} {bytes} {manifest} {place}");
+        }
+        text.into_bytes()
     }
 }
 
@@ -98,6 +125,7 @@ impl fmt::Display for Retirable {
         match self {
             Retirable::Run(run) => run.fmt(f),
             Retirable::Chunk(id) => id.fmt(f),
+            Retirable::Step(step) => write!(f, "{} ({})", step.run(), step.stage()),
         }
     }
 }

@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BadChunk, ChunkId, CommitTime};
+use crate::{BadChunk, ChunkId, CommitTime, RunStage};
 
 /// The run `a/b` is every ID that starts with `a/b/`. So `run1` does not include `run10/0`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -35,11 +35,16 @@ impl Run {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunSummary {
     pub run: Run,
+    /// These two count what is in the cluster.
     pub chunks: u64,
     pub bytes: u64,
     /// These two still count the chunks of inner runs that have been retired.
     pub first_commit: Option<CommitTime>,
     pub last_commit: Option<CommitTime>,
+    pub stage: RunStage,
+    /// These two count what is only in archives.
+    pub evicted_chunks: u64,
+    pub evicted_bytes: u64,
 }
 
 /// One page of runs, in order of their prefixes. It may be empty although more follow.

@@ -241,6 +241,8 @@ pub enum Verdict {
     /// may be out of date, so the writer must hear from each. If the speaker is one of them, it has
     /// verified its copy and durably noted so.
     Found(Placement),
+    /// The log takes no bytes under this ID. A voter says why.
+    Barred,
 }
 
 /// A server's condition, which holds for all of a writer's transfers and outlives them.

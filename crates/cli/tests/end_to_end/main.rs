@@ -19,6 +19,7 @@ mod recovery;
 mod runs;
 #[path = "../saved/mod.rs"]
 mod saved;
+mod sealing;
 mod series;
 mod space;
 mod upgrade;

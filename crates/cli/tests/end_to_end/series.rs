@@ -11,13 +11,13 @@ use chunkcast_series::{Description, Error, FRAME_LIMIT, MAX_FRAME_BYTES, Series,
 
 use crate::lab::{Lab, eventually, frame};
 
-fn connect(lab: &Lab) -> Client {
+pub fn connect(lab: &Lab) -> Client {
     let cluster = ClusterFile::load(lab.dir().join("cluster.toml")).unwrap();
     let options = Options { timeout: Duration::from_secs(60), ..Options::default() };
     Client::connect(&cluster, options).unwrap()
 }
 
-fn create(client: &Client, run: &str, description: Description) -> Result<Series, Error> {
+pub fn create(client: &Client, run: &str, description: Description) -> Result<Series, Error> {
     block_on(Series::create(client, run.parse().unwrap(), description))
 }
 
@@ -26,7 +26,7 @@ fn open(client: &Client, run: &str) -> Result<Series, Error> {
 }
 
 /// Puts the frames through a new writer, and gives the answer to each.
-fn put(
+pub fn put(
     series: &Series,
     module: u16,
     frames: impl IntoIterator<Item = (u64, Vec<u8>)>,

@@ -3,7 +3,8 @@
 use std::io;
 
 use chunkcast_wire::{
-    Chunk, ChunkId, Claim, ClaimKind, Claims, Holder, Outcome, Placement, REPLICAS, ServerId,
+    Bar, Chunk, ChunkId, Claim, ClaimKind, Claims, Holder, Outcome, Placement, REPLICAS, RunStage,
+    ServerId,
 };
 
 use super::{MAX_REPLACED_PER_SERVER, StateMachine, confirmed, tell};
@@ -45,10 +46,11 @@ impl StateMachine {
             let Chunk { id, digest, size } = chunk;
             let content = (digest, size);
             let claim = PendingClaim { holder, session, number, content, index: self.index };
-            // An ID with pending claims is neither retired nor committed, which spares two lookups
+            // An ID with pending claims is neither sealed nor committed, which spares two lookups
             // in three.
             let contested = self.pending.has(&id);
-            if !contested && records.is_retired(id.as_str())? {
+            let stage = if contested { RunStage::Open } else { records.stage(id.as_str())? };
+            if stage.is_freed() {
                 notices.push(tell(&claim, Outcome::Retired));
                 continue;
             }
@@ -72,6 +74,7 @@ impl StateMachine {
                     self.pending.withdraw(&id, server, content);
                     Outcome::Expired
                 }
+                _ if stage != RunStage::Open => Outcome::Barred(Bar::Sealed),
                 _ if !contested && self.pending.chunks() >= MAX_PENDING_CHUNKS => Outcome::Expired,
                 (None, ClaimKind::Holds | ClaimKind::Replaces(_)) => {
                     let StateMachine { copysets, accounts, map_history, index, .. } = self;
@@ -102,7 +105,7 @@ impl StateMachine {
         kind: ClaimKind,
         records: &mut impl Records,
     ) -> io::Result<Outcome> {
-        if kind.is_damaged() || records.is_retired(chunk.id.as_str())? {
+        if kind.is_damaged() || records.is_freed(chunk.id.as_str())? {
             return Ok(Outcome::Pending);
         }
         let held = records.get(&chunk.id)?.filter(|entry| {
@@ -142,6 +145,7 @@ impl StateMachine {
             | Outcome::Conflict
             | Outcome::Expired
             | Outcome::Retired
+            | Outcome::Barred(_)
             | Outcome::Withheld => {}
         }
     }

@@ -201,11 +201,11 @@ impl StateMachine {
     }
 
     /// Whether it is too late to inherit this retirement, because the log is open and has chunks
-    /// under the name.
+    /// under the name that it would delete.
     pub fn has_overtaken(&self, records: &impl Records, target: &Retirable) -> io::Result<bool> {
         let is_open = self.recovery_stage() == RecoveryStage::Complete
             || self.new_runs.overlap(target.name());
-        Ok(is_open && records.totals(target)?.chunks > 0)
+        Ok(is_open && target.stage().is_freed() && records.totals(target)?.chunks > 0)
     }
 
     pub fn has_taken_step(&self, step: &RecoveryStep) -> bool {

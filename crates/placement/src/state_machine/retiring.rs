@@ -1,17 +1,26 @@
-//! Retiring runs. One entry removes a whole run, in a time that does not depend on its size.
+//! Sealing, evicting and retiring runs. One entry removes a whole run, in a time that does not depend on its size.
 
 use std::io;
 
-use chunkcast_wire::{Outcome, Retirable, Retirement, Run};
+use chunkcast_wire::{Bar, Outcome, Retirable, Retirement, Run, RunStage};
 
 use super::custody::unsigned;
 use super::{StateMachine, tell};
-use crate::{Notice, Records, signature_hash};
+use crate::{Milestone, Notice, Records};
 
 /// Whether an upload has [pinned](Retirable::pin) this part before it was retired.
 pub fn is_pinned(records: &impl Records, target: &Retirable) -> io::Result<bool> {
     let Some(pin) = target.pin() else { return Ok(false) };
     Ok(!records.is_retired(target.name())? && records.totals(&Retirable::Chunk(pin))?.chunks > 0)
+}
+
+/// Whether this is an eviction of a run that has more chunks than its archive. A sealed run can grow
+/// when a server that returns after `recover` reports a copy.
+pub fn outgrew_archive(records: &impl Records, target: &Retirable) -> io::Result<bool> {
+    let Some(archive) = target.archive().filter(|_| target.stage().is_freed()) else {
+        return Ok(false);
+    };
+    Ok(records.totals(target)?.chunks > archive.chunks)
 }
 
 impl StateMachine {
@@ -21,17 +30,17 @@ impl StateMachine {
     }
 
     /// Whether the log would make nothing of this retirement, because it has the same already or
-    /// has retired an enclosing run. Another admin's signature for a retired run does count:
+    /// has one that goes further. Another admin's signature for the same order does count:
     /// servers that could not verify the first one are still keeping their copies.
     pub fn has_retirement(
         &self,
         records: &impl Records,
         retirement: &Retirement,
     ) -> io::Result<bool> {
-        let name = retirement.target.name();
-        match records.signature_of(name)? {
-            Some(signature) => Ok(signature == signature_hash(retirement)),
-            None => records.is_retired(name),
+        let wanted = Milestone::of(retirement);
+        match records.milestone(retirement.target.name())? {
+            Some(milestone) if milestone.rank() == wanted.rank() => Ok(milestone == wanted),
+            _ => records.has_reached(retirement),
         }
     }
 
@@ -52,7 +61,10 @@ impl StateMachine {
         if !retirement.target.is_valid() || self.has_retirement(records, retirement)? {
             return Ok(());
         }
-        if !records.is_retired(retirement.target.name())? {
+        if retirement.target.stage() < RunStage::Evicted {
+            let released = self.pending.take_under(&retirement.target);
+            notices.extend(released.iter().map(|it| tell(it, Outcome::Barred(Bar::Sealed))));
+        } else if !records.has_reached(retirement)? {
             self.forget(&retirement.target, records, notices)?;
         }
         self.number_retirement(retirement, records);

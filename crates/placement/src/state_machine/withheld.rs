@@ -32,7 +32,7 @@ impl StateMachine {
         notices: &mut Vec<Notice>,
     ) -> io::Result<()> {
         for id in ids {
-            if !records.is_retired(id.as_str())?
+            if !records.is_freed(id.as_str())?
                 && let Some(entry) = records.get(&id)?.filter(Entry::is_withheld)
             {
                 let entry = entry.with_evidence(Evidence::Enough);

@@ -35,7 +35,7 @@ impl StateMachine {
         notices: &mut Vec<Notice>,
     ) -> io::Result<()> {
         if self.allows_healing()
-            && !records.is_retired(id.as_str())?
+            && !records.is_freed(id.as_str())?
             && let Some(entry) = records.get(&id)?
             && (entry.digest, entry.size, entry.evidence()) == (digest, size, Evidence::Lone)
         {

@@ -8,17 +8,17 @@ use std::io;
 use std::sync::Arc;
 
 use chunkcast_disk::{View, Visitor};
-use chunkcast_wire::{ChunkId, ClaimKind, Retirable};
+use chunkcast_wire::{ChunkId, ClaimKind, Retirable, RunStage};
 
 use super::RecordStore;
 use super::layer::Layer;
 use super::row_cache::RowCache;
 use crate::fingerprint::fingerprint;
-use crate::retirements::{RetirementRows, SHALLOW_NAMES, has_saved_within, saved_signature};
+use crate::retirements::{RetirementRows, SHALLOW_NAMES, has_saved_within, saved_milestone};
 use crate::rows::saved_entry;
 use crate::state_machine::links_before;
 use crate::vacancies::Gap;
-use crate::{Command, Entry, SignatureHash, StateMachine, Totals, command, totals};
+use crate::{Command, Entry, Milestone, StateMachine, Totals, command, totals};
 
 /// With more rows than this in the caches, they start afresh.
 const MAX_CACHED_ROWS: usize = 1 << 15;
@@ -28,7 +28,7 @@ const LINKS_AT_ONCE: usize = 16;
 #[derive(Default)]
 pub(super) struct Caches {
     pub entries: RowCache<ChunkId, Option<Entry>>,
-    signatures: RowCache<Box<str>, Option<SignatureHash>>,
+    milestones: RowCache<Box<str>, Option<Milestone>>,
     totals: RowCache<Box<str>, Totals>,
     /// Whether a deep run has no chunk and no retirement in it. An ID may lie in 255 runs, and those
     /// within an empty one need no rows.
@@ -42,7 +42,7 @@ pub(super) struct Caches {
 /// A key, with room for its value.
 enum Row {
     Entry { id: ChunkId, entry: Option<Entry>, wants_gap: bool },
-    Signature(Box<str>, Option<SignatureHash>),
+    Milestone(Box<str>, Option<Milestone>),
     Totals(Box<str>, Totals),
     IsEmpty(Box<str>, bool),
 }
@@ -54,7 +54,7 @@ impl Caches {
         // Records are seldom needed twice.
         self.entries.forget_all();
         self.entries.on_saved(|id| layer.get(id, fingerprint(id)).map(Some));
-        self.signatures.on_saved(|name| retirements.recent_signature(name).map(Some));
+        self.milestones.on_saved(|name| retirements.recent_milestone(name).map(Some));
         self.totals.on_saved(|run| layer.totals.get(run).copied());
         self.empty_runs.on_saved(|run| {
             (layer.totals.contains_key(run) || retirements.has_recent_within(run)).then_some(false)
@@ -65,8 +65,8 @@ impl Caches {
         self.totals.get(run).or_else(|| self.is_in_empty_run(run).then(Totals::default))
     }
 
-    fn signature_of(&self, name: &str) -> Option<Option<SignatureHash>> {
-        self.signatures.get(name).or_else(|| self.is_in_empty_run(name).then_some(None))
+    fn milestone(&self, name: &str) -> Option<Option<Milestone>> {
+        self.milestones.get(name).or_else(|| self.is_in_empty_run(name).then_some(None))
     }
 
     fn is_in_empty_run(&self, name: &str) -> bool {
@@ -128,7 +128,7 @@ impl Fetch {
                         result.gaps.push(Gap::after(id, table)?);
                     }
                 }
-                Row::Signature(name, signature) => *signature = saved_signature(table, name)?,
+                Row::Milestone(name, milestone) => *milestone = saved_milestone(table, name)?,
                 Row::Totals(run, totals) => *totals = totals::read_saved(table, run)?,
                 Row::IsEmpty(run, is_empty) => {
                     *is_empty = totals::read_saved(table, run)?.chunks == 0
@@ -150,7 +150,7 @@ impl RecordStore {
     /// [`Self::evictions`] changes. What is missing goes into the next [`Fetch`].
     pub fn fetch(&mut self, id: &ChunkId) -> bool {
         let (mut has_all, mut wanted) = (true, Vec::new());
-        let Caches { signatures, totals, empty_runs, .. } = &mut self.caches;
+        let Caches { milestones, totals, empty_runs, .. } = &mut self.caches;
         for (depth, name) in Retirable::names_covering(id.as_str()).enumerate() {
             self.retirements.count_name();
             match is_deep(depth).then(|| empty_runs.get(name)) {
@@ -164,10 +164,10 @@ impl RecordStore {
                     break;
                 }
             }
-            if signatures.get(name).is_none() {
+            if milestones.get(name).is_none() {
                 has_all = false;
-                if signatures.begin_read(name.into()) {
-                    wanted.push(Row::Signature(name.into(), None));
+                if milestones.begin_read(name.into()) {
+                    wanted.push(Row::Milestone(name.into(), None));
                 }
             }
             if totals::is_run(name) && totals.get(name).is_none() {
@@ -245,18 +245,18 @@ impl RecordStore {
 
     /// Whoever can wait must not fetch more while this is false.
     pub fn has_room_to_fetch(&self) -> bool {
-        let Caches { entries, signatures, totals, empty_runs, .. } = &self.caches;
-        entries.len() + signatures.len() + totals.len() + empty_runs.len() < 2 * MAX_CACHED_ROWS
+        let Caches { entries, milestones, totals, empty_runs, .. } = &self.caches;
+        entries.len() + milestones.len() + totals.len() + empty_runs.len() < 2 * MAX_CACHED_ROWS
     }
 
     /// Keeps the caches within their bound. Call it when what was fetched has been used.
     pub fn trim_caches(&mut self) {
-        let Caches { entries, signatures, totals, empty_runs, evictions, .. } = &mut self.caches;
-        if entries.known() + signatures.known() + totals.known() + empty_runs.known()
+        let Caches { entries, milestones, totals, empty_runs, evictions, .. } = &mut self.caches;
+        if entries.known() + milestones.known() + totals.known() + empty_runs.known()
             > MAX_CACHED_ROWS
         {
             entries.forget_all();
-            signatures.forget_all();
+            milestones.forget_all();
             totals.forget_all();
             empty_runs.forget_all();
             *evictions += 1;
@@ -280,7 +280,7 @@ impl RecordStore {
         for row in rows.into_iter().flatten() {
             match row {
                 Row::Entry { id, entry, .. } => self.caches.entries.end_read(id, entry),
-                Row::Signature(name, signature) => self.caches.signatures.end_read(name, signature),
+                Row::Milestone(name, milestone) => self.caches.milestones.end_read(name, milestone),
                 Row::Totals(run, totals) => self.caches.totals.end_read(run, totals),
                 Row::IsEmpty(run, is_empty) => self.caches.empty_runs.end_read(run, is_empty),
             }
@@ -294,10 +294,14 @@ impl RecordStore {
         self.caches.evictions += u64::from(self.vacancies.add(gap));
     }
 
-    /// Whether memory alone can tell if the ID is retired, and if not, what its record is.
+    /// Whether memory alone can tell if the ID is retired, and if not, what its record is. The
+    /// archive of an evicted one is never kept in memory.
     pub fn can_locate(&self, id: &ChunkId) -> bool {
-        let retired = self.retired_in_memory(id.as_str());
-        retired.is_some_and(|retired| retired || self.entry_in_memory(id).is_some())
+        match self.stage_in_memory(id.as_str()) {
+            None | Some(RunStage::Evicted) => false,
+            Some(RunStage::Retired) => true,
+            Some(_) => self.entry_in_memory(id).is_some(),
+        }
     }
 
     pub(super) fn entry_in_memory(&self, id: &ChunkId) -> Option<Option<Entry>> {
@@ -309,18 +313,20 @@ impl RecordStore {
         }
     }
 
-    pub(super) fn signature_in_memory(&self, name: &str) -> Option<Option<SignatureHash>> {
+    pub(super) fn milestone_in_memory(&self, name: &str) -> Option<Option<Milestone>> {
         self.retirements.count_name();
-        let recent = self.retirements.recent_signature(name);
-        recent.map(Some).or_else(|| self.caches.signature_of(name))
+        let recent = self.retirements.recent_milestone(name);
+        recent.map(Some).or_else(|| self.caches.milestone(name))
     }
 
-    pub(super) fn retired_in_memory(&self, id: &str) -> Option<bool> {
+    pub(super) fn stage_in_memory(&self, id: &str) -> Option<RunStage> {
+        let mut stage = RunStage::Open;
         for name in Retirable::names_covering(id) {
-            if self.signature_in_memory(name)?.is_some() {
-                return Some(true);
+            stage = self.milestone_in_memory(name)?.map_or(stage, |it| it.stage.max(stage));
+            if stage == RunStage::Retired {
+                break;
             }
         }
-        Some(false)
+        Some(stage)
     }
 }

@@ -1,13 +1,13 @@
 //! What changed between two checkpoints.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use ahash::HashMap;
 use chunkcast_disk::{View, prefix_range};
-use chunkcast_wire::{ChunkId, Retirable};
+use chunkcast_wire::{ChunkId, Retirable, RunStage};
 
 use super::{TableEdit, record_row};
 use crate::Entry;
@@ -22,8 +22,8 @@ pub(super) struct Layer {
     /// The new totals of the runs that changed, by prefix.
     pub totals: HashMap<Box<str>, Totals>,
     /// The [names](Retirable::name) of what was removed. That hides records in this layer too, so
-    /// removing a run does not touch them.
-    pub removed: Arc<BTreeSet<String>>,
+    /// removing a run does not touch them. An evicted run keeps its own totals, and its feed.
+    pub removed: Arc<BTreeMap<String, RunStage>>,
     pub feed: Unsaved,
 }
 
@@ -39,7 +39,7 @@ impl Layer {
 
     /// The ranges of IDs that were removed.
     pub fn removed_ranges(&self) -> impl Iterator<Item = Range<String>> {
-        self.removed.iter().map(|name| match run_name(name) {
+        self.removed.keys().map(|name| match run_name(name) {
             // The digit 0 is the character after the slash.
             Some(run) => name.clone()..format!("{run}0"),
             None => name.clone()..format!("{name}\0"),
@@ -49,24 +49,34 @@ impl Layer {
     /// What takes `table` from the last checkpoint to the end of this layer.
     pub fn edit(&self, table: &dyn View) -> io::Result<TableEdit> {
         let mut edit = TableEdit::default();
-        for name in &*self.removed {
+        for (name, stage) in &*self.removed {
             if run_name(name).is_some() {
-                let starts = [name.as_bytes(), &totals::key(name), &feed::keys(name)];
+                let starts = [name.as_bytes(), &totals::key(name)];
                 edit.cleared.extend(starts.map(prefix_range));
+                if *stage == RunStage::Retired {
+                    edit.cleared.push(prefix_range(&feed::keys(name)));
+                }
             } else {
                 edit.changes.push((name.clone().into_bytes(), None));
             }
         }
         let is_kept = |id: &str| {
             self.removed.is_empty()
-                || !Retirable::names_covering(id).any(|name| self.removed.contains(name))
+                || !Retirable::names_covering(id).any(|name| self.removed.contains_key(name))
         };
         let retired = |run: &str| {
-            Ok(self.removed.contains(run) || retirements::saved_signature(table, run)?.is_some())
+            Ok(self.removed.get(run) == Some(&RunStage::Retired)
+                || retirements::saved_milestone(table, run)?
+                    .is_some_and(retirements::is_retirement))
+        };
+        let keeps_totals = |run: &str| {
+            let mut around = Retirable::names_covering(run);
+            let outermost = around.find_map(|name| self.removed.get_key_value(name));
+            outermost.is_none_or(|(name, stage)| name == run && *stage == RunStage::Evicted)
         };
         edit.changes.extend(self.feed.joined().changes(table, retired)?);
         // Sorted, so that the same log always gives the same snapshot pages.
-        let runs = BTreeMap::from_iter(self.totals.iter().filter(|(run, _)| is_kept(run)));
+        let runs = BTreeMap::from_iter(self.totals.iter().filter(|(run, _)| keeps_totals(run)));
         edit.changes.extend(runs.into_iter().map(|(run, totals)| totals::row(run, *totals)));
         let records = self.records.range("", None).filter(|(id, _)| is_kept(id));
         edit.changes.extend(records.map(|(id, entry)| record_row(id, entry)));

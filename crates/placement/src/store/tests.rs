@@ -1,5 +1,7 @@
 use chunkcast_disk::sim::SimDisk;
-use chunkcast_wire::{ClusterMap, Digest, Holder, MAX_CHUNK_BYTES, Placement, ServerId};
+use chunkcast_wire::{
+    ClusterMap, Digest, Holder, MAX_CHUNK_BYTES, Placement, RunSummary, ServerId,
+};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 

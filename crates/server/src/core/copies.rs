@@ -477,6 +477,7 @@ impl Copies {
             Outcome::Surplus { placement } => Stage::Decided(Verdict::Found(placement)),
             Outcome::Conflict => Stage::Decided(Verdict::Conflict),
             Outcome::Retired => Stage::Decided(Verdict::Retired),
+            Outcome::Barred(_) => Stage::Decided(Verdict::Barred),
             Outcome::Expired => Stage::Failed(Refusal::Unavailable),
         };
         if self.may_discard {

@@ -183,7 +183,7 @@ impl Retirements {
         let target = retirement.target.clone();
         let chunks = listed.into_iter().map(|copy| copy.chunk);
         let held: Vec<Chunk> = chunks.filter(|chunk| target.covers(chunk.id.as_str())).collect();
-        if held.is_empty() {
+        if held.is_empty() || !target.stage().is_freed() {
             return self.advance();
         }
         if !self.verifier.verify(retirement) {
@@ -197,6 +197,10 @@ impl Retirements {
         self.step = match target {
             Retirable::Run(run) => {
                 purge.start(run);
+                Step::Deleting(Vec::new())
+            }
+            Retirable::Step(eviction) => {
+                purge.start(eviction.run().clone());
                 Step::Deleting(Vec::new())
             }
             Retirable::Chunk(_) => {

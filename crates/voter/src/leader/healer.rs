@@ -171,7 +171,7 @@ impl Healer {
             if self.repair_tasks.has(&id) {
                 continue;
             }
-            let retired = applier.records.is_retired(id.as_str())?;
+            let retired = applier.records.is_freed(id.as_str())?;
             let entry = if retired { None } else { applier.records.find(&id)? };
             let Some(entry) = entry.filter(|entry| entry.condition(map) != Condition::Settled)
             else {

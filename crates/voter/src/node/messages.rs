@@ -320,6 +320,8 @@ impl VoterCore {
             | Request::List { .. }
             | Request::Runs { .. }
             | Request::RetiredRuns { .. }
+            | Request::WhyBarred(_)
+            | Request::RunState(_)
             | Request::Follow { .. }
             | Request::Drain { .. }
             | Request::FindRetirable(_)

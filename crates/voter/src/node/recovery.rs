@@ -58,7 +58,7 @@ impl VoterCore {
             }
             RecoveryRequest::Inherit(mut page) => {
                 let records = &self.applier.records;
-                page.retain(|it| !matches!(records.is_retired(it.target.name()), Ok(true)));
+                page.retain(|it| !matches!(records.has_reached(it), Ok(true)));
                 let unverified = page.iter().filter(|it| !self.config.verifier.verify(it));
                 let unverified: Vec<_> = unverified.map(|it| it.target.clone()).collect();
                 if !unverified.is_empty() {
@@ -90,7 +90,7 @@ impl VoterCore {
         if state_machine.session(server).0 == 0 {
             return asker.reply(Reply::Refused(Refusal::Unavailable), net);
         }
-        page.retain(|it| !matches!(records.is_retired(it.target.name()), Ok(true)));
+        page.retain(|it| !matches!(records.has_reached(it), Ok(true)));
         if !page.is_empty() && !state_machine.inherits_from(server) {
             let targets = page.into_iter().map(|it| it.target).collect();
             return asker.reply(Reply::Recovery(RecoveryReply::Overtaken(targets)), net);

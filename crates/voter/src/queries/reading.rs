@@ -8,14 +8,16 @@ use std::io;
 
 use chunkcast_placement::{Knowledge, RecordStore, RecordView, Records, Scope};
 use chunkcast_wire::{
-    ChunkId, MAX_ID_BYTES, MAX_LOOKUP_IDS, MAX_PAGE_RECORDS, MAX_PAGE_RETIREMENTS, RecoveryStage,
-    Refusal, Reply, Request, Run, ServerId,
+    Bar, ChunkId, MAX_ID_BYTES, MAX_LOOKUP_IDS, MAX_PAGE_RECORDS, MAX_PAGE_RETIREMENTS,
+    RecoveryStage, Refusal, Reply, Request, Run, RunStage, RunState, ServerId,
 };
 
 use super::Asker;
 use crate::applier::Applier;
 
 const MAX_PAGE_RUNS: usize = 128;
+/// A client reads the index of each for one page of a listing.
+const MAX_PAGE_ARCHIVES: usize = 16;
 const MAX_PAGE_RETIRED_NAMES: usize = 1024;
 /// Having a receipt fetched and checked counts as this many reads.
 const COST_OF_A_RECEIPT: usize = 256;
@@ -66,6 +68,7 @@ impl QueryBatch {
                 Request::Runs { within, .. } => {
                     widen(Scope::Runs { prefix: within.as_ref().map_or("", Run::prefix) })
                 }
+                Request::RunState(run) => widen(Scope::Runs { prefix: run.prefix() }),
                 _ => {}
             }
         }
@@ -85,6 +88,7 @@ impl QueryBatch {
 fn ids_of(request: &Request) -> &[ChunkId] {
     match request {
         Request::Locate(id) => std::slice::from_ref(id),
+        Request::WhyBarred(chunk) => std::slice::from_ref(&chunk.id),
         Request::Lookup(ids) => &ids[..ids.len().min(MAX_LOOKUP_IDS)],
         _ => &[],
     }
@@ -94,8 +98,9 @@ fn ids_of(request: &Request) -> &[ChunkId] {
 pub(super) fn name_in(request: &Request) -> &str {
     match request {
         Request::Locate(id) => id.as_str(),
+        Request::WhyBarred(chunk) => chunk.id.as_str(),
         Request::List { prefix, .. } | Request::RetiredRuns { prefix, .. } => prefix,
-        Request::Runs { within: Some(run), .. } => run.prefix(),
+        Request::Runs { within: Some(run), .. } | Request::RunState(run) => run.prefix(),
         _ => "",
     }
 }
@@ -154,7 +159,7 @@ pub(crate) fn awaited_witness(
     records: &RecordStore,
     id: &ChunkId,
 ) -> io::Result<Option<ServerId>> {
-    if records.is_retired(id.as_str())? {
+    if records.is_freed(id.as_str())? {
         return Ok(None);
     }
     Ok(records.find(id)?.and_then(|entry| knowledge.awaited_witness(&entry)))
@@ -179,19 +184,18 @@ fn look_up(
         }
         // The table may still have records of a run that the lost log had retired.
         _ if knowledge.recovery_stage == RecoveryStage::InheritingRetirements => unavailable,
-        Request::Locate(id) if records.is_retired(id.as_str())? => Reply::Retired,
-        Request::Locate(id) => match records.find(id)? {
-            Some(entry) => match knowledge.settled_record(id.clone(), &entry) {
-                None => unavailable,
-                record => Reply::Located(record),
-            },
-            None => not_found(knows_every_chunk),
+        Request::Locate(id) => locate(knowledge, records, id)?,
+        Request::WhyBarred(chunk) => match locate(knowledge, records, &chunk.id)? {
+            Reply::Located(None) if records.stage(chunk.id.as_str())? != RunStage::Open => {
+                Reply::Barred(Bar::Sealed)
+            }
+            reply => reply,
         },
         Request::Lookup(_) => {
             let mut found = Vec::new();
             for id in ids_of(request) {
                 *cost += 1;
-                if !records.is_retired(id.as_str())?
+                if !records.is_freed(id.as_str())?
                     && let Some(entry) = records.find(id)?
                 {
                     found.extend(knowledge.settled_record(id.clone(), &entry));
@@ -204,21 +208,44 @@ fn look_up(
         {
             Reply::Retired
         }
-        Request::Runs { within: Some(run), .. } if records.is_retired(run.prefix())? => {
-            Reply::Retired
+        Request::Runs { within: Some(run), .. } if records.is_freed(run.prefix())? => {
+            freed(records, run.prefix())?
         }
         // A listing that leaves a chunk out says that there is no such chunk.
-        Request::List { .. } | Request::Runs { .. } | Request::RetiredRuns { .. }
+        Request::List { .. }
+        | Request::Runs { .. }
+        | Request::RetiredRuns { .. }
+        | Request::RunState(_)
             if !knows_every_chunk =>
         {
             unavailable
         }
         Request::List { prefix, after, limit } => {
-            let (records, more) = records.list(prefix, after.as_ref(), page_limit(*limit))?;
-            *cost += records.len();
-            let records = records.into_iter().map(|record| knowledge.current(record)).collect();
-            Reply::Listed { records, more }
+            let (mut page, mut more) = records.list(prefix, after.as_ref(), page_limit(*limit))?;
+            *cost += page.len();
+            let from = after.as_ref().map_or("", ChunkId::as_str);
+            let mut evicted = match prefix.len() <= MAX_ID_BYTES {
+                true => records.evicted_runs(prefix, from, MAX_PAGE_ARCHIVES + 1)?,
+                false => Vec::new(),
+            };
+            if let Some(last) = page.last().filter(|_| more) {
+                evicted.retain(|it| it.run.prefix() < last.chunk.id.as_str());
+            }
+            if let Some(left_out) = evicted.get(MAX_PAGE_ARCHIVES) {
+                page.retain(|record| record.chunk.id.as_str() < left_out.run.prefix());
+                evicted.pop();
+                more = true;
+            }
+            let records = page.into_iter().map(|record| knowledge.current(record)).collect();
+            match evicted.is_empty() {
+                true => Reply::Listed { records, more },
+                false => Reply::ListedBesideArchives { records, evicted, more },
+            }
         }
+        Request::RunState(run) => Reply::RunState(Box::new(RunState {
+            summary: records.run_summary(run.clone())?,
+            archive: records.archive_around(run.prefix())?,
+        })),
         Request::Runs { within, after } => {
             Reply::Runs(records.runs(within.as_ref(), after.as_ref(), MAX_PAGE_RUNS)?)
         }
@@ -235,6 +262,23 @@ fn look_up(
         }
         _ => unavailable,
     })
+}
+
+fn locate(knowledge: &Knowledge, records: &RecordStore, id: &ChunkId) -> io::Result<Reply> {
+    Ok(match records.stage(id.as_str())? {
+        RunStage::Retired => Reply::Retired,
+        RunStage::Evicted => freed(records, id.as_str())?,
+        _ => match records.find(id)?.map(|entry| knowledge.settled_record(id.clone(), &entry)) {
+            Some(None) => Reply::Refused(Refusal::Unavailable),
+            Some(record) => Reply::Located(record),
+            None => not_found(knowledge.knows_every_chunk_under(id.as_str())),
+        },
+    })
+}
+
+/// The answer for a name that is retired or evicted.
+fn freed(records: &RecordStore, name: &str) -> io::Result<Reply> {
+    Ok(records.archive_around(name)?.map_or(Reply::Retired, |it| Reply::Evicted(Box::new(it))))
 }
 
 pub(super) fn not_found(knows_every_chunk: bool) -> Reply {

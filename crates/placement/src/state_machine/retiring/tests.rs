@@ -1,5 +1,7 @@
 //! Retiring over real record stores, in which removed records linger for different times.
 
+mod run_life;
+
 use std::ops::ControlFlow;
 
 use chunkcast_disk::sim::SimDisk;

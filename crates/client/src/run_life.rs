@@ -1,0 +1,31 @@
+//! Moving a run through its life, and asking how far it has come.
+
+use chunkcast_wire::{Reply, Request, Retirable, Run, RunState, RunStep};
+
+use crate::core::Call;
+use crate::{Client, Error};
+
+impl Client {
+    /// Closes a run, and every run within it, to new IDs for ever. A write that races with this is
+    /// either in the run or gets [`Error::Sealed`]. Needs an admin's key.
+    ///
+    /// If the run has no chunk, the answer is [`Error::NotFound`] and it stays open.
+    pub async fn seal(&self, run: Run) -> Result<(), Error> {
+        self.take_step(RunStep::Seal(run)).await
+    }
+
+    /// With a majority's word. A run that has no chunks is open.
+    pub async fn run_state(&self, run: Run) -> Result<RunState, Error> {
+        match self.reply_to(Call::AskVoter(Request::RunState(run))).await? {
+            Reply::RunState(state) => Ok(*state),
+            _ => Err(Error::Unavailable),
+        }
+    }
+
+    /// Returns when the run has come at least this far. Needs an admin's key.
+    ///
+    /// The log cannot see an archive, so the caller vouches for it. [`RunStep::Evict`] deletes every copy.
+    pub async fn take_step(&self, step: RunStep) -> Result<(), Error> {
+        self.sign_and_retire(Retirable::Step(Box::new(step)), Request::Retire).await
+    }
+}

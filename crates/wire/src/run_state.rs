@@ -1,0 +1,107 @@
+//! A run's life: open, sealed, archived, evicted.
+//!
+//! Each step is an admin's signed order, and travels as a [retirement](crate::Retirement) does. So
+//! every server keeps it, and it outlasts the loss of the log.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, Run, RunSummary};
+
+/// The longest path or URL of an archive.
+pub const MAX_PLACE_BYTES: usize = 512;
+
+/// How far a run has come. A run only moves on, and takes the runs within it along.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub enum RunStage {
+    #[default]
+    Open,
+    /// It takes no new ID.
+    Sealed,
+    /// An archive has all of it too.
+    Archived,
+    /// Only the archive has it.
+    Evicted,
+    Retired,
+}
+
+impl RunStage {
+    /// Whether the cluster keeps neither records nor copies.
+    pub fn is_freed(self) -> bool {
+        self >= RunStage::Evicted
+    }
+}
+
+impl fmt::Display for RunStage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            RunStage::Open => "open",
+            RunStage::Sealed => "sealed",
+            RunStage::Archived => "archived",
+            RunStage::Evicted => "evicted",
+            RunStage::Retired => "retired",
+        })
+    }
+}
+
+/// What the log keeps of a run's archive. It is enough to verify every byte there.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Archived {
+    pub run: Run,
+    /// An absolute path, or an `s3://` URL.
+    pub place: String,
+    pub manifest: Digest,
+    pub chunks: u64,
+    pub bytes: u64,
+    /// Counts the run's archives from 1. The log keeps the last.
+    pub serial: u32,
+}
+
+/// An order that moves a run on.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum RunStep {
+    Seal(Run),
+    Archive(Archived),
+    Evict(Archived),
+}
+
+impl RunStep {
+    pub fn run(&self) -> &Run {
+        match self {
+            RunStep::Seal(run) => run,
+            RunStep::Archive(it) | RunStep::Evict(it) => &it.run,
+        }
+    }
+
+    pub fn archive(&self) -> Option<&Archived> {
+        match self {
+            RunStep::Seal(_) => None,
+            RunStep::Archive(it) | RunStep::Evict(it) => Some(it),
+        }
+    }
+
+    pub fn stage(&self) -> RunStage {
+        match self {
+            RunStep::Seal(_) => RunStage::Sealed,
+            RunStep::Archive(_) => RunStage::Archived,
+            RunStep::Evict(_) => RunStage::Evicted,
+        }
+    }
+}
+
+/// Answers [`Request::RunState`](crate::Request::RunState).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunState {
+    pub summary: RunSummary,
+    /// Its own, or that of a run around it.
+    pub archive: Option<Archived>,
+}
+
+/// Why the log takes no bytes under an ID that has none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Bar {
+    Sealed,
+}
