@@ -6,6 +6,7 @@ mod progress;
 mod receipts;
 pub mod space;
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
@@ -13,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use chunkcast_client::{Client, ClusterStatus, Error, ServerId};
 use chunkcast_console::block_on;
 use chunkcast_net::ClusterFile;
-use chunkcast_wire::{Healing, ServerStatus};
+use chunkcast_wire::{Healing, Release, ServerStatus};
 use indicatif::{DecimalBytes, HumanCount};
 use serde_json::json;
 
@@ -178,12 +179,14 @@ fn summary(status: &ClusterStatus, probed: &Probed) -> String {
         probed.failed_disks.describe().map_or(String::new(), |it| format!("Disks    {it}\n"));
     let network =
         String::from_iter(probed.network_faults.iter().map(|it| format!("Network  {it}\n")));
+    let releases = releases(probed);
     format!(
         "Health   {}\n\
          {waiting}\
          {network}\
          {disks}\
          Servers  {states}; {groups} multicast groups\n\
+         Version  {releases}\n\
          Voters   {voters}; {leader} in term {term}{cramped}\n\
          Chunks   {}, {}; {} claims pending\n\
          Space    {}\n\
@@ -199,6 +202,14 @@ fn summary(status: &ClusterStatus, probed: &Probed) -> String {
         HumanCount(to_move),
         progress::lines(&progress::jobs(status, probed)),
     )
+}
+
+fn releases(probed: &Probed) -> String {
+    let (own, theirs) = (Release::own(), BTreeSet::from_iter(probed.releases.values()));
+    match theirs.iter().all(|&&it| it == own) {
+        true => own.to_string(),
+        false => format!("{} on the servers; {own} here", output::list(theirs)),
+    }
 }
 
 /// Why a majority that runs has no leader, and what ends that.
@@ -250,6 +261,7 @@ fn to_json(status: &ClusterStatus, probed: &Probed) -> serde_json::Value {
             "address": at.addr,
             "state": state(status, server),
             "up": server.up,
+            "version": probed.releases.get(&at.server).map(Release::to_string),
             "space": server.space.map(space_json),
             "draining": server.member.draining,
             "disks": server.member.incarnations.0.iter().filter(|&&it| it != 0).count(),
@@ -261,6 +273,7 @@ fn to_json(status: &ClusterStatus, probed: &Probed) -> serde_json::Value {
     });
     json!({
         "health": health(status, probed),
+        "version": Release::own().to_string(),
         "network_faults": probed.network_faults,
         "failed_disks": probed.failed_disks.total(),
         "leader": status.leader.map(|leader| leader.to_string()),

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use chunkcast_wire::Waits;
+use chunkcast_wire::{Release, Waits};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
@@ -21,7 +21,9 @@ pub struct Sheet(Registry);
 
 impl Default for Sheet {
     fn default() -> Sheet {
-        Sheet(Registry::with_prefix("chunkcast"))
+        let mut sheet = Sheet(Registry::with_prefix("chunkcast"));
+        sheet.gauges("build_info", "This process's release", "version", [(Release::own(), 1)]);
+        sheet
     }
 }
 

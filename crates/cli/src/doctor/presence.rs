@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use chunkcast_client::{Client, ClusterStatus, ServerId};
 use chunkcast_net::{ClusterFile, Fabric};
-use chunkcast_wire::{Advance, Location, Subgroup, Vitals};
+use chunkcast_wire::{Advance, Location, Release, Subgroup, Vitals};
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use tokio::task::JoinSet;
 
@@ -34,6 +34,7 @@ pub struct Probed {
     pub network_faults: Vec<String>,
     pub failed_disks: FailedDisks,
     pub scrubs: BTreeMap<ServerId, Advance>,
+    pub releases: BTreeMap<ServerId, Release>,
     /// All findings, with their remedies.
     pub notes: Vec<String>,
 }
@@ -41,7 +42,9 @@ pub struct Probed {
 impl Probed {
     fn of(vitals: &BTreeMap<ServerId, Vitals>) -> Probed {
         let scrubs = vitals.iter().filter_map(|(&server, it)| Some((server, it.scrub?))).collect();
-        Probed { failed_disks: FailedDisks::new(vitals.values()), scrubs, ..Probed::default() }
+        let releases = vitals.iter().map(|(&server, it)| (server, it.release)).collect();
+        let failed_disks = FailedDisks::new(vitals.values());
+        Probed { failed_disks, scrubs, releases, ..Probed::default() }
     }
 }
 

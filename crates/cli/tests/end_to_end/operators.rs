@@ -70,6 +70,17 @@ fn reads_of_a_hot_chunk_spread_over_its_three_holders() {
 }
 
 #[test]
+fn status_and_metrics_show_each_servers_version() {
+    const VERSION: &str = env!("CARGO_PKG_VERSION");
+    let lab = Lab::up("--servers 6");
+    eventually("status had it", || {
+        lab.run("status --json").ok().json()["servers"][5]["version"] == VERSION
+    });
+    let series = format!("chunkcast_build_info{{version=\"{VERSION}\"}}");
+    assert_eq!(metric(lab.servers()[5]["metrics"].as_str().unwrap(), &series), Some(1.0));
+}
+
+#[test]
 fn metrics_and_health_follow_a_write_and_the_loss_of_the_majority() {
     let lab = Lab::up("--servers 6");
     let (_page, cluster) = status_page(&lab);

@@ -1,6 +1,6 @@
 //! What the server shows of its state, to operators and to voters.
 
-use chunkcast_wire::{Time, Vitals, VoterState};
+use chunkcast_wire::{Release, Time, Vitals, VoterState};
 
 use super::ServerCore;
 
@@ -24,6 +24,7 @@ impl ServerCore {
         let server = self.config.location.server;
         Vitals {
             server,
+            release: Release::own(),
             session: self.session_manager.session(),
             refusal: self.refusal(now),
             catching_up: self.session_manager.expiries_to_make_good().is_some(),
