@@ -12,11 +12,13 @@ mod gaps;
 mod heap;
 #[cfg(feature = "ingest")]
 mod ingest;
+mod keys;
 mod listing;
 mod local_files;
 mod lost_files;
 mod nodes;
 mod recover;
+mod restrictions;
 mod resume;
 mod run_list;
 #[cfg(feature = "s3")]
@@ -115,9 +117,9 @@ enum Command {
 
     /// Write the files and keys of a new cluster of real machines
     Configure(setup::Configure),
-    /// Make a cluster's keys, or issue more
+    /// Make a cluster's keys; issue, list and revoke clients' keys
     #[command(subcommand)]
-    Keys(setup::Keys),
+    Keys(keys::Keys),
     /// Found a new cluster: run once for each server, before its first start
     Init(nodes::Init),
     /// Run one storage server, until SIGTERM or Ctrl-C
@@ -178,7 +180,7 @@ fn run(Arguments { connection, json, command }: Arguments) -> Result<()> {
         Command::Recover(it) => it.run(&connection, json),
         Command::Discard(it) => it.run(&connection),
         Command::Configure(it) => it.run(),
-        Command::Keys(it) => it.run(&connection),
+        Command::Keys(it) => it.run(&connection, json),
         Command::Init(it) => it.run(),
         Command::Server(it) => it.run(),
         #[cfg(feature = "s3")]

@@ -1,17 +1,16 @@
-//! `configure` and `keys`: the files that a cluster of real machines starts from.
+//! `configure`: the files that a cluster of real machines starts from.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use chunkcast_net::keys::{self, Authority};
-use chunkcast_net::{ClusterFile, Fabric};
+use chunkcast_net::{ClusterFile, Fabric, keys};
 use chunkcast_server::ServerFile;
-use chunkcast_wire::{Location, Role, ServerId};
+use chunkcast_wire::{Location, ServerId};
 
-use crate::connection::Connection;
 use crate::exit::bad_input;
+use crate::keys::issue_to_servers;
 use crate::output;
 
 #[derive(clap::Args)]
@@ -101,53 +100,6 @@ fn locate(addresses: &[SocketAddrV4], racks: u16) -> Vec<Location> {
         Location { server: ServerId(number), rack: machine % racks, addr }
     };
     (0..u16::MAX).zip(addresses).map(locate).collect()
-}
-
-#[derive(clap::Subcommand)]
-pub enum Keys {
-    /// Make the authority, and keys for every listed server, a writer, a reader and an admin
-    Create,
-    /// Issue one more key, and print its path. Needs the authority in the cluster's key folder
-    Issue {
-        /// writer, reader, admin or server:N
-        #[arg(value_parser = role)]
-        role: Role,
-        /// Write NAME.key, beside the role's usual key
-        #[arg(long)]
-        name: Option<String>,
-    },
-}
-
-impl Keys {
-    pub fn run(self, connection: &Connection) -> Result<()> {
-        let file = connection.file()?;
-        let Keys::Issue { role, name } = self else {
-            issue_to_servers(&keys::create(&file.keys, file.id)?, &file)?;
-            return output::line(file.keys.display());
-        };
-        let authority = Authority::load(&file.keys)?;
-        let path = match name {
-            Some(name) => authority.issue_named(role, &name)?,
-            None => authority.issue(role)?,
-        };
-        output::line(path.display())
-    }
-}
-
-fn issue_to_servers(authority: &Authority, file: &ClusterFile) -> Result<()> {
-    for at in &file.servers {
-        authority.issue(Role::Server(at.server))?;
-    }
-    Ok(())
-}
-
-fn role(name: &str) -> Result<Role, &'static str> {
-    match name {
-        "writer" => Ok(Role::Writer),
-        "reader" => Ok(Role::Reader),
-        "admin" => Ok(Role::Admin),
-        _ => name.parse().map(Role::Server).map_err(|_| "use writer, reader, admin or server:N"),
-    }
 }
 
 #[cfg(test)]

@@ -57,7 +57,10 @@ pub enum Error {
          another cluster; follow from the beginning"
     )]
     CursorInFuture { newest: u64 },
-    #[error("denied: the key is of another cluster, or its role does not allow this")]
+    #[error(
+        "denied: the key's role or prefixes do not allow this, or it is revoked, expired or of \
+         another cluster"
+    )]
     Denied,
     #[error("the cluster has no such server; `status` lists those that it has")]
     UnknownServer,

@@ -29,6 +29,7 @@ mod error;
 mod follower;
 mod hashed;
 mod listed;
+mod restrictions;
 mod run_life;
 
 pub use bytes::Bytes;

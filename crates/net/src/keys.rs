@@ -4,6 +4,7 @@
 
 mod authority;
 mod credential;
+mod issued;
 mod signing;
 
 use std::io::{self, Write};
@@ -12,19 +13,22 @@ use std::path::{Path, PathBuf};
 use std::{fmt, fs};
 
 use aws_lc_rs::hmac;
-use chunkcast_wire::{ClusterId, KeyFingerprint, KeyId, Role, ServerId};
+use base64_simd::URL_SAFE_NO_PAD;
+use chunkcast_wire::{ClusterId, Grant, KeyFingerprint, KeyId, Role, ServerId, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub use authority::Authority;
+pub use authority::{Authority, Limits};
 pub use credential::Credential;
 pub(crate) use credential::DatagramKeys;
+pub use issued::{IssuedKey, issued};
 
 use crate::ClusterFile;
 
 const VERSION: u32 = 1;
 /// A name in every server's certificate, and in no client's. Whoever opens a stream demands it.
 pub(crate) const ANY_SERVER: &str = "servers.chunkcast.invalid";
+const GRANT_URI: &str = "urn:chunkcast:grant:1:";
 
 #[derive(Debug, thiserror::Error)]
 pub enum KeyError {
@@ -38,6 +42,12 @@ pub enum KeyError {
     Malformed { path: PathBuf, problem: String },
     #[error("{0:?} cannot name a key; use letters, digits, - and _")]
     Name(String),
+    #[error("only a writer's or a reader's key can be limited")]
+    NotLimitable,
+    #[error("the key's name and prefixes do not fit in a packet; shorten them, or issue two keys")]
+    TooLarge,
+    #[error("{0:?} cannot name a beamline; name one in up to 64 letters, digits, ., - and _")]
+    Beamline(String),
     #[error("cannot make a certificate: {0}")]
     Certificate(#[from] rcgen::Error),
 }
@@ -87,29 +97,37 @@ fn label(role: Role) -> String {
     }
 }
 
-/// The name by which a certificate states its role.
-fn certified_name(role: Role) -> String {
-    format!("{}.role.chunkcast.invalid", label(role))
+/// The name by which a certificate states its role. A limited key's is one that releases without
+/// limits do not know, so they refuse it.
+fn certified_name(role: Role, is_limited: bool) -> String {
+    format!("{}{}.role.chunkcast.invalid", if is_limited { "limited-" } else { "" }, label(role))
 }
 
-/// The role that a certificate states. Whether to believe it is for the handshake to decide.
-pub(crate) fn role_in(certificate: &rustls::pki_types::CertificateDer<'_>) -> Option<Role> {
-    let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
-    let mut names = certificate.valid_dns_names();
-    match names.find_map(|name| name.strip_suffix(".role.chunkcast.invalid"))? {
-        "writer" => Some(Role::Writer),
-        "reader" => Some(Role::Reader),
-        "admin" => Some(Role::Admin),
-        label => Some(Role::Server(ServerId(label.strip_prefix("server-")?.parse().ok()?))),
-    }
+/// The URI by which a certificate states its limits.
+fn certified_grant(grant: &Grant) -> String {
+    format!("{GRANT_URI}{}", URL_SAFE_NO_PAD.encode_to_string(codec::encode(grant)))
 }
 
-/// Names the key that a certificate is for.
-pub(crate) fn fingerprint_of(
+/// What a certificate states of its key. Whether to believe it is for the handshake to decide.
+pub(crate) fn holder_of(
     certificate: &rustls::pki_types::CertificateDer<'_>,
-) -> Option<KeyFingerprint> {
+) -> Option<(Role, KeyFingerprint, Option<Grant>)> {
     let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
-    Some(KeyFingerprint::of(&certificate.subject_public_key_info()))
+    let limited = |role| {
+        let text = certificate.valid_uri_names().find_map(|uri| uri.strip_prefix(GRANT_URI))?;
+        let grant: Grant = codec::decode(&URL_SAFE_NO_PAD.decode_to_vec(text).ok()?).ok()?;
+        Some((role, grant.key.into(), Some(grant)))
+    };
+    let mut names = certificate.valid_dns_names();
+    let role = match names.find_map(|name| name.strip_suffix(".role.chunkcast.invalid"))? {
+        "limited-writer" => return limited(Role::Writer),
+        "limited-reader" => return limited(Role::Reader),
+        "writer" => Role::Writer,
+        "reader" => Role::Reader,
+        "admin" => Role::Admin,
+        label => Role::Server(ServerId(label.strip_prefix("server-")?.parse().ok()?)),
+    };
+    Some((role, KeyFingerprint::of(&certificate.subject_public_key_info()), None))
 }
 
 /// The master secret, or a key derived from it.
@@ -215,6 +233,25 @@ mod tests {
         assert!(key(&first).is_some());
         assert_eq!(key(&server), key(&first));
         assert_eq!(key(&second), None);
+    }
+
+    #[test]
+    fn a_limited_key_has_no_secret_but_its_own() {
+        let folder = tempfile::tempdir().unwrap();
+        let authority = create(&folder, ClusterId(7)).unwrap();
+        let limits = Limits { prefixes: vec!["mx".parse().unwrap()], ..Limits::default() };
+        let issue = |role, name| authority.issue_limited(role, name, limits.clone());
+        let [own, other] =
+            ["own", "other"].map(|it| Credential::load(issue(Role::Writer, it).unwrap()).unwrap());
+        assert_eq!(own.key_id().beamline(), other.key_id().beamline());
+        assert!(matches!(issue(Role::Admin, "boss"), Err(KeyError::NotLimitable)));
+
+        let server = Credential::load(authority.issue(Role::Server(ServerId(0))).unwrap()).unwrap();
+        let secret = |holder: &Credential, id| holder.datagrams.client_key(id).unwrap().0;
+        let without_limits = KeyId(own.key_id().0 & u64::from(u32::MAX));
+        let fits = [own.key_id(), other.key_id(), without_limits]
+            .map(|id| secret(&server, id) == secret(&own, own.key_id()));
+        assert_eq!(fits, [true, false, false]);
     }
 
     #[test]

@@ -7,10 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Admission, Advance, Archived, Bar, Branch, Chunk, ChunkId, Claims, Cursor, CustodyStatus,
-    FollowPage, Founding, Location, LogPosition, MapUpdate, Member, Outcome, Receipt, Record,
-    RecoveryReply, RecoveryRequest, Refusal, Registration, Retirable, RetiredPage, Retirement, Run,
-    RunPage, RunState, Seat, ServerId, ServerProgress, ServerSites, Session, Site, Space, Suspects,
-    Vitals,
+    FollowPage, Founding, Lapse, Location, LogPosition, MapUpdate, Member, Outcome, Receipt,
+    Record, RecoveryReply, RecoveryRequest, Refusal, Registration, Restriction, RestrictionGossip,
+    Retirable, RetiredPage, Retirement, Run, RunPage, RunState, Seat, ServerId, ServerProgress,
+    ServerSites, Session, SignedRestriction, Site, Space, Suspects, Vitals,
 };
 
 /// The most records in one [`Reply::Listed`].
@@ -147,6 +147,13 @@ pub enum Message {
         strangers: Vec<Location>,
         sites: Vec<ServerSites>,
     },
+    /// To a client, in place of all else. The stream is closed soon after.
+    KeyLapsed {
+        at: ServerId,
+        lapse: Lapse,
+    },
+    /// Between a voter and any server, either way.
+    Restrictions(RestrictionGossip),
 }
 
 /// How a voter sees the log.
@@ -275,6 +282,10 @@ pub enum Request {
     Discard,
     /// To a server: what it tells an operator about itself.
     Vitals,
+    /// To a server, from an admin: keep this, and pass it on. The answer is `Done` once it is saved.
+    Restrict(Box<SignedRestriction>),
+    /// To a server, from an admin: all those that it has.
+    Restrictions,
     Recovery(RecoveryRequest),
     /// To a voter, like `List`: the runs directly within a run, or the outermost ones.
     Runs {
@@ -344,6 +355,7 @@ pub enum Reply {
     CursorInFuture {
         newest: u64,
     },
+    Restrictions(Vec<Restriction>),
     Recovery(RecoveryReply),
     Runs(RunPage),
     /// The name has chunks, or is retired already.

@@ -4,9 +4,11 @@ pub mod send_lanes;
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use crate::{
-    Addr, Beamline, Burst, Control, DATA_OVERHEAD_BYTES, Destination, KeyId, Message, Pieces, Role,
-    Time, TransferId,
+    Addr, Beamline, Burst, Control, DATA_OVERHEAD_BYTES, Destination, Grant, KeyId, Message,
+    Pieces, Role, Time, TransferId,
 };
 
 /// Protocol logic with no I/O, threads, clock or unseeded randomness.
@@ -105,6 +107,8 @@ pub enum StreamEvent {
     Up {
         peer: Role,
         key: KeyFingerprint,
+        /// Only a limited key has one.
+        grant: Option<Box<Grant>>,
     },
     Message(Message),
     /// A [`Reply::Bytes`](crate::Reply::Bytes) of this size has left the send queue.
@@ -119,12 +123,12 @@ impl StreamEvent {
     /// For drivers with no real keys. All peers of one role share a key, as they do by default.
     pub fn up_with_usual_key(peer: Role) -> StreamEvent {
         let key = KeyFingerprint::of(&crate::codec::encode(&peer));
-        StreamEvent::Up { peer, key }
+        StreamEvent::Up { peer, key, grant: None }
     }
 }
 
 /// Tells one client's key from another's, so that each gets its own share of a node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct KeyFingerprint(pub u64);
 
 impl KeyFingerprint {

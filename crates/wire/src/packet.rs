@@ -169,6 +169,10 @@ pub enum Control {
         asker: Addr,
         padding: Bytes,
     },
+    /// To a client whose limited key the server does not know yet.
+    ShowCertificate,
+    /// Answers that. It states the key's [`Grant`](crate::Grant).
+    Certificate(Bytes),
 }
 
 impl Control {

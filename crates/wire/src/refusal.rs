@@ -11,7 +11,7 @@ pub enum Refusal {
     Unavailable,
     /// The disk is full or has failed.
     NoSpace,
-    /// The key's role does not allow it.
+    /// The key's role or limits do not allow it.
     Denied,
     /// It names a server that the cluster does not have.
     UnknownServer,

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Archived, ChunkId, ClusterId, Founding, MAX_PLACE_BYTES, Role, Run, RunStage, RunStep,
+    Archived, ChunkId, ClusterId, Founding, Grant, MAX_PLACE_BYTES, Role, Run, RunStage, RunStep,
     ServerId, VoterCertificate,
 };
 
@@ -142,6 +142,11 @@ pub struct Retirement {
 /// Checks that a key of this role has signed. A check takes about 0.1 ms.
 pub trait SignatureCheck: fmt::Debug + Send + Sync {
     fn is_by(&self, role: Role, statement: &[u8], certificate: &[u8], signature: &[u8]) -> bool;
+
+    /// The limits that a certificate states, if the cluster's authority has issued it.
+    fn grant_in(&self, _certificate: &[u8]) -> Option<Grant> {
+        None
+    }
 }
 
 /// Decides whether a retirement was signed by an admin of one cluster, and checks its voter certificates.
@@ -174,6 +179,10 @@ impl RetirementVerifier {
     pub fn verify(&self, Retirement { target, certificate, signature }: &Retirement) -> bool {
         target.is_valid()
             && self.is_by(Role::Admin, &target.statement(self.cluster), certificate, signature)
+    }
+
+    pub fn grant_in(&self, certificate: &[u8]) -> Option<Grant> {
+        self.check.grant_in(certificate)
     }
 
     /// Whether it is signed by the key that it names. That key need not have any authority.

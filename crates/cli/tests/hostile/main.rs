@@ -4,6 +4,7 @@ mod false_record;
 mod false_slice;
 mod false_successor;
 mod forged_acknowledgement;
+mod limited_keys;
 mod repeated_wrong_chunk;
 mod roles;
 #[path = "../saved/mod.rs"]
@@ -22,8 +23,8 @@ use chunkcast_wire::*;
 
 type Order = Box<dyn FnOnce(&mut NetOut) + Send>;
 
-/// A core that sends what the test says, and passes on what it hears on streams.
-struct Puppet(mpsc::Sender<(StreamId, Message)>);
+/// A core that sends what the test says, and passes on what it hears.
+struct Puppet(mpsc::Sender<(StreamId, Message)>, mpsc::Sender<Control>);
 
 impl Core for Puppet {
     type Input = Order;
@@ -39,6 +40,10 @@ impl Core for Puppet {
         }
     }
 
+    fn on_control(&mut self, _: Time, _: Source, control: Control, _: &mut NetOut) {
+        let _ = self.1.send(control);
+    }
+
     fn poll(&mut self, _: Time, _: &mut Outbox<()>) -> Time {
         Time::NEVER
     }
@@ -48,14 +53,16 @@ impl Core for Puppet {
 struct Peer {
     handle: Handle<Order>,
     heard: mpsc::Receiver<(StreamId, Message)>,
+    controls: mpsc::Receiver<Control>,
 }
 
 impl Peer {
     fn start(file: &ClusterFile, key: &Credential, config: EndpointConfig) -> Peer {
         let driver = Driver::new(Endpoint::bind(file, key, config).unwrap());
         let (handle, (tell, heard)) = (driver.handle(), mpsc::channel());
-        thread::spawn(move || driver.run(Puppet(tell), |()| {}).map(drop));
-        Peer { handle, heard }
+        let (pass_on, controls) = mpsc::channel();
+        thread::spawn(move || driver.run(Puppet(tell, pass_on), |()| {}).map(drop));
+        Peer { handle, heard, controls }
     }
 
     fn order(&self, act: impl FnOnce(&mut NetOut) + Send + 'static) {

@@ -11,16 +11,18 @@ mod question;
 mod read;
 mod retired_runs;
 mod roll_call;
+mod standing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ahash::HashMap;
+use bytes::Bytes;
 use chunkcast_links::{Attachment, Fetcher, Heard, Quorum};
 use chunkcast_transfer::{Sender, SenderConfig, SenderCounters, SenderEvent};
 use chunkcast_wire::{
-    ChunkId, ClusterMap, Control, Core, Holding, Message, NetOut, Outbox, Record, Refusal, Reply,
-    RetirementVerifier, ServerId, Source, StreamEvent, StreamId, Time, Trust, timeouts,
+    ChunkId, ClusterMap, Control, Core, Grant, Holding, Message, NetOut, Outbox, Record, Refusal,
+    Reply, RetirementVerifier, ServerId, Source, StreamEvent, StreamId, Time, Trust, timeouts,
 };
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -36,6 +38,7 @@ use self::question::QuestionTask;
 use self::read::Read;
 use self::retired_runs::RetiredRuns;
 use self::roll_call::Experience;
+use self::standing::Standing;
 use crate::Error;
 
 /// How often all calls are looked at, for deadlines and for what the attachment says.
@@ -51,6 +54,7 @@ pub struct ClientConfig {
 /// The owner bounds the number of open calls.
 pub struct ClientCore {
     may_write: bool,
+    standing: Standing,
     attachment: Attachment,
     sender: Sender,
     fetcher: Fetcher,
@@ -134,6 +138,7 @@ impl ClientCore {
         let seed = config.sender.seed;
         ClientCore {
             may_write: config.may_write,
+            standing: Standing::default(),
             attachment: Attachment::new(map, None, seed as u16 as usize, now),
             sender: Sender::new(config.sender),
             fetcher: Fetcher::new(seed),
@@ -160,6 +165,12 @@ impl ClientCore {
     pub fn with_verifier(self, verifier: RetirementVerifier) -> ClientCore {
         let trust = Trust::new(verifier, self.attachment.map());
         ClientCore { attachment: self.attachment.with_trust(trust), ..self }
+    }
+
+    /// For a limited key: its limits, and the certificate that states them.
+    pub fn with_grant(mut self, grant: Option<(Grant, Bytes)>) -> ClientCore {
+        self.standing.grant = grant;
+        self
     }
 
     pub fn counters(&self) -> SenderCounters {
@@ -319,7 +330,9 @@ impl ClientCore {
             rng: &mut self.rng,
             net,
         };
+        let is_denied = self.standing.denies(open.task.id());
         let ending = match &mut *open.task {
+            _ if is_denied => Ending::Now(Err(Error::Denied)),
             _ if (majority_lost || now >= turn.deadline) && self.attachment.denied() => {
                 Ending::Now(Err(Error::Denied))
             }
@@ -441,6 +454,9 @@ impl Core for ClientCore {
             Heard::FromVoter(Message::FullServers(full)) => {
                 return self.fullness.set_full_servers(full);
             }
+            Heard::FromVoter(Message::KeyLapsed { at, lapse }) => {
+                return self.standing.on_lapse(at, lapse, self.attachment.map());
+            }
             Heard::Handled | Heard::FromVoter(_) => return,
             Heard::Other(event) => event,
         };
@@ -485,6 +501,7 @@ impl Core for ClientCore {
     fn on_control(&mut self, now: Time, from: Source, control: Control, net: &mut NetOut) {
         match control {
             Control::Answer { id, server, holding } => self.on_answer(now, id, server, holding),
+            Control::ShowCertificate => self.standing.show_certificate(from, net),
             Control::Status(status) if status.report.echo.is_some() => {
                 let server = status.report.server;
                 self.sender.on_control(now, from, Control::Status(status), net);
@@ -526,6 +543,7 @@ impl Core for ClientCore {
             let is_outvoted = self.attachment.status().in_minority;
             let waits = |open: &Open| {
                 !is_outvoted
+                    && !self.standing.denies(None)
                     && self.attachment.quorum(now, open.called_at..open.deadline) == Quorum::Awaited
                     && now < open.deadline
                     && !self.fullness.has_outlasted(open.started_at, now)

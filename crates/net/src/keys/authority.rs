@@ -2,18 +2,32 @@ use std::fs;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use chunkcast_wire::{ClusterId, KeyId, Role, ServerId};
+use chunkcast_wire::{ClusterId, Grant, KeyId, MAX_CONTROL_BYTES, Role, Run, ServerId};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose, PKCS_ED25519,
+    Issuer, KeyPair, KeyUsagePurpose, PKCS_ED25519, SanType,
 };
 use serde::{Deserialize, Serialize};
 
 use super::credential::CredentialFile;
-use super::{ANY_SERVER, KeyError, Secret, VERSION};
+use super::{ANY_SERVER, KeyError, Secret, VERSION, issued};
 use crate::random::random;
 
 const FILE: &str = "authority.key";
+/// A limited key's certificate travels in one datagram, after a tag and a length.
+const MAX_CERTIFICATE_BYTES: usize = MAX_CONTROL_BYTES - 3;
+const MAX_BEAMLINE_BYTES: usize = 64;
+
+/// The default is no limit at all.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Limits {
+    /// With none, the key works everywhere.
+    pub prefixes: Vec<Run>,
+    /// Seconds since 1970.
+    pub expires: Option<u64>,
+    /// By default the first prefix up to its first slash, or else the key's name.
+    pub beamline: Option<String>,
+}
 
 /// Issues a cluster's credentials. No running node needs it, so its file can be kept offline.
 pub struct Authority {
@@ -91,13 +105,33 @@ impl Authority {
 
     /// Writes a further credential as `NAME.key`, and returns its path.
     pub fn issue_named(&self, role: Role, name: &str) -> Result<PathBuf, KeyError> {
+        self.issue_limited(role, name, Limits::default())
+    }
+
+    /// The same for a key that has fewer rights than its role gives.
+    pub fn issue_limited(
+        &self,
+        role: Role,
+        name: &str,
+        limits: Limits,
+    ) -> Result<PathBuf, KeyError> {
         if name.is_empty() || !name.chars().all(|c| c.is_alphanumeric() || "-_".contains(c)) {
             return Err(KeyError::Name(name.into()));
         }
         let key = KeyPair::generate_for(&PKCS_ED25519)?;
-        let certificate = holder_params(role, name)?.signed_by(&key, &self.issuer)?;
-        let key_id = match role {
-            Role::Server(_) => None,
+        let grant = match role {
+            _ if limits == Limits::default() => None,
+            Role::Writer | Role::Reader => Some(self.grant(role, name, limits)?),
+            _ => return Err(KeyError::NotLimitable),
+        };
+        let certificate =
+            holder_params(role, name, grant.as_ref())?.signed_by(&key, &self.issuer)?;
+        if certificate.der().len() > MAX_CERTIFICATE_BYTES {
+            return Err(KeyError::TooLarge);
+        }
+        let key_id = match (role, grant) {
+            (Role::Server(_), _) => None,
+            (_, Some(grant)) => Some(grant.key),
             _ => Some(KeyId::new(u32::from_be_bytes(random()), role.may_write())),
         };
         let master = &self.file.master;
@@ -113,7 +147,33 @@ impl Authority {
         };
         let path = self.folder.join(format!("{name}.key"));
         super::write_private(&path, &file)?;
+        if let Some(id) = key_id {
+            issued::note(&self.folder, name, id, &file.certificate)?;
+        }
         Ok(path)
+    }
+
+    fn grant(&self, role: Role, name: &str, limits: Limits) -> Result<Grant, KeyError> {
+        let Limits { mut prefixes, expires, beamline } = limits;
+        // The name is a label in metrics and on the status page.
+        let is_plain = |c: char| c.is_alphanumeric() || ".-_".contains(c);
+        let beamline = beamline.unwrap_or_else(|| {
+            let mut parts = prefixes.iter().flat_map(|run| run.prefix().split('/'));
+            let name = parts.find(|part| !part.is_empty()).unwrap_or(name);
+            name[..name.floor_char_boundary(MAX_BEAMLINE_BYTES)].replace(|c| !is_plain(c), "_")
+        });
+        if !(1..=MAX_BEAMLINE_BYTES).contains(&beamline.len()) || !beamline.chars().all(is_plain) {
+            return Err(KeyError::Beamline(beamline));
+        }
+        prefixes.sort();
+        prefixes.dedup_by(|inner, outer| inner.prefix().starts_with(outer.prefix()));
+        // Two keys with one ID would have one secret for their datagrams.
+        loop {
+            let key = KeyId::limited(&beamline, u32::from_be_bytes(random()), role.may_write());
+            if !issued::is_taken(&self.folder, key)? {
+                return Ok(Grant { key, beamline, prefixes, expires });
+            }
+        }
     }
 }
 
@@ -124,8 +184,12 @@ fn authority_params(cluster: ClusterId) -> CertificateParams {
     params
 }
 
-fn holder_params(role: Role, name: &str) -> Result<CertificateParams, rcgen::Error> {
-    let mut names = vec![super::certified_name(role)];
+fn holder_params(
+    role: Role,
+    name: &str,
+    grant: Option<&Grant>,
+) -> Result<CertificateParams, rcgen::Error> {
+    let mut names = vec![super::certified_name(role, grant.is_some())];
     let mut usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
     if let Role::Server(_) = role {
         names.push(ANY_SERVER.into());
@@ -133,6 +197,9 @@ fn holder_params(role: Role, name: &str) -> Result<CertificateParams, rcgen::Err
     }
     let mut params = timeless(CertificateParams::new(names)?, name);
     params.extended_key_usages = usages;
+    if let Some(grant) = grant {
+        params.subject_alt_names.push(SanType::URI(super::certified_grant(grant).try_into()?));
+    }
     Ok(params)
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use chunkcast_wire::{
-    ClusterId, Digest, KeyId, Retirable, Retirement, RetirementVerifier, Role, ServerId,
+    ClusterId, Digest, Grant, KeyId, Retirable, Retirement, RetirementVerifier, Role, ServerId,
     VoterCertificateSigner, codec,
 };
 use rustls::crypto::{CryptoProvider, aws_lc_rs as provider};
@@ -27,6 +27,7 @@ const PROTOCOL: &[u8] = b"chunkcast/8";
 pub struct Credential {
     cluster: ClusterId,
     role: Role,
+    grant: Option<Arc<Grant>>,
     pub(crate) datagrams: DatagramKeys,
     pub(crate) opening: Arc<ClientConfig>,
     pub(crate) accepting: Arc<ServerConfig>,
@@ -58,7 +59,8 @@ pub(super) struct CredentialFile {
     pub version: u32,
     #[serde(with = "crate::cluster_id_text")]
     pub cluster: ClusterId,
-    /// Names `secret`. A server has none, and its `secret` is the master.
+    /// Names `secret`. A server has none, and its `secret` is the master. A limited key has its whole
+    /// ID in its certificate.
     pub key_id: Option<u32>,
     pub secret: Secret,
     #[serde(with = "hex")]
@@ -78,12 +80,16 @@ impl Credential {
 
     pub(super) fn parse(text: &str) -> Result<Credential, String> {
         let file: CredentialFile = super::parse_private(text)?;
-        let role = super::role_in(&file.certificate[..].into());
-        let role = role.ok_or("its certificate states no role")?;
+        let holder = super::holder_of(&file.certificate[..].into());
+        let (role, _, grant) = holder.ok_or("its certificate states no role")?;
+        let grant = grant.map(Arc::new);
         let datagrams = match (role, file.key_id) {
             (Role::Server(_), None) => DatagramKeys::Master(file.secret.clone()),
             (Role::Server(_), Some(_)) | (_, None) => return Err("its parts do not match".into()),
-            (_, Some(id)) => DatagramKeys::Client(KeyId(id.into()), file.secret.clone()),
+            (_, Some(id)) => {
+                let id = grant.as_ref().map_or(KeyId(id.into()), |grant| grant.key);
+                DatagramKeys::Client(id, file.secret.clone())
+            }
         };
         let (opening, accepting) = tls_configs(&file).map_err(|error| error.to_string())?;
         let (opening, accepting) = (Arc::new(opening), Arc::new(accepting));
@@ -94,7 +100,17 @@ impl Credential {
             verifier = verifier.with_first_founders(founders);
         }
         let authority = Digest::of(&file.authority);
-        Ok(Credential { cluster, role, datagrams, opening, accepting, signer, verifier, authority })
+        Ok(Credential {
+            cluster,
+            role,
+            grant,
+            datagrams,
+            opening,
+            accepting,
+            signer,
+            verifier,
+            authority,
+        })
     }
 
     /// Any key can sign, but only an admin's signature is accepted.
@@ -126,6 +142,11 @@ impl Credential {
 
     pub fn role(&self) -> Role {
         self.role
+    }
+
+    /// Only a limited key has one.
+    pub fn grant(&self) -> Option<&Grant> {
+        self.grant.as_deref()
     }
 
     /// Names a client's own datagram key. A server has none, and gets the default.

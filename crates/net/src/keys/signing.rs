@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use aws_lc_rs::signature::Ed25519KeyPair;
 use bytes::Bytes;
-use chunkcast_wire::{ClusterId, Retirable, Retirement, Role, SignatureCheck};
+use chunkcast_wire::{ClusterId, Grant, Retirable, Retirement, Role, SignatureCheck};
 use rustls::pki_types::{CertificateDer, TrustAnchor, UnixTime};
 use webpki::{EndEntityCert, KeyUsage, aws_lc_rs::ED25519};
 
@@ -42,26 +42,31 @@ impl AdminCheck {
         Ok(AdminCheck(anchor.to_owned()))
     }
 
-    fn verify(
+    /// Fails unless the cluster's authority has issued the certificate.
+    fn issued<'a>(
         &self,
-        statement: &[u8],
-        certificate: &CertificateDer<'_>,
-        signature: &[u8],
-    ) -> Result<(), webpki::Error> {
+        certificate: &'a CertificateDer<'a>,
+    ) -> Result<EndEntityCert<'a>, webpki::Error> {
         // Our certificates are valid at every date, so any will do and no clock is read.
         let date = UnixTime::since_unix_epoch(Duration::from_secs(1 << 30));
         let (anchors, usage) = (std::slice::from_ref(&self.0), KeyUsage::client_auth());
         let signer = EndEntityCert::try_from(certificate)?;
         signer.verify_for_usage(&[ED25519], anchors, &[], date, usage, None, None)?;
-        signer.verify_signature(ED25519, statement, signature)
+        Ok(signer)
     }
 }
 
 impl SignatureCheck for AdminCheck {
     fn is_by(&self, role: Role, statement: &[u8], certificate: &[u8], signature: &[u8]) -> bool {
         let certificate = CertificateDer::from(certificate);
-        super::role_in(&certificate) == Some(role)
-            && self.verify(statement, &certificate, signature).is_ok()
+        let has_signed = |it: EndEntityCert| it.verify_signature(ED25519, statement, signature);
+        super::holder_of(&certificate).is_some_and(|(stated, ..)| stated == role)
+            && self.issued(&certificate).and_then(has_signed).is_ok()
+    }
+
+    fn grant_in(&self, certificate: &[u8]) -> Option<Grant> {
+        let certificate = CertificateDer::from(certificate);
+        super::holder_of(&certificate)?.2.filter(|_| self.issued(&certificate).is_ok())
     }
 }
 
@@ -156,7 +161,8 @@ mod tests {
                 KeyPair::from_pkcs8_der_and_sign_algo(&thief.private_key[..].into(), &PKCS_ED25519);
             let (issuer, key) =
                 (Issuer::new(issuer, key.unwrap()), KeyPair::generate_for(&PKCS_ED25519).unwrap());
-            let params = CertificateParams::new([keys::certified_name(Role::Admin)]).unwrap();
+            let params =
+                CertificateParams::new([keys::certified_name(Role::Admin, false)]).unwrap();
             assert!(!counts(params.signed_by(&key, &issuer).unwrap().der()));
         }
     }

@@ -4,7 +4,7 @@ use std::io::{self, BufRead, Read, Write};
 
 use chunkcast_wire::relay::Preamble;
 use chunkcast_wire::timeouts::{STREAM_DEAD, STREAM_KEEPALIVE};
-use chunkcast_wire::{Addr, KeyFingerprint, Message, Reply, Role, StreamEvent};
+use chunkcast_wire::{Addr, Grant, KeyFingerprint, Message, Reply, Role, StreamEvent};
 use mio::event::Event;
 use mio::net::TcpStream;
 use rustls::{AlertDescription as Alert, ClientConnection, ServerConnection};
@@ -163,10 +163,10 @@ impl Connection {
                 return Err(error.into());
             }
             if !self.is_up() && !self.tls.is_handshaking() {
-                let (role, key) = self.peer().ok_or(Break::NoRole)?;
+                let (role, key, grant) = self.holder().ok_or(Break::NoRole)?;
                 let accepted = matches!(self.tls, rustls::Connection::Client(_));
                 self.deframer = Some(Deframer::new(Allowance { role, accepted }, spares.clone()));
-                emit(StreamEvent::Up { peer: role, key });
+                emit(StreamEvent::Up { peer: role, key, grant: grant.map(Box::new) });
             }
             let Some(deframer) = &mut self.deframer else { continue };
             let mut reader = self.tls.reader();
@@ -183,8 +183,11 @@ impl Connection {
 
     /// Who is at the other end, once the handshake has told.
     pub fn peer(&self) -> Option<(Role, KeyFingerprint)> {
-        let certificate = self.tls.peer_certificates()?.first()?;
-        keys::role_in(certificate).zip(keys::fingerprint_of(certificate))
+        self.holder().map(|(role, key, _)| (role, key))
+    }
+
+    fn holder(&self) -> Option<(Role, KeyFingerprint, Option<Grant>)> {
+        keys::holder_of(self.tls.peer_certificates()?.first()?)
     }
 
     /// About what this stream holds in memory, apart from the chunks that the core accounts for.

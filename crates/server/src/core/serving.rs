@@ -64,7 +64,7 @@ impl ServerCore {
         net: &mut NetOut,
     ) {
         match event {
-            StreamEvent::Up { peer, key } => {
+            StreamEvent::Up { peer, key, .. } => {
                 self.serving
                     .connections
                     .insert(stream, Connection { role: peer, key, has_map: false });
@@ -325,7 +325,7 @@ impl ServerCore {
         self.send_answer(to, chunk.id, holding, net);
     }
 
-    fn send_answer(&self, to: Source, id: ChunkId, holding: Holding, net: &mut NetOut) {
+    pub(super) fn send_answer(&self, to: Source, id: ChunkId, holding: Holding, net: &mut NetOut) {
         let server = self.config.location.server;
         net.control(to.addr, to.key, Control::Answer { id, server, holding });
     }

@@ -6,12 +6,14 @@
 mod address;
 mod file;
 mod generation;
+mod guard;
 mod locks;
 mod monitor;
 mod mounts;
 mod note;
 mod opening;
 mod private_file;
+mod restrictions;
 mod seat;
 mod stamp;
 
@@ -37,9 +39,11 @@ use chunkcast_voter::Genesis;
 use chunkcast_wire::{Addr, ClusterId, ClusterMap, Role, SeatId, ServerId, Site, VoterState};
 
 pub use self::file::ServerFile;
+use self::guard::{Guard, Port};
 use self::monitor::Monitored;
 use self::mounts::Mounts;
 use self::note::NotePlace;
+use self::restrictions::SharedRestrictions;
 use self::seat::{SeatHost, SharedVoterState};
 use crate::core::{HUNG_AFTER, founding_of};
 use crate::{JobDone, ServerConfig, ServerCore, ServerEffect};
@@ -244,6 +248,9 @@ fn start(
     let (open_files, streams_max) = share_descriptors(file);
     let voter_space = VoterSpace::default();
     let stores = open_stores(file, &cluster, &voter_space, open_files, &open_disk)?;
+    let opened = file.data_folders().zip(&stores).filter(|(_, store)| store.is_some());
+    let opened = opened.map(|(folder, _)| folder.clone()).collect();
+    let restrictions = SharedRestrictions::open(opened, credential.verifier())?;
     let sites = stores.iter().map(|it| it.as_ref()?.1).collect();
     let stores = Vec::from_iter(stores.into_iter().map(|it| Some(it?.0)));
     let is_new = stores.iter().flatten().all(|(_, disk)| founding_of(disk).is_none());
@@ -274,6 +281,7 @@ fn start(
         unfounded: None,
         voter: None,
         state: state.clone(),
+        restrictions: restrictions.clone(),
     };
     let seat_ended = host_seat(file.clone(), host, inbox, phases.clone())?;
     warn_of_slips(file, &cluster, is_new && state.get() == VoterState::Absent);
@@ -286,7 +294,9 @@ fn start(
     let handle = driver.handle();
     let metrics = file.metrics.map(monitor::bind).transpose()?;
     let (metrics, listener) = metrics.unzip();
-    let core = Monitored::start(file, listener, core, driver.handle(), state)?;
+    let core =
+        Monitored::start(file, listener, core, driver.handle(), state, restrictions.clone())?;
+    let core = Guard::new(core, (file.id, Port::Server), restrictions);
     let core_ended = serve(file, driver, core, stores, events.clone(), phases.clone())?;
     let phases = phases.clone();
     spawn("address", move || {
@@ -451,7 +461,7 @@ fn is_failed_disk(error: &ServerError) -> bool {
 fn serve(
     file: &ServerFile,
     driver: Driver<JobDone>,
-    core: Monitored,
+    core: Guard<Monitored>,
     stores: Vec<Option<Store>>,
     events: mpsc::Sender<Event>,
     phases: mpsc::Sender<Phase>,

@@ -15,6 +15,8 @@ use chunkcast_wire::{
     Time, TransferId, Vitals,
 };
 
+use super::guard::calendar;
+use super::restrictions::SharedRestrictions;
 use super::seat::SharedVoterState;
 use super::{ServerError, ServerFile, spawn};
 use crate::{JobDone, ServerCore, ServerEffect};
@@ -34,12 +36,15 @@ pub fn bind(addr: SocketAddr) -> Result<(TcpListener, TcpListener), ServerError>
     bound.map_err(|error| ServerError::Metrics(addr, error))
 }
 
-/// The core, publishing its vitals.
+/// The core, publishing its vitals and hearing what only the process knows.
 pub struct Monitored {
     core: ServerCore,
     board: Board,
     pin_at: Time,
     voter: SharedVoterState,
+    restrictions: SharedRestrictions,
+    /// Of the restrictions that the core has.
+    version: u64,
 }
 
 impl Monitored {
@@ -47,10 +52,12 @@ impl Monitored {
     pub fn start(
         file: &ServerFile,
         listener: Option<TcpListener>,
-        core: ServerCore,
+        mut core: ServerCore,
         driver: Handle<JobDone>,
         voter: SharedVoterState,
+        restrictions: SharedRestrictions,
     ) -> Result<Monitored, ServerError> {
+        core.set_restrictions(calendar(), restrictions.current());
         let now = chunkcast_net::now();
         let board = Arc::new(Mutex::new((now, core.vitals(now))));
         if let Some(listener) = listener {
@@ -58,7 +65,7 @@ impl Monitored {
             let disks = folders.map(watch_space).collect::<Result<_, _>>()?;
             Monitor { board: board.clone(), driver, disks }.listen(listener)?;
         }
-        Ok(Monitored { core, board, pin_at: now, voter })
+        Ok(Monitored { core, board, pin_at: now, voter, restrictions, version: 0 })
     }
 }
 
@@ -101,6 +108,10 @@ impl Core for Monitored {
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox<ServerEffect>) -> Time {
+        let version = self.restrictions.version();
+        if std::mem::replace(&mut self.version, version) != version || now >= self.pin_at {
+            self.core.set_restrictions(calendar(), self.restrictions.current());
+        }
         let wake = self.core.poll(now, out);
         if now >= self.pin_at
             && let Ok(mut board) = self.board.try_lock()

@@ -17,8 +17,10 @@ use chunkcast_wire::timeouts::HAND_OVER_AT_STOP;
 use chunkcast_wire::{ClusterMap, Location, SeatId, VoterState};
 
 use super::generation::{Generation, Watched};
+use super::guard::{Guard, Port};
 use super::locks::outwait_ended_holder;
 use super::note::NotePlace;
+use super::restrictions::SharedRestrictions;
 use super::stamp::StampedNote;
 use super::{Event, OpenDisk, ServerError, VOTER_FOLDER, exists, spawn};
 
@@ -49,6 +51,7 @@ pub struct SeatHost {
     pub unfounded: Option<ClusterMap>,
     pub voter: Option<Voter>,
     pub state: SharedVoterState,
+    pub restrictions: SharedRestrictions,
 }
 
 /// How the voter is, for the server's vitals.
@@ -299,6 +302,8 @@ impl SeatHost {
             move || handle.send(VoterInput::Calendar(UNIX_EPOCH.elapsed().unwrap_or_default()))
         };
         read_calendar();
+        let me = (self.location.server, Port::Voter);
+        let core = Guard::new(Watched(core, generation), me, self.restrictions.clone());
         threads.push(spawn("voter", move || {
             // Every write in the cluster waits for this thread, and an election for its heartbeats.
             if !chunkcast_sys::raise_thread_priority() {
@@ -307,7 +312,7 @@ impl SeatHost {
                 );
             }
             let tell = |event| drop(events.send(event));
-            let core = Relieved::new(Watched(core, generation), inputs.clone());
+            let core = Relieved::new(core, inputs.clone());
             let result = driver.run(core, |effect| match effect {
                 VoterEffect::Work(work) => drop(workers[work.worker()].send(work)),
                 VoterEffect::Space { used_bytes, reserve_bytes } => {

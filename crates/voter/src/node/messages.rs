@@ -112,7 +112,7 @@ impl VoterCore {
         net: &mut NetOut,
     ) {
         match event {
-            StreamEvent::Up { peer, key } => {
+            StreamEvent::Up { peer, key, .. } => {
                 self.doubts.on_peer(peer);
                 self.connections.arrive(now, stream, peer, key, net)
             }
@@ -346,6 +346,8 @@ impl VoterCore {
             | Request::Scrub
             | Request::Discard
             | Request::HasReceipts(_)
+            | Request::Restrict(_)
+            | Request::Restrictions
             | Request::Vitals => Refusal::Unavailable,
         };
         asker.reply(Reply::Refused(refusal), net);

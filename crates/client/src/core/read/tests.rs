@@ -109,7 +109,11 @@ fn run(
                 StreamOp::Open(addr) => {
                     let server = ServerId((addr.port() - 7000) / 2);
                     streams.insert(stream, (server.0, addr.port() % 2 == 1));
-                    StreamEvent::Up { peer: Role::Server(server), key: KeyFingerprint(0) }
+                    StreamEvent::Up {
+                        peer: Role::Server(server),
+                        key: KeyFingerprint(0),
+                        grant: None,
+                    }
                 }
                 StreamOp::Send(Message::Request { number, request }) => {
                     let (server, is_voters_port) = streams[&stream];

@@ -22,8 +22,8 @@ use bytes::Bytes;
 use chunkcast_store::{Done, Failure, Job, PartialRecord};
 use chunkcast_transfer::{ArrivalId, Keep, Receiver, ReceiverConfig, Ticket};
 use chunkcast_wire::{
-    Assembler, Chunk, Coalescing, Control, Destination, Ingest, NetOut, Pieces, Refusal, Reply,
-    Source, Stage, StreamId, Suspects, Time, TransferId,
+    Assembler, Chunk, Coalescing, Control, Destination, Ingest, KeyId, NetOut, Offer, Pieces,
+    Refusal, Reply, Source, Stage, StreamId, Suspects, Time, TransferId,
 };
 
 use self::metrics::Metrics;
@@ -43,6 +43,7 @@ const LONGEST_GATHERING_OF_BYTES: Duration = Duration::from_micros(300);
 /// A whole chunk of which this server is a keeper. Its bytes are **not yet verified**: the store
 /// hashes what it writes.
 pub struct Received {
+    pub key: KeyId,
     pub chunk: Chunk,
     pub bytes: Bytes,
     /// For [`DataPath::on_stage`]. The bytes count against memory until the first stage.
@@ -100,6 +101,10 @@ impl DataPath {
     /// A control datagram. Those that concern no transfer are ignored.
     pub fn on_control(&mut self, now: Time, from: Source, control: Control) {
         self.receiver.on_control(now, from, control);
+    }
+
+    pub fn refuse(&mut self, from: Source, offer: &Offer, refusal: Refusal) {
+        self.receiver.refuse(from, offer, refusal);
     }
 
     /// See [`chunkcast_wire::Core::on_receive_time`].
@@ -167,11 +172,11 @@ impl DataPath {
     }
 
     pub fn next_received(&mut self, now: Time) -> Option<Received> {
-        let Keep { ticket, chunk, bytes, suspects, arrival, .. } = self.receiver.next_keep()?;
+        let Keep { ticket, key, chunk, bytes, suspects, arrival } = self.receiver.next_keep()?;
         self.newly_received += 1;
         self.metrics.on_keep(now, ticket, chunk.size);
         let partial = arrival.and_then(|id| self.write_ahead.take(id));
-        Some(Received { chunk, bytes, ticket, suspects, partial })
+        Some(Received { key, chunk, bytes, ticket, suspects, partial })
     }
 
     /// Writes ahead if the disks have no queue, and starts the reads that there is memory for.

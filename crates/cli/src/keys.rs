@@ -1,0 +1,202 @@
+//! `keys`: making, listing and revoking a cluster's keys.
+
+use std::path::Path;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::Result;
+use chunkcast_net::ClusterFile;
+use chunkcast_net::keys::{self, Authority, IssuedKey, Limits};
+use chunkcast_wire::{Role, Run};
+use serde_json::json;
+
+use crate::connection::{Connection, Patience, seconds};
+use crate::exit::bad_input;
+use crate::{output, restrictions};
+
+/// The start of the year 10,000, in seconds since 1970.
+const END_OF_DATES: u64 = 253_402_300_800;
+
+#[derive(clap::Subcommand)]
+pub enum Keys {
+    /// Make the authority, and keys for every listed server, a writer, a reader and an admin
+    Create,
+    /// Issue one more key, and print its path. Needs the authority in the cluster's key folder
+    Issue(Issue),
+    /// List the clients' keys, with their limits and whether they are revoked
+    List {
+        /// How long to wait for the servers' word on revocations
+        #[arg(long, value_name = "SECONDS", default_value = "2", value_parser = seconds)]
+        timeout: Duration,
+    },
+    /// Withdraw a client's key from the running cluster, for ever
+    Revoke {
+        /// As `keys list` shows it, or else the path of the key's file
+        name: String,
+        #[command(flatten)]
+        patience: Patience,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Issue {
+    /// writer, reader, admin or server:N
+    #[arg(value_parser = role)]
+    role: Role,
+    /// Write NAME.key, beside the role's usual key
+    #[arg(long)]
+    name: Option<String>,
+    /// The key works only in this run: mx1 stands for all IDs that start with mx1/. Repeatable
+    #[arg(long, requires = "name")]
+    prefix: Vec<Run>,
+    /// When the key stops working: 2027-06-30 (at the end of that day, in UTC),
+    /// 2027-06-30T08:00:00Z, or a span from now such as 90d or 12h
+    #[arg(long, requires = "name", value_name = "WHEN", value_parser = expiry)]
+    expires: Option<u64>,
+    /// Keys of one beamline get one share of the cluster and one line in its metrics [default: the
+    /// first prefix up to its first slash, or else the key's name]
+    #[arg(long, requires = "name", value_name = "NAME")]
+    beamline: Option<String>,
+}
+
+impl Keys {
+    pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
+        let file = connection.file()?;
+        match self {
+            Keys::Create => {
+                issue_to_servers(&keys::create(&file.keys, file.id)?, &file)?;
+                output::line(file.keys.display())
+            }
+            Keys::Issue(Issue { role, name, prefix: prefixes, expires, beamline }) => {
+                let authority = Authority::load(&file.keys)?;
+                let limits = Limits { prefixes, expires, beamline };
+                let path = match name {
+                    Some(name) => authority.issue_limited(role, &name, limits)?,
+                    None => authority.issue(role)?,
+                };
+                output::line(path.display())
+            }
+            Keys::List { timeout } => list(connection, &file, timeout, json),
+            Keys::Revoke { name, patience } => revoke(connection, &file, &name, patience.timeout),
+        }
+    }
+}
+
+pub fn issue_to_servers(authority: &Authority, file: &ClusterFile) -> Result<()> {
+    for at in &file.servers {
+        authority.issue(Role::Server(at.server))?;
+    }
+    Ok(())
+}
+
+fn list(connection: &Connection, file: &ClusterFile, timeout: Duration, json: bool) -> Result<()> {
+    let issued = keys::issued(&file.keys)?;
+    let imposed = connection.connect(timeout).and_then(|it| Ok(restrictions::gather(&it, file)?));
+    if let Err(error) = &imposed {
+        output::note(format_args!("No server has said which keys are revoked: {error}"));
+    }
+    let calendar = UNIX_EPOCH.elapsed().unwrap_or_default();
+    let (mut objects, mut rows) = (Vec::new(), Vec::new());
+    for key in issued {
+        let grant = key.grant.as_ref();
+        let revoked = imposed.as_ref().ok().map(|all| all.contains(&key.revocation()));
+        let state = match revoked {
+            Some(true) => "revoked",
+            _ if grant.is_some_and(|it| it.has_expired(calendar)) => "expired",
+            Some(false) => "valid",
+            None => "unknown",
+        };
+        let role = format!("{:?}", key.role).to_lowercase();
+        let prefixes = Vec::from_iter(grant.iter().flat_map(|it| &it.prefixes).map(Run::prefix));
+        let beamline = grant.map(|it| it.beamline.clone());
+        let expires = grant.and_then(|it| it.expires).map(date);
+        objects.push(json!({
+            "name": key.name,
+            "role": role,
+            "prefixes": prefixes,
+            "beamline": beamline,
+            "expires": expires,
+            "revoked": revoked,
+            "state": state,
+        }));
+        let prefixes = if prefixes.is_empty() { "all".into() } else { output::list(prefixes) };
+        let (beamline, expires) =
+            (beamline.unwrap_or("-".into()), expires.unwrap_or("never".into()));
+        rows.push([key.name, role, prefixes, beamline, expires, state.into()]);
+    }
+    let heading = ["NAME", "ROLE", "PREFIXES", "BEAMLINE", "EXPIRES", "STATE"];
+    if json { output::json(&objects) } else { output::line(output::table(heading, rows)) }
+}
+
+fn revoke(
+    connection: &Connection,
+    file: &ClusterFile,
+    name: &str,
+    timeout: Duration,
+) -> Result<()> {
+    let named = match name.contains(['/', '.']) {
+        true => vec![IssuedKey::load(Path::new(name))?],
+        false => keys::issued(&file.keys)?.into_iter().filter(|key| key.name == name).collect(),
+    };
+    if named.is_empty() || named.iter().any(|key| matches!(key.role, Role::Server(_))) {
+        return Err(bad_input(format_args!(
+            "no client's key is named {name:?}; `keys list` shows those that there are. A server's \
+             key is withdrawn only by making new keys"
+        )));
+    }
+    let client = connection.connect(timeout)?;
+    let own = IssuedKey::load(&connection.key(file))?;
+    if own.role == Role::Admin && named.iter().any(|key| key.revocation() == own.revocation()) {
+        return Err(bad_input(
+            "this would revoke the key in use; issue another admin's key, and pass that as --key",
+        ));
+    }
+    for key in &named {
+        restrictions::impose(&client, file, &key.revocation())?;
+    }
+    output::note(format_args!("{name} is revoked."));
+    Ok(())
+}
+
+fn role(name: &str) -> Result<Role, &'static str> {
+    match name {
+        "writer" => Ok(Role::Writer),
+        "reader" => Ok(Role::Reader),
+        "admin" => Ok(Role::Admin),
+        _ => name.parse().map(Role::Server).map_err(|_| "use writer, reader, admin or server:N"),
+    }
+}
+
+fn date(seconds: u64) -> String {
+    let time = UNIX_EPOCH + Duration::from_secs(seconds.min(END_OF_DATES - 1));
+    humantime::format_rfc3339_seconds(time).to_string()
+}
+
+/// In seconds since 1970.
+fn expiry(text: &str) -> Result<u64, &'static str> {
+    let (now, parse) = (SystemTime::now(), |text: &str| humantime::parse_rfc3339_weak(text).ok());
+    let end_of_day = || Some(parse(&format!("{text}T23:59:59"))? + Duration::from_secs(1));
+    let after_span = || now.checked_add(humantime::parse_duration(text).ok()?);
+    let time = parse(text).or_else(end_of_day).or_else(after_span);
+    let time = time.ok_or("give a time like 2027-06-30, 2027-06-30T08:00:00Z or 90d")?;
+    let seconds = time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64().ceil() as u64;
+    match seconds {
+        _ if time <= now => Err("that time has passed"),
+        ..=END_OF_DATES => Ok(seconds),
+        _ => Err("that is too far away; leave it out for a key that never expires"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_lasts_through_the_day_that_is_named() {
+        assert_eq!(expiry("2999-06-30").map(date).unwrap(), "2999-07-01T00:00:00Z");
+        assert_eq!(expiry("2999-06-30T08:00:00Z").map(date).unwrap(), "2999-06-30T08:00:00Z");
+        assert!(expiry("90d").is_ok());
+        for bad in ["2001-01-01", "0s", "soon", "", "99999y", "2999-02-30", "500000000000y"] {
+            assert!(expiry(bad).is_err(), "{bad}");
+        }
+    }
+}

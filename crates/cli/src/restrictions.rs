@@ -1,0 +1,77 @@
+//! Telling every server of an admin's standing order, which needs no majority of the voters.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use chunkcast_client::{Client, ClusterFile, Error, ServerId};
+use chunkcast_console::block_on;
+use chunkcast_wire::{MAX_RESTRICTIONS, REPLICAS, Restriction};
+use futures_util::future::join_all;
+
+use crate::output;
+
+/// Once enough servers have answered, a silent one is not waited for beyond this.
+const PATIENCE_WITH_ONE: Duration = Duration::from_secs(2);
+
+/// The answers of all servers in reach. Those that the cluster file does not list are asked last,
+/// since only a voter knows of them.
+fn ask_all<T, F: Future<Output = Result<T, Error>>>(
+    client: &Client,
+    file: &ClusterFile,
+    ask: impl Fn(Client, ServerId) -> F,
+) -> Vec<(ServerId, Result<T, Error>)> {
+    let ask_each = |client: &Client, servers: Vec<ServerId>| {
+        let answers = block_on(join_all(servers.iter().map(|&it| ask(client.clone(), it))));
+        servers.into_iter().zip(answers)
+    };
+    let hasty = client.with_timeout(client.timeout().min(PATIENCE_WITH_ONE));
+    let listed = BTreeSet::from_iter(file.servers.iter().map(|at| at.server));
+    let mut answers = Vec::from_iter(ask_each(&hasty, listed.iter().copied().collect()));
+    let members = block_on(hasty.status()).unwrap_or_default().servers;
+    let members = members.iter().map(|it| it.member.location.server);
+    answers.extend(ask_each(&hasty, members.filter(|it| !listed.contains(it)).collect()));
+    if answers.iter().filter(|(_, answer)| answer.is_ok()).count() < REPLICAS {
+        let silent = answers.extract_if(.., |(_, answer)| answer.is_err()).map(|it| it.0).collect();
+        answers.extend(ask_each(client, silent));
+    }
+    answers
+}
+
+/// Succeeds if the order is on so many disks that any two may be lost.
+pub fn impose(client: &Client, file: &ClusterFile, restriction: &Restriction) -> Result<()> {
+    let order = async |client: Client, server| client.restrict(server, restriction.clone()).await;
+    let (told, failed): (Vec<_>, Vec<_>) =
+        ask_all(client, file, order).into_iter().partition(|(_, answer)| answer.is_ok());
+    let any_said = |error| failed.iter().any(|(_, answer)| answer.as_ref().err() == Some(&error));
+    let (count, silent) = (told.len(), output::list(failed.iter().map(|(server, _)| server)));
+    if count >= REPLICAS {
+        if !failed.is_empty() {
+            output::note(format_args!(
+                "No answer from {silent}. Each learns of this as soon as it reaches a voter that has."
+            ));
+        }
+        Ok(())
+    } else if any_said(Error::Denied) {
+        Err(Error::Denied.into())
+    } else if any_said(Error::NoSpace) {
+        anyhow::bail!("the cluster keeps {MAX_RESTRICTIONS} revocations and quotas; make new keys")
+    } else {
+        Err(Error::Unavailable)
+            .context(format!("only {count} servers have saved this, not {silent}"))
+    }
+}
+
+/// All that any server in reach has, some of them many times.
+pub fn gather(client: &Client, file: &ClusterFile) -> Result<Vec<Restriction>, Error> {
+    let ask = async |client: Client, server| client.restrictions(server).await;
+    let mut all: Result<Vec<_>, _> = Err(Error::Unavailable);
+    for (_, answer) in ask_all(client, file, ask) {
+        match (&mut all, answer) {
+            (Ok(all), Ok(more)) if *all != more => all.extend(more),
+            (Ok(_), _) | (Err(Error::Denied), Err(_)) => {}
+            (Err(_), answer) => all = answer,
+        }
+    }
+    all
+}

@@ -1,0 +1,376 @@
+//! Limited, expired and revoked keys, in the hands of a program that makes none of a client's checks.
+
+use super::*;
+
+const PATIENCE: Duration = Duration::from_secs(60);
+const DENIED: Reply = Reply::Refused(Refusal::Denied);
+const REFUSED: Progress = Progress::Failed(Refusal::Denied);
+
+/// Each chunk's bytes are its ID.
+fn chunk(id: &str) -> Chunk {
+    Chunk::of(id.parse().unwrap(), id.as_bytes()).unwrap()
+}
+
+fn list(prefix: &str) -> Request {
+    Request::List { prefix: prefix.into(), after: None, limit: 100 }
+}
+
+fn follow(prefix: &str) -> Request {
+    Request::Follow { prefix: prefix.into(), from: Cursor::Oldest, after: None }
+}
+
+impl Cluster {
+    fn with_chunks(size: u16, ids: &[&str]) -> Cluster {
+        let cluster = Cluster::found(size);
+        ids.iter().for_each(|id| assert!(within(60, || cluster.put(id, id.as_bytes()).is_ok())));
+        cluster
+    }
+
+    fn issue(&self, role: &str, name: &str, limits: &str) -> Credential {
+        outcome(self.run(&format!("keys issue {role} --name {name} {limits}"))).unwrap();
+        Credential::load(self.file.keys.join(format!("{name}.key"))).unwrap()
+    }
+
+    fn peer(&self, key: &Credential) -> Peer {
+        Peer::start(&self.file, key, EndpointConfig { datagrams: true, ..Default::default() })
+    }
+
+    fn code(&self, line: &str) -> i32 {
+        self.run(line).status.code().unwrap()
+    }
+
+    /// Whether the server turns the key away, on a new stream and in datagrams.
+    fn turns_away(&self, server: usize, key: &Credential, lapse: Lapse) -> bool {
+        let (peer, at) = (self.peer(key), self.file.servers[server]);
+        peer.say(at.addr, Request::Vitals, Duration::from_secs(1))
+            == Some(Message::KeyLapsed { at: at.server, lapse })
+            && peer.write(key, at, &["mx/late"], Naming::InOffer) == REFUSED
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Naming {
+    InOffer,
+    AfterTheBytes,
+}
+
+impl Peer {
+    fn say(&self, to: Addr, request: Request, patience: Duration) -> Option<Message> {
+        self.order(move |net| {
+            let stream = net.open(to);
+            net.send(stream, Message::Request { number: 0, request });
+        });
+        Some(self.heard.recv_timeout(patience).ok()?.1)
+    }
+
+    fn ask(&self, to: Addr, request: Request) -> Reply {
+        match self.say(to, request, PATIENCE) {
+            Some(Message::Reply { reply, .. }) => reply,
+            other => panic!("heard {other:?}"),
+        }
+    }
+
+    /// Sends until `answer` finds one. If asked, it shows the certificate of `shown`.
+    fn exchange<T>(
+        &self,
+        shown: &Credential,
+        to: Addr,
+        send: impl Fn(&mut NetOut) + Clone + Send + 'static,
+        answer: impl Fn(Control) -> Option<T>,
+    ) -> T {
+        let end = Instant::now() + PATIENCE;
+        while Instant::now() < end {
+            self.order(send.clone());
+            while let Ok(control) = self.controls.recv_timeout(Duration::from_millis(200)) {
+                if control == Control::ShowCertificate {
+                    self.tell(to, Control::Certificate(shown.certificate()));
+                } else if let Some(answer) = answer(control) {
+                    return answer;
+                }
+            }
+        }
+        panic!("no answer from {to}");
+    }
+
+    fn tell(&self, to: Addr, control: Control) {
+        self.order(move |net| net.control(to, KeyId::default(), control));
+    }
+
+    fn holding(
+        &self,
+        key: &Credential,
+        to: Addr,
+        id: &str,
+        question: fn(Chunk) -> Control,
+    ) -> Holding {
+        let question = question(chunk(id));
+        let send = move |net: &mut NetOut| net.control(to, KeyId::default(), question.clone());
+        self.exchange(key, to, send, |control| match control {
+            Control::Answer { holding: Holding::Expecting, .. } => None,
+            Control::Answer { id: of, holding, .. } if of.as_str() == id => Some(holding),
+            _ => None,
+        })
+    }
+
+    /// Sends the chunks to one server in one transfer. Returns its refusal, or else `Stored`.
+    fn write(&self, key: &Credential, to: Location, ids: &[&str], naming: Naming) -> Progress {
+        let (mut chunks, mut bytes) =
+            (Vec::from_iter(ids.iter().map(|id| chunk(id))), ids.concat().into_bytes());
+        let chunk_list = (naming == Naming::AfterTheBytes).then(|| {
+            let (start, list) = (bytes.len() as u32, codec::encode(&std::mem::take(&mut chunks)));
+            bytes.extend(&list);
+            ChunkList { start, bytes: list.len() as u16 }
+        });
+        let (transfer, stamp, piece_bytes) = (TransferId(rand::random()), Stamp(0), 1000);
+        let offer = Offer {
+            transfer,
+            serial: 1,
+            chunks,
+            chunk_list,
+            piece_bytes,
+            duties: vec![Duty { server: to.server, keep: true, answer: true }],
+            sent: 1,
+            repaired: true,
+            stamp,
+            data_stamp: stamp,
+            round_trip_us: 100,
+            oldest_open: 0,
+            suspects: None,
+        };
+        let payload = chunkcast_client::Bytes::from(bytes).into();
+        let burst = Burst { transfer, first_index: 0, repair: false, stamp, piece_bytes, payload };
+        let send = move |net: &mut NetOut| {
+            net.control(to.addr, KeyId::default(), Control::Offer(offer.clone()));
+            net.burst(to.addr, burst.clone());
+            let poll = Poll { stamp, transfers: vec![transfer] };
+            net.control(to.addr, KeyId::default(), Control::Poll(poll));
+        };
+        self.exchange(key, to.addr, send, |control| {
+            let Control::Status(status) = control else { return None };
+            match status.transfers.iter().find(|it| it.transfer == transfer)?.progress {
+                Progress::Stored | Progress::Counted | Progress::Decided => Some(Progress::Stored),
+                refusal @ Progress::Failed(_) => Some(refusal),
+                _ => None,
+            }
+        })
+    }
+}
+
+#[test]
+fn a_limited_key_cannot_write_outside_its_prefixes_alone_or_in_a_batch() {
+    let cluster = Cluster::with_chunks(3, &["saxs/0"]);
+    let key = cluster.issue("writer", "mx", "--prefix mx");
+    let peer = cluster.peer(&key);
+    for &server in &cluster.file.servers {
+        for naming in [Naming::InOffer, Naming::AfterTheBytes] {
+            assert_eq!(peer.write(&key, server, &["mx/0", "mx/1"], naming), Progress::Stored);
+            for ids in [&["saxs/0"][..], &["saxs/1"], &["mx2/0"], &["mx"], &["mx/0", "saxs/2"]] {
+                assert_eq!(peer.write(&key, server, ids, naming), REFUSED, "{ids:?}");
+            }
+        }
+    }
+    assert!(within(60, || cluster.put("saxs/3", b"later").is_ok()));
+    let listed = || String::from_utf8(outcome(cluster.run("ls")).unwrap()).unwrap();
+    let ids = || {
+        Vec::from_iter(listed().split_whitespace().filter(|it| it.contains('x')).map(String::from))
+    };
+    assert!(within(60, || ids() == ["mx/0", "mx/1", "saxs/0", "saxs/3"]), "{}", listed());
+}
+
+#[test]
+fn a_limited_key_cannot_read_list_follow_or_find_an_id_outside_its_prefixes() {
+    let cluster = Cluster::with_chunks(3, &["gone/0", "mx/0", "mx2/0", "saxs/0"]);
+    outcome(cluster.run("retire gone --yes")).unwrap();
+    let peer = cluster.peer(&cluster.issue("writer", "mx", "--prefix mx/"));
+    let (holder, voter) = (cluster.file.servers[0].addr, cluster.file.servers[0].voter_addr());
+    let Reply::Located(Some(own)) = peer.ask(voter, Request::Locate(chunk("mx/0").id)) else {
+        panic!("its own chunk was not found");
+    };
+    for run in ["mx", "mx2", "saxs", "gone", "absent"] {
+        let (prefix, chunk) = (format!("{run}/"), chunk(&format!("{run}/0")));
+        let both = vec![own.chunk.id.clone(), chunk.id.clone()];
+        for (to, request) in [
+            (holder, Request::Read(chunk.clone())),
+            (holder, Request::ReadCommitted(chunk.clone())),
+            (holder, Request::ReadSlice { chunk: chunk.clone(), range: 0..1, committed: true }),
+            (holder, Request::Lookup(both.clone())),
+            (voter, Request::Lookup(both)),
+            (voter, Request::Locate(chunk.id.clone())),
+            (voter, Request::WhyBarred(chunk.clone())),
+            (voter, Request::RunState(run.parse().unwrap())),
+            (voter, list(&prefix)),
+            (voter, follow(&prefix)),
+            (voter, Request::FollowWhenNew { prefix: prefix.clone(), from: 0 }),
+            (voter, Request::Runs { within: run.parse().ok(), after: None }),
+            (voter, Request::RetiredRuns { prefix: prefix.clone(), from: String::new() }),
+        ] {
+            let reply = peer.ask(to, request.clone());
+            assert_eq!(reply == DENIED, run != "mx", "{request:?}: {reply:?}");
+        }
+    }
+    assert_eq!(peer.ask(voter, Request::Runs { within: None, after: None }), DENIED);
+    for wide in ["", "m", "mx"] {
+        let Reply::Listed { records, more: false } = peer.ask(voter, list(wide)) else { panic!() };
+        assert!(records.iter().map(|it| it.chunk.id.as_str()).eq(["mx/0"]), "{records:?}");
+        let Reply::Followed(page) = peer.ask(voter, follow(wide)) else { panic!() };
+        assert!(page.commits.iter().map(|it| it.id.as_str()).eq(["mx/0"]), "{page:?}");
+        let retired = Request::RetiredRuns { prefix: wide.into(), from: "gone/0".into() };
+        assert_eq!(peer.ask(voter, retired), Reply::RetiredRuns(RetiredPage::default()));
+    }
+}
+
+#[test]
+fn a_restarted_holder_in_a_minority_still_keeps_a_key_to_its_prefixes() {
+    let mut cluster = Cluster::with_chunks(3, &["mx/0", "saxs/0"]);
+    cluster.stop(0);
+    cluster.start(1);
+    let key = cluster.issue("writer", "mx", "--prefix mx");
+    let own = || outcome(cluster.run("get mx/0 --key keys/mx.key"));
+    assert!(within(60, || own() == Ok(b"mx/0".into())), "{:?}", own());
+
+    let (peer, holder) = (cluster.peer(&key), cluster.file.servers[0].addr);
+    assert_eq!(peer.ask(holder, Request::Read(chunk("saxs/0"))), DENIED);
+    assert_eq!(peer.ask(holder, Request::Lookup(vec![chunk("saxs/0").id])), DENIED);
+    for question in [|it: Chunk| Control::Ask(it.id), Control::Verify] {
+        assert_ne!(peer.holding(&key, holder, "mx/0", question), Holding::Nothing);
+        assert_eq!(peer.holding(&key, holder, "saxs/0", question), Holding::Nothing);
+    }
+}
+
+#[test]
+fn a_limited_key_gains_nothing_by_showing_another_keys_certificate_or_an_altered_one() {
+    let cluster = Cluster::with_chunks(3, &["saxs/0"]);
+    let key = cluster.issue("writer", "mx", "--prefix saxt --beamline same");
+    let other = cluster.issue("writer", "saxs", "--prefix saxs --beamline same");
+    let wanted = Grant { key: key.key_id(), ..other.grant().unwrap().clone() };
+    let text = |grant| base64_simd::URL_SAFE_NO_PAD.encode_to_string(codec::encode(grant));
+    let (own, wanted) = (text(key.grant().unwrap()), text(&wanted));
+    let mut altered = key.certificate().to_vec();
+    let at = altered.windows(own.len()).position(|it| it == own.as_bytes()).unwrap();
+    altered[at..][..own.len()].copy_from_slice(wanted.as_bytes());
+
+    let peer = cluster.peer(&key);
+    for (shown, &server) in
+        [other.certificate(), altered.into()].into_iter().zip(&cluster.file.servers)
+    {
+        peer.tell(server.addr, Control::Ask(chunk("saxs/0").id));
+        while peer.controls.recv_timeout(PATIENCE).unwrap() != Control::ShowCertificate {}
+        peer.tell(server.addr, Control::Certificate(shown));
+        assert_eq!(peer.write(&key, server, &["saxs/1"], Naming::InOffer), REFUSED);
+        assert_eq!(peer.write(&key, server, &["saxt/1"], Naming::InOffer), Progress::Stored);
+    }
+}
+
+#[test]
+fn an_expired_key_loses_its_open_streams_and_gets_in_nowhere() {
+    let cluster = Cluster::with_chunks(3, &["mx/0"]);
+    let key = cluster.issue("writer", "brief", "--expires 8s");
+    let (peer, at) = (cluster.peer(&key), cluster.file.servers[0]);
+    assert_eq!(peer.ask(at.addr, Request::Read(chunk("mx/0"))), Reply::Bytes("mx/0".into()));
+    assert_eq!(peer.write(&key, at, &["mx/1"], Naming::InOffer), Progress::Stored);
+
+    let lapsed = Message::KeyLapsed { at: at.server, lapse: Lapse::Expired };
+    assert_eq!(peer.heard.recv_timeout(PATIENCE).unwrap().1, lapsed);
+    assert!((0..3).all(|server| within(5, || cluster.turns_away(server, &key, Lapse::Expired))));
+    assert_eq!(cluster.code("get mx/0 --key keys/brief.key"), 9);
+    assert_eq!(cluster.code("put mx/2 input --key keys/brief.key"), 9);
+}
+
+#[test]
+fn a_revoked_key_loses_its_open_streams_and_gets_in_nowhere() {
+    let cluster = Cluster::with_chunks(3, &["mx/0"]);
+    let at = cluster.file.servers[0];
+    cluster.issue("writer", "spared", "--prefix mx");
+    for (name, limits) in [("limited", "--prefix mx"), ("unlimited", "")] {
+        let key = cluster.issue("writer", name, limits);
+        let peer = cluster.peer(&key);
+        assert_eq!(peer.ask(at.addr, Request::Read(chunk("mx/0"))), Reply::Bytes("mx/0".into()));
+        assert!(matches!(peer.ask(at.voter_addr(), list("mx/")), Reply::Listed { .. }));
+        assert_eq!(peer.write(&key, at, &["mx/0"], Naming::InOffer), Progress::Stored);
+
+        // The file has been handed over, as it usually has.
+        let room = cluster.room.path();
+        fs::rename(room.join(format!("keys/{name}.key")), room.join("theirs.key")).unwrap();
+        outcome(cluster.run(&format!("keys revoke {name}"))).unwrap();
+        for _ in ["the holder's", "the voter's"] {
+            let (stream, message) = peer.heard.recv_timeout(Duration::from_secs(5)).unwrap();
+            assert_eq!(message, Message::KeyLapsed { at: at.server, lapse: Lapse::Revoked });
+            let request = Request::Lookup(vec![chunk("mx/0").id]);
+            peer.order(move |net| net.send(stream, Message::Request { number: 1, request }));
+        }
+        assert!((0..3).all(|server| cluster.turns_away(server, &key, Lapse::Revoked)));
+        for line in ["get mx/0", "put mx/0 input", "ls mx/", "follow mx/", "status"] {
+            assert_eq!(cluster.code(&format!("{line} --key theirs.key")), 9, "{line}");
+        }
+        assert_eq!(peer.heard.try_recv().ok(), None);
+    }
+    assert_eq!(cluster.code("put mx/0 input --key keys/spared.key"), 0);
+    let listed = outcome(cluster.run("keys list --json")).unwrap();
+    let listed: Vec<serde_json::Value> = serde_json::from_slice(&listed).unwrap();
+    let revoked = listed.iter().filter(|key| key["revoked"] != false).map(|key| &key["name"]);
+    assert_eq!(
+        (listed.len(), Vec::from_iter(revoked)),
+        (6, vec![&"limited".into(), &"unlimited".into()])
+    );
+}
+
+/// Server 5 has no seat. There are more revocations than fit one message.
+#[test]
+fn revocations_reach_servers_that_were_off_and_outlast_restarts_and_recover() {
+    let mut cluster = Cluster::with_chunks(6, &["mx/0"]);
+    let names = Vec::from_iter((0..=MAX_PAGE_RESTRICTIONS).map(|n| format!("key{n}")));
+    let keys = Vec::from_iter(names.iter().map(|it| cluster.issue("writer", it, "--prefix mx")));
+    let refuses_all = |cluster: &Cluster, server| {
+        keys.iter().all(|key| within(60, || cluster.turns_away(server, key, Lapse::Revoked)))
+    };
+    cluster.stop(4);
+    names
+        .iter()
+        .for_each(|name| drop(outcome(cluster.run(&format!("keys revoke {name}"))).unwrap()));
+    (4..6).for_each(|server| cluster.start_one(server));
+    assert!(refuses_all(&cluster, 4) && refuses_all(&cluster, 5));
+
+    cluster.stop(0);
+    cluster.start_one(5);
+    assert!(refuses_all(&cluster, 5), "it is alone, and has only its disk to go by");
+
+    cluster.stop(0);
+    for server in 0..3 {
+        fs::remove_dir_all(cluster.room.path().join(format!("data/server-{server}"))).unwrap();
+    }
+    cluster.start(6);
+    let recover =
+        || outcome(cluster.run("recover --yes --servers 6 --lost server:0,server:1,server:2"));
+    assert!(within(60, || recover().is_ok()), "{:?}", recover());
+    assert!(within(60, || cluster.put("mx/1", b"frame").is_ok()));
+    assert!((0..6).all(|server| refuses_all(&cluster, server)));
+}
+
+#[test]
+fn only_an_admins_key_can_revoke_or_set_a_quota() {
+    let cluster = Cluster::with_chunks(3, &["mx/0"]);
+    let at = cluster.file.servers[0];
+    let victim = cluster.issue("reader", "victim", "--prefix mx");
+    let revocation = Restriction::Revocation(victim.key_id(), victim.key_id().into());
+    let quota = Restriction::Quota("mx".parse().unwrap(), Quota { serial: 1, bytes: Some(0) });
+    for role in [Role::Reader, Role::Writer, Role::Server(ServerId(1))] {
+        let key = cluster.file.credential(role).unwrap();
+        let peer = Peer::start(&cluster.file, &key, EndpointConfig::default());
+        let signed = [&revocation, &quota].map(|it| it.clone().signed_by(&key));
+        let orders = signed.clone().map(|it| Request::Restrict(Box::new(it)));
+        for request in orders.into_iter().chain([Request::Restrictions]) {
+            assert_eq!(peer.ask(at.addr, request), DENIED, "{role:?}");
+        }
+        if let Role::Server(_) = role {
+            peer.order(move |net| {
+                let stream = net.open(at.voter_addr());
+                net.send(stream, Message::Restrictions(RestrictionGossip::Missing(signed.into())));
+                net.send(stream, Message::Request { number: 0, request: Request::Status });
+            });
+            peer.heard.recv_timeout(PATIENCE).unwrap();
+        }
+    }
+    let admin = cluster.peer(&cluster.file.credential(Role::Admin).unwrap());
+    assert_eq!(admin.ask(at.addr, Request::Restrictions), Reply::Restrictions(Vec::new()));
+    assert_eq!(cluster.code("keys revoke victim --key keys/writer.key"), 9);
+}

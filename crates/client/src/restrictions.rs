@@ -1,0 +1,23 @@
+//! An admin's standing orders, which every server keeps.
+
+use chunkcast_wire::{Reply, Request, Restriction, ServerId};
+
+use crate::core::Call;
+use crate::{Client, Error};
+
+impl Client {
+    /// Gives one server a restriction, and returns once that is on its disk. The server passes it on to
+    /// its voter, and so to all others. Needs an admin's key.
+    pub async fn restrict(&self, server: ServerId, restriction: Restriction) -> Result<(), Error> {
+        let request = Request::Restrict(Box::new(restriction.signed_by(self.credential())));
+        self.reply_to(Call::AskServer(server, request)).await.map(drop)
+    }
+
+    /// The restrictions that one server has. Needs an admin's key.
+    pub async fn restrictions(&self, server: ServerId) -> Result<Vec<Restriction>, Error> {
+        match self.reply_to(Call::AskServer(server, Request::Restrictions)).await? {
+            Reply::Restrictions(all) => Ok(all),
+            _ => Err(Error::Unavailable),
+        }
+    }
+}

@@ -1,0 +1,282 @@
+//! The one check that every stream passes before it reaches the server's core or the voter's.
+//!
+//! It turns away keys that are revoked or have expired, and requests outside a key's prefixes. It also
+//! takes [restrictions](Restrictions) from admins, and spreads them over the streams between servers
+//! and voters. The core behind it hears of none of this, and checks only roles.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use chunkcast_wire::{
+    Control, Core, Destination, Grant, KeyFingerprint, Lapse, MAX_PAGE_RESTRICTIONS,
+    MAX_RESTRICTIONS, Message, NetOut, Outbox, Pieces, Refusal, Reply, Request, RestrictionGossip,
+    Restrictions, Role, ServerId, SignedRestriction, Source, StreamEvent, StreamId, StreamOp, Time,
+    TransferId, hashes_of,
+};
+
+use super::restrictions::SharedRestrictions;
+
+/// How often the keys of open streams are compared with the calendar. A stream that was turned away is
+/// closed after as long, by when it has been told why.
+const REVIEW_EVERY: Duration = Duration::from_millis(250);
+const LOOK_FOR_SAVE_EVERY: Duration = Duration::from_millis(5);
+/// The most orders that wait for the disk.
+const MAX_UNSAVED: usize = 1024;
+
+/// The time since 1970. Nothing but the expiry of keys rests on it.
+pub fn calendar() -> Duration {
+    UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Port {
+    Server,
+    Voter,
+}
+
+pub struct Guard<C> {
+    core: C,
+    me: (ServerId, Port),
+    shared: SharedRestrictions,
+    /// As of `version`.
+    restrictions: Arc<Restrictions>,
+    version: u64,
+    /// The streams that are up, as far as the core knows.
+    peers: BTreeMap<StreamId, Peer>,
+    turned_away: BTreeMap<StreamId, Time>,
+    /// Requests by stream and number, each with the version that must be saved before it is answered.
+    unsaved: Vec<(StreamId, u64, u64)>,
+    review_at: Time,
+}
+
+struct Peer {
+    role: Role,
+    key: KeyFingerprint,
+    grant: Option<Box<Grant>>,
+    /// Between a voter and any server: the restrictions that have come since the peer's last summary.
+    gossiped: Option<BTreeSet<u64>>,
+}
+
+impl Peer {
+    fn lapse(&self, restrictions: &Restrictions, calendar: Duration) -> Option<Lapse> {
+        match &self.grant {
+            _ if matches!(self.role, Role::Server(_)) => None,
+            _ if restrictions.revokes_fingerprint(self.key) => Some(Lapse::Revoked),
+            Some(grant) if grant.has_expired(calendar) => Some(Lapse::Expired),
+            _ => None,
+        }
+    }
+}
+
+impl<C: Core> Guard<C> {
+    pub fn new(core: C, me: (ServerId, Port), shared: SharedRestrictions) -> Guard<C> {
+        let (version, restrictions) = (shared.version(), shared.current());
+        let (peers, turned_away, unsaved, review_at) = Default::default();
+        Guard { core, me, shared, restrictions, version, peers, turned_away, unsaved, review_at }
+    }
+
+    /// No event follows the core's own close, so the guard looks at what the core has asked for.
+    fn with_core<T>(
+        &mut self,
+        out: &mut Outbox<C::Effect>,
+        call: impl FnOnce(&mut C, &mut Outbox<C::Effect>) -> T,
+    ) -> T {
+        let earlier = out.net.stream_ops.len();
+        let result = call(&mut self.core, out);
+        for (stream, op) in out.net.stream_ops.iter().skip(earlier) {
+            if matches!(op, StreamOp::Close) {
+                self.peers.remove(stream);
+            }
+        }
+        result
+    }
+
+    /// Returns whether the stream is let in.
+    fn on_up(&mut self, now: Time, stream: StreamId, mut peer: Peer, net: &mut NetOut) -> bool {
+        if let Some(lapse) = peer.lapse(&self.restrictions, calendar()) {
+            self.turn_away(now, stream, lapse, net);
+            return false;
+        }
+        // Tools that have a server's key call at a server's port too, and expect only their replies.
+        let may_reach_a_voter = self.me.1 == Port::Voter || matches!(stream, StreamId::Opened(_));
+        if matches!(peer.role, Role::Server(_)) && may_reach_a_voter {
+            peer.gossiped = Some(BTreeSet::new());
+            self.send_summary(stream, net);
+        }
+        self.peers.insert(stream, peer);
+        true
+    }
+
+    fn turn_away(&mut self, now: Time, stream: StreamId, lapse: Lapse, net: &mut NetOut) {
+        net.send(stream, Message::KeyLapsed { at: self.me.0, lapse });
+        self.turned_away.insert(stream, now + REVIEW_EVERY);
+    }
+
+    /// Returns whether the message is for the core.
+    fn on_message(&mut self, stream: StreamId, message: &mut Message, net: &mut NetOut) -> bool {
+        let Some(peer) = self.peers.get(&stream) else { return false };
+        let (number, request) = match message {
+            Message::Request { number, request } => (*number, request),
+            Message::Restrictions(gossip) if matches!(peer.role, Role::Server(_)) => {
+                self.on_gossip(stream, gossip, net);
+                return false;
+            }
+            _ => return true,
+        };
+        let is_granted = peer.grant.as_ref().is_none_or(|grant| grant.confine(request));
+        let reply = match request {
+            _ if !is_granted => Some(Reply::Refused(Refusal::Denied)),
+            Request::Restrict(_) | Request::Restrictions if peer.role != Role::Admin => {
+                Some(Reply::Refused(Refusal::Denied))
+            }
+            Request::Restrict(signed) => self.restrict(stream, number, signed),
+            Request::Restrictions => {
+                let all = self.shared.current();
+                Some(Reply::Restrictions(all.iter().map(|it| it.restriction.clone()).collect()))
+            }
+            _ => return true,
+        };
+        reply.into_iter().for_each(|reply| net.send(stream, Message::Reply { number, reply }));
+        false
+    }
+
+    /// The reply, unless it must wait for the disk.
+    fn restrict(&mut self, stream: StreamId, number: u64, it: &SignedRestriction) -> Option<Reply> {
+        let refusal = match self.shared.add(vec![it.clone()]) {
+            Ok(true) if self.unsaved.len() < MAX_UNSAVED => {
+                tracing::info!(restriction = ?it.restriction, "an admin's order");
+                self.unsaved.push((stream, number, self.shared.version()));
+                return None;
+            }
+            Ok(true) => Refusal::Busy,
+            Ok(false) => Refusal::Denied,
+            Err(_) => Refusal::NoSpace,
+        };
+        Some(Reply::Refused(refusal))
+    }
+
+    fn send_summary(&self, stream: StreamId, net: &mut NetOut) {
+        if let summary @ 1.. = self.restrictions.summary() {
+            net.send(stream, Message::Restrictions(RestrictionGossip::Summary(summary)));
+        }
+    }
+
+    fn on_gossip(&mut self, stream: StreamId, gossip: &mut RestrictionGossip, net: &mut NetOut) {
+        let Some(Peer { gossiped: Some(heard), .. }) = self.peers.get_mut(&stream) else { return };
+        match gossip {
+            RestrictionGossip::Summary(theirs) if *theirs != self.shared.current().summary() => {
+                heard.clear()
+            }
+            RestrictionGossip::Has(has) => {
+                let missing = self.shared.current().missing_from(has);
+                return net
+                    .send(stream, Message::Restrictions(RestrictionGossip::Missing(missing)));
+            }
+            RestrictionGossip::Missing(page) if page.len() <= MAX_PAGE_RESTRICTIONS => {
+                let is_last = page.len() < MAX_PAGE_RESTRICTIONS || heard.len() >= MAX_RESTRICTIONS;
+                heard.extend(hashes_of(page));
+                if self.shared.add(std::mem::take(page)) != Ok(true) || is_last {
+                    return heard.clear();
+                }
+            }
+            _ => return,
+        }
+        // Quotas that ours have replaced would otherwise come again and again.
+        let has = &self.shared.current().hashes() | heard;
+        net.send(stream, Message::Restrictions(RestrictionGossip::Has(has)));
+    }
+
+    fn review(&mut self, now: Time, out: &mut Outbox<C::Effect>) {
+        self.review_at = now + REVIEW_EVERY;
+        for (stream, _) in self.turned_away.extract_if(.., |_, at| *at <= now) {
+            out.net.close(stream);
+        }
+        let calendar = calendar();
+        let lapse_of =
+            |(&id, peer): (_, &Peer)| Some((id, peer.lapse(&self.restrictions, calendar)?));
+        for (stream, lapse) in Vec::from_iter(self.peers.iter().filter_map(lapse_of)) {
+            self.peers.remove(&stream);
+            let closed = StreamEvent::Closed { denied: true };
+            self.with_core(out, |core, out| core.on_stream(now, stream, closed, out));
+            // A close would drop the word that follows.
+            out.net.stream_ops.retain(|(it, _)| *it != stream);
+            self.turn_away(now, stream, lapse, &mut out.net);
+        }
+    }
+}
+
+impl<C: Core> Core for Guard<C> {
+    type Input = C::Input;
+    type Effect = C::Effect;
+
+    fn on_input(&mut self, now: Time, input: C::Input, out: &mut Outbox<C::Effect>) {
+        self.with_core(out, |core, out| core.on_input(now, input, out));
+    }
+
+    fn on_stream(
+        &mut self,
+        now: Time,
+        stream: StreamId,
+        mut event: StreamEvent,
+        out: &mut Outbox<C::Effect>,
+    ) {
+        let is_for_core = match &mut event {
+            StreamEvent::Up { peer, key, grant } => {
+                let peer = Peer { role: *peer, key: *key, grant: grant.clone(), gossiped: None };
+                self.on_up(now, stream, peer, &mut out.net)
+            }
+            StreamEvent::Message(message) => self.on_message(stream, message, &mut out.net),
+            StreamEvent::BytesSent(_) => self.peers.contains_key(&stream),
+            StreamEvent::Closed { .. } => {
+                self.peers.remove(&stream);
+                self.turned_away.remove(&stream).is_none()
+            }
+        };
+        if is_for_core {
+            self.with_core(out, |core, out| core.on_stream(now, stream, event, out));
+        }
+    }
+
+    fn on_control(&mut self, now: Time, from: Source, control: Control, net: &mut NetOut) {
+        self.core.on_control(now, from, control, net);
+    }
+
+    fn on_data(&mut self, now: Time, from: Source, pieces: &Pieces<'_>) {
+        self.core.on_data(now, from, pieces);
+    }
+
+    fn destination(&self, from: Source, transfer: TransferId) -> Option<Destination> {
+        self.core.destination(from, transfer)
+    }
+
+    fn on_receive_time(&mut self, now: Time, busy: Duration, host_load: f64) {
+        self.core.on_receive_time(now, busy, host_load);
+    }
+
+    fn on_arriving(&mut self, now: Time, stream: StreamId) {
+        self.core.on_arriving(now, stream);
+    }
+
+    fn poll(&mut self, now: Time, out: &mut Outbox<C::Effect>) -> Time {
+        let version = self.shared.version();
+        if std::mem::replace(&mut self.version, version) != version {
+            (self.restrictions, self.review_at) = (self.shared.current(), now);
+            for (&stream, _) in self.peers.iter().filter(|(_, peer)| peer.gossiped.is_some()) {
+                self.send_summary(stream, &mut out.net);
+            }
+        }
+        if now >= self.review_at {
+            self.review(now, out);
+        }
+        for (stream, number, _) in self.unsaved.extract_if(.., |it| self.shared.is_saved(it.2)) {
+            out.net.send(stream, Message::Reply { number, reply: Reply::Done });
+        }
+        let wake = self.with_core(out, |core, out| core.poll(now, out)).min(self.review_at);
+        if self.unsaved.is_empty() { wake } else { wake.min(now + LOOK_FOR_SAVE_EVERY) }
+    }
+
+    fn gather_for(&self) -> Duration {
+        self.core.gather_for()
+    }
+}

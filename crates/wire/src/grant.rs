@@ -1,0 +1,114 @@
+//! What a limited key may do. Its certificate states that, and servers and voters enforce it.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{KeyId, Request, Run};
+
+/// It is stored in certificates, so its encoding must not change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    pub key: KeyId,
+    /// The name of [`KeyId::beamline`].
+    pub beamline: String,
+    /// The key works only within these runs. With none, it works everywhere.
+    pub prefixes: Vec<Run>,
+    /// Seconds since 1970.
+    pub expires: Option<u64>,
+}
+
+/// Why a key that the cluster's authority has issued no longer works.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lapse {
+    Revoked,
+    Expired,
+}
+
+impl Grant {
+    /// Whether the key may use this ID, or every ID that has this prefix.
+    pub fn covers(&self, id: &str) -> bool {
+        self.prefixes.is_empty() || self.prefixes.iter().any(|run| id.starts_with(run.prefix()))
+    }
+
+    /// `calendar` is the time since 1970.
+    pub fn has_expired(&self, calendar: Duration) -> bool {
+        self.expires.is_some_and(|at| calendar.as_secs() >= at)
+    }
+
+    /// Whether the key may ask this, as far as its prefixes go. The answer depends on nothing that is
+    /// stored, so a refusal tells nothing either.
+    ///
+    /// A listing that is wider than one of the key's prefixes is narrowed to that.
+    pub fn confine(&self, request: &mut Request) -> bool {
+        match request {
+            _ if self.prefixes.is_empty() => true,
+            Request::Locate(id) | Request::Suspect(id, _) => self.covers(id.as_str()),
+            Request::Read(chunk)
+            | Request::ReadCommitted(chunk)
+            | Request::WhyBarred(chunk)
+            | Request::ReadSlice { chunk, .. } => self.covers(chunk.id.as_str()),
+            Request::Lookup(ids) => ids.iter().all(|id| self.covers(id.as_str())),
+            Request::List { prefix, .. }
+            | Request::Follow { prefix, .. }
+            | Request::FollowWhenNew { prefix, .. }
+            | Request::RetiredRuns { prefix, .. } => self.narrow(prefix),
+            Request::RunState(run) => self.covers(run.prefix()),
+            Request::Runs { within, .. } => {
+                within.as_ref().is_some_and(|run| self.covers(run.prefix()))
+            }
+            // These tell of machines and of the whole cluster's counts, and name no run.
+            Request::Status | Request::Map | Request::Vitals | Request::HasReceipts(_) => true,
+            Request::Retire(_)
+            | Request::RetireEvenIfAbsent(_)
+            | Request::FindRetirable(_)
+            | Request::Retirements { .. }
+            | Request::Drain { .. }
+            | Request::Scrub
+            | Request::Discard
+            | Request::Recovery(_)
+            | Request::Restrict(_)
+            | Request::Restrictions => false,
+        }
+    }
+
+    fn narrow(&self, prefix: &mut String) -> bool {
+        if self.covers(prefix) {
+            return true;
+        }
+        let mut within = self.prefixes.iter().filter(|run| run.prefix().starts_with(&**prefix));
+        let (Some(only), None) = (within.next(), within.next()) else { return false };
+        *prefix = only.prefix().into();
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn grant(prefixes: &[&str]) -> Grant {
+        let prefixes = prefixes.iter().map(|it| it.parse().unwrap()).collect();
+        Grant { key: KeyId::limited("mx", 1, true), beamline: "mx".into(), prefixes, expires: None }
+    }
+
+    #[test]
+    fn a_prefix_covers_whole_names_only() {
+        let grant = grant(&["mx1", "saxs/p7/"]);
+        assert!(["mx1/", "mx1/0", "saxs/p7/a/0"].iter().all(|id| grant.covers(id)));
+        assert!(!["", "mx1", "mx10/0", "saxs/0", "saxs/p70/0"].iter().any(|id| grant.covers(id)));
+    }
+
+    #[test]
+    fn a_wide_listing_is_narrowed_only_if_that_leaves_out_nothing_of_the_keys_own() {
+        let grant = grant(&["mx1", "saxs/p7"]);
+        let listed = |prefix: &str| {
+            let mut prefix = prefix.to_owned();
+            grant.narrow(&mut prefix).then_some(prefix)
+        };
+        assert_eq!(listed("mx1/a").as_deref(), Some("mx1/a"));
+        assert_eq!(listed("mx").as_deref(), Some("mx1/"));
+        assert_eq!(listed("saxs/").as_deref(), Some("saxs/p7/"));
+        assert_eq!([listed(""), listed("mx2"), listed("mx10")], [None, None, None]);
+    }
+}
