@@ -11,6 +11,7 @@ const TRIM_INTERVAL: Duration = Duration::from_secs(10);
 /// mimalloc returns free pages only in the course of other work, so a process that falls idle would
 /// keep those of its last load.
 pub fn trim_in_background() {
+    chunkcast_sys::set_thread_heap_trimmer(|| mimalloc::collect(true));
     let trim = || {
         loop {
             thread::sleep(TRIM_INTERVAL);

@@ -31,13 +31,22 @@ impl Aligned {
     /// At least `len` zeros.
     pub fn zeroed(len: usize) -> Aligned {
         let len = len.next_multiple_of(BLOCK_BYTES);
-        if len >= HUGE_PAGE_BYTES
-            && let Ok(map) = MmapMut::map_anon(len)
-        {
+        if len >= HUGE_PAGE_BYTES { Aligned::mapped(len) } else { Aligned::on_heap(len) }
+    }
+
+    /// The same, in pages that go back to the kernel when it is dropped. The allocator keeps what one
+    /// thread frees of another's for as long as that one is idle.
+    pub fn mapped(len: usize) -> Aligned {
+        let len = len.next_multiple_of(BLOCK_BYTES);
+        let Ok(map) = MmapMut::map_anon(len) else { return Aligned::on_heap(len) };
+        if len >= HUGE_PAGE_BYTES {
             // A kernel without huge pages refuses, and the memory serves all the same.
             let _ = map.advise(Advice::HugePage);
-            return Aligned(Memory::Mapped(map));
         }
+        Aligned(Memory::Mapped(map))
+    }
+
+    fn on_heap(len: usize) -> Aligned {
         let memory = vec![0; len + BLOCK_BYTES - 1].into_boxed_slice();
         let start = memory.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
         Aligned(Memory::Heap(memory, start..start + len))

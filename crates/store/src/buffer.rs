@@ -58,8 +58,10 @@ impl Buffers {
     pub fn take(&self, len: usize) -> Buffer {
         // Eight sizes to each doubling, so that chunks of similar sizes share buffers.
         let capacity = len.next_multiple_of((len.next_power_of_two() / 16).max(BLOCK_BYTES));
-        let used = (capacity >= MIN_POOLED_BYTES).then(|| self.take_idle(capacity)).flatten();
-        let memory = used.unwrap_or_else(|| Aligned::zeroed(capacity));
+        let memory = match capacity >= MIN_POOLED_BYTES {
+            true => self.take_idle(capacity).unwrap_or_else(|| Aligned::mapped(capacity)),
+            false => Aligned::zeroed(capacity),
+        };
         Buffer { memory, len, home: self.clone() }
     }
 

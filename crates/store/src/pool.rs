@@ -4,6 +4,8 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Condvar, Mutex};
 use std::thread::{self, JoinHandle};
 
+use chunkcast_sys::{THREAD_IDLE_AFTER, trim_thread_heap};
+
 use crate::lock;
 
 /// A push waits at this length. The server admits far less, so this is only a backstop.
@@ -144,7 +146,14 @@ impl<T: Send + 'static> Pool<T> {
                 let left_to_gather = queue.light_out && self.is_light(queue.weight);
                 (queue.items.is_empty() || left_to_gather) && !queue.closed
             };
-            queue = self.has_work.wait_while(queue, nothing).expect(POISONED);
+            let waited;
+            (queue, waited) =
+                self.has_work.wait_timeout_while(queue, THREAD_IDLE_AFTER, nothing).expect(POISONED);
+            if waited.timed_out() {
+                drop(queue);
+                trim_thread_heap();
+                queue = self.has_work.wait_while(lock(&self.queue), nothing).expect(POISONED);
+            }
             if queue.items.len() >= MAX_QUEUED {
                 self.has_room.notify_all();
             }

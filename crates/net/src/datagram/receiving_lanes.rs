@@ -26,7 +26,7 @@ const TIMER_SLACK: Duration = Duration::from_micros(10);
 
 pub struct ReceivingLanes {
     config: ReaderConfig,
-    /// Started when they are first needed. Most nodes never receive enough for that.
+    /// They start when they are needed, and end when they are idle. Most nodes never receive enough for that.
     lanes: Vec<Lane>,
     lanes_max: usize,
 }
@@ -60,7 +60,7 @@ impl ReceivingLanes {
         }
         if let Some(lane) = self.lanes.iter().find(is_idle) {
             lane.is_busy.store(true, SeqCst);
-            // An idle lane has taken its last call, so this fails only if it has panicked.
+            // An idle lane has taken its last call, so this fails only if it has just ended.
             let _ = lane.calls.try_send(inlets);
         }
     }
@@ -84,7 +84,7 @@ impl Lane {
             move || {
                 sys::set_timer_slack(TIMER_SLACK);
                 let mut reader = Reader::new(config);
-                for inlets in &called {
+                while let Ok(inlets) = called.recv_timeout(sys::THREAD_IDLE_AFTER) {
                     help(&mut reader, &inlets, &called);
                     is_busy.store(false, SeqCst);
                 }
