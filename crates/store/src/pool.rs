@@ -147,8 +147,10 @@ impl<T: Send + 'static> Pool<T> {
                 (queue.items.is_empty() || left_to_gather) && !queue.closed
             };
             let waited;
-            (queue, waited) =
-                self.has_work.wait_timeout_while(queue, THREAD_IDLE_AFTER, nothing).expect(POISONED);
+            (queue, waited) = self
+                .has_work
+                .wait_timeout_while(queue, THREAD_IDLE_AFTER, nothing)
+                .expect(POISONED);
             if waited.timed_out() {
                 drop(queue);
                 trim_thread_heap();

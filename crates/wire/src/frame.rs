@@ -32,11 +32,20 @@ pub enum Kind {
     /// Between drivers: asks a sender for its clock, to tell its replays from its new datagrams.
     ClockQuery = 4,
     ClockAnswer = 5,
+    /// [`Kind::Data`] that may overtake earlier pieces, which other threads were still sending.
+    EarlyData = 6,
 }
 
 impl Kind {
-    const ALL: [Kind; 6] =
-        [Kind::Data, Kind::Repair, Kind::Nack, Kind::Control, Kind::ClockQuery, Kind::ClockAnswer];
+    const ALL: [Kind; 7] = [
+        Kind::Data,
+        Kind::Repair,
+        Kind::Nack,
+        Kind::Control,
+        Kind::ClockQuery,
+        Kind::ClockAnswer,
+        Kind::EarlyData,
+    ];
 
     pub fn of_data(repair: bool) -> Kind {
         if repair { Kind::Repair } else { Kind::Data }
@@ -44,7 +53,7 @@ impl Kind {
 
     /// Whether it carries chunk bytes. Switches give every other kind priority.
     pub fn is_bulk(self) -> bool {
-        matches!(self, Kind::Data | Kind::Repair)
+        matches!(self, Kind::Data | Kind::EarlyData | Kind::Repair)
     }
 }
 
@@ -187,7 +196,7 @@ mod tests {
     fn fuzz_header() {
         bolero::check!().for_each(|bytes: &[u8]| {
             let _ = Header::decode(bytes);
-            let datagram = [&[VERSION, bytes.len() as u8 % 7], bytes].concat();
+            let datagram = [&[VERSION, bytes.len() as u8 % 8], bytes].concat();
             if let Ok((header, _)) = Header::decode(&datagram) {
                 assert_eq!(header.encode(), datagram[..HEADER_BYTES]);
             }

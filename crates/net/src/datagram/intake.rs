@@ -12,6 +12,7 @@ use chunkcast_wire::{Addr, Content, Control, Core, Held, NetOut, Pieces, Source,
 use super::gate::{Admission, ClockPayload, Gate};
 use super::reader::{Arrival, Destinations, Item, Payload, Reader, ReaderConfig, Run};
 use super::receiving_lanes::ReceivingLanes;
+use super::resequencer::Resequencer;
 use super::sockets::Sockets;
 use crate::keys::DatagramKeys;
 use crate::{NetCounters, clock};
@@ -39,6 +40,7 @@ pub struct Intake {
     reader: Reader,
     lanes: ReceivingLanes,
     destinations: Destinations,
+    resequencer: Resequencer,
     /// It is kept only to reuse its memory.
     released: Vec<Arrival>,
 }
@@ -56,6 +58,7 @@ struct Delivery<'a, C> {
     /// This node's own sealer, whose multicast comes back to it.
     me: SealerId,
     now: Time,
+    wall_clock: SystemTime,
     core: &'a mut C,
     net: &'a mut NetOut,
     counters: &'a mut NetCounters,
@@ -76,6 +79,7 @@ impl Intake {
             reader: Reader::new(config.clone()),
             lanes: ReceivingLanes::new(config),
             destinations,
+            resequencer: Resequencer::default(),
             released: Vec::new(),
         }
     }
@@ -95,7 +99,8 @@ impl Intake {
     ) -> io::Result<bool> {
         // Before the queues are emptied, so that a lane's last read is not missed.
         self.has_busy_lanes = self.lanes.are_busy();
-        let mut delivery = Delivery { me, now: Time::ZERO, core, net, counters };
+        let (now, wall_clock) = (Time::ZERO, SystemTime::UNIX_EPOCH);
+        let mut delivery = Delivery { me, now, wall_clock, core, net, counters };
         let (mut spent, mut on_data, mut received) = (0, 0, false);
         loop {
             // In small steps, so that the core knows of an offer before most of its data is read.
@@ -124,14 +129,14 @@ impl Intake {
         for inlet in self.sockets.inlets() {
             to.counters.socket_drops += u64::from(inlet.release(&mut released));
         }
-        let (any, wall_clock) = (!released.is_empty(), SystemTime::now());
-        to.now = clock::now();
+        let any = !released.is_empty();
+        (to.wall_clock, to.now) = (SystemTime::now(), clock::now());
         for Arrival { at, item } in released.drain(..) {
             match item {
                 Item::Single(header, payload) => self.deliver_single(&header, &payload, to),
                 Item::Run(run) => {
-                    let waited = wall_clock.duration_since(at).unwrap_or_default();
-                    self.deliver_run(&run, waited.as_micros() as u32, to);
+                    self.resequencer.on_run(at, run);
+                    self.deliver_runs(to);
                 }
                 Item::Notice(relay, notice) => self.asides.push(Aside::Notice(relay, notice)),
                 Item::Bad => to.counters.bad_datagrams += 1,
@@ -154,11 +159,22 @@ impl Intake {
         to.counters.datagrams_received += 1;
         let offered =
             if let Control::Offer(offer) = &control { Some(offer.transfer) } else { None };
+        if let Some(transfer) = offered {
+            self.resequencer.on_all_sent(header, transfer);
+            self.deliver_runs(to);
+        }
         to.core.on_control(to.now, source_of(header), control, to.net);
         if let Some(transfer) = offered
             && let Some(destination) = to.core.destination(source_of(header), transfer)
         {
             self.destinations.insert(header, transfer, destination);
+        }
+    }
+
+    fn deliver_runs(&mut self, to: &mut Delivery<'_, impl Core>) {
+        while let Some((at, run)) = self.resequencer.released.pop_front() {
+            let waited = to.wall_clock.duration_since(at).unwrap_or_default();
+            self.deliver_run(&run, waited.as_micros() as u32, to);
         }
     }
 

@@ -9,6 +9,8 @@
 //! - **A transfer's packets leave in order.** While a lane holds anything of a transfer, the
 //!   transfer's further data and offers go behind it. So a gap is still a loss, and an offer that
 //!   marks the end of the data still leaves after that data.
+//! - **Or else they say so.** While few lanes are busy, each *stripes* its new data over several
+//!   threads. A burst that may overtake another is marked, and receivers restore the order.
 //! - **Different transfers leave in order to within [`MAX_LAG`].** If a lane falls further behind, the
 //!   event loop waits for it, as it would for its own system call. So the core never takes a server
 //!   for silent because a question to it is stuck here.
@@ -16,20 +18,32 @@
 //!
 //! Lanes share the node's address and its counts, so to a receiver there is still one sender.
 
-use std::collections::VecDeque;
+mod queue;
+
 use std::net::UdpSocket;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 use std::{io, mem};
 
 use chunkcast_wire::send_lanes::{Load, Loads, MAX_LAG, ordered_transfer};
-use chunkcast_wire::{Time, TransferId, Transmit};
+use chunkcast_wire::{Body, Time, Transmit};
 
+pub use self::queue::LEAD_BURSTS;
+use self::queue::{Job, Queue, Turn};
 use super::outflow::Outflow;
 use super::packets::Packets;
 use super::source_ports::SourcePorts;
 use crate::{NetCounters, now};
+
+/// So many send as fast as a keeper hashes one chunk.
+const THREADS_PER_LANE_MAX: usize = 3;
+/// With this many runnable threads for each core, more threads would only wait.
+const BUSY_HOST: f64 = 0.75;
+/// Receivers are slower to notice a loss among striped data, and a card may reorder more of it than they
+/// allow for. So a repair stops striping for this long.
+const UNSTRIPED_AFTER_REPAIR: Duration = Duration::from_secs(1);
 
 /// The lanes of one endpoint. Each starts when it is first needed, and sleeps while it has no work.
 pub struct Lanes {
@@ -37,40 +51,32 @@ pub struct Lanes {
     /// `None` behind a relay, which knows a node by its port. They open with the first lane.
     pub ports: Option<SourcePorts>,
     lanes: Vec<Option<Lane>>,
+    unstriped_until: Time,
 }
 
 struct Lane {
     shared: Arc<Shared>,
-    thread: Option<JoinHandle<()>>,
+    threads: Vec<JoinHandle<()>>,
 }
 
 struct Shared {
     /// The node's own, for jobs that have no port.
     socket: UdpSocket,
-    queue: Mutex<Queue>,
+    state: Mutex<State>,
     /// Of all its jobs. It falls with each burst that the kernel has taken.
     wire_bytes: AtomicUsize,
     work_added: Condvar,
-    /// Signalled only while [`Queue::is_awaited`].
+    /// Signalled only while [`State::is_awaited`].
     work_done: Condvar,
 }
 
 #[derive(Default)]
-struct Queue {
-    /// A job stays at the front until the kernel has all of it.
-    jobs: VecDeque<Arc<Job>>,
+struct State {
+    queue: Queue,
     /// What has been sent since the event loop last took these.
     counters: NetCounters,
     is_awaited: bool,
     is_closed: bool,
-}
-
-struct Job {
-    transfer: TransferId,
-    queued_at: Time,
-    port: Option<Arc<UdpSocket>>,
-    /// With the wire bytes of each.
-    packets: Vec<(usize, Packets)>,
 }
 
 impl Lanes {
@@ -80,7 +86,8 @@ impl Lanes {
 
     fn for_cores(cores: usize, ports: Option<SourcePorts>) -> Lanes {
         let loads = Loads::for_cores(cores);
-        Lanes { lanes: loads.0.iter().map(|_| None).collect(), loads, ports }
+        let lanes = loads.0.iter().map(|_| None).collect();
+        Lanes { lanes, loads, ports, unstriped_until: Time::ZERO }
     }
 
     /// The socket from which this must be sent, unless that is the node's own.
@@ -96,6 +103,9 @@ impl Lanes {
         socket: &UdpSocket,
         mut number: impl FnMut(Transmit) -> Packets,
     ) -> Jobs {
+        if transmits.iter().any(|it| matches!(&it.body, Body::Burst(burst) if burst.repair)) {
+            self.unstriped_until = now() + UNSTRIPED_AFTER_REPAIR;
+        }
         let mut jobs = Vec::new();
         for grant in self.loads.share_out(transmits) {
             if let Err(error) = self.prepare(grant.lane, socket) {
@@ -119,9 +129,20 @@ impl Lanes {
         Jobs(jobs)
     }
 
-    pub fn start(&mut self, jobs: Jobs) {
+    /// `host_load` gives the machine's runnable threads for each core.
+    pub fn start(&mut self, jobs: Jobs, host_load: impl FnOnce() -> f64) {
+        if jobs.0.is_empty() {
+            return;
+        }
+        let may_stripe = now() >= self.unstriped_until && host_load() < BUSY_HOST;
+        let busy = self.loads.0.iter().filter(|load| !load.transfers.is_empty()).count();
+        let most = if may_stripe { THREADS_PER_LANE_MAX } else { 1 };
+        let threads = most.min(self.lanes.len() / busy);
         for (lane, job) in jobs.0 {
-            self.lanes[lane].as_ref().expect("it was prepared for the job").shared.add(job);
+            let lane = self.lanes[lane].as_mut().expect("it was prepared for the job");
+            // If one cannot start, the lane is only slower.
+            while lane.threads.len() < threads && lane.add_thread().is_ok() {}
+            lane.shared.add(job, threads - 1);
         }
     }
 
@@ -141,21 +162,22 @@ impl Lanes {
         let all = self.loads.0.iter_mut().zip(&mut self.lanes);
         for (load, place) in all.filter(|(load, _)| !load.transfers.is_empty()) {
             let Some(Lane { shared, .. }) = place else { continue };
-            let lags = |queue: &mut Queue| {
-                let is_late = queue.jobs.front().is_some_and(|job| now() - job.queued_at > MAX_LAG);
-                queue.is_awaited = is_late && !queue.is_closed;
-                queue.is_awaited
+            let lags = |state: &mut State| {
+                let is_late = |job: &Arc<Job>| now() - job.queued_at > MAX_LAG;
+                state.is_awaited =
+                    state.queue.jobs.front().is_some_and(is_late) && !state.is_closed;
+                state.is_awaited
             };
             let waited = shared.work_done.wait_while(shared.lock(), lags);
-            let mut queue = waited.unwrap_or_else(PoisonError::into_inner);
-            counters.add(mem::take(&mut queue.counters));
+            let mut state = waited.unwrap_or_else(PoisonError::into_inner);
+            counters.add(mem::take(&mut state.counters));
             load.wire_bytes = shared.wire_bytes.load(Ordering::Acquire);
             load.transfers.clear();
-            load.transfers.extend(queue.jobs.iter().map(|job| job.transfer));
+            load.transfers.extend(state.queue.jobs.iter().map(|job| job.transfer));
             load.transfers.dedup();
-            if queue.is_closed {
+            if state.is_closed {
                 tracing::error!("a sending thread has died, and is replaced; please report this");
-                drop(queue);
+                drop(state);
                 (*load, *place) = (Load::default(), None);
             }
         }
@@ -168,10 +190,16 @@ pub struct Jobs(Vec<(usize, Job)>);
 
 impl Lane {
     fn start(socket: &UdpSocket) -> io::Result<Lane> {
-        let shared = Shared::new(socket.try_clone()?);
-        let closer = CloseOnDrop(shared.clone());
-        let thread = thread::Builder::new().name("lane".into());
-        Ok(Lane { shared, thread: Some(thread.spawn(move || closer.0.send_all())?) })
+        let mut lane = Lane { shared: Shared::new(socket.try_clone()?), threads: Vec::new() };
+        lane.add_thread()?;
+        Ok(lane)
+    }
+
+    fn add_thread(&mut self) -> io::Result<()> {
+        let shared = self.shared.clone();
+        let send = move || CloseOnDrop(shared).0.send_all();
+        self.threads.push(thread::Builder::new().name("lane".into()).spawn(send)?);
+        Ok(())
     }
 }
 
@@ -179,26 +207,27 @@ impl Drop for Lane {
     /// Returns once the lane has sent all that it holds.
     fn drop(&mut self) {
         self.shared.close();
-        self.thread.take().map(JoinHandle::join);
+        self.threads.drain(..).for_each(|thread| drop(thread.join()));
     }
 }
 
 impl Shared {
     fn new(socket: UdpSocket) -> Arc<Shared> {
-        let (queue, wire_bytes, work_added, work_done) = Default::default();
-        Arc::new(Shared { socket, queue, wire_bytes, work_added, work_done })
+        let (state, wire_bytes, work_added, work_done) = Default::default();
+        Arc::new(Shared { socket, state, wire_bytes, work_added, work_done })
     }
 
-    fn lock(&self) -> MutexGuard<'_, Queue> {
-        self.queue.lock().unwrap_or_else(PoisonError::into_inner)
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn add(&self, job: Job) {
+    fn add(&self, job: Job, helpers: usize) {
         self.wire_bytes.fetch_add(job.packets.iter().map(|it| it.0).sum(), Ordering::Relaxed);
-        let mut queue = self.lock();
-        let was_idle = queue.jobs.is_empty();
-        queue.jobs.push_back(Arc::new(job));
-        drop(queue);
+        let mut state = self.lock();
+        let was_idle = state.queue.jobs.is_empty();
+        state.queue.helpers = helpers;
+        state.queue.add(job);
+        drop(state);
         if was_idle {
             self.work_added.notify_one();
         }
@@ -206,36 +235,51 @@ impl Shared {
 
     fn close(&self) {
         self.lock().is_closed = true;
-        self.work_added.notify_one();
+        self.work_added.notify_all();
         self.work_done.notify_one();
     }
 
-    /// The lane's thread.
+    /// One of the lane's threads.
     fn send_all(&self) {
-        let mut outflow = Outflow::new(&self.socket);
-        while let Some(job) = self.next_job() {
-            let mut counters = NetCounters::default();
+        let (mut outflow, mut next) = (Outflow::new(&self.socket), None);
+        while let Some(turn) = next.or_else(|| self.await_turn()) {
+            let (job, mut counters) = (&turn.job, NetCounters::default());
+            let (wire_bytes, packets) = &job.packets[turn.place];
             let socket = job.port.as_deref().unwrap_or(&self.socket);
             outflow.start_turn_late(now() - job.queued_at);
-            for (wire_bytes, packets) in &job.packets {
-                packets.send(&mut outflow, socket, &mut counters);
-                outflow.send(socket, &mut counters);
-                self.wire_bytes.fetch_sub(*wire_bytes, Ordering::Release);
+            match turn.is_early {
+                true => packets.send_early(&mut outflow, socket, &mut counters),
+                false => packets.send(&mut outflow, socket, &mut counters),
             }
-
-            let mut queue = self.lock();
-            queue.jobs.pop_front();
-            queue.counters.add(counters);
-            if queue.is_awaited {
-                self.work_done.notify_one();
-            }
+            outflow.send(socket, &mut counters);
+            self.wire_bytes.fetch_sub(*wire_bytes, Ordering::Release);
+            next = self.finish_and_begin(&turn, counters);
         }
     }
 
-    fn next_job(&self) -> Option<Arc<Job>> {
-        let is_idle = |queue: &mut Queue| queue.jobs.is_empty() && !queue.is_closed;
+    fn finish_and_begin(&self, turn: &Turn, counters: NetCounters) -> Option<Turn> {
+        let mut state = self.lock();
+        state.counters.add(counters);
+        if state.queue.finish(turn) && state.is_awaited {
+            self.work_done.notify_one();
+        }
+        self.begin(state)
+    }
+
+    fn await_turn(&self) -> Option<Turn> {
+        let is_idle = |state: &mut State| !state.queue.has_turn() && !state.is_closed;
         let waited = self.work_added.wait_while(self.lock(), is_idle);
-        waited.unwrap_or_else(PoisonError::into_inner).jobs.front().cloned()
+        self.begin(waited.unwrap_or_else(PoisonError::into_inner))
+    }
+
+    /// Each thread wakes the next, which spares the event loop that.
+    fn begin(&self, mut state: MutexGuard<'_, State>) -> Option<Turn> {
+        let turn = state.queue.begin()?;
+        if state.queue.wants_another_thread() {
+            drop(state);
+            self.work_added.notify_one();
+        }
+        Some(turn)
     }
 }
 
@@ -254,7 +298,7 @@ mod tests {
     use std::time::Duration;
 
     use chunkcast_wire::send_lanes::MIN_HANDED_BYTES;
-    use chunkcast_wire::{Addr, Body, Burst, KeyId, Stamp};
+    use chunkcast_wire::{Addr, Burst, KeyId, Stamp, TransferId};
 
     use super::*;
     use crate::datagram::seal::Sealer;
@@ -269,7 +313,7 @@ mod tests {
     /// One lane whose thread does not run, as if the scheduler kept it waiting.
     fn stalled_lane() -> (Lanes, Arc<Shared>) {
         let (mut lanes, shared) = (Lanes::for_cores(2, None), Shared::new(bind()));
-        lanes.lanes[0] = Some(Lane { shared: shared.clone(), thread: None });
+        lanes.lanes[0] = Some(Lane { shared: shared.clone(), threads: Vec::new() });
         (lanes, shared)
     }
 
@@ -287,7 +331,7 @@ mod tests {
         let mut sealer = Sealer::new(DatagramKeys::Master(Secret([1; 32])));
         let number = |transmit| Packets::new(transmit, to, to, &mut sealer);
         let jobs = lanes.take_from(&mut transmits, &bind(), number);
-        lanes.start(jobs);
+        lanes.start(jobs, || 0.0);
         assert!(transmits.is_empty());
     }
 
@@ -307,7 +351,7 @@ mod tests {
         hand_over(&mut lanes, 1, &receiver);
         assert!(lanes.loads.backlog().wire_bytes > MIN_HANDED_BYTES);
         thread::sleep(2 * MAX_LAG);
-        lanes.lanes[0].as_mut().unwrap().thread = Some(thread::spawn(move || {
+        lanes.lanes[0].as_mut().unwrap().threads.push(thread::spawn(move || {
             while !shared.lock().is_awaited && !shared.lock().is_closed {
                 thread::yield_now();
             }

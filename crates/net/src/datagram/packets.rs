@@ -44,6 +44,31 @@ impl Packets {
 
     /// Sends the datagrams after all that `outflow` holds. Some may stay there until it is flushed.
     pub fn send(&self, outflow: &mut Outflow, socket: &UdpSocket, counters: &mut NetCounters) {
+        self.send_as(self.header.kind, outflow, socket, counters);
+    }
+
+    pub fn is_new_data(&self) -> bool {
+        self.header.kind == Kind::Data
+    }
+
+    /// Sends new data that may overtake other pieces of its transfer.
+    pub fn send_early(
+        &self,
+        outflow: &mut Outflow,
+        socket: &UdpSocket,
+        counters: &mut NetCounters,
+    ) {
+        assert!(self.is_new_data());
+        self.send_as(Kind::EarlyData, outflow, socket, counters);
+    }
+
+    fn send_as(
+        &self,
+        kind: Kind,
+        outflow: &mut Outflow,
+        socket: &UdpSocket,
+        counters: &mut NetCounters,
+    ) {
         match &self.body {
             Body::Control(control) => {
                 let payload = codec::encode(control);
@@ -52,10 +77,10 @@ impl Packets {
                 outflow.push(self.hop, CONTROL_TOS, false, write);
             }
             Body::Burst(burst) if burst.payload.len() >= MIN_GATHERED_BYTES => {
-                self.send_gathered(burst, outflow, socket, counters);
+                self.send_gathered(kind, burst, outflow, socket, counters);
             }
             Body::Burst(burst) => {
-                for (header, piece) in self.headers(burst).zip(burst.pieces()) {
+                for (header, piece) in self.headers(kind, burst).zip(burst.pieces()) {
                     let payload = piece.payload;
                     outflow.make_room(HEADER_BYTES + payload.len() + SEAL_BYTES, socket, counters);
                     let write = |out: &mut _| self.subkey.append(&header, payload, out);
@@ -67,6 +92,7 @@ impl Packets {
 
     fn send_gathered(
         &self,
+        kind: Kind,
         burst: &Burst,
         outflow: &mut Outflow,
         socket: &UdpSocket,
@@ -77,7 +103,7 @@ impl Packets {
         let mut frames = Vec::with_capacity(piece_count(burst) * (HEADER_BYTES + SEAL_BYTES));
         let steps = |range| burst.payload.parts(range).flat_map(|it| it.chunks(PREFETCH_STEP));
         let mut not_prefetched = steps(PREFETCH_DISTANCE..burst.payload.len());
-        for (header, piece) in self.headers(burst).zip(piece_ranges(burst)) {
+        for (header, piece) in self.headers(kind, burst).zip(piece_ranges(burst)) {
             let encoded = header.encode();
             let mut mac = self.subkey.mac(&header, &encoded);
             for step in steps(piece) {
@@ -99,9 +125,10 @@ impl Packets {
 
     /// Each piece's header. It says how long after its stamp the piece is leaving, so
     /// that receivers do not take a wait in this host for a queue in the network.
-    fn headers(&self, burst: &Burst) -> impl Iterator<Item = Header> {
+    fn headers(&self, kind: Kind, burst: &Burst) -> impl Iterator<Item = Header> {
         let late_us = Stamp::of(clock::now()).since(burst.stamp).clamp(0, u16::MAX.into()) as u16;
-        let first = Header { transfer: burst.transfer, sent: burst.stamp, late_us, ..self.header };
+        let first =
+            Header { kind, transfer: burst.transfer, sent: burst.stamp, late_us, ..self.header };
         let numbers = (burst.first_index..).zip(first.count..).take(piece_count(burst));
         numbers.map(move |(index, count)| Header { index, count, ..first })
     }

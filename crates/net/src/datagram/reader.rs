@@ -53,6 +53,14 @@ pub enum Payload {
 }
 
 impl Run {
+    /// See [`Arrival::cost`].
+    pub fn cost(&self) -> usize {
+        match &self.payload {
+            Payload::Placed(_) => ARRIVAL_COST,
+            Payload::Carried(bytes) => ARRIVAL_COST + bytes.len(),
+        }
+    }
+
     /// Takes in `next` if that was placed right behind it, and its writer's core let both go at once. The
     /// controller goes by the quickest of such pieces, so the first can speak for all.
     fn absorb(&mut self, next: &Run) -> bool {
@@ -82,10 +90,9 @@ impl Arrival {
     /// The memory and the work that it stands for, in bytes.
     pub fn cost(&self) -> usize {
         match &self.item {
-            Item::Single(_, bytes) | Item::Run(Run { payload: Payload::Carried(bytes), .. }) => {
-                ARRIVAL_COST + bytes.len()
-            }
-            _ => ARRIVAL_COST,
+            Item::Single(_, bytes) => ARRIVAL_COST + bytes.len(),
+            Item::Run(run) => run.cost(),
+            Item::Notice(..) | Item::Bad => ARRIVAL_COST,
         }
     }
 }
@@ -97,7 +104,7 @@ impl Arrival {
 #[derive(Clone, Default)]
 pub struct Destinations(Arc<RwLock<HashMap<TransferName, Destination>>>);
 
-type TransferName = (KeyId, SealerId, TransferId);
+pub type TransferName = (KeyId, SealerId, TransferId);
 
 impl Destinations {
     /// The core's bound on its transfers bounds the table, as it drops the ended ones before it grows.
