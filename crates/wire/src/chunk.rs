@@ -160,7 +160,7 @@ pub struct Digest(pub [u8; 32]);
 impl Digest {
     pub fn of(bytes: &[u8]) -> Digest {
         /// Below this the library is as quick, and takes no memory.
-        const MIN_TREE_BYTES: usize = 64 << 10;
+        const MIN_TREE_BYTES: usize = 3 << 10;
         let of_tree = (bytes.len() >= MIN_TREE_BYTES).then(|| Subtrees::of(bytes).digest());
         of_tree.flatten().unwrap_or_else(|| Digest(blake3::hash(bytes).into()))
     }

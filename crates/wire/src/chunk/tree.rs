@@ -222,13 +222,13 @@ fn push_leaves(bytes: &[u8], offset: usize, nodes: &mut Vec<ChainingValue>) {
         nodes.extend_from_slice(&hashes);
         (whole, number) = (later, number + GROUP_LEAVES as u64);
     }
-    by_vectors(whole, nodes, |inputs, out| {
+    by_vectors(platform, whole, nodes, |inputs, out| {
         let counted = IncrementCounter::Yes;
         platform.hash_many(inputs, &KEY, number, counted, 0, LEAF_START, LEAF_END, out);
         number += inputs.len() as u64;
     });
     if !rest.is_empty() {
-        let offset = number * LEAF_BYTES as u64;
+        let offset = (offset + bytes.len() - rest.len()) as u64;
         nodes.push(Hasher::new().set_input_offset(offset).update(rest).finalize_non_root());
     }
 }
@@ -236,7 +236,7 @@ fn push_leaves(bytes: &[u8], offset: usize, nodes: &mut Vec<ChainingValue>) {
 fn push_parents(children: &[ChainingValue], nodes: &mut Vec<ChainingValue>) {
     let (pairs, single) = children.as_flattened().as_chunks::<BLOCK_LEN>();
     let platform = Platform::detect();
-    by_vectors(pairs, nodes, |inputs, out| {
+    by_vectors(platform, pairs, nodes, |inputs, out| {
         platform.hash_many(inputs, &KEY, 0, IncrementCounter::No, PARENT, 0, 0, out);
     });
     nodes.extend(single.first_chunk());
@@ -244,15 +244,21 @@ fn push_parents(children: &[ChainingValue], nodes: &mut Vec<ChainingValue>) {
 
 /// Adds a node for each input. `hash` fills in those of one vector of inputs.
 fn by_vectors<const N: usize>(
+    platform: Platform,
     inputs: &[[u8; N]],
     nodes: &mut Vec<ChainingValue>,
     mut hash: impl FnMut(&[&[u8; N]], &mut [u8]),
 ) {
     for group in inputs.chunks(MAX_WIDTH) {
         let vector: [_; MAX_WIDTH] = std::array::from_fn(|at| &group[at.min(group.len() - 1)]);
-        let first = nodes.len();
-        nodes.resize(first + group.len(), ChainingValue::default());
-        hash(&vector[..group.len()], nodes[first..].as_flattened_mut());
+        // One wide vector is quicker than the narrower ones that would add up to the group.
+        let width = group
+            .len()
+            .next_power_of_two()
+            .min(group.len().next_multiple_of(platform.simd_degree()));
+        let mut row = [ChainingValue::default(); MAX_WIDTH];
+        hash(&vector[..width], row.as_flattened_mut());
+        nodes.extend_from_slice(&row[..group.len()]);
     }
 }
 
