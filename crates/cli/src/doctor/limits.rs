@@ -5,9 +5,10 @@ use chunkcast_wire::{DATA_OVERHEAD_BYTES, Equipment, Vitals};
 
 use super::Finding;
 
-/// All that a server or a writer does with a byte costs about so many times its hashing, and a packet
-/// as much as so many more bytes. journal/decisions/receiving-lanes.md has the profiles.
-const HASHES_PER_BYTE: f64 = 4.0;
+/// All that a host does with a byte costs about so many times its hashing, and a packet as much as so
+/// many more bytes. journal/decisions/cost-of-a-byte.md has the profile.
+const SERVERS_HASHES_PER_BYTE: f64 = 4.0;
+const WRITERS_HASHES_PER_BYTE: f64 = 6.0;
 const BYTES_PER_PACKET: f64 = 250.0;
 /// One process keeps no more busy.
 const MOST_CORES: u32 = 16;
@@ -23,20 +24,20 @@ struct Limit {
 pub fn of_servers(vitals: &[Vitals], mtu: u16) -> Option<Finding> {
     let limits = vitals.iter().map(|it| {
         let buffers = of_buffers(it.socket_bytes, it.write_memory_bytes);
-        (it.server, of_host(it.equipment, mtu).or_lower(buffers))
+        (it.server, of_host(it.equipment, mtu, SERVERS_HASHES_PER_BYTE).or_lower(buffers))
     });
     let (server, limit) = limits.min_by(|a, b| a.1.bytes_per_s.total_cmp(&b.1.bytes_per_s))?;
     Some(limit.finding(&format!("the slowest server, {server}, can take")))
 }
 
 pub fn of_writer(equipment: Equipment, mtu: u16) -> Finding {
-    of_host(equipment, mtu).finding("a writer on this machine can send")
+    of_host(equipment, mtu, WRITERS_HASHES_PER_BYTE).finding("a writer on this machine can send")
 }
 
-fn of_host(equipment: Equipment, mtu: u16) -> Limit {
+fn of_host(equipment: Equipment, mtu: u16, hashes_per_byte: f64) -> Limit {
     let Equipment { cores, hashed_bytes_per_s, link_bits, .. } = equipment;
     let (hashing, mtu) = (hashed_bytes_per_s as f64, f64::from(mtu));
-    let per_core = hashing / HASHES_PER_BYTE / (1.0 + BYTES_PER_PACKET / mtu);
+    let per_core = hashing / hashes_per_byte / (1.0 + BYTES_PER_PACKET / mtu);
     let bytes_per_s = f64::from(cores.min(MOST_CORES)) * per_core;
     let cause = format!("its {cores} cores, which hash {:.1} GB/s each", hashing / 1e9);
     match link_bits {
@@ -51,7 +52,10 @@ fn of_host(equipment: Equipment, mtu: u16) -> Limit {
 fn of_buffers(socket_bytes: u64, memory_bytes: u64) -> Limit {
     let socket = Limit {
         bytes_per_s: socket_bytes as f64 / SECONDS_IN_SOCKET,
-        cause: format!("its socket buffer of {} KiB (net.core.rmem_max)", socket_bytes >> 10),
+        cause: format!(
+            "its socket buffer of {} KiB, which follows its cores and memory up to net.core.rmem_max",
+            socket_bytes >> 10
+        ),
     };
     socket.or_lower(Limit {
         bytes_per_s: memory_bytes as f64 / SECONDS_IN_MEMORY,
@@ -81,7 +85,7 @@ mod tests {
             let (hashed_bytes_per_s, link_bits) = (8_000_000_000, Some(gbit * 1_000_000_000));
             let host = Equipment { cores, hashed_bytes_per_s, link_bits, memory_bytes: 0 };
             let buffers = of_buffers(socket_mib << 20, memory_mib << 20);
-            of_host(host, 9000).or_lower(buffers).finding("it takes").found
+            of_host(host, 9000, SERVERS_HASHES_PER_BYTE).or_lower(buffers).finding("it takes").found
         };
         assert_eq!(
             found(8, 10, 64, 768),
