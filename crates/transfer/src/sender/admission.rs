@@ -161,7 +161,7 @@ impl Sender {
     fn queue_batch(&mut self, now: Time) -> Option<u64> {
         let (&number, _) = self.batcher.waiting.first_key_value()?;
         let items = self.batcher.take_batch(self.shared.batch_limits(now));
-        self.numbers.extend(items.iter().map(|item| (item.token, number)));
+        items.iter().for_each(|item| self.numbers.insert(item.token, number));
         self.writes.insert(number, Box::new(Write::batch(number, items)));
         self.queue.insert(number);
         Some(number)
@@ -176,7 +176,7 @@ impl Sender {
             |item: &Item| item.fate != Fate::Undecided || item.is_too_late(now, likely_duration);
         for Item { token, fate, .. } in write.remove_items(unwanted) {
             if fate != Fate::Gone {
-                self.numbers.remove(&token);
+                self.numbers.remove(token);
             }
             if fate == Fate::Undecided {
                 self.shared.notices.events.push_back(SenderEvent::Shed { token });
