@@ -1,17 +1,24 @@
 //! `s3`: the gateway.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::path::PathBuf;
-use std::{env, fs};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{env, fs, thread};
 
 use anyhow::Result;
-use chunkcast_client::Options;
+use chunkcast_client::{Client, Options};
 use chunkcast_console::TransportKind;
-use chunkcast_s3::{AccessKey, Domain};
+use chunkcast_s3::{AccessKey, AccessKeys, Domain};
 
 use crate::connection::{Connection, Patience, listen};
 use crate::exit::bad_input;
 use crate::output;
+
+const READ_KEYS_EVERY: Duration = Duration::from_millis(500);
+const NEEDS_KEYS: &str = "the gateway needs access keys: set AWS_ACCESS_KEY_ID and \
+    AWS_SECRET_ACCESS_KEY, or pass --access-keys FILE with an ID, a secret and optionally a key's \
+    path on each line";
 
 #[derive(clap::Args)]
 pub struct S3 {
@@ -22,8 +29,9 @@ pub struct S3 {
     /// it once for each name [default: path style only, by any name that cannot hold a bucket]
     #[arg(long, value_name = "NAME")]
     domain: Vec<Domain>,
-    /// An access key's ID and its secret on each line [default: AWS_ACCESS_KEY_ID and
-    /// AWS_SECRET_ACCESS_KEY]
+    /// On each line an access key's ID, its secret, and the path of the chunkcast key whose rights it
+    /// has, unless that is the gateway's own. Changes need no restart [default: AWS_ACCESS_KEY_ID
+    /// and AWS_SECRET_ACCESS_KEY]
     #[arg(long, value_name = "FILE")]
     access_keys: Option<PathBuf>,
     /// Serve /metrics and /live here, to all who can reach it
@@ -38,41 +46,91 @@ pub struct S3 {
 
 impl S3 {
     pub fn run(self, connection: &Connection) -> Result<()> {
-        let keys = self.keys()?;
+        let mut text = self.read_keys()?;
+        if parse_keys(&text)?.is_empty() {
+            return Err(bad_input(NEEDS_KEYS));
+        }
         let listener = listen(self.listen)?;
         let metrics = self.metrics.map(listen).transpose()?;
-        let file = connection.file()?;
-        let options = Options {
-            timeout: self.patience.timeout,
-            ..connection.options(&file, self.transport)?
-        };
-        let client = connection.connect_with(&file, options)?;
+        let (keys, mut clients) = (AccessKeys::default(), Clients::new());
+        keys.replace(self.connect(connection, &text, &mut clients)?);
         output::line(format_args!("http://{}", listener.local_addr()?))?;
         if let Some(metrics) = &metrics {
             output::line(format_args!("http://{}/metrics", metrics.local_addr()?))?;
         }
-        Ok(chunkcast_s3::serve(listener, metrics, client, keys, self.domain)?)
+        let (shared, domains) = (keys.clone(), self.domain.clone());
+        let gateway = thread::spawn(|| chunkcast_s3::serve(listener, metrics, shared, domains));
+
+        let mut last_read = text.clone();
+        while !gateway.is_finished() {
+            thread::sleep(READ_KEYS_EVERY);
+            // A file that is being written counts only once it has stayed the same.
+            let Ok(read) = self.read_keys() else { continue };
+            if std::mem::replace(&mut last_read, read) == last_read && last_read != text {
+                text = last_read.clone();
+                match self.connect(connection, &text, &mut clients) {
+                    Ok(new) => keys.replace(new),
+                    Err(error) => {
+                        output::note(format_args!("The access keys stay as they were: {error}"))
+                    }
+                }
+            }
+        }
+        Ok(gateway.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?)
     }
 
-    fn keys(&self) -> Result<Vec<AccessKey>> {
-        let text = match &self.access_keys {
-            Some(path) => fs::read_to_string(path).map_err(|error| {
-                bad_input(format_args!("cannot read {}: {error}", path.display()))
-            })?,
-            None => ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"]
-                .map(|name| env::var(name).unwrap_or_default())
-                .join(" "),
+    fn read_keys(&self) -> Result<String> {
+        let Some(path) = &self.access_keys else {
+            let names = ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"];
+            return Ok(names.map(|name| env::var(name).unwrap_or_default()).join(" "));
         };
-        let key = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
-            [id, secret] => Some(AccessKey { id: id.into(), secret: secret.into() }),
-            _ => None,
-        };
-        let lines = text.lines().map(str::trim).filter(|it| !it.is_empty() && !it.starts_with('#'));
-        lines.map(key).collect::<Option<Vec<_>>>().filter(|keys| !keys.is_empty()).ok_or_else(|| {
-            bad_input(
-                "the gateway needs access keys: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, \
-                 or pass --access-keys FILE with an ID and a secret on each line",
-            )
-        })
+        fs::read_to_string(path)
+            .map_err(|error| bad_input(format_args!("cannot read {}: {error}", path.display())))
     }
+
+    /// Keeps those of the `clients` that are still needed, and adds the others.
+    fn connect(
+        &self,
+        connection: &Connection,
+        text: &str,
+        clients: &mut Clients,
+    ) -> Result<Vec<AccessKey>> {
+        let (file, mut needed, mut keys) = (connection.file()?, Clients::new(), Vec::new());
+        let folder = self.access_keys.as_deref().and_then(Path::parent).unwrap_or(Path::new(""));
+        for (id, (secret, key)) in parse_keys(text)? {
+            let key = key.map_or_else(|| connection.key(&file), |it| folder.join(it));
+            let content = fs::read(&key).unwrap_or_default();
+            let client = match needed.get(&content).or(clients.get(&content)) {
+                Some(client) => client.clone(),
+                None => {
+                    let (usual, timeout) =
+                        (connection.options(&file, self.transport)?, self.patience.timeout);
+                    connection.connect_with(&file, Options { key: Some(key), timeout, ..usual })?
+                }
+            };
+            needed.insert(content, client.clone());
+            keys.push(AccessKey { id: id.into(), secret: secret.into(), client });
+        }
+        *clients = needed;
+        Ok(keys)
+    }
+}
+
+/// By the content of their key's file.
+type Clients = BTreeMap<Vec<u8>, Client>;
+
+/// Each ID's secret, and the path of its chunkcast key.
+fn parse_keys(text: &str) -> Result<BTreeMap<&str, (&str, Option<&str>)>> {
+    let mut keys = BTreeMap::new();
+    for line in text.lines().map(str::trim).filter(|it| !it.is_empty() && !it.starts_with('#')) {
+        let (id, rest) = match Vec::from_iter(line.split_whitespace())[..] {
+            [id, secret] => (id, (secret, None)),
+            [id, secret, key] => (id, (secret, Some(key))),
+            _ => return Err(bad_input(NEEDS_KEYS)),
+        };
+        if keys.insert(id, rest).is_some() {
+            return Err(bad_input(format_args!("the access key {id} is listed twice")));
+        }
+    }
+    Ok(keys)
 }

@@ -3,6 +3,7 @@
 //! `bucket/key` is the file's ID. The gateway keeps no state, not even for uploads under way, so any
 //! number of them can serve one cluster. `docs/guide/s3.md` says what differs from other stores.
 
+mod access_keys;
 mod asked;
 mod attributes;
 mod blocks;
@@ -29,16 +30,14 @@ use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
 
-use chunkcast_client::Client;
-use chunkcast_files::Files;
-use s3s::auth::SimpleAuth;
 use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::service::S3ServiceBuilder;
 use s3s::validation::NameValidation;
 
+use self::access_keys::Dispatcher;
+pub use self::access_keys::{AccessKey, AccessKeys};
 use self::connections::{Admission, Connections};
 use self::counters::Counters;
-use self::gateway::Gateway;
 pub use self::hosts::Domain;
 use self::hosts::Hosts;
 use self::memory::Pool;
@@ -46,12 +45,6 @@ use self::metrics::Metrics;
 
 /// Enough to complete an upload of 10,000 parts with their checksums.
 const MAX_XML_BYTES: usize = 4 << 20;
-
-/// Who may use the gateway. Each has all the rights of the gateway's own chunkcast key.
-pub struct AccessKey {
-    pub id: String,
-    pub secret: String,
-}
 
 /// Runs were named without Amazon's rules in mind, and `Run_42` must be readable too.
 struct AnyBucketName;
@@ -66,14 +59,9 @@ impl NameValidation for AnyBucketName {
 pub fn serve(
     listener: TcpListener,
     metrics_listener: Option<TcpListener>,
-    client: Client,
-    keys: Vec<AccessKey>,
+    keys: AccessKeys,
     domains: Vec<Domain>,
 ) -> io::Result<()> {
-    let mut auth = SimpleAuth::new();
-    for key in keys {
-        auth.register(key.id, key.secret.into());
-    }
     let mut config = S3Config::default();
     config.post_object_max_file_size = chunkcast_wire::MAX_CHUNK_BYTES as u64;
     config.form_max_field_size = forms::MAX_FIELD_BYTES;
@@ -83,13 +71,13 @@ pub fn serve(
     // Uploads and downloads have a pool each, so that neither can starve the other.
     let (upload_memory, download_memory) = (Pool::new(), Pool::new());
     let counters = Arc::new(Counters::default());
-    let mut service = S3ServiceBuilder::new(Gateway {
-        files: Files::new(client),
+    let mut service = S3ServiceBuilder::new(Dispatcher {
+        keys: keys.clone(),
         upload_memory: upload_memory.clone(),
         download_memory: download_memory.clone(),
         counters: counters.clone(),
     });
-    service.set_auth(auth);
+    service.set_auth(keys);
     let hosts = Hosts::new(domains);
     service.set_host(hosts.clone());
     service.set_access(Admission { hosts });

@@ -1,4 +1,4 @@
-//! The operations. Any that is not here answers `NotImplemented`.
+//! The operations. Each also needs its line in `access_keys.rs`.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
@@ -35,7 +35,7 @@ const UNSUPPORTED_HEADERS: [&str; 5] = [
     "x-amz-grant",
     "x-amz-tagging",
 ];
-/// Every access key has the same rights, so these describe every object truly.
+/// No object is public or has rights of its own, so these describe every object truly.
 const PRIVATE_ACLS: [&str; 3] = ["private", "bucket-owner-read", "bucket-owner-full-control"];
 
 type Answer<T> = S3Result<S3Response<T>>;
@@ -379,7 +379,12 @@ impl S3 for Gateway {
         let mut after = after.map_err(|_| s3_error!(InvalidArgument, "bad continuation token"))?;
         let (client, token) = (self.files.client(), after.clone());
         let mut runs = BTreeMap::new();
-        while runs.len() <= limit {
+        // A limited key's buckets are those that its prefixes lie in, whether or not they hold anything.
+        let prefixes = client.grant().map_or(&[][..], |grant| &grant.prefixes);
+        let own = prefixes.iter().filter_map(|it| Run::new(it.prefix().split('/').next()?).ok());
+        let own = own.filter(|it| it.prefix().starts_with(start) && Some(it) > token.as_ref());
+        runs.extend(own.map(|run| (run, None)));
+        while prefixes.is_empty() && runs.len() <= limit {
             let page = client.runs(None, after).await.map_err(to_s3)?;
             let wanted = page.runs.into_iter().filter(|it| it.run.prefix().starts_with(start));
             runs.extend(wanted.map(|it| (it.run, it.first_commit)));
@@ -389,10 +394,12 @@ impl S3 for Gateway {
             }
         }
         // A retired run stays a bucket, or a mirror of all buckets would lose it.
-        let token = token.as_ref().map_or("", Run::prefix);
-        let retired = list_retired(client, (start, "/"), token, limit).await.map_err(to_s3)?;
-        for run in retired.folders.iter().filter_map(|folder| Run::new(folder).ok()) {
-            runs.entry(run).or_default();
+        if prefixes.is_empty() {
+            let token = token.as_ref().map_or("", Run::prefix);
+            let retired = list_retired(client, (start, "/"), token, limit).await.map_err(to_s3)?;
+            for run in retired.folders.iter().filter_map(|folder| Run::new(folder).ok()) {
+                runs.entry(run).or_default();
+            }
         }
         let is_cut_short = runs.len() > limit;
         refuse_if(is_cut_short && max_buckets.is_none(), "listing of so many buckets at once")?;
