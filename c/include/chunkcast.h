@@ -30,7 +30,8 @@ enum {
     CHUNKCAST_CONFLICT = 7,
     CHUNKCAST_RETIRED = 8,
     CHUNKCAST_DENIED = 9,
-    CHUNKCAST_SEALED = 10
+    CHUNKCAST_SEALED = 10,
+    CHUNKCAST_OVER_QUOTA = 11
 };
 
 /* Whether the call may succeed later. A write that ends so may still take effect. Writing the same

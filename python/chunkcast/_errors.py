@@ -35,12 +35,16 @@ class Sealed(Error):
     """The ID is new, and its run was closed to new IDs."""
 
 
+class OverQuota(Error):
+    """The ID is new, and its bytes would exceed a quota. Nothing was stored."""
+
+
 class Malformed(Error):
     """A chunk has a name that belongs to a series, but something else has written it."""
 
 
 class Denied(Error):
-    """The key is unreadable or of another cluster, or its role does not allow the call."""
+    """The key is unreadable, revoked, expired or of another cluster, or lacks the right."""
 
 
 class Closed(Error):

@@ -8,7 +8,7 @@ use pyo3::prelude::*;
 macro_rules! exceptions {
     ($($name:ident),*) => { $(pyo3::import_exception!(chunkcast._errors, $name);)* };
 }
-exceptions!(BadInput, BufferFull, Busy, Closed, Conflict, Denied);
+exceptions!(BadInput, BufferFull, Busy, Closed, Conflict, Denied, OverQuota);
 exceptions!(Malformed, NoMajority, NoSpace, NotFound, Retired, Sealed, Unavailable);
 
 pub fn of_call(error: Error) -> PyErr {
@@ -27,6 +27,7 @@ pub fn of_call(error: Error) -> PyErr {
         Error::Conflict => Conflict::new_err(words),
         Error::Retired => Retired::new_err(words),
         Error::Sealed => Sealed::new_err(words),
+        Error::OverQuota => OverQuota::new_err(words),
         Error::Denied => Denied::new_err(words),
         Error::Stopped => Closed::new_err(words),
     }

@@ -16,7 +16,7 @@ use crate::exit::bad_input;
 use crate::folders::{self, Parallel};
 use crate::gaps::{self, Expectation};
 use crate::listing::{note_retired, pages, unreadable};
-use crate::{local_files, output};
+use crate::{local_files, output, quota};
 
 /// How `put`, `locate` and `ls` describe a file. If it has parts, the holders are its manifest's.
 #[derive(Serialize)]
@@ -94,7 +94,9 @@ impl Put {
         let files = Files::new(connection.connect_with(&file, options.clone())?);
         let Some(input) = input else {
             let run = Run::new(self.id.as_str())?;
-            return folders::put(&files, &options, &run, &self.file, &self.parallel, json);
+            folders::put(&files, &options, &run, &self.file, &self.parallel, json)?;
+            quota::warn(files.client(), run.prefix());
+            return Ok(());
         };
         let written =
             local_files::upload(&files, self.id.clone(), input, None).inspect_err(|error| {
@@ -103,6 +105,7 @@ impl Put {
                 }
             });
         let Written { size, digest, placement } = written?;
+        quota::warn(files.client(), self.id.as_str());
         if json {
             return output::json(&Description::new(&self.id, Some((size, digest)), placement));
         }

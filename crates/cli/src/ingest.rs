@@ -16,9 +16,10 @@ use indicatif::DecimalBytes;
 
 use crate::connection::{Connection, Patience, listen};
 use crate::exit::bad_input;
-use crate::{log, output};
+use crate::{log, output, quota};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
+const LOOK_AT_QUOTAS_EVERY: Duration = Duration::from_secs(5);
 const SHOW_PROGRESS_EVERY: Duration = Duration::from_secs(2);
 /// The detector may be sending already, so the check at the start must not take long.
 const FIRST_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
@@ -67,13 +68,22 @@ impl Ingest {
     pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
         let Ingest::Dectris(arguments) = self;
         let stop = stop_on_signal()?;
-        let mut receiver = arguments.start(connection)?;
+        let (mut receiver, client) = arguments.start(connection)?;
+        let (mut look_at_quotas, mut warned) = (Instant::now(), 0);
         let mut report = Report::new(json);
         let (mut refused, mut is_retired) = (0, false);
         let (mut late, mut is_sealed) = (0, false);
         while stop.recv_timeout(CHECK_EVERY).is_err() && !receiver.has_stopped() {
             let progress = receiver.progress();
             report.show_progress(progress);
+            if Instant::now() >= look_at_quotas {
+                look_at_quotas = Instant::now() + LOOK_AT_QUOTAS_EVERY;
+                if let Some(quotas) = quota::ask_briefly(&client, arguments.run.prefix())
+                    && replace(&mut warned, quota::warnings(&quotas).count()) < warned
+                {
+                    quota::warnings(&quotas).for_each(output::note);
+                }
+            }
             // A receiver that can never write must not take frames.
             is_retired = replace(&mut refused, progress.retired) < refused && receiver.is_retired();
             is_sealed = replace(&mut late, progress.sealed) < late && receiver.is_sealed();
@@ -139,7 +149,7 @@ impl Ingest {
 }
 
 impl Dectris {
-    fn start(&self, connection: &Connection) -> Result<Receiver> {
+    fn start(&self, connection: &Connection) -> Result<(Receiver, Client)> {
         if !(0.0..1e9).contains(&self.spool_gb) {
             return Err(bad_input("set --spool-gb to 0 or more"));
         }
@@ -171,7 +181,7 @@ impl Dectris {
         let spool_bytes = (self.spool_gb * 1e9) as u64;
         let config =
             Config { run: self.run.clone(), is_shared: self.shared, spool, spool_bytes, metrics };
-        Receiver::start(stream, client, config).map_err(bad_input)
+        Ok((Receiver::start(stream, client.clone(), config).map_err(bad_input)?, client))
     }
 
     /// A receiver that can never write must not take frames. One whose cluster is away may.

@@ -17,6 +17,7 @@ mod listing;
 mod local_files;
 mod lost_files;
 mod nodes;
+mod quota;
 mod recover;
 mod restrictions;
 mod resume;
@@ -53,8 +54,8 @@ To try it on this machine:
 
 const FOR_SCRIPTS: &str = "\
 Exit codes: 0 ok, 1 other, 2 usage or bad input, 3 not-found, 4 unavailable, 5 no-majority, 6 busy,
-7 conflict, 8 retired, 9 denied, 10 sealed. After 4, 5 or 6 a write may still take effect; repeating it
-settles that.
+7 conflict, 8 retired, 9 denied, 10 sealed, 11 over-quota. After 4, 5 or 6 a write may still take
+effect; repeating it settles that.
 
 CHUNKCAST_LOG sets how much is logged, for example CHUNKCAST_LOG=debug.";
 
@@ -120,6 +121,9 @@ enum Command {
     /// Make a cluster's keys; issue, list and revoke clients' keys
     #[command(subcommand)]
     Keys(keys::Keys),
+    /// Bound the bytes under a prefix
+    #[command(subcommand)]
+    Quota(quota::Command),
     /// Found a new cluster: run once for each server, before its first start
     Init(nodes::Init),
     /// Run one storage server, until SIGTERM or Ctrl-C
@@ -181,6 +185,7 @@ fn run(Arguments { connection, json, command }: Arguments) -> Result<()> {
         Command::Discard(it) => it.run(&connection),
         Command::Configure(it) => it.run(),
         Command::Keys(it) => it.run(&connection, json),
+        Command::Quota(it) => it.run(&connection, json),
         Command::Init(it) => it.run(),
         Command::Server(it) => it.run(),
         #[cfg(feature = "s3")]

@@ -23,7 +23,7 @@ use self::space::{ClusterSpace, space_json};
 use crate::connection::{Connection, Patience, seconds};
 use crate::doctor::{Probed, ask_for_failed_disks, confirm_servers};
 use crate::examiner::Examiner;
-use crate::output;
+use crate::{output, quota};
 
 /// A larger cluster shows only the servers that stand out, unless asked for all.
 const SERVERS_SHOWN_MAX: usize = 30;
@@ -61,14 +61,18 @@ impl Status {
         }
         let status = status?;
         let receipts = Receipts::ask(&client, &connection.file()?, &status);
+        let quotas = status.leader.and_then(|_| quota::ask_briefly(&client, ""));
         let printed = if json {
             let mut json = to_json(&status, &probed);
             json["receipts"] = receipts.to_json();
+            json["quotas"] = quotas.as_deref().map(quota::to_json).into();
             output::json(&json)
         } else {
+            let warnings = quota::warnings(quotas.as_deref().unwrap_or_default());
             output::line(format_args!(
-                "{}\n{}{}\n{}",
+                "{}\n{}{}{}\n{}",
                 summary(&status, &probed),
+                String::from_iter(warnings.map(|it| format!("Quota    {it}\n"))),
                 custody::lines(&status),
                 receipts.line(),
                 server_table(&status, &probed, self.all)

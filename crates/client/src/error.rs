@@ -53,6 +53,10 @@ pub enum Error {
     #[error("sealed: this run was closed, and takes no new ID; choose another run")]
     Sealed,
     #[error(
+        "over-quota: this would exceed a quota; see `quota list`, then free runs or have it raised"
+    )]
+    OverQuota,
+    #[error(
         "the cursor lies beyond this cluster's newest commit, {newest}, so it is mistyped or of \
          another cluster; follow from the beginning"
     )]
@@ -81,6 +85,7 @@ pub enum ErrorKind {
     Retired = 8,
     Denied = 9,
     Sealed = 10,
+    OverQuota = 11,
 }
 
 impl ErrorKind {
@@ -112,6 +117,7 @@ impl Error {
             Error::Denied => ErrorKind::Denied,
             Error::Retired => ErrorKind::Retired,
             Error::Sealed => ErrorKind::Sealed,
+            Error::OverQuota => ErrorKind::OverQuota,
             Error::Stopped => ErrorKind::Other,
         }
     }
@@ -126,6 +132,7 @@ impl From<Bar> for Error {
     fn from(bar: Bar) -> Error {
         match bar {
             Bar::Sealed => Error::Sealed,
+            Bar::OverQuota => Error::OverQuota,
         }
     }
 }

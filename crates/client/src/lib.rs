@@ -36,8 +36,8 @@ pub use bytes::Bytes;
 pub use chunkcast_net::ClusterFile;
 pub use chunkcast_transfer::{Hold, SenderCounters, Transport};
 pub use chunkcast_wire::{
-    Archived, ChunkId, ClusterStatus, Commit, CommitTime, Cursor, Placement, Record, RetiredPage,
-    Run, RunPage, RunStage, RunState, RunStep, RunSummary, ServerId, Wait,
+    Archived, ChunkId, ClusterStatus, Commit, CommitTime, Cursor, Placement, QuotaUse, Record,
+    RetiredPage, Run, RunPage, RunStage, RunState, RunStep, RunSummary, ServerId, Wait,
 };
 
 pub use self::client::{Client, ConnectError, Options, Page, default_key};

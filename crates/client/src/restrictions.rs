@@ -1,11 +1,19 @@
 //! An admin's standing orders, which every server keeps.
 
-use chunkcast_wire::{Reply, Request, Restriction, ServerId};
+use chunkcast_wire::{QuotaUse, Reply, Request, Restriction, ServerId};
 
 use crate::core::Call;
 use crate::{Client, Error};
 
 impl Client {
+    /// The quotas that bound any ID with this prefix. One that was removed has no `bytes`.
+    pub async fn quotas(&self, prefix: &str) -> Result<Vec<QuotaUse>, Error> {
+        match self.reply_to(Call::AskVoter(Request::Quotas { prefix: prefix.into() })).await? {
+            Reply::Quotas(quotas) => Ok(quotas),
+            _ => Err(Error::Unavailable),
+        }
+    }
+
     /// Gives one server a restriction, and returns once that is on its disk. The server passes it on to
     /// its voter, and so to all others. Needs an admin's key.
     pub async fn restrict(&self, server: ServerId, restriction: Restriction) -> Result<(), Error> {

@@ -14,6 +14,8 @@ pub struct Counters {
     pub set_aside: AtomicU64,
     pub retired: AtomicU64,
     pub sealed: AtomicU64,
+    pub over_quota: AtomicU64,
+    pub denied: AtomicU64,
     pub complete_series: AtomicU64,
     pub incomplete_series: AtomicU64,
     pub is_connected: AtomicBool,
@@ -33,6 +35,8 @@ impl Counters {
             (true, None) => tracing::info!("the cluster takes writes again"),
             _ => {}
         }
+        self.over_quota.fetch_add((error == Some(&Error::OverQuota)).into(), Relaxed);
+        self.denied.fetch_add((error == Some(&Error::Denied)).into(), Relaxed);
         if error.is_none() {
             self.acknowledged.fetch_add(1, Relaxed);
             self.acknowledged_bytes.fetch_add(bytes as u64, Relaxed);

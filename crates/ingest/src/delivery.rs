@@ -350,7 +350,10 @@ impl Delivery {
         match self.write(&id, &message, pending.note.as_deref()).await {
             Ok(()) => self.remove(ready(Some(file.entry))),
             Err(Error::Retired) => self.keep_retired(&id, Some(file)),
-            Err(error) if error.is_transient() => {
+            // An admin can raise a quota, and the next receiver may have a better key.
+            Err(error)
+                if error.is_transient() || matches!(error, Error::OverQuota | Error::Denied) =>
+            {
                 // It keeps its room while it pauses, so a failing cluster gets few attempts.
                 pause(failures).await;
                 self.enqueue(Spooled { file, pending: Some(pending), failures: failures + 1 });

@@ -62,6 +62,8 @@ impl Delivery {
             ("ingest_retired", "Messages whose runs were retired", &all.retired),
             ("ingest_dropped", "Such messages that the spool had no room for", &all.dropped),
             ("ingest_sealed", "Writes that came after their runs were sealed", &all.sealed),
+            ("ingest_over_quota", "Writes that a quota has refused", &all.over_quota),
+            ("ingest_denied", "Writes that the key did not allow", &all.denied),
             ("ingest_malformed", "Messages that were not understood", &all.malformed),
             ("ingest_conflicts", "Messages whose IDs held other bytes", &all.conflicts),
             ("ingest_stalls", "Times that the detector was made to wait", &all.stalls),

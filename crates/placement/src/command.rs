@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use chunkcast_wire::codec::{self, DecodeError};
 use chunkcast_wire::{
-    Admission, Chunk, ChunkId, Claims, Founding, LogPosition, Outcome, RecoveryStep, Registration,
-    Retirable, Retirement, Run, ServerId, Session, Site, VoterCertificate,
+    Admission, Chunk, ChunkId, Claims, Founding, LogPosition, Outcome, Quota, RecoveryStep,
+    Registration, Retirable, Retirement, Run, ServerId, Session, Site, VoterCertificate,
 };
 use serde::{Deserialize, Serialize};
 
@@ -129,6 +129,8 @@ pub enum Command {
         session: Session,
         runs: Vec<Run>,
     },
+    /// It does nothing if the log has a later one for the run.
+    Quota(Run, Quota),
 }
 
 /// What a roll call awaits, besides the log's own servers, if the voters have too many bad disks.
@@ -185,6 +187,7 @@ impl Command {
             | Command::CallEveryServer(_)
             | Command::ShownWithoutSession { .. }
             | Command::ForgetCopysets { .. }
+            | Command::Quota(..)
             | Command::Reserved => {}
         }
     }

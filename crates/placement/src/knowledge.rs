@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use chunkcast_wire::{ChunkId, Placement, Record, RecoveryStage, ServerId};
 
-use crate::Entry;
 use crate::state_machine::open_run_around;
+use crate::{Entry, Quotas};
 
 /// All that readers of records need of the [`StateMachine`](crate::StateMachine). It goes to
 /// another thread with a [`RecordView`](crate::RecordView) of the same moment.
@@ -18,6 +18,7 @@ pub struct Knowledge {
     pub knows_every_commit: bool,
     pub commit_numbers: Range<u64>,
     pub retirements: u64,
+    pub quotas: Quotas,
     /// The prefixes of the runs that a shut successor has opened, as far as they are asked about.
     pub(crate) open_runs: BTreeSet<String>,
     pub(crate) allows_healing: bool,

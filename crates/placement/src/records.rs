@@ -5,7 +5,7 @@ use std::io;
 use std::ops::{Deref, DerefMut};
 
 use chunkcast_wire::{
-    Chunk, ChunkId, Outcome, Record, Retirable, Retirement, RunStage, ServerId, Session,
+    Chunk, ChunkId, Outcome, Record, Retirable, Retirement, Run, RunStage, ServerId, Session,
 };
 
 use crate::{Entry, Milestone, Notice, Totals};
@@ -36,6 +36,10 @@ pub trait Records {
     fn replace(&mut self, id: ChunkId, old_size: u32, entry: Entry) -> io::Result<()>;
     /// How much retiring this would remove. It takes no longer for a large run.
     fn totals(&self, target: &Retirable) -> io::Result<Totals>;
+    /// The same in bytes and with less work, for a run that is known not to be freed.
+    fn bytes_of_live_run(&self, run: &Run) -> io::Result<u64> {
+        Ok(self.totals(&Retirable::Run(run.clone()))?.bytes)
+    }
     /// Removes the entries of what is about to be freed, and returns their totals. Listings lose
     /// them at once. Lookups may still find them for a while, so ask [`Self::is_freed`] first.
     fn remove(&mut self, target: &Retirable) -> io::Result<Totals>;

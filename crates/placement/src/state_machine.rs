@@ -40,7 +40,7 @@ pub use self::retiring::{is_pinned, outgrew_archive};
 use self::suspected::Suspected;
 use crate::account::Account;
 use crate::pending::{Pending, PendingClaim};
-use crate::{Command, Confirmed, Knowledge, MapHistory, Notice, Records, Totals};
+use crate::{Command, Confirmed, Knowledge, MapHistory, Notice, Quotas, Records, Totals};
 
 /// With more replaced copies than this, a server claims everything on its disks again instead.
 const MAX_REPLACED_PER_SERVER: usize = 4096;
@@ -92,6 +92,8 @@ pub struct StateMachine {
     /// Format 10 ends before this field.
     copysets: Copysets,
     new_runs: NewRuns,
+    /// Format 11 ends before this field.
+    quotas: Quotas,
 }
 
 impl StateMachine {
@@ -124,6 +126,7 @@ impl StateMachine {
             spread: None,
             copysets: Copysets::default(),
             new_runs: NewRuns::default(),
+            quotas: Quotas::default(),
         }
     }
 
@@ -155,10 +158,15 @@ impl StateMachine {
             knows_every_commit: !self.may_lack_commits() && self.takes_new_ids(),
             commit_numbers: self.commit_numbers(),
             retirements: self.retirements(),
+            quotas: self.quotas.clone(),
             open_runs: self.known_runs_around(names),
             allows_healing: self.allows_healing(),
             first_generation: self.first_generation(),
         }
+    }
+
+    pub fn quotas(&self) -> &Quotas {
+        &self.quotas
     }
 
     pub fn pending_chunks(&self) -> usize {
@@ -261,6 +269,7 @@ impl StateMachine {
             Command::Succeeded(server) => self.on_succeeded(server),
             Command::Suspect(id, server) => self.suspected.add(&id, server, self.index),
             Command::Move(id, planned) => self.moves.add(id, planned, self.index),
+            Command::Quota(run, quota) => self.quotas.set(run, quota),
             Command::Spread { as_of } => self.on_spread(as_of),
             Command::Proven(chunk) => self.on_proven(chunk, records, notices)?,
             Command::Claims(claims) => self.claims(claims, records, notices)?,

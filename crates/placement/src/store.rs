@@ -39,11 +39,13 @@ use crate::rows::{FIRST_RECORD_KEY, TableEdit, damaged, record_row, saved_entry,
 use crate::state_machine::{Copysets, NewRuns, format3, format4};
 use crate::totals::{self, Totals};
 use crate::vacancies::{Gap, Vacancies};
-use crate::{Confirmed, Entry, Milestone, Records, StateMachine};
+use crate::{Confirmed, Entry, Milestone, Quotas, Records, StateMachine};
 
 const STATE_MACHINE_KEY: &[u8] = &[0];
 /// Of the state machine and of every entry in its table.
-const FORMAT_VERSION: u8 = 11;
+const FORMAT_VERSION: u8 = 12;
+/// Its state machine ends before the quotas.
+const FORMAT_11: u8 = 11;
 /// Its state machine ends before the copysets.
 const FORMAT_10: u8 = 10;
 /// Its state machine also lacks the two fields before, which follow here as they begin.
@@ -121,8 +123,13 @@ impl RecordStore {
         match row.split_first() {
             Some((format @ &(FORMAT_10 | FORMAT_9 | FORMAT_8), old)) => {
                 let moves = if *format == FORMAT_10 { &[] } else { NO_MOVES };
-                let rest = codec::encode(&(Copysets::default(), NewRuns::default()));
+                let rest =
+                    codec::encode(&(Copysets::default(), NewRuns::default(), Quotas::default()));
                 codec::decode(&[old, moves, &rest].concat()).map(Some).map_err(damaged)
+            }
+            Some((&FORMAT_11, old)) => {
+                let rest = codec::encode(&Quotas::default());
+                codec::decode(&[old, &rest].concat()).map(Some).map_err(damaged)
             }
             Some((&FORMAT_VERSION, state_machine)) => {
                 codec::decode(state_machine).map(Some).map_err(damaged)
@@ -396,6 +403,10 @@ impl RecordStore {
 }
 
 impl Records for RecordStore {
+    fn bytes_of_live_run(&self, run: &Run) -> io::Result<u64> {
+        Ok(self.run_totals(run.prefix())?.bytes)
+    }
+
     fn add_retirement(&mut self, number: Option<u64>, retirement: &Retirement) {
         self.retirements.add(number, retirement);
     }

@@ -19,6 +19,7 @@ pub fn to_s3(error: Error) -> S3Error {
         Error::Denied => S3ErrorCode::AccessDenied,
         Error::Retired => S3ErrorCode::Custom("Retired".into()),
         Error::Sealed => S3ErrorCode::Custom("Sealed".into()),
+        Error::OverQuota => S3ErrorCode::Custom("QuotaExceeded".into()),
         Error::BadChunk(BadChunk::TooLarge) => S3ErrorCode::EntityTooLarge,
         Error::BadChunk(BadChunk::LongId(_)) => S3ErrorCode::KeyTooLongError,
         Error::BadChunk(_) => S3ErrorCode::InvalidArgument,
@@ -28,7 +29,7 @@ pub fn to_s3(error: Error) -> S3Error {
     match error {
         Error::Retired => answer.set_status_code(StatusCode::GONE),
         // Tools retry a 409.
-        Error::Sealed => answer.set_status_code(StatusCode::FORBIDDEN),
+        Error::Sealed | Error::OverQuota => answer.set_status_code(StatusCode::FORBIDDEN),
         _ => {}
     }
     answer

@@ -52,6 +52,7 @@ impl Grant {
             Request::List { prefix, .. }
             | Request::Follow { prefix, .. }
             | Request::FollowWhenNew { prefix, .. }
+            | Request::Quotas { prefix }
             | Request::RetiredRuns { prefix, .. } => self.narrow(prefix),
             Request::RunState(run) => self.covers(run.prefix()),
             Request::Runs { within, .. } => {

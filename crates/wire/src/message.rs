@@ -7,10 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Admission, Advance, Archived, Bar, Branch, Chunk, ChunkId, Claims, Cursor, CustodyStatus,
-    FollowPage, Founding, Lapse, Location, LogPosition, MapUpdate, Member, Outcome, Receipt,
-    Record, RecoveryReply, RecoveryRequest, Refusal, Registration, Restriction, RestrictionGossip,
-    Retirable, RetiredPage, Retirement, Run, RunPage, RunState, Seat, ServerId, ServerProgress,
-    ServerSites, Session, SignedRestriction, Site, Space, Suspects, Vitals,
+    FollowPage, Founding, Lapse, Location, LogPosition, MapUpdate, Member, Outcome, QuotaUse,
+    Receipt, Record, RecoveryReply, RecoveryRequest, Refusal, Registration, Restriction,
+    RestrictionGossip, Retirable, RetiredPage, Retirement, Run, RunPage, RunState, Seat, ServerId,
+    ServerProgress, ServerSites, Session, SignedRestriction, Site, Space, Suspects, Vitals,
 };
 
 /// The most records in one [`Reply::Listed`].
@@ -286,6 +286,10 @@ pub enum Request {
     Restrict(Box<SignedRestriction>),
     /// To a server, from an admin: all those that it has.
     Restrictions,
+    /// To a voter, like `List`: the quotas that bound any ID with this prefix, and those that did.
+    Quotas {
+        prefix: String,
+    },
     Recovery(RecoveryRequest),
     /// To a voter, like `List`: the runs directly within a run, or the outermost ones.
     Runs {
@@ -356,6 +360,7 @@ pub enum Reply {
         newest: u64,
     },
     Restrictions(Vec<Restriction>),
+    Quotas(Vec<QuotaUse>),
     Recovery(RecoveryReply),
     Runs(RunPage),
     /// The name has chunks, or is retired already.

@@ -35,6 +35,22 @@ pub struct Quota {
     pub bytes: Option<u64>,
 }
 
+/// A quota as the log has it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QuotaUse {
+    pub run: Run,
+    pub quota: Quota,
+    /// Of the run's chunks in the cluster, counting one copy of each.
+    pub used_bytes: u64,
+}
+
+impl QuotaUse {
+    /// From four fifths on, it is time to warn.
+    pub fn is_nearly_full(&self) -> bool {
+        self.quota.bytes.is_some_and(|bytes| self.used_bytes >= bytes - bytes / 5)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignedRestriction {
     pub restriction: Restriction,

@@ -104,4 +104,5 @@ pub struct RunState {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Bar {
     Sealed,
+    OverQuota,
 }

@@ -14,6 +14,7 @@ mod huge_pages;
 mod lab;
 mod old_disks;
 mod operators;
+mod quotas;
 mod real_machines;
 mod recovery;
 mod runs;

@@ -198,6 +198,7 @@ fn a_limited_key_cannot_read_list_follow_or_find_an_id_outside_its_prefixes() {
             (voter, Request::Locate(chunk.id.clone())),
             (voter, Request::WhyBarred(chunk.clone())),
             (voter, Request::RunState(run.parse().unwrap())),
+            (voter, Request::Quotas { prefix: prefix.clone() }),
             (voter, list(&prefix)),
             (voter, follow(&prefix)),
             (voter, Request::FollowWhenNew { prefix: prefix.clone(), from: 0 }),
@@ -316,7 +317,7 @@ fn a_revoked_key_loses_its_open_streams_and_gets_in_nowhere() {
 
 /// Server 5 has no seat. There are more revocations than fit one message.
 #[test]
-fn revocations_reach_servers_that_were_off_and_outlast_restarts_and_recover() {
+fn restrictions_reach_servers_that_were_off_and_outlast_restarts_and_recover() {
     let mut cluster = Cluster::with_chunks(6, &["mx/0"]);
     let names = Vec::from_iter((0..=MAX_PAGE_RESTRICTIONS).map(|n| format!("key{n}")));
     let keys = Vec::from_iter(names.iter().map(|it| cluster.issue("writer", it, "--prefix mx")));
@@ -324,6 +325,7 @@ fn revocations_reach_servers_that_were_off_and_outlast_restarts_and_recover() {
         keys.iter().all(|key| within(60, || cluster.turns_away(server, key, Lapse::Revoked)))
     };
     cluster.stop(4);
+    outcome(cluster.run("quota set full --bytes 1")).unwrap();
     names
         .iter()
         .for_each(|name| drop(outcome(cluster.run(&format!("keys revoke {name}"))).unwrap()));
@@ -343,6 +345,7 @@ fn revocations_reach_servers_that_were_off_and_outlast_restarts_and_recover() {
         || outcome(cluster.run("recover --yes --servers 6 --lost server:0,server:1,server:2"));
     assert!(within(60, || recover().is_ok()), "{:?}", recover());
     assert!(within(60, || cluster.put("mx/1", b"frame").is_ok()));
+    assert_eq!(cluster.code("put full/0 input"), 11);
     assert!((0..6).all(|server| refuses_all(&cluster, server)));
 }
 
@@ -373,4 +376,22 @@ fn only_an_admins_key_can_revoke_or_set_a_quota() {
     let admin = cluster.peer(&cluster.file.credential(Role::Admin).unwrap());
     assert_eq!(admin.ask(at.addr, Request::Restrictions), Reply::Restrictions(Vec::new()));
     assert_eq!(cluster.code("keys revoke victim --key keys/writer.key"), 9);
+}
+
+#[test]
+fn a_writer_that_ignores_the_refusal_cannot_exceed_a_quota() {
+    let cluster = Cluster::with_chunks(3, &["mx/0"]);
+    let key = cluster.issue("writer", "mx", "--prefix mx");
+    outcome(cluster.run("quota set mx --bytes 12")).unwrap();
+    let peer = cluster.peer(&key);
+    for &server in cluster.file.servers.iter().cycle().take(9) {
+        peer.write(&key, server, &["mx/1", "mx/2", "mx/3", "mx/4"], Naming::AfterTheBytes);
+    }
+    assert!(within(60, || cluster.put("later/0", b"frame").is_ok()));
+    let stored = || match peer.ask(cluster.file.servers[0].voter_addr(), list("mx/")) {
+        Reply::Listed { records, .. } => records.len(),
+        other => panic!("{other:?}"),
+    };
+    assert!(within(60, || stored() >= 3));
+    assert_eq!(stored(), 3);
 }

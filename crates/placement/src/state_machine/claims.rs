@@ -82,6 +82,11 @@ impl StateMachine {
                         |it| copysets.admit_holders(*index, it, map_history.map(), accounts);
                     match self.pending.add(&id, claim, admit) {
                         None => Outcome::Pending,
+                        Some(all) if self.quotas.bar(&id, size, records)? => {
+                            let barred = Outcome::Barred(Bar::OverQuota);
+                            notices.extend(all.iter().map(|claim| tell(claim, barred)));
+                            continue;
+                        }
                         Some(all) => {
                             self.commit(id, claim, &all, records, notices)?;
                             continue;

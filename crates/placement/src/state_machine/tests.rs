@@ -447,3 +447,24 @@ fn the_word_that_chunks_are_spread_stands_until_one_may_be_in_one_rack() {
     (0..3).for_each(|server| drop(log.claim(server, 1, Holds)));
     assert_eq!([log.state_machine.is_spread(), vouch(&mut log, 1)], [false, false]);
 }
+
+#[test]
+fn a_quota_bars_only_new_ids_and_an_older_order_does_not_undo_a_newer() {
+    let quota = |serial, bytes| {
+        Command::Quota("run".parse().unwrap(), chunkcast_wire::Quota { serial, bytes })
+    };
+    let (mut log, barred) = (Log::new(), Outcome::Barred(chunkcast_wire::Bar::OverQuota));
+    let write =
+        |log: &mut Log| (0..3).map(|server| log.claim(server, 1, Holds)).collect::<Vec<_>>();
+    log.apply(quota(2, Some(8)));
+    log.apply(quota(1, None));
+    assert_eq!(write(&mut log)[2], [(0, barred), (1, barred), (2, barred)]);
+    assert_eq!((log.records.len(), log.state_machine.pending_claims()), (0, 0));
+
+    log.apply(quota(3, Some(9)));
+    write(&mut log);
+    log.apply(quota(4, Some(0)));
+    log.fence(2);
+    log.claim(3, 1, Holds);
+    assert_eq!(log.holders(), (2, [0, 1, 3]));
+}

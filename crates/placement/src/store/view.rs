@@ -18,9 +18,22 @@ pub struct RecordView(RecordStore);
 /// What a view will be asked. Questions about retirements need no scope.
 pub enum Scope<'a> {
     Find(&'a [ChunkId]),
-    List { prefix: &'a str, after: Option<&'a ChunkId>, limit: usize },
-    Follow { own: Range<u64>, prefix: &'a str, from: Cursor, after: Option<&'a ChunkId> },
-    Runs { prefix: &'a str },
+    List {
+        prefix: &'a str,
+        after: Option<&'a ChunkId>,
+        limit: usize,
+    },
+    Follow {
+        own: Range<u64>,
+        prefix: &'a str,
+        from: Cursor,
+        after: Option<&'a ChunkId>,
+    },
+    Runs {
+        prefix: &'a str,
+    },
+    /// The totals of the runs that an ID or a prefix lies in.
+    RunsAround(&'a str),
 }
 
 impl Deref for RecordView {
@@ -70,6 +83,11 @@ impl RecordStore {
                     let limit = MAX_PAGE_RECORDS as usize;
                     self.widen(view, Scope::List { prefix, after, limit });
                 }
+            }
+            Scope::RunsAround(name) => {
+                let around = crate::totals::runs_of(name)
+                    .filter_map(|run| self.fresh.totals.get_key_value(run));
+                copy.totals.extend(around.map(|(run, totals)| (run.clone(), *totals)));
             }
             Scope::Runs { prefix } => {
                 let within = self.fresh.totals.iter().filter(|(run, _)| run.starts_with(prefix));

@@ -7,9 +7,13 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
 
 use chunkcast_voter::{VoterCore, VoterEffect, VoterInput};
-use chunkcast_wire::{Core, Outbox, StreamEvent, StreamId, Time};
+use chunkcast_wire::{Core, Outbox, Restrictions, StreamEvent, StreamId, Time};
+
+use super::guard::Guarded;
 
 pub const USUAL_DEVICE: &str = "/dev/vmclock0";
 /// As in Linux's `vmclock-abi.h`.
@@ -63,6 +67,12 @@ fn number_at(device: &File, offset: u64) -> io::Result<u64> {
 pub struct Watched(pub VoterCore, pub Option<Generation>);
 
 type Out = Outbox<VoterEffect>;
+
+impl Guarded for Watched {
+    fn on_restrictions(&mut self, _calendar: Duration, restrictions: Arc<Restrictions>) {
+        self.0.set_restrictions(restrictions);
+    }
+}
 
 impl Core for Watched {
     type Input = VoterInput;

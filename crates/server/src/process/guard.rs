@@ -2,7 +2,7 @@
 //!
 //! It turns away keys that are revoked or have expired, and requests outside a key's prefixes. It also
 //! takes [restrictions](Restrictions) from admins, and spreads them over the streams between servers
-//! and voters. The core behind it hears of none of this, and checks only roles.
+//! and voters. On streams, the core behind it checks only roles.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -25,8 +25,14 @@ const LOOK_FOR_SAVE_EVERY: Duration = Duration::from_millis(5);
 const MAX_UNSAVED: usize = 1024;
 
 /// The time since 1970. Nothing but the expiry of keys rests on it.
-pub fn calendar() -> Duration {
+fn calendar() -> Duration {
     UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+/// A core reads no clock and no file.
+pub trait Guarded: Core {
+    /// Called before any event, after each change, and a few times a second.
+    fn on_restrictions(&mut self, calendar: Duration, restrictions: Arc<Restrictions>);
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -69,9 +75,10 @@ impl Peer {
     }
 }
 
-impl<C: Core> Guard<C> {
-    pub fn new(core: C, me: (ServerId, Port), shared: SharedRestrictions) -> Guard<C> {
+impl<C: Guarded> Guard<C> {
+    pub fn new(mut core: C, me: (ServerId, Port), shared: SharedRestrictions) -> Guard<C> {
         let (version, restrictions) = (shared.version(), shared.current());
+        core.on_restrictions(calendar(), restrictions.clone());
         let (peers, turned_away, unsaved, review_at) = Default::default();
         Guard { core, me, shared, restrictions, version, peers, turned_away, unsaved, review_at }
     }
@@ -193,6 +200,7 @@ impl<C: Core> Guard<C> {
             out.net.close(stream);
         }
         let calendar = calendar();
+        self.core.on_restrictions(calendar, self.restrictions.clone());
         let lapse_of =
             |(&id, peer): (_, &Peer)| Some((id, peer.lapse(&self.restrictions, calendar)?));
         for (stream, lapse) in Vec::from_iter(self.peers.iter().filter_map(lapse_of)) {
@@ -206,7 +214,7 @@ impl<C: Core> Guard<C> {
     }
 }
 
-impl<C: Core> Core for Guard<C> {
+impl<C: Guarded> Core for Guard<C> {
     type Input = C::Input;
     type Effect = C::Effect;
 

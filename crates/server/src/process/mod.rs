@@ -294,8 +294,7 @@ fn start(
     let handle = driver.handle();
     let metrics = file.metrics.map(monitor::bind).transpose()?;
     let (metrics, listener) = metrics.unzip();
-    let core =
-        Monitored::start(file, listener, core, driver.handle(), state, restrictions.clone())?;
+    let core = Monitored::start(file, listener, core, driver.handle(), state)?;
     let core = Guard::new(core, (file.id, Port::Server), restrictions);
     let core_ended = serve(file, driver, core, stores, events.clone(), phases.clone())?;
     let phases = phases.clone();

@@ -11,12 +11,11 @@ use std::time::Duration;
 use chunkcast_net::{Handle, NetCounters};
 use chunkcast_watch::{Response, Sheet};
 use chunkcast_wire::{
-    Control, Core, Destination, NetOut, Outbox, Pieces, Refusal, Source, StreamEvent, StreamId,
-    Time, TransferId, Vitals,
+    Control, Core, Destination, NetOut, Outbox, Pieces, Refusal, Restrictions, Source, StreamEvent,
+    StreamId, Time, TransferId, Vitals,
 };
 
-use super::guard::calendar;
-use super::restrictions::SharedRestrictions;
+use super::guard::Guarded;
 use super::seat::SharedVoterState;
 use super::{ServerError, ServerFile, spawn};
 use crate::{JobDone, ServerCore, ServerEffect};
@@ -42,9 +41,6 @@ pub struct Monitored {
     board: Board,
     pin_at: Time,
     voter: SharedVoterState,
-    restrictions: SharedRestrictions,
-    /// Of the restrictions that the core has.
-    version: u64,
 }
 
 impl Monitored {
@@ -52,12 +48,10 @@ impl Monitored {
     pub fn start(
         file: &ServerFile,
         listener: Option<TcpListener>,
-        mut core: ServerCore,
+        core: ServerCore,
         driver: Handle<JobDone>,
         voter: SharedVoterState,
-        restrictions: SharedRestrictions,
     ) -> Result<Monitored, ServerError> {
-        core.set_restrictions(calendar(), restrictions.current());
         let now = chunkcast_net::now();
         let board = Arc::new(Mutex::new((now, core.vitals(now))));
         if let Some(listener) = listener {
@@ -65,7 +59,13 @@ impl Monitored {
             let disks = folders.map(watch_space).collect::<Result<_, _>>()?;
             Monitor { board: board.clone(), driver, disks }.listen(listener)?;
         }
-        Ok(Monitored { core, board, pin_at: now, voter, restrictions, version: 0 })
+        Ok(Monitored { core, board, pin_at: now, voter })
+    }
+}
+
+impl Guarded for Monitored {
+    fn on_restrictions(&mut self, calendar: Duration, restrictions: Arc<Restrictions>) {
+        self.core.set_restrictions(calendar, restrictions);
     }
 }
 
@@ -108,10 +108,6 @@ impl Core for Monitored {
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox<ServerEffect>) -> Time {
-        let version = self.restrictions.version();
-        if std::mem::replace(&mut self.version, version) != version || now >= self.pin_at {
-            self.core.set_restrictions(calendar(), self.restrictions.current());
-        }
         let wake = self.core.poll(now, out);
         if now >= self.pin_at
             && let Ok(mut board) = self.board.try_lock()

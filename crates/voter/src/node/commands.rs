@@ -1,14 +1,17 @@
 //! Getting commands into the log: the leader proposes them, and the others forward them to it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use chunkcast_placement::Command;
-use chunkcast_wire::{CommitTime, Founding, NetOut, ServerId, Time, timeouts};
+use chunkcast_wire::{CommitTime, Founding, NetOut, Restrictions, ServerId, Time, timeouts};
 
 use super::VoterCore;
 use crate::applier::{batch_entry, dated_entry, verified_entry};
 use crate::channel::Channel;
 use crate::voter_message::VoterMessage;
+
+const MAX_QUOTAS_PER_TICK: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Proposer {
@@ -19,6 +22,7 @@ pub(super) struct Proposer {
     pub last_reached_leader: Time,
     /// The leader to which commands were last forwarded.
     pub forwarded_to: Option<ServerId>,
+    pub restrictions: Arc<Restrictions>,
 }
 
 impl VoterCore {
@@ -90,6 +94,23 @@ impl VoterCore {
             && let Err(reason) = self.replica.propose(verified_entry(&command))
         {
             tracing::debug!(%reason, "a retirement cannot be proposed now");
+        }
+    }
+
+    /// What the process has of admins' standing orders. The voter takes their quotas into the log.
+    pub fn set_restrictions(&mut self, restrictions: Arc<Restrictions>) {
+        self.proposer.restrictions = restrictions;
+    }
+
+    /// The log lacks one that an admin has just set, and a successor lacks them all.
+    pub(super) fn propose_missing_quotas(&mut self) {
+        if self.has_state && self.replica.leader_in_touch().is_some() {
+            let logged = self.applier.state_machine.quotas();
+            let ordered = self.proposer.restrictions.quotas().iter();
+            let missing = ordered.filter(|&(run, &quota)| logged.is_news(run, quota));
+            for (run, &quota) in missing.take(MAX_QUOTAS_PER_TICK) {
+                self.intake.push(&Command::Quota(run.clone(), quota));
+            }
         }
     }
 

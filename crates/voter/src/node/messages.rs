@@ -321,6 +321,7 @@ impl VoterCore {
             | Request::Runs { .. }
             | Request::RetiredRuns { .. }
             | Request::WhyBarred(_)
+            | Request::Quotas { .. }
             | Request::RunState(_)
             | Request::Follow { .. }
             | Request::Drain { .. }

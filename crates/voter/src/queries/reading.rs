@@ -68,6 +68,11 @@ impl QueryBatch {
                 Request::Runs { within, .. } => {
                     widen(Scope::Runs { prefix: within.as_ref().map_or("", Run::prefix) })
                 }
+                Request::Quotas { prefix } => {
+                    widen(Scope::RunsAround(prefix));
+                    widen(Scope::Runs { prefix })
+                }
+                Request::WhyBarred(chunk) => widen(Scope::RunsAround(chunk.id.as_str())),
                 Request::RunState(run) => widen(Scope::Runs { prefix: run.prefix() }),
                 _ => {}
             }
@@ -189,8 +194,18 @@ fn look_up(
             Reply::Located(None) if records.stage(chunk.id.as_str())? != RunStage::Open => {
                 Reply::Barred(Bar::Sealed)
             }
+            Reply::Located(None) if knowledge.quotas.bar(&chunk.id, chunk.size, records)? => {
+                Reply::Barred(Bar::OverQuota)
+            }
             reply => reply,
         },
+        Request::Quotas { prefix } => {
+            // No run's name is longer than an ID.
+            let prefix = &prefix[..prefix.floor_char_boundary(MAX_ID_BYTES)];
+            let uses = knowledge.quotas.uses(prefix, records)?;
+            *cost += uses.len();
+            Reply::Quotas(uses)
+        }
         Request::Lookup(_) => {
             let mut found = Vec::new();
             for id in ids_of(request) {
