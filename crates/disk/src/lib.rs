@@ -5,6 +5,7 @@ mod aligned;
 #[cfg(any(test, feature = "faults"))]
 pub mod faulty;
 mod folder;
+mod mappings;
 mod real;
 mod reclaim;
 #[cfg(any(test, feature = "sim"))]
@@ -40,6 +41,10 @@ pub trait Disk: Send + Sync {
     /// Fails if the folder is no longer where a restart would look for it. Writers ask often, and so
     /// stop confirming what would then be lost.
     fn free_bytes(&self) -> io::Result<u64>;
+    /// Whether the files are in memory, so that a write is a copy which the calling thread makes.
+    fn is_in_memory(&self) -> bool {
+        false
+    }
     /// Whether this is the laboratory's disk that drops chunks' bytes.
     #[cfg(feature = "faults")]
     fn discards(&self) -> bool {

@@ -285,8 +285,12 @@ impl Process {
     pub fn usage(&self) -> Option<Usage> {
         let ticks = Stat::read(format!("/proc/{}/stat", self.pid))?.cpu_ticks;
         let status = fs::read_to_string(format!("/proc/{}/status", self.pid)).ok()?;
-        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
-        let peak_kib: u64 = peak.split_whitespace().next()?.parse().ok()?;
+        let kib = |name| {
+            let line = status.lines().find_map(|line| line.strip_prefix(name))?;
+            line.split_whitespace().next()?.parse::<u64>().ok()
+        };
+        // Mapped files on tmpfs are a server's disk, and not its memory.
+        let peak_kib = kib("VmHWM:")?.saturating_sub(kib("RssShmem:").unwrap_or(0));
         let seconds = ticks as f64 / rustix::param::clock_ticks_per_second() as f64;
         Some(Usage { cpu: Duration::from_secs_f64(seconds), peak_rss_bytes: peak_kib << 10 })
     }

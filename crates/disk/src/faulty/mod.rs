@@ -170,6 +170,10 @@ impl Disk for FaultyDisk {
         if self.knobs.full.load(Relaxed) { Ok(0) } else { self.inner.free_bytes() }
     }
 
+    fn is_in_memory(&self) -> bool {
+        self.inner.is_in_memory()
+    }
+
     fn table(&self, name: &str, memory_bytes: u64) -> io::Result<Arc<dyn Table>> {
         let inner = self.inner.table(name, memory_bytes)?;
         Ok(Arc::new(FaultyTable { inner, knobs: self.knobs.clone() }))

@@ -364,3 +364,30 @@ fn copies_and_their_ranges_outlast_compaction_beside_a_disk_that_fills_or_fails(
         }
     }
 }
+
+#[test]
+fn on_tmpfs_chunks_go_in_steps_to_new_and_recycled_files() {
+    let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+    let config = StoreConfig { segment_bytes: 4 << 20, capacity_bytes: Some(80 << 20), ..config() };
+    let config = StoreConfig { reserve_bytes: 0, ..config };
+    let (store, _) = Store::open(Arc::new(RealDisk::open(&folder).unwrap()), config).unwrap();
+    let frames = Vec::from_iter((0..12).map(|n| Frame::new(n, (1 << 20) + n as usize * 70_001)));
+    for (round, frames) in frames.chunks(4).enumerate() {
+        for (parts, frame) in frames.iter().enumerate() {
+            let wrong = Arrival::with_wrong_byte(frame, parts * STEP_BYTES).frame;
+            assert_eq!(one(&store, wrong.keep()), Err(Failure::WrongBytes));
+            let mut arrival = Arrival::of(frame);
+            (0..parts).for_each(|_| drop(one(&store, arrival.next_part().unwrap())));
+            one(&store, arrival.keep()).unwrap();
+        }
+        assert!(frames.iter().all(|frame| frame.read(&store).is_ok()));
+        if round < 2 {
+            store.run(frames.iter().map(Frame::free).collect());
+        }
+    }
+    let maps = std::fs::read_to_string("/proc/self/maps").unwrap();
+    assert!(maps.contains(folder.path().join("segment").to_str().unwrap()));
+    drop(store);
+    let copies = audit(&RealDisk::open(&folder).unwrap()).unwrap().copies;
+    assert_eq!(copies.iter().filter(|copy| copy.sound).count(), 4);
+}

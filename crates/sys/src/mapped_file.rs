@@ -1,0 +1,112 @@
+//! Overwriting a file on tmpfs through a mapping.
+
+use std::fs::File;
+use std::os::fd::AsRawFd;
+use std::{ptr, slice};
+
+use crate::copy_streaming;
+
+/// What Linux maps in one fault.
+const FAULT_AROUND_BYTES: usize = 64 << 10;
+
+/// A shared mapping of one file, which is made when it is first needed. It holds no descriptor.
+#[derive(Default)]
+pub struct MappedFile {
+    start: *mut u8,
+    len: usize,
+    /// The file has no hole before this. A store to one would raise SIGBUS on a full tmpfs.
+    solid: usize,
+    /// The pages before this have been faulted in.
+    touched: usize,
+}
+
+// SAFETY: the mapping belongs to this value alone, and any thread may use or end it.
+unsafe impl Send for MappedFile {}
+
+impl MappedFile {
+    /// Writes `parts` one after another, past the processor's cache. Returns false, with nothing
+    /// written, unless the file has all its pages up to their end.
+    ///
+    /// If somebody cuts the file short during the call, SIGBUS ends the process.
+    pub fn overwrite(&mut self, file: &File, offset: usize, parts: &[&[u8]]) -> bool {
+        let len = parts.iter().map(|part| part.len()).sum();
+        if len == 0 || !self.cover(file, offset.saturating_add(len)) {
+            return false;
+        }
+        // tmpfs maps a page as writable even for a read, and only a read maps its neighbours too.
+        // `MADV_POPULATE_READ` takes three times as long, since it moves each page to the active list.
+        while self.touched < offset + len {
+            // SAFETY: the byte is within the mapping and the file.
+            unsafe { self.start.add(self.touched).read_volatile() };
+            self.touched += FAULT_AROUND_BYTES;
+        }
+        // SAFETY: so is this range, and no other reference to the mapping exists. Others may change
+        // these bytes through the file, but here they are only written.
+        let target = unsafe { slice::from_raw_parts_mut(self.start.add(offset), len) };
+        copy_streaming(target, parts.iter().copied());
+        true
+    }
+
+    /// Sees to it that the mapping reaches `end`, and says whether the file's pages do.
+    fn cover(&mut self, file: &File, end: usize) -> bool {
+        let size = file.metadata().map_or(0, |it| it.len() as usize);
+        if size < self.len {
+            *self = MappedFile::default();
+        }
+        if (self.solid + 1..=size).contains(&end) {
+            // SAFETY: takes no pointers.
+            let hole = unsafe { libc::lseek(file.as_raw_fd(), self.solid as _, libc::SEEK_HOLE) };
+            let solid = usize::try_from(hole).unwrap_or(0).min(size);
+            if solid >= end && solid > self.len {
+                *self = MappedFile::map(file, size);
+            }
+            self.solid = solid.min(self.len);
+        }
+        end <= self.solid
+    }
+
+    fn map(file: &File, len: usize) -> MappedFile {
+        let (access, file) = (libc::PROT_READ | libc::PROT_WRITE, file.as_raw_fd());
+        // SAFETY: the kernel chooses a free address.
+        match unsafe { libc::mmap(ptr::null_mut(), len, access, libc::MAP_SHARED, file, 0) } {
+            libc::MAP_FAILED => MappedFile::default(),
+            start => MappedFile { start: start.cast(), len, solid: 0, touched: 0 },
+        }
+    }
+}
+
+impl Drop for MappedFile {
+    fn drop(&mut self) {
+        if self.len > 0 {
+            // SAFETY: it was made by `map`, and nothing refers to it.
+            unsafe { libc::munmap(self.start.cast(), self.len) };
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use super::*;
+
+    #[test]
+    fn only_pages_that_exist_are_overwritten() {
+        const PAGE: usize = FAULT_AROUND_BYTES;
+        let (file, mut mapped) =
+            (tempfile::tempfile_in("/dev/shm").unwrap(), MappedFile::default());
+        let mut overwrite = |page| mapped.overwrite(&file, page * PAGE, &[&[2; 9], &[3; PAGE - 9]]);
+        file.write_all_at(&[1; 2 * PAGE], 0).unwrap();
+        file.set_len(3 * PAGE as u64).unwrap();
+        assert_eq!([3, 2, 1, 2].map(&mut overwrite), [false, false, true, false]);
+
+        file.write_all_at(&[1; 2 * PAGE], 2 * PAGE as u64).unwrap();
+        assert!(overwrite(3), "the file has grown");
+        let mut read = vec![0; 4 * PAGE];
+        file.read_exact_at(&mut read, 0).unwrap();
+        assert!(read == [&[1; PAGE][..], &[2; 9], &[3; PAGE - 9]].concat().repeat(2));
+
+        file.set_len(PAGE as u64).unwrap();
+        assert_eq!([1, 0].map(overwrite), [false, true]);
+    }
+}
