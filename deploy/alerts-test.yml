@@ -61,3 +61,17 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 6m
         exp_samples: [{ labels: '{alertname="ChunkcastUnwatched"}', value: 1 }]
+
+  - name: an archive that fails and falls behind, and then a tier that stops
+    interval: 1m
+    input_series:
+      - { series: 'up{job="chunkcast-tier"}', values: 1x120 }
+      - { series: chunkcast_tier_surveys_total, values: 0+6x60 360x60 }
+      - { series: chunkcast_tier_failing_runs, values: 0x30 2x90 }
+      - { series: chunkcast_tier_overdue_seconds, values: 5x30 4000x90 }
+    promql_expr_test:
+      - expr: &tier count(ALERTS{alertstate="firing", alertname=~"Chunkcast(Archive|Tier).*"})
+        eval_time: 29m
+        exp_samples: []
+      - { expr: *tier, eval_time: 55m, exp_samples: [{ labels: "{}", value: 2 }] }
+      - { expr: *tier, eval_time: 100m, exp_samples: [{ labels: "{}", value: 3 }] }

@@ -130,3 +130,29 @@ groups:
         annotations:
           summary: "The kernel of {{ $labels.instance }} drops datagrams for want of buffer."
           runbook: Acknowledgements are slow
+
+  - name: chunkcast-tier # from `chunkcast tier --metrics`
+    rules:
+      - alert: ChunkcastArchiveFailing
+        expr: max(chunkcast_tier_failing_runs) > 0
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} runs cannot be archived or evicted, so their space is not freed."
+          runbook: The archive is failing or behind
+      - alert: ChunkcastArchiveBehind
+        expr: max(chunkcast_tier_overdue_seconds) > 3600
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: A run has waited over an hour to be archived or evicted.
+          runbook: The archive is failing or behind
+      - alert: ChunkcastTierStopped
+        expr: >
+          count(up{job="chunkcast-tier"})
+          unless sum(increase(chunkcast_tier_surveys_total[15m])) > 0
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: No `tier` is at work, so the cluster will fill.
+          runbook: The archive is failing or behind

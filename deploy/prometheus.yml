@@ -10,3 +10,6 @@ scrape_configs:
   - job_name: chunkcast-servers
     static_configs:
       - targets: ["10.0.0.1:7391", "10.0.0.2:7391"]
+  - job_name: chunkcast-tier # leave it out if you have no archive
+    static_configs:
+      - targets: ["127.0.0.1:7394"]

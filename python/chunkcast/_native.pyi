@@ -24,7 +24,7 @@ __all__ = [
 ]
 __version__: str
 
-_Holders: TypeAlias = tuple[str, str, str]
+_Holders: TypeAlias = tuple[str, ...]
 _Record: TypeAlias = tuple[str, int | None, str | None, int, _Holders, bool, float | None]
 
 @final

@@ -38,7 +38,7 @@ class Placement:
     """The three servers that hold a chunk, such as "server:3". Each repair is a new generation."""
 
     generation: int
-    holders: tuple[str, str, str]
+    holders: tuple[str, ...]
 
 
 class _MaybeListed:
@@ -62,7 +62,7 @@ class Record(_MaybeListed):
     size: int | None
     digest: str | None
     generation: int
-    holders: tuple[str, str, str]
+    holders: tuple[str, ...]
     confirmed: bool
     committed_at: float | None = field(default=None, compare=False)
 

@@ -19,10 +19,22 @@ use crate::follower::Follower;
 use crate::link::{Link, duration};
 use crate::writer::Writer;
 
+/// A tuple of three names, or of none for an evicted chunk.
+pub struct Holders(Vec<chunkcast_client::ServerId>);
+
+impl<'py> IntoPyObject<'py> for Holders {
+    type Target = pyo3::types::PyTuple;
+    type Output = Bound<'py, Self::Target>;
+    type Error = PyErr;
+
+    fn into_pyobject(self, py: Python<'py>) -> PyResult<Self::Output> {
+        Self::Target::new(py, self.0.iter().map(ToString::to_string))
+    }
+}
+
 // Results cross as tuples, with the fields of the dataclasses in `chunkcast/_values.py`.
-pub type PlacementFields = (u32, (String, String, String));
-type RecordFields =
-    (String, Option<u64>, Option<String>, u32, (String, String, String), bool, Option<f64>);
+pub type PlacementFields = (u32, Holders);
+type RecordFields = (String, Option<u64>, Option<String>, u32, Holders, bool, Option<f64>);
 type StatusFields = (Option<String>, Vec<String>, Vec<String>, u64, u64, Option<u64>);
 
 /// What a listing said of the chunk under a file's ID.
@@ -232,7 +244,7 @@ fn checked_prefix(prefix: &str) -> PyResult<&str> {
 }
 
 pub fn placement_fields(placement: Placement) -> PlacementFields {
-    (placement.generation, placement.servers().map(|server| server.to_string()).into())
+    (placement.generation, Holders(placement.real_servers()))
 }
 
 fn record_fields(entry: &Entry) -> RecordFields {

@@ -1,13 +1,48 @@
 //! The commands that move a run through its life.
 
-use anyhow::{Context, Result};
-use chunkcast_client::Run;
-use chunkcast_console::block_on;
-use indicatif::{DecimalBytes, HumanCount};
-use serde_json::json;
+pub mod offline;
 
-use crate::connection::{Connection, Patience};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use chunkcast_client::{Archived, Error, Run, RunStage, RunState};
+use chunkcast_console::block_on;
+use chunkcast_console::node::stop_on_signal;
+use chunkcast_tier::{Metrics, Place, Policy, Progress};
+use indicatif::{DecimalBytes, HumanCount, ProgressBar, ProgressStyle};
+use serde_json::{Value, json};
+use tokio::runtime::Builder;
+
+use crate::connection::{Connection, Patience, listen, seconds};
+use crate::deleting::confirm;
+use crate::exit::bad_input;
 use crate::output;
+
+/// They hash what is fetched, and what is read back.
+const MAX_HASHING_THREADS: usize = 16;
+const SHOW_PROGRESS_EVERY: Duration = Duration::from_millis(200);
+
+/// It does not wait for threads that hang in a file system.
+fn on_every_core<T>(work: impl Future<Output = T>) -> Result<T> {
+    let threads = std::thread::available_parallelism()?.get().min(MAX_HASHING_THREADS);
+    let runtime = Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+    let outcome = runtime.block_on(work);
+    runtime.shutdown_background();
+    Ok(outcome)
+}
+
+fn size_in_words(chunks: u64, bytes: u64) -> String {
+    format!("{} chunks and {}", HumanCount(chunks), DecimalBytes(bytes))
+}
+
+fn to_json(Archived { run, place, manifest, chunks, bytes, .. }: &Archived) -> Value {
+    let (run, manifest) = (run.to_string(), manifest.to_string());
+    json!({ "run": run, "place": place, "manifest": manifest, "chunks": chunks, "bytes": bytes })
+}
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -31,7 +66,158 @@ impl Seal {
                 &json!({ "sealed": run.to_string(), "chunks": chunks, "bytes": bytes }),
             );
         }
-        let (chunks, bytes) = (HumanCount(chunks), DecimalBytes(bytes));
-        output::line(format_args!("{run} is sealed, with {chunks} chunks and {bytes}"))
+        output::line(format_args!("{run} is sealed, with {}", size_in_words(chunks, bytes)))
+    }
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+A folder gets DEST/RUN/REST-OF-ID. Chunks below 1 MiB are packed if the run has over 4,096 of them.
+If it is stopped, run it again: it keeps what is there. That also mends a damaged archive, until the
+run is evicted. A file that was there before, with other bytes, is left alone, and it exits 7.
+
+For S3, set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. A server other than Amazon's is named in
+AWS_ENDPOINT_URL, or as in s3://BUCKET/PREFIX?endpoint=https://HOST:PORT.")]
+pub struct Archive {
+    /// Such as run42, which is every ID that starts with run42/
+    run: Run,
+    /// A folder, or s3://BUCKET/PREFIX. Readers need it at this same place once the run is evicted
+    dest: String,
+    /// How long to keep trying for each chunk
+    #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
+    timeout: Duration,
+}
+
+impl Archive {
+    pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
+        let (place, run) = (Place::from_user(&self.dest)?, &self.run);
+        let (client, progress) = (connection.connect(self.timeout)?, Arc::<Progress>::default());
+        let style =
+            ProgressStyle::with_template("{decimal_bytes} verified, {decimal_bytes_per_sec}");
+        let bar = ProgressBar::no_length().with_style(style?);
+        let archived = on_every_core(async {
+            let mut work =
+                std::pin::pin!(chunkcast_tier::archive(&client, run, &place, progress.clone()));
+            loop {
+                match tokio::time::timeout(SHOW_PROGRESS_EVERY, &mut work).await {
+                    Ok(outcome) => break outcome,
+                    Err(_) => bar
+                        .set_position(progress.copied.load(Relaxed) + progress.found.load(Relaxed)),
+                }
+            }
+        })?;
+        bar.finish_and_clear();
+        let archived = archived.with_context(|| format!("{run} was not archived"))?;
+        if json {
+            let mut report = to_json(&archived);
+            report["copied_bytes"] = progress.copied.load(Relaxed).into();
+            return output::json(&report);
+        }
+        let size = size_in_words(archived.chunks, archived.bytes);
+        output::line(format_args!("{run} is archived at {place} and verified, with {size}"))
+    }
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+It first reads the whole archive. If the run has none it exits 2, and if that is damaged or out of
+reach, 4. Afterwards the archive has the only copy.")]
+pub struct Evict {
+    /// Such as run42, which is every ID that starts with run42/
+    run: Run,
+    /// Do not ask for confirmation
+    #[arg(short, long)]
+    yes: bool,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+impl Evict {
+    pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
+        let (client, run) = (connection.connect(self.patience.timeout)?, &self.run);
+        let failure = || format!("cannot evict {run}");
+        let place =
+            block_on(chunkcast_tier::own_archive(&client, run)).with_context(failure)?.place;
+        if !self.yes {
+            let words = format!("This leaves the only copy of {run} at {place}.");
+            confirm(&run.to_string(), || Ok(words))?;
+        }
+        let archived = on_every_core(chunkcast_tier::evict(&client, run))?.with_context(failure)?;
+        if json {
+            return output::json(&to_json(&archived));
+        }
+        output::line(format_args!("{run} is evicted, and reads from {}", archived.place))
+    }
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+A policy:
+  evict_above = 0.8         # of the cluster's space; the oldest archived runs then go
+  evict_down_to = 0.7
+
+  [[rule]]
+  runs = \"mx1/*\"            # * is any one name
+  archive = \"/tape/raw\"     # a folder that exists, or s3://BUCKET/PREFIX
+  archive_after_s = 3600    # since its last commit. This seals the run
+  evict_after_s = 345600    # optional
+
+It may be killed at any moment, and several may run at once.")]
+pub struct Tier {
+    policy: PathBuf,
+    /// Serve Prometheus metrics at this address, such as 127.0.0.1:7394
+    #[arg(long, value_name = "ADDRESS")]
+    metrics: Option<SocketAddr>,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+impl Tier {
+    pub fn run(self, connection: &Connection) -> Result<()> {
+        let policy = Policy::load(&self.policy).map_err(bad_input)?;
+        let (metrics, stop) = (Arc::<Metrics>::default(), stop_on_signal()?);
+        if let Some(listener) = self.metrics.map(listen).transpose()? {
+            let metrics = metrics.clone();
+            std::thread::spawn(move || {
+                chunkcast_watch::serve(listener, |path| metrics.respond(path))
+            });
+        }
+        let client = connection.connect(self.patience.timeout)?;
+        on_every_core(async {
+            tokio::select! {
+                error = chunkcast_tier::Tier::new(client, policy, metrics).run() => Err(error.into()),
+                _ = tokio::task::spawn_blocking(move || stop.recv()) => Ok(()),
+            }
+        })?
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Stage {
+    run: Run,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+impl Stage {
+    pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
+        let (client, run) = (connection.connect(self.patience.timeout)?, self.run);
+        let RunState { summary, archive } = block_on(client.run_state(run.clone()))?;
+        let stage = summary.stage;
+        if (stage, summary.chunks, summary.evicted_chunks) == (RunStage::Open, 0, 0) {
+            return Err(Error::NotFound).context(format!("no ID starts with {run}/"));
+        }
+        match archive {
+            _ if json => output::json(&json!({
+                "run": run.to_string(),
+                "stage": stage.to_string(),
+                "archive": archive.as_ref().map(to_json),
+            })),
+            Some(it) => output::line(format_args!(
+                "{run} is {stage}; the archive of {} is at {}, with the manifest {}",
+                it.run, it.place, it.manifest
+            )),
+            None => output::line(format_args!("{run} is {stage}")),
+        }
     }
 }

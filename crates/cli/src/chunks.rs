@@ -39,6 +39,14 @@ struct Listed {
     unreadable: bool,
 }
 
+fn holders_in_words(placement: Placement) -> String {
+    if placement == Placement::EVICTED {
+        "archive".into()
+    } else {
+        output::list(placement.servers())
+    }
+}
+
 impl Description {
     fn new(id: &ChunkId, content: Option<(u64, Digest)>, placement: Placement) -> Description {
         Description {
@@ -46,7 +54,7 @@ impl Description {
             size: content.map(|(size, _)| size),
             digest: content.map(|(_, digest)| digest.to_string()),
             generation: placement.generation,
-            holders: placement.servers().map(|server| server.to_string()).into(),
+            holders: placement.real_servers().iter().map(ToString::to_string).collect(),
             confirmed: true,
         }
     }
@@ -109,7 +117,7 @@ impl Put {
         if json {
             return output::json(&Description::new(&self.id, Some((size, digest)), placement));
         }
-        let holders = output::list(placement.servers());
+        let holders = holders_in_words(placement);
         output::line(format_args!("{}: {size} bytes on {holders}", self.id))
     }
 }
@@ -174,9 +182,9 @@ impl Locate {
         if json {
             return output::json(&description);
         }
-        let Description { id, generation, holders, confirmed, .. } = description;
+        let Description { id, generation, confirmed, .. } = description;
         let FileInfo { size, digest, .. } = file;
-        let holders = holders.join(", ");
+        let holders = holders_in_words(file.record.placement);
         let time = file.record.committed_at.map_or("unknown".into(), output::time);
         let confirmed =
             if confirmed { "yes" } else { "no: without a majority, holders may be old" };
@@ -237,7 +245,7 @@ impl Ls {
                         committed_at,
                     })?;
                 } else if self.long {
-                    let holders = output::list(record.placement.servers());
+                    let holders = holders_in_words(record.placement);
                     let size = file.map_or("unreadable".into(), |file| file.size.to_string());
                     let time = committed_at.as_deref().unwrap_or("-");
                     writeln!(text, "{id}\t{size}\t{holders}\t{time}")?;

@@ -6,7 +6,9 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use chunkcast_client::{ChunkId, Client, Error, Options, Run, ServerId};
+use chunkcast_client::{
+    Archived, ChunkId, Client, Error, Options, Run, RunStage, RunState, ServerId,
+};
 use chunkcast_console::block_on;
 use chunkcast_files::{Files, Pin, is_internal};
 use chunkcast_wire::Retirable;
@@ -17,6 +19,7 @@ use crate::exit::bad_input;
 use crate::output;
 use crate::status::space::ClusterSpace;
 
+const ASK_ABOUT_ARCHIVE: Duration = Duration::from_secs(2);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
@@ -49,6 +52,14 @@ impl Retire {
         }
         let mut parts = parts_that_stay(&client, &target)?;
         unpin(&client, &target)?;
+        // A log that cannot tell may still retire, so this must not use up the time.
+        let state = match &target {
+            Retirable::Run(run) => {
+                let asking = client.with_timeout(self.patience.timeout.min(ASK_ABOUT_ARCHIVE));
+                block_on(asking.run_state(run.clone())).ok()
+            }
+            _ => None,
+        };
         let outcome = match target.clone() {
             Retirable::Run(run) => block_on(client.retire(run)),
             chunk => block_on(client.retire_chunk(chunk.first_id())),
@@ -59,6 +70,9 @@ impl Retire {
                 None => return Err(self.explain_absence(&client, &target)),
             },
             outcome => outcome?,
+        }
+        if let Some(it) = state.filter(|it| it.summary.stage != RunStage::Retired) {
+            output::note(fate_of_archive(&it.summary.run, it.archive.as_ref()));
         }
         if json {
             return output::json(&json!({ "retired": target.to_string(), "parts_kept": parts }));
@@ -167,14 +181,19 @@ fn describe(client: &Client, target: &Retirable) -> Result<String> {
     let Retirable::Run(run) = target else {
         return Ok(format!("This deletes the chunk {target}, and refuses its ID for ever."));
     };
-    let page = match block_on(client.list(run.prefix(), None)) {
-        Err(Error::Retired) => {
-            return Ok(format!("{run} is retired already. This signs that again."));
-        }
-        page => page?,
-    };
-    let count = format!("{}{}", if page.more { "over " } else { "" }, page.records.len());
-    Ok(format!("This deletes {count} chunks under {run}/, and refuses those IDs for ever."))
+    let RunState { summary, archive } = block_on(client.run_state(run.clone()))?;
+    if summary.stage == RunStage::Retired {
+        return Ok(format!("{run} is retired already. This signs that again."));
+    }
+    let (count, fate) = (summary.chunks, fate_of_archive(run, archive.as_ref()));
+    Ok(format!("This deletes {count} chunks under {run}/, and refuses those IDs for ever. {fate}"))
+}
+
+fn fate_of_archive(run: &Run, archive: Option<&Archived>) -> String {
+    match archive {
+        Some(it) => format!("Its archive at {} stays, for `chunkcast archived` alone.", it.place),
+        None => format!("{run} has no archive."),
+    }
 }
 
 /// Reads `name` back from standard input. A person is first told what will happen.

@@ -40,6 +40,12 @@ fn code(error: &anyhow::Error) -> ErrorKind {
     if let Some(error) = error.downcast_ref::<chunkcast_series::Error>() {
         return error.kind();
     }
+    if let Some(error) = error.downcast_ref::<chunkcast_tier::Error>() {
+        return error.kind();
+    }
+    if let Some(error) = error.downcast_ref::<chunkcast_archive::Error>() {
+        return chunkcast_tier::Error::from(error.clone()).kind();
+    }
     let is_bad_input = error.is::<BadInput>()
         || error.is::<ClusterFileError>()
         || error.is::<KeyError>()

@@ -27,7 +27,7 @@ pub fn find(client: &Client, prefix: &str) -> Result<Found, Error> {
         let mut search = Search { files: Files::new(client.clone()), members: ServerMap::new() };
         let (mut found, mut after) = (Found::default(), None);
         loop {
-            let page = client.list(prefix, after).await?;
+            let page = client.list_held(prefix, after).await?;
             after = page.records.last().map(|record| resume_after(&record.chunk.id));
             for record in page.records.into_iter().filter(|it| !is_internal(&it.chunk.id)) {
                 let id = record.chunk.id.clone();

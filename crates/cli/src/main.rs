@@ -99,6 +99,17 @@ enum Command {
     Ingest(ingest::Ingest),
     /// Close a run to new IDs, for ever
     Seal(archiving::Seal),
+    /// Seal a run, copy it to a folder or to S3, read it back, and record that
+    Archive(archiving::Archive),
+    /// Free an archived run. Its IDs then read from the archive
+    Evict(archiving::Evict),
+    /// Archive and evict runs by age and fullness, until SIGTERM or Ctrl-C
+    Tier(archiving::Tier),
+    /// Say whether a run is open, sealed, archived, evicted or retired, and where its archive is
+    Stage(archiving::Stage),
+    /// Verify and read an archive, with no cluster
+    #[command(subcommand)]
+    Archived(archiving::offline::Command),
     /// Delete a run and free its space, for ever
     Retire(deleting::Retire),
     /// Show the cluster's health, once or as a web page
@@ -147,7 +158,8 @@ fn main() -> ExitCode {
     };
     // Simulated servers would report every fault that is dealt to them.
     // `s3s` logs every refused request as an error, so anyone could fill the gateway's log.
-    let quiet = if simulates { "off" } else { "error,s3s=off,chunkcast_ingest=info" };
+    let quiet =
+        if simulates { "off" } else { "error,s3s=off,chunkcast_ingest=info,chunkcast_tier=info" };
     start_logging(if is_node { "warn,chunkcast=info" } else { quiet }, is_node && arguments.json);
     allow_many_files();
     if is_node {
@@ -175,6 +187,11 @@ fn run(Arguments { connection, json, command }: Arguments) -> Result<()> {
         #[cfg(feature = "ingest")]
         Command::Ingest(it) => it.run(&connection, json),
         Command::Seal(it) => it.run(&connection, json),
+        Command::Archive(it) => it.run(&connection, json),
+        Command::Evict(it) => it.run(&connection, json),
+        Command::Tier(it) => it.run(&connection),
+        Command::Stage(it) => it.run(&connection, json),
+        Command::Archived(it) => it.run(json),
         Command::Retire(it) => it.run(&connection, json),
         Command::Status(it) => it.run(&connection, json),
         Command::Doctor(it) => it.run(&connection, json),

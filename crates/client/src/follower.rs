@@ -1,9 +1,12 @@
 //! Following commits as they happen.
 
+mod unordered_runs;
+
 use std::collections::VecDeque;
 
 use chunkcast_wire::{ChunkId, Commit, Cursor, FollowPage, Reply, Request};
 
+use self::unordered_runs::UnorderedRuns;
 use crate::core::Call;
 use crate::{Client, Error};
 
@@ -19,6 +22,7 @@ pub struct Follower {
     ready: VecDeque<Commit>,
     caught_up: bool,
     first_asked: Option<u64>,
+    unordered_runs: UnorderedRuns,
 }
 
 impl Client {
@@ -26,7 +30,15 @@ impl Client {
     pub fn follow(&self, prefix: &str, from: Cursor) -> Follower {
         let (client, prefix, ready) = (self.clone(), prefix.into(), VecDeque::new());
         let place = Place::new(from);
-        Follower { client, prefix, place, ready, caught_up: false, first_asked: None }
+        Follower {
+            client,
+            prefix,
+            place,
+            ready,
+            caught_up: false,
+            first_asked: None,
+            unordered_runs: UnorderedRuns::default(),
+        }
     }
 }
 
@@ -50,6 +62,10 @@ impl Follower {
         if !self.ready.is_empty() {
             return Ok(std::mem::take(&mut self.ready).into());
         }
+        if let Some(commits) = self.unordered_runs.next_batch(&self.client, &self.prefix).await? {
+            self.place.may_repeat = true;
+            return Ok(commits);
+        }
         let prefix = self.prefix.clone();
         let request = match self.place.cursor {
             Cursor::At(from) if self.caught_up => Request::FollowWhenNew { prefix, from },
@@ -58,6 +74,10 @@ impl Follower {
         match self.client.reply_to(Call::AskVoter(request)).await? {
             Reply::Followed(mut page) => {
                 self.first_asked.get_or_insert(page.from);
+                if self.unordered_runs.come_before(&page) {
+                    self.caught_up = false;
+                    return Box::pin(self.next_batch()).await;
+                }
                 self.place.advance(&mut page);
                 self.caught_up = !page.more;
                 Ok(page.commits)

@@ -26,6 +26,7 @@ mod answers;
 mod client;
 pub mod core;
 mod error;
+mod evicted;
 mod follower;
 mod hashed;
 mod listed;

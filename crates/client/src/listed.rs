@@ -47,7 +47,9 @@ impl Client {
         let client = self.with_timeout(self.timeout().min(timeouts::SLOW_LOCATE));
         let question = async { matches!(client.locate(name).await, Err(Error::Retired)) };
         let is_retired = check.is_retired(questions_before, question);
-        let read = self.read(range, |wanted| Call::GetListed(Box::new(record.clone()), wanted));
+        let read = self.read(&record.chunk.id, range, |wanted| {
+            Call::GetListed(Box::new(record.clone()), wanted)
+        });
         // A later question serves more reads, but a lone read need not wait for one after the other.
         let (read, is_retired) = match Arc::strong_count(&check) {
             1 => tokio::join!(read, is_retired),
@@ -65,7 +67,10 @@ impl Client {
         if record.chunk.digest == WITHHELD_DIGEST {
             return self.get_range(record.chunk.id.clone(), range).await;
         }
-        self.read(range, |wanted| Call::GetListed(Box::new(record.clone()), wanted)).await
+        self.read(&record.chunk.id, range, |wanted| {
+            Call::GetListed(Box::new(record.clone()), wanted)
+        })
+        .await
     }
 }
 

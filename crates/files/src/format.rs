@@ -90,6 +90,12 @@ pub struct Manifest {
 }
 
 impl Manifest {
+    /// `None` unless they add up to the file's size.
+    pub fn parts_in(&self, list: &[u8]) -> Option<Vec<Part>> {
+        let parts = Part::decode_list(list)?;
+        (parts.iter().map(|it| u64::from(it.size)).sum::<u64>() == self.size).then_some(parts)
+    }
+
     /// It holds a hash of its own ID, so a copy of it under another ID is only a small file.
     pub fn encode(&self, id: &ChunkId) -> Vec<u8> {
         let Manifest { naming, size, digest, part_list, nonce } = self;

@@ -298,6 +298,22 @@ impl Files {
         Ok(digests.map(|it| manifest.naming.id(file.id(), it)).collect::<Result<_, _>>()?)
     }
 
+    /// The file's parts in order, with their IDs. `None` if it has no list of them, or a false one.
+    pub async fn listed_parts(
+        &self,
+        file: &FileInfo,
+    ) -> Result<Option<Vec<(ChunkId, Part)>>, Error> {
+        let Some((manifest, list)) = file.manifest.zip(file.part_list_id()) else {
+            return Ok(None);
+        };
+        let parts = match self.client.get(list).await {
+            Err(Error::NotFound) => None,
+            list => manifest.parts_in(&list?),
+        };
+        let with_id = |part: Part| Some((manifest.naming.id(file.id(), part.digest).ok()?, part));
+        Ok(parts.and_then(|parts| parts.into_iter().map(with_id).collect()))
+    }
+
     /// Goes through the files in the folder of `beside`, other than that one, and gives each that
     /// needs any of `parts`, with those that it needs.
     pub async fn users_of(
@@ -333,6 +349,11 @@ impl Files {
             }
         }
     }
+}
+
+/// The digest of the list of parts, if these bytes under this ID are a manifest.
+pub fn list_of_manifest(id: &ChunkId, bytes: &[u8]) -> Option<Digest> {
+    Manifest::decode(id, bytes).map(|it| it.part_list)
 }
 
 /// Where a listing goes on after `id`. The parts in a folder sort together, so all are skipped.

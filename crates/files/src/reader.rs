@@ -175,11 +175,9 @@ impl Files {
         file: &ChunkId,
         manifest: &Manifest,
     ) -> Result<Vec<Part>, Error> {
-        let Manifest { naming, size, part_list, .. } = *manifest;
+        let Manifest { naming, part_list, .. } = *manifest;
         let bytes = get_existing(&self.client, naming.id(file, part_list)?).await?;
-        let adds_up =
-            |parts: &Vec<Part>| parts.iter().map(|it| u64::from(it.size)).sum::<u64>() == size;
-        Part::decode_list(&bytes).filter(adds_up).ok_or(Error::Unavailable)
+        manifest.parts_in(&bytes).ok_or(Error::Unavailable)
     }
 }
 

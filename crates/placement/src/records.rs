@@ -57,6 +57,8 @@ pub trait Records {
     fn confirm(&mut self, _claim: Confirmed) {}
     /// Numbers come in order, from 0. With none, the name is retired but servers are not told.
     fn add_retirement(&mut self, number: Option<u64>, retirement: &Retirement);
+    /// The run is evicted, and this log has not announced all its commits.
+    fn mark_unordered(&mut self, _run: &str) {}
     /// That of exactly this [name](Retirable::name).
     fn milestone(&self, name: &str) -> io::Result<Option<Milestone>>;
 

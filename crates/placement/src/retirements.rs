@@ -27,6 +27,9 @@ pub(crate) const SHALLOW_NAMES: usize = 8;
 /// A read of the table takes about as long as finding this many names in the cache.
 const CACHED_NAMES_PER_READ: usize = 8;
 
+const EVICTED_KEYS: &[u8] = b"\0evicted";
+const UNORDERED_KEYS: &[u8] = b"\0unordered";
+
 type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
 
 /// The furthest order that the log has for one name.
@@ -217,8 +220,22 @@ impl RetirementRows {
 
     /// The first run after `name` that was ever evicted.
     pub fn evicted_after(&self, table: &dyn View, name: &str) -> io::Result<Option<String>> {
-        let all = archive_key("", RunStage::Evicted);
-        let keys = [&all, name.as_bytes(), &[0]].concat()..prefix_range(&all).end;
+        self.first_name(table, EVICTED_KEYS, &format!("{name}\0"))
+    }
+
+    pub fn mark_unordered(&mut self, run: &str) {
+        Arc::make_mut(&mut self.unsaved).insert([UNORDERED_KEYS, run.as_bytes()].concat(), vec![1]);
+    }
+
+    /// The first run from `name` on that was so marked.
+    pub fn unordered_from(&self, table: &dyn View, name: &str) -> io::Result<Option<String>> {
+        self.first_name(table, UNORDERED_KEYS, name)
+    }
+
+    /// Among the rows whose keys start with `all`.
+    fn first_name(&self, table: &dyn View, all: &[u8], from: &str) -> io::Result<Option<String>> {
+        self.count_read();
+        let keys = [all, from.as_bytes()].concat()..prefix_range(all).end;
         let mut saved = None;
         table.scan_range(&keys.start, Some(&keys.end), &mut |key, _| {
             saved = Some(key.to_vec());
@@ -303,7 +320,7 @@ pub(crate) fn is_retirement(milestone: Milestone) -> bool {
 }
 
 fn archive_key(run: &str, stage: RunStage) -> Vec<u8> {
-    let kind: &[u8] = if stage == RunStage::Evicted { b"\0evicted" } else { b"\0archived" };
+    let kind: &[u8] = if stage == RunStage::Evicted { EVICTED_KEYS } else { b"\0archived" };
     [kind, run.as_bytes()].concat()
 }
 

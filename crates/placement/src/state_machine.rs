@@ -316,7 +316,7 @@ impl StateMachine {
             Command::FoundAnew(founding) => self.found_anew(founding, Edition::First, records),
             Command::FoundWithAll(it) => self.found_anew(it, Edition::PresumesNothing, records),
             Command::Inherit(it) if self.has_overtaken(records, &it.target)? => {}
-            Command::Inherit(retirement) => self.retire(&retirement, records, notices)?,
+            Command::Inherit(retirement) => self.inherit(&retirement, records, notices)?,
             Command::Retire(it) if is_pinned(records, &it.target)? => {}
             Command::Retire(it) if outgrew_archive(records, &it.target)? => {}
             Command::Retire(retirement) => self.retire(&retirement, records, notices)?,

@@ -411,6 +411,10 @@ impl Records for RecordStore {
         self.retirements.add(number, retirement);
     }
 
+    fn mark_unordered(&mut self, run: &str) {
+        self.retirements.mark_unordered(run);
+    }
+
     fn milestone(&self, name: &str) -> io::Result<Option<Milestone>> {
         let known = self.milestone_in_memory(name);
         known.map_or_else(|| self.retirements.milestone(&*self.rows, name), Ok)

@@ -53,6 +53,7 @@ impl Grant {
             | Request::Follow { prefix, .. }
             | Request::FollowWhenNew { prefix, .. }
             | Request::Quotas { prefix }
+            | Request::UnorderedRun { prefix, .. }
             | Request::RetiredRuns { prefix, .. } => self.narrow(prefix),
             Request::RunState(run) => self.covers(run.prefix()),
             Request::Runs { within, .. } => {
@@ -73,7 +74,8 @@ impl Grant {
         }
     }
 
-    fn narrow(&self, prefix: &mut String) -> bool {
+    /// Cuts a prefix down to what the key may see, or returns false.
+    pub fn narrow(&self, prefix: &mut String) -> bool {
         if self.covers(prefix) {
             return true;
         }

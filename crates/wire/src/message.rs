@@ -229,6 +229,12 @@ pub enum Wait {
          name them in `chunkcast recover --lost`"
     )]
     Foreign,
+    /// Only clients say this.
+    #[error(
+        "the run is evicted, and its archive is damaged or out of reach from here. `chunkcast stage \
+         RUN` says where it is, and `chunkcast archived verify` what is wrong with it"
+    )]
+    Archive,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -327,6 +333,12 @@ pub enum Request {
     WhyBarred(Chunk),
     /// To a voter, like `List`.
     RunState(Run),
+    /// To a voter, like `List`: the next evicted run, with IDs that start with `prefix`, whose commits
+    /// were lost with an earlier log.
+    UnorderedRun {
+        prefix: String,
+        after: Option<Run>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -372,6 +384,7 @@ pub enum Reply {
     HasReceipts(bool),
     Barred(Bar),
     RunState(Box<RunState>),
+    UnorderedRun(Option<Run>),
     /// The ID, or the run that was asked about, lies in an evicted run. Only this archive knows more.
     Evicted(Box<Archived>),
     /// `Listed`, where these evicted runs lie before or among the records. If there are `more`, they

@@ -19,7 +19,7 @@ use crate::{lost_files, output};
 fn find(client: &Client, prefix: &str, is_wanted: impl Fn(&Record) -> bool) -> Result<Vec<Record>> {
     let (mut found, mut after) = (Vec::new(), None);
     loop {
-        let page = block_on(client.list(prefix, after))?;
+        let page = block_on(client.list_held(prefix, after))?;
         after = page.records.last().map(|record| record.chunk.id.clone());
         found.extend(page.records.into_iter().filter(&is_wanted));
         if !page.more {

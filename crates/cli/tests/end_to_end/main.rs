@@ -1,5 +1,6 @@
 //! The real binary, run as a user would run it.
 
+mod archives;
 mod authority;
 mod bad_input;
 mod batches;
@@ -23,4 +24,5 @@ mod saved;
 mod sealing;
 mod series;
 mod space;
+mod tiering;
 mod upgrade;

@@ -11,6 +11,7 @@ use chunkcast_wire::{
 
 use crate::Error;
 
+/// A call about a chunk of an evicted run ends in [`Reply::Evicted`].
 #[derive(Debug)]
 pub enum Call {
     /// Ends in [`Answer::Placed`].

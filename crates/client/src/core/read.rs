@@ -16,8 +16,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use chunkcast_links::Fetched;
 use chunkcast_wire::{
-    Chunk, ChunkId, Message, REPLICAS, Record, Refusal, Reply, Request, ServerId, Slice, StreamId,
-    Time, Trust, timeouts,
+    Archived, Chunk, ChunkId, Message, Placement, REPLICAS, Record, Refusal, Reply, Request,
+    ServerId, Slice, StreamId, Time, Trust, timeouts,
 };
 
 use super::fallback::SearchId;
@@ -78,6 +78,7 @@ enum State {
     Locating,
     Confirmed(Option<Record>),
     Retired,
+    Evicted(Box<Archived>),
     Fetching(Lead),
     Fetched(Unverified),
 }
@@ -119,6 +120,9 @@ impl Read {
     /// A majority has given this record, some time ago.
     pub fn of_listed(now: Time, record: Record, wanted: Wanted) -> Read {
         let read = Read::new(now, record.chunk.id.clone(), Some(wanted));
+        if record.placement == Placement::EVICTED {
+            return read;
+        }
         Read { located: Some(record.chunk.clone()), state: State::Confirmed(Some(record)), ..read }
     }
 
@@ -140,6 +144,7 @@ impl Read {
                 self.on_located(Some(record));
             }
             (_, Reply::Retired) => self.state = State::Retired,
+            (_, Reply::Evicted(archived)) => self.state = State::Evicted(archived),
             (_, Reply::Unconfirmed(records)) => {
                 records.into_iter().for_each(|record| self.on_unconfirmed(record));
             }
@@ -229,6 +234,7 @@ impl Read {
         match std::mem::replace(&mut self.state, State::Locating) {
             State::Fetched(unverified) => Ending::Now(Ok(Answer::Fetched(unverified))),
             State::Retired => Ending::Now(Err(Error::Retired)),
+            State::Evicted(it) => Ending::Now(Ok(Answer::Reply(Reply::Evicted(it)))),
             State::Confirmed(None) => Ending::Now(Err(Error::NotFound)),
             State::Confirmed(Some(record)) if self.wanted.is_none() => {
                 Ending::Now(Ok(Answer::Located(match context.attachment.status().shut {

@@ -71,6 +71,23 @@ impl StateMachine {
         Ok(())
     }
 
+    pub(super) fn inherit(
+        &mut self,
+        retirement: &Retirement,
+        records: &mut impl Records,
+        notices: &mut Vec<Notice>,
+    ) -> io::Result<()> {
+        let target = &retirement.target;
+        if let Some(archive) = target.archive().filter(|_| target.stage().is_freed())
+            && !records.is_freed(target.name())?
+            && let known = records.totals(target)?
+            && known.chunks.saturating_add(known.evicted_chunks) < archive.chunks
+        {
+            records.mark_unordered(target.name());
+        }
+        self.retire(retirement, records, notices)
+    }
+
     pub(super) fn retire_unsigned(
         &mut self,
         run: Run,

@@ -323,6 +323,7 @@ impl VoterCore {
             | Request::WhyBarred(_)
             | Request::Quotas { .. }
             | Request::RunState(_)
+            | Request::UnorderedRun { .. }
             | Request::Follow { .. }
             | Request::Drain { .. }
             | Request::FindRetirable(_)

@@ -257,6 +257,9 @@ fn look_up(
                 false => Reply::ListedBesideArchives { records, evicted, more },
             }
         }
+        Request::UnorderedRun { prefix, after } => {
+            Reply::UnorderedRun(records.unordered_run(prefix, after.as_ref())?)
+        }
         Request::RunState(run) => Reply::RunState(Box::new(RunState {
             summary: records.run_summary(run.clone())?,
             archive: records.archive_around(run.prefix())?,
@@ -309,5 +312,10 @@ fn is_retired_prefix(records: &RecordStore, prefix: &str) -> io::Result<bool> {
     // No retired name is longer than an ID.
     let start = &prefix[..prefix.floor_char_boundary(MAX_ID_BYTES)];
     let is_retired = records.is_retired(start)? || records.is_retired(&format!("{start}/"))?;
-    Ok(is_retired && !records.list(prefix, None, 0)?.1)
+    if !is_retired || records.list(prefix, None, 0)?.1 {
+        return Ok(false);
+    }
+    let evicted = records.evicted_runs(start, "", 1)?;
+    let is_within_one = records.stage(start)? == RunStage::Evicted;
+    Ok(!is_within_one && !evicted.iter().any(|it| it.run.prefix().starts_with(prefix)))
 }

@@ -1,0 +1,134 @@
+//! Objects in an S3 bucket.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use object_store::aws::{AmazonS3Builder, AwsCredential};
+use object_store::buffered::BufWriter;
+use object_store::path::Path;
+use object_store::{
+    ClientOptions, Error, GetOptions, ObjectStore, ObjectStoreExt, Result, RetryConfig,
+    StaticCredentialProvider,
+};
+use tokio::io::AsyncWriteExt;
+
+use crate::place::variable;
+
+/// A larger object is uploaded in parts.
+const MIN_PART_BYTES: u64 = 40 << 20;
+const MAX_PARTS: u64 = 10_000;
+const PARTS_IN_FLIGHT: usize = 2;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
+const RETRIES: usize = 4;
+
+pub struct Bucket {
+    store: Arc<dyn ObjectStore>,
+    prefix: String,
+}
+
+/// A program that also uses another S3 service, such as the cluster's gateway, needs the first kind.
+fn keys_from_environment() -> Option<AwsCredential> {
+    ["CHUNKCAST_ARCHIVE", "AWS"].into_iter().find_map(|kind| {
+        let get = |name: &str| variable(&[&format!("{kind}_{name}")]);
+        let (key_id, secret_key) = (get("ACCESS_KEY_ID")?, get("SECRET_ACCESS_KEY")?);
+        Some(AwsCredential { key_id, secret_key, token: get("SESSION_TOKEN") })
+    })
+}
+
+impl Bucket {
+    pub fn new(
+        bucket: &str,
+        prefix: &str,
+        endpoint: Option<&str>,
+        region: Option<&str>,
+    ) -> io::Result<Bucket> {
+        let keys = keys_from_environment();
+        let in_headers = keys.iter().flat_map(|it| it.token.iter().chain([&it.key_id]));
+        if !in_headers.flat_map(|it| it.bytes()).all(|byte| byte.is_ascii_graphic()) {
+            return Err(io::Error::other("its access key or token has a stray character"));
+        }
+        let retry = RetryConfig { max_retries: RETRIES, ..RetryConfig::default() };
+        let none = AwsCredential { key_id: String::new(), secret_key: String::new(), token: None };
+        let mut builder = AmazonS3Builder::new()
+            .with_bucket_name(bucket)
+            .with_client_options(ClientOptions::new().with_timeout(REQUEST_TIMEOUT))
+            .with_retry(retry)
+            // Every byte is read back and verified, which a second hash would only slow.
+            .with_unsigned_payload(true)
+            .with_disable_bulk_delete(true)
+            .with_skip_signature(keys.is_none())
+            // With no provider, the library would ask a cloud's metadata address for keys.
+            .with_credentials(Arc::new(StaticCredentialProvider::new(keys.unwrap_or(none))));
+        if let Some(endpoint) = endpoint {
+            builder =
+                builder.with_endpoint(endpoint).with_allow_http(endpoint.starts_with("http:"));
+        }
+        if let Some(region) = region {
+            builder = builder.with_region(region);
+        }
+        Ok(Bucket { store: Arc::new(builder.build()?), prefix: prefix.into() })
+    }
+
+    fn path(&self, key: &str) -> Result<Path> {
+        Ok(Path::parse(format!("{}{key}", self.prefix))?)
+    }
+
+    pub async fn read(&self, key: &str, range: Range<u64>) -> Result<(Bytes, u64)> {
+        let (path, start) = (self.path(key)?, range.start);
+        if range.is_empty() {
+            return Ok((Bytes::new(), self.store.head(&path).await?.size));
+        }
+        let options = GetOptions { range: Some(range.into()), ..GetOptions::default() };
+        match self.store.get_opts(&path, options).await {
+            Ok(found) => {
+                let length = found.meta.size;
+                Ok((found.bytes().await?, length))
+            }
+            Err(error @ Error::NotFound { .. }) => Err(error),
+            // S3 refuses a range that starts beyond the end.
+            Err(error) => match self.store.head(&path).await {
+                Ok(meta) if meta.size <= start => Ok((Bytes::new(), meta.size)),
+                _ => Err(error),
+            },
+        }
+    }
+
+    pub fn create(&self, key: &str, size: u64) -> io::Result<Upload> {
+        let part_bytes = MIN_PART_BYTES.max(size.div_ceil(MAX_PARTS)) as usize;
+        let writer = BufWriter::with_capacity(self.store.clone(), self.path(key)?, part_bytes);
+        Ok(Upload(Some(Box::new(writer.with_max_concurrency(PARTS_IN_FLIGHT)))))
+    }
+
+    pub async fn remove(&self, key: &str) -> Result<()> {
+        self.store.delete(&self.path(key)?).await
+    }
+}
+
+/// The writer is taken when it ends. If it is dropped before, its parts are removed.
+pub struct Upload(Option<Box<BufWriter>>);
+
+impl Upload {
+    pub async fn append(mut self, pieces: Vec<Bytes>) -> io::Result<Upload> {
+        for piece in pieces {
+            self.0.as_mut().expect("it has not ended").put(piece).await?;
+        }
+        Ok(self)
+    }
+
+    pub async fn commit(mut self) -> io::Result<()> {
+        self.0.take().expect("it has not ended").shutdown().await
+    }
+}
+
+impl Drop for Upload {
+    fn drop(&mut self) {
+        if let Some((mut writer, runtime)) =
+            self.0.take().zip(tokio::runtime::Handle::try_current().ok())
+        {
+            runtime.spawn(async move { writer.abort().await });
+        }
+    }
+}

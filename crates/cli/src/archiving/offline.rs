@@ -1,0 +1,160 @@
+//! `archived`: reading an archive with no cluster.
+
+use std::io::Write;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use chunkcast_archive::{Archive, Entry, Place, Source, Store, is_plain};
+use chunkcast_client::{ChunkId, Error, Run};
+use chunkcast_files::{Part, is_internal, list_of_manifest};
+use serde_json::json;
+
+use super::size_in_words;
+use crate::connection::run_tasks;
+use crate::exit::bad_input;
+use crate::output;
+
+#[derive(clap::Args)]
+pub struct Which {
+    /// As it was named when it was archived
+    run: Run,
+    /// The folder or s3:// URL that it was archived to
+    dest: String,
+}
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Read every byte, and check it against the manifest. Exits 4 if any is damaged or missing
+    Verify(Which),
+    /// List the files
+    Ls(Which),
+    /// Write one file, verified, to standard output
+    Get {
+        #[command(flatten)]
+        which: Which,
+        id: ChunkId,
+    },
+    /// Write every file, verified, to FOLDER/REST-OF-ID
+    Unpack {
+        #[command(flatten)]
+        which: Which,
+        folder: PathBuf,
+    },
+}
+
+impl Command {
+    pub fn run(self, json: bool) -> Result<()> {
+        match self {
+            Command::Verify(which) => verify(&which.open()?.archive, json),
+            Command::Ls(which) => which.open()?.for_each_file(|_, entry| match json {
+                true => output::json(&json!({ "id": entry.chunk.id })),
+                false => output::line(&entry.chunk.id),
+            }),
+            Command::Get { which, id } => {
+                let mut reader = which.open()?;
+                let entry = reader.find(&id)?.ok_or(Error::NotFound)?;
+                reader.copy_file(&entry, &mut std::io::stdout().lock())
+            }
+            Command::Unpack { which, folder } => unpack(which, folder),
+        }
+    }
+}
+
+fn verify(archive: &Archive, json: bool) -> Result<()> {
+    run_tasks(archive.verify())?;
+    let (it, manifest) = (&archive.manifest, archive.digest.to_string());
+    if json {
+        let run = it.run.to_string();
+        return output::json(
+            &json!({ "verified": run, "chunks": it.chunks, "bytes": it.bytes, "manifest": manifest }),
+        );
+    }
+    let size = size_in_words(it.chunks, it.bytes);
+    output::line(format_args!("{} is whole, with {size}; its manifest is {manifest}", it.run))
+}
+
+fn unpack(which: Which, folder: PathBuf) -> Result<()> {
+    let (start, mut left_out) = (which.run.prefix().len(), 0_u64);
+    which.open()?.for_each_file(|reader, entry| {
+        let id = &entry.chunk.id;
+        let name = id.as_str().get(start..).unwrap_or_default();
+        let is_folder = reader
+            .first_from(&format!("{id}/"))?
+            .is_some_and(|it| it.chunk.id.as_str().starts_with(&format!("{id}/")));
+        if is_folder || !is_plain(name) {
+            output::note(format_args!("{id:?} cannot be a file's name."));
+            left_out += 1;
+            return Ok(());
+        }
+        let path = folder.join(name);
+        let mut write = || {
+            std::fs::create_dir_all(path.parent().unwrap_or(&folder))?;
+            let mut draft = chunkcast_sys::Draft::new(&path, 0o666)?;
+            reader.copy_file(entry, draft.file())?;
+            anyhow::Ok(draft.publish()?)
+        };
+        write().with_context(|| path.display().to_string())
+    })?;
+    match left_out {
+        0 => Ok(()),
+        _ => {
+            Err(bad_input(format!("{left_out} files are left out; read them with `archived get`")))
+        }
+    }
+}
+
+impl Which {
+    fn open(self) -> Result<Reader> {
+        let store = Store::open(Place::from_user(&self.dest)?)?;
+        Ok(Reader { archive: run_tasks(Archive::latest(store, &self.run))?, page: Vec::new() })
+    }
+}
+
+struct Reader {
+    archive: Archive,
+    /// The page of the index that was searched last.
+    page: Vec<Entry>,
+}
+
+impl Reader {
+    fn for_each_file(
+        mut self,
+        mut visit: impl FnMut(&mut Reader, &Entry) -> Result<()>,
+    ) -> Result<()> {
+        for page in self.archive.manifest.pages.clone() {
+            let entries = run_tasks(self.archive.page(&page, Source::Any))?;
+            let mut files = entries.iter().filter(|it| !is_internal(&it.chunk.id));
+            files.try_for_each(|entry| visit(&mut self, entry))?;
+        }
+        Ok(())
+    }
+
+    fn first_from(&mut self, id: &str) -> Result<Option<&Entry>> {
+        let Some(page) = self.archive.pages_from(id).first() else { return Ok(None) };
+        if self.page.last().is_none_or(|it| it.chunk.id != page.last_id) {
+            self.page = run_tasks(self.archive.page(page, Source::Any))?;
+        }
+        Ok(self.page.get(self.page.partition_point(|it| it.chunk.id.as_str() < id)))
+    }
+
+    fn find(&mut self, id: &ChunkId) -> Result<Option<Entry>> {
+        Ok(self.first_from(id.as_str())?.filter(|it| it.chunk.id == *id).cloned())
+    }
+
+    fn copy_file(&mut self, file: &Entry, out: &mut impl Write) -> Result<()> {
+        let (id, bytes) = (&file.chunk.id, run_tasks(self.archive.read(file))?);
+        let Some(list) = list_of_manifest(id, &bytes) else {
+            return Ok(out.write_all(&bytes).and_then(|()| out.flush())?);
+        };
+        let lost = || anyhow::Error::new(Error::Unavailable).context(format!("{id} lacks a part"));
+        let mut read = |digest| {
+            let entry = self.find(&chunkcast_files::internal_id(id, digest)?)?;
+            let entry = entry.filter(|it| it.chunk.digest == digest).ok_or_else(lost)?;
+            anyhow::Ok(run_tasks(self.archive.read(&entry))?)
+        };
+        for part in Part::decode_list(&read(list)?).ok_or_else(lost)? {
+            out.write_all(&read(part.digest)?)?;
+        }
+        Ok(out.flush()?)
+    }
+}

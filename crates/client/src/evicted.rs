@@ -1,0 +1,214 @@
+//! Answering from the archive for runs that are evicted.
+//!
+//! A majority has just given the digest of the run's manifest, and the run was sealed before that was
+//! made. So the verified index is as good as the majority's word, for `not-found` too. Whatever else goes
+//! wrong there is `unavailable`.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use chunkcast_wire::{
+    Archived, Chunk, ChunkId, MAX_PAGE_RECORDS, Placement, Record, Reply, Request, Run, RunPage,
+    RunStage, RunSummary, Wait,
+};
+
+use crate::core::{Call, Wanted};
+use crate::{Client, Error, Located, Page};
+
+const PAGE_RECORDS: usize = MAX_PAGE_RECORDS as usize;
+const PAGE_RUNS: usize = 128;
+
+fn unavailable(error: chunkcast_archive::Error) -> Error {
+    tracing::error!("the archive of an evicted run cannot be read: {error}");
+    Error::Waiting(Wait::Archive)
+}
+
+/// Sorts just after every ID of the run.
+fn past(run: &Run) -> String {
+    format!("{run}0")
+}
+
+impl Client {
+    /// Lists the chunks whose IDs start with `prefix`. For the next page, pass this one's last ID.
+    ///
+    /// A prefix in a retired run gets [`Error::Retired`]. A wider one leaves retired runs out, and
+    /// [`Self::retired_runs`] names them. Evicted runs are listed from their archives.
+    pub async fn list(&self, prefix: &str, after: Option<ChunkId>) -> Result<Page, Error> {
+        let (page, evicted) = self.list_beside_archives(prefix, after.clone()).await?;
+        match evicted.is_empty() {
+            true => Ok(page),
+            false => Box::pin(self.add_evicted(prefix, after, (page, evicted))).await,
+        }
+    }
+
+    /// The same without evicted runs, so it needs no archive.
+    pub async fn list_held(&self, prefix: &str, mut after: Option<ChunkId>) -> Result<Page, Error> {
+        loop {
+            match self.list_beside_archives(prefix, after).await? {
+                (page, evicted) if page.more && page.records.is_empty() => {
+                    after = Some(evicted.last().ok_or(Error::Unavailable)?.run.first_id())
+                }
+                (page, _) => return Ok(page),
+            }
+        }
+    }
+
+    async fn list_beside_archives(
+        &self,
+        prefix: &str,
+        after: Option<ChunkId>,
+    ) -> Result<(Page, Vec<Archived>), Error> {
+        let request = Request::List { prefix: prefix.into(), after, limit: MAX_PAGE_RECORDS };
+        match self.reply_to(Call::AskVoter(request)).await? {
+            Reply::Listed { records, more } => Ok((Page { records, more }, Vec::new())),
+            Reply::ListedBesideArchives { records, evicted, more } => {
+                Ok((Page { records, more }, evicted))
+            }
+            Reply::Retired => Err(Error::Retired),
+            _ => Err(Error::Unavailable),
+        }
+    }
+
+    async fn add_evicted(
+        &self,
+        prefix: &str,
+        after: Option<ChunkId>,
+        (mut held, mut evicted): (Page, Vec<Archived>),
+    ) -> Result<Page, Error> {
+        let mut prefix = prefix.to_owned();
+        self.grant().inspect(|grant| _ = grant.narrow(&mut prefix));
+        let prefix = prefix.as_str();
+        let from = after.map_or(String::new(), |id| format!("{id}\0")).max(prefix.into());
+        loop {
+            let (mut records, mut rest) = (Vec::new(), held.records.into_iter().peekable());
+            for archived in &evicted {
+                let is_before = |it: &Record| it.chunk.id.as_str() < archived.run.prefix();
+                records.extend(std::iter::from_fn(|| rest.next_if(is_before)));
+                self.list_archive(archived, prefix, from.clone(), &mut records).await?;
+                if records.len() > PAGE_RECORDS {
+                    break;
+                }
+            }
+            records.extend(rest);
+            let more = held.more || records.len() > PAGE_RECORDS;
+            records.truncate(PAGE_RECORDS);
+            match evicted.last().filter(|_| more && records.is_empty()) {
+                Some(last) => {
+                    (held, evicted) =
+                        self.list_beside_archives(prefix, Some(last.run.first_id())).await?
+                }
+                None => return Ok(Page { records, more }),
+            }
+        }
+    }
+
+    /// Appends records until there are more than a page has.
+    async fn list_archive(
+        &self,
+        archived: &Archived,
+        prefix: &str,
+        mut from: String,
+        records: &mut Vec<Record>,
+    ) -> Result<(), Error> {
+        // One of the two starts with the other.
+        let prefix = prefix.max(archived.run.prefix());
+        while records.len() <= PAGE_RECORDS {
+            let wanted = (from, PAGE_RECORDS + 1 - records.len());
+            let listed = self.archives().list(archived, wanted, self.timeout()).await;
+            let mut entries = listed.map_err(unavailable)?;
+            entries.retain(|it| it.chunk.id.as_str().starts_with(prefix));
+            let Some((first, last)) = entries.first().zip(entries.last()) else { break };
+            // A run within it may have been retired since it was archived.
+            let retired = self.retired_runs(prefix, first.chunk.id.as_str()).await?;
+            let after_last = format!("{}\0", last.chunk.id);
+            let end = retired.next.into_iter().fold(after_last, String::min);
+            let around = |id: &str| retired.runs.iter().find(|run| id.starts_with(run.prefix()));
+            let is_listed = |id: &str| id < end.as_str() && around(id).is_none();
+            let listed = entries.iter().filter(|it| is_listed(it.chunk.id.as_str()));
+            records.extend(listed.map(|it| it.record()));
+            from = around(&end).map_or(end, past);
+        }
+        Ok(())
+    }
+
+    /// The log has no rows for the runs within an evicted one, so they are counted from its index.
+    pub(crate) async fn evicted_runs(
+        &self,
+        outer: &Run,
+        after: Option<Run>,
+    ) -> Result<RunPage, Error> {
+        let (mut runs, mut last) = (Vec::<RunSummary>::new(), after.as_ref().map(Run::first_id));
+        loop {
+            let page = self.list(outer.prefix(), last).await?;
+            for Record { chunk, committed_at, .. } in &page.records {
+                let (id, start) = (chunk.id.as_str(), outer.prefix().len());
+                let Some(slash) = id[start..].find('/') else { continue };
+                let run = Run::new(&id[..=start + slash])?;
+                if Some(&run) <= after.as_ref() {
+                    continue;
+                }
+                if runs.last().is_none_or(|it| it.run != run) {
+                    if runs.len() == PAGE_RUNS {
+                        return Ok(RunPage { next: runs.last().map(|it| it.run.clone()), runs });
+                    }
+                    runs.push(RunSummary {
+                        run,
+                        chunks: 0,
+                        bytes: 0,
+                        first_commit: None,
+                        last_commit: None,
+                        stage: RunStage::Evicted,
+                        evicted_chunks: 0,
+                        evicted_bytes: 0,
+                    });
+                }
+                let summary = runs.last_mut().expect("there is one now");
+                summary.evicted_chunks += 1;
+                summary.evicted_bytes += u64::from(chunk.size);
+                summary.first_commit = summary.first_commit.into_iter().chain(*committed_at).min();
+                summary.last_commit = summary.last_commit.max(*committed_at);
+            }
+            last = page.records.last().filter(|_| page.more).map(|it| it.chunk.id.clone());
+            if last.is_none() {
+                return Ok(RunPage { runs, next: None });
+            }
+        }
+    }
+
+    pub(crate) async fn get_evicted(
+        &self,
+        archived: &Archived,
+        id: ChunkId,
+        range: Range<u64>,
+    ) -> Result<Bytes, Error> {
+        let read = self.archives().read(archived, (id, range), self.timeout()).await;
+        read.map_err(unavailable)?.ok_or(Error::NotFound)
+    }
+
+    pub(crate) async fn locate_evicted(
+        &self,
+        archived: &Archived,
+        id: ChunkId,
+    ) -> Result<Located, Error> {
+        let found =
+            self.archives().find(archived, id, self.timeout()).await.map_err(unavailable)?;
+        Ok(Located { record: found.ok_or(Error::NotFound)?.record(), confirmed: true })
+    }
+
+    /// As holders do for a retry, the archive must show that it has the bytes now.
+    pub(crate) async fn put_evicted(
+        &self,
+        archived: &Archived,
+        chunk: Chunk,
+    ) -> Result<Placement, Error> {
+        let began = std::time::Instant::now();
+        match self.locate_evicted(archived, chunk.id.clone()).await {
+            Ok(located) if located.record.chunk == chunk => {}
+            Ok(_) => return Err(Error::Conflict),
+            Err(Error::NotFound) => return Err(Error::Sealed),
+            Err(error) => return Err(error),
+        }
+        self.with_time_left(began).get_evicted(archived, chunk.id, Wanted::ALL.range).await?;
+        Ok(Placement::EVICTED)
+    }
+}

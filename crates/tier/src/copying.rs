@@ -1,0 +1,219 @@
+//! Sealing a run, copying it, reading it back, and recording that.
+//!
+//! No state is kept but the archive itself. An object that is there already is verified and left
+//! alone, which is all that resuming takes.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use chunkcast_archive::{
+    Content, Entry, Finding, Layout, Manifest, PAGE_CHUNKS, PageRef, Place, Store, in_task, inspect,
+};
+use chunkcast_client::{Archived, Bytes, Client, Record, Run, RunStage, RunStep};
+use chunkcast_wire::Digest;
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+
+use crate::Error;
+use crate::plan::{self, Object, Plan};
+
+/// For the chunks that are on their way.
+const MEMORY_BYTES: u64 = 256 << 20;
+/// An object takes its size of that memory, within these bounds.
+const OBJECT_MEMORY_BYTES: (u64, u64) = (4 << 20, 64 << 20);
+const MAX_READS_PER_OBJECT: u64 = 128;
+/// Smaller chunks are gathered for one write.
+const WRITE_BYTES: usize = 1 << 20;
+
+/// In bytes that have been verified in the archive.
+#[derive(Default)]
+pub struct Progress {
+    pub copied: AtomicU64,
+    /// These were there already.
+    pub found: AtomicU64,
+}
+
+/// Seals a run, and returns once the log has recorded an archive of it at `place`.
+///
+/// If that is its archive already, damaged objects are written again. Otherwise no file with other
+/// bytes is replaced. An evicted run is copied from its old archive, and then reads from the new one.
+pub async fn archive(
+    client: &Client,
+    run: &Run,
+    place: &Place,
+    progress: Arc<Progress>,
+) -> Result<Archived, Error> {
+    let (store, place) = (Store::open(place.clone())?, place.to_string());
+    client.seal(run.clone()).await?;
+    let earlier = client.run_state(run.clone()).await?.archive;
+    let copier = Arc::new(Copier {
+        client: client.clone(),
+        store,
+        layout: Layout::of(run),
+        may_replace: earlier.as_ref().is_some_and(|it| it.place == place),
+        progress,
+    });
+    let manifest = copier.copy_run(run).await?;
+    if let Some(fuller) = earlier.filter(|it| it.run == *run && it.chunks > manifest.chunks)
+        && client.first_retired_run(run.prefix()).await?.is_none()
+    {
+        return Err(Error::Shrunk(fuller.place));
+    }
+    let (text, Manifest { chunks, bytes, .. }) = (manifest.encode(), manifest);
+    let (Copier { store, layout, .. }, manifest) = (&*copier, Digest::of(&text));
+    copier.keep_text(&layout.manifest(manifest), text).await?;
+    store.sync_names().await?;
+    copier.keep_text(&layout.latest(), format!("{manifest}\n").into()).await?;
+    store.sync_names().await?;
+    store.remove_drafts(layout.clone()).await;
+    record(client, Archived { run: run.clone(), place, manifest, chunks, bytes, serial: 0 }).await
+}
+
+async fn record(client: &Client, mut new: Archived) -> Result<Archived, Error> {
+    for is_sent in [false, true] {
+        let state = client.run_state(new.run.clone()).await?;
+        new.serial = match state.archive {
+            Some(old) if (&old.place, old.manifest) == (&new.place, new.manifest) => {
+                return Ok(old);
+            }
+            Some(old) if is_sent => return Err(Error::Overtaken(old.place)),
+            None if is_sent => break,
+            old => old.map_or(0, |it| it.serial).saturating_add(1),
+        };
+        let is_evicted = state.summary.stage == RunStage::Evicted;
+        let step = if is_evicted { RunStep::Evict } else { RunStep::Archive };
+        client.take_step(step(new.clone())).await?;
+    }
+    Err(chunkcast_client::Error::Retired.into())
+}
+
+struct Copier {
+    client: Client,
+    store: Store,
+    layout: Layout,
+    may_replace: bool,
+    progress: Arc<Progress>,
+}
+
+impl Copier {
+    async fn copy_run(self: &Arc<Self>, run: &Run) -> Result<Manifest, Error> {
+        let mut plan = Plan::of(&self.client, run).await?;
+        let mut manifest = Manifest { run: run.clone(), chunks: 0, bytes: 0, pages: Vec::new() };
+        let (memory, mut copies) =
+            (Arc::new(Semaphore::new(MEMORY_BYTES as usize)), JoinSet::new());
+        let mut pages = plan::records(&self.client, run).try_chunks(PAGE_CHUNKS);
+        while let Some(page) = pages.try_next().await.map_err(|failed| failed.1)? {
+            let last_id = page.last().expect("no page is empty").chunk.id.clone();
+            manifest.chunks += page.len() as u64;
+            manifest.bytes += size_of_all(&page);
+            let (objects, entries) = plan.lay_out(&self.layout, page);
+            for object in objects {
+                let need = size_of_all(&object.records)
+                    .clamp(OBJECT_MEMORY_BYTES.0, OBJECT_MEMORY_BYTES.1);
+                let room = memory.clone().acquire_many_owned(need as u32).await;
+                while let Some(ended) = copies.try_join_next() {
+                    ended.expect("no copy panics")?;
+                }
+                let copier = self.clone();
+                copies.spawn(async move { (copier.copy(object).await, room).0 });
+            }
+            let text = Entry::encode_page(&entries);
+            let (size, digest) = (text.len() as u32, Digest::of(&text));
+            self.keep_text(&self.layout.index(digest), text).await?;
+            manifest.pages.push(PageRef { last_id, size, digest });
+        }
+        while let Some(ended) = copies.join_next().await {
+            ended.expect("no copy panics")?;
+        }
+        match plan.has_laid_out_every_file() {
+            true => Ok(manifest),
+            false => Err(chunkcast_client::Error::Unavailable.into()),
+        }
+    }
+
+    async fn copy(&self, Object { key, records }: Object) -> Result<(), Error> {
+        let (size, contents) =
+            (size_of_all(&records), Vec::from_iter(records.iter().map(content_of)));
+        let largest = contents.iter().map(|it| u64::from(it.size)).fold(1, u64::max);
+        let reads = (OBJECT_MEMORY_BYTES.1 / largest).clamp(1, MAX_READS_PER_OBJECT) as usize;
+        let client = self.client.clone();
+        let pieces = stream::iter(records).map(move |record| {
+            let client = client.clone();
+            in_task(async move { Ok(client.get_located_range(&record, 0..u64::MAX).await?) })
+        });
+        let may_replace = self.may_replace || key.starts_with(self.layout.folder());
+        let counter = match self.keep(&key, &contents, pieces.buffered(reads), may_replace).await? {
+            Finding::Sound => &self.progress.found,
+            _ => &self.progress.copied,
+        };
+        counter.fetch_add(size, Relaxed);
+        Ok(())
+    }
+
+    async fn keep_text(&self, key: &str, text: Vec<u8>) -> Result<(), Error> {
+        let content = Content { size: text.len() as u32, digest: Digest::of(&text) };
+        self.keep(key, &[content], stream::iter([Ok(text.into())]), true).await.map(drop)
+    }
+
+    /// Returns, once the object has been read back, what was there before.
+    async fn keep(
+        &self,
+        key: &str,
+        contents: &[Content],
+        pieces: impl Stream<Item = Result<Bytes, Error>> + Unpin,
+        may_replace: bool,
+    ) -> Result<Finding, Error> {
+        let before = inspect(&self.store, key, contents).await?;
+        match before {
+            Finding::Sound => return Ok(before),
+            Finding::Different if !may_replace => {
+                return Err(Error::InTheWay(self.store.place().name_of(key)));
+            }
+            _ => {}
+        }
+        let size = contents.iter().map(|it| u64::from(it.size)).sum();
+        let written = self.write(key, size, pieces, before == Finding::Different).await;
+        // A write also fails if another archiver has got there first.
+        match (inspect(&self.store, key, contents).await, written) {
+            (Ok(Finding::Sound), _) => Ok(before),
+            (_, Err(error)) => Err(error),
+            (Err(error), _) => Err(error.into()),
+            (Ok(_), Ok(())) => {
+                // Otherwise the next attempt would take it for somebody else's.
+                let _ = self.store.remove(key).await;
+                Err(self.store.damaged(key).into())
+            }
+        }
+    }
+
+    async fn write(
+        &self,
+        key: &str,
+        size: u64,
+        mut pieces: impl Stream<Item = Result<Bytes, Error>> + Unpin,
+        replace: bool,
+    ) -> Result<(), Error> {
+        let mut draft = self.store.create(&self.layout, key, size).await?;
+        let (mut gathered, mut gathered_bytes) = (Vec::new(), 0);
+        while let Some(piece) = pieces.try_next().await? {
+            gathered_bytes += piece.len();
+            gathered.push(piece);
+            if gathered_bytes >= WRITE_BYTES {
+                (draft, gathered_bytes) = (draft.append(std::mem::take(&mut gathered)).await?, 0);
+            }
+        }
+        if !gathered.is_empty() {
+            draft = draft.append(gathered).await?;
+        }
+        Ok(draft.commit(replace).await?)
+    }
+}
+
+fn content_of(record: &Record) -> Content {
+    (&record.chunk).into()
+}
+
+fn size_of_all(records: &[Record]) -> u64 {
+    records.iter().map(|it| u64::from(it.chunk.size)).sum()
+}

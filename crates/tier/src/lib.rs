@@ -1,0 +1,58 @@
+//! Archiving and evicting runs, one at a time or [by policy](Tier).
+//!
+//! Every step can be killed and repeated, and taken by several processes at once. An archive follows
+//! from its run alone, so they all write the same bytes, and the log records only what was read back.
+//!
+//! Every call must run inside a Tokio runtime, and needs an admin's key.
+
+mod copying;
+mod evicting;
+mod metrics;
+mod plan;
+mod policy;
+mod tier;
+
+use chunkcast_client::{ErrorKind, Run};
+
+pub use chunkcast_archive::Place;
+
+pub use self::copying::{Progress, archive};
+pub use self::evicting::{evict, own_archive};
+pub use self::metrics::Metrics;
+pub use self::policy::Policy;
+pub use self::tier::Tier;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Cluster(#[from] chunkcast_client::Error),
+    #[error(transparent)]
+    Archive(#[from] chunkcast_archive::Error),
+    #[error("{0} is there already, with other bytes; move it away, or choose another place")]
+    InTheWay(String),
+    #[error("{0} has no archive; make one with `chunkcast archive`")]
+    NotArchived(Run),
+    #[error(
+        "{run} is archived only as a part of {outer}; evict that, or archive this run by itself"
+    )]
+    ArchivedWithin { run: Run, outer: Run },
+    #[error("the archive lacks {0}, which the cluster has; archive the run again")]
+    Incomplete(chunkcast_client::ChunkId),
+    #[error("another order for the run came first, and its archive is now at {0}")]
+    Overtaken(String),
+    #[error("the cluster has lost chunks that the archive at {0} has; evict the run to read them")]
+    Shrunk(String),
+}
+
+impl Error {
+    pub fn kind(&self) -> ErrorKind {
+        match self {
+            Error::Cluster(error) => error.kind(),
+            Error::Archive(chunkcast_archive::Error::BadPlace(_))
+            | Error::NotArchived(_)
+            | Error::ArchivedWithin { .. } => ErrorKind::BadInput,
+            Error::Archive(_) | Error::Incomplete(_) => ErrorKind::Unavailable,
+            Error::InTheWay(_) | Error::Overtaken(_) | Error::Shrunk(_) => ErrorKind::Conflict,
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! Which object each chunk goes into.
+//!
+//! A run is listed twice: once to learn what needs care, and once to be copied. So memory does not
+//! grow with its ordinary chunks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use chunkcast_archive::{Entry, Layout, is_plain};
+use chunkcast_client::{ChunkId, Client, Error, Located, Record, Run};
+use chunkcast_files::{FileInfo, Files, is_undecided};
+use futures_util::stream::BoxStream;
+use futures_util::{StreamExt, TryStreamExt, stream};
+
+/// Smaller chunks are packed, in a run that has many of them.
+const SMALL_BYTES: u32 = 1 << 20;
+const MAX_LOOSE_SMALL_CHUNKS: u64 = 4096;
+/// A pack ends once it has this size.
+const PACK_BYTES: u64 = 32 << 20;
+const LOOKUPS_IN_FLIGHT: usize = 64;
+
+/// Every chunk of a sealed run, in order of ID.
+pub fn records(client: &Client, run: &Run) -> BoxStream<'static, Result<Record, Error>> {
+    let start = (client.clone(), run.clone(), None);
+    let pages = stream::try_unfold(Some(start), |next| async move {
+        let Some((client, run, after)) = next else { return Ok::<_, Error>(None) };
+        let page = client.list(run.prefix(), after).await?;
+        let last = page.records.last().filter(|_| page.more).map(|it| it.chunk.id.clone());
+        let next = last.map(|last| (client, run, Some(last)));
+        Ok(Some((stream::iter(page.records).map(Ok), next)))
+    });
+    pages.try_flatten().boxed()
+}
+
+/// These chunks' bytes, one after another.
+pub struct Object {
+    pub key: String,
+    pub records: Vec<Record>,
+}
+
+#[derive(Default)]
+pub struct Plan {
+    small_chunks: u64,
+    /// IDs that are folders too, and manifests of files that lack a part.
+    unfit: BTreeSet<ChunkId>,
+    /// The parts of each large file, which the archive has in one piece.
+    files: BTreeMap<ChunkId, Vec<Record>>,
+    /// The files and offsets at which each of those parts lies.
+    parts: BTreeMap<ChunkId, Vec<(String, u64)>>,
+}
+
+impl Plan {
+    pub async fn of(client: &Client, run: &Run) -> Result<Plan, Error> {
+        let (mut plan, files) = (Plan::default(), Files::new(client.clone()));
+        // The IDs with which the last one starts.
+        let (mut records, mut stems) = (records(client, run), Vec::<ChunkId>::new());
+        while let Some(record) = records.try_next().await? {
+            if is_undecided(&record) {
+                tracing::error!("{} is withheld until `recover --adopt`", record.chunk.id);
+                return Err(Error::Unavailable);
+            }
+            let id = record.chunk.id.clone();
+            plan.small_chunks += u64::from(record.chunk.size < SMALL_BYTES);
+            stems.retain(|stem| id.as_str().starts_with(stem.as_str()));
+            let is_folder =
+                |stem: &mut ChunkId| id.as_str()[stem.as_str().len()..].starts_with('/');
+            plan.unfit.extend(stems.extract_if(.., is_folder));
+            stems.push(id.clone());
+            let file = files.describe(Located { record, confirmed: true }).await?;
+            if file.has_parts() && is_plain(id.as_str()) {
+                match parts_of(&files, &file).await? {
+                    Some(parts) => _ = plan.files.insert(id, parts),
+                    None => _ = plan.unfit.insert(id),
+                }
+            }
+        }
+        plan.files.retain(|id, _| !plan.unfit.contains(id));
+        for (file, parts) in &plan.files {
+            for (part, offset) in with_offsets(parts) {
+                plan.parts
+                    .entry(part.chunk.id.clone())
+                    .or_default()
+                    .push((file.to_string(), offset));
+            }
+        }
+        Ok(plan)
+    }
+
+    /// The objects for one page of records, and that page of the index.
+    pub fn lay_out(&mut self, layout: &Layout, page: Vec<Record>) -> (Vec<Object>, Vec<Entry>) {
+        let entry = |record: &Record, within| Entry {
+            chunk: record.chunk.clone(),
+            committed_at: record.committed_at,
+            within,
+        };
+        let (mut objects, mut entries) = (Vec::new(), Vec::new());
+        let (mut packs, mut pack_bytes) = (Vec::<Vec<Record>>::new(), PACK_BYTES);
+        for record in page {
+            let (id, size) = (&record.chunk.id, record.chunk.size);
+            if let Some(places) = self.parts.remove(id) {
+                entries.extend(places.into_iter().map(|place| entry(&record, Some(place))));
+                continue;
+            }
+            let is_one_of_many = size < SMALL_BYTES && self.small_chunks > MAX_LOOSE_SMALL_CHUNKS;
+            if let Some(parts) = self.files.remove(id) {
+                objects.push(Object { key: id.to_string(), records: parts });
+            } else if is_plain(id.as_str()) && !self.unfit.contains(id) && !is_one_of_many {
+                entries.push(entry(&record, None));
+                objects.push(Object { key: id.to_string(), records: vec![record] });
+                continue;
+            }
+            if pack_bytes >= PACK_BYTES {
+                packs.push(Vec::new());
+                pack_bytes = 0;
+            }
+            pack_bytes += u64::from(size);
+            packs.last_mut().expect("there is one now").push(record);
+        }
+        for records in packs {
+            let key = layout.pack(records.iter().map(|it| it.chunk.digest));
+            let packed = with_offsets(&records);
+            entries
+                .extend(packed.map(|(record, offset)| entry(record, Some((key.clone(), offset)))));
+            objects.push(Object { key, records });
+        }
+        entries.sort_by(|one, other| one.chunk.id.cmp(&other.chunk.id));
+        (objects, entries)
+    }
+
+    /// False if a run within this one was retired between a file's parts and the file.
+    pub fn has_laid_out_every_file(&self) -> bool {
+        self.files.is_empty()
+    }
+}
+
+fn with_offsets(records: &[Record]) -> impl Iterator<Item = (&Record, u64)> {
+    records.iter().scan(0, |end, record| {
+        Some((record, std::mem::replace(end, *end + u64::from(record.chunk.size))))
+    })
+}
+
+/// `None` if the file can never be read. Its chunks are archived all the same.
+async fn parts_of(files: &Files, file: &FileInfo) -> Result<Option<Vec<Record>>, Error> {
+    let Some(parts) = files.listed_parts(file).await? else { return Ok(None) };
+    let lookups = stream::iter(parts).map(|(id, part)| async move {
+        match files.client().locate(id).await {
+            Err(Error::NotFound) => Ok(None),
+            located => located.map(|it| {
+                Some(it.record)
+                    .filter(|it| (it.chunk.digest, it.chunk.size) == (part.digest, part.size))
+            }),
+        }
+    });
+    let found: Vec<_> = lookups.buffered(LOOKUPS_IN_FLIGHT).try_collect().await?;
+    Ok(found.into_iter().collect::<Option<Vec<_>>>().filter(|parts| !parts.is_empty()))
+}

@@ -1,0 +1,127 @@
+//! The policy file of `chunkcast tier`.
+
+use std::path::Path;
+use std::time::Duration;
+
+use chunkcast_archive::Place;
+use serde::de::Error;
+use serde::{Deserialize, Deserializer};
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Policy {
+    #[serde(rename = "every_s", deserialize_with = "seconds")]
+    pub(crate) every: Duration,
+    /// Shares of the cluster's space.
+    pub(crate) evict_above: f64,
+    pub(crate) evict_down_to: f64,
+    #[serde(rename = "rule")]
+    pub(crate) rules: Vec<Rule>,
+}
+
+impl Default for Policy {
+    fn default() -> Policy {
+        let every = Duration::from_secs(10);
+        Policy { every, evict_above: 0.8, evict_down_to: 0.7, rules: Vec::new() }
+    }
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Rule {
+    /// Names between slashes, of which `*` stands for any.
+    pub runs: String,
+    pub archive: String,
+    /// Both count from the run's last commit.
+    #[serde(rename = "archive_after_s", deserialize_with = "seconds")]
+    pub archive_after: Duration,
+    #[serde(rename = "evict_after_s", deserialize_with = "seconds", default = "never")]
+    pub evict_after: Duration,
+}
+
+fn seconds<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
+    Duration::try_from_secs_f64(f64::deserialize(deserializer)?).map_err(D::Error::custom)
+}
+
+fn never() -> Duration {
+    Duration::MAX
+}
+
+impl Rule {
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        self.runs.split_terminator('/')
+    }
+
+    /// Whether one of its runs could lie within one of the other's, or the other way round.
+    fn nests_with(&self, other: &Rule) -> bool {
+        let agree = |(one, other)| one == other || one == "*" || other == "*";
+        self.names().count() != other.names().count() && self.names().zip(other.names()).all(agree)
+    }
+}
+
+impl Policy {
+    /// Folders are relative to the file's own.
+    pub fn load(path: &Path) -> Result<Policy, String> {
+        let text = std::fs::read_to_string(path).map_err(|error| error.to_string());
+        let policy = text.and_then(|text| Policy::parse(&text, path.parent().unwrap_or(path)));
+        policy.map_err(|why| format!("{}: {why}", path.display()))
+    }
+
+    pub(crate) fn parse(text: &str, folder: &Path) -> Result<Policy, String> {
+        let mut policy: Policy = toml::from_str(text).map_err(|error| error.to_string())?;
+        if policy.rules.is_empty() {
+            return Err("it needs a [[rule]] with runs, archive and archive_after_s".into());
+        }
+        if ![0.0, policy.evict_down_to, policy.evict_above, 1.0].is_sorted() {
+            return Err("evict_down_to and evict_above must rise, from 0 to 1".into());
+        }
+        if !(0.1..=86_400.0).contains(&policy.every.as_secs_f64()) {
+            return Err("every_s must be from 0.1 to 86400".into());
+        }
+        for rule in &policy.rules {
+            let is_bad = |name: &str| name.is_empty() || name != "*" && name.contains('*');
+            if rule.names().any(is_bad) || chunkcast_client::Run::new(&rule.runs).is_err() {
+                return Err(format!("runs = {:?}: give whole names or *, like mx1/*", rule.runs));
+            }
+            if let Some(other) = policy.rules.iter().find(|other| rule.nests_with(other)) {
+                return Err(format!(
+                    "the runs of {:?} and {:?} nest, so sealing the outer would close the inner",
+                    rule.runs, other.runs
+                ));
+            }
+        }
+        for Rule { archive, .. } in &mut policy.rules {
+            if !archive.contains("://") && !archive.is_empty() {
+                *archive = folder.join(&*archive).display().to_string();
+            }
+            *archive = Place::from_user(archive).map_err(|error| error.to_string())?.to_string();
+        }
+        Ok(policy)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_policy_that_could_do_harm_is_refused() {
+        let rule =
+            |runs| format!("[[rule]]\nruns = '{runs}'\narchive = 'tape'\narchive_after_s = 5\n");
+        let parse = |text: String| Policy::parse(&text, Path::new("/etc"));
+        assert_eq!(parse(rule("a/*") + &rule("b/*/*")).unwrap().rules[0].archive, "/etc/tape");
+        for (text, words) in [
+            (String::new(), "needs a [[rule]]"),
+            (rule("*") + &rule("b/*"), "nest"),
+            (rule("run*"), "whole names"),
+            (rule(""), "whole names"),
+            (rule("*").replace("archive_after_s = 5", ""), "archive_after_s"),
+            (rule("*").replace("= 5", "= -5"), "negative"),
+            (rule("*") + "evict_after = 9", "unknown field"),
+            (format!("evict_above = 80\n{}", rule("*")), "from 0 to 1"),
+        ] {
+            let why = parse(text).unwrap_err();
+            assert!(why.contains(words), "{why}");
+        }
+    }
+}
