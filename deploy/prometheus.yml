@@ -2,7 +2,7 @@
 global:
   scrape_interval: 15s
   evaluation_interval: 15s
-rule_files: [alerts.yml]
+rule_files: [alerts.yml, alerts-beamlines.yml]
 scrape_configs:
   - job_name: chunkcast-cluster
     static_configs:
@@ -13,3 +13,9 @@ scrape_configs:
   - job_name: chunkcast-tier # leave it out if you have no archive
     static_configs:
       - targets: ["127.0.0.1:7394"]
+  - job_name: chunkcast-receivers
+    static_configs:
+      - targets: [] # such as "10.0.1.5:7392"
+  - job_name: chunkcast-gateways
+    static_configs:
+      - targets: [] # such as "127.0.0.1:7393"

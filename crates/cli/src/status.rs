@@ -1,5 +1,6 @@
 //! `status`, and the two commands that act on what it shows: `drain` and `scrub`.
 
+mod beamlines;
 pub mod custody;
 mod page;
 mod progress;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use chunkcast_wire::{Release, Waits};
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
+use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
@@ -52,6 +52,21 @@ impl Sheet {
         self.0.register(name, help, family);
     }
 
+    /// A counter for each value of one label.
+    pub fn counters(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &'static str,
+        values: impl IntoIterator<Item = (impl ToString, u64)>,
+    ) {
+        let family = Family::<[(&str, String); 1], Counter>::default();
+        for (key, value) in values {
+            family.get_or_create(&[(label, key.to_string())]).inc_by(value);
+        }
+        self.0.register(name, help, family);
+    }
+
     /// A counter of seconds for each value of one label.
     pub fn durations(
         &mut self,
@@ -69,7 +84,19 @@ impl Sheet {
 
     /// In seconds.
     pub fn histogram(&mut self, name: &'static str, help: &'static str, waits: Waits) {
-        self.0.register_collector(Box::new(Histogram { name, help, waits }));
+        self.0.register_collector(Box::new(Histograms { name, help, all: vec![(None, waits)] }));
+    }
+
+    /// The same for each value of one label.
+    pub fn histograms(
+        &mut self,
+        name: &'static str,
+        help: &'static str,
+        label: &'static str,
+        values: impl IntoIterator<Item = (String, Waits)>,
+    ) {
+        let all = values.into_iter().map(|(key, waits)| (Some([(label, key)]), waits)).collect();
+        self.0.register_collector(Box::new(Histograms { name, help, all }));
     }
 
     pub fn finish(self) -> Response {
@@ -79,20 +106,28 @@ impl Sheet {
     }
 }
 
+type Label = [(&'static str, String); 1];
+
 #[derive(Debug)]
-struct Histogram {
+struct Histograms {
     name: &'static str,
     help: &'static str,
-    waits: Waits,
+    all: Vec<(Option<Label>, Waits)>,
 }
 
-impl Collector for Histogram {
+impl Collector for Histograms {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        let bounds = Waits::BOUNDS_MS.into_iter().map(|ms| ms as f64 / 1e3).chain([f64::INFINITY]);
-        let buckets: Vec<_> = bounds.zip(self.waits.counts).collect();
-        let (sum, count) = (self.waits.sum_us as f64 / 1e6, self.waits.count());
-        encoder
-            .encode_descriptor(self.name, self.help, None, MetricType::Histogram)?
-            .encode_histogram::<NoLabelSet>(sum, count, &buckets, None)
+        let mut encoder =
+            encoder.encode_descriptor(self.name, self.help, None, MetricType::Histogram)?;
+        self.all.iter().try_for_each(|(label, waits)| match label {
+            Some(label) => encode_waits(&mut encoder.encode_family(label)?, waits),
+            None => encode_waits(&mut encoder, waits),
+        })
     }
+}
+
+fn encode_waits(encoder: &mut MetricEncoder, waits: &Waits) -> fmt::Result {
+    let bounds = Waits::BOUNDS_MS.into_iter().map(|ms| ms as f64 / 1e3).chain([f64::INFINITY]);
+    let buckets: Vec<_> = bounds.zip(waits.counts).collect();
+    encoder.encode_histogram::<NoLabelSet>(waits.sum_us as f64 / 1e6, waits.count(), &buckets, None)
 }

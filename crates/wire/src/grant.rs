@@ -66,6 +66,7 @@ impl Grant {
             | Request::FindRetirable(_)
             | Request::Retirements { .. }
             | Request::Drain { .. }
+            | Request::Beamlines
             | Request::Scrub
             | Request::Discard
             | Request::Recovery(_)

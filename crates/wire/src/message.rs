@@ -6,9 +6,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Admission, Advance, Archived, Bar, Branch, Chunk, ChunkId, Claims, Cursor, CustodyStatus,
-    FollowPage, Founding, Lapse, Location, LogPosition, MapUpdate, Member, Outcome, QuotaUse,
-    Receipt, Record, RecoveryReply, RecoveryRequest, Refusal, Registration, Restriction,
+    Admission, Advance, Archived, Bar, BeamlineVitals, Branch, Chunk, ChunkId, Claims, Cursor,
+    CustodyStatus, FollowPage, Founding, Lapse, Location, LogPosition, MapUpdate, Member, Outcome,
+    QuotaUse, Receipt, Record, RecoveryReply, RecoveryRequest, Refusal, Registration, Restriction,
     RestrictionGossip, Retirable, RetiredPage, Retirement, Run, RunPage, RunState, Seat, ServerId,
     ServerProgress, ServerSites, Session, SignedRestriction, Site, Space, Suspects, Vitals,
 };
@@ -288,6 +288,8 @@ pub enum Request {
     Discard,
     /// To a server: what it tells an operator about itself.
     Vitals,
+    /// To a server: the same by beamline.
+    Beamlines,
     /// To a server, from an admin: keep this, and pass it on. The answer is `Done` once it is saved.
     Restrict(Box<SignedRestriction>),
     /// To a server, from an admin: all those that it has.
@@ -367,6 +369,7 @@ pub enum Reply {
         page: Vec<Retirement>,
     },
     Vitals(Box<Vitals>),
+    Beamlines(Vec<BeamlineVitals>),
     /// The cursor lies beyond the `newest` commit, so this log never gave it out.
     CursorInFuture {
         newest: u64,

@@ -94,6 +94,23 @@ pub struct Ingest {
     pub until_decided: Waits,
 }
 
+/// A server counts for so many beamlines apart, in the order in which it meets them.
+pub const MAX_COUNTED_BEAMLINES: usize = 128;
+/// It counts further ones under this name, with keys that have no limits and with other servers.
+pub const OTHER_BEAMLINES: &str = "(other)";
+
+/// What one beamline's keys have done at a server since it started.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BeamlineVitals {
+    pub name: String,
+    pub kept_chunks: u64,
+    pub kept_bytes: u64,
+    pub served_bytes: u64,
+    /// Offers and chunks that a key's limits, a seal or a quota did not allow.
+    pub refused: u64,
+    pub until_decided: Waits,
+}
+
 /// A histogram.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Waits {

@@ -1,7 +1,7 @@
 //! `status --listen`: a page for people, and the whole cluster's metrics for Prometheus.
 //!
-//! One thread asks the leader and every server once a second, and probes as `status` does. Visitors
-//! see what it last found, so they add no load to the cluster.
+//! One thread asks the leader and every server once a second, and probes as `status` does. Another
+//! asks about beamlines, less often. Visitors see what they last found, so they add no load to the cluster.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::{SocketAddr, TcpListener};
@@ -9,13 +9,14 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
-use chunkcast_client::{ClusterStatus, Error, ServerId};
+use chunkcast_client::{Client, ClusterStatus, Error, ServerId};
 use chunkcast_console::block_on;
 use chunkcast_watch::{Response, Sheet};
 use chunkcast_wire::{Healing, Ingest, Vitals};
 use serde::Serialize;
 use serde_json::{Value, json};
 
+use super::beamlines::{Beamlines, Observer};
 use super::space::ClusterSpace;
 use super::{probe, progress, state, to_json};
 use crate::connection::Connection;
@@ -26,6 +27,8 @@ use crate::output;
 
 const PAGE: &str = include_str!("page.html");
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// This takes a stream to each server.
+const LOOK_AT_BEAMLINES_EVERY: Duration = Duration::from_secs(3);
 const STATUS_PATIENCE: Duration = Duration::from_secs(3);
 const BRISK: Persistence = Persistence { tries: 3, wait: Duration::from_millis(150) };
 const SAMPLES_MAX: usize = 300;
@@ -39,6 +42,7 @@ struct View {
     probed: Probed,
     servers: BTreeMap<ServerId, (Vitals, Option<Rates>)>,
     history: VecDeque<Sample>,
+    beamlines: Beamlines,
 }
 
 #[derive(Serialize)]
@@ -80,6 +84,8 @@ pub fn serve(connection: &Connection, addr: SocketAddr) -> Result<()> {
             shown.lock().unwrap_or_else(PoisonError::into_inner).respond(path)
         })
     });
+    let (shown, asker) = (view.clone(), client.clone());
+    std::thread::spawn(move || watch_beamlines(&asker, &shown));
     let (mut targets, mut last) = (Vec::new(), Instant::now());
     loop {
         let mut status = block_on(client.status());
@@ -97,6 +103,18 @@ pub fn serve(connection: &Connection, addr: SocketAddr) -> Result<()> {
         let seconds = (now - std::mem::replace(&mut last, now)).as_secs_f64();
         view.lock().unwrap_or_else(PoisonError::into_inner).update(status, probed, vitals, seconds);
         std::thread::sleep(LOOK_EVERY.saturating_sub(now.elapsed()));
+    }
+}
+
+fn watch_beamlines(client: &Client, view: &Mutex<View>) {
+    let (mut observer, view) =
+        (Observer::default(), || view.lock().unwrap_or_else(PoisonError::into_inner));
+    loop {
+        let servers = Vec::from_iter(view().servers.keys().copied());
+        let pause = if servers.is_empty() { LOOK_EVERY } else { LOOK_AT_BEAMLINES_EVERY };
+        let found = observer.look(client, servers);
+        view().beamlines = found;
+        std::thread::sleep(pause);
     }
 }
 
@@ -186,7 +204,10 @@ impl View {
             });
             (id.to_string(), described)
         };
+        let (beamlines, quotas) = self.beamlines.to_json();
         json!({
+            "beamlines": beamlines,
+            "quotas": quotas,
             "status": self.status.as_ref().map(|it| to_json(it, &self.probed)),
             "trouble": self.trouble,
             "vitals": self.servers.iter().map(describe).collect::<serde_json::Map<_, _>>(),
@@ -248,6 +269,7 @@ impl View {
         let times = jobs.filter_map(|job| Some((job.name, job.advance?.seconds_left?)));
         sheet.gauges("cluster_seconds_left", "Of each job that advances", "job", times);
         sheet.counter("cluster_rebuilt_copies", "Copies rebuilt or moved", rebuilt);
+        self.beamlines.add_to(&mut sheet);
         sheet.finish()
     }
 }

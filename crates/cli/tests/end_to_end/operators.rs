@@ -10,6 +10,8 @@ use serde_json::Value;
 use crate::lab::{Lab, eventually, finish, frame, has_namespaces, has_program};
 
 const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
+const BEAMLINE_ALERTS: &str = include_str!("../../../../deploy/alerts-beamlines.yml");
+const DASHBOARD: &str = include_str!("../../../../deploy/grafana.json");
 const RUNBOOKS: &str = include_str!("../../../../docs/operate/runbooks.md");
 
 /// A command that runs until its test ends.
@@ -157,6 +159,84 @@ fn a_browser_shows_the_chunks_the_racks_and_a_dead_server() {
         let shown = [">degraded<", "1 chunks, 2.5 MB", "5 up, 1 down", ">rack 5<", "<td>server:5<"];
         shown.iter().all(|words| page.contains(words))
     });
+}
+
+#[test]
+fn metrics_and_the_page_show_each_beamline_and_name_no_run() {
+    let lab = Lab::up("--servers 6");
+    lab.run("keys issue writer --name eiger --prefix mx/secret").ok();
+    lab.run("quota set mx --bytes 120kB").ok();
+    lab.put("secret/0", &frame(0, 7000));
+    let (_page, page) = status_page(&lab);
+    let line = "put mx/secret/0 - --key keys/eiger.key --timeout 60";
+    let beamline = || {
+        let response = get(&page, "/status.json");
+        let body = response.split_once("\r\n\r\n").unwrap_or_default().1;
+        serde_json::from_str::<Value>(body).unwrap_or_default()["beamlines"]["mx"].take()
+    };
+    eventually("the page had the beamline's rates, wait and space", || {
+        lab.feed(line, &frame(1, 100_000)).ok();
+        lab.run("get mx/secret/0 --key keys/eiger.key").ok();
+        let (shown, figures) = (beamline(), ["kept_bytes_s", "served_bytes_s", "decided_p99_ms"]);
+        figures.iter().all(|it| shown[it].as_f64() > Some(0.0)) && shown["bytes"] == 100_000
+    });
+    let used = metric(&page, "chunkcast_cluster_quota_used_bytes{prefix=\"mx/\"}");
+    assert_eq!(used, Some(100_000.0));
+
+    let mut served = get(&page, "/metrics") + &get(&page, "/status.json");
+    for server in lab.servers() {
+        let addr = server["metrics"].as_str().unwrap();
+        let kept = |name| {
+            metric(addr, &format!("chunkcast_beamline_kept_bytes_total{{beamline=\"{name}\"}}"))
+        };
+        assert!(kept("(other)") < Some(100_000.0) && kept("mx").unwrap_or(0.0) % 100_000.0 == 0.0);
+        served += &get(addr, "/metrics");
+    }
+    let mut gateway = lab.command("s3 --listen 127.0.0.1:0 --metrics 127.0.0.1:0");
+    gateway.envs([("AWS_ACCESS_KEY_ID", "id"), ("AWS_SECRET_ACCESS_KEY", "test")]);
+    let detector = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let options = "--run mx/secret --spool spool --metrics 127.0.0.1:0";
+    let receiver = format!("ingest dectris tcp://{} {options}", detector.local_addr().unwrap());
+    for mut command in [gateway, lab.command(&receiver)] {
+        let (output, end) = std::io::pipe().unwrap();
+        let _running =
+            Running(command.stdout(end.try_clone().unwrap()).stderr(end).spawn().unwrap());
+        drop(command);
+        let addr_in =
+            |line: String| Some(line.split_once("//")?.1.strip_suffix("/metrics")?.to_owned());
+        let addr = BufReader::new(&output).lines().map(Result::unwrap).find_map(addr_in).unwrap();
+        served += &get(&addr, "/metrics");
+    }
+    assert!(!served.contains("secret"));
+    let is_separator = |it: char| !it.is_ascii_alphanumeric() && it != '_';
+    let words = [BEAMLINE_ALERTS, DASHBOARD].into_iter().flat_map(|it| it.split(is_separator));
+    for name in words.filter(|it| it.starts_with("chunkcast_")) {
+        assert!([' ', '{'].iter().any(|end| served.contains(&format!("\n{name}{end}"))), "{name}");
+    }
+}
+
+#[test]
+fn the_beamlines_alerts_and_the_dashboards_queries_pass_promtool() {
+    for heading in BEAMLINE_ALERTS.lines().filter_map(|it| it.trim().strip_prefix("runbook: ")) {
+        assert!(RUNBOOKS.contains(&format!("\n## {heading}\n")), "{heading}");
+    }
+    if !has_program("promtool") {
+        return;
+    }
+    let dashboard: Value =
+        serde_json::from_str(&DASHBOARD.replace("$__rate_interval", "1m")).unwrap();
+    let panels = dashboard["panels"].as_array().unwrap().iter();
+    let queries = panels.filter_map(|it| it["targets"].as_array()).flatten().enumerate();
+    let rules =
+        queries.map(|(n, it)| serde_json::json!({ "record": format!("q{n}"), "expr": it["expr"] }));
+    let rules =
+        serde_json::json!({ "groups": [{ "name": "all", "rules": Vec::from_iter(rules) }] });
+    let mut file = tempfile::NamedTempFile::new().unwrap();
+    write!(file, "{rules}").unwrap();
+    finish(Command::new("promtool").args(["check", "rules"]).arg(file.path()), &[]).ok();
+    let tests =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("../../deploy/alerts-beamlines-test.yml");
+    finish(Command::new("promtool").args(["test", "rules"]).arg(tests), &[]).ok();
 }
 
 /// The checks that failed, each with what it found and its remedy.

@@ -210,6 +210,7 @@ fn a_limited_key_cannot_read_list_follow_or_find_an_id_outside_its_prefixes() {
         }
     }
     assert_eq!(peer.ask(voter, Request::Runs { within: None, after: None }), DENIED);
+    assert_eq!(peer.ask(holder, Request::Beamlines), DENIED);
     for wide in ["", "m", "mx"] {
         let Reply::Listed { records, more: false } = peer.ask(voter, list(wide)) else { panic!() };
         assert!(records.iter().map(|it| it.chunk.id.as_str()).eq(["mx/0"]), "{records:?}");

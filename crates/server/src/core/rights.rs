@@ -129,6 +129,7 @@ impl ServerCore {
             self.rights.forgers.insert(key);
             return;
         };
+        self.data_path.on_grant(&grant);
         for (_, from, control) in self.rights.learn(grant) {
             self.screen(now, from, control, net);
         }

@@ -64,7 +64,8 @@ impl ServerCore {
         net: &mut NetOut,
     ) {
         match event {
-            StreamEvent::Up { peer, key, .. } => {
+            StreamEvent::Up { peer, key, grant } => {
+                grant.inspect(|grant| self.data_path.on_grant(grant));
                 self.serving
                     .connections
                     .insert(stream, Connection { role: peer, key, has_map: false });
@@ -137,6 +138,7 @@ impl ServerCore {
             Request::Map if std::mem::replace(&mut connection.has_map, true) => Some(busy),
             Request::Map => Some(Reply::Map(self.attachment.map().whole())),
             Request::Vitals => Some(Reply::Vitals(Box::new(self.vitals(now)))),
+            Request::Beamlines => Some(Reply::Beamlines(self.beamlines())),
             Request::HasReceipts(founders) => {
                 Some(Reply::HasReceipts(self.has_receipts(&founders)))
             }

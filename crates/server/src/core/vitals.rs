@@ -1,6 +1,6 @@
 //! What the server shows of its state, to operators and to voters.
 
-use chunkcast_wire::{Release, Time, Vitals, VoterState};
+use chunkcast_wire::{BeamlineVitals, Release, Time, Vitals, VoterState};
 
 use super::ServerCore;
 
@@ -18,6 +18,10 @@ impl ServerCore {
     pub(super) fn seat_is_empty(&self) -> bool {
         matches!(self.voter_state, Some(VoterState::Absent | VoterState::Damaged))
             && self.has_seat()
+    }
+
+    pub fn beamlines(&self) -> Vec<BeamlineVitals> {
+        self.data_path.beamlines()
     }
 
     pub fn vitals(&self, now: Time) -> Vitals {

@@ -11,8 +11,8 @@ use std::time::Duration;
 use chunkcast_net::{Handle, NetCounters};
 use chunkcast_watch::{Response, Sheet};
 use chunkcast_wire::{
-    Control, Core, Destination, NetOut, Outbox, Pieces, Refusal, Restrictions, Source, StreamEvent,
-    StreamId, Time, TransferId, Vitals,
+    BeamlineVitals, Control, Core, Destination, NetOut, Outbox, Pieces, Refusal, Restrictions,
+    Source, StreamEvent, StreamId, Time, TransferId, Vitals,
 };
 
 use super::guard::Guarded;
@@ -25,7 +25,7 @@ const MEASURE_EVERY: Duration = Duration::from_secs(1);
 /// The core runs four times a second even when idle, so after this long it is stuck.
 const STUCK_AFTER: Duration = Duration::from_secs(10);
 
-type Board = Arc<Mutex<(Time, Vitals)>>;
+type Board = Arc<Mutex<(Time, Vitals, Vec<BeamlineVitals>)>>;
 /// The free bytes and the size of a file system, unless it cannot be measured.
 type Measured = Arc<Mutex<Option<(u64, u64)>>>;
 
@@ -53,7 +53,7 @@ impl Monitored {
         voter: SharedVoterState,
     ) -> Result<Monitored, ServerError> {
         let now = chunkcast_net::now();
-        let board = Arc::new(Mutex::new((now, core.vitals(now))));
+        let board = Arc::new(Mutex::new((now, core.vitals(now), core.beamlines())));
         if let Some(listener) = listener {
             let folders = [&file.data].into_iter().chain(&file.more_data).cloned();
             let disks = folders.map(watch_space).collect::<Result<_, _>>()?;
@@ -113,7 +113,8 @@ impl Core for Monitored {
             && let Ok(mut board) = self.board.try_lock()
         {
             self.core.set_voter_state(self.voter.get());
-            (*board, self.pin_at) = ((now, self.core.vitals(now)), now + PIN_EVERY);
+            *board = (now, self.core.vitals(now), self.core.beamlines());
+            self.pin_at = now + PIN_EVERY;
         }
         wake
     }
@@ -151,7 +152,8 @@ impl Monitor {
     }
 
     fn respond(&self, path: &str) -> Response {
-        let (pinned, vitals) = *self.board.lock().unwrap_or_else(PoisonError::into_inner);
+        let (pinned, vitals, beamlines) =
+            self.board.lock().unwrap_or_else(PoisonError::into_inner).clone();
         let stuck = (chunkcast_net::now() - pinned > STUCK_AFTER).then_some("the core is stuck");
         let unready = stuck.or(match vitals.refusal {
             // Being busy is back-pressure at work, and passes in milliseconds.
@@ -169,6 +171,7 @@ impl Monitor {
                 sheet.gauge("ready", "Whether /ready says so", unready.is_none());
                 add_state(&mut sheet, &vitals);
                 add_ingest(&mut sheet, &vitals);
+                add_beamlines(&mut sheet, &beamlines);
                 add_network(&mut sheet, self.driver.counters());
                 self.add_disks(&mut sheet);
                 sheet.finish()
@@ -222,6 +225,18 @@ fn add_ingest(sheet: &mut Sheet, Vitals { ingest, .. }: &Vitals) {
     sheet.counter("nacks", "Requests for lost packets", ingest.nacks);
     sheet.histogram("stored_seconds", "From last packet to fsynced.", ingest.until_stored);
     sheet.histogram("decided_seconds", "From last packet to verdict noted.", ingest.until_decided);
+}
+
+fn add_beamlines(sheet: &mut Sheet, beamlines: &[BeamlineVitals]) {
+    let mut add = |name, help, of: fn(&BeamlineVitals) -> u64| {
+        sheet.counters(name, help, "beamline", beamlines.iter().map(|it| (&it.name, of(it))));
+    };
+    add("beamline_kept_chunks", "Chunks received in full, to be stored", |it| it.kept_chunks);
+    add("beamline_kept_bytes", "Their bytes", |it| it.kept_bytes);
+    add("beamline_served_bytes", "Chunk bytes read", |it| it.served_bytes);
+    add("beamline_refused", "Writes that a key, a seal or a quota did not allow", |it| it.refused);
+    let waits = beamlines.iter().map(|it| (it.name.clone(), it.until_decided));
+    sheet.histograms("beamline_decided_seconds", "From last packet to verdict.", "beamline", waits);
 }
 
 fn add_network(sheet: &mut Sheet, net: NetCounters) {

@@ -350,6 +350,7 @@ impl VoterCore {
             | Request::HasReceipts(_)
             | Request::Restrict(_)
             | Request::Restrictions
+            | Request::Beamlines
             | Request::Vitals => Refusal::Unavailable,
         };
         asker.reply(Reply::Refused(refusal), net);

@@ -22,8 +22,8 @@ use bytes::Bytes;
 use chunkcast_store::{Done, Failure, Job, PartialRecord};
 use chunkcast_transfer::{ArrivalId, Keep, Receiver, ReceiverConfig, Ticket};
 use chunkcast_wire::{
-    Assembler, Chunk, Coalescing, Control, Destination, Ingest, KeyId, NetOut, Offer, Pieces,
-    Refusal, Reply, Source, Stage, StreamId, Suspects, Time, TransferId,
+    Assembler, BeamlineVitals, Chunk, Coalescing, Control, Destination, Grant, Ingest, KeyId,
+    NetOut, Offer, Pieces, Refusal, Reply, Source, Stage, StreamId, Suspects, Time, TransferId,
 };
 
 use self::metrics::Metrics;
@@ -104,6 +104,7 @@ impl DataPath {
     }
 
     pub fn refuse(&mut self, from: Source, offer: &Offer, refusal: Refusal) {
+        self.metrics.of(from.key.beamline()).refused += 1;
         self.receiver.refuse(from, offer, refusal);
     }
 
@@ -145,7 +146,10 @@ impl DataPath {
             _ => Reply::Undecided,
         });
         match &reply {
-            Ok(Reply::Bytes(bytes)) => self.metrics.served_bytes += bytes.len() as u64,
+            Ok(Reply::Bytes(bytes)) => {
+                self.metrics.served_bytes += bytes.len() as u64;
+                self.metrics.of(read.from.key.beamline()).served_bytes += bytes.len() as u64;
+            }
             _ => self.reads.release(now, stream, size),
         }
         Some(reply)
@@ -174,7 +178,7 @@ impl DataPath {
     pub fn next_received(&mut self, now: Time) -> Option<Received> {
         let Keep { ticket, key, chunk, bytes, suspects, arrival } = self.receiver.next_keep()?;
         self.newly_received += 1;
-        self.metrics.on_keep(now, ticket, chunk.size);
+        self.metrics.on_keep(now, ticket, chunk.size, key.beamline());
         let partial = arrival.and_then(|id| self.write_ahead.take(id));
         Some(Received { key, chunk, bytes, ticket, suspects, partial })
     }
@@ -220,6 +224,15 @@ impl DataPath {
 
     pub fn ingest(&self) -> Ingest {
         self.metrics.ingest
+    }
+
+    /// Gives a beamline's name, for its counts.
+    pub fn on_grant(&mut self, grant: &Grant) {
+        self.metrics.on_grant(grant);
+    }
+
+    pub fn beamlines(&self) -> Vec<BeamlineVitals> {
+        self.metrics.beamlines()
     }
 
     pub fn served_bytes(&self) -> u64 {

@@ -1,0 +1,58 @@
+# promtool test rules deploy/alerts-beamlines-test.yml
+rule_files: [alerts-beamlines.yml]
+tests:
+  - name: busy beamlines, one refused write and a restart raise nothing
+    interval: 15s
+    input_series:
+      - { series: 'chunkcast_cluster_quota_used_bytes{prefix="mx/"}', values: 79x120 }
+      - { series: 'chunkcast_cluster_quota_bytes{prefix="mx/"}', values: 100x120 }
+      - { series: 'chunkcast_beamline_refused_total{beamline="mx"}', values: 0x60 3x59 }
+      - { series: 'chunkcast_beamline_decided_seconds_bucket{beamline="mx",le="0.5"}', values: 0+100x120 }
+      - { series: 'chunkcast_beamline_decided_seconds_bucket{beamline="mx",le="1.0"}', values: 0+100x120 }
+      - { series: 'chunkcast_beamline_decided_seconds_bucket{beamline="mx",le="+Inf"}', values: 0+100x120 }
+      - { series: 'up{job="chunkcast-receivers"}', values: 1x60 0 1x59 }
+      - { series: 'up{job="chunkcast-gateways"}', values: 1x120 }
+      - { series: 'chunkcast_ingest_connected', values: 1x120 }
+      - { series: 'chunkcast_ingest_spooled_total', values: 0x120 }
+      - { series: 'chunkcast_ingest_over_quota_total', values: 0x120 }
+      - { series: 'chunkcast_ingest_denied_total', values: 0x120 }
+      - { series: 'chunkcast_ingest_stalls_total', values: 0x120 }
+      - { series: 'chunkcast_ingest_dropped_total', values: 0x120 }
+      - { series: 'chunkcast_ingest_set_aside_total', values: 0x120 }
+      - { series: 'chunkcast_ingest_incomplete_series_total', values: 0x120 }
+      - { series: 'chunkcast_ingest_spool_errors_total', values: 0x120 }
+      - { series: 'chunkcast_s3_requests_total', values: 0+100x120 }
+      - { series: 'chunkcast_s3_unavailable_total', values: 0+1x120 }
+      - { series: 'chunkcast_s3_evicted_total', values: 0x120 }
+    promql_expr_test:
+      - expr: count_over_time(ALERTS{alertstate="firing"}[30m])
+        eval_time: 30m
+        exp_samples: []
+
+  - name: when everything is wrong, every rule fires
+    interval: 15s
+    input_series:
+      - { series: 'chunkcast_cluster_quota_used_bytes{prefix="mx/"}', values: 80x120 }
+      - { series: 'chunkcast_cluster_quota_bytes{prefix="mx/"}', values: 100x120 }
+      - { series: 'chunkcast_beamline_refused_total{beamline="mx"}', values: 0+1x120 }
+      - { series: 'chunkcast_beamline_decided_seconds_bucket{beamline="mx",le="0.5"}', values: 0+90x120 }
+      - { series: 'chunkcast_beamline_decided_seconds_bucket{beamline="mx",le="1.0"}', values: 0+100x120 }
+      - { series: 'chunkcast_beamline_decided_seconds_bucket{beamline="mx",le="+Inf"}', values: 0+100x120 }
+      - { series: 'up{job="chunkcast-receivers"}', values: 0x120 }
+      - { series: 'up{job="chunkcast-gateways"}', values: 0x120 }
+      - { series: 'chunkcast_ingest_connected', values: 0x120 }
+      - { series: 'chunkcast_ingest_spooled_total', values: 0+1x120 }
+      - { series: 'chunkcast_ingest_over_quota_total', values: 0+1x120 }
+      - { series: 'chunkcast_ingest_denied_total', values: 0+1x120 }
+      - { series: 'chunkcast_ingest_stalls_total', values: 0+1x120 }
+      - { series: 'chunkcast_ingest_dropped_total', values: 0+1x120 }
+      - { series: 'chunkcast_ingest_set_aside_total', values: 0+1x120 }
+      - { series: 'chunkcast_ingest_incomplete_series_total', values: 0+1x120 }
+      - { series: 'chunkcast_ingest_spool_errors_total', values: 0+1x120 }
+      - { series: 'chunkcast_s3_requests_total', values: 0+100x120 }
+      - { series: 'chunkcast_s3_unavailable_total', values: 0+10x120 }
+      - { series: 'chunkcast_s3_evicted_total', values: 0+1x120 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{ labels: "{}", value: 13 }]
