@@ -7,10 +7,11 @@
 use std::collections::VecDeque;
 use std::io;
 use std::io::ErrorKind::{NotFound, UnexpectedEof};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use chunkcast_disk::{Access, Disk, File};
+use chunkcast_disk::{Access, BLOCK_BYTES, Disk, File, is_full};
 use chunkcast_wire::codec;
 use serde::{Deserialize, Serialize};
 
@@ -20,9 +21,11 @@ use crate::{BLANK_NOTE, BootNote, NoteBytes, OpenError, Seats};
 const MAGIC: [u8; 4] = *b"ccl1";
 /// Magic, number, the body's length and checksum, and the checksum of these.
 pub(crate) const HEADER_BYTES: usize = 24;
-/// At least this much is set aside past the last record, so that a voter whose disk something else
-/// has filled still takes part in elections and in the little that a cluster with no room writes.
-const RESERVE_BYTES: u64 = 256 << 10;
+/// One of so many parts of a segment is allocated past the last record. With this *reserve*, a voter whose
+/// disk something else has filled still takes part in elections, and in thousands of retirements.
+const SEGMENT_PARTS: u64 = 4;
+/// tmpfs would leave a larger step sparse.
+const MAX_ALLOCATION_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct HardState {
@@ -85,7 +88,29 @@ pub struct Worked(pub(crate) Result<(), String>);
 
 /// Carries out a replica's [`Work`].
 #[derive(Clone)]
-pub struct LogWriter(Arc<Mutex<Segments>>);
+pub struct LogWriter(Arc<Mutex<Segments>>, Arc<Reserve>);
+
+struct Reserve {
+    wanted_bytes: u64,
+    left_bytes: AtomicU64,
+}
+
+impl Reserve {
+    /// Allocates as much of it as the disk allows, past `end`. Returns whether that is all.
+    fn allocate(&self, file: &dyn File, end: u64) -> io::Result<bool> {
+        let (step, mut size) = (self.wanted_bytes.min(MAX_ALLOCATION_BYTES), file.size()?);
+        while size < end + self.wanted_bytes {
+            let next = (size + 1).next_multiple_of(step);
+            match file.allocate(next) {
+                Ok(()) => size = next,
+                Err(error) if is_full(&error) => break,
+                Err(error) => return Err(error),
+            }
+        }
+        self.left_bytes.store(size.saturating_sub(end), Relaxed);
+        Ok(size >= end + self.wanted_bytes)
+    }
+}
 
 struct Segments {
     disk: Arc<dyn Disk>,
@@ -94,7 +119,8 @@ struct Segments {
     next_number: u64,
     /// Each file's name and the highest index ever written to it, oldest first.
     files: VecDeque<(String, u64)>,
-    /// The newest file and its size. No file is reopened, so nothing follows a torn record.
+    reserve: Arc<Reserve>,
+    /// The newest file, and where its records end.
     tail: Option<(Arc<dyn File>, u64)>,
     /// The headers of the last two records, the newest first.
     newest: [NoteBytes; 2],
@@ -126,6 +152,12 @@ impl LogWriter {
         self.0.try_lock().map_or(Ok(()), |segments| segments.check_in_place())
     }
 
+    /// What the log could still write on a disk with so much free, as a multiple of its whole reserve.
+    pub fn reserves_left(&self, free_bytes: u64) -> f64 {
+        self.1.left_bytes.load(Relaxed).saturating_add(free_bytes) as f64
+            / self.1.wanted_bytes as f64
+    }
+
     /// Keeps `note` from now on, and returns whether it shows that the log has forgotten nothing.
     pub(crate) fn take_note(&self, note: Option<Arc<dyn BootNote>>) -> io::Result<bool> {
         let mut segments = self.0.lock().expect("no write panics");
@@ -155,33 +187,41 @@ impl LogWriter {
             match replay.segment(first, &bytes, salt).map_err(damaged)? {
                 Some(end) => {
                     files.push_back((name.clone(), end.highest_index));
-                    newest = Some((file, end.offset, bytes[end.offset..][..end.len].to_vec()));
+                    let torn = without_reserve(&bytes[end.offset + end.len..]).len();
+                    let record = bytes[end.offset..][..end.len].to_vec();
+                    newest = Some((file, end.offset as u64, record, torn));
                 }
                 None => disk.remove(name)?,
             }
         }
-        let newest_at = newest.as_ref().map_or(0, |(_, offset, _)| *offset as u64);
+        let wanted_bytes = (segment_bytes / SEGMENT_PARTS).max(1);
+        let reserve = Arc::new(Reserve { wanted_bytes, left_bytes: 0.into() });
+        let (mut tail, mut newest_at) = (None, 0);
         // The newest record may be only in the page cache, and after a failed fsync only writing
-        // it again gets it to the disk.
-        if let Some((file, offset, record)) = newest {
-            file.write_at(offset as u64, &[&record])?;
+        // it again gets it to the disk. The next takes the place of a torn one, in the file that has the reserve.
+        if let Some((file, offset, record, torn)) = newest {
+            file.write_at(offset, &[&record, &vec![0; torn]])?;
+            let end = offset + record.len() as u64;
+            reserve.allocate(&*file, end)?;
             file.sync()?;
+            (tail, newest_at) = (Some((file, end)), offset);
         }
         disk.sync_names()?;
         let next_number = replay.next_number.unwrap_or(0);
-        let (tail, newest, note) = (None, replay.newest, None);
+        let (newest, note) = (replay.newest, None);
         let segments = Segments {
             disk,
             salt,
             segment_bytes,
             next_number,
             files,
+            reserve: reserve.clone(),
             tail,
             newest,
             newest_at,
             note,
         };
-        Ok((LogWriter(Arc::new(Mutex::new(segments))), replay.state, replay.log))
+        Ok((LogWriter(Arc::new(Mutex::new(segments)), reserve), replay.state, replay.log))
     }
 }
 
@@ -200,28 +240,38 @@ impl Segments {
         }
     }
 
+    /// The file for the next record, and the place in it. On a full disk, the old one grows into its reserve.
+    fn next_place(&mut self) -> io::Result<(Arc<dyn File>, u64)> {
+        if let Some(tail) = self.tail.clone().filter(|(_, size)| *size < self.segment_bytes) {
+            return Ok(tail);
+        }
+        let name = format!("log-{:016x}", self.next_number);
+        let file = match (self.disk.open(&name, Access::Buffered), self.tail.clone()) {
+            (Err(error), Some(tail)) if is_full(&error) => return Ok(tail),
+            (Ok(file), Some(tail)) if !self.reserve.allocate(&*file, 0)? => {
+                self.disk.remove(&name)?;
+                // Its name would soon contradict the old file's records.
+                self.disk.sync_names()?;
+                return Ok(tail);
+            }
+            (file, _) => file?,
+        };
+        self.files.push_back((name, 0));
+        Ok((file, 0))
+    }
+
     fn append(&mut self, record: &Record) -> io::Result<()> {
         self.check_in_place()?;
-        let (file, size) = match self.tail.take() {
-            Some((file, size)) if size < self.segment_bytes => (file, size),
-            _ => {
-                let name = format!("log-{:016x}", self.next_number);
-                let file = self.disk.open(&name, Access::Buffered)?;
-                self.files.push_back((name, 0));
-                (file, 0)
-            }
-        };
+        let (file, size) = self.next_place()?;
         let body = record.encode();
         let header = header(self.next_number, &body, self.salt);
         let end = size + (HEADER_BYTES + body.len()) as u64;
-        let reserve = RESERVE_BYTES.min(self.segment_bytes / 4).max(1);
-        match file.allocate((end + reserve).next_multiple_of(reserve)) {
-            Err(error) if error.kind() != io::ErrorKind::StorageFull => return Err(error),
-            _ => file.write_at(size, &[&header, &body])?,
-        }
+        self.reserve.allocate(&*file, end)?;
+        file.write_at(size, &[&header, &body])?;
         file.sync()?;
         if size == 0 {
             self.disk.sync_names()?;
+            self.tail.take().map_or(Ok(()), |(old, end)| old.truncate(end))?;
         }
         self.next_number += 1;
         (self.newest, self.newest_at) = ([header, self.newest[0]], size);
@@ -246,6 +296,12 @@ impl Segments {
         }
         Ok(())
     }
+}
+
+/// Leaves out the zeros at the end, but for less than a block of them.
+fn without_reserve(bytes: &[u8]) -> &[u8] {
+    let zeros = bytes.rchunks(BLOCK_BYTES).take_while(|it| **it == [0; BLOCK_BYTES][..it.len()]);
+    &bytes[..bytes.len() - zeros.map(<[u8]>::len).sum::<usize>()]
 }
 
 pub(crate) fn first_number(name: &str) -> Option<u64> {
@@ -319,7 +375,8 @@ impl Replay {
             }
             self.log.splice(record.after.id.index, record.entries);
         }
-        if (offset..bytes.len()).any(|later| intact(&bytes[later..], salt).is_some()) {
+        let written = offset..offset + without_reserve(&bytes[offset..]).len();
+        if written.into_iter().any(|later| intact(&bytes[later..], salt).is_some()) {
             return Err("a record fails its checksum, and is not the last");
         }
         Ok(end)
@@ -384,6 +441,28 @@ mod tests {
             Record { state: HardState { term: 2, vote: 1, commit: 1 }, after, entries: vec![] };
         assert!(writer.run(Work { record: vote, trim: 0, whole: true }).0.is_ok());
         assert!(!append(&writer, 2, 0));
+    }
+
+    #[test]
+    fn the_reserve_outlasts_restarts_and_the_end_of_a_segment() {
+        for (entries, restarts) in [(1, true), (3, false), (3, true)] {
+            let disk = SimDisk::new(1);
+            let mut writer = open(&disk).unwrap().0;
+            assert!((1..=entries).all(|index| append(&writer, index, 0)));
+            disk.set_full(true);
+            let after = Mark { id: LogId { term: 1, index: entries }, digest: NO_DIGEST };
+            for term in 2..100 {
+                let state = HardState { term, vote: 1, commit: 1 };
+                let record = Record { state, after, entries: vec![] };
+                writer.run(Work { record, trim: 0, whole: true }).0.unwrap();
+                if restarts {
+                    disk.power_loss();
+                    let (reopened, on_disk, log) = open(&disk).unwrap();
+                    assert_eq!((on_disk, log.last()), (state, after.id));
+                    writer = reopened;
+                }
+            }
+        }
     }
 
     #[test]

@@ -5,16 +5,20 @@
 //! cluster, even when this server takes no more chunks, so any reserve can run out. The leader
 //! therefore stops new writes when the log could not go on without a voter that is short of space.
 //! Reads, healing and retirements continue in the space that is left.
+//!
+//! Something else can still fill the disks. The log then lives on what it has allocated ahead, which the
+//! leader rations: see [`RoomFor`].
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use chunkcast_consensus::PeerStatus;
+use chunkcast_consensus::{LogWriter, PeerStatus};
 use chunkcast_disk::{Access, Disk, Table};
 use chunkcast_wire::timeouts::VOTER_SPACE_REPORT_LIFE;
 use chunkcast_wire::{Seat, ServerId, Time};
+use serde::{Deserialize, Serialize};
 
 use crate::Submit;
 use crate::{Out, VoterEffect};
@@ -30,9 +34,25 @@ const BASE_RESERVE_BYTES: u64 = 192 << 20;
 const MIN_FREE_BYTES: u64 = 128 << 20;
 /// It stays short until it has this much more, so that writes do not start and stop all the time.
 const HYSTERESIS_BYTES: u64 = 32 << 20;
+/// The parts of the log's own reserve that claims leave alone, and that retirements do too.
+const KEPT_FOR_RETIREMENTS: f64 = 0.75;
+const KEPT_FOR_ELECTIONS: f64 = 0.125;
+
+/// What a voter has room for. Each includes those above it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum RoomFor {
+    /// Reads need a leader.
+    Elections,
+    /// These may free the disks.
+    Retirements,
+    Healing,
+    #[default]
+    Writes,
+}
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct DiskUsage {
+    log_reserves_left: f64,
     free_bytes: u64,
     log_bytes: u64,
     table_bytes: u64,
@@ -50,7 +70,7 @@ impl DiskUsage {
             && quota_bytes.is_none_or(|quota| quota >= 2 * used_bytes + HYSTERESIS_BYTES)
     }
 
-    pub fn measure(disk: &dyn Disk, table: &dyn Table) -> io::Result<DiskUsage> {
+    pub fn measure(disk: &dyn Disk, log: &LogWriter, table: &dyn Table) -> io::Result<DiskUsage> {
         let mut log_bytes = 0;
         for name in disk.list()? {
             log_bytes += match disk.open_read_only(&name, Access::Buffered) {
@@ -59,7 +79,9 @@ impl DiskUsage {
                 file => file?.used_bytes()?,
             };
         }
-        Ok(DiskUsage { free_bytes: disk.free_bytes()?, log_bytes, table_bytes: table.used_bytes() })
+        let free_bytes = disk.free_bytes()?;
+        let log_reserves_left = log.reserves_left(free_bytes);
+        Ok(DiskUsage { log_reserves_left, free_bytes, log_bytes, table_bytes: table.used_bytes() })
     }
 }
 
@@ -67,14 +89,16 @@ impl DiskUsage {
 pub(crate) struct Headroom {
     /// Never, while a measurement is out.
     measure_at: Time,
-    is_short: bool,
+    pub own_room: RoomFor,
     table_bytes: u64,
     /// See [`VoterInput::Quota`](crate::VoterInput::Quota).
     pub quota_bytes: Option<u64>,
     /// When each other voter last told this one, as its leader, that it is short of space.
-    reports: BTreeMap<ServerId, Time>,
+    reports: BTreeMap<ServerId, (Time, RoomFor)>,
     /// The leader's verdict, whether that is this voter or another.
     pub log_is_full: bool,
+    /// That of a majority, as this voter last judged when it led.
+    pub room_of_log: RoomFor,
 }
 
 impl Headroom {
@@ -86,11 +110,11 @@ impl Headroom {
     }
 
     pub fn on_measured(&mut self, now: Time, usage: DiskUsage, out: &mut Out) {
-        let extra = if self.is_short { HYSTERESIS_BYTES } else { 0 };
+        let extra = if self.is_short() { HYSTERESIS_BYTES } else { 0 };
         let used_bytes = usage.log_bytes + usage.table_bytes;
         let is_short = usage.free_bytes < MIN_FREE_BYTES + extra
             || self.quota_bytes.is_some_and(|it| it < used_bytes + extra);
-        if is_short && !self.is_short {
+        if is_short && !self.is_short() {
             tracing::warn!(
                 usage.free_bytes,
                 self.quota_bytes,
@@ -98,7 +122,12 @@ impl Headroom {
                 "the voter's disk is nearly full; retire a run"
             );
         }
-        self.is_short = is_short;
+        self.own_room = match usage.log_reserves_left {
+            _ if !is_short => RoomFor::Writes,
+            left if left < KEPT_FOR_ELECTIONS => RoomFor::Elections,
+            left if left < KEPT_FOR_RETIREMENTS => RoomFor::Retirements,
+            _ => RoomFor::Healing,
+        };
         self.measure_at = now + if is_short { MEASURE_EVERY_WHILE_SHORT } else { MEASURE_EVERY };
         self.table_bytes = usage.table_bytes;
         out.effects.push(VoterEffect::Space {
@@ -109,7 +138,7 @@ impl Headroom {
     }
 
     pub fn is_short(&self) -> bool {
-        self.is_short
+        self.own_room < RoomFor::Writes
     }
 
     /// The free space that a server needs to take a new seat: a table like this one, and its reserve.
@@ -117,9 +146,9 @@ impl Headroom {
         BASE_RESERVE_BYTES + 2 * self.table_bytes
     }
 
-    pub fn on_report(&mut self, now: Time, from: ServerId) {
-        self.reports.retain(|_, at| now - *at < VOTER_SPACE_REPORT_LIFE);
-        self.reports.insert(from, now);
+    pub fn on_report(&mut self, now: Time, from: ServerId, room: RoomFor) {
+        self.reports.retain(|_, (at, _)| now - *at < VOTER_SPACE_REPORT_LIFE);
+        self.reports.insert(from, (now, room));
     }
 
     pub fn on_room_reported(&mut self, from: ServerId) {
@@ -128,9 +157,9 @@ impl Headroom {
 
     /// The voters that are short of space, in order. Only the leader hears of the others.
     pub fn short_voters(&self, now: Time, me: ServerId) -> Vec<ServerId> {
-        let recent = self.reports.iter().filter(|(_, at)| now - **at < VOTER_SPACE_REPORT_LIFE);
+        let recent = self.reports.iter().filter(|(_, (at, _))| now - *at < VOTER_SPACE_REPORT_LIFE);
         let mut short = Vec::from_iter(recent.map(|(&server, _)| server));
-        short.extend(self.is_short.then_some(me));
+        short.extend(self.is_short().then_some(me));
         short.sort();
         short
     }
@@ -162,5 +191,11 @@ impl Headroom {
             );
         }
         self.log_is_full = is_full;
+        let room_of =
+            |seat: &&Seat| self.reports.get(&seat.server).map_or(self.own_room, |it| it.1);
+        let mut rooms = Vec::from_iter(without_room.iter().map(room_of));
+        rooms.sort();
+        let needed = rooms.into_iter().rev().take(majority.saturating_sub(with_room.len()));
+        self.room_of_log = needed.min().unwrap_or_default();
     }
 }

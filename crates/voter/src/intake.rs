@@ -148,6 +148,20 @@ impl Intake {
         due_at.filter(|&at| at > now).unwrap_or(Time::NEVER)
     }
 
+    /// A batch of the commands that are `wanted`. The others stay, in order.
+    pub fn take_out(&mut self, wanted: impl Fn(&Command) -> bool) -> Vec<u8> {
+        let mut taken = Vec::new();
+        for batch in Vec::from_iter(std::iter::from_fn(|| self.pop())) {
+            for command in Command::read_batch(&batch).flatten() {
+                match wanted(&command) && taken.len() < FULL_BATCH_BYTES {
+                    true => command.append_to(&mut taken),
+                    false => self.push(&command),
+                }
+            }
+        }
+        taken
+    }
+
     pub fn pop(&mut self) -> Option<Bytes> {
         self.encode_last_claims();
         let batch = self.batches.pop_front()?;

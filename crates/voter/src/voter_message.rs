@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::channel::Channel;
 use crate::counts::{Boot, Count};
+use crate::headroom::RoomFor;
 use crate::leader::progress::LagCause;
 use crate::snapshot::{Copied, Page};
 
@@ -38,7 +39,7 @@ pub(crate) enum VoterMessage {
     /// To the leader: the attached servers that spoke lately.
     Alive(Vec<ServerId>),
     /// To the leader, on each tick for as long as it is true.
-    ShortOfSpace,
+    ShortOfSpace(RoomFor),
     /// To the leader, once, when that ends. If it is lost, the last report runs out.
     HasRoom,
     AskStatus(u64),
@@ -134,7 +135,7 @@ impl VoterMessage {
             }
             VoterMessage::Alive { .. }
             | VoterMessage::Sessions(_)
-            | VoterMessage::ShortOfSpace
+            | VoterMessage::ShortOfSpace(_)
             | VoterMessage::HasRoom
             | VoterMessage::Hindered(_)
             | VoterMessage::Crawling(_)

@@ -9,6 +9,7 @@ use chunkcast_wire::{CommitTime, Founding, NetOut, Restrictions, ServerId, Time,
 use super::VoterCore;
 use crate::applier::{batch_entry, dated_entry, verified_entry};
 use crate::channel::Channel;
+use crate::headroom::RoomFor;
 use crate::voter_message::VoterMessage;
 
 const MAX_QUOTAS_PER_TICK: usize = 256;
@@ -33,6 +34,8 @@ impl VoterCore {
             // The log refused it, and would refuse the commands too.
         } else if self.replica.is_leader() && !self.can_serve() {
             proposed |= self.propose_founding();
+        } else if self.replica.is_leader() && self.headroom.room_of_log < RoomFor::Healing {
+            // Each tick proposes what retirements need.
         } else if self.replica.is_leader() {
             let since_1970 =
                 self.proposer.calendar.map(|(read_at, reading)| reading + (now - read_at));
@@ -59,6 +62,20 @@ impl VoterCore {
         self.proposer.last_reached_leader = now;
         self.cadence.follow_log(now, self.replica.last_index(), self.replica.last_proposed());
         proposed
+    }
+
+    /// A retirement is acknowledged once enough servers have saved its position, and for that they
+    /// need sessions. Servers repeat both kinds of command.
+    pub(super) fn propose_for_retirements(&mut self) {
+        let batch = self.intake.take_out(|command| {
+            matches!(
+                command,
+                Command::Register(_) | Command::RegisterAt(..) | Command::Saved { .. }
+            )
+        });
+        if !batch.is_empty() {
+            _ = self.replica.propose(batch_entry(&batch));
+        }
     }
 
     /// Returns whether it proposed anything. The seed is random, and only the first proposal counts.
@@ -90,6 +107,7 @@ impl VoterCore {
             _ => return,
         };
         if self.can_serve()
+            && self.headroom.room_of_log >= RoomFor::Retirements
             && self.has_begun_epoch()
             && let Err(reason) = self.replica.propose(verified_entry(&command))
         {

@@ -7,6 +7,7 @@ use chunkcast_wire::{Message, NetOut, Time};
 use super::VoterCore;
 use crate::Out;
 use crate::applier::batch_entry;
+use crate::headroom::RoomFor;
 use crate::leader::Leader;
 use crate::voter_message::VoterMessage;
 
@@ -58,6 +59,9 @@ impl VoterCore {
         self.survey.rotate();
         let (seats, majority) = (&state_machine.map().seats, self.replica.seats().majority());
         self.headroom.judge(now, self.config.me, seats, majority, &self.replica.peers());
+        if may_propose && self.can_serve() && self.headroom.room_of_log == RoomFor::Retirements {
+            self.propose_for_retirements();
+        }
         self.send_beacons(now, net);
     }
 

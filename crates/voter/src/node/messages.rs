@@ -476,7 +476,7 @@ impl VoterCore {
             VoterMessage::PageStored { transfer, next } => {
                 self.outbound.on_stored(now, from, transfer, next)
             }
-            VoterMessage::ShortOfSpace if seated => self.headroom.on_report(now, from),
+            VoterMessage::ShortOfSpace(room) if seated => self.headroom.on_report(now, from, room),
             VoterMessage::HasRoom => self.headroom.on_room_reported(from),
             VoterMessage::Beacon { committed, overloaded, full } if leads => {
                 self.headroom.log_is_full = full;

@@ -13,6 +13,7 @@ mod history;
 mod late_mounts;
 mod own_disks;
 mod proofs;
+mod reserve;
 mod resumed;
 mod slow_lookups;
 mod snapshots;
