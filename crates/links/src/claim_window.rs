@@ -12,22 +12,25 @@ const MIN_IN_FLIGHT: usize = 256;
 /// That bounds the queue in time, whatever slows the log: a count that suits a healthy log is many
 /// seconds of work for a slow one. It needs no word from a voter, which would wait in the same
 /// queue. Each answer opens the window by one, so it doubles every round trip, like TCP's slow start.
+///
+/// A log that answers nothing at all is probably electing a leader, and will be as quick as before. So a
+/// silence ages the answers only once it has outlasted an election.
 #[derive(Default)]
 pub struct ClaimWindow {
-    period: u64,
-    answers_in_period: usize,
-    answers_before: usize,
+    answered_at: Time,
+    /// In the period of the last answer, and in the last one before that had any.
+    answers: [usize; 2],
 }
 
 impl ClaimWindow {
     pub fn on_answer(&mut self, now: Time) {
-        let period = period_of(now);
-        if period != self.period {
-            self.answers_before = self.recent_answers_before(period);
-            self.answers_in_period = 0;
-            self.period = period;
+        if self.recent_answers(now) == 0 {
+            self.answers = [0, 0];
+        } else if period_of(now) != period_of(self.answered_at) {
+            self.answers = [0, self.answers[0]];
         }
-        self.answers_in_period += 1;
+        self.answers[0] += 1;
+        self.answered_at = now;
     }
 
     /// How many claims may be sent and not yet answered. The rest wait in the server's memory.
@@ -43,15 +46,8 @@ impl ClaimWindow {
     }
 
     fn recent_answers(&self, now: Time) -> usize {
-        match period_of(now) {
-            period if period == self.period => self.answers_before + self.answers_in_period,
-            period => self.recent_answers_before(period),
-        }
-    }
-
-    /// The answers in the period before `period`, which is later than that of the last answer.
-    fn recent_answers_before(&self, period: u64) -> usize {
-        if period == self.period + 1 { self.answers_in_period } else { 0 }
+        let is_recent = now - self.answered_at < timeouts::LEADERLESS_VOTER;
+        if is_recent { self.answers.iter().sum() } else { 0 }
     }
 }
 
@@ -71,8 +67,14 @@ mod tests {
         (0..400).for_each(|at| window.on_answer(ms(at)));
         let full = |at, more| window.is_backed_up(ms(at), MIN_WAITING + more, Some(ms(0)));
         assert!(!full(400, 399) && full(400, 400));
-        assert!(!full(600, 99) && full(600, 100) && full(900, 0));
-        assert_eq!([400, 900].map(|at| window.limit(ms(at)) - MIN_IN_FLIGHT), [400, 0]);
+        assert!(!full(900, 399) && full(900, 400) && full(1000, 0));
+        assert_eq!([400, 1000].map(|at| window.limit(ms(at)) - MIN_IN_FLIGHT), [400, 0]);
+        // A log that still answers a little is slow, and not away.
+        let limits = [600, 900].map(|at| {
+            window.on_answer(ms(at));
+            window.limit(ms(at)) - MIN_IN_FLIGHT
+        });
+        assert_eq!(limits, [101, 2]);
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use chunkcast_placement::MAX_PENDING_CHUNKS;
 use chunkcast_wire::Time;
-use chunkcast_wire::timeouts::VOTER_LAG_MAX;
+use chunkcast_wire::timeouts::{CLAIM_WINDOW_PERIOD, VOTER_LAG_MAX};
 
 use crate::applier::{Applier, MAX_UNSAVED_RECORDS};
 use crate::intake::unbatched;
@@ -13,6 +13,8 @@ const BUSY_BACKLOG_BYTES: u64 = 2 << 20;
 #[derive(Default)]
 pub(crate) struct Gauge {
     overloaded: bool,
+    term_in_touch: Option<u64>,
+    burst_until: Time,
     leader_overloaded: bool,
     /// An index that the leader had committed and this voter had not applied, and since when.
     chasing: Option<(u64, Time)>,
@@ -20,11 +22,19 @@ pub(crate) struct Gauge {
 }
 
 impl Gauge {
+    /// The claims that have waited out an election come at once. They are no backlog unless they outlast
+    /// the time for which the servers' windows are sized.
+    pub fn on_leader_in_touch(&mut self, now: Time, term: u64) {
+        if self.term_in_touch.replace(term).is_some_and(|old| old != term) {
+            self.burst_until = now + CLAIM_WINDOW_PERIOD;
+        }
+    }
+
     /// Returns whether the verdict changed. It clears at half the level that sets it, so that it
     /// does not flap with every batch.
-    pub fn measure(&mut self, backlog_bytes: u64, applier: &Applier) -> bool {
+    pub fn measure(&mut self, now: Time, backlog_bytes: u64, applier: &Applier) -> bool {
         let levels = [
-            (backlog_bytes, BUSY_BACKLOG_BYTES),
+            (if now < self.burst_until { 0 } else { backlog_bytes }, BUSY_BACKLOG_BYTES),
             (applier.records.unsaved() as u64, MAX_UNSAVED_RECORDS as u64 / 2),
             (applier.state_machine.pending_chunks() as u64, MAX_PENDING_CHUNKS as u64 / 2),
         ];

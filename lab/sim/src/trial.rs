@@ -148,6 +148,9 @@ impl World {
         while !self.loads_are_done() {
             most_used_bytes = self.used_bytes().max(most_used_bytes);
             self.record_room(&mut with_room);
+            if tracing::enabled!(target: "bottlenecks", tracing::Level::DEBUG) {
+                self.log_bottlenecks();
+            }
             let rebuilt =
                 self.voters().map(|(_, core)| core.state_machine().counters().rebuilt).max();
             rebuilds.observe(self.elapsed(), rebuilt.unwrap_or(0));
@@ -201,6 +204,17 @@ impl World {
 
     /// For each process, how long its event loop has computed, and what a writer has waited for.
     fn log_bottlenecks(&self) {
+        let [commits, entries, leaders] = self.log_counters();
+        tracing::info!(
+            target: "bottlenecks",
+            at_ms = self.elapsed() / 1_000_000,
+            commits,
+            entries,
+            leaders,
+            disk_bytes = self.disk_bytes(),
+            socket_drops = self.socket_drops,
+            messages = self.network.messages,
+        );
         for process in self.processes.iter().flatten() {
             let counters = self.clients.get(&process.host).map(|client| client.counters);
             let held_s = |hold| counters.map(|it| it.held_by(hold).as_secs_f64());
@@ -213,6 +227,7 @@ impl World {
                 network_s = held_s(Hold::Network),
                 disks_s = held_s(Hold::Disks),
                 log_s = held_s(Hold::Log),
+                servers_s = held_s(Hold::Servers),
             );
         }
     }

@@ -48,6 +48,8 @@ pub struct WriterBackoff {
     raises: usize,
     /// When the last write was opened, and its weight.
     opened: (Time, usize),
+    /// Most of the writes that were open then were large.
+    pub is_among_large: bool,
     is_overdue: bool,
     /// When a proof last ended a pause, and how many pauses led up to that one.
     relieved: Option<(Time, u32)>,
@@ -66,6 +68,7 @@ impl WriterBackoff {
             adjusted_at: Time::ZERO,
             raises: 0,
             opened: (Time::ZERO, 0),
+            is_among_large: false,
             is_overdue: false,
             relieved: None,
             resumes_at: Time::ZERO,
@@ -109,7 +112,7 @@ impl WriterBackoff {
 
     /// Only small writes hold a writer back. Large ones are few, and the servers' credit paces them.
     fn writes_small(&self) -> bool {
-        self.opened.1 == WEIGHT_UNITS
+        self.opened.1 == WEIGHT_UNITS && !self.is_among_large
     }
 
     /// A write that was decided at once has met no queue, so its weight may be added.

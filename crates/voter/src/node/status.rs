@@ -88,7 +88,8 @@ impl VoterCore {
         let (leading, applied) = (self.leader_state.is_some(), self.applier.state_machine.index());
         let uncommitted = if leading { self.replica.uncommitted_bytes() } else { 0 };
         let backlog = self.intake.bytes() as u64 + uncommitted + self.replica.untaken_bytes();
-        if self.gauge.measure(backlog, &self.applier) && leading {
+        self.replica.leader_in_touch().inspect(|&term| self.gauge.on_leader_in_touch(now, term));
+        if self.gauge.measure(now, backlog, &self.applier) && leading {
             self.send_beacons(now, net);
         }
         let can_forward = self.other_leader().is_none_or(|it| self.peers.is_up(it, Channel::Bulk));
