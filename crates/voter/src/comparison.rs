@@ -41,6 +41,8 @@ pub(crate) struct Comparison {
     blamed_at: Option<Time>,
     /// When the leader last told of a standing queue.
     delayed_at: Option<Time>,
+    /// When each other follower last said that it blames the leader too.
+    seconded_at: BTreeMap<ServerId, Time>,
 }
 
 #[derive(Default)]
@@ -60,6 +62,7 @@ impl Comparison {
             trials: BTreeMap::new(),
             blamed_at: None,
             delayed_at: None,
+            seconded_at: BTreeMap::new(),
         }
     }
 
@@ -90,6 +93,18 @@ impl Comparison {
 
     pub fn blames_leader(&self, now: Time) -> bool {
         self.blamed_at.is_some_and(|at| now - at < CRAWL_LASTS)
+    }
+
+    pub fn quick_followers(&self) -> impl Iterator<Item = ServerId> {
+        self.trials.iter().filter(|(_, it)| it.passes > 0).map(|(&server, _)| server)
+    }
+
+    pub fn on_seconded(&mut self, now: Time, by: ServerId) {
+        self.seconded_at.insert(by, now);
+    }
+
+    pub fn is_seconded_by(&self, now: Time, server: ServerId) -> bool {
+        self.seconded_at.get(&server).is_some_and(|&at| now - at < PEER_PROBE * 2)
     }
 
     /// The bytes of padding to send to this voter now, if any.

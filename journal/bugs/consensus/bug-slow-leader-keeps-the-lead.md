@@ -18,10 +18,22 @@ They dropped 242 to 1,594 of 2,400 frames from their full buffers, although at l
 **Cost.** One more message between voters. While all voters are slow, each node sends up to 2.5 more pings a second, and followers time a little padding every 2 to 10 s.
 A leader whose host alone is starved over two probes, 200 ms apart, may now hand over too, unless its [followers are as starved](bug-starved-voters-hand-over.md). One that is 110 ms from all the others hands over once, to voters that are close together.
 
-**Left.** Seeds 1 to 8 still drop 0 to 46 frames. Waiting for a third late probe made that up to 188. With two slow servers that do not lead it is 0 to 94. One cause is that a writer's timers follow its slowest answers, so a lost repair can cost it a second.
+**Second fix.** The blame, the hand-over and the resignation each crossed the slow link, which took half a second. The first seat then stood first, though it could be the other slow voter, and 474 frames were dropped.
+Now followers tell each other of their blame. A majority of them drop their leases and stand, and one whose own trials have not passed is the last to stand after a resignation.
+
+| Seeds 1 to 24 | Frames dropped | Seeds that drop any | Worst seed |
+|---|---|---|---|
+| 93d5ffc6 | 539 | 19 | 212 |
+| Each follower stands as soon as it blames the leader | 70 | 9 | 33 |
+| Only a majority stands (kept) | 47 | 11 | 10 |
+
+The second row broke promises when three voters were slow. The two sound ones said that they had no leader, so writers turned to the slow leader and buried its proofs.
+
+**Left.** Most of the late writes that we read had a keeper behind a slow port. It answered at once, reported several times its true capacity and got no data, and the writer replaced it only after 2.8 s.
 
 On real processes behind plain queues of 2 Mb/s, with no priority for heartbeats, the lead moved with or without this fix, and under 5 of 3,000 writes were late.
 
 **Tests.** `three_sound_voters_lose_few_frames_although_the_leader_is_one_of_two_slow_ones` in lab/sim/tests/slow_voters.rs fails without the fix.
+`the_lead_passes_over_a_second_slow_voter` fails without the second.
 `a_voter_that_grows_slow_is_left_only_for_a_far_quicker_one` (crates/links) covers leaving a slow voter, and `a_leader_keeps_the_lead_if_all_voters_are_as_slow` guards the other side.
 `no_frame_is_lost_although_the_leader_is_one_of_two_slow_ones` shows what is left, and is expected to fail.

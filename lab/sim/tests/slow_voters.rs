@@ -57,6 +57,18 @@ fn three_sound_voters_lose_few_frames_although_the_leader_is_one_of_two_slow_one
     assert!(lost < 200, "{lost} of 7,200 frames were lost behind a slow leader");
 }
 
+/// The old leader is slow to hear that it should give way, and the first seat would stand first.
+#[test]
+fn the_lead_passes_over_a_second_slow_voter() {
+    for seed in 1..=6 {
+        let target = r#"fault.0.target="leader,server:0""#;
+        let settings = ["cluster.servers=8".into(), target.into(), format!("seed={seed}")];
+        let workload = Workload::parse(SLOW_VOTERS, &settings).unwrap();
+        let (report, _) = run(&workload, Transport::Multicast).unwrap();
+        assert_eq!((report.violations, report.elections), (0, Some(1)), "seed {seed}: {report}");
+    }
+}
+
 // Known issue: writes wait for seconds behind a slow port, also once the leader has given way.
 // See journal/bugs/consensus/bug-slow-leader-keeps-the-lead.md.
 #[test]

@@ -33,6 +33,8 @@ pub(super) struct Election {
     voted_at: Time,
     awaited_until: Time,
     ballot: Ballot,
+    /// See [`Replica::doubt_leader`]: the term, and whether this voter is quicker.
+    doubt: Option<(u64, bool)>,
 }
 
 impl Replica {
@@ -49,7 +51,24 @@ impl Replica {
 
     pub(super) fn on_leader_gone(&mut self, leader: SeatId) {
         self.election.lease_until = Time::ZERO;
-        self.stand_in_turn(leader);
+        if self.election.doubt != Some((self.raft.term, false)) {
+            self.stand_in_turn(leader);
+        }
+    }
+
+    /// `true` if this voter is one of a majority that has proved far quicker than the leader. Those elect
+    /// one of themselves, so that nothing need pass the slow leader. With `false`, the leader seems slow
+    /// and this voter no better, so it is the last to stand.
+    pub fn doubt_leader(&mut self, is_quicker: Option<bool>) {
+        let was_quicker = self.is_quicker_than_leader();
+        self.election.doubt = is_quicker.map(|it| (self.raft.term, it));
+        if !was_quicker && self.is_quicker_than_leader() {
+            self.stand();
+        }
+    }
+
+    fn is_quicker_than_leader(&self) -> bool {
+        self.election.doubt == Some((self.raft.term, true))
     }
 
     /// Stands soon, in the order of the seats, so that the vote is not split.
@@ -209,7 +228,8 @@ impl Replica {
         }
         (ask.index, ask.log_term) = (last.index, last.term);
         (ask.commit, ask.commit_term) = (commit.index, commit.term);
-        let leased = self.leading.is_some() || self.now() < self.election.lease_until;
+        let leased = self.leading.is_some()
+            || self.now() < self.election.lease_until && !self.is_quicker_than_leader();
         self.raft.election_elapsed = if leased { 0 } else { self.raft.election_timeout() };
         let (before, committed) = ((self.raft.term, self.raft.vote), self.commit_index());
         self.step(ask, Echo::default());
@@ -222,6 +242,8 @@ impl Replica {
             // Let it finish. Not for a whole timeout: it may be one that can send but not hear.
             self.give_way(self.timing.retry);
             self.withdraw_for(from.seat, last);
+        } else if kind == VoteKind::Pre && self.is_quicker_than_leader() {
+            self.stand();
         }
     }
 

@@ -465,6 +465,9 @@ impl VoterCore {
                 if let Some(leader_state) = &mut self.leader_state {
                     leader_state.on_lag(now, from, lag_cause);
                     self.watch_progress(now, net);
+                } else if let Some(it) = self.comparison.as_mut().filter(|_| lag_cause.is_choked) {
+                    it.on_seconded(now, from);
+                    self.weigh_blame(now);
                 }
             }
             VoterMessage::Crawling(pace) if leads => self.on_crawl(now, from, pace),

@@ -24,9 +24,28 @@ impl VoterCore {
                 || self.outran_leader_at.is_some_and(|at| now - at < TICK);
             let lag_cause = LagCause { checkpoint, is_choked };
             if lag_cause.is_worth_telling() {
-                self.say(now, leader, &VoterMessage::Hindered(lag_cause), net);
+                let quick = self.comparison.iter().flat_map(Comparison::quick_followers);
+                for server in Vec::from_iter(quick.chain([leader])) {
+                    self.say(now, server, &VoterMessage::Hindered(lag_cause), net);
+                }
             }
+            self.weigh_blame(now);
         }
+    }
+
+    /// A minority does not stand, since its clients would then turn to the slow leader.
+    pub(super) fn weigh_blame(&mut self, now: Time) {
+        let (leader, seats) = (self.other_leader(), self.replica.seats());
+        let comparison = self.comparison.as_ref().filter(|it| it.is_current(now, leader));
+        let is_quicker = comparison.and_then(|it| {
+            let blames = |server| server == self.config.me || it.is_seconded_by(now, server);
+            let voters = seats.all().filter(|&(seat, server)| seats.votes(seat) && blames(server));
+            match it.blames_leader(now) && !self.scrubber.is_damaged() {
+                true => (voters.count() >= seats.majority()).then_some(true),
+                false => Some(false),
+            }
+        });
+        self.replica.doubt_leader(is_quicker);
     }
 
     /// Only its sender sees that a stream crawls, and only a follower can try the other paths.
