@@ -61,10 +61,14 @@ pub enum Cost {
     LogByteOut,
     /// What a voter's turn takes beyond any other: driving Raft, and looking over its streams.
     VoterTurn,
+    /// Each byte that a voter gets from another.
+    LogByteIn,
+    /// Applying the three claims of a chunk, in each voter.
+    Decision,
 }
 
 impl Cost {
-    pub const ALL: [Cost; 24] = [
+    pub const ALL: [Cost; 26] = [
         Cost::WakeUp,
         Cost::Turn,
         Cost::DatagramIn,
@@ -89,6 +93,8 @@ impl Cost {
         Cost::LogWrite,
         Cost::LogByteOut,
         Cost::VoterTurn,
+        Cost::LogByteIn,
+        Cost::Decision,
     ];
 }
 
@@ -129,7 +135,7 @@ impl fmt::Display for Costs {
 }
 
 /// The kind of node that a piece of work is for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Node {
     Server,
     Voter,
@@ -176,10 +182,14 @@ impl Bill {
 
     /// The event loop's part in receiving a message that takes `bytes` on its stream.
     pub fn add_message(&mut self, message: &Message, bytes: usize) {
-        let is_chunk = matches!(message, Message::Reply { reply: Reply::Bytes(_), .. });
+        let byte = match message {
+            Message::Reply { reply: Reply::Bytes(_), .. } => Cost::ChunkByte,
+            Message::Voter(_) => Cost::LogByteIn,
+            _ => Cost::MessageByte,
+        };
         self.add(Cost::Message, 1);
         if bytes_for_stream_lane(message).is_none() {
-            self.add(if is_chunk { Cost::ChunkByte } else { Cost::MessageByte }, bytes);
+            self.add(byte, bytes);
         }
     }
 

@@ -273,9 +273,15 @@ impl Process {
         with_core!(&mut self.program, core, out => core.on_stream(now, stream, event, out));
     }
 
+    fn decisions(&self) -> u64 {
+        let Program::Voter(voter) = &self.program else { return 0 };
+        voter.core.state_machine().counters().commits
+    }
+
     /// Polls the core, and moves what it wants sent to `outgoing`.
     pub fn poll(&mut self, now: Time) {
         self.send_lanes.look();
+        let decided = self.decisions();
         let wake = with_core!(&mut self.program, core, out => {
             out.net.backlog = self.send_lanes.loads.backlog();
             let wake = core.poll(self.clock.read(now), out);
@@ -286,6 +292,7 @@ impl Process {
             self.inbox.gather_until = Crowd::ALL.map(until);
             wake
         });
+        self.bill.add(Cost::Decision, self.decisions().saturating_sub(decided) as usize);
         self.send_lanes.take_from(now, &mut self.outgoing.transmits);
         self.wants_at = self.send_lanes.loads.next_poll(now, self.clock.world_time(wake));
         self.wants_at = self.wants_at.min(self.inbox.gathered_due_at());

@@ -7,6 +7,7 @@
 //!
 //! Each load of `workloads/costs` runs on real processes, which tell how long their threads ran, and in
 //! the simulator, which tells what work they did. The costs are those that explain the one by the other.
+//! As a check, each load is also predicted by a fit that has not seen it.
 
 mod real;
 
@@ -18,6 +19,7 @@ use std::{fs, thread};
 use chunkcast_sim::{CannotRun, Cost, Costs, Node, Work, count_work};
 use chunkcast_workload::Workload;
 use clap::Parser;
+use serde::{Deserialize, Serialize};
 
 const HELD_OUT: &str = "held-out";
 /// A run that falls behind has not done the work that the simulator counts, and is made again.
@@ -27,12 +29,9 @@ const ROUNDS: usize = 3;
 /// Some costs always come together, so no load can tell them apart. This much weight keeps them near
 /// their proportions in the fixed costs.
 const PRIOR_WEIGHT: f64 = 0.4;
-/// These keep their fixed values, which profiles measured directly. At the fit's low rates, each status
-/// and each use of a stream also wakes a cold core, and a busy node would go on paying for that.
-const PROFILED: [Cost; 4] =
-    [Cost::ControlByte, Cost::StreamRead, Cost::StreamWrite, Cost::Handshake];
 /// A part that is less busy than this counts for less, since timers and noise are much of it.
 const TELLING_CORES: f64 = 0.1;
+const BYTES_PER_DECISION: f64 = 200.0;
 const DESCENT: (usize, f64) = (50_000, 0.01);
 
 #[derive(Parser)]
@@ -51,9 +50,12 @@ struct Options {
     /// Where the real servers keep their data, about 4 GB. On tmpfs, a byte costs several times as much
     #[arg(long, default_value = "/var/tmp")]
     dir: PathBuf,
+    /// Keep the real runs in this file. Those that it has already are not made again
+    #[arg(long)]
+    runs: Option<PathBuf>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum Threads {
     /// An event loop and its lanes.
     Network,
@@ -62,6 +64,8 @@ enum Threads {
 }
 
 type Part = (Node, Threads);
+/// The cores of each part, in each run of each load.
+type Runs = BTreeMap<String, Vec<Vec<(Part, f64)>>>;
 
 struct Load {
     name: String,
@@ -93,32 +97,61 @@ fn main() -> Result<(), Box<dyn Error>> {
         });
     }
     loads.sort_by_key(|load| (load.name == HELD_OUT, load.name.clone()));
-    for _ in 0..options.repeats {
-        for Load { name, file, workload, real_cores } in &mut loads {
-            eprintln!("Measuring {name}");
-            let measure =
-                |_| real::measure(&options.binary, &options.dir, file, workload).transpose();
-            let run =
-                (0..TRIES).find_map(measure).ok_or("this machine does not carry that load")??;
-            run.into_iter()
-                .for_each(|(part, cores)| real_cores.entry(part).or_default().push(cores));
-        }
-    }
+    measure_all(&options, &mut loads)?;
     let mut costs = Costs::fixed();
     for _ in 0..ROUNDS {
-        costs = fit(&simulate_all(&loads, costs)?);
+        costs = fit(&simulate_all(&loads, costs)?, HELD_OUT);
     }
+    let rows = simulate_all(&loads, costs)?;
     println!("| Load | Node | Threads | Real cores | Simulated | Ratio |\n{}|", "|---".repeat(6));
-    for Row { load, part: (node, threads), work, real_cores } in simulate_all(&loads, costs)? {
-        let cores = nanoseconds(&work, &costs) / 1e9;
+    for Row { load, part: (node, threads), work, real_cores } in &rows {
+        let cores = nanoseconds(work, &costs) / 1e9;
         let ratio = cores / real_cores;
         println!("| {load} | {node:?} | {threads:?} | {real_cores:.3} | {cores:.3} | {ratio:.2} |");
     }
-    println!("\n{costs}");
-    if let Some(out) = options.out {
-        fs::write(out, format!("# Nanoseconds, as the example fit_costs found them.\n{costs}"))?;
+    let mut text = String::from(
+        "# Nanoseconds, as the example fit_costs found them.\n\
+         # Simulated over real processor time, for each load by a fit that left it out:\n",
+    );
+    for Load { name, .. } in &loads {
+        text += &format!("#   {:.2} {name}\n", predicted_share(&rows, name));
+    }
+    text += &costs.to_string();
+    println!("\n{text}");
+    Ok(options.out.map_or(Ok(()), |out| fs::write(out, text))?)
+}
+
+/// The loads take turns, so that a spell of other work on the machine spoils one run of each at most.
+fn measure_all(options: &Options, loads: &mut [Load]) -> Result<(), Box<dyn Error>> {
+    let mut runs = match options.runs.as_ref().filter(|file| file.exists()) {
+        Some(file) => serde_json::from_slice(&fs::read(file)?)?,
+        None => Runs::new(),
+    };
+    for repeat in 0..usize::from(options.repeats) {
+        for Load { name, file, workload, real_cores } in &mut *loads {
+            let own = runs.entry(name.clone()).or_default();
+            if own.len() == repeat {
+                eprintln!("Measuring {name}");
+                let measure =
+                    |_| real::measure(&options.binary, &options.dir, file, workload).transpose();
+                let run = (0..TRIES).find_map(measure);
+                own.push(Vec::from_iter(run.ok_or("this machine does not carry that load")??));
+            }
+            for &(part, cores) in &own[repeat] {
+                real_cores.entry(part).or_default().push(cores);
+            }
+            if let Some(file) = &options.runs {
+                fs::write(file, serde_json::to_vec(&runs)?)?;
+            }
+        }
     }
     Ok(())
+}
+
+fn predicted_share(rows: &[Row], load: &str) -> f64 {
+    let (costs, own) = (fit(rows, load), || rows.iter().filter(|row| row.load == load));
+    let cores: f64 = own().map(|row| nanoseconds(&row.work, &costs) / 1e9).sum();
+    cores / own().map(|row| row.real_cores).sum::<f64>()
 }
 
 fn simulate_all(loads: &[Load], costs: Costs) -> Result<Vec<Row<'_>>, CannotRun> {
@@ -177,17 +210,22 @@ fn threads_of(cost: Cost) -> Threads {
 }
 
 /// Least squares of the logarithms, by gradient descent.
-fn fit(rows: &[Row]) -> Costs {
+fn fit(rows: &[Row], left_out: &str) -> Costs {
     let (mut fixed, (steps, step)) = (Costs::fixed().0, DESCENT);
-    // The fixed costs charge a leader for the claims in an entry once more with each follower.
+    // The fixed costs charge for applying claims wherever their bytes pass.
     fixed[Cost::LogByteOut as usize] = fixed[Cost::ChunkByte as usize];
+    fixed[Cost::LogByteIn as usize] = fixed[Cost::ChunkByte as usize];
+    fixed[Cost::Decision as usize] = fixed[Cost::MessageByte as usize] * BYTES_PER_DECISION;
     fixed[Cost::VoterTurn as usize] = fixed[Cost::Turn as usize];
     let mut costs = Costs(fixed);
     for _ in 0..steps {
         let moved = Cost::ALL.map(|it| (costs.0[it as usize] / fixed[it as usize]).ln());
         let mean = moved.iter().sum::<f64>() / moved.len() as f64;
         let mut slopes = moved.map(|moved| PRIOR_WEIGHT * (moved - mean));
-        for row in rows.iter().filter(|row| row.load != HELD_OUT && row.real_cores > 0.0) {
+        for row in rows
+            .iter()
+            .filter(|row| ![HELD_OUT, left_out].contains(&row.load) && row.real_cores > 0.0)
+        {
             let ns = nanoseconds(&row.work, &costs).max(1.0);
             let weight = (row.real_cores / TELLING_CORES).min(1.0);
             let error = weight * (ns / 1e9 / row.real_cores).ln();
@@ -195,7 +233,8 @@ fn fit(rows: &[Row]) -> Costs {
                 *slope += error * row.work[at] * costs.0[at] / ns;
             }
         }
-        PROFILED.iter().for_each(|&cost| slopes[cost as usize] = 0.0);
+        // The loads' handshakes fall in the warm-up. The example `costs` of chunkcast-net times one.
+        slopes[Cost::Handshake as usize] = 0.0;
         costs.0.iter_mut().zip(slopes).for_each(|(ns, slope)| *ns *= (-step * slope).exp());
     }
     Costs(costs.0.map(|ns| format!("{ns:.2e}").parse().expect("a number that was just printed")))
