@@ -17,15 +17,11 @@ use chunkcast_wire::{Coalescing, Crowd, GatherUntil, Time};
 
 /// Decisions a second, over which the gap grows from nothing to its longest.
 const DECISION_RATES: Range<f64> = 1000.0..8000.0;
-/// The same in committed bytes a second. An entry costs the voters as much as a megabyte costs its keepers.
-/// But a writer with a fixed number in flight loses by every delay, so the gap grows slowly.
-const BYTE_RATES: Range<f64> = 1e9..9e9;
 /// So the longest gap is 4 ms.
 const GATHERINGS_PER_GAP: u32 = 4;
 
 pub(crate) struct Cadence {
     decisions: Coalescing,
-    bytes: Coalescing,
     /// The last index of the log, that of the proposals, and when either last changed.
     indexes: (u64, u64),
     grew_at: Time,
@@ -44,7 +40,6 @@ impl Default for Cadence {
     fn default() -> Cadence {
         Cadence {
             decisions: Coalescing::new(DECISION_RATES),
-            bytes: Coalescing::new(BYTE_RATES),
             indexes: (0, 0),
             grew_at: Time::ZERO,
             servers: Reading::default(),
@@ -55,9 +50,8 @@ impl Default for Cadence {
 
 impl Cadence {
     /// Call on every turn, with what it has committed.
-    pub fn on_committed(&mut self, now: Time, chunks: u64, bytes: u64) {
+    pub fn on_committed(&mut self, now: Time, chunks: u64) {
         self.decisions.count(now, chunks);
-        self.bytes.count(now, bytes);
     }
 
     /// Call whenever the log or the proposals may have grown.
@@ -75,7 +69,7 @@ impl Cadence {
     }
 
     pub fn gap(&self) -> Duration {
-        GATHERINGS_PER_GAP * self.decisions.gathering().max(self.bytes.gathering())
+        GATHERINGS_PER_GAP * self.decisions.gathering()
     }
 
     /// When the cycle ends that was under way at `since`. Entries that keep coming put it off by
@@ -114,15 +108,15 @@ pub(crate) mod tests {
     const START: Time = Time(1_000_000_000);
 
     /// As of one second, with these commits behind it.
-    pub fn after(chunks: u64, bytes: u64) -> Cadence {
+    pub fn after(chunks: u64) -> Cadence {
         let mut cadence = Cadence::default();
-        cadence.on_committed(START, chunks, bytes);
+        cadence.on_committed(START, chunks);
         cadence
     }
 
     #[test]
     fn lone_writes_wait_for_nothing() {
-        for mut cadence in [after(900, 900 * 8000), after(200, 200 << 22)] {
+        for mut cadence in [after(900), after(200)] {
             cadence.follow_log(START, 1, 1);
             Crowd::ALL.into_iter().for_each(|crowd| cadence.on_heard(crowd));
             assert_eq!(cadence.gather_until(START).due(START).count(), Crowd::ALL.len());
@@ -135,7 +129,7 @@ pub(crate) mod tests {
     fn voters_fall_into_step_from_any_offset() {
         let step = Duration::from_micros(100);
         for offset in 0..40 {
-            let mut voters = [0, offset].map(|first| (after(10_000, 0), first, Vec::new()));
+            let mut voters = [0, offset].map(|first| (after(10_000), first, Vec::new()));
             for tick in 0..400 {
                 let now = START + step * tick;
                 let reads = voters.iter().flat_map(|(.., reads)| reads);
@@ -156,7 +150,7 @@ pub(crate) mod tests {
 
     #[test]
     fn a_log_that_never_stops_growing_starves_no_server() {
-        let mut cadence = after(10_000, 0);
+        let mut cadence = after(10_000);
         cadence.on_heard(Crowd::Servers);
         cadence.gather_until(START);
         let late = START + 2 * cadence.gap();

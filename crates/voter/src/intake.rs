@@ -203,12 +203,10 @@ mod tests {
     }
 
     #[test]
-    fn small_entries_are_spaced_only_while_bytes_come_fast() {
-        for (bytes_per_s, wait_ns) in
-            [(900_000_000, 0), (3_000_000_000, 1_125_000), (10_000_000_000, 4_500_000)]
-        {
+    fn small_entries_are_spaced_only_while_decisions_come_fast() {
+        for (decisions_per_s, wait_ns) in [(900, 0), (2750, 1_125_000), (10_000, 4_500_000)] {
             let (mut intake, now) = (Intake::default(), Time(1_000_000_000));
-            let cadence = &mut crate::cadence::tests::after(1, bytes_per_s);
+            let cadence = &mut crate::cadence::tests::after(decisions_per_s);
             cadence.follow_log(now, 1, 1);
             intake.push_claims(claims(3));
             let is_due = intake.due(now, 0, cadence).is_some();
