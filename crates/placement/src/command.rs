@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 
 use chunkcast_wire::codec::{self, DecodeError};
 use chunkcast_wire::{
-    Admission, Chunk, ChunkId, Claims, Founding, LogPosition, Outcome, Quota, RecoveryStep,
-    Registration, Retirable, Retirement, Run, ServerId, Session, Site, VoterCertificate,
+    Admission, Chunk, ChunkId, Claims, Founding, GroupRequest, LogPosition, Outcome, Quota,
+    RecoveryStep, Registration, Retirable, Retirement, Run, ServerId, Session, Site,
+    VoterCertificate,
 };
 use serde::{Deserialize, Serialize};
 
@@ -131,6 +132,11 @@ pub enum Command {
     },
     /// It does nothing if the log has a later one for the run.
     Quota(Run, Quota),
+    /// For [`FollowerGroups`](crate::FollowerGroups), from the key with this fingerprint.
+    FollowerGroup {
+        key: u64,
+        request: GroupRequest,
+    },
 }
 
 /// What a roll call awaits, besides the log's own servers, if the voters have too many bad disks.
@@ -158,6 +164,9 @@ impl Command {
             Command::RetireUnsigned(run) => visit(&run.first_id()),
             Command::Retire(it) | Command::Inherit(it) => {
                 ids_of(&it.target).for_each(|id| visit(&id))
+            }
+            Command::FollowerGroup { request, .. } => {
+                request.run_to_join().iter().for_each(|run| visit(&run.first_id()))
             }
             Command::Register(_)
             | Command::RegisterAt(..)

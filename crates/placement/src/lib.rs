@@ -12,6 +12,7 @@ mod command;
 mod entry;
 mod feed;
 mod fingerprint;
+mod follower_groups;
 mod groups;
 mod knowledge;
 mod map_history;
@@ -29,6 +30,7 @@ mod vacancies;
 
 pub use command::{Command, Notice, Summons};
 pub use entry::{Condition, CopyHealth, Entry, count_distinct};
+pub use follower_groups::{FollowerGroups, LogMoment};
 pub use knowledge::Knowledge;
 pub use map_history::MapHistory;
 pub use pending::MAX_PENDING_CHUNKS;

@@ -339,7 +339,7 @@ impl StateMachine {
             Command::VoterCertificate(voter_certificate) => {
                 self.map_history.add_voter_certificate(voter_certificate)
             }
-            Command::Purge | Command::Reserved => {}
+            Command::Purge | Command::Reserved | Command::FollowerGroup { .. } => {}
             Command::Drain { server, draining } => {
                 if let Some(&member) = self.map().members.get(&server) {
                     self.set_member(Member { draining, ..member });

@@ -34,6 +34,7 @@ use self::layer::Layer;
 pub use self::view::{RecordView, Scope};
 use crate::feed::Origin;
 use crate::fingerprint::fingerprint;
+use crate::follower_groups::{FollowerGroups, GroupChanges};
 use crate::retirements::{RetirementChanges, RetirementRows};
 use crate::rows::{FIRST_RECORD_KEY, TableEdit, damaged, record_row, saved_entry, scan_records};
 use crate::state_machine::{Copysets, NewRuns, format3, format4};
@@ -77,6 +78,7 @@ pub struct RecordStore {
     /// Likewise.
     caches: Caches,
     retirements: RetirementRows,
+    pub groups: FollowerGroups,
     origin: Origin,
     /// How many rows of totals the rule has had to fetch.
     totals_read: usize,
@@ -92,6 +94,7 @@ pub struct Checkpoint {
     state_machine: StateMachine,
     layer: Arc<Layer>,
     retirements: RetirementChanges,
+    groups: GroupChanges,
     origin: Origin,
     /// Freeing a large layer takes long, so it is left to the checkpoint's thread.
     _old_layers: Vec<Arc<Layer>>,
@@ -109,6 +112,7 @@ impl RecordStore {
             vacancies: Vacancies::default(),
             caches: Caches::default(),
             retirements: RetirementRows::default(),
+            groups: FollowerGroups::default(),
             origin: Origin::default(),
             totals_read: 0,
             commit_time: None,
@@ -260,6 +264,7 @@ impl RecordStore {
             state_machine: state_machine.clone(),
             layer: self.saving.insert(Arc::new(std::mem::replace(&mut self.fresh, next))).clone(),
             retirements: self.retirements.begin_checkpoint(),
+            groups: self.groups.begin_checkpoint(),
             origin: self.origin.clone(),
             _old_layers: self.take_old_layers(),
         })
@@ -409,6 +414,9 @@ impl Records for RecordStore {
 
     fn add_retirement(&mut self, number: Option<u64>, retirement: &Retirement) {
         self.retirements.add(number, retirement);
+        if let Retirable::Run(run) = &retirement.target {
+            self.groups.drop_under(run.prefix());
+        }
     }
 
     fn mark_unordered(&mut self, run: &str) {
@@ -525,6 +533,7 @@ impl Checkpoint {
         edit.changes.push(state_machine_row(&self.state_machine));
         edit.changes.extend(extra);
         edit.changes.extend(self.retirements.to_changes());
+        edit.changes.extend(self.groups.to_changes());
         Ok(edit)
     }
 

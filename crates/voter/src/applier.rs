@@ -9,7 +9,7 @@ use chunkcast_consensus::{Position, Replica, Seats};
 use chunkcast_disk::{Changes, Table};
 use chunkcast_placement::{Checkpoint, Command, Notice, RecordStore, StateMachine};
 use chunkcast_wire::codec::DecodeError;
-use chunkcast_wire::{CommitTime, Incarnation, Seat, Time, codec};
+use chunkcast_wire::{CommitTime, GroupRequest, Incarnation, Reply, Seat, Time, codec};
 
 use crate::Out;
 use crate::Submit;
@@ -37,6 +37,8 @@ pub(crate) const MAX_UNSAVED_RECORDS: usize = 1 << 20;
 pub(crate) struct Applier {
     pub state_machine: StateMachine,
     pub records: RecordStore,
+    /// To the requests that were applied in this turn.
+    pub group_replies: Vec<(GroupRequest, Reply)>,
     lookahead: Lookahead,
     /// The log index that the table reflects; 0 before the first checkpoint.
     pub saved: u64,
@@ -130,6 +132,7 @@ impl Applier {
         let applier = Applier {
             state_machine,
             records,
+            group_replies: Vec::new(),
             lookahead: Lookahead::default(),
             saved,
             wanted: 0,
@@ -179,6 +182,7 @@ impl Applier {
                 Ok(command) if command.needs_verifying() && !verified => {
                     tracing::error!(entry.index, "skipped a retirement that nobody had verified");
                 }
+                Ok(Command::FollowerGroup { key, request }) => self.apply_to_group(key, request)?,
                 Ok(command) => self.state_machine.apply(command, &mut self.records, notices)?,
                 // Every voter skips the same bytes. Stopping would stop them all, for ever.
                 Err(error) => tracing::error!(entry.index, %error, "skipped the rest of an entry"),

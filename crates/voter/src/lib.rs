@@ -16,6 +16,7 @@ mod connections;
 mod counts;
 mod deferral;
 mod folder;
+mod follower_groups;
 mod followers;
 mod gauge;
 mod headroom;

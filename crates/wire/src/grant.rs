@@ -56,6 +56,7 @@ impl Grant {
             | Request::UnorderedRun { prefix, .. }
             | Request::RetiredRuns { prefix, .. } => self.narrow(prefix),
             Request::RunState(run) => self.covers(run.prefix()),
+            Request::FollowerGroup(request) => self.covers(request.prefix()),
             Request::Runs { within, .. } => {
                 within.as_ref().is_some_and(|run| self.covers(run.prefix()))
             }

@@ -7,10 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Admission, Advance, Archived, Bar, BeamlineVitals, Branch, Chunk, ChunkId, Claims, Cursor,
-    CustodyStatus, FollowPage, Founding, Lapse, Location, LogPosition, MapUpdate, Member, Outcome,
-    QuotaUse, Receipt, Record, RecoveryReply, RecoveryRequest, Refusal, Registration, Restriction,
-    RestrictionGossip, Retirable, RetiredPage, Retirement, Run, RunPage, RunState, Seat, ServerId,
-    ServerProgress, ServerSites, Session, SignedRestriction, Site, Space, Suspects, Vitals,
+    CustodyStatus, FollowPage, Founding, GroupReply, GroupRequest, Lapse, Location, LogPosition,
+    MapUpdate, Member, Outcome, QuotaUse, Receipt, Record, RecoveryReply, RecoveryRequest, Refusal,
+    Registration, Restriction, RestrictionGossip, Retirable, RetiredPage, Retirement, Run, RunPage,
+    RunState, Seat, ServerId, ServerProgress, ServerSites, Session, SignedRestriction, Site, Space,
+    Suspects, Vitals,
 };
 
 /// The most records in one [`Reply::Listed`].
@@ -341,6 +342,8 @@ pub enum Request {
         prefix: String,
         after: Option<Run>,
     },
+    /// To a voter.
+    FollowerGroup(GroupRequest),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -397,6 +400,7 @@ pub enum Reply {
         evicted: Vec<Archived>,
         more: bool,
     },
+    FollowerGroup(GroupReply),
 }
 
 /// The cluster's health, as the leader sees it, or as one voter does when there is no leader.

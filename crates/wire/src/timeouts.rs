@@ -50,6 +50,8 @@ pub const PEER_UNUSED: Duration = ms(5000);
 pub const LEADER_STATUS: Duration = ms(500);
 /// The longest that a voter holds the request of a follower that has seen every commit.
 pub const FOLLOWER_HELD: Duration = ms(20);
+/// A voter waits this long for a worker's turn to come out of the log, and then has it repeated.
+pub const GROUP_TURN: Duration = ms(500);
 /// How long a voter waits for an admin's order to take effect before it says `busy`.
 pub const ADMIN_ORDER: Duration = ms(2000);
 /// How long the leader lets a chunk's first two claims wait for the third, to share its log entry.

@@ -7,7 +7,7 @@ use chunkcast_wire::{ChunkId, Commit, Cursor, FollowPage, MAX_PAGE_RECORDS};
 
 use super::RecordStore;
 use crate::feed::{self, Excerpt, Origin};
-use crate::{Records, StateMachine};
+use crate::{FollowerGroups, Records, StateMachine};
 
 /// No further segment is read for a page that has cost as much as this many lookups of a record.
 const MAX_COST_PER_PAGE: usize = 2048;
@@ -18,6 +18,7 @@ impl RecordStore {
     /// Must follow [`Self::new`] for a table that has commits. The state machine is the saved one.
     pub fn load_feed(&mut self, state_machine: &StateMachine) -> io::Result<()> {
         self.origin = Origin::load(&*self.table, state_machine.commit_numbers())?;
+        self.groups = FollowerGroups::load(&*self.table)?;
         Ok(())
     }
 

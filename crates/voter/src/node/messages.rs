@@ -3,8 +3,8 @@
 use chunkcast_placement::Command;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
-    Chunk, Crowd, MAX_PAGE_RETIREMENTS, Message, NetOut, Receipt, RecoveryRequest, Refusal, Reply,
-    Request, Requester, Role, ServerId, StreamEvent, StreamId, Time,
+    Chunk, Crowd, GroupRequest, MAX_PAGE_RETIREMENTS, Message, NetOut, Receipt, RecoveryRequest,
+    Refusal, Reply, Request, Requester, Role, ServerId, StreamEvent, StreamId, Time,
 };
 
 use super::VoterCore;
@@ -312,6 +312,16 @@ impl VoterCore {
             Request::Recovery(request) => return self.on_recovery_request(asker, request, net),
             Request::FollowWhenNew { prefix, from } => {
                 return self.followers.hold(asker, prefix, from, &mut self.queries);
+            }
+            Request::FollowerGroup(ref it) if !it.is_valid() => Refusal::Denied,
+            Request::FollowerGroup(GroupRequest::Peek(_)) => {
+                return self.queries.skip_majority(asker, request);
+            }
+            Request::FollowerGroup(GroupRequest::List { .. }) => {
+                return self.queries.await_majority(asker, request);
+            }
+            Request::FollowerGroup(order) => {
+                return self.group_orders.add(asker, order, &mut self.intake, net);
             }
             Request::Locate(_) if planted(Flaw::NotFoundFromLaggingVoter) => {
                 return self.queries.skip_majority(asker, request);

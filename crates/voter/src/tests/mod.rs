@@ -7,6 +7,7 @@ mod chaos;
 mod cluster;
 mod connection;
 mod copysets;
+mod follower_groups;
 mod foundings;
 mod full_disks;
 mod history;

@@ -1,0 +1,372 @@
+//! The rule that deals positions to the workers of groups of followers.
+//!
+//! A group is a frontier, and the spans below it that are not done. A position leaves those only by the
+//! word of the worker that holds it, and has one holder at a time. Clocks decide only when a worker asks
+//! to have silent ones expelled.
+//!
+//! All groups are in memory. A checkpoint writes one row for each that has changed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::{Bound, ControlFlow};
+use std::sync::Arc;
+
+use chunkcast_disk::{Changes, View, prefix_range};
+use chunkcast_wire::{
+    FeedPosition, Founding, GroupName, GroupProgress, GroupReply, GroupRequest, GroupSummary,
+    KeyFingerprint, Lease, MAX_GROUP_WORKERS, MAX_HELD_SPANS, Spans, WorkerTurn, codec,
+    positions_of,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::rows::damaged;
+
+const KEYS: &[u8] = b"\0group";
+const MAX_PAGE_GROUPS: usize = 128;
+/// Of all groups together. A span weighs 1 and takes 32 bytes, so this is about 128 MiB.
+const MAX_WEIGHT: usize = 1 << 22;
+/// Of the groups that one key has founded. That is 32,768 with no workers.
+const MAX_WEIGHT_PER_KEY: usize = MAX_WEIGHT / 8;
+const GROUP_WEIGHT: usize = 16;
+/// With its first span, so that a worker that holds nothing can always take.
+const WORKER_WEIGHT: usize = 6;
+
+/// The entry that is being applied.
+#[derive(Clone, Copy)]
+pub struct LogMoment {
+    pub founding: Option<Founding>,
+    pub index: u64,
+    /// The cursor of the newest commit.
+    pub newest: u64,
+}
+
+#[derive(Clone, Default)]
+pub struct FollowerGroups {
+    groups: BTreeMap<GroupName, Arc<Group>>,
+    /// By founding key.
+    weights: BTreeMap<u64, usize>,
+    weight: usize,
+    unsaved: BTreeSet<GroupName>,
+}
+
+/// What a checkpoint writes. `None` removes a group.
+pub(crate) struct GroupChanges(Vec<(GroupName, Option<Arc<Group>>)>);
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Group {
+    founder: u64,
+    born: u64,
+    frontier: FeedPosition,
+    workers: BTreeMap<u64, Worker>,
+    /// What each former worker has left. It counts as a worker until it is all taken.
+    returned: Vec<Spans>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Worker {
+    /// The number and log index of its last turn.
+    turn: u64,
+    heard_at: u64,
+    held: Spans,
+    /// These two answer a repeat of that turn.
+    granted: Spans,
+    is_redelivery: bool,
+}
+
+impl FollowerGroups {
+    pub(crate) fn load(table: &dyn View) -> io::Result<FollowerGroups> {
+        let mut rows = Vec::new();
+        table.scan_range(KEYS, Some(&prefix_range(KEYS).end), &mut |key, row| {
+            rows.push((codec::decode(&key[KEYS.len()..]), codec::decode(row)));
+            ControlFlow::Continue(())
+        })?;
+        let mut all = FollowerGroups::default();
+        for (name, group) in rows {
+            all.insert(name.map_err(damaged)?, Arc::new(group.map_err(damaged)?));
+        }
+        all.unsaved.clear();
+        Ok(all)
+    }
+
+    pub(crate) fn begin_checkpoint(&mut self) -> GroupChanges {
+        let change = |name| {
+            let group = self.groups.get(&name).cloned();
+            (name, group)
+        };
+        GroupChanges(std::mem::take(&mut self.unsaved).into_iter().map(change).collect())
+    }
+
+    /// For a request that is in the log.
+    pub fn apply(
+        &mut self,
+        key: KeyFingerprint,
+        request: &GroupRequest,
+        at: LogMoment,
+    ) -> GroupReply {
+        match request {
+            GroupRequest::Turn(name, turn) => self.take_turn(key.0, name, turn, at),
+            GroupRequest::Forget(name, born) => {
+                if self.groups.get(name).is_some_and(|group| group.born == *born) {
+                    self.remove(name);
+                }
+                GroupReply::NoMember
+            }
+            request => self.read(request),
+        }
+    }
+
+    /// For one that changes nothing.
+    pub fn read(&self, request: &GroupRequest) -> GroupReply {
+        let summary = |(name, group): (&GroupName, &Arc<Group>)| GroupSummary {
+            group: name.clone(),
+            born: group.born,
+            progress: group.progress(),
+        };
+        let groups: Vec<_> = match request {
+            GroupRequest::List { prefix, after } => {
+                self.under(prefix, after.as_ref()).take(MAX_PAGE_GROUPS).map(summary).collect()
+            }
+            GroupRequest::Turn(name, _)
+            | GroupRequest::Peek(name)
+            | GroupRequest::Forget(name, _) => {
+                self.groups.get_key_value(name).map(summary).into_iter().collect()
+            }
+        };
+        GroupReply::Groups { more: groups.len() == MAX_PAGE_GROUPS, groups }
+    }
+
+    /// The run with this prefix is retired.
+    pub(crate) fn drop_under(&mut self, prefix: &str) {
+        for name in Vec::from_iter(self.under(prefix, None).map(|(name, _)| name.clone())) {
+            self.remove(&name);
+        }
+    }
+
+    fn under(
+        &self,
+        prefix: &str,
+        after: Option<&GroupName>,
+    ) -> impl Iterator<Item = (&GroupName, &Arc<Group>)> {
+        let before_all = GroupName { prefix: prefix.into(), name: String::new(), of_series: false };
+        let after = after.map_or(&before_all, |after| after.max(&before_all)).clone();
+        let later = self.groups.range((Bound::Excluded(after), Bound::Unbounded));
+        later.take_while(move |(name, _)| name.prefix.starts_with(prefix))
+    }
+
+    fn take_turn(
+        &mut self,
+        key: u64,
+        name: &GroupName,
+        turn: &WorkerTurn,
+        at: LogMoment,
+    ) -> GroupReply {
+        let mut group = match self.remove(name) {
+            Some(group) => group,
+            None if turn.number > 0 => return GroupReply::NoMember,
+            None if self.room_for(key) < GROUP_WEIGHT + WORKER_WEIGHT => {
+                return GroupReply::Full { index: at.index };
+            }
+            None => Arc::new(Group {
+                founder: key,
+                born: at.index,
+                frontier: if turn.only_new { positions_of(at.newest).end } else { 0 },
+                workers: BTreeMap::new(),
+                returned: Vec::new(),
+            }),
+        };
+        let max_weight = self.room_for(group.founder);
+        let reply = Arc::make_mut(&mut group).take_turn(turn, at, max_weight);
+        self.insert(name.clone(), group);
+        reply
+    }
+
+    fn room_for(&self, founder: u64) -> usize {
+        let own = MAX_WEIGHT_PER_KEY.saturating_sub(*self.weights.get(&founder).unwrap_or(&0));
+        own.min(MAX_WEIGHT.saturating_sub(self.weight))
+    }
+
+    fn insert(&mut self, name: GroupName, group: Arc<Group>) {
+        let weight = group.weight();
+        *self.weights.entry(group.founder).or_default() += weight;
+        self.weight += weight;
+        self.unsaved.insert(name.clone());
+        self.groups.insert(name, group);
+    }
+
+    fn remove(&mut self, name: &GroupName) -> Option<Arc<Group>> {
+        let (name, group) = self.groups.remove_entry(name)?;
+        let weight = group.weight();
+        if let Some(left @ 1..) = self.weights.remove(&group.founder).map(|all| all - weight) {
+            self.weights.insert(group.founder, left);
+        }
+        self.weight -= weight;
+        self.unsaved.insert(name);
+        Some(group)
+    }
+}
+
+impl GroupChanges {
+    pub fn to_changes(&self) -> Changes {
+        let row = |(name, group): &(GroupName, Option<Arc<Group>>)| {
+            ([KEYS, &codec::encode(name)].concat(), group.as_deref().map(codec::encode))
+        };
+        self.0.iter().map(row).collect()
+    }
+}
+
+impl Group {
+    fn weight(&self) -> usize {
+        let all = self.workers.values().map(|it| &it.held).chain(&self.returned);
+        GROUP_WEIGHT + all.map(|it| WORKER_WEIGHT + it.len().saturating_sub(1)).sum::<usize>()
+    }
+
+    fn progress(&self) -> GroupProgress {
+        GroupProgress {
+            frontier: self.frontier,
+            workers: self.workers.len() as u32,
+            busy_workers: self.workers.values().filter(|it| !it.held.is_empty()).count() as u32,
+            has_returned: !self.returned.is_empty(),
+        }
+    }
+
+    fn take_turn(&mut self, turn: &WorkerTurn, at: LogMoment, max_weight: usize) -> GroupReply {
+        let last = self.workers.get(&turn.worker).map(|it| it.turn);
+        if last == turn.number.checked_sub(1) {
+            let is_silent =
+                |id, it: &Worker| id != turn.worker && it.heard_at <= turn.expel_through;
+            self.dismiss(is_silent);
+            let room = max_weight.saturating_sub(self.weight());
+            let worker = match self.workers.remove(&turn.worker) {
+                Some(worker) => Some(self.advance(worker.held, turn, at, room)),
+                None => self.admit(room),
+            };
+            let Some(worker) = worker else { return GroupReply::Full { index: at.index } };
+            self.workers
+                .insert(turn.worker, Worker { turn: turn.number, heard_at: at.index, ..worker });
+            self.dismiss(|id, _| id == turn.worker && turn.leaves);
+        }
+        let Some(worker) = self.workers.get(&turn.worker).filter(|it| it.turn == turn.number)
+        else {
+            return GroupReply::NoMember;
+        };
+        let Worker { held, granted, is_redelivery, .. } = worker.clone();
+        let (LogMoment { founding, index, .. }, progress) = (at, self.progress());
+        GroupReply::Lease(Box::new(Lease {
+            founding,
+            index,
+            held,
+            granted,
+            is_redelivery,
+            progress,
+        }))
+    }
+
+    fn dismiss(&mut self, goes: impl Fn(u64, &Worker) -> bool) {
+        let gone = self.workers.extract_if(.., |id, worker| goes(*id, worker));
+        self.returned.extend(gone.map(|(_, it)| it.held).filter(|it| !it.is_empty()));
+    }
+
+    /// A late copy of a first turn admits a worker that has left, so it gets nothing, unless it can only
+    /// join in the place of a former one.
+    fn admit(&mut self, room: usize) -> Option<Worker> {
+        if self.workers.len() + self.returned.len() < MAX_GROUP_WORKERS && room >= WORKER_WEIGHT {
+            return Some(Worker::default());
+        }
+        let held = self.returned.pop()?;
+        Some(Worker { granted: held.clone(), held, is_redelivery: true, ..Worker::default() })
+    }
+
+    fn advance(&mut self, held: Spans, turn: &WorkerTurn, at: LogMoment, room: usize) -> Worker {
+        let max_spans = MAX_HELD_SPANS.min(held.len().max(1) + room);
+        // What would need more spans stays held, and the worker says it again.
+        let mut splits = held.len()..max_spans;
+        let done = Spans::from_iter(turn.done.iter().cloned());
+        let fits = done.iter().filter(|span| !held.surrounds(span) || splits.next().is_some());
+        let held = held.without(&fits.collect());
+        let is_redelivery = turn.takes_back && !self.returned.is_empty();
+        let granted = match is_redelivery {
+            _ if held.len() >= max_spans => Spans::default(),
+            true => self.take_returned(),
+            false => self.take_new(&turn.cuts, positions_of(at.newest).end),
+        };
+        Worker { held: held.with(&granted), granted, is_redelivery, ..Worker::default() }
+    }
+
+    fn take_returned(&mut self) -> Spans {
+        let first = self.returned[0].iter().take(1).collect();
+        self.returned[0] = self.returned[0].without(&first);
+        self.returned.retain(|it| !it.is_empty());
+        first
+    }
+
+    fn take_new(&mut self, cuts: &[FeedPosition], limit: FeedPosition) -> Spans {
+        let (start, mut cut) = (self.frontier, 0_u128);
+        for &distance in cuts {
+            cut = cut.saturating_add(distance).min(limit);
+            if cut > start {
+                self.frontier = cut;
+                break;
+            }
+        }
+        std::iter::once(start..self.frontier).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const AT: LogMoment = LogMoment { founding: None, index: 5, newest: 1000 };
+
+    fn name(name: impl ToString) -> GroupName {
+        GroupName { prefix: "run/".into(), name: name.to_string(), of_series: false }
+    }
+
+    fn turn(groups: &mut FollowerGroups, turn: WorkerTurn) -> Option<Lease> {
+        match groups.apply(KeyFingerprint(1), &GroupRequest::Turn(name("g"), turn.into()), AT) {
+            GroupReply::Lease(lease) => Some(*lease),
+            _ => None,
+        }
+    }
+
+    fn by(worker: u64, number: u64) -> WorkerTurn {
+        WorkerTurn { worker, number, ..WorkerTurn::default() }
+    }
+
+    #[test]
+    fn one_key_cannot_take_the_room_of_another() {
+        let mut groups = FollowerGroups::default();
+        let mut founds = |key, number| {
+            let request = GroupRequest::Turn(name(number), by(1, 0).into());
+            matches!(groups.apply(KeyFingerprint(key), &request, AT), GroupReply::Lease(_))
+        };
+        let founded = (0..MAX_WEIGHT).take_while(|&number| founds(1, number)).count();
+        assert_eq!(founded, MAX_WEIGHT_PER_KEY / (GROUP_WEIGHT + WORKER_WEIGHT));
+        assert!(founds(2, founded));
+        groups.drop_under("run/");
+        assert_eq!((groups.weight, groups.weights.len()), (0, 0));
+    }
+
+    #[test]
+    fn a_group_that_is_full_of_dead_workers_can_be_joined() {
+        let groups = &mut FollowerGroups::default();
+        for worker in 1..=MAX_GROUP_WORKERS as u64 {
+            turn(groups, by(worker, 0)).unwrap();
+            turn(groups, WorkerTurn { cuts: vec![worker.into()], ..by(worker, 1) }).unwrap();
+        }
+        assert_eq!(turn(groups, by(0, 0)), None);
+        let lease = turn(groups, WorkerTurn { expel_through: AT.index, ..by(0, 0) }).unwrap();
+        assert!(lease.granted.len() == 1 && lease.is_redelivery && lease.progress.workers == 1);
+    }
+
+    #[test]
+    fn a_worker_gets_nothing_uncommitted_and_holds_a_bounded_number_of_spans() {
+        let groups = &mut FollowerGroups::default();
+        turn(groups, by(1, 0));
+        let lease = turn(groups, WorkerTurn { cuts: vec![u128::MAX; 2], ..by(1, 1) }).unwrap();
+        assert_eq!(lease.progress.frontier, positions_of(AT.newest).end);
+        let done = (0..MAX_HELD_SPANS as u128).map(|n| 2 * n + 1..2 * n + 2).collect();
+        let held = turn(groups, WorkerTurn { done, ..by(1, 2) }).unwrap().held;
+        assert!(held.len() == MAX_HELD_SPANS && held.surrounds(&(511..512)));
+    }
+}

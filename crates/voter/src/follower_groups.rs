@@ -1,0 +1,82 @@
+//! Passing workers' turns through the log, and the rule's answers back to them.
+
+use std::collections::VecDeque;
+use std::io;
+
+use chunkcast_placement::{Command, LogMoment, Records};
+use chunkcast_wire::{
+    GroupRequest, KeyFingerprint, NetOut, Refusal, Reply, Shares, Time, timeouts,
+};
+
+use crate::applier::Applier;
+use crate::intake::Intake;
+use crate::queries::Asker;
+
+/// One key gets at most half.
+const MAX_WAITING: usize = 4096;
+
+/// Requests on their way through the log.
+pub(crate) struct GroupOrders {
+    /// Oldest first, each with its deadline from the next poll on.
+    waiting: VecDeque<(Asker, GroupRequest, Option<Time>)>,
+    shares: Shares,
+}
+
+impl Default for GroupOrders {
+    fn default() -> GroupOrders {
+        GroupOrders { waiting: VecDeque::new(), shares: Shares::new(MAX_WAITING) }
+    }
+}
+
+impl GroupOrders {
+    pub fn add(
+        &mut self,
+        asker: Asker,
+        request: GroupRequest,
+        intake: &mut Intake,
+        net: &mut NetOut,
+    ) {
+        if !self.shares.has_room(asker.from) {
+            return asker.reply(Reply::Refused(Refusal::Busy), net);
+        }
+        self.shares.add(asker.from, 1);
+        intake.push(&Command::FollowerGroup { key: asker.from.key.0, request: request.clone() });
+        self.waiting.push_back((asker, request, None));
+    }
+
+    /// The voter's ticks call it often enough for the deadlines.
+    pub fn poll(&mut self, now: Time, applier: &mut Applier, net: &mut NetOut) {
+        let mut end = |asker: Asker, reply| {
+            self.shares.remove(asker.from, 1);
+            asker.reply(reply, net);
+        };
+        for (request, reply) in applier.group_replies.drain(..) {
+            let place = self.waiting.iter().position(|it| it.1 == request);
+            if let Some((asker, ..)) = place.and_then(|place| self.waiting.remove(place)) {
+                end(asker, reply);
+            }
+        }
+        let new = self.waiting.iter_mut().rev().take_while(|it| it.2.is_none());
+        new.for_each(|it| it.2 = Some(now + timeouts::GROUP_TURN));
+        // It may have been lost with a leader. The worker repeats it.
+        while let Some((asker, ..)) = self.waiting.pop_front_if(|it| it.2 <= Some(now)) {
+            end(asker, Reply::Refused(Refusal::Busy));
+        }
+    }
+}
+
+impl Applier {
+    pub(crate) fn apply_to_group(&mut self, key: u64, request: GroupRequest) -> io::Result<()> {
+        let Applier { state_machine, records, .. } = self;
+        let reply = match request.run_to_join() {
+            Some(run) if records.is_retired(run.prefix())? => Reply::Retired,
+            _ => {
+                let (founding, index) = (state_machine.founding(), state_machine.index());
+                let at = LogMoment { founding, index, newest: state_machine.commit_numbers().end };
+                Reply::FollowerGroup(records.groups.apply(KeyFingerprint(key), &request, at))
+            }
+        };
+        self.group_replies.push((request, reply));
+        Ok(())
+    }
+}

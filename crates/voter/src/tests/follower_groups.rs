@@ -1,0 +1,69 @@
+//! Groups of followers, in a real log.
+
+use chunkcast_wire::*;
+
+use super::SECOND;
+use super::cluster::{CLUSTER, Cluster};
+
+fn group() -> GroupName {
+    GroupName { prefix: "run/".into(), name: "spots".into(), of_series: false }
+}
+
+fn ask(cluster: &mut Cluster, voter: u16, request: GroupRequest) -> Reply {
+    let mut reply = Reply::Done;
+    cluster.until("an answer", |c| {
+        reply = c.ask(voter, Request::FollowerGroup(request.clone()));
+        !matches!(reply, Reply::Refused(Refusal::Busy | Refusal::NoMajority))
+    });
+    reply
+}
+
+fn turn(cluster: &mut Cluster, voter: u16, turn: &WorkerTurn) -> Lease {
+    match ask(cluster, voter, GroupRequest::Turn(group(), turn.clone().into())) {
+        Reply::FollowerGroup(GroupReply::Lease(lease)) => Lease { index: 0, ..*lease },
+        other => panic!("{other:?}"),
+    }
+}
+
+fn listed(cluster: &mut Cluster, voter: u16) -> usize {
+    match ask(cluster, voter, GroupRequest::List { prefix: "r".into(), after: None }) {
+        Reply::FollowerGroup(GroupReply::Groups { groups, more: false }) => groups.len(),
+        other => panic!("{other:?}"),
+    }
+}
+
+fn restart_all(cluster: &mut Cluster) {
+    cluster.run(5 * SECOND);
+    (0..5).for_each(|voter| cluster.restart_voter(voter, false));
+    cluster.run(3 * SECOND);
+}
+
+#[test]
+fn a_readers_progress_outlasts_snapshots_and_restarts_and_goes_with_its_run() {
+    let cluster = &mut Cluster::start_with(9, 3, 600 * SECOND);
+    cluster.client_role = Role::Reader;
+    cluster.write(0..10, &[5, 6, 7]);
+    let away = (cluster.leader() + 1) % 5;
+    let other = (away + 1) % 5;
+    cluster.stop_voter(away);
+    let join = WorkerTurn { worker: 7, ..WorkerTurn::default() };
+    turn(cluster, other, &join);
+    let take = WorkerTurn { number: 1, cuts: vec![positions_of(3).end, 1024], ..join };
+    let lease = turn(cluster, other, &take);
+    assert_eq!(lease.granted.iter().next(), Some(0..positions_of(3).end));
+
+    cluster.write(10..3000, &[5, 6, 7]);
+    cluster.run(5 * SECOND);
+    cluster.open_voter(away);
+    restart_all(cluster);
+    (0..5).for_each(|voter| assert_eq!(turn(cluster, voter, &take), lease));
+
+    cluster.client_role = Role::Admin;
+    assert_eq!(listed(cluster, away), 1);
+    let retirement = SimulatedAdmin.retire(CLUSTER, Retirable::Run("run".parse().unwrap()));
+    cluster.ask(other, Request::Retire(retirement));
+    let again = GroupRequest::Turn(group(), WorkerTurn::default().into());
+    assert_eq!(ask(cluster, away, again), Reply::Retired);
+    restart_all(cluster);
+    (0..5).for_each(|voter| assert_eq!(listed(cluster, voter), 0));
+}

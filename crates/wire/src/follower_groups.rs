@@ -1,0 +1,244 @@
+//! What the workers of a group of followers and the log say to each other.
+//!
+//! The log deals [positions](FeedPosition), and knows nothing of frames. Every worker finds the same
+//! frames at the same positions, from the order of commits.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ChunkId, Founding, Run};
+
+/// A commit's place in the feed, times [`POSITIONS_PER_COMMIT`], plus a place within the commit.
+pub type FeedPosition = u128;
+
+/// So that each frame of a pack has its own.
+pub const POSITIONS_PER_COMMIT: FeedPosition = 1024;
+pub const MAX_GROUP_NAME_BYTES: usize = 64;
+pub const MAX_GROUP_WORKERS: usize = 1024;
+/// The most separate spans that one worker holds.
+pub const MAX_HELD_SPANS: usize = 256;
+pub const MAX_CUTS: usize = 64;
+
+/// The positions of the commit with this cursor. [Unordered](crate::Commit::unordered) ones come first.
+pub fn positions_of(cursor: u64) -> Range<FeedPosition> {
+    let start = FeedPosition::from(cursor ^ 1 << 62) * POSITIONS_PER_COMMIT;
+    start..start + POSITIONS_PER_COMMIT
+}
+
+/// The cursor of the commit that has this position.
+pub fn cursor_at(position: FeedPosition) -> u64 {
+    (position / POSITIONS_PER_COMMIT) as u64 ^ 1 << 62
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct GroupName {
+    /// Of the IDs that it follows.
+    pub prefix: String,
+    pub name: String,
+    /// Whether it deals the frames of the series under `prefix`, rather than chunks.
+    pub of_series: bool,
+}
+
+impl GroupName {
+    pub fn is_valid(&self) -> bool {
+        (self.prefix.is_empty() || ChunkId::new(&self.prefix).is_ok())
+            && ChunkId::new(&self.name).is_ok()
+            && self.name.len() <= MAX_GROUP_NAME_BYTES
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GroupRequest {
+    /// Goes through the log. It may be repeated, and is answered with [`GroupReply::Lease`].
+    Turn(GroupName, Box<WorkerTurn>),
+    /// The voter's own word on one group, which may be old. It is answered like `List`.
+    Peek(GroupName),
+    /// With a majority's word: the groups whose prefixes start with this one.
+    List { prefix: String, after: Option<GroupName> },
+    /// Drops a group and its progress, if it has this [`GroupSummary::born`].
+    Forget(GroupName, u64),
+}
+
+impl GroupRequest {
+    /// A key needs the right to read all IDs that start with this.
+    pub fn prefix(&self) -> &str {
+        match self {
+            Self::Turn(group, _) | Self::Peek(group) | Self::Forget(group, _) => &group.prefix,
+            Self::List { prefix, .. } => prefix,
+        }
+    }
+
+    /// If it may found a group: the innermost run that has all of that group's IDs.
+    pub fn run_to_join(&self) -> Option<Run> {
+        let Self::Turn(GroupName { prefix, .. }, turn) = self else { return None };
+        Run::new(&prefix[..=prefix.rfind('/').filter(|_| turn.number == 0)?]).ok()
+    }
+
+    pub fn is_valid(&self) -> bool {
+        match self {
+            Self::Turn(group, turn) => {
+                group.is_valid() && turn.done.len() <= MAX_HELD_SPANS && turn.cuts.len() <= MAX_CUTS
+            }
+            Self::Peek(group) | Self::Forget(group, _) => group.is_valid(),
+            Self::List { prefix, after } => {
+                prefix.len() <= crate::MAX_ID_BYTES && after.iter().all(GroupName::is_valid)
+            }
+        }
+    }
+}
+
+/// All that a worker has to say. It is also its sign of life.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerTurn {
+    /// Drawn at random.
+    pub worker: u64,
+    /// Turn 0 joins the group. Any other counts only right after the one before it.
+    pub number: u64,
+    /// If this turn founds the group: whether to pass over all that is committed.
+    pub only_new: bool,
+    /// Workers that have had no turn since this log index lose what they hold.
+    pub expel_through: u64,
+    pub done: Vec<Range<FeedPosition>>,
+    /// Asks for what others have lost or left.
+    pub takes_back: bool,
+    /// Failing that, for the positions from the frontier to the first of these beyond it. Each is given
+    /// as its distance from the one before.
+    pub cuts: Vec<FeedPosition>,
+    pub leaves: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GroupReply {
+    Lease(Box<Lease>),
+    /// The worker has left or was expelled, or its group was forgotten.
+    NoMember,
+    /// No worker can join. One that may expel others through this index can try again.
+    Full {
+        index: u64,
+    },
+    Groups {
+        groups: Vec<GroupSummary>,
+        more: bool,
+    },
+}
+
+/// A worker's standing after its turn.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lease {
+    /// Positions of another log may stand for other frames.
+    pub founding: Option<Founding>,
+    pub index: u64,
+    pub held: Spans,
+    /// What this turn has added.
+    pub granted: Spans,
+    /// Whether another worker has held that before.
+    pub is_redelivery: bool,
+    pub progress: GroupProgress,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupProgress {
+    /// All below it is done, unless it is held or returned.
+    pub frontier: FeedPosition,
+    pub workers: u32,
+    /// How many of them hold anything.
+    pub busy_workers: u32,
+    /// Whether former workers have left positions that nobody holds.
+    pub has_returned: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupSummary {
+    pub group: GroupName,
+    /// The index of the log entry that founded it.
+    pub born: u64,
+    pub progress: GroupProgress,
+}
+
+/// A set of positions. Its spans are in order, and none is empty or touches the next.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spans(Vec<Range<FeedPosition>>);
+
+impl FromIterator<Range<FeedPosition>> for Spans {
+    fn from_iter<I: IntoIterator<Item = Range<FeedPosition>>>(spans: I) -> Spans {
+        let mut spans = Vec::from_iter(spans.into_iter().filter(|span| !span.is_empty()));
+        spans.sort_by_key(|span| span.start);
+        spans.dedup_by(|next, last| {
+            let touches = next.start <= last.end;
+            if touches {
+                last.end = last.end.max(next.end);
+            }
+            touches
+        });
+        Spans(spans)
+    }
+}
+
+impl Spans {
+    pub fn iter(&self) -> impl Iterator<Item = Range<FeedPosition>> {
+        self.0.iter().cloned()
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn with(&self, other: &Spans) -> Spans {
+        self.iter().chain(other.iter()).collect()
+    }
+
+    pub fn without(&self, other: &Spans) -> Spans {
+        let mut left = Vec::new();
+        for Range { mut start, end } in self.iter() {
+            let holes = &other.0[other.0.partition_point(|hole| hole.end <= start)..];
+            for hole in holes.iter().take_while(|hole| hole.start < end) {
+                left.push(start..hole.start);
+                start = hole.end;
+            }
+            left.push(start..end);
+        }
+        left.retain(|span| !span.is_empty());
+        Spans(left)
+    }
+
+    /// Whether taking `span` out would cut one of these in two.
+    pub fn surrounds(&self, span: &Range<FeedPosition>) -> bool {
+        let before = &self.0[..self.0.partition_point(|it| it.start < span.start)];
+        before.last().is_some_and(|it| span.end < it.end)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::Commit;
+
+    #[test]
+    fn fuzz_spans_act_as_sets() {
+        bolero::check!().with_type::<[Vec<(u8, u8)>; 2]>().for_each(|ends| {
+            let span = |&(start, length): &(u8, u8)| {
+                u128::from(start)..u128::from(start) + u128::from(length % 16)
+            };
+            let [a, b] = ends.each_ref().map(|it| Spans::from_iter(it.iter().map(span)));
+            let [x, y] = ends.each_ref().map(|it| BTreeSet::from_iter(it.iter().flat_map(span)));
+            let spans = |set: BTreeSet<u128>| Spans::from_iter(set.into_iter().map(|n| n..n + 1));
+            assert_eq!((a.with(&b), a.without(&b)), (spans(&x | &y), spans(&x - &y)));
+        });
+    }
+
+    #[test]
+    fn unordered_chunks_lie_before_the_first_commit() {
+        let unordered = Commit::unordered("run/0".parse().unwrap()).cursor;
+        assert!(positions_of(unordered).end <= positions_of(0).start);
+        for cursor in [0, 7, unordered] {
+            assert_eq!(cursor_at(positions_of(cursor).end - 1), cursor);
+        }
+    }
+}
