@@ -229,6 +229,50 @@ chunkcast_status chunkcast_frames_next(chunkcast_frames *frames, int32_t timeout
                                        chunkcast_frame *frame);
 void chunkcast_frames_free(chunkcast_frames *frames);
 
+/* Groups: workers that share a run. Each chunk, or each frame if the run is a series, goes to one worker.
+ * What that worker has not acknowledged when it leaves or dies goes to another. The cluster keeps the
+ * progress, and a reader's key is enough. */
+
+/* It may outlive its client. One thread at a time takes deliveries, and any may acknowledge them. */
+typedef struct chunkcast_worker chunkcast_worker;
+
+/* Zero it first. A field that is zero takes its default. */
+typedef struct chunkcast_group_options {
+    uint32_t only_new;    /* 1: a group that does not exist yet passes over all that is committed */
+    uint32_t patience_ms; /* a worker that is silent for so long is taken for dead; 10,000 */
+    uint64_t reserved[4];
+} chunkcast_group_options;
+
+/* Its pointers are valid until the worker's next delivery. */
+typedef struct chunkcast_delivery {
+    uint64_t ticket;
+    const char *id;  /* of a chunk or file. NULL for a frame of a series */
+    uint64_t number; /* these three are for such a frame */
+    const chunkcast_bytes *modules;
+    size_t count;
+    bool redelivered; /* another worker may have done some or all of the work */
+} chunkcast_delivery;
+
+/* Joins the run's group of this name, or founds it. `options` may be NULL. */
+chunkcast_status chunkcast_group_join(chunkcast_client *client, const char *run, const char *group,
+                                      const chunkcast_group_options *options, chunkcast_worker **worker);
+
+/* CHUNKCAST_NOTHING_NEW if there is none after `timeout_ms`, which is for ever if it is negative.
+ * CHUNKCAST_ENDED if the run is sealed or the series has ended, and nothing is left to deal. It may be
+ * called again after any status. */
+chunkcast_status chunkcast_worker_next(chunkcast_worker *worker, int32_t timeout_ms,
+                                       chunkcast_delivery *delivery);
+
+/* Says that a delivery is dealt with. It does not wait. */
+chunkcast_status chunkcast_worker_ack(chunkcast_worker *worker, uint64_t ticket);
+
+/* Waits until the cluster has every acknowledgement. CHUNKCAST_CONFLICT if the worker was taken for dead
+ * since the last flush, so that others repeat some of its work. It has joined again. */
+chunkcast_status chunkcast_worker_flush(chunkcast_worker *worker);
+
+/* Flushes, leaves the group, and frees the worker even if that fails. NULL is allowed. */
+chunkcast_status chunkcast_worker_close(chunkcast_worker *worker);
+
 #ifdef __cplusplus
 }
 #endif

@@ -33,6 +33,7 @@ struct Free {
     void operator()(chunkcast_follower *follower) const noexcept { chunkcast_follower_free(follower); }
     void operator()(chunkcast_series *series) const noexcept { chunkcast_series_free(series); }
     void operator()(chunkcast_frames *frames) const noexcept { chunkcast_frames_free(frames); }
+    void operator()(chunkcast_worker *worker) const noexcept { chunkcast_worker_close(worker); }
 };
 
 template <typename Callback>
@@ -130,6 +131,29 @@ private:
     bool has_ended_ = false;
 };
 
+// Its destructor flushes and leaves the group.
+class Worker {
+public:
+    // False if there is none after `timeout_ms`, or the work has ended.
+    bool next(chunkcast_delivery &delivery, int32_t timeout_ms = -1) {
+        chunkcast_status status = chunkcast_worker_next(handle_.get(), timeout_ms, &delivery);
+        has_ended_ = status == CHUNKCAST_ENDED;
+        if (has_ended_ || status == CHUNKCAST_NOTHING_NEW) return false;
+        detail::check(status);
+        return true;
+    }
+
+    void ack(uint64_t ticket) { detail::check(chunkcast_worker_ack(handle_.get(), ticket)); }
+    void flush() { detail::check(chunkcast_worker_flush(handle_.get())); }
+    bool has_ended() const noexcept { return has_ended_; }
+
+private:
+    friend class Client;
+    explicit Worker(chunkcast_worker *handle) noexcept : handle_(handle) {}
+    std::unique_ptr<chunkcast_worker, detail::Free> handle_;
+    bool has_ended_ = false;
+};
+
 class Series {
 public:
     std::string description() const { return chunkcast_series_description(handle_.get()); }
@@ -218,6 +242,13 @@ public:
         chunkcast_follower *follower = nullptr;
         detail::check(chunkcast_follow(handle(), prefix.c_str(), from, &follower));
         return Follower(follower);
+    }
+
+    Worker join_group(const std::string &run, const std::string &group,
+                      const chunkcast_group_options &options = chunkcast_group_options()) {
+        chunkcast_worker *worker = nullptr;
+        detail::check(chunkcast_group_join(handle(), run.c_str(), group.c_str(), &options, &worker));
+        return Worker(worker);
     }
 
     Series create_series(const std::string &run, const std::string &description) {

@@ -10,4 +10,5 @@ mod loan;
 mod process;
 mod reads;
 mod series;
+mod worker;
 mod writes;

@@ -226,6 +226,31 @@ static void each_frame_of_a_series_is_answered_once_and_followed_with_all_its_mo
     assert(series.newest() == FRAMES - 1 && series.get(0, 17).data()[4] == 17);
 }
 
+static void workers_share_frames_and_take_over_what_one_leaves() {
+    Client client = connect();
+    chunkcast_delivery left;
+    assert(client.join_group("series", "spots").next(left) && !left.redelivered);
+    std::vector<std::atomic<int>> dealt(20000);
+    auto work = [&] {
+        chunkcast::Worker worker = connect().join_group("series", "spots");
+        for (chunkcast_delivery it; worker.next(it); worker.ack(it.ticket)) {
+            uint32_t pixels[] = {1, uint32_t(it.number)};
+            assert(!it.id && it.count == 2 && !memcmp(it.modules[1].data, pixels, 8));
+            assert(it.redelivered || it.number != left.number);
+            dealt[it.number]++;
+        }
+        assert(worker.has_ended());
+    };
+    std::thread other(work);
+    work();
+    other.join();
+    for (auto &count : dealt) assert(count == 1);
+
+    chunkcast::Worker worker = client.join_group("followed", "spots");
+    assert(worker.next(left) && !strcmp(left.id, "followed/0") && left.count == 0);
+    assert(status_of([&] { client.join_group("followed", ""); }) == CHUNKCAST_BAD_INPUT);
+}
+
 static void a_series_refuses_other_frames_and_descriptions() {
     Client client = connect();
     assert(status_of([&] { client.create_series("series", "{}"); }) == CHUNKCAST_CONFLICT);
@@ -305,6 +330,7 @@ int main() {
     RUN(closing_waits_for_the_writes_of_all_threads);
     RUN(a_follower_resumes_and_outlives_its_client);
     RUN(each_frame_of_a_series_is_answered_once_and_followed_with_all_its_modules);
+    RUN(workers_share_frames_and_take_over_what_one_leaves);
     RUN(a_series_refuses_other_frames_and_descriptions);
     RUN(a_forked_child_is_refused_and_harms_nothing);
     RUN(its_threads_block_signals_and_the_callers_does_not);

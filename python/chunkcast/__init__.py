@@ -7,7 +7,8 @@
         first = client.get("run42/000000")
 
 `chunkcast.hdf5` exports a run, `chunkcast.nxmx` exports a detector's series, and `chunkcast.array`
-opens either as a Zarr array. They need the extras `hdf5`, `dectris` and `array`.
+opens either as a Zarr array. They need the extras `hdf5`, `dectris` and `array`. With the extra
+`fsspec`, files open as `chunkcast://RUN/FILE`.
 """
 
 from ._client import Client, Follower
@@ -34,7 +35,8 @@ from ._errors import (
 )
 from ._native import __version__
 from ._series import Frame, Series, SeriesFollower, SeriesWriter
-from ._values import Commit, FailedFrame, Placement, Progress, Record, Status
+from ._values import Commit, FailedFrame, Group, Placement, Progress, Record, Run, Status
+from ._worker import Delivery, Worker
 from ._writer import Writer
 
 __all__ = [
@@ -46,11 +48,13 @@ __all__ = [
     "Commit",
     "Conflict",
     "CursorTooOld",
+    "Delivery",
     "Denied",
     "Error",
     "FailedFrame",
     "Follower",
     "Frame",
+    "Group",
     "Malformed",
     "MissingFrames",
     "NoMajority",
@@ -61,6 +65,7 @@ __all__ = [
     "Progress",
     "Record",
     "Retired",
+    "Run",
     "Sealed",
     "Series",
     "SeriesFollower",
@@ -68,6 +73,7 @@ __all__ = [
     "Status",
     "Transient",
     "Unavailable",
+    "Worker",
     "WriteFailed",
     "Writer",
     "__version__",

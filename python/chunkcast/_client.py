@@ -2,21 +2,35 @@
 
 from __future__ import annotations
 
+import builtins
 import operator
 import os
 import warnings
-from collections.abc import Iterator
-from typing import BinaryIO, Literal
+from collections.abc import Iterable, Iterator
+from typing import Any, BinaryIO, Literal, overload
 
-from . import _native
-from ._errors import BadInput, Closed
+from . import _connections, _native
+from ._errors import BadInput, Closed, NotFound
 from ._sources import read_steadily
-from ._values import Commit, Data, Placement, Record, Status, snapshot
+from ._values import Commit, Data, Group, Placement, Record, Run, Status, check_sizes, snapshot
+from ._worker import Worker
 from ._writer import Writer
 
-# The arguments of `_native.Connection`.
-_Settings = tuple[str, str | None, float, int | None, str | None, str | None]
 _MAX_OFFSET = 2**64 - 1
+
+
+def _file(id: str | Record) -> str | _native.Listed:
+    return getattr(id, "_listed", id.id) if isinstance(id, Record) else id
+
+
+def _files(ids: Iterable[str | Record]) -> list[str | _native.Listed]:
+    if isinstance(ids, str):
+        raise BadInput("give a list of IDs, or pass one to `get`")
+    return [_file(id) for id in ids]
+
+
+def _wanted(offset: int, length: int | None) -> tuple[int, int] | None:
+    return None if offset == 0 and length is None else _byte_range(offset, length)
 
 
 def _byte_range(offset: int, length: int | None) -> tuple[int, int]:
@@ -27,10 +41,11 @@ def _byte_range(offset: int, length: int | None) -> tuple[int, int]:
 
 
 class Client:
-    """A connection to a cluster. Threads may share it, but each process needs its own.
+    """A client of a cluster. Threads may share it, and it goes on working after a fork.
 
-    A pickled client holds its settings and the path of its key, never the key itself. Unpickling
-    makes a new connection, so a client can be sent to the workers of dask or multiprocessing.
+    A pickled client holds its settings and the path of its key, never the key itself, so it can be
+    sent to the workers of dask or multiprocessing. A copy connects at its first call. The clients
+    in a process share one connection, if they differ in nothing but their timeouts.
 
     Calls retry by themselves until their timeout, release the GIL, and answer Ctrl-C.
 
@@ -61,23 +76,27 @@ class Client:
         if rate_limit_mbit is not None and not 1 <= rate_limit_mbit <= 1e7:
             raise BadInput("set rate_limit_mbit from 1 to 1e7, or to None for no limit")
         key = key or os.environ.get("CHUNKCAST_KEY")
-        self._settings: _Settings = (
+        settings = _connections.Settings(
             os.path.abspath(cluster),
             os.path.abspath(key) if key else None,
-            timeout,
             None if rate_limit_mbit is None else round(rate_limit_mbit * 1e6),
             host or os.environ.get("CHUNKCAST_HOST") or None,
             transport,
+            b"" if rate_limit_mbit is None else os.urandom(16),
         )
-        self._connection: _native.Connection | None = _native.Connection(*self._settings)
-
-    def __getstate__(self) -> _Settings:
+        self.__setstate__((settings, timeout))
+        self._is_copy = False
         self._open()
-        return self._settings
 
-    def __setstate__(self, settings: _Settings) -> None:
-        self._settings = settings
-        self._connection = _native.Connection(*settings)
+    def __getstate__(self) -> tuple[_connections.Settings, float]:
+        self._check_not_closed()
+        return self._settings, self._timeout
+
+    def __setstate__(self, state: tuple[_connections.Settings, float]) -> None:
+        self._settings, self._timeout = state
+        self._is_copy, self._is_closed = True, False
+        # With the process that it is of.
+        self._connection: tuple[int, _native.Connection, _connections.Shared] | None = None
 
     def put(self, id: str, data: Data, *, timeout: float | None = None) -> Placement:
         """Writes bytes of any size, and returns once they are fsynced on three servers.
@@ -100,12 +119,47 @@ class Client:
         With `offset` or `length` it fetches only those bytes, or as many of them as there are.
         A record from `list` gives the same answer as its ID, and spares the cluster a lookup.
         """
-        wanted = None if offset == 0 and length is None else _byte_range(offset, length)
-        if not isinstance(id, Record):
-            return self._open().get(id, wanted, timeout)
-        if listed := getattr(id, "_listed", None):
-            return self._open().get_listed(listed, wanted, timeout)
-        return self._open().get(id.id, wanted, timeout)
+        return self._open().get(_file(id), _wanted(offset, length), timeout)
+
+    def get_into(
+        self, id: str | Record, buffer: Any, offset: int = 0, *, timeout: float | None = None
+    ) -> int:
+        """Like `os.preadv`: fills an array or other buffer from `offset` on, with verified bytes.
+
+        Returns their number, which is less than the buffer's only at the end of the file.
+        """
+        (size,) = self._open().get_into([_file(id)], buffer, _byte_range(offset, 0)[0], timeout)
+        if size is None:
+            raise NotFound("not-found: no chunk has this ID")
+        return size
+
+    def get_many(
+        self,
+        ids: Iterable[str | Record],
+        ranges: Iterable[tuple[int, int | None]] | None = None,
+        *,
+        timeout: float | None = None,
+    ) -> builtins.list[bytes | None]:
+        """Reads many at once, which is much faster. None stands for `NotFound`.
+
+        `ranges` has an offset and a length for each. `timeout` is for each too.
+        """
+        files = _files(ids)
+        wanted = [None] * len(files) if ranges is None else [_wanted(*it) for it in ranges]
+        if len(wanted) != len(files):
+            raise BadInput("give one range for each ID")
+        return self._open().get_many([*zip(files, wanted, strict=True)], timeout)
+
+    def get_many_into(
+        self, ids: Iterable[str | Record], buffer: Any, *, timeout: float | None = None
+    ) -> builtins.list[int]:
+        """Reads frames of one size into an array whose first axis is the frame.
+
+        Returns the places of those that are `NotFound`, where the array is left as it was.
+        """
+        ids = ids if isinstance(ids, str) else [*ids]
+        sizes = self._open().get_into(_files(ids), buffer, None, timeout)
+        return check_sizes(sizes, buffer, lambda place: str(getattr(ids[place], "id", ids[place])))
 
     def upload(
         self, id: str, source: str | os.PathLike[str] | BinaryIO, *, timeout: float | None = None
@@ -167,18 +221,58 @@ class Client:
             words = f"all under {prefix!r} is retired, such as the run {run}"
             warnings.warn(words, RuntimeWarning, stacklevel=2)
 
+    def runs(self, within: str | None = None) -> builtins.list[Run]:
+        """The runs directly within a run, or the outermost ones. Large runs take no longer."""
+        return [Run(*fields) for fields in self._open().runs(within or None)]
+
+    @overload
     def follow(
         self, prefix: str = "", *, start: int | Literal["oldest", "newest"] = "oldest"
-    ) -> Follower:
+    ) -> Follower: ...
+
+    @overload
+    def follow(
+        self,
+        prefix: str,
+        *,
+        start: Literal["oldest", "newest"] = "oldest",
+        group: str,
+        patience: float = 10.0,
+    ) -> Worker: ...
+
+    def follow(
+        self,
+        prefix: str = "",
+        *,
+        start: int | Literal["oldest", "newest"] = "oldest",
+        group: str | None = None,
+        patience: float = 10.0,
+    ) -> Follower | Worker:
         """Follows the chunks whose IDs start with `prefix`, as they commit.
 
         `start` may be the cursor of a commit or a follower, from any client and of any age. A
         prefix in a retired run raises `Retired`, here or as soon as the run is retired.
+
+        With a `group`, `prefix` is a run, and the group's workers share its chunks, or its frames
+        if it is a series. The cluster keeps their progress, so `start` counts only for a new group.
+        A worker that is stopped or cut off for `patience` seconds loses its frames to the others.
         """
         if isinstance(start, str) and start not in ("oldest", "newest"):
             raise BadInput(f'start from "oldest", "newest" or a cursor, not {start!r}')
+        if group is not None:
+            if not isinstance(start, str):
+                raise BadInput("a group keeps its own place, and takes no cursor")
+            return Worker(_native.Worker(self._open(), prefix, group, start == "newest", patience))
         cursor = None if isinstance(start, str) else start
         return Follower(self._open().follow(prefix, cursor, start == "newest"))
+
+    def groups(self, within: str | None = None) -> builtins.list[Group]:
+        """The groups of followers of a run and of those within it, or all."""
+        return [Group(*fields) for fields in self._open().groups(within or None)]
+
+    def forget_group(self, run: str, group: str) -> None:
+        """Drops a group's progress. Its next worker starts over, and so do any that still run."""
+        self._open().forget_group(run, group)
 
     def writer(self, *, buffer_bytes: int = 256 << 20, timeout: float | None = None) -> Writer:
         """Makes a pipelined writer. Use it in a `with` block.
@@ -200,8 +294,10 @@ class Client:
         return Status(*self._open().status())
 
     def close(self) -> None:
-        """Takes no more calls. The connection ends with the last of its writers and followers."""
-        self._connection = None
+        """Takes no more calls. The connection ends with the last of all that use it."""
+        self._is_closed, connection, self._connection = True, self._connection, None
+        if connection:
+            _connections.stop_keeping(connection[2])
 
     def __enter__(self) -> Client:
         return self
@@ -210,10 +306,17 @@ class Client:
         self.close()
 
     def _open(self) -> _native.Connection:
+        self._check_not_closed()
         connection = self._connection
-        if connection is None:
+        if connection is None or connection[0] != os.getpid():
+            shared = _connections.connect(self._settings, keep=self._is_copy)
+            connection = os.getpid(), shared.connection.with_timeout(self._timeout), shared
+            self._connection = connection
+        return connection[1]
+
+    def _check_not_closed(self) -> None:
+        if self._is_closed:
             raise Closed("this client is closed; make another")
-        return connection
 
 
 class Follower:

@@ -48,7 +48,7 @@ class Denied(Error):
 
 
 class Closed(Error):
-    """The client or writer was closed, or was made before a fork."""
+    """The client or writer was closed, or a writer or follower was made before a fork."""
 
 
 class Transient(Error):

@@ -11,13 +11,13 @@ from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 from . import _exit, _native
 from ._client import Client
 from ._errors import BadInput, Malformed, NotFound
-from ._values import Data, snapshot
+from ._values import Data, check_sizes, snapshot
 from ._writer import BufferedWriter
 
 if TYPE_CHECKING:
     from numpy.typing import DTypeLike
 
-    from ._series_array import SeriesArray
+    from ._arrays import SeriesArray
 
 _FRAME_LIMIT = 10**15
 
@@ -98,8 +98,9 @@ class Series:
         self.block_frames: int = stored["block_frames"]
         self.metadata: dict[str, Any] = stored["metadata"]
 
-    def __reduce__(self) -> tuple[type[Series], tuple[Client, str]]:
-        return Series, (self._client, self.run)
+    def __getstate__(self) -> dict[str, Any]:
+        """A copy opens the series at its first call."""
+        return {**vars(self), "_series": None, "_process": None}
 
     def __repr__(self) -> str:
         return f"<chunkcast.Series {self.run}: {self.modules} x {self.shape} {self.dtype}>"
@@ -119,6 +120,18 @@ class Series:
     def read(self, numbers: Iterable[int], *, module: int = 0) -> list[bytes | None]:
         """Reads many at once, which is much faster. None stands for `NotFound`."""
         return self._open().read(self._module(module), [_number(number) for number in numbers])
+
+    def read_into(
+        self, numbers: Iterable[int], buffer: Any, *, module: int | None = None
+    ) -> list[int]:
+        """Reads frames of one size into an array, with one module's part or else all, in order.
+
+        Returns the places of the parts that are `NotFound`, where the array is left as it was.
+        """
+        numbers = [_number(number) for number in numbers]
+        module, parts = (None, self.modules) if module is None else (self._module(module), 1)
+        sizes = self._open().read_into(module, numbers, buffer)
+        return check_sizes(sizes, buffer, lambda at: f"{self.run}'s number {numbers[at // parts]}")
 
     def end(self, frames: int) -> None:
         """Says, for ever, that the detector made so many frames. Late ones can still be put."""
@@ -152,7 +165,7 @@ class Series:
         Reading an absent frame raises `MissingFrames`. With "fill" it gives the type's largest
         value, or NaN.
         """
-        from ._series_array import SeriesArray
+        from ._arrays import SeriesArray
 
         return SeriesArray(self, missing)
 

@@ -7,10 +7,10 @@ from pathlib import Path
 
 import h5py
 
+from ._arrays import batch_frames, pixel_form
 from ._drafts import draft_of
 from ._errors import NotFound
 from ._series import Series
-from ._series_array import batch_frames, pixel_form
 from .hdf5 import Exported, _check_gaps, _check_request, _count, _Form, _group, _lay_out
 
 

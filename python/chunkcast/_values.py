@@ -1,10 +1,12 @@
 """What calls take and give."""
 
+import ctypes
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any, Protocol
 
 from . import _native
-from ._errors import Error
+from ._errors import BadInput, Error
 
 
 class Array(Protocol):
@@ -24,13 +26,39 @@ def snapshot(data: Any) -> bytes:
     if isinstance(data, bytes):
         return data
     with memoryview(data) as view:
-        # Between the colons of a structure's format are the names of its fields.
-        if "O" in "".join(view.format.split(":")[::2]):
-            raise TypeError("an array of objects holds only addresses; give it a numeric dtype")
+        _refuse_objects(view)
         if view.c_contiguous or not hasattr(data, "tobytes"):
             return view.tobytes()
     # NumPy gathers a strided array much faster than a memoryview does.
     return bytes(data.tobytes())
+
+
+def export(buffer: Any) -> tuple[object, int, int]:
+    """What keeps a buffer's memory in its place, and that memory's address and size."""
+    view = memoryview(buffer)
+    _refuse_objects(view)
+    if view.readonly or not view.c_contiguous:
+        raise BadInput("give a buffer that can be written, and is contiguous in C order")
+    if not view.nbytes:
+        return view, 0, 0
+    first = ctypes.c_char.from_buffer(view)
+    return first, ctypes.addressof(first), view.nbytes
+
+
+def _refuse_objects(view: memoryview) -> None:
+    # Between the colons of a structure's format are the names of its fields.
+    if "O" in "".join(view.format.split(":")[::2]):
+        raise TypeError("an array of objects holds only addresses; give it a numeric dtype")
+
+
+def check_sizes(sizes: list[int | None], buffer: Any, name: Callable[[int], str]) -> list[int]:
+    """After a read into equal parts of `buffer`: the places of the absent frames."""
+    size = memoryview(buffer).nbytes // max(len(sizes), 1)
+    odd = [place for place, found in enumerate(sizes) if found != size]
+    for place in odd:
+        if sizes[place] is not None:
+            raise BadInput(f"{name(place)} is not a frame of {size} bytes, but has {sizes[place]}")
+    return odd
 
 
 @dataclass(frozen=True, slots=True)
@@ -78,6 +106,33 @@ class Commit:
 
     id: str
     cursor: int
+
+
+@dataclass(frozen=True, slots=True)
+class Run:
+    """What a run holds, with the runs within it and what is evicted to archives.
+
+    `state` is "open", "sealed", "archived" or "evicted". The times are like `Record.committed_at`.
+    """
+
+    name: str
+    state: str
+    chunks: int
+    bytes: int
+    first_commit: float | None
+    last_commit: float | None
+
+
+@dataclass(frozen=True, slots=True)
+class Group:
+    """A group of followers. It `has_returned` work if former workers left frames undone."""
+
+    run: str
+    name: str
+    of_series: bool
+    workers: int
+    busy_workers: int
+    has_returned: bool
 
 
 @dataclass(frozen=True, slots=True)

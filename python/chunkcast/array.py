@@ -10,24 +10,29 @@ from __future__ import annotations
 import asyncio
 import json
 import math
-import operator
 import re
 from collections.abc import AsyncIterator, Iterable, Sequence
-from contextlib import suppress
 from typing import Any, Literal
 
 import numpy as np
 import zarr
-from numpy.typing import DTypeLike, NDArray
+from numpy.typing import DTypeLike
 from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, Store
 from zarr.core.buffer import Buffer, BufferPrototype
+from zarr.storage import StorePath
 
-from . import BadInput, Client, Conflict, MissingFrames, NotFound
+from . import Client, MissingFrames
+from ._arrays import FrameArray, RunArray, SeriesArray, fill_value
 from ._series import find_series
 
 __all__ = ["RunStore", "open_array"]
 
 _FRAME_KEY = re.compile(r"data/c/(\d+)(/0)*")
+# Zarr and dask take about a millisecond for a chunk, so small frames share one.
+_CHUNK_BYTES = 8 << 20
+_MAX_CHUNK_FRAMES = 1024
+# Short runs keep enough chunks to work on side by side.
+_MIN_CHUNKS = 16
 
 
 def open_array(
@@ -58,14 +63,23 @@ def open_array(
         Conflict: A detector used the series' IDs twice, so its frames may be a mixture. Reading a
             frame that came after the array was opened checks this again.
     """
-    store: Store
+    array: FrameArray
     if shape is None and dtype is None and (series := find_series(client, run)):
-        from ._series_zarr import SeriesStore
-
-        store = SeriesStore(series, frames, missing)
+        array = SeriesArray(series, missing, frames)
     else:
-        store = RunStore(client, run, shape, dtype, encoding, channel, frames, missing)
-    return zarr.open_array(store, path="data", mode="r", zarr_format=3)
+        array = RunArray(client, run, shape, dtype, encoding, channel, frames, missing)
+    store = RunStore(array)
+    return _Array.from_dict(StorePath(store, "data"), store._metadata(len(array)))
+
+
+class _Array(zarr.Array):  # type: ignore[type-arg]
+    """Reads only the frames that are asked for, rather than their whole chunks."""
+
+    def __getitem__(self, selection: Any) -> Any:
+        keys = selection if isinstance(selection, tuple) else (selection,)
+        if isinstance(self.store, RunStore) and all(np.ndim(key) == 0 for key in keys[1:]):
+            return self.store._array[selection]
+        return super().__getitem__(selection)
 
 
 class RunStore(Store):
@@ -75,44 +89,16 @@ class RunStore(Store):
     supports_deletes = False
     supports_listing = True
 
-    def __init__(
-        self,
-        client: Client,
-        run: str,
-        shape: Sequence[int] | None,
-        dtype: DTypeLike | None,
-        encoding: str,
-        channel: str | None,
-        frames: int | range | None,
-        missing: str,
-    ) -> None:
+    def __init__(self, array: FrameArray) -> None:
         super().__init__(read_only=True)
-        if missing not in ("raise", "fill") or encoding not in ("raw", "bslz4"):
-            raise BadInput('set missing to "raise" or "fill", and encoding to "raw" or "bslz4"')
-        if (shape is None) != (dtype is None):
-            raise BadInput("give both shape and dtype, or neither for a detector's series")
-        self._client, self._run = client, run.removesuffix("/")
-        self._encoding, self._channel = encoding, channel
-        frames = None if frames is None else _checked_range(frames)
-        self._frames, self._missing = frames, missing
-        self._first = 0 if frames is None else frames.start
-        self._is_series = shape is None
-        # The lengths of the frames' names, which tell how an index is padded.
-        self._widths: set[int] = set()
-        # The frames of a series that were listed while it had no conflict.
-        self._checked: frozenset[str] = frozenset()
-        last = self._find_last()
-        if last is None:
-            with suppress(NotFound):
-                client.locate(f"{self._run}/")  # A retired run says so.
-            raise NotFound(f"{self._run} has no frame yet; check its name")
-        if shape is None or dtype is None:
-            from .dectris import image_of
-
-            id = f"{self._run}/{last}"
-            image = image_of(id, client.get(id), channel)
-            shape, dtype = image.shape, image.dtype
-        self._shape, self._dtype = tuple(map(operator.index, shape)), np.dtype(dtype)
+        self._array, self._length, self._chunk_frames = array, len(array), 1
+        first, frame_bytes = array._first, math.prod(array.shape[1:]) * array.dtype.itemsize
+        # Otherwise a missing frame would fail the reads of its neighbours.
+        if array._missing == "fill" or any(
+            it.start <= first and first + len(array) <= it.stop for it in array._present()
+        ):
+            fitting = _CHUNK_BYTES // max(frame_bytes, 1)
+            self._chunk_frames = max(min(fitting, len(array) // _MIN_CHUNKS, _MAX_CHUNK_FRAMES), 1)
 
     def __eq__(self, other: object) -> bool:
         return self is other
@@ -143,9 +129,13 @@ class RunStore(Store):
     async def list(self) -> AsyncIterator[str]:
         yield "zarr.json"
         yield "data/zarr.json"
-        for name in await asyncio.to_thread(lambda: tuple(self._names())):
-            if self._frames is None or int(name) in self._frames:
-                yield f"data/c/{int(name) - self._first}" + "/0" * len(self._shape)
+        array, chunks = self._array, dict[int, None]()
+        length = await asyncio.to_thread(array._length_now)
+        for it in await asyncio.to_thread(array._present):
+            indices = range(max(it.start - array._first, 0), min(it.stop - array._first, length))
+            chunks |= dict.fromkeys(index // self._chunk_frames for index in indices)
+        for chunk in chunks:
+            yield f"data/c/{chunk}" + "/0" * (array.ndim - 1)
 
     async def list_prefix(self, prefix: str) -> AsyncIterator[str]:
         async for key in self.list():
@@ -161,87 +151,38 @@ class RunStore(Store):
         for name in sorted(names):
             yield name
 
-    def _names(self) -> Iterable[str]:
-        names = [record.id[len(self._run) + 1 :] for record in self._client.list(f"{self._run}/")]
-        frames = [name for name in names if name.isascii() and name.isdigit()]
-        if self._is_series:
-            if conflict := next((name for name in names if ".conflict-" in name), None):
-                self._checked = frozenset()
-                words = f"{self._run} may be a mixture of two series"
-                raise Conflict(f"{words}; see {self._run}/{conflict}")
-            self._checked = frozenset(frames)
-        return frames
-
-    def _find_last(self) -> str | None:
-        last = None
-        for name in self._names():
-            self._widths = self._widths | {len(name)}
-            last = name if last is None or int(name) > int(last) else last
-        return last
-
-    def _value(self, key: str) -> bytes | None:
+    def _value(self, key: str) -> bytes | memoryview | None:
         if key == "zarr.json":
             return json.dumps({"zarr_format": 3, "node_type": "group"}).encode()
         if key == "data/zarr.json":
-            return json.dumps(self._metadata()).encode()
-        frame = _FRAME_KEY.fullmatch(key)
-        return self._frame(self._first + int(frame[1])) if frame else None
-
-    def _metadata(self) -> dict[str, Any]:
-        frames = int(self._find_last() or -1) + 1 if self._frames is None else len(self._frames)
-        return _array_metadata(frames, self._shape, self._dtype)
-
-    def _frame(self, index: int) -> bytes | None:
-        for name in sorted({f"{index:0{width}}" for width in self._widths | {1}}, key=len)[::-1]:
-            id = f"{self._run}/{name}"
-            with suppress(NotFound):
-                stored = self._client.get(id)
-                if self._is_series and name not in self._checked:
-                    self._names()
-                return self._decode(id, stored)
-        if self._missing == "fill":
+            return json.dumps(self._metadata(self._array._length_now())).encode()
+        if not (chunk := _FRAME_KEY.fullmatch(key)):
             return None
-        words = f'{self._run} lacks frame {index}; wait for it, or pass missing="fill"'
-        raise MissingFrames(words, [range(index, index + 1)])
+        start = int(chunk[1]) * self._chunk_frames
+        frames = self._array._read(range(start, min(start + self._chunk_frames, self._length)))
+        # Zarr's last chunk is as large as the others.
+        if beyond := self._chunk_frames - len(frames):
+            frames = np.pad(frames, [(0, beyond)] + [(0, 0)] * (frames.ndim - 1))
+        return frames.reshape(-1).view("u1").data
 
-    def _decode(self, id: str, stored: bytes) -> bytes:
-        """Frames are decompressed here, so that no reader needs a codec of ours."""
-        if self._is_series or self._encoding != "raw":
-            from .dectris import Image, image_of
-
-            image = Image(self._shape, self._dtype, self._encoding, stored)
-            if self._is_series:
-                image = image_of(id, stored, self._channel)
-            pixels: NDArray[Any] = image.pixels()
-            if (pixels.shape, pixels.dtype) == (self._shape, self._dtype):
-                return pixels.tobytes()
-        elif len(stored) == math.prod(self._shape) * self._dtype.itemsize:
-            return stored
-        raise BadInput(f"{id} is not a frame of {self._shape} {self._dtype}")
-
-
-def _checked_range(frames: int | range) -> range:
-    indices = frames if isinstance(frames, range) else range(frames)
-    if indices.step != 1 or not 0 <= indices.start <= indices.stop:
-        raise BadInput("give frames as a count, or as a range with no step")
-    return indices
-
-
-def _array_metadata(frames: int, shape: tuple[int, ...], dtype: np.dtype[Any]) -> dict[str, Any]:
-    endian = "big" if dtype.str[0] == ">" else "little"
-    fill = {"f": "NaN", "c": ["NaN", 0]}.get(dtype.kind) or int(np.iinfo(dtype.name).max)
-    axes = ["y", "x"] if len(shape) == 2 else [f"x{n}" for n in range(len(shape))]
-    return {
-        "zarr_format": 3,
-        "node_type": "array",
-        "shape": [frames, *shape],
-        "data_type": dtype.name,
-        "chunk_grid": {"name": "regular", "configuration": {"chunk_shape": [1, *shape]}},
-        "chunk_key_encoding": {"name": "default"},
-        "fill_value": fill,
-        "codecs": [{"name": "bytes", "configuration": {"endian": endian}}],
-        "dimension_names": ["frame", *axes],
-    }
+    def _metadata(self, length: int) -> dict[str, Any]:
+        """A run only grows, so no array that was opened earlier reaches beyond `length`."""
+        self._length = max(length, self._length)
+        shape, dtype = self._array.shape[1:], self._array.dtype
+        endian = "big" if dtype.str[0] == ">" else "little"
+        axes = ["y", "x"] if len(shape) == 2 else [f"x{n}" for n in range(len(shape))]
+        grid = {"chunk_shape": [self._chunk_frames, *shape]}
+        return {
+            "zarr_format": 3,
+            "node_type": "array",
+            "shape": [length, *shape],
+            "data_type": dtype.name,
+            "chunk_grid": {"name": "regular", "configuration": grid},
+            "chunk_key_encoding": {"name": "default"},
+            "fill_value": {"f": "NaN", "c": ["NaN", 0]}.get(dtype.kind) or fill_value(dtype),
+            "codecs": [{"name": "bytes", "configuration": {"endian": endian}}],
+            "dimension_names": ["frame", *axes],
+        }
 
 
 def _slice(byte_range: ByteRequest | None) -> slice:

@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use chunkcast_client::{
-    Bytes, ChunkId, Client, ClusterFile, Cursor, Error, Options, Placement, Record, Run, Transport,
+    Bytes, ChunkId, Client, ClusterFile, CommitTime, Cursor, Error, Options, Placement, Record,
+    Run, Transport,
 };
 use chunkcast_files::{Entry, Files, Reader};
 use chunkcast_net::Fabric;
@@ -17,6 +18,7 @@ use crate::errors::{self, bad_input};
 use crate::files::{FileReader, FileWriter};
 use crate::follower::Follower;
 use crate::link::{Link, duration};
+use crate::reads::{self, Batch, Wanted};
 use crate::writer::Writer;
 
 /// A tuple of three names, or of none for an evicted chunk.
@@ -35,11 +37,14 @@ impl<'py> IntoPyObject<'py> for Holders {
 // Results cross as tuples, with the fields of the dataclasses in `chunkcast/_values.py`.
 pub type PlacementFields = (u32, Holders);
 type RecordFields = (String, Option<u64>, Option<String>, u32, Holders, bool, Option<f64>);
+type RunFields = (String, String, u64, u64, Option<f64>, Option<f64>);
+type GroupFields = (String, String, bool, u32, u32, bool);
+type FileAndRange<'py> = (Bound<'py, PyAny>, Option<(u64, u64)>);
 type StatusFields = (Option<String>, Vec<String>, Vec<String>, u64, u64, Option<u64>);
 
 /// What a listing said of the chunk under a file's ID.
 #[pyclass(frozen, module = "chunkcast._native")]
-pub struct Listed(Record);
+pub struct Listed(pub Record);
 
 type Page = (Vec<(RecordFields, Listed)>, Option<String>);
 
@@ -56,12 +61,11 @@ impl Connection {
         py: Python<'_>,
         cluster: PathBuf,
         key: Option<PathBuf>,
-        timeout: f64,
         rate_limit_bits: Option<u64>,
         place: Option<String>,
         transport: Option<&str>,
     ) -> PyResult<Connection> {
-        let timeout = duration(timeout)?;
+        let timeout = Options::default().timeout;
         py.detach(|| {
             let file = ClusterFile::load(&cluster).map_err(bad_input)?;
             let has_multicast = !matches!(file.fabric, Fabric::Unicast {});
@@ -83,6 +87,10 @@ impl Connection {
         })
     }
 
+    fn with_timeout(&self, timeout: f64) -> PyResult<Connection> {
+        Ok(Connection { link: self.link.clone(), timeout: duration(timeout)? })
+    }
+
     fn put(
         &self,
         py: Python<'_>,
@@ -96,32 +104,101 @@ impl Connection {
 
     fn get<'py>(
         &self,
-        py: Python<'py>,
-        id: &str,
+        file: &Bound<'py, PyAny>,
         range: Option<(u64, u64)>,
         timeout: Option<f64>,
     ) -> PyResult<Bound<'py, PyBytes>> {
-        let (files, id) = (self.files(timeout)?, chunk_id(id)?);
-        let reader = match range {
-            Some((start, end)) => self.answer(py, files.open_range(id, start..end)),
-            None => self.answer(py, files.open(id)),
-        };
-        self.read_all(py, reader?)
+        let reader =
+            self.answer(file.py(), Wanted::new(file, range)?.open(self.files(timeout)?))?;
+        self.read_all(file.py(), reader)
     }
 
-    fn get_listed<'py>(
+    fn get_many<'py>(
         &self,
         py: Python<'py>,
-        listed: &Listed,
-        range: Option<(u64, u64)>,
+        files: Vec<FileAndRange<'py>>,
         timeout: Option<f64>,
-    ) -> PyResult<Bound<'py, PyBytes>> {
-        let files = self.files(timeout)?;
-        let reader = match range {
-            Some((start, end)) => self.answer(py, files.open_listed_range(&listed.0, start..end)),
-            None => self.answer(py, files.open_listed(&listed.0)),
-        };
-        self.read_all(py, reader?)
+    ) -> PyResult<Vec<Option<Bound<'py, PyBytes>>>> {
+        let wanted = files.iter().map(|(file, range)| Wanted::new(file, *range));
+        let mut batch = Batch::new(self.files(timeout)?, wanted.collect::<PyResult<_>>()?);
+        let mut all = vec![None; files.len()];
+        loop {
+            let some = self.answer(py, batch.next_few())?;
+            if some.is_empty() {
+                return Ok(all);
+            }
+            for (place, reader) in some {
+                all[place] = Some(self.read_all(py, reader)?);
+            }
+        }
+    }
+
+    /// Each file goes to its own equal part of the buffer, from `offset` on if there is one. Returns how
+    /// many bytes each had, which with no offset may be more than fitted.
+    fn get_into(
+        &self,
+        files: Vec<Bound<'_, PyAny>>,
+        buffer: &Bound<'_, PyAny>,
+        offset: Option<u64>,
+        timeout: Option<f64>,
+    ) -> PyResult<Vec<Option<u64>>> {
+        reads::with_memory(buffer, |memory| {
+            let size = reads::row_bytes(memory, files.len())?;
+            let range = offset.map(|offset| (offset, offset.saturating_add(size as u64)));
+            let wanted = files.iter().map(|file| Wanted::new(file, range));
+            let mut batch = Batch::new(self.files(timeout)?, wanted.collect::<PyResult<_>>()?);
+            let mut sizes = vec![None; files.len()];
+            self.answer(buffer.py(), async move {
+                while let Some((place, reader)) = batch.next().await? {
+                    sizes[place] = Some(reader.size());
+                    reads::copy(reader, &mut memory[place * size..][..size]).await?;
+                }
+                Ok(sizes)
+            })
+        })
+    }
+
+    fn runs(&self, py: Python<'_>, within: Option<&str>) -> PyResult<Vec<RunFields>> {
+        let (client, within) = (self.client(None)?, within.map(run_named).transpose()?);
+        let (mut runs, mut after) = (Vec::new(), None);
+        loop {
+            let page = self.answer(py, client.runs(within.clone(), after))?;
+            runs.extend(page.runs.into_iter().map(|it| {
+                (
+                    it.run.to_string(),
+                    it.stage.to_string(),
+                    it.chunks + it.evicted_chunks,
+                    it.bytes + it.evicted_bytes,
+                    it.first_commit.map(seconds),
+                    it.last_commit.map(seconds),
+                )
+            }));
+            let Some(next) = page.next else { return Ok(runs) };
+            after = Some(next);
+        }
+    }
+
+    fn groups(&self, py: Python<'_>, within: Option<&str>) -> PyResult<Vec<GroupFields>> {
+        let (client, within) = (self.client(None)?, within.map(run_named).transpose()?);
+        let groups = self.link.wait(py, chunkcast_groups::list(&client, within.as_ref()))?;
+        Ok(Vec::from_iter(groups.map_err(errors::of_series)?.into_iter().map(|it| {
+            let (group, progress) = (it.group, it.progress);
+            (
+                group.run.to_string(),
+                group.name,
+                group.of_series,
+                progress.workers,
+                progress.busy_workers,
+                progress.has_returned,
+            )
+        })))
+    }
+
+    fn forget_group(&self, py: Python<'_>, run: &str, name: &str) -> PyResult<()> {
+        let (client, run) = (self.client(None)?, run_named(run)?);
+        self.link
+            .wait(py, chunkcast_groups::forget(&client, &run, name))?
+            .map_err(errors::of_series)
     }
 
     fn locate(&self, py: Python<'_>, id: &str, timeout: Option<f64>) -> PyResult<RecordFields> {
@@ -156,13 +233,26 @@ impl Connection {
         Ok((files.collect(), page.next.map(|id| id.to_string())))
     }
 
+    /// Of all files under the prefix, without it.
+    fn names(&self, py: Python<'_>, prefix: &str) -> PyResult<Vec<String>> {
+        let (files, prefix) = (self.files(None)?, checked_prefix(prefix)?);
+        let (mut names, mut after) = (Vec::new(), None);
+        loop {
+            let page = self.answer(py, files.list_records(prefix, after))?;
+            let ids = page.files.iter().map(|record| record.chunk.id.as_str());
+            names.extend(ids.filter_map(|id| id.strip_prefix(prefix)).map(String::from));
+            let Some(next) = page.next else { return Ok(names) };
+            after = Some(next);
+        }
+    }
+
     fn first_retired_run(&self, py: Python<'_>, prefix: &str) -> PyResult<Option<String>> {
         let run = self.answer(py, self.client(None)?.first_retired_run(checked_prefix(prefix)?))?;
         Ok(run.map(|run| run.to_string()))
     }
 
     fn retire(&self, py: Python<'_>, run: &str) -> PyResult<()> {
-        self.answer(py, self.client(None)?.retire(Run::new(run).map_err(bad_input)?))
+        self.answer(py, self.client(None)?.retire(run_named(run)?))
     }
 
     fn status(&self, py: Python<'_>) -> PyResult<StatusFields> {
@@ -213,7 +303,7 @@ impl Connection {
         seconds.map_or(Ok(self.timeout), duration)
     }
 
-    fn client(&self, timeout: Option<f64>) -> PyResult<Client> {
+    pub fn client(&self, timeout: Option<f64>) -> PyResult<Client> {
         Ok(self.link.threads()?.client.with_timeout(self.timeout_or(timeout)?))
     }
 
@@ -228,6 +318,26 @@ impl Connection {
     ) -> PyResult<T> {
         self.link.wait(py, call)?.map_err(errors::of_call)
     }
+}
+
+/// Of the cluster's file and the key. When it changes, a new client needs a new connection.
+#[pyfunction]
+pub fn digest_of_files(py: Python<'_>, cluster: PathBuf, key: Option<PathBuf>) -> Vec<u8> {
+    py.detach(|| {
+        let key =
+            key.or_else(|| Some(chunkcast_client::default_key(&ClusterFile::load(&cluster).ok()?)));
+        let contents =
+            key.iter().chain([&cluster]).filter(|it| it.is_file()).flat_map(std::fs::read);
+        contents.flat_map(|bytes| chunkcast_wire::Digest::of(&bytes).0).collect()
+    })
+}
+
+fn run_named(run: &str) -> PyResult<Run> {
+    Run::new(run).map_err(bad_input)
+}
+
+fn seconds(time: CommitTime) -> f64 {
+    time.millis() as f64 / 1e3
 }
 
 pub fn chunk_id(id: &str) -> PyResult<ChunkId> {
@@ -252,6 +362,13 @@ fn record_fields(entry: &Entry) -> RecordFields {
     let (generation, holders) = placement_fields(record.placement);
     let (size, digest) = file.map(|file| (file.size, file.digest.to_string())).unzip();
     let confirmed = file.is_none_or(|file| file.confirmed);
-    let seconds = record.committed_at.map(|time| time.millis() as f64 / 1e3);
-    (entry.id().to_string(), size, digest, generation, holders, confirmed, seconds)
+    (
+        entry.id().to_string(),
+        size,
+        digest,
+        generation,
+        holders,
+        confirmed,
+        record.committed_at.map(seconds),
+    )
 }

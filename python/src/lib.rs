@@ -8,7 +8,9 @@ mod errors;
 mod files;
 mod follower;
 mod link;
+mod reads;
 mod series;
+mod worker;
 mod writer;
 
 use pyo3::prelude::*;
@@ -16,6 +18,7 @@ use pyo3::prelude::*;
 #[pymodule(name = "_native")]
 fn native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
+    module.add_function(wrap_pyfunction!(connection::digest_of_files, module)?)?;
     module.add_function(wrap_pyfunction!(files::is_still_written, module)?)?;
     module.add_function(wrap_pyfunction!(files::may_be_remote, module)?)?;
     module.add_function(wrap_pyfunction!(files::read_fresh, module)?)?;
@@ -29,6 +32,7 @@ fn native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<series::Packer>()?;
     module.add_class::<series::Series>()?;
     module.add_class::<series::SeriesFollower>()?;
+    module.add_class::<worker::Worker>()?;
     module.add_class::<writer::Failures>()?;
     module.add_class::<writer::Writer>()
 }

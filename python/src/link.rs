@@ -40,7 +40,7 @@ impl Link {
     pub fn threads(&self) -> PyResult<&Threads> {
         if self.process != std::process::id() {
             return Err(Closed::new_err(
-                "a client does not survive fork; make one in each process",
+                "writers, followers and open files do not survive fork; open them in each process",
             ));
         }
         Ok(&self.threads)
@@ -69,6 +69,29 @@ impl Drop for Link {
         if self.process != std::process::id() {
             std::mem::forget(self.threads.clone());
         }
+    }
+}
+
+/// What a forked child must not drop, since one of its parent's threads may have held a lock in it.
+pub struct OfProcess<T>(Option<T>, u32);
+
+impl<T> OfProcess<T> {
+    pub fn new(value: T) -> OfProcess<T> {
+        OfProcess(Some(value), std::process::id())
+    }
+}
+
+impl<T> std::ops::Deref for OfProcess<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        self.0.as_ref().expect("it goes only in the drop")
+    }
+}
+
+impl<T> Drop for OfProcess<T> {
+    fn drop(&mut self) {
+        std::mem::forget(self.0.take_if(|_| self.1 != std::process::id()));
     }
 }
 

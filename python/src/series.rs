@@ -12,11 +12,17 @@ use chunkcast_wire::timeouts::CALL_RETRY;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use tokio::sync::Notify;
+use tokio::task::JoinSet;
 
 use crate::connection::{Connection, borrow};
 use crate::errors::{bad_input, of_series};
 use crate::link::{Link, duration};
+use crate::reads;
 use crate::writer::Writer;
+
+/// A read into a buffer goes in such pieces, which the runtime's threads verify side by side.
+const BYTES_PER_READ: usize = 4 << 20;
+const MAX_READS_IN_FLIGHT: usize = 16;
 
 type Answer = Result<(), Arc<Error>>;
 type Gaps = Vec<(u64, u64)>;
@@ -75,6 +81,52 @@ impl Series {
     ) -> PyResult<Vec<Option<Bound<'py, PyBytes>>>> {
         let frames = self.answer(py, self.series.read(module, numbers))?;
         Ok(frames.into_iter().map(|frame| Some(PyBytes::new(py, &frame?))).collect())
+    }
+
+    /// Each frame goes to its own equal part of the buffer, with all its modules unless one is named.
+    /// Returns the size of each module's part. One of another size than its place is not copied.
+    fn read_into(
+        &self,
+        module: Option<u16>,
+        numbers: Vec<u64>,
+        buffer: &Bound<'_, PyAny>,
+    ) -> PyResult<Vec<Option<usize>>> {
+        let modules = module.map_or(0..=self.series.description().modules - 1, |it| it..=it);
+        reads::with_memory(buffer, |memory| {
+            let mut sizes = vec![None; numbers.len() * modules.len()];
+            let size = reads::row_bytes(memory, sizes.len())?;
+            let frames = (BYTES_PER_READ / size.max(1)).max(1);
+            let mut pieces = numbers
+                .chunks(frames)
+                .enumerate()
+                .flat_map(|(piece, numbers)| {
+                    let first = piece * frames * modules.len();
+                    (first..)
+                        .zip(modules.clone())
+                        .map(move |(place, it)| (place, it, numbers.to_vec()))
+                })
+                .collect::<VecDeque<_>>();
+            let step = modules.len();
+            self.answer(buffer.py(), async move {
+                let mut in_flight = JoinSet::new();
+                loop {
+                    while in_flight.len() < MAX_READS_IN_FLIGHT
+                        && let Some((place, module, numbers)) = pieces.pop_front()
+                    {
+                        let series = self.series.clone();
+                        in_flight.spawn(async move { (place, series.read(module, numbers).await) });
+                    }
+                    let Some(ended) = in_flight.join_next().await else { return Ok(sizes) };
+                    let (first, parts) = ended.map_err(|_| chunkcast_client::Error::Stopped)?;
+                    for (place, part) in (first..).step_by(step).zip(parts?) {
+                        sizes[place] = part.as_ref().map(Bytes::len);
+                        if let Some(part) = part.filter(|part| part.len() == size) {
+                            memory[place * size..][..size].copy_from_slice(&part);
+                        }
+                    }
+                }
+            })
+        })
     }
 
     fn end(&self, py: Python<'_>, frames: u64) -> PyResult<()> {

@@ -132,10 +132,12 @@ def test_following_gives_each_chunk_once_and_resumes(client, run):
 
 
 @pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
-def test_a_forked_child_is_told_to_connect_again(cluster, client, run):
+def test_a_forked_child_is_told_to_follow_anew(cluster, client, run):
+    follower = client.follow(run)
+
     def child():
         with pytest.raises(chunkcast.Closed, match="fork"):
-            client.get(f"{run}/0")
+            follower.poll()
         client.close()
         cluster.connect().put(f"{run}/0", b"from the child")
 

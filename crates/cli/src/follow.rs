@@ -1,11 +1,14 @@
 //! `follow`: printing IDs as they commit.
 
+use std::ffi::OsString;
+
 use anyhow::Result;
-use chunkcast_client::{Commit, Cursor};
+use chunkcast_client::{Commit, Cursor, Run};
 use chunkcast_console::block_on;
 use serde_json::json;
 
 use crate::connection::{Connection, Patience};
+use crate::groups::Work;
 use crate::output;
 
 #[derive(clap::Args)]
@@ -22,6 +25,14 @@ pub struct Follow {
     /// Stop after this many chunks
     #[arg(long)]
     count: Option<usize>,
+    /// Share the run PREFIX with the other workers of this group. A series is dealt frame by frame.
+    /// It ends once the run is sealed or the series has ended, and all is done
+    #[arg(long, value_name = "NAME", conflicts_with = "cursor", requires = "prefix")]
+    group: Option<String>,
+    /// Run this for each, with the ID or number as its last argument and a frame's bytes as its input.
+    /// What it fails on goes to another worker [default: print each, which counts as done]
+    #[arg(last = true, requires = "group")]
+    command: Vec<OsString>,
     #[command(flatten)]
     patience: Patience,
 }
@@ -29,6 +40,11 @@ pub struct Follow {
 impl Follow {
     /// Rides out elections and cuts. Only a cluster that never answered at all is an error.
     pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
+        if let Some(group) = self.group {
+            let (run, count) = (Run::new(&self.prefix)?, self.count.unwrap_or(usize::MAX));
+            let work = Work { run, group, only_new: self.new, count, command: self.command, json };
+            return work.run(&connection.connect(self.patience.timeout)?);
+        }
         let start = if self.new { Cursor::Newest } else { Cursor::Oldest };
         let from = self.cursor.map_or(start, Cursor::At);
         let mut follower = connection.connect(self.patience.timeout)?.follow(&self.prefix, from);

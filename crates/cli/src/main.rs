@@ -9,6 +9,7 @@ mod exit;
 mod folders;
 mod follow;
 mod gaps;
+mod groups;
 mod heap;
 #[cfg(feature = "ingest")]
 mod ingest;
@@ -88,8 +89,10 @@ enum Command {
     Ls(chunks::Ls),
     /// List runs, with their counts, sizes and times
     Runs(run_list::Runs),
-    /// Print IDs as they commit, each once and in order
+    /// Print IDs as they commit, each once and in order. Or share a run among workers
     Follow(follow::Follow),
+    /// List the groups of workers that share runs, or forget one
+    Groups(groups::Groups),
     /// Write and read numbered frames, packed so that a million a second can be stored
     #[command(subcommand)]
     Series(series::Command),
@@ -183,6 +186,7 @@ fn run(Arguments { connection, json, command }: Arguments) -> Result<()> {
         Command::Ls(it) => it.run(&connection, json),
         Command::Runs(it) => it.run(&connection, json),
         Command::Follow(it) => it.run(&connection, json),
+        Command::Groups(it) => it.run(&connection, json),
         Command::Series(it) => it.run(&connection, json),
         #[cfg(feature = "ingest")]
         Command::Ingest(it) => it.run(&connection, json),

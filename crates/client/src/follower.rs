@@ -4,7 +4,9 @@ mod unordered_runs;
 
 use std::collections::VecDeque;
 
-use chunkcast_wire::{ChunkId, Commit, Cursor, FollowPage, Reply, Request};
+use chunkcast_wire::{
+    ChunkId, Commit, Cursor, FollowPage, GroupReply, GroupRequest, Reply, Request,
+};
 
 use self::unordered_runs::UnorderedRuns;
 use crate::core::Call;
@@ -38,6 +40,15 @@ impl Client {
             caught_up: false,
             first_asked: None,
             unordered_runs: UnorderedRuns::default(),
+        }
+    }
+
+    /// One request of `chunkcast-groups`, which is the interface to groups of followers.
+    pub async fn ask_about_group(&self, request: GroupRequest) -> Result<GroupReply, Error> {
+        match self.reply_to(Call::AskVoter(Request::FollowerGroup(request))).await? {
+            Reply::FollowerGroup(reply) => Ok(reply),
+            Reply::Retired => Err(Error::Retired),
+            _ => Err(Error::Unavailable),
         }
     }
 }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use chunkcast_disk::{Changes, View, prefix_range};
 use chunkcast_wire::{
     FeedPosition, Founding, GroupName, GroupProgress, GroupReply, GroupRequest, GroupSummary,
-    KeyFingerprint, Lease, MAX_GROUP_WORKERS, MAX_HELD_SPANS, Spans, WorkerTurn, codec,
+    KeyFingerprint, Lease, MAX_GROUP_WORKERS, MAX_HELD_SPANS, Run, Spans, WorkerTurn, codec,
     positions_of,
 };
 use serde::{Deserialize, Serialize};
@@ -123,9 +123,11 @@ impl FollowerGroups {
             progress: group.progress(),
         };
         let groups: Vec<_> = match request {
-            GroupRequest::List { prefix, after } => {
-                self.under(prefix, after.as_ref()).take(MAX_PAGE_GROUPS).map(summary).collect()
-            }
+            GroupRequest::List { within, after } => self
+                .under(within.as_ref(), after.as_ref())
+                .take(MAX_PAGE_GROUPS)
+                .map(summary)
+                .collect(),
             GroupRequest::Turn(name, _)
             | GroupRequest::Peek(name)
             | GroupRequest::Forget(name, _) => {
@@ -135,22 +137,23 @@ impl FollowerGroups {
         GroupReply::Groups { more: groups.len() == MAX_PAGE_GROUPS, groups }
     }
 
-    /// The run with this prefix is retired.
-    pub(crate) fn drop_under(&mut self, prefix: &str) {
-        for name in Vec::from_iter(self.under(prefix, None).map(|(name, _)| name.clone())) {
+    /// The run is retired.
+    pub(crate) fn drop_under(&mut self, run: &Run) {
+        for name in Vec::from_iter(self.under(Some(run), None).map(|(name, _)| name.clone())) {
             self.remove(&name);
         }
     }
 
     fn under(
         &self,
-        prefix: &str,
+        within: Option<&Run>,
         after: Option<&GroupName>,
     ) -> impl Iterator<Item = (&GroupName, &Arc<Group>)> {
-        let before_all = GroupName { prefix: prefix.into(), name: String::new(), of_series: false };
-        let after = after.map_or(&before_all, |after| after.max(&before_all)).clone();
-        let later = self.groups.range((Bound::Excluded(after), Bound::Unbounded));
-        later.take_while(move |(name, _)| name.prefix.starts_with(prefix))
+        let (first, prefix) = (within.cloned(), within.map_or("", Run::prefix));
+        let before_all = first.map(|run| GroupName { run, name: String::new(), of_series: false });
+        let from = before_all.max(after.cloned()).map_or(Bound::Unbounded, Bound::Excluded);
+        let later = self.groups.range((from, Bound::Unbounded));
+        later.take_while(move |(name, _)| name.run.prefix().starts_with(prefix))
     }
 
     fn take_turn(
@@ -319,7 +322,7 @@ mod tests {
     const AT: LogMoment = LogMoment { founding: None, index: 5, newest: 1000 };
 
     fn name(name: impl ToString) -> GroupName {
-        GroupName { prefix: "run/".into(), name: name.to_string(), of_series: false }
+        GroupName { run: "run".parse().unwrap(), name: name.to_string(), of_series: false }
     }
 
     fn turn(groups: &mut FollowerGroups, turn: WorkerTurn) -> Option<Lease> {
@@ -343,7 +346,7 @@ mod tests {
         let founded = (0..MAX_WEIGHT).take_while(|&number| founds(1, number)).count();
         assert_eq!(founded, MAX_WEIGHT_PER_KEY / (GROUP_WEIGHT + WORKER_WEIGHT));
         assert!(founds(2, founded));
-        groups.drop_under("run/");
+        groups.drop_under(&name("g").run);
         assert_eq!((groups.weight, groups.weights.len()), (0, 0));
     }
 

@@ -415,7 +415,7 @@ impl Records for RecordStore {
     fn add_retirement(&mut self, number: Option<u64>, retirement: &Retirement) {
         self.retirements.add(number, retirement);
         if let Retirable::Run(run) = &retirement.target {
-            self.groups.drop_under(run.prefix());
+            self.groups.drop_under(run);
         }
     }
 

@@ -25,6 +25,7 @@
 //! # Ok(()) }
 //! ```
 
+mod arrivals;
 pub mod core;
 mod error;
 mod follower;
@@ -38,6 +39,7 @@ use std::time::Duration;
 
 use chunkcast_client::{Client, Error as ClusterError, Run};
 
+pub use self::arrivals::Arrivals;
 pub use self::core::{Answers, Ticket};
 pub use self::error::Error;
 pub use self::follower::{Follower, Frame};

@@ -33,18 +33,15 @@ pub fn cursor_at(position: FeedPosition) -> u64 {
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct GroupName {
-    /// Of the IDs that it follows.
-    pub prefix: String,
+    pub run: Run,
     pub name: String,
-    /// Whether it deals the frames of the series under `prefix`, rather than chunks.
+    /// Whether it deals the frames of a series, rather than chunks.
     pub of_series: bool,
 }
 
 impl GroupName {
     pub fn is_valid(&self) -> bool {
-        (self.prefix.is_empty() || ChunkId::new(&self.prefix).is_ok())
-            && ChunkId::new(&self.name).is_ok()
-            && self.name.len() <= MAX_GROUP_NAME_BYTES
+        ChunkId::new(&self.name).is_ok() && self.name.len() <= MAX_GROUP_NAME_BYTES
     }
 }
 
@@ -54,8 +51,8 @@ pub enum GroupRequest {
     Turn(GroupName, Box<WorkerTurn>),
     /// The voter's own word on one group, which may be old. It is answered like `List`.
     Peek(GroupName),
-    /// With a majority's word: the groups whose prefixes start with this one.
-    List { prefix: String, after: Option<GroupName> },
+    /// With a majority's word: the groups of a run and of those within it, or all.
+    List { within: Option<Run>, after: Option<GroupName> },
     /// Drops a group and its progress, if it has this [`GroupSummary::born`].
     Forget(GroupName, u64),
 }
@@ -64,15 +61,15 @@ impl GroupRequest {
     /// A key needs the right to read all IDs that start with this.
     pub fn prefix(&self) -> &str {
         match self {
-            Self::Turn(group, _) | Self::Peek(group) | Self::Forget(group, _) => &group.prefix,
-            Self::List { prefix, .. } => prefix,
+            Self::Turn(group, _) | Self::Peek(group) | Self::Forget(group, _) => group.run.prefix(),
+            Self::List { within, .. } => within.as_ref().map_or("", Run::prefix),
         }
     }
 
-    /// If it may found a group: the innermost run that has all of that group's IDs.
-    pub fn run_to_join(&self) -> Option<Run> {
-        let Self::Turn(GroupName { prefix, .. }, turn) = self else { return None };
-        Run::new(&prefix[..=prefix.rfind('/').filter(|_| turn.number == 0)?]).ok()
+    /// If it may found a group, that group's run.
+    pub fn run_to_join(&self) -> Option<&Run> {
+        let Self::Turn(group, turn) = self else { return None };
+        Some(&group.run).filter(|_| turn.number == 0)
     }
 
     pub fn is_valid(&self) -> bool {
@@ -81,9 +78,7 @@ impl GroupRequest {
                 group.is_valid() && turn.done.len() <= MAX_HELD_SPANS && turn.cuts.len() <= MAX_CUTS
             }
             Self::Peek(group) | Self::Forget(group, _) => group.is_valid(),
-            Self::List { prefix, after } => {
-                prefix.len() <= crate::MAX_ID_BYTES && after.iter().all(GroupName::is_valid)
-            }
+            Self::List { after, .. } => after.iter().all(GroupName::is_valid),
         }
     }
 }

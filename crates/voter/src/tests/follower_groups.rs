@@ -6,7 +6,7 @@ use super::SECOND;
 use super::cluster::{CLUSTER, Cluster};
 
 fn group() -> GroupName {
-    GroupName { prefix: "run/".into(), name: "spots".into(), of_series: false }
+    GroupName { run: "run".parse().unwrap(), name: "spots".into(), of_series: false }
 }
 
 fn ask(cluster: &mut Cluster, voter: u16, request: GroupRequest) -> Reply {
@@ -26,7 +26,7 @@ fn turn(cluster: &mut Cluster, voter: u16, turn: &WorkerTurn) -> Lease {
 }
 
 fn listed(cluster: &mut Cluster, voter: u16) -> usize {
-    match ask(cluster, voter, GroupRequest::List { prefix: "r".into(), after: None }) {
+    match ask(cluster, voter, GroupRequest::List { within: Some(group().run), after: None }) {
         Reply::FollowerGroup(GroupReply::Groups { groups, more: false }) => groups.len(),
         other => panic!("{other:?}"),
     }

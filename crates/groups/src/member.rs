@@ -1,0 +1,237 @@
+//! A worker's books, and its turns at the log. It does no I/O.
+//!
+//! A position that the worker holds is unread, or belongs to an open ticket, or else is done. Each turn
+//! works the last kind out afresh, so it does not matter which earlier reports the log has taken.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use chunkcast_wire::{
+    FeedPosition, Founding, GroupName, GroupReply, GroupRequest, Lease, MAX_CUTS, MAX_HELD_SPANS,
+    Spans, Time, WorkerTurn,
+};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+pub const HEARTBEAT: Duration = Duration::from_secs(1);
+/// An acknowledgement waits this long for a turn that is needed anyway.
+const ACK_DELAY: Duration = Duration::from_millis(100);
+/// The most deliveries that a worker has not acknowledged.
+pub const MAX_OPEN_TICKETS: usize = 1 << 20;
+
+pub struct Member {
+    group: GroupName,
+    /// It joins this one when it has left that.
+    next_group: Option<GroupName>,
+    rng: SmallRng,
+    only_new: bool,
+    /// A worker that is silent for so many of our own heartbeats is expelled. While the log is out of
+    /// reach there are none, so an outage expels nobody.
+    patience_beats: usize,
+    life: Life,
+    /// How often it has had to join anew.
+    lives: u64,
+    next_ticket: u64,
+    has_lost_deliveries: bool,
+    is_leaving: bool,
+}
+
+/// From joining to being expelled.
+#[derive(Default)]
+struct Life {
+    worker: u64,
+    first_ticket: u64,
+    /// How many have been answered.
+    turns: u64,
+    /// It is repeated unchanged until it is answered.
+    sent: Option<WorkerTurn>,
+    due_at: Option<Time>,
+    founding: Option<Founding>,
+    is_refused: bool,
+    held: Spans,
+    unread: Spans,
+    is_redelivery: bool,
+    open: BTreeMap<u64, Range<FeedPosition>>,
+    wish: Option<Vec<FeedPosition>>,
+    /// The time and log index of the last heartbeats.
+    beats: VecDeque<(Time, u64)>,
+    expel_through: u64,
+}
+
+impl Member {
+    pub fn new(group: GroupName, seed: u64, only_new: bool, patience: Duration) -> Member {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        Member {
+            group,
+            next_group: None,
+            life: Life { worker: rng.random(), ..Life::default() },
+            rng,
+            only_new,
+            patience_beats: patience.div_duration_f64(HEARTBEAT).ceil() as usize,
+            lives: 0,
+            next_ticket: 0,
+            has_lost_deliveries: false,
+            is_leaving: false,
+        }
+    }
+
+    /// The turn to send, or else when the next is due.
+    pub fn turn(&mut self, now: Time) -> Result<GroupRequest, Time> {
+        if let Some(due_at) = self.life.due_at.filter(|&at| now < at && self.life.sent.is_none()) {
+            return Err(due_at);
+        }
+        let (done, life) = (self.done(), &mut self.life);
+        let turn = life.sent.get_or_insert_with(|| {
+            life.due_at = Some(now + HEARTBEAT);
+            let mut last = 0;
+            let distance = |cut| cut - std::mem::replace(&mut last, cut);
+            WorkerTurn {
+                worker: life.worker,
+                number: life.turns,
+                // A group that has lost its progress must not pass over anything.
+                only_new: self.only_new && self.lives == 0,
+                expel_through: life.expel_through,
+                done: done.iter().take(MAX_HELD_SPANS).collect(),
+                takes_back: life.wish.is_some(),
+                cuts: life.wish.take().into_iter().flatten().take(MAX_CUTS).map(distance).collect(),
+                leaves: self.is_leaving || self.next_group.is_some(),
+            }
+        });
+        Ok(GroupRequest::Turn(self.group.clone(), turn.clone().into()))
+    }
+
+    /// To the last turn.
+    pub fn on_reply(&mut self, now: Time, reply: GroupReply) {
+        let life = &mut self.life;
+        let Some(turn) = life.sent.take() else { return };
+        let index = match reply {
+            GroupReply::Lease(lease) if life.turns == 0 || lease.founding == life.founding => {
+                let Lease { founding, index, held, granted, is_redelivery, .. } = *lease;
+                if !granted.is_empty() {
+                    (life.unread, life.is_redelivery) = (life.unread.with(&granted), is_redelivery);
+                }
+                (life.turns, life.founding, life.held) = (turn.number + 1, founding, held);
+                index
+            }
+            GroupReply::Full { index } => index,
+            _ => {
+                self.has_lost_deliveries |= !turn.leaves && life.held != life.unread;
+                let (worker, first_ticket) = (self.rng.random(), self.next_ticket);
+                self.life = Life { worker, first_ticket, ..Life::default() };
+                self.lives += 1;
+                if let Some(next) = self.next_group.take() {
+                    self.group = next;
+                }
+                return;
+            }
+        };
+        life.is_refused = life.turns == 0;
+        // Replies to heartbeats come a little early as often as late.
+        if life.beats.back().is_none_or(|last| now >= last.0 + HEARTBEAT * 19 / 20) {
+            life.beats.push_back((now, index));
+        }
+        if life.beats.len() > self.patience_beats {
+            life.expel_through = life.beats.pop_front().map_or(0, |(_, index)| index);
+        }
+    }
+
+    /// Asks for returned positions, or else for those up to the first of these rising cuts that is free.
+    pub fn take(&mut self, cuts: Vec<FeedPosition>) {
+        (self.life.wish, self.life.due_at) = (Some(cuts), None);
+    }
+
+    /// Whether it is in the group, and has its answer to [`Self::take`].
+    pub fn is_settled(&self) -> bool {
+        let Life { turns, wish, sent, .. } = &self.life;
+        *turns > 0
+            && self.next_group.is_none()
+            && wish.is_none()
+            && !sent.as_ref().is_some_and(|it| it.takes_back)
+    }
+
+    pub fn is_refused(&self) -> bool {
+        self.life.is_refused
+    }
+
+    /// When this rises, all that was held is lost, and positions may stand for other frames.
+    pub fn lives(&self) -> u64 {
+        self.lives
+    }
+
+    /// The next span to read, and whether another worker has held it.
+    pub fn unread(&self) -> Option<(Range<FeedPosition>, bool)> {
+        self.life.unread.iter().next().map(|span| (span, self.life.is_redelivery))
+    }
+
+    /// An unread span has frames at these positions, in order. Returns their tickets.
+    pub fn on_read(&mut self, span: Range<FeedPosition>, frames: &[FeedPosition]) -> Range<u64> {
+        self.life.unread = self.life.unread.without(&Spans::from_iter([span.clone()]));
+        let first = self.next_ticket;
+        // Each takes the empty positions after it too, so that neighbours stay one span.
+        for (&start, &end) in frames.iter().zip(frames.iter().skip(1).chain([&span.end])) {
+            self.life.open.insert(self.next_ticket, start..end.max(start + 1));
+            self.next_ticket += 1;
+        }
+        first..self.next_ticket
+    }
+
+    /// A ticket that is not open is ignored.
+    pub fn ack(&mut self, now: Time, tickets: impl IntoIterator<Item = u64>) {
+        for ticket in tickets {
+            self.life.open.remove(&ticket);
+            self.has_lost_deliveries |= ticket < self.life.first_ticket;
+        }
+        self.life.due_at = self.life.due_at.min(Some(now + ACK_DELAY));
+    }
+
+    pub fn due_at(&self) -> Option<Time> {
+        self.life.due_at
+    }
+
+    pub fn open_tickets(&self) -> usize {
+        self.life.open.len()
+    }
+
+    /// Whether it can take no more until something is acknowledged.
+    pub fn is_full(&self) -> bool {
+        self.open_tickets() >= MAX_OPEN_TICKETS
+            || self.life.held.len() >= MAX_HELD_SPANS && self.unfinished().len() >= MAX_HELD_SPANS
+    }
+
+    /// Whether the log has every acknowledgement. If not, a turn is due at once.
+    pub fn flush(&mut self) -> bool {
+        let is_flushed = self.done().is_empty();
+        self.life.due_at.take_if(|_| !is_flushed && self.life.sent.is_none());
+        is_flushed
+    }
+
+    /// Whether anything that it delivered has gone to others since the last call.
+    pub fn take_loss(&mut self) -> bool {
+        std::mem::take(&mut self.has_lost_deliveries)
+    }
+
+    pub fn move_to(&mut self, group: GroupName) {
+        (self.next_group, self.life.due_at) = (Some(group), None);
+    }
+
+    pub fn leave(&mut self) {
+        (self.is_leaving, self.life.wish, self.life.due_at) = (true, None, None);
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.is_leaving
+    }
+
+    pub fn has_left(&self) -> bool {
+        self.is_leaving && self.life.turns == 0
+    }
+
+    fn unfinished(&self) -> Spans {
+        self.life.open.values().cloned().chain(self.life.unread.iter()).collect()
+    }
+
+    fn done(&self) -> Spans {
+        self.life.held.without(&self.unfinished())
+    }
+}

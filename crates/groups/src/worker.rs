@@ -1,0 +1,318 @@
+//! One worker of a group: takes positions when it has run out, and reads what lies there.
+
+use std::collections::VecDeque;
+use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
+
+use chunkcast_client::{Client, Error as ClusterError, Run};
+use chunkcast_series::Series;
+use chunkcast_wire::{
+    FeedPosition, GroupName, GroupProgress, GroupReply, GroupRequest, MAX_CUTS,
+    MAX_GROUP_NAME_BYTES, RunStage,
+};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::Error;
+use crate::feed::Feed;
+use crate::member::{HEARTBEAT, Member};
+use crate::pace::Pace;
+use crate::reading::{self, Batch, Item};
+use crate::session::{Acks, PAUSE_AFTER_FAILURE, too_many_open};
+
+const PATIENCE: RangeInclusive<Duration> = Duration::from_secs(2)..=Duration::from_secs(86_400);
+/// Having taken all that there was, a worker lets more gather for this long.
+const GATHERING: Duration = Duration::from_millis(10);
+/// New commits wake every idle worker. All but the one that took the last wait about this long, and
+/// mostly find them gone without troubling the log.
+const GIVING_WAY: Range<Duration> = Duration::from_millis(15)..Duration::from_millis(40);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// If the group does not exist yet, it passes over all that is committed now.
+    pub only_new: bool,
+    /// This worker takes another for dead when that has been silent for so long, from 2 s to a day.
+    /// A worker that is merely slow is never silent. The default is 10 s.
+    pub patience: Duration,
+}
+
+impl Default for Options {
+    fn default() -> Options {
+        Options { only_new: false, patience: Duration::from_secs(10) }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Delivery {
+    pub item: Item,
+    /// For [`Acks::ack`]. A worker's tickets rise by one within a batch.
+    pub ticket: u64,
+    /// Whether a worker has held it before, and may have done some or all of the work.
+    pub is_redelivery: bool,
+}
+
+/// Dropping it leaves the group without waiting. [`Acks::close`] waits.
+pub struct Worker {
+    client: Client,
+    group: GroupName,
+    series: Option<Series>,
+    acks: Acks,
+    pace: Pace,
+    /// All below is of this life of the member.
+    life: u64,
+    feed: Feed,
+    ready: VecDeque<Delivery>,
+    frontier: FeedPosition,
+    last_news: Instant,
+    /// Whether more can come, as last found out.
+    end: End,
+    has_ended: bool,
+    /// When the last batch came, and its frames and bytes, until the worker comes back for more.
+    last_batch: Option<(Instant, usize, usize)>,
+    /// How often new commits have come since it last got any.
+    misses: u32,
+    take_at: Instant,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum End {
+    Unknown,
+    NotAsOf(Instant),
+    Committed,
+}
+
+impl Worker {
+    /// Joins a run's group of this name, or founds it. The run need not exist yet.
+    ///
+    /// If the run is a series, or becomes one, the group deals its frames, each when it has all its
+    /// modules. Otherwise it deals the IDs of its chunks and files, and of those in inner runs.
+    pub async fn join(
+        client: &Client,
+        run: &Run,
+        name: &str,
+        options: Options,
+    ) -> Result<Worker, Error> {
+        let (client, series) = (client.clone(), series_of(client, run).await?);
+        let group = GroupName { run: run.clone(), name: name.into(), of_series: series.is_some() };
+        if !group.is_valid() {
+            return Err(Error::Invalid(format!(
+                "name the group with 1 to {MAX_GROUP_NAME_BYTES} bytes, and no control character"
+            )));
+        }
+        if !PATIENCE.contains(&options.patience) {
+            return Err(Error::Invalid("set a group's patience from 2 seconds to a day".into()));
+        }
+        // Not the thread's generator, which the children of a fork share.
+        let seed = SmallRng::from_os_rng().random();
+        let (member, now) =
+            (Member::new(group.clone(), seed, options.only_new, options.patience), Instant::now());
+        let worker = Worker {
+            acks: Acks::start(client.clone(), member)?,
+            pace: Pace::new(series.as_ref().map_or(1, |it| it.description().block_frames)),
+            life: 0,
+            feed: Feed::new(&client, run.prefix(), series.as_ref().map(Series::arrivals)),
+            ready: VecDeque::new(),
+            frontier: 0,
+            last_news: now,
+            end: End::Unknown,
+            has_ended: false,
+            last_batch: None,
+            misses: 0,
+            take_at: now,
+            client,
+            group,
+            series,
+        };
+        // A group may be full of workers that have yet to be found dead.
+        while let Err(error) = worker.acks.settled().await {
+            if !worker.acks.with(|it| it.is_refused())
+                || now.elapsed() > options.patience + 3 * HEARTBEAT
+            {
+                return Err(error);
+            }
+            sleep(PAUSE_AFTER_FAILURE).await;
+        }
+        Ok(worker)
+    }
+
+    pub fn acks(&self) -> &Acks {
+        &self.acks
+    }
+
+    /// Waits for the next delivery, through elections and cuts. `None` means that the cluster had none
+    /// after `timeout`, or that the work [has ended](Self::has_ended).
+    ///
+    /// It may be cancelled, or called again after an error or `None`, with nothing lost. Only a pack that
+    /// gave [`Error::Malformed`] is not tried again.
+    pub async fn next(&mut self, timeout: Option<Duration>) -> Result<Option<Delivery>, Error> {
+        self.fill(timeout).await?;
+        Ok(self.ready.pop_front())
+    }
+
+    /// The same for all that the worker has taken, which is about 100 ms of its work.
+    pub async fn next_batch(&mut self, timeout: Option<Duration>) -> Result<Vec<Delivery>, Error> {
+        self.fill(timeout).await?;
+        Ok(std::mem::take(&mut self.ready).into())
+    }
+
+    /// The next delivery, if that takes no waiting.
+    pub fn try_next(&mut self) -> Option<Delivery> {
+        self.ready
+            .pop_front()
+            .filter(|_| self.acks.with(|it| it.lives() == self.life && !it.is_leaving()))
+    }
+
+    /// Whether the last call found the run sealed or the series at its end, and nothing left to deal.
+    /// A worker that has acknowledged all of its own also waits until the others have, in case one dies.
+    pub fn has_ended(&self) -> bool {
+        self.has_ended
+    }
+
+    async fn fill(&mut self, timeout: Option<Duration>) -> Result<(), Error> {
+        let began = Instant::now();
+        let is_late = || timeout.is_some_and(|timeout| began.elapsed() >= timeout);
+        self.has_ended = false;
+        loop {
+            match self.step().await {
+                Ok(_) if !self.ready.is_empty() || self.has_ended => return Ok(()),
+                Ok(is_idle) if is_idle && is_late() => return Ok(()),
+                Ok(_) => {}
+                Err(error) if error.is_transient() && !is_late() => {
+                    sleep(PAUSE_AFTER_FAILURE).await
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Returns whether there was nothing to do.
+    async fn step(&mut self) -> Result<bool, Error> {
+        self.acks.settled().await?;
+        let (life, unread, open) =
+            self.acks.with(|it| (it.lives(), it.unread(), it.open_tickets()));
+        if std::mem::replace(&mut self.life, life) != life {
+            let arrivals = self.series.as_ref().map(Series::arrivals);
+            self.feed = Feed::new(&self.client, self.group.run.prefix(), arrivals);
+            (self.ready, self.frontier, self.end) = (VecDeque::new(), 0, End::Unknown);
+        }
+        if !self.ready.is_empty() {
+            return Ok(false);
+        }
+        if let Some((came_at, frames, bytes)) = self.last_batch.take() {
+            self.pace.on_batch_done(frames, bytes, came_at.elapsed(), open);
+        }
+        match unread {
+            Some((span, is_redelivery)) => self.read(span, is_redelivery).await.map(|()| false),
+            None => self.take().await,
+        }
+    }
+
+    async fn read(&mut self, span: Range<FeedPosition>, is_redelivery: bool) -> Result<(), Error> {
+        let Batch { end, positions, items, bytes, malformed } =
+            reading::read(&mut self.feed, &span, &mut self.pace).await?;
+        let run = &self.group.run;
+        if items.iter().any(|it| matches!(it, Item::Chunk(id) if Series::may_own(run, id)))
+            && let Some(series) = series_of(&self.client, run).await?
+        {
+            // This span goes back, and moves the next worker in the same way.
+            self.acks.with(|it| it.move_to(GroupName { of_series: true, ..self.group.clone() }));
+            self.pace = Pace::new(series.description().block_frames);
+            (self.group.of_series, self.series) = (true, Some(series));
+            return Ok(());
+        }
+        let tickets = self.acks.with(|member| match member.lives() == self.life {
+            true => member.on_read(span.start..end, &positions),
+            false => 0..0,
+        });
+        self.ready = tickets
+            .zip(items)
+            .map(|(ticket, item)| Delivery { item, ticket, is_redelivery })
+            .collect();
+        self.last_batch = Some((Instant::now(), self.ready.len(), bytes)).filter(|it| it.1 > 0);
+        self.misses = 0;
+        malformed.map_or(Ok(()), Err)
+    }
+
+    /// Asks for more if there is any, and otherwise reads on in the feed. Returns whether that had nothing.
+    async fn take(&mut self) -> Result<bool, Error> {
+        if self.take_at > Instant::now() {
+            sleep_until(self.take_at).await;
+        }
+        let progress = self.peek().await?;
+        self.frontier = self.frontier.max(progress.frontier);
+        self.feed.seek(self.frontier);
+        let rivals = (progress.workers as usize).clamp(1, MAX_CUTS);
+        let (cuts, are_all) =
+            self.pace.cuts(self.frontier, self.feed.commits().map(|it| it.0), rivals);
+        if progress.has_returned || !cuts.is_empty() && (!are_all || self.feed.is_caught_up()) {
+            if are_all && cuts.len() == 1 {
+                self.take_at = Instant::now() + GATHERING;
+            }
+            let take = |member: &mut Member| (!member.is_full()).then(|| member.take(cuts));
+            return self.acks.with(take).map(|()| false).ok_or_else(too_many_open);
+        }
+        let was_caught_up = self.feed.is_caught_up();
+        if self.feed.hear().await? {
+            (self.last_news, self.end) = (Instant::now(), End::Unknown);
+            self.misses = self.misses.saturating_add((was_caught_up && rivals > 1).into());
+            if self.misses > 1 {
+                self.take_at = self.last_news + rand::random_range(GIVING_WAY);
+            }
+            // Others may take all that comes, for ever.
+            return Ok(self.misses > 2);
+        }
+        if self.feed.is_caught_up() && cuts.is_empty() && progress.frontier == self.frontier {
+            // Two that waited for each other's acknowledgements would never give their own.
+            let may_go = progress.busy_workers == 0 || self.acks.with(|it| it.open_tickets() > 0);
+            self.has_ended = self.is_over().await? && may_go;
+        }
+        Ok(self.feed.is_caught_up() && cuts.is_empty())
+    }
+
+    async fn peek(&self) -> Result<GroupProgress, Error> {
+        match self.client.ask_about_group(GroupRequest::Peek(self.group.clone())).await? {
+            GroupReply::Groups { groups, .. } => Ok(match groups.first() {
+                Some(summary) => summary.progress,
+                // The voter is behind, or the group was forgotten. The next turn will tell.
+                None => GroupProgress { busy_workers: 1, ..GroupProgress::default() },
+            }),
+            _ => Err(ClusterError::Unavailable.into()),
+        }
+    }
+
+    /// Whether it was known before the last page of the feed that nothing more is to be waited for.
+    async fn is_over(&mut self) -> Result<bool, Error> {
+        let has_end = self.feed.arrivals.as_ref().is_some_and(|it| it.has_end());
+        let is_complete = match (self.end, &self.series) {
+            (End::Committed, _) => return Ok(true),
+            (End::Unknown, Some(series)) if has_end => series.survey().await?.missing().is_empty(),
+            (End::NotAsOf(at), _) if at.elapsed() < HEARTBEAT => {
+                // Writers try a frame for as long as this.
+                return Ok(has_end && self.last_news.elapsed() >= self.client.timeout());
+            }
+            (End::NotAsOf(_), _) => self.is_sealed().await?,
+            (End::Unknown, _) => false,
+        };
+        self.end = if is_complete { End::Committed } else { End::NotAsOf(Instant::now()) };
+        Ok(false)
+    }
+
+    async fn is_sealed(&self) -> Result<bool, Error> {
+        Ok(self.client.run_state(self.group.run.clone()).await?.summary.stage != RunStage::Open)
+    }
+}
+
+/// An ordinary run may have a file with the name of a description.
+async fn series_of(client: &Client, run: &Run) -> Result<Option<Series>, Error> {
+    match Series::open(client, run.clone()).await {
+        Err(Error::NotFound(_) | Error::Invalid(_) | Error::Malformed { .. }) => Ok(None),
+        opened => opened.map(Some),
+    }
+}
+
+impl Drop for Worker {
+    fn drop(&mut self) {
+        self.acks.with(Member::leave);
+    }
+}

@@ -1,0 +1,93 @@
+//! A worker of a group of followers.
+
+use chunkcast_client::Run;
+use chunkcast_groups::{Acks, Delivery, Item, Options};
+use pyo3::prelude::*;
+use pyo3::types::PyBytes;
+use tokio::sync::Mutex;
+
+use crate::connection::Connection;
+use crate::errors::{bad_input, of_series};
+use crate::link::{Link, OfProcess, duration};
+
+type DeliveryFields<'py> = (Option<String>, Option<u64>, Vec<Bound<'py, PyBytes>>, bool, u64);
+
+#[pyclass(frozen, module = "chunkcast._native")]
+pub struct Worker {
+    // Before `link`, which must hold the last clone of the client.
+    worker: OfProcess<Box<Mutex<chunkcast_groups::Worker>>>,
+    acks: Acks,
+    link: Link,
+}
+
+#[pymethods]
+impl Worker {
+    #[new]
+    fn new(
+        py: Python<'_>,
+        connection: &Connection,
+        run: &str,
+        group: &str,
+        only_new: bool,
+        patience: f64,
+    ) -> PyResult<Worker> {
+        let (link, client) = (connection.link.clone(), connection.client(None)?);
+        let (run, options) = (
+            Run::new(run).map_err(bad_input)?,
+            Options { only_new, patience: duration(patience)? },
+        );
+        let worker =
+            link.wait(py, chunkcast_groups::Worker::join(&client, &run, group, options))?;
+        let worker = worker.map_err(of_series)?;
+        Ok(Worker {
+            acks: worker.acks().clone(),
+            worker: OfProcess::new(Box::new(worker.into())),
+            link,
+        })
+    }
+
+    /// At most so many deliveries, and whether the work has ended.
+    fn next<'py>(
+        &self,
+        py: Python<'py>,
+        most: usize,
+        timeout: Option<f64>,
+    ) -> PyResult<(Vec<DeliveryFields<'py>>, bool)> {
+        self.link.threads()?;
+        let ready = |worker: &mut chunkcast_groups::Worker, first: Option<Delivery>| {
+            Vec::from_iter(
+                first.into_iter().chain(std::iter::from_fn(|| worker.try_next())).take(most),
+            )
+        };
+        let mut batch = self.worker.try_lock().map_or(Vec::new(), |mut it| ready(&mut it, None));
+        let mut has_ended = false;
+        if batch.is_empty() {
+            let timeout = timeout.map(duration).transpose()?;
+            let next = async {
+                let mut worker = self.worker.lock().await;
+                worker.next(timeout).await.map(|it| (ready(&mut worker, it), worker.has_ended()))
+            };
+            (batch, has_ended) = self.link.wait(py, next)?.map_err(of_series)?;
+        }
+        let fields = |Delivery { item, ticket, is_redelivery }| match item {
+            Item::Chunk(id) => (Some(id.to_string()), None, Vec::new(), is_redelivery, ticket),
+            Item::Frame(frame) => {
+                let modules = frame.modules.iter().map(|it| PyBytes::new(py, it)).collect();
+                (None, Some(frame.number), modules, is_redelivery, ticket)
+            }
+        };
+        Ok((batch.into_iter().map(fields).collect(), has_ended))
+    }
+
+    fn ack(&self, ticket: u64) -> PyResult<()> {
+        self.link.threads().map(|_| self.acks.ack([ticket]))
+    }
+
+    fn flush(&self, py: Python<'_>) -> PyResult<()> {
+        self.link.wait(py, self.acks.flush())?.map_err(of_series)
+    }
+
+    fn close(&self, py: Python<'_>) -> PyResult<()> {
+        self.link.wait(py, self.acks.close())?.map_err(of_series)
+    }
+}
