@@ -559,6 +559,46 @@ def test_rclone_copies_a_run_out_and_checks_it(s3, url, run, tmp_path):
         )
 
 
+def test_rclone_sends_nothing_twice_and_finds_a_damaged_copy(url, run, tmp_path):
+    if not shutil.which("rclone"):
+        assert not os.environ.get("CI"), "CI must run this test"
+        pytest.skip("rclone is not installed")
+    settings = {"PROVIDER": "Other", "ENDPOINT": url, "ACCESS_KEY_ID": KEY, "UPLOAD_CUTOFF": "5M"}
+    env = {f"RCLONE_S3_{name}": value for name, value in settings.items()}
+    env |= {"RCLONE_S3_SECRET_ACCESS_KEY": SECRET, "PATH": os.environ["PATH"]}
+
+    def rclone(verb):
+        line = ["rclone", "--config=", "-v", verb, tmp_path, f":s3:{run}"]
+        return subprocess.run(line, env=env, capture_output=True, text=True).stderr
+
+    def write_files():
+        for size in [100, 11 * MIB]:
+            (tmp_path / str(size)).write_bytes(os.urandom(size))
+
+    write_files()
+    assert [rclone("copy").count("Copied") for _ in range(2)] == [2, 0]
+    assert " 0 differences found" in rclone("check")
+    write_files()
+    assert " 2 differences found" in rclone("check")
+
+
+def test_the_first_metadata_stays(s3, run):
+    at = {"Bucket": run, "Key": "frame"}
+    for sample in ["lysozyme", "thaumatin"]:
+        s3.put_object(**at, Body=b"x", Metadata={"sample": sample})
+        for read in (s3.head_object, s3.get_object):
+            assert read(**at)["Metadata"] == {"sample": "lysozyme"}
+    assert refusal(s3.put_object, **at, Metadata={"a": "x" * 9000}) == (400, "MetadataTooLarge")
+    assert [it["Key"] for it in s3.list_objects_v2(Bucket=run)["Contents"]] == ["frame"]
+
+
+def test_the_empty_file_with_which_a_mount_begins_leaves_its_name_free(s3, run):
+    link = s3.generate_presigned_url("put_object", {"Bucket": run, "Key": "frame"})
+    headers = {"User-Agent": "s3fs/1.90 (commit hash unknown; GnuTLS(gcrypt))"}
+    answers = [urllib3.request("PUT", link, body=it, headers=headers) for it in (b"", b"frame")]
+    assert [answer.status for answer in answers] == [501, 200]
+
+
 def test_zarr_writes_and_reads_an_array(url, run):
     options = {"endpoint_url": url, "key": KEY, "secret": SECRET}
     pixels = np.random.default_rng(1).integers(0, 4096, (6, 128, 128), dtype="u2")

@@ -10,7 +10,7 @@ use crate::checksum::Algorithm;
 use crate::errors::refuse_if;
 use crate::forms::Fields;
 
-/// These sign or describe a request, or are metadata, which is accepted and dropped.
+/// These sign or describe a request, or its content, and are accepted and dropped.
 const WITHOUT_EFFECT: [&str; 20] = [
     "awsaccesskeyid",
     "cache-control",
@@ -33,7 +33,7 @@ const WITHOUT_EFFECT: [&str; 20] = [
     "x-amz-signedheaders",
     "x-amz-user-agent",
 ];
-/// The `x-amz-` headers that a write heeds, besides checksums.
+/// The `x-amz-` headers that a write heeds, besides checksums and metadata.
 const HEEDED: [&str; 8] = [
     "x-amz-acl",
     "x-amz-checksum-algorithm",
@@ -46,7 +46,7 @@ const HEEDED: [&str; 8] = [
 ];
 
 fn is_without_effect(name: &str) -> bool {
-    WITHOUT_EFFECT.contains(&name) || name.starts_with("x-amz-meta-")
+    WITHOUT_EFFECT.contains(&name)
 }
 
 /// Whether a parameter or a form's field of this name stands for a header.
@@ -119,7 +119,10 @@ pub fn gather<T>(request: &mut S3Request<T>) -> S3Result<()> {
                 value.to_str().is_ok_and(|it| it.split(',').all(|name| is_checksum(name.trim())))
             }
             name if name.starts_with("x-amz-") => {
-                HEEDED.contains(&name) || is_checksum(name) || is_without_effect(name)
+                HEEDED.contains(&name)
+                    || is_checksum(name)
+                    || name.starts_with("x-amz-meta-")
+                    || is_without_effect(name)
             }
             _ => true,
         };

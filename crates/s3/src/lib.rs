@@ -18,6 +18,7 @@ mod gateway;
 mod hosts;
 mod listing;
 mod memory;
+mod metadata;
 mod metrics;
 mod objects;
 mod operations;

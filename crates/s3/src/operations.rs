@@ -18,6 +18,7 @@ use crate::errors::{id_of, refuse_if, to_s3};
 use crate::forms::Fields;
 use crate::gateway::Gateway;
 use crate::listing::{list, list_retired, url_encode};
+use crate::metadata::Metadata;
 use crate::reads::{Selection, list_parts};
 use crate::tags::Tags;
 use crate::uploads::{self, MAX_PARTS, NamedPart, Scheme, Upload};
@@ -65,6 +66,11 @@ fn refuse_unsupported(headers: &HeaderMap) -> S3Result<()> {
     refuse_if(UNSUPPORTED_HEADERS.into_iter().any(asks), what)?;
     let is_public = |acl: &HeaderValue| !PRIVATE_ACLS.iter().any(|private| acl == private);
     refuse_if(headers.get("x-amz-acl").is_some_and(is_public), "public access")
+}
+
+/// s3fs-fuse uploads a new file while it is still empty, and means to replace that.
+fn is_of_a_mount(headers: &HeaderMap) -> bool {
+    headers.get("user-agent").is_some_and(|agent| agent.as_bytes().starts_with(b"s3fs/"))
 }
 
 /// What the conditions of a write ask for. `token` tells this write from its rivals.
@@ -154,7 +160,17 @@ impl S3 for Gateway {
         let id = id_of(&input.bucket, &input.key)?;
         let if_present = if_present(&request.headers, rand::random())?;
         let tags = fields.map_or(Ok(None), |fields| Tags::of_form(&fields, &id))?;
-        let (digest, checksums) = self.store(id, body, if_present).await?;
+        let is_placeholder =
+            body.size() == 0 && is_of_a_mount(&request.headers) && !input.key.ends_with('/');
+        refuse_if(
+            is_placeholder,
+            "empty file from s3fs-fuse, which would hold its name for ever,",
+        )?;
+        let metadata = Metadata::of_upload(&request.headers)?;
+        let (digest, checksums) = self.store(id.clone(), body, if_present).await?;
+        if let Some(metadata) = metadata {
+            metadata.save(&self.files, &id).await?;
+        }
         if let Some(tags) = tags {
             tags.save(&self.files).await?;
         }
@@ -178,8 +194,12 @@ impl S3 for Gateway {
         )?;
         let Selection { range, content_range, parts_count, checksum } =
             self.select(&file, input.range, input.part_number, input.checksum_mode).await?;
-        let download = self.fetch(&file, range.clone()).await?;
-        let headers = checksum.into_headers(download.first_bytes());
+        let (download, mut headers) = tokio::join!(
+            self.fetch(&file, range.clone()),
+            Metadata::headers_of(&self.files, &file)
+        );
+        let download = download?;
+        headers.extend(checksum.into_headers(download.first_bytes()));
         let output = GetObjectOutput {
             content_length: Some((range.end - range.start) as i64),
             content_range,
@@ -219,7 +239,9 @@ impl S3 for Gateway {
             last_modified: date(file.record.committed_at),
             ..Default::default()
         };
-        Ok(S3Response::with_headers(output, checksum.map(|it| it.to_headers()).unwrap_or_default()))
+        let mut headers = Metadata::headers_of(&self.files, &file).await;
+        headers.extend(checksum.map(|it| it.to_headers()).unwrap_or_default());
+        Ok(S3Response::with_headers(output, headers))
     }
 
     async fn get_object_attributes(
@@ -464,7 +486,7 @@ impl S3 for Gateway {
         mut request: S3Request<CreateMultipartUploadInput>,
     ) -> Answer<CreateMultipartUploadOutput> {
         asked::gather(&mut request)?;
-        let S3Request { mut input, headers, .. } = request;
+        let S3Request { mut input, mut headers, .. } = request;
         refuse_unsupported(&headers)?;
         let header = |name| Some(headers.get(name)?.to_str().ok()?.to_owned());
         input.checksum_algorithm =
@@ -474,6 +496,10 @@ impl S3 for Gateway {
         let scheme = scheme.map(|it| Scheme::asked_for(it.as_str(), input.checksum_type.as_ref()));
         let id = id_of(&input.bucket, &input.key)?;
         let upload_id = uploads::name_of(&id, rand::random(), scheme.transpose()?);
+        headers.remove("content-md5");
+        if let Some(metadata) = Metadata::of_upload(&headers)? {
+            Upload::open(&self.files, id, &upload_id).await?.keep(metadata).await?;
+        }
         Ok(S3Response::new(CreateMultipartUploadOutput {
             bucket: Some(input.bucket),
             key: Some(input.key),
@@ -527,7 +553,11 @@ impl S3 for Gateway {
         let complete = async move {
             let (content, attributes) = upload.verify(parts, &headers).await?;
             attributes.save(&files, &id, content.digest).await?;
-            files.commit(id, &content, if_present).await.map_err(to_s3)?;
+            let metadata = upload.metadata().await?;
+            files.commit(id.clone(), &content, if_present).await.map_err(to_s3)?;
+            if let Some(metadata) = metadata {
+                metadata.save(&files, &id).await?;
+            }
             drop(reservation);
             let checksum = attributes.checksum.map(|it| it.to_fields()).unwrap_or_default();
             Ok(CompleteMultipartUploadOutput {

@@ -16,6 +16,7 @@ use s3s::{S3Result, s3_error};
 use crate::attributes::{Attributes, UploadedPart};
 use crate::checksum::{Algorithm, Hasher, ObjectChecksum, TYPE_HEADER};
 use crate::errors::to_s3;
+use crate::metadata::Metadata;
 
 pub const MAX_PARTS: i32 = 10_000;
 const RECEIPTS_IN_FLIGHT: usize = 32;
@@ -106,6 +107,18 @@ impl Upload {
     pub async fn add(&self, number: i32, content: &Content) -> S3Result<()> {
         let receipt = format!("{number} {}", content.digest);
         self.record(&receipt, Part::encode_list(&content.parts)).await
+    }
+
+    /// Until the upload is completed.
+    pub async fn keep(&self, metadata: Metadata) -> S3Result<()> {
+        self.record("metadata", metadata.0).await
+    }
+
+    pub async fn metadata(&self) -> S3Result<Option<Metadata>> {
+        match self.files.client().get(self.chunk_for("metadata")?).await {
+            Err(Error::NotFound) => Ok(None),
+            kept => kept.map(|bytes| Some(Metadata(bytes.into()))).map_err(to_s3),
+        }
     }
 
     /// Where the bytes of the named parts are, in order.

@@ -1,0 +1,88 @@
+//! An object's `x-amz-meta-` headers, in which tools such as rclone keep a file's time and MD5.
+//!
+//! They lie in a small chunk beside the object, which is written just after it. The first one stays.
+
+use chunkcast_client::{ChunkId, Error};
+use chunkcast_files::{FileInfo, Files, internal_id};
+use chunkcast_wire::{Digest, codec};
+use http::{HeaderMap, HeaderName, HeaderValue};
+use s3s::{S3Result, s3_error};
+
+use crate::errors::to_s3;
+
+const PREFIX: &str = "x-amz-meta-";
+/// Of all names and values. Amazon allows a quarter of it.
+const MAX_BYTES: usize = 8 << 10;
+/// The first byte of the chunk.
+const FORMAT_VERSION: u8 = 1;
+
+/// As it is stored.
+pub struct Metadata(pub Vec<u8>);
+
+fn chunk_for(id: &ChunkId) -> Option<ChunkId> {
+    // A folder whose name is too long for parts can still hold small objects.
+    internal_id(id, Digest::of(format!("S3 metadata {id}").as_bytes())).ok()
+}
+
+impl Metadata {
+    pub fn of_upload(headers: &HeaderMap) -> S3Result<Option<Metadata>> {
+        let mut fields = Vec::new();
+        for (name, value) in headers {
+            fields.extend(name.as_str().strip_prefix(PREFIX).map(|name| (name, value.as_bytes())));
+        }
+        // rclone, which keeps a time here, looks here for the MD5 if the ETag is none.
+        let has = |wanted| fields.iter().any(|(name, _)| *name == wanted);
+        let md5 = headers.get("content-md5").filter(|_| has("mtime") && !has("md5chksum"));
+        fields.extend(md5.map(|value| ("md5chksum", value.as_bytes())));
+        let mut bytes = vec![FORMAT_VERSION];
+        codec::encode_into(&fields, &mut bytes);
+        if bytes.len() > MAX_BYTES {
+            return Err(s3_error!(MetadataTooLarge, "give at most {MAX_BYTES} bytes of metadata"));
+        }
+        Ok((!fields.is_empty()).then_some(Metadata(bytes)))
+    }
+
+    pub async fn save(self, files: &Files, id: &ChunkId) -> S3Result<()> {
+        let Some(chunk) = chunk_for(id) else { return Ok(()) };
+        match files.client().put(chunk, self.0).await.map_err(|failed| failed.error) {
+            // The object is stored, so its upload has not failed.
+            Ok(_) | Err(Error::Conflict | Error::Sealed) => Ok(()),
+            Err(error) => Err(to_s3(error)),
+        }
+    }
+
+    /// An object that can be read, as in a minority, is never refused for the sake of these.
+    pub async fn headers_of(files: &Files, file: &FileInfo) -> HeaderMap {
+        let Some(chunk) = chunk_for(file.id()).filter(|_| file.confirmed) else {
+            return HeaderMap::new();
+        };
+        let stored = files.client().get(chunk).await.inspect_err(|error| {
+            if *error != Error::NotFound {
+                tracing::warn!(%error, id = %file.id(), "serving an object without its metadata");
+            }
+        });
+        stored.ok().and_then(|bytes| decode(&bytes)).unwrap_or_default()
+    }
+}
+
+/// Any writer can store any bytes under their name, so they are checked like other input.
+fn decode(bytes: &[u8]) -> Option<HeaderMap> {
+    let bytes = bytes.strip_prefix(&[FORMAT_VERSION]).filter(|it| it.len() <= MAX_BYTES)?;
+    let header = |(name, value): (String, Vec<u8>)| {
+        HeaderName::try_from(format!("{PREFIX}{name}")).ok().zip(HeaderValue::try_from(value).ok())
+    };
+    codec::decode::<Vec<_>>(bytes).ok()?.into_iter().map(header).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fuzz_metadata() {
+        bolero::check!().for_each(|bytes: &[u8]| {
+            let headers = decode(&[&[FORMAT_VERSION], bytes].concat()).unwrap_or_default();
+            assert!(headers.keys().all(|name| name.as_str().starts_with(PREFIX)));
+        });
+    }
+}
