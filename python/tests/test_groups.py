@@ -107,6 +107,16 @@ def test_groups_are_apart_and_can_be_listed_and_forgotten(client, run):
         client.follow(run, group="a")
 
 
+def test_a_limited_key_works_only_in_the_groups_of_its_own_runs(cluster, client, run):
+    ids = put_chunks(client, run, range(3))
+    cluster.command("keys", "issue", "reader", "--name", run, "--prefix", run)
+    limited = cluster.connect(key=cluster.folder / f"keys/{run}.key")
+    with limited.follow(run, group="g") as worker, client.follow(f"{run}0", group="g"):
+        assert sorted(it.id for it in drain(worker)) == ids
+    with pytest.raises(chunkcast.Denied):
+        limited.forget_group(f"{run}0", "g")
+
+
 def test_the_loop_ends_with_a_sealed_run_but_not_while_a_worker_is_busy(cluster, client, run):
     ids = put_chunks(client, run, range(20))
     cluster.command("seal", run)

@@ -132,7 +132,7 @@ pub enum Command {
     },
     /// It does nothing if the log has a later one for the run.
     Quota(Run, Quota),
-    /// For [`FollowerGroups`](crate::FollowerGroups), from the key with this fingerprint.
+    /// For [`FollowerGroups`](crate::FollowerGroups), from this key, or from any of this beamline.
     FollowerGroup {
         key: u64,
         request: GroupRequest,

@@ -40,7 +40,8 @@ impl GroupOrders {
             return asker.reply(Reply::Refused(Refusal::Busy), net);
         }
         self.shares.add(asker.from, 1);
-        intake.push(&Command::FollowerGroup { key: asker.from.key.0, request: request.clone() });
+        let key = asker.from.key.beamline().0;
+        intake.push(&Command::FollowerGroup { key, request: request.clone() });
         self.waiting.push_back((asker, request, None));
     }
 

@@ -1,0 +1,36 @@
+# Groups of followers
+
+**Problem.** In a trial, eight workers shared a run by index, and killing one left 289 of 3,000 frames undone. Claiming each frame with a `put` managed 90 frames a second, and such claims never expire.
+The aim was 100,000 small frames a second, at least once, for far less than a record each.
+
+## Where the progress lies
+
+These were weighed, not built.
+
+| Option | Weakness |
+|---|---|
+| Claims as chunks, one for a batch | Workers need a writer's key, and a place outside a sealed run. Each heartbeat is a record for ever |
+| A register in the log that workers compare and swap | All but one of the workers that race must try again, each with the whole state |
+| A dealer in the leader's memory, saved now and then | An election deals frames twice although no worker has failed |
+| **A rule in the log** | A heartbeat is a command: one a second for each worker |
+
+The state is that of Kafka's share groups (KIP-932), turned inside out: a frontier, and the spans below it that each worker holds. What is done takes no room. A worker's *turn* reports spans, asks for more and is its sign of life.
+Turns are numbered, so a repeat gets the same answer. The rule reads no clock. A worker asks it to expel those who have had no turn since a log index that it saw ten of its own heartbeats ago, so an outage expels nobody.
+
+## What is dealt
+
+| Option | Weakness |
+|---|---|
+| Frame numbers | Each missing frame is a hole for ever, and a dead host among two makes every other frame one |
+| IDs that the voter reads from the feed | A disk read on the thread that commits, and voters know nothing of packs |
+| Whole commits | A pack of 976 frames is 100 s of slow work for one worker |
+| **1,024 positions for each commit** | Each worker reads the whole feed of its run |
+
+Workers propose where to cut, and the log takes the first cut beyond its frontier, so racing workers all succeed at once. A frame of a series belongs to the commit that made it whole, which every worker works out alike.
+A late frame is then simply a later commit.
+
+A worker that starts before the detector cannot know that the run will be a series. When it is dealt one of the series' chunks, it leaves without acknowledging that, and joins the group of frames. The chunk then moves the next worker.
+
+## What the model found
+
+Its first version demanded that no flushed frame is delivered again. A worker that is paused, expelled and woken reads what it was dealt before it hears of that. No protocol without a clock prevents it, so the promise is that the frame is not *dealt* again.
