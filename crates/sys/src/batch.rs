@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::os::fd::AsRawFd;
+use std::slice::ChunksMut;
 use std::time::{Duration, SystemTime};
 use std::{io, mem, ptr};
 
@@ -157,6 +158,10 @@ impl<'a> Message<'a> {
     }
 }
 
+fn system_time(time: libc::timeval) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::new(time.tv_sec as _, time.tv_usec as u32 * 1000)
+}
+
 impl Default for RecvBatch {
     fn default() -> RecvBatch {
         RecvBatch::new()
@@ -210,12 +215,19 @@ impl RecvBatch {
     /// The datagrams, in the runs that they came in.
     pub fn messages(&self) -> impl Iterator<Item = Message<'_>> {
         self.runs.iter().enumerate().map(|(slot, run)| {
-            let arrived = run.arrived.map(|time| {
-                SystemTime::UNIX_EPOCH + Duration::new(time.tv_sec as _, time.tv_usec as u32 * 1000)
-            });
+            let arrived = run.arrived.map(system_time);
             let offset = slot * SLOT_BYTES;
             let bytes = &self.buffer[offset..offset + run.len];
             Message { from: run.from, bytes, offset, segment: run.segment, arrived }
+        })
+    }
+
+    /// Each message's sender, time and datagrams, for a caller that changes those in place.
+    pub fn messages_mut(
+        &mut self,
+    ) -> impl Iterator<Item = (Addr, Option<SystemTime>, ChunksMut<'_, u8>)> {
+        self.runs.iter().zip(self.buffer.chunks_mut(SLOT_BYTES)).map(|(run, slot)| {
+            (run.from, run.arrived.map(system_time), slot[..run.len].chunks_mut(run.segment.max(1)))
         })
     }
 

@@ -396,3 +396,33 @@ fn a_writer_that_ignores_the_refusal_cannot_exceed_a_quota() {
     assert!(within(60, || stored() >= 3));
     assert_eq!(stored(), 3);
 }
+
+/// A plain socket stands for a host that has joined a group.
+#[test]
+fn a_host_that_overhears_a_limited_key_sees_neither_its_ids_nor_its_bytes() {
+    let cluster = Cluster::configure(3);
+    for (name, limits, is_seen) in [("open", "", true), ("mx", "--prefix mx", false)] {
+        let peer = cluster.peer(&cluster.issue("writer", name, limits));
+        let burst = |pieces: usize| {
+            let payload = b"mx/secret.".repeat(100 * pieces).into();
+            let (transfer, stamp) = (TransferId(1), Stamp(0));
+            Body::Burst(Burst {
+                transfer,
+                first_index: 0,
+                repair: false,
+                stamp,
+                piece_bytes: 1000,
+                payload,
+            })
+        };
+        for body in [Body::Control(Control::Ask(chunk("mx/secret").id)), burst(1), burst(50)] {
+            let listener = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+            listener.set_read_timeout(Some(PATIENCE)).unwrap();
+            let to = listener.local_addr().unwrap().to_string().parse().unwrap();
+            peer.order(move |net| net.transmits.push(Transmit { to, key: KeyId::default(), body }));
+            let mut heard = [0; 2000];
+            listener.recv(&mut heard).unwrap();
+            assert_eq!(heard.windows(9).any(|it| it == b"mx/secret"), is_seen);
+        }
+    }
+}

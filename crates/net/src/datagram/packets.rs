@@ -76,6 +76,9 @@ impl Packets {
                 let write = |out: &mut _| self.subkey.append(&self.header, &payload, out);
                 outflow.push(self.hop, CONTROL_TOS, false, write);
             }
+            Body::Burst(burst) if self.header.key.is_limited() => {
+                self.send_encrypted(kind, burst, outflow, socket, counters);
+            }
             Body::Burst(burst) if burst.payload.len() >= MIN_GATHERED_BYTES => {
                 self.send_gathered(kind, burst, outflow, socket, counters);
             }
@@ -87,6 +90,34 @@ impl Packets {
                     outflow.push(self.hop, 0, header.index != burst.first_index, write);
                 }
             }
+        }
+    }
+
+    fn send_encrypted(
+        &self,
+        kind: Kind,
+        burst: &Burst,
+        outflow: &mut Outflow,
+        socket: &UdpSocket,
+        counters: &mut NetCounters,
+    ) {
+        let steps = |range| burst.payload.parts(range).flat_map(|it| it.chunks(PREFETCH_STEP));
+        let mut not_prefetched =
+            steps(PREFETCH_DISTANCE.min(burst.payload.len())..burst.payload.len());
+        for (header, piece) in self.headers(kind, burst).zip(piece_ranges(burst)) {
+            outflow.make_room(HEADER_BYTES + piece.len() + SEAL_BYTES, socket, counters);
+            outflow.push(self.hop, 0, header.index != burst.first_index, |out| {
+                let start = out.len();
+                out.extend_from_slice(&header.encode());
+                for step in steps(piece) {
+                    sys::prefetch(not_prefetched.next().unwrap_or_default());
+                    out.extend_from_slice(step);
+                }
+                self.subkey.finish(&header, out, start);
+            });
+        }
+        if burst.payload.len() >= MIN_GATHERED_BYTES {
+            outflow.send(socket, counters);
         }
     }
 

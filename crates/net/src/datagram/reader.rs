@@ -3,6 +3,7 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::slice::ChunksMut;
 use std::sync::{Arc, RwLock};
 use std::time::SystemTime;
 
@@ -14,7 +15,7 @@ use super::gate::RUN_MAX;
 use super::inlet::Inlet;
 use super::seal::Verifier;
 use crate::keys::DatagramKeys;
-use crate::sys::{Message, RecvBatch};
+use crate::sys::RecvBatch;
 
 /// What an arrival costs the event loop apart from its bytes, as so many bytes.
 const ARRIVAL_COST: usize = 1024;
@@ -167,7 +168,9 @@ impl Reader {
         for inlet in inlets {
             let Some(read) = inlet.begin_read() else { continue };
             let has_more = self.batch.receive(&inlet.socket);
-            self.batch.messages().for_each(|message| self.sorter.take(&message));
+            for (from, at, datagrams) in self.batch.messages_mut() {
+                self.sorter.take(from, at.unwrap_or_else(SystemTime::now), datagrams);
+            }
             let is_empty = matches!(has_more, Ok(false));
             read.end(&mut self.sorter.arrivals, !is_empty, self.batch.drops);
             has_more?;
@@ -179,13 +182,12 @@ impl Reader {
 }
 
 impl Sorter {
-    fn take(&mut self, message: &Message<'_>) {
-        let at = message.arrived.unwrap_or_else(SystemTime::now);
+    fn take(&mut self, from: Addr, at: SystemTime, datagrams: ChunksMut<'_, u8>) {
         let (mut first, mut pieces) = (None, [&[][..]; RUN_MAX]);
         let mut count = 0;
-        for datagram in message.datagrams() {
+        for datagram in datagrams {
             if self.behind_relay && Notice::is_notice(datagram) {
-                let item = Notice::decode(datagram).map(|it| Item::Notice(message.from, it));
+                let item = Notice::decode(datagram).map(|it| Item::Notice(from, it));
                 self.arrivals.extend(item.map(|item| Arrival { at, item }));
                 continue;
             }

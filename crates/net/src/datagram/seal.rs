@@ -1,9 +1,12 @@
-//! The seal on a datagram: the AEGIS-128X4 MAC of header and payload, which stay in the clear.
+//! The seal on a datagram: AEGIS-128X4 over its header and payload.
+//!
+//! A limited key's payloads are encrypted too, since any host that joins a group hears them. For other
+//! keys, and for all headers, it is only a MAC.
 
 use std::collections::HashMap;
 
-use aegis::aegis128x4::{Aegis128X4Mac, Key, Nonce};
-use chunkcast_wire::frame::{self, Header, SEAL_BYTES, SealerId};
+use aegis::aegis128x4::{Aegis128X4, Aegis128X4Mac, Key, Nonce};
+use chunkcast_wire::frame::{self, HEADER_BYTES, Header, SEAL_BYTES, SealerId};
 use chunkcast_wire::{Addr, KeyId};
 
 use crate::keys::DatagramKeys;
@@ -26,11 +29,17 @@ impl Subkey {
         Some(Subkey(std::array::from_fn(|at| secret.0[at])))
     }
 
-    /// Whether `datagram`, which starts with `header`, is as a holder of this key made it.
-    pub fn verifies(&self, header: &Header, datagram: &[u8]) -> bool {
-        datagram
-            .split_last_chunk::<SEAL_BYTES>()
-            .is_some_and(|(covered, seal)| self.mac(header, covered).verify(seal).is_ok())
+    /// Whether `datagram`, which starts with `header`, is as a holder of this key made it. If so,
+    /// gives its payload.
+    fn open<'a>(&self, header: &Header, datagram: &'a mut [u8]) -> Option<&'a [u8]> {
+        let (covered, seal) = datagram.split_last_chunk_mut::<SEAL_BYTES>()?;
+        if header.key.is_limited() {
+            let (encoded, payload) = covered.split_at_mut_checked(HEADER_BYTES)?;
+            self.cipher(header).decrypt_in_place(payload, seal, encoded).ok()?;
+        } else {
+            self.mac(header, covered).verify(seal).ok()?;
+        }
+        covered.get(HEADER_BYTES..)
     }
 
     /// Appends a whole datagram to `out`.
@@ -38,8 +47,22 @@ impl Subkey {
         let start = out.len();
         out.extend_from_slice(&header.encode());
         out.extend_from_slice(payload);
-        let seal = self.mac(header, &out[start..]).finalize();
+        self.finish(header, out, start);
+    }
+
+    /// Seals the datagram whose header and payload lie in `out` from `start` on.
+    pub fn finish(&self, header: &Header, out: &mut Vec<u8>, start: usize) {
+        let seal = if header.key.is_limited() {
+            let (encoded, payload) = out[start..].split_at_mut(HEADER_BYTES);
+            self.cipher(header).encrypt_in_place(payload, encoded)
+        } else {
+            self.mac(header, &out[start..]).finalize()
+        };
         out.extend_from_slice(&seal);
+    }
+
+    fn cipher(&self, header: &Header) -> Aegis128X4<SEAL_BYTES> {
+        Aegis128X4::new(&self.0, &nonce(header))
     }
 
     /// Starts the MAC of the datagram with this header, whose first bytes are `covered`.
@@ -74,18 +97,16 @@ impl Verifier {
     }
 
     /// The header and payload of a datagram that is as a holder of its key made it.
-    pub fn open<'a>(&mut self, datagram: &'a [u8]) -> Option<(Header, &'a [u8])> {
-        let (header, payload) = Header::decode(datagram).ok()?;
+    pub fn open<'a>(&mut self, datagram: &'a mut [u8]) -> Option<(Header, &'a [u8])> {
+        let (header, _) = Header::decode(datagram).ok()?;
         let sender = (header.key, header.sealer);
         if let Some((_, subkey)) = self.latest.as_ref().filter(|(latest, _)| *latest == sender) {
-            return subkey.verifies(&header, datagram).then_some((header, payload));
+            return Some((header, subkey.open(&header, datagram)?));
         }
         let known = self.subkeys.get(&sender).cloned();
         let is_new = known.is_none();
         let subkey = known.or_else(|| Subkey::derive(&self.keys, header.key, header.sealer))?;
-        if !subkey.verifies(&header, datagram) {
-            return None;
-        }
+        let payload = subkey.open(&header, datagram)?;
         if is_new {
             if self.subkeys.len() >= SUBKEYS_MAX {
                 self.subkeys.clear();
@@ -163,6 +184,22 @@ mod tests {
         let (to, mut datagram) = (Addr::new([10, 0, 0, 1].into(), port), Vec::new());
         sealer.seal(Header::new(kind, to, to), b"", &mut datagram);
         Header::decode(&datagram).unwrap().0
+    }
+
+    #[test]
+    fn a_change_to_any_bit_of_an_encrypted_datagram_is_caught() {
+        let keys = DatagramKeys::Master(Secret([1; 32]));
+        let (to, mut datagram) = (Addr::new([10, 0, 0, 1].into(), 1), Vec::new());
+        let header =
+            Header { key: KeyId::limited("mx", 1, true), ..Header::new(Kind::Data, to, to) };
+        Sealer::new(keys.clone()).seal(header, b"payload", &mut datagram);
+        let mut verifier = Verifier::new(keys);
+        for bit in 0..8 * datagram.len() {
+            let mut changed = datagram.clone();
+            changed[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(verifier.open(&mut changed), None, "bit {bit}");
+        }
+        assert_eq!(verifier.open(&mut datagram).unwrap().1, b"payload");
     }
 
     #[test]

@@ -44,6 +44,7 @@ impl Node {
     }
 
     fn admit(&mut self, now: u64, datagram: &[u8]) -> Admission {
+        let datagram = &mut datagram.to_vec();
         let Some((header, payload)) = self.verifier.open(datagram) else { return Admission::Bad };
         self.gate.admit(now.strict_add_signed(self.skew), self.sealer.id(), &header, 1, payload)
     }
