@@ -1,6 +1,7 @@
 //! `s3`: the gateway.
 
 use std::collections::BTreeMap;
+use std::mem::replace;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -46,14 +47,14 @@ pub struct S3 {
 
 impl S3 {
     pub fn run(self, connection: &Connection) -> Result<()> {
-        let mut text = self.read_keys()?;
-        if parse_keys(&text)?.is_empty() {
+        let listed = self.read_keys()?;
+        if listed.is_empty() {
             return Err(bad_input(NEEDS_KEYS));
         }
         let listener = listen(self.listen)?;
         let metrics = self.metrics.map(listen).transpose()?;
         let (keys, mut clients) = (AccessKeys::default(), Clients::new());
-        keys.replace(self.connect(connection, &text, &mut clients)?);
+        keys.replace(self.connect(connection, &listed, &mut clients)?);
         output::line(format_args!("http://{}", listener.local_addr()?))?;
         if let Some(metrics) = &metrics {
             output::line(format_args!("http://{}/metrics", metrics.local_addr()?))?;
@@ -61,76 +62,90 @@ impl S3 {
         let (shared, domains) = (keys.clone(), self.domain.clone());
         let gateway = thread::spawn(|| chunkcast_s3::serve(listener, metrics, shared, domains));
 
-        let mut last_read = text.clone();
+        let (mut last_read, mut last_settled) = (Ok(listed.clone()), Ok(listed));
         while !gateway.is_finished() {
             thread::sleep(READ_KEYS_EVERY);
             // A file that is being written counts only once it has stayed the same.
-            let Ok(read) = self.read_keys() else { continue };
-            if std::mem::replace(&mut last_read, read) == last_read && last_read != text {
-                text = last_read.clone();
-                match self.connect(connection, &text, &mut clients) {
-                    Ok(new) => keys.replace(new),
-                    Err(error) => {
-                        output::note(format_args!("The access keys stay as they were: {error}"))
-                    }
+            let read = self.read_keys().map_err(|error| error.to_string());
+            if replace(&mut last_read, read.clone()) != read
+                || replace(&mut last_settled, read.clone()) == read
+            {
+                continue;
+            }
+            match read.map_err(bad_input).and_then(|it| self.connect(connection, &it, &mut clients))
+            {
+                Ok(new) => keys.replace(new),
+                Err(error) => {
+                    output::note(format_args!("The access keys stay as they were: {error}"))
                 }
             }
         }
         Ok(gateway.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?)
     }
 
-    fn read_keys(&self) -> Result<String> {
-        let Some(path) = &self.access_keys else {
-            let names = ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"];
-            return Ok(names.map(|name| env::var(name).unwrap_or_default()).join(" "));
+    fn read_keys(&self) -> Result<Vec<Listed>> {
+        let read = |path: &Path| {
+            fs::read_to_string(path)
+                .map_err(|error| bad_input(format_args!("cannot read {}: {error}", path.display())))
         };
-        fs::read_to_string(path)
-            .map_err(|error| bad_input(format_args!("cannot read {}: {error}", path.display())))
+        let names = ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"];
+        let usual = || Ok(names.map(|name| env::var(name).unwrap_or_default()).join(" "));
+        let text = self.access_keys.as_deref().map_or_else(usual, read)?;
+        let folder = self.access_keys.as_deref().and_then(Path::parent).unwrap_or(Path::new(""));
+        let mut listed = Vec::<Listed>::new();
+        for line in text.lines().map(str::trim).filter(|it| !it.is_empty() && !it.starts_with('#'))
+        {
+            let (id, secret, path) = match Vec::from_iter(line.split_whitespace())[..] {
+                [id, secret] => (id, secret, None),
+                [id, secret, key] => (id, secret, Some(folder.join(key))),
+                _ => return Err(bad_input(NEEDS_KEYS)),
+            };
+            if listed.iter().any(|it| it.id == id) {
+                return Err(bad_input(format_args!("the access key {id} is listed twice")));
+            }
+            let content = path.as_deref().map(read).transpose()?;
+            listed.push(Listed { id: id.into(), secret: secret.into(), path, content });
+        }
+        Ok(listed)
     }
 
     /// Keeps those of the `clients` that are still needed, and adds the others.
     fn connect(
         &self,
         connection: &Connection,
-        text: &str,
+        listed: &[Listed],
         clients: &mut Clients,
     ) -> Result<Vec<AccessKey>> {
         let (file, mut needed, mut keys) = (connection.file()?, Clients::new(), Vec::new());
-        let folder = self.access_keys.as_deref().and_then(Path::parent).unwrap_or(Path::new(""));
-        for (id, (secret, key)) in parse_keys(text)? {
-            let key = key.map_or_else(|| connection.key(&file), |it| folder.join(it));
-            let content = fs::read(&key).unwrap_or_default();
+        let usual = Options {
+            timeout: self.patience.timeout,
+            ..connection.options(&file, self.transport)?
+        };
+        for Listed { id, secret, path, content } in listed.iter().cloned() {
             let client = match needed.get(&content).or(clients.get(&content)) {
                 Some(client) => client.clone(),
                 None => {
-                    let (usual, timeout) =
-                        (connection.options(&file, self.transport)?, self.patience.timeout);
-                    connection.connect_with(&file, Options { key: Some(key), timeout, ..usual })?
+                    let key = path.or(usual.key.clone());
+                    connection.connect_with(&file, Options { key, ..usual.clone() })?
                 }
             };
             needed.insert(content, client.clone());
-            keys.push(AccessKey { id: id.into(), secret: secret.into(), client });
+            keys.push(AccessKey { id, secret, client });
         }
         *clients = needed;
         Ok(keys)
     }
 }
 
-/// By the content of their key's file.
-type Clients = BTreeMap<Vec<u8>, Client>;
-
-/// Each ID's secret, and the path of its chunkcast key.
-fn parse_keys(text: &str) -> Result<BTreeMap<&str, (&str, Option<&str>)>> {
-    let mut keys = BTreeMap::new();
-    for line in text.lines().map(str::trim).filter(|it| !it.is_empty() && !it.starts_with('#')) {
-        let (id, rest) = match Vec::from_iter(line.split_whitespace())[..] {
-            [id, secret] => (id, (secret, None)),
-            [id, secret, key] => (id, (secret, Some(key))),
-            _ => return Err(bad_input(NEEDS_KEYS)),
-        };
-        if keys.insert(id, rest).is_some() {
-            return Err(bad_input(format_args!("the access key {id} is listed twice")));
-        }
-    }
-    Ok(keys)
+/// One line of the access keys.
+#[derive(Clone, PartialEq)]
+struct Listed {
+    id: String,
+    secret: String,
+    /// These two are of its chunkcast key, unless that is the gateway's own.
+    path: Option<PathBuf>,
+    content: Option<String>,
 }
+
+/// By [`Listed::content`].
+type Clients = BTreeMap<Option<String>, Client>;
