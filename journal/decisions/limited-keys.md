@@ -35,5 +35,5 @@ Offers are not enough for writes. A batch of small chunks may list its IDs after
 
 The set only grows, so copies merge in any order. A cluster that has revoked nothing sends nothing more than before.
 
-**Left open.** A server's key cannot be revoked, since it holds the master secret of the datagrams. An admin's key cannot be limited: its signatures on
-retirements would have to be checked against the run.
+**Left open.** A server's key cannot be revoked, since it holds the master secret of the datagrams. A limited admin cannot archive, because readers
+would go to the place that it names with their own rights.

@@ -118,8 +118,36 @@ def test_each_access_key_has_its_own_rights(cluster, client, run, tmp_path: Path
         (tmp_path / "keys").write_text(lines[1])
         eventually(lambda: (reads(writer), reads(reader)) == (False, True))
         assert refusal(reader.put_object, **own, Body=b"frame") == DENIED
+        # An empty listing would make a tool delete its mirror.
+        client.retire(run)
+        assert refusal(reader.list_objects_v2, Bucket=run) == (410, "Retired")
         cluster.command("keys", "revoke", f"{run}-own-reader")
-        eventually(lambda: not reads(reader))
+        eventually(lambda: refusal(reader.get_object, **own) == DENIED)
+
+
+def test_evicting_gives_room_back_and_the_gateway_opens_no_more_of_the_archive(
+    cluster, client, run, tmp_path: Path
+) -> None:
+    cluster.command("quota", "set", run, "--bytes", 15)
+    for name in ("before", "own", "past"):
+        client.put(f"{run}/old/{name}/0", b"frame")
+    with pytest.raises(chunkcast.OverQuota):
+        client.put(f"{run}/new/0", b"frame")
+    (tmp_path / "archive").mkdir()
+    cluster.command("archive", f"{run}/old", tmp_path / "archive")
+    cluster.command("evict", f"{run}/old", "--yes")
+    client.put(f"{run}/new/0", b"frame")
+
+    key = issue(cluster, "reader", f"{run}/old/own")
+    (tmp_path / "keys").write_text(f"reader reader-secret {key}")
+    with gateway(cluster, "--access-keys", tmp_path / "keys") as url:
+        s3 = s3_as(url, "reader")
+        for prefix in ("", "old/", "old/own/"):
+            listed = s3.list_objects_v2(Bucket=run, Prefix=prefix)["Contents"]
+            assert [it["Key"] for it in listed] == ["old/own/0"]
+        assert s3.get_object(Bucket=run, Key="old/own/0")["Body"].read() == b"frame"
+        assert refusal(s3.get_object, Bucket=run, Key="old/past/0") == DENIED
+        assert refusal(s3.list_objects_v2, Bucket=run, Prefix="old/past/") == DENIED
 
 
 def test_a_receiver_spools_beyond_a_quota_and_stores_all_once_it_is_raised(

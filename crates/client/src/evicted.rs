@@ -34,6 +34,17 @@ impl Client {
     /// A prefix in a retired run gets [`Error::Retired`]. A wider one leaves retired runs out, and
     /// [`Self::retired_runs`] names them. Evicted runs are listed from their archives.
     pub async fn list(&self, prefix: &str, after: Option<ChunkId>) -> Result<Page, Error> {
+        match self.own_prefixes(prefix) {
+            Some(own) => Box::pin(self.list_own(&own, after)).await,
+            None => self.list_prefix(prefix, after).await,
+        }
+    }
+
+    pub(crate) async fn list_prefix(
+        &self,
+        prefix: &str,
+        after: Option<ChunkId>,
+    ) -> Result<Page, Error> {
         let (page, evicted) = self.list_beside_archives(prefix, after.clone()).await?;
         match evicted.is_empty() {
             true => Ok(page),

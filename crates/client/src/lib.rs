@@ -30,6 +30,7 @@ mod evicted;
 mod follower;
 mod hashed;
 mod listed;
+mod own_prefixes;
 mod restrictions;
 mod run_life;
 

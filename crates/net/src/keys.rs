@@ -42,7 +42,7 @@ pub enum KeyError {
     Malformed { path: PathBuf, problem: String },
     #[error("{0:?} cannot name a key; use letters, digits, - and _")]
     Name(String),
-    #[error("only a writer's or a reader's key can be limited")]
+    #[error("only a client's key can be limited")]
     NotLimitable,
     #[error("the key's name and prefixes do not fit in a packet; shorten them, or issue two keys")]
     TooLarge,
@@ -122,6 +122,7 @@ pub(crate) fn holder_of(
     let role = match names.find_map(|name| name.strip_suffix(".role.chunkcast.invalid"))? {
         "limited-writer" => return limited(Role::Writer),
         "limited-reader" => return limited(Role::Reader),
+        "limited-admin" => return limited(Role::Admin),
         "writer" => Role::Writer,
         "reader" => Role::Reader,
         "admin" => Role::Admin,
@@ -244,7 +245,7 @@ mod tests {
         let [own, other] =
             ["own", "other"].map(|it| Credential::load(issue(Role::Writer, it).unwrap()).unwrap());
         assert_eq!(own.key_id().beamline(), other.key_id().beamline());
-        assert!(matches!(issue(Role::Admin, "boss"), Err(KeyError::NotLimitable)));
+        assert!(matches!(issue(Role::Server(ServerId(1)), "node"), Err(KeyError::NotLimitable)));
 
         let server = Credential::load(authority.issue(Role::Server(ServerId(0))).unwrap()).unwrap();
         let secret = |holder: &Credential, id| holder.datagrams.client_key(id).unwrap().0;

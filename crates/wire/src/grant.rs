@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{KeyId, Request, Run};
+use crate::{KeyId, Request, Retirable, Run, RunStage};
 
 /// It is stored in certificates, so its encoding must not change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,7 +12,8 @@ pub struct Grant {
     pub key: KeyId,
     /// The name of [`KeyId::beamline`].
     pub beamline: String,
-    /// The key works only within these runs. With none, it works everywhere.
+    /// The key works only within these runs. With none, it works everywhere. They are in order, and
+    /// none lies in another.
     pub prefixes: Vec<Run>,
     /// Seconds since 1970.
     pub expires: Option<u64>,
@@ -29,6 +30,12 @@ impl Grant {
     /// Whether the key may use this ID, or every ID that has this prefix.
     pub fn covers(&self, id: &str) -> bool {
         self.prefixes.is_empty() || self.prefixes.iter().any(|run| id.starts_with(run.prefix()))
+    }
+
+    /// The key's prefixes that start with this one and are longer, in order.
+    pub fn prefixes_within(&self, prefix: &str) -> Vec<&Run> {
+        let is_within = |run: &&Run| run.prefix().starts_with(prefix) && run.prefix() != prefix;
+        self.prefixes.iter().filter(is_within).collect()
     }
 
     /// `calendar` is the time since 1970.
@@ -62,10 +69,9 @@ impl Grant {
             }
             // These tell of machines and of the whole cluster's counts, and name no run.
             Request::Status | Request::Map | Request::Vitals | Request::HasReceipts(_) => true,
-            Request::Retire(_)
-            | Request::RetireEvenIfAbsent(_)
-            | Request::FindRetirable(_)
-            | Request::Retirements { .. }
+            Request::Retire(it) | Request::RetireEvenIfAbsent(it) => self.may_order(&it.target),
+            Request::FindRetirable(target) => self.may_order(target),
+            Request::Retirements { .. }
             | Request::Drain { .. }
             | Request::Beamlines
             | Request::Scrub
@@ -76,13 +82,19 @@ impl Grant {
         }
     }
 
+    /// Whether an admin with these limits may sign this. Others follow the place of an archive with
+    /// rights of their own, so only an admin of all runs may name one.
+    pub fn may_order(&self, target: &Retirable) -> bool {
+        let names_no_archive = matches!(target.stage(), RunStage::Sealed | RunStage::Retired);
+        self.prefixes.is_empty() || (self.covers(target.name()) && names_no_archive)
+    }
+
     /// Cuts a prefix down to what the key may see, or returns false.
     pub fn narrow(&self, prefix: &mut String) -> bool {
         if self.covers(prefix) {
             return true;
         }
-        let mut within = self.prefixes.iter().filter(|run| run.prefix().starts_with(&**prefix));
-        let (Some(only), None) = (within.next(), within.next()) else { return false };
+        let [only] = self.prefixes_within(prefix)[..] else { return false };
         *prefix = only.prefix().into();
         true
     }

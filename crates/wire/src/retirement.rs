@@ -18,7 +18,7 @@ use crate::{
 /// The most retirements in one message. With their certificates and places they fit in a client's 64 KiB.
 pub const MAX_PAGE_RETIREMENTS: usize = 32;
 /// A certificate takes about 400 bytes, and a signature 64.
-const MAX_SIGNATURE_BYTES: usize = 1024;
+pub const MAX_SIGNATURE_BYTES: usize = 1024;
 /// The names of a file's parts begin with this. Listings of files leave such chunks out.
 pub const INTERNAL_PREFIX: &str = ".chunkcast-part-";
 /// A part's ID with this after it is that of its [pin](Retirable::pin).
@@ -178,7 +178,8 @@ impl RetirementVerifier {
 
     pub fn verify(&self, Retirement { target, certificate, signature }: &Retirement) -> bool {
         target.is_valid()
-            && self.is_by(Role::Admin, &target.statement(self.cluster), certificate, signature)
+            && self.grant_in(certificate).is_none_or(|grant| grant.may_order(target))
+            && self.has_signed(Role::Admin, &target.statement(self.cluster), certificate, signature)
     }
 
     pub fn grant_in(&self, certificate: &[u8]) -> Option<Grant> {
@@ -201,7 +202,19 @@ impl RetirementVerifier {
         )
     }
 
+    /// For what concerns the whole cluster, and so takes a key that is limited to no prefix.
     pub(crate) fn is_by(
+        &self,
+        role: Role,
+        statement: &[u8],
+        certificate: &[u8],
+        signature: &[u8],
+    ) -> bool {
+        self.has_signed(role, statement, certificate, signature)
+            && self.grant_in(certificate).is_none_or(|grant| grant.prefixes.is_empty())
+    }
+
+    fn has_signed(
         &self,
         role: Role,
         statement: &[u8],

@@ -2,11 +2,11 @@
 
 use serde_json::json;
 
-use crate::lab::{Lab, frame};
+use crate::lab::{Lab, Ran, eventually, frame};
 
 const SIZE: u32 = 100_000;
 
-fn put(lab: &Lab, id: &str) -> crate::lab::Ran {
+fn put(lab: &Lab, id: &str) -> Ran {
     lab.feed(&format!("put {id} - --timeout 60"), &frame(0, SIZE))
 }
 
@@ -15,20 +15,23 @@ fn a_quota_warns_then_refuses_new_ids_and_retiring_gives_room_back() {
     let lab = Lab::up("--servers 6 --repair-after 2");
     lab.run("quota set mx --bytes 500kB --key keys/writer.key").fails(9, "denied");
     lab.run("quota set mx --bytes 500kB").ok();
-    let warned =
-        [0, 1, 2, 3, 4].map(|n| put(&lab, &format!("mx/a/{n}")).ok().stderr.contains("quota"));
-    assert_eq!(warned[..3], [false; 3]);
-    assert!(warned[3] || warned[4]);
+    let warns = |n| put(&lab, &format!("mx/a/{n}")).ok().stderr.contains("quota");
+    assert_eq!([0, 1, 2].map(warns), [false; 3]);
+    // Neither command waits for a slow log just to warn.
+    eventually("put warned", || warns(3));
+    eventually("status warned", || {
+        lab.run("status").ok().text().contains("mx/ has used 400.00 kB")
+    });
+    put(&lab, "mx/a/4").ok();
     put(&lab, "mx/b/0").fails(11, "over-quota");
     lab.run("get mx/b/0").fails(3, "not-found");
     put(&lab, "mx/a/4").ok();
     put(&lab, "mx2/0").ok();
-    assert!(lab.run("status").ok().text().contains("mx/ has used 500.00 kB of its quota"));
 
     lab.run("quota set mx --bytes 1").ok();
     let lost = lab.holders("mx/a/0").remove(0);
     lab.kill(&lost);
-    crate::lab::eventually("the copy was rebuilt", || !lab.holders("mx/a/0").contains(&lost));
+    eventually("the copy was rebuilt", || !lab.holders("mx/a/0").contains(&lost));
     (0..5).for_each(|n| lab.assert_holds(&format!("mx/a/{n}"), &frame(0, SIZE)));
 
     lab.run("quota set mx --bytes 150000").ok();

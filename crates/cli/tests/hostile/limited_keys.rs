@@ -426,3 +426,65 @@ fn a_host_that_overhears_a_limited_key_sees_neither_its_ids_nor_its_bytes() {
         }
     }
 }
+
+#[test]
+fn a_limited_admin_seals_and_retires_its_own_runs_and_does_nothing_else() {
+    let cluster = Cluster::with_chunks(3, &["mx/a/0", "mx/b/0", "saxs/0"]);
+    let key = cluster.issue("admin", "staff", "--prefix mx");
+    let (peer, at) = (cluster.peer(&key), cluster.file.servers[0]);
+    let theirs = key.sign(Retirable::Run("saxs".parse().unwrap()));
+    let quota = Restriction::Quota("mx".parse().unwrap(), Quota { serial: 9, bytes: None });
+    let quota = Request::Restrict(Box::new(quota.signed_by(&key)));
+    for (to, request) in [
+        (at.voter_addr(), Request::Retire(theirs.clone())),
+        (at.voter_addr(), Request::RetireEvenIfAbsent(theirs.clone())),
+        (at.voter_addr(), Request::FindRetirable(theirs.target.clone())),
+        (at.voter_addr(), Request::Drain { server: at.server, draining: true }),
+        (at.voter_addr(), Request::Recovery(RecoveryRequest::Describe)),
+        (at.addr, Request::Recovery(RecoveryRequest::Describe)),
+        (at.addr, Request::Discard),
+        (at.addr, Request::Restrictions),
+        (at.addr, quota.clone()),
+    ] {
+        assert_eq!(peer.ask(to, request.clone()), DENIED, "{request:?}");
+    }
+
+    // Nor do its signatures count when somebody else hands them in.
+    let admin = cluster.peer(&cluster.file.credential(Role::Admin).unwrap());
+    assert_eq!(admin.ask(at.voter_addr(), Request::Retire(theirs)), DENIED);
+    assert_eq!(admin.ask(at.addr, quota), DENIED);
+    let (trust, log) = (Trust::new(key.verifier(), &cluster.file.seed_map()), Founding::first(1));
+    assert!(!trust.is_ordered(Some(log), &[key.voter_certificate(log, at.server)]));
+
+    fs::create_dir(cluster.room.path().join("archive")).unwrap();
+    assert_eq!(cluster.code("archive mx/b archive --key keys/staff.key"), 9);
+    let lines = ["seal mx/a", "put mx/a/1 input", "retire mx/b --yes", "get mx/b/0", "get saxs/0"];
+    assert_eq!(
+        lines.map(|it| cluster.code(&format!("{it} --key keys/staff.key"))),
+        [0, 10, 0, 8, 9]
+    );
+}
+
+#[test]
+fn a_key_with_several_prefixes_lists_them_all_and_nothing_between() {
+    let own = ["a/own/0", "a/own/1", "c/0"];
+    let cluster =
+        Cluster::with_chunks(3, &[&own[..], &["a/other/0", "b/0", "d/gone/0", "z/0"]].concat());
+    outcome(cluster.run("retire d/gone --yes")).unwrap();
+    cluster.issue("reader", "many", "--prefix c --prefix a/own --prefix a/empty --prefix d");
+    let first_words = |line: &str| {
+        let printed = outcome(cluster.run(&format!("{line} --key keys/many.key"))).unwrap();
+        let printed = String::from_utf8(printed).unwrap();
+        Vec::from_iter(printed.lines().map(|it| it.split_whitespace().next().unwrap().to_owned()))
+    };
+    assert_eq!(first_words("ls"), own);
+    assert_eq!(first_words("runs"), ["RUN", "a/own", "c"]);
+
+    let key = Some(cluster.file.keys.join("many.key"));
+    let options = chunkcast_client::Options { key, ..Default::default() };
+    let client = chunkcast_client::Client::connect(&cluster.file, options).unwrap();
+    assert_eq!(
+        chunkcast_console::block_on(client.first_retired_run("")),
+        Ok("d/gone".parse().ok())
+    );
+}

@@ -2,7 +2,9 @@ use std::fs;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use chunkcast_wire::{ClusterId, Grant, KeyId, MAX_CONTROL_BYTES, Role, Run, ServerId};
+use chunkcast_wire::{
+    ClusterId, Grant, KeyId, MAX_CONTROL_BYTES, MAX_SIGNATURE_BYTES, Role, Run, ServerId,
+};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose, PKCS_ED25519, SanType,
@@ -16,6 +18,8 @@ use crate::random::random;
 const FILE: &str = "authority.key";
 /// A limited key's certificate travels in one datagram, after a tag and a length.
 const MAX_CERTIFICATE_BYTES: usize = MAX_CONTROL_BYTES - 3;
+/// An admin's also goes with each of its signatures.
+const MAX_ADMIN_CERTIFICATE_BYTES: usize = MAX_SIGNATURE_BYTES - 64;
 const MAX_BEAMLINE_BYTES: usize = 64;
 
 /// The default is no limit at all.
@@ -121,12 +125,14 @@ impl Authority {
         let key = KeyPair::generate_for(&PKCS_ED25519)?;
         let grant = match role {
             _ if limits == Limits::default() => None,
-            Role::Writer | Role::Reader => Some(self.grant(role, name, limits)?),
-            _ => return Err(KeyError::NotLimitable),
+            Role::Server(_) => return Err(KeyError::NotLimitable),
+            _ => Some(self.grant(role, name, limits)?),
         };
         let certificate =
             holder_params(role, name, grant.as_ref())?.signed_by(&key, &self.issuer)?;
-        if certificate.der().len() > MAX_CERTIFICATE_BYTES {
+        let room =
+            if role == Role::Admin { MAX_ADMIN_CERTIFICATE_BYTES } else { MAX_CERTIFICATE_BYTES };
+        if certificate.der().len() > room {
             return Err(KeyError::TooLarge);
         }
         let key_id = match (role, grant) {
