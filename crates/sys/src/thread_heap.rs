@@ -1,6 +1,7 @@
 //! Giving back the free memory that an allocator keeps for one thread. Only that thread can do so.
 
 use std::sync::OnceLock;
+use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 /// A thread that has had no work for this long should give up its memory, or end.
@@ -15,4 +16,12 @@ pub fn set_thread_heap_trimmer(trim: fn()) {
 
 pub fn trim_thread_heap() {
     TRIM.get().inspect(|trim| trim());
+}
+
+/// Waits for the next item, and trims the thread's heap if that takes long.
+pub fn receive_or_trim<T>(queue: &Receiver<T>) -> Option<T> {
+    queue.recv_timeout(THREAD_IDLE_AFTER).ok().or_else(|| {
+        trim_thread_heap();
+        queue.recv().ok()
+    })
 }

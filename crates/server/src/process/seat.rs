@@ -290,7 +290,7 @@ impl SeatHost {
                 } else if yields {
                     chunkcast_sys::lower_thread_priority(10);
                 }
-                for work in queue {
+                while let Some(work) = chunkcast_sys::receive_or_trim(&queue) {
                     handle.send(VoterInput::Worked(disk.run(work)));
                 }
             })?);
