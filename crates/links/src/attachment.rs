@@ -10,23 +10,19 @@
 //!
 //! A voter behind a slow link is never silent. So while its pongs come late, the node pings one other
 //! on each heartbeat, and moves to any that is far quicker. If all are slow, it stays.
-//!
-//! # Whose map counts
-//!
-//! Only a voter's, and a successor's only if an admin has signed for it. The map of any other server
-//! is gossip. It says where to look, for voters whose voter certificates it shows and for chunks in a
-//! minority, and is forgotten as soon as there is a leader.
 
 mod link;
 mod majority;
+mod maps;
+mod search;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
 use chunkcast_wire::{
-    Addr, ClusterMap, FailureDetector, LeaderStatus, MapUpdate, Message, NetOut, Role, ServerId,
-    StreamEvent, StreamId, Time, Trust, timeouts,
+    Addr, ClusterMap, FailureDetector, LeaderStatus, Message, NetOut, Role, ServerId, StreamEvent,
+    StreamId, Time, Trust, timeouts,
 };
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -34,11 +30,9 @@ use rand::rngs::SmallRng;
 use self::link::{Connection, VoterLink};
 pub use self::majority::Quorum;
 use self::majority::{MajorityWatch, Proof};
+use self::search::Search;
 use crate::map_seeker::{MapSeeker, crowd_factor};
 
-/// Servers of the largest clusters wait at most this many times as long as a client to replace a
-/// silent stream or to open a spare one.
-const MAX_DIAL_STRETCH: u32 = 4;
 /// Another voter must answer this many times as quickly to be worth sending everything again.
 const FAR_QUICKER: u32 = 8;
 
@@ -76,16 +70,6 @@ pub struct Attachment {
     accepted: bool,
     seeker: MapSeeker,
     rng: SmallRng,
-}
-
-/// The progress of asking the other voters, while the one in use is of no use.
-#[derive(Default)]
-struct Search {
-    /// The number of steps taken, which also picks the next voter.
-    steps: usize,
-    next_step_at: Time,
-    /// When a silent stream was last replaced.
-    replaced_at: Time,
 }
 
 /// What became of a stream event.
@@ -126,52 +110,6 @@ impl Attachment {
         };
         attachment.follow_seats(now, &mut NetOut::default());
         attachment
-    }
-
-    /// Without this no voter certificate can be checked, so the node hears only the voters of its own map, and
-    /// follows no successor.
-    pub fn with_trust(self, trust: Trust) -> Self {
-        Attachment { trust: Some(trust), ..self }
-    }
-
-    pub fn trust(&self) -> Option<&Trust> {
-        self.trust.as_ref()
-    }
-
-    /// Takes a map from an admin.
-    pub fn offer_map(&mut self, now: Time, update: MapUpdate, net: &mut NetOut) {
-        self.apply(now, update, None, net);
-    }
-
-    /// Takes a map that a server has sent unasked, if that server is one of its voters.
-    pub fn on_announced(&mut self, now: Time, from: ServerId, update: MapUpdate, net: &mut NetOut) {
-        if self.voters_by(&update).contains(&from) {
-            self.apply(now, update, None, net);
-        }
-    }
-
-    /// Whether this map is of the node's log, or of a successor that an admin has ordered.
-    pub fn may_follow(&self, update: &MapUpdate) -> bool {
-        let is_ordered =
-            |trust: &Trust| trust.is_ordered(update.founding, &update.voter_certificates);
-        self.map.is_continued_by(update)
-            && (self.map.founding.is_none_or(|own| Some(own) == update.founding)
-                || self.trust.as_ref().is_some_and(is_ordered))
-    }
-
-    /// Where servers are said to be. With no leader in reach that may be any server's word, so it is
-    /// good only for finding bytes that are verified anyway.
-    pub fn directory(&self) -> &ClusterMap {
-        self.gossip.as_ref().unwrap_or(&self.map)
-    }
-
-    pub fn map(&self) -> &ClusterMap {
-        &self.map
-    }
-
-    /// The map, if it or the directory has changed since the last call.
-    pub fn take_new_map(&mut self) -> Option<&ClusterMap> {
-        std::mem::take(&mut self.map_changed).then_some(&self.map)
     }
 
     /// The stream to the voter in use, which may have no leader.
@@ -524,218 +462,6 @@ impl Attachment {
             self.answers.back_off();
         }
         connection.heartbeat_at(heartbeat).min(probe_at(connection, &self.answers))
-    }
-
-    /// From when other voters should be asked, as things stand.
-    fn search_from(&self) -> Time {
-        let Some(connection) = self.in_use() else { return Time::ZERO };
-        let leaderless = self.leaderless_since.filter(|_| !connection.has_leader());
-        let given_up_at = leaderless.map_or(Time::NEVER, |at| at + timeouts::LEADERLESS_VOTER);
-        given_up_at.min(connection.suspect_at()).min(connection.late_at())
-    }
-
-    fn poll_search(&mut self, now: Time, net: &mut NetOut) -> Time {
-        if now < self.search_from() || self.links.is_empty() {
-            // A voter that has yet to answer proves nothing, and may be about to refuse.
-            if self.in_use().is_some_and(|it| it.status.is_some()) {
-                self.search = Search::default();
-            }
-            return Time::NEVER;
-        }
-        if now < self.search.next_step_at {
-            return self.search.next_step_at;
-        }
-        let mut asked = None;
-        for _ in 0..self.links.len() {
-            let index = self.search.steps % self.links.len();
-            self.search.steps += 1;
-            if self.ask_in_search(now, index, net) {
-                asked = self.links[index].connection.as_ref().map(Connection::timeout);
-                break;
-            }
-        }
-        // The first round waits only for silence, as any two voters may be frozen at once.
-        let round = ((self.search.steps - 1) / self.links.len()) as u32;
-        let pause = match asked {
-            Some(timeout) if round == 0 => timeout,
-            _ => timeouts::VOTER_SEARCH.stretched(self.crowd_factor()).pause(round, &mut self.rng),
-        };
-        self.search.next_step_at = now + pause;
-        self.search.next_step_at
-    }
-
-    /// Returns whether there was anything to ask of this voter.
-    fn ask_in_search(&mut self, now: Time, index: usize, net: &mut NetOut) -> bool {
-        let mut connections = self.links.iter().filter_map(|link| link.connection.as_ref());
-        let hears_some = connections.any(|it| it.status.is_some() && now < it.suspect_at());
-        let stuck_after = match self.own_server {
-            _ if self.majority.is_slow(now) => timeouts::STANDBY_STUCK,
-            // A server with a seat may be the one that restarted voters wait to hear from.
-            Some(own) if hears_some && self.map.seats.iter().all(|seat| seat.server != own) => {
-                timeouts::STANDBY_STUCK
-            }
-            _ => timeouts::VOTER_STUCK * self.crowd_factor().min(MAX_DIAL_STRETCH),
-        };
-        // One at a time, so that each gets longer. A starved voter needs that for its handshakes.
-        let silence = |link: &VoterLink| link.connection.as_ref().map(|it| it.silence(now));
-        let own = silence(&self.links[index]);
-        if own >= Some(stuck_after)
-            && own == self.links.iter().filter_map(silence).max()
-            && now - self.search.replaced_at >= stuck_after / 2
-        {
-            self.search.replaced_at = now;
-            self.disconnect(now, index, net);
-        }
-        match &mut self.links[index].connection {
-            None => self.connect(now, index, net),
-            Some(connection) if connection.owes_pong() => false,
-            Some(connection) if Some(connection.stream) == self.current => false,
-            Some(connection) => {
-                connection.ask(now, Message::Ping, net);
-                true
-            }
-        }
-    }
-
-    /// Opens, pings and replaces the streams that are kept in reserve, at a leisurely pace.
-    fn keep_up_standbys(&mut self, now: Time, net: &mut NetOut) -> Time {
-        let mut wake = Time::NEVER;
-        for index in 0..self.links.len() {
-            let link = &mut self.links[index];
-            match &mut link.connection {
-                Some(connection) if Some(connection.stream) == self.current => continue,
-                _ if now < link.upkeep_at => {}
-                Some(connection) if connection.silence(now) >= timeouts::STANDBY_STUCK => {
-                    self.disconnect(now, index, net);
-                }
-                connection => {
-                    link.upkeep_at = now + timeouts::STANDBY_PING.pause(0, &mut self.rng);
-                    link.upkeep_pinged_at = now;
-                    match connection {
-                        Some(connection) if connection.owes_pong() => {}
-                        Some(connection) => connection.ask(now, Message::Ping, net),
-                        None => _ = self.connect(now, index, net),
-                    }
-                }
-            }
-            wake = wake.min(self.links[index].upkeep_at);
-        }
-        wake
-    }
-
-    /// Opens a stream, and uses it at once if no other is in use. Returns whether it could.
-    fn connect(&mut self, now: Time, index: usize, net: &mut NetOut) -> bool {
-        let VoterLink { voter, failed_dials, .. } = self.links[index];
-        let mapped = self.map.location(voter).map(|location| location.voter_addr());
-        let rumoured = self.rumoured.get(&voter).copied();
-        // The map may be old, and the rumour false.
-        let addr = if failed_dials % 2 == 0 { rumoured.or(mapped) } else { mapped.or(rumoured) };
-        let Some(addr) = addr else { return false };
-        let mut connection = Connection::new(net.open(addr), self.crowd_factor());
-        let (map_version, founding) = (self.map.version, self.map.founding);
-        connection.ask(now, Message::Attach { map_version, founding }, net);
-        if self.links.iter().all(|link| link.connection.is_none()) {
-            self.current = Some(connection.stream);
-        } else {
-            net.send(connection.stream, Message::Standby);
-        }
-        let link = &mut self.links[index];
-        link.connection = Some(connection);
-        link.failed_dials = link.failed_dials.saturating_add(1);
-        link.upkeep_at = now + timeouts::STANDBY_PING.pause(0, &mut self.rng);
-        true
-    }
-
-    fn disconnect(&mut self, now: Time, index: usize, net: &mut NetOut) {
-        let pause = self.standby_dial_pause(self.links[index].failed_dials);
-        let link = &mut self.links[index];
-        link.upkeep_at = now + pause;
-        if let Some(Connection { stream, .. }) = link.connection.take() {
-            net.close(stream);
-            self.current.take_if(|current| *current == stream);
-        }
-    }
-
-    fn standby_dial_pause(&mut self, failures: u32) -> Duration {
-        let stretch = self.crowd_factor().min(MAX_DIAL_STRETCH);
-        timeouts::STANDBY_DIAL.stretched(stretch).pause(failures, &mut self.rng)
-    }
-
-    /// Who may be taken for a voter of the update's log, by what the node knows and the update shows.
-    fn voters_by(&self, update: &MapUpdate) -> BTreeSet<ServerId> {
-        match &self.trust {
-            Some(trust) => trust.voters(&self.map, update.founding, &update.voter_certificates),
-            None => self.map.seats.iter().map(|seat| seat.server).collect(),
-        }
-    }
-
-    fn on_sought(&mut self, now: Time, from: ServerId, update: MapUpdate, net: &mut NetOut) {
-        if !self.map.is_behind(&update) || !self.may_follow(&update) {
-            return;
-        }
-        let voters = self.voters_by(&update);
-        if voters.contains(&from) {
-            return self.apply(now, update, None, net);
-        }
-        let mut gossip = self.map.clone();
-        gossip.apply(update);
-        for (&server, &member) in &self.map.members {
-            gossip.members.insert_if_absent(server, member);
-        }
-        let seated = gossip.seats.iter().filter(|seat| voters.contains(&seat.server));
-        let locations = seated.filter_map(|seat| gossip.location(seat.server));
-        self.rumoured.extend(locations.map(|at| (at.server, at.voter_addr())));
-        (self.gossip, self.map_changed) = (Some(gossip), true);
-        self.follow_seats(now, net);
-    }
-
-    /// `from` is the stream of the voter that brought the update, if a voter did.
-    fn apply(&mut self, now: Time, update: MapUpdate, from: Option<StreamId>, net: &mut NetOut) {
-        let founding = self.map.founding;
-        if !self.may_follow(&update) || !self.map.apply(update) {
-            return;
-        }
-        self.map_changed = true;
-        self.gossip
-            .take_if(|it| it.founding != self.map.founding || it.version <= self.map.version);
-        if self.gossip.is_none() {
-            self.rumoured.clear();
-        }
-        // Voters that have answered so far belong to the log that was just replaced.
-        if founding.is_some() && self.map.founding != founding {
-            let source = from.and_then(|stream| self.index_of(stream));
-            for index in (0..self.links.len()).filter(|&index| Some(index) != source) {
-                self.disconnect(now, index, net);
-            }
-        }
-        self.follow_seats(now, net);
-    }
-
-    /// Makes `links` match the voters of the map, in this node's order of preference.
-    fn follow_seats(&mut self, now: Time, net: &mut NetOut) {
-        let mut voters: Vec<ServerId> = self.map.seats.iter().map(|seat| seat.server).collect();
-        let is_new = |voter: &&ServerId| self.map.seats.iter().all(|seat| seat.server != **voter);
-        voters.extend(self.rumoured.keys().filter(is_new));
-        let count = voters.len();
-        if count > 1 {
-            let own = voters.iter().position(|&voter| Some(voter) == self.own_server);
-            voters.rotate_left(own.unwrap_or(self.spread % count));
-            // Nodes with the same first choice differ in their second.
-            voters[1..].rotate_left(self.spread / count % (count - 1));
-        }
-        for index in 0..self.links.len() {
-            if !voters.contains(&self.links[index].voter) {
-                self.disconnect(now, index, net);
-            }
-        }
-        let mut old = std::mem::take(&mut self.links);
-        for voter in voters {
-            let link = match old.iter().position(|link| link.voter == voter) {
-                Some(place) => old.swap_remove(place),
-                None => VoterLink::new(voter, now + self.standby_dial_pause(0)),
-            };
-            self.links.push(link);
-        }
     }
 
     fn crowd_factor(&self) -> u32 {

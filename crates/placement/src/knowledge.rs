@@ -5,8 +5,10 @@ use std::ops::Range;
 
 use chunkcast_wire::{ChunkId, Placement, Record, RecoveryStage, ServerId};
 
-use crate::state_machine::open_run_around;
 use crate::{Entry, Quotas};
+
+/// Of the runs around an ID, a successor asks about so many, from the outermost on.
+const MAX_DEPTH: usize = 8;
 
 /// All that readers of records need of the [`StateMachine`](crate::StateMachine). It goes to
 /// another thread with a [`RecordView`](crate::RecordView) of the same moment.
@@ -47,6 +49,14 @@ impl Knowledge {
             self.recovery_stage == RecoveryStage::AdoptingCommitted && self.allows_healing;
         entry.lone_witness(self.recovery_stage).filter(|_| may_ask)
     }
+}
+
+pub(crate) fn prefixes(name: &str) -> impl Iterator<Item = &str> {
+    name.match_indices('/').take(MAX_DEPTH).map(|(slash, _)| &name[..=slash])
+}
+
+pub(crate) fn open_run_around<'a>(open: &BTreeSet<String>, name: &'a str) -> Option<&'a str> {
+    prefixes(name).find(|&prefix| open.contains(prefix))
 }
 
 pub(crate) fn raised_to(placement: Placement, generation: u32) -> Placement {

@@ -33,7 +33,7 @@ pub(crate) use self::gaps::links_before;
 use self::history::History;
 pub use self::moves::Move;
 use self::moves::{Moves, Spread};
-pub(crate) use self::new_runs::{NewRuns, open_run_around};
+pub(crate) use self::new_runs::NewRuns;
 use self::opening::{Edition, Opening};
 pub use self::recovery::VOTERS_TO_OPEN;
 pub use self::retiring::{is_pinned, outgrew_archive};

@@ -4,27 +4,16 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use chunkcast_consensus::{Position, Replica, Seats};
 use chunkcast_disk::{Changes, Table};
 use chunkcast_placement::{Checkpoint, Command, Notice, RecordStore, StateMachine};
-use chunkcast_wire::codec::DecodeError;
-use chunkcast_wire::{CommitTime, GroupRequest, Incarnation, Reply, Seat, Time, codec};
+use chunkcast_wire::{GroupRequest, Incarnation, Reply, Seat, Time, codec};
 
 use crate::Out;
 use crate::Submit;
+use crate::entries::{DATED_ENTRY, VERIFIED_ENTRY, open_entry};
 use crate::lookahead::Lookahead;
 
-/// The first byte of each log entry. It covers the rule too: voters that would apply an entry
-/// differently must stop rather than disagree.
-const ENTRY_VERSION: u8 = 3;
-/// The first byte of an entry whose commands the leader has verified. Only the leader writes that
-/// byte, so a batch that another voter forwards can never pass for one, and need not be inspected.
-const VERIFIED_ENTRY: u8 = 0x80 | ENTRY_VERSION;
-/// The first byte of an entry whose commands follow eight bytes of the leader's calendar time.
-const DATED_ENTRY: u8 = 0x60 | ENTRY_VERSION;
-/// The same, from a leader whose voters kept the order of recent commits only.
-const OLD_DATED_ENTRY: u8 = 0x40 | ENTRY_VERSION;
 const POSITION_KEY: &[u8] = b"\0position";
 /// A chunk's three claims take 180 bytes or more, and have five outcomes.
 const BYTES_PER_NOTICE: usize = 36;
@@ -59,47 +48,6 @@ pub(crate) struct Save {
     pub position: Position,
     /// Whether a snapshot is being sent, which needs the changes too.
     pub forward: bool,
-}
-
-/// An entry that carries a batch of commands.
-pub(crate) fn batch_entry(batch: &[u8]) -> Bytes {
-    [&[ENTRY_VERSION], batch].concat().into()
-}
-
-/// Likewise, for a batch that may commit chunks. Their records get this time.
-pub(crate) fn dated_entry(batch: &[u8], time: Option<CommitTime>) -> Bytes {
-    let millis = time.map_or(0, CommitTime::millis).to_le_bytes();
-    [&[DATED_ENTRY], &millis[..], batch].concat().into()
-}
-
-/// An entry with a command that the leader has verified.
-pub(crate) fn verified_entry(command: &Command) -> Bytes {
-    let mut entry = vec![VERIFIED_ENTRY];
-    command.append_to(&mut entry);
-    entry.into()
-}
-
-/// An entry that goes with a change of seats. `joining` is for the learner that it adds, if any.
-pub(crate) fn reconfiguration_entry(joining: Option<Incarnation>) -> Bytes {
-    batch_entry(&codec::encode(&joining))
-}
-
-/// An entry's first byte, its time and the rest, unless it has an unknown format.
-fn open_entry(entry: &[u8]) -> Option<(u8, Option<CommitTime>, &[u8])> {
-    match entry.split_first() {
-        None => Some((ENTRY_VERSION, None, &[])),
-        Some((&kind @ (ENTRY_VERSION | VERIFIED_ENTRY), body)) => Some((kind, None, body)),
-        Some((&kind @ (DATED_ENTRY | OLD_DATED_ENTRY), dated)) => {
-            let (millis, body) = dated.split_first_chunk()?;
-            Some((kind, CommitTime::from_millis(u64::from_le_bytes(*millis)), body))
-        }
-        Some(_) => None,
-    }
-}
-
-/// What these are means nothing for an entry that changes the seats. An error is the last item.
-pub(crate) fn commands_of(entry: &[u8]) -> Vec<Result<Command, DecodeError>> {
-    open_entry(entry).map_or(Vec::new(), |(.., body)| Command::read_batch(body).collect())
 }
 
 /// Goes into each checkpoint, beside the state machine.

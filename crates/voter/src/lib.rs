@@ -15,6 +15,7 @@ mod comparison;
 mod connections;
 mod counts;
 mod deferral;
+mod entries;
 mod folder;
 mod follower_groups;
 mod followers;
@@ -37,6 +38,7 @@ mod survey;
 mod voter_certificates;
 mod voter_message;
 mod work;
+mod workers;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -48,7 +50,8 @@ use chunkcast_wire::{ClusterId, ClusterMap, RetirementVerifier, ServerId, VoterC
 pub use folder::{Genesis, found, has_damaged_table, inherit, join, succeed};
 pub use node::VoterCore;
 pub use scrubber::{is_damage, is_unreadable};
-pub use work::{VoterDisk, WORKERS, Work, Worked, YIELDING_WORKERS, holds_up_commits};
+pub use work::{VoterDisk, Work, Worked};
+pub use workers::{WORKERS, YIELDING_WORKERS, holds_up_commits};
 
 #[derive(Clone, Debug)]
 pub struct VoterConfig {

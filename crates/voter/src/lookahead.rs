@@ -11,7 +11,7 @@ use chunkcast_placement::{Command, RecordStore, StateMachine};
 use chunkcast_wire::ChunkId;
 use chunkcast_wire::codec::DecodeError;
 
-use crate::applier::commands_of;
+use crate::entries::commands_of;
 
 /// About 4,000 claims, which keep all the workers busy.
 const MAX_BYTES: usize = 256 << 10;

@@ -11,11 +11,10 @@ use chunkcast_wire::{ChunkId, MAX_ASKED_RUNS, RecoveryStage, Run, ServerId, Sess
 use serde::{Deserialize, Serialize};
 
 use super::StateMachine;
+use crate::knowledge::{open_run_around, prefixes};
 
 /// Further runs wait for the end of the recovery.
 const MAX_OPEN_RUNS: usize = 16_384;
-/// Of the runs around an ID, so many are asked about, from the outermost on.
-const MAX_DEPTH: usize = 8;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct NewRuns {
@@ -28,14 +27,6 @@ pub(crate) struct NewRuns {
 struct Inquiry {
     began_at: u64,
     lacked_by: BTreeSet<ServerId>,
-}
-
-fn prefixes(name: &str) -> impl Iterator<Item = &str> {
-    name.match_indices('/').take(MAX_DEPTH).map(|(slash, _)| &name[..=slash])
-}
-
-pub(crate) fn open_run_around<'a>(open: &BTreeSet<String>, name: &'a str) -> Option<&'a str> {
-    prefixes(name).find(|&prefix| open.contains(prefix))
 }
 
 impl NewRuns {

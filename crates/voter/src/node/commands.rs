@@ -7,8 +7,8 @@ use chunkcast_placement::Command;
 use chunkcast_wire::{CommitTime, Founding, NetOut, Restrictions, ServerId, Time, timeouts};
 
 use super::VoterCore;
-use crate::applier::{batch_entry, dated_entry, verified_entry};
 use crate::channel::Channel;
+use crate::entries::{batch_entry, dated_entry, verified_entry};
 use crate::headroom::RoomFor;
 use crate::voter_message::VoterMessage;
 

@@ -17,7 +17,7 @@ use chunkcast_wire::{
 };
 
 use super::{TICK, VoterCore};
-use crate::applier::batch_entry;
+use crate::entries::batch_entry;
 use crate::voter_message::VoterMessage;
 
 /// More than all the seats have at once. One is enough to keep the log in doubt.

@@ -6,7 +6,7 @@ use chunkcast_wire::{Message, NetOut, Time};
 
 use super::VoterCore;
 use crate::Out;
-use crate::applier::batch_entry;
+use crate::entries::batch_entry;
 use crate::headroom::RoomFor;
 use crate::leader::Leader;
 use crate::voter_message::VoterMessage;

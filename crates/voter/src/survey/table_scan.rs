@@ -17,7 +17,7 @@ use chunkcast_wire::ChunkId;
 
 use super::backlog::{CLASSES, MAX_ADDED_AT_ONCE, class_of};
 use crate::applier::Applier;
-use crate::work::{Pool, SURVEY_WORKERS};
+use crate::workers::{Pool, SURVEY_WORKERS};
 use crate::{Out, Submit};
 
 #[derive(Clone)]

@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 
 use super::SECOND;
 use super::cluster::{CLIENT, CLUSTER, Cluster, chunk, location};
-use crate::work::QUERY_WORKERS;
+use crate::workers::QUERY_WORKERS;
 
 /// The first hundred chunks are in the voters' tables alone.
 fn with_old_chunks(seed: u64) -> Cluster {
