@@ -19,8 +19,10 @@ pub struct ServerConfig {
     /// The receive buffer that the datagram socket really has.
     pub socket_bytes: usize,
     pub link_bits: Option<u64>,
-    /// The highest rate at which it rebuilds copies, and verifies its own when that is urgent.
+    /// The rate at which it rebuilds copies, and verifies its own when that is urgent, if it has nothing spare.
     pub heal_bytes_per_s: u64,
+    /// An operator's bound on both.
+    pub max_heal_bytes_per_s: u64,
     /// How fast it verifies its own copies as a routine. By default that follows what it holds.
     pub scrub_bytes_per_s: Option<u64>,
     /// Must differ at every start.
@@ -40,14 +42,15 @@ impl ServerConfig {
             socket_bytes: 4 << 20,
             link_bits: None,
             heal_bytes_per_s: ServerConfig::heal_rate_for(None),
+            max_heal_bytes_per_s: u64::MAX,
             scrub_bytes_per_s: None,
             seed,
             sites: Vec::new(),
         }
     }
 
-    /// 8% of the link, and of 10 Gb/s at least. All servers heal at once, even those that no writer
-    /// uses just then, and this leaves two thirds of an uplink that is oversubscribed four to one.
+    /// 8% of the link, and of 10 Gb/s at least. That leaves writers two thirds of an uplink that is
+    /// oversubscribed four to one.
     pub fn heal_rate_for(link_bits: Option<u64>) -> u64 {
         link_bits.unwrap_or(0).max(10_000_000_000) / 100
     }

@@ -5,12 +5,16 @@ use std::time::Duration;
 use chunkcast_wire::{NetOut, Time};
 
 use super::ServerCore;
+use super::boost::Boost;
 use super::rebuilder::Rebuilder;
 use super::renewal::Renewal;
 use super::scrubber::{Rates, ScrubReason, Scrubber};
 
 /// While ingest is busy, the rates of healing are divided by this.
 const YIELD_TO_INGEST: u64 = 4;
+/// With this, rebuilding takes a fifth of the link. A server that no writer uses just then cannot tell that
+/// an uplink is full, and at that rate all together do not fill one that is oversubscribed four to one.
+const MAX_BOOST_ON_THE_NETWORK: f64 = 2.5;
 /// How long a routine scrub may take. It ends within a month even if it yields all the time.
 const SCRUB_PERIOD: Duration = Duration::from_secs(7 * 24 * 3600);
 /// No disk notices this much, so a server that holds little goes round sooner.
@@ -20,13 +24,14 @@ pub struct Healing {
     pub rebuilder: Rebuilder,
     pub scrubber: Scrubber,
     pub renewal: Renewal,
+    boost: Boost,
     /// The count of damaged copies for which a scrub has been requested.
     damage_seen: u64,
 }
 
 impl Healing {
     pub fn new(rebuilder: Rebuilder, scrubber: Scrubber, renewal: Renewal) -> Healing {
-        Healing { rebuilder, scrubber, renewal, damage_seen: 0 }
+        Healing { rebuilder, scrubber, renewal, boost: Boost::default(), damage_seen: 0 }
     }
 }
 
@@ -69,19 +74,29 @@ impl ServerCore {
             self.carry_out_retirements(now);
         }
 
-        let share = if self.data_path.is_busy() { YIELD_TO_INGEST } else { 1 };
-        let rate = self.config.heal_bytes_per_s / share;
+        let is_busy = self.data_path.is_busy();
+        let share = if is_busy { YIELD_TO_INGEST } else { 1 };
+        if self.healing.rebuilder.has_work() || under_way >= Some(ScrubReason::Urgent) {
+            self.healing.boost.on_work();
+        }
+        let is_overloaded = is_busy || self.log_is_behind(now);
+        let boost = self.healing.boost.review(now, self.data_path.write_times(), is_overloaded);
+        let (rate, most) = (self.config.heal_bytes_per_s / share, self.config.max_heal_bytes_per_s);
+        let boosted = |boost: f64| ((rate as f64 * boost) as u64).min(most);
         let chosen = self.config.scrub_bytes_per_s;
         let space = self.disks.space().filter(|_| chosen.is_none()).unwrap_or_default();
         let used_bytes = space.capacity_bytes.saturating_sub(space.free_bytes);
         let rates = Rates {
             routine_bytes_per_s: chosen.unwrap_or(MIN_SCRUB_BYTES_PER_S) / share,
             timely_bytes_per_s: used_bytes / SCRUB_PERIOD.as_secs() / share,
-            urgent_bytes_per_s: rate,
+            receipts_bytes_per_s: rate,
+            urgent_bytes_per_s: boosted(boost),
         };
         let mut wake = self.healing.scrubber.poll(now, rates, &mut self.copies, &mut self.jobs);
         let map = self.attachment.map();
         if self.may_rebuild(now) {
+            let rate = boosted(boost.min(MAX_BOOST_ON_THE_NETWORK));
+            self.healing.rebuilder.set_boost(boost);
             wake = wake.min(self.healing.rebuilder.start_fetches(now, rate, map, &self.copies));
         }
         wake.min(self.healing.rebuilder.poll(now, map, &mut self.copies, &mut self.jobs, net))

@@ -51,9 +51,13 @@ pub struct Rebuilder {
     ingest_until: Time,
     /// When the turn under way began, and the bytes that it has started.
     turn: Option<(Time, u64)>,
+    /// As much of it as was not owed to the boost.
     last_turn: Range<Time>,
-    /// A turn ends with the chunk that reaches this size.
+    /// A turn ends with the chunk that reaches this size, times the boost.
     turn_bytes: u64,
+    boost: f64,
+    /// The highest since the last turn ended.
+    turn_boost: f64,
 }
 
 impl Rebuilder {
@@ -71,6 +75,8 @@ impl Rebuilder {
             turn: None,
             last_turn: Time::ZERO..Time::ZERO,
             turn_bytes: MIN_TURN_BYTES,
+            boost: 1.0,
+            turn_boost: 1.0,
         }
     }
 
@@ -83,6 +89,15 @@ impl Rebuilder {
     /// Whether no copy is on its way here, or about to be fetched.
     pub fn is_idle(&self) -> bool {
         self.advised.is_empty() && self.open.len() == self.storing.len()
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.advised.is_empty() || !self.open.is_empty()
+    }
+
+    /// Makes turns so many times as long, and not the rests.
+    pub fn set_boost(&mut self, boost: f64) {
+        (self.boost, self.turn_boost) = (boost, self.turn_boost.max(boost));
     }
 
     /// A writer's chunk has come to this server.
@@ -114,7 +129,8 @@ impl Rebuilder {
         if (!yielding || self.open.is_empty())
             && let Some((began, bytes)) = self.turn.take()
         {
-            self.last_turn = began..now;
+            let boost = std::mem::replace(&mut self.turn_boost, self.boost);
+            self.last_turn = began + (now - began).mul_f64(1.0 - 1.0 / boost)..now;
             let in_time = bytes as f64 * TURN_TIME.div_duration_f64(now - began);
             self.turn_bytes = (in_time as u64).clamp(MIN_TURN_BYTES, MAX_OPEN_BYTES);
         }
@@ -191,7 +207,9 @@ impl Rebuilder {
     fn has_room(&self) -> bool {
         self.open.len() < MAX_OPEN
             && self.open_bytes < MAX_OPEN_BYTES
-            && self.turn.is_none_or(|(_, started)| started < self.turn_bytes)
+            && self
+                .turn
+                .is_none_or(|(_, started)| (started as f64) < self.turn_bytes as f64 * self.boost)
     }
 }
 

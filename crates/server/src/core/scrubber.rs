@@ -72,6 +72,7 @@ pub struct Rates {
     pub routine_bytes_per_s: u64,
     /// What takes a walk round the disk in time. Small copies pay no surcharge against it.
     pub timely_bytes_per_s: u64,
+    pub receipts_bytes_per_s: u64,
     pub urgent_bytes_per_s: u64,
 }
 
@@ -247,7 +248,7 @@ impl Scrubber {
         while !is_held(walk, self.open_lookups) && now >= self.pace.ready_at() {
             if let Some(chunk) = walk.lacking.pop_front() {
                 let charge = chunk.size.max(MIN_RENEWAL_CHARGE_BYTES);
-                self.pace.charge(now, charge, rates.urgent_bytes_per_s);
+                self.pace.charge(now, charge, rates.receipts_bytes_per_s);
                 walk.open.push(chunk.clone());
                 copies.want(chunk, Want::Reclaim, jobs);
                 continue;
@@ -256,7 +257,7 @@ impl Scrubber {
             let (want, rate) = match walk.scrub_reason {
                 ScrubReason::Routine => (Want::Inspect, rates.routine_bytes_per_s),
                 ScrubReason::Receipts => {
-                    self.pace.charge(now, MIN_CHARGE_BYTES, rates.urgent_bytes_per_s);
+                    self.pace.charge(now, MIN_CHARGE_BYTES, rates.receipts_bytes_per_s);
                     self.open_lookups += 1;
                     jobs.submit(Job::Lookup(chunk.id.clone()), Purpose::Renewal(chunk));
                     continue;
@@ -384,6 +385,7 @@ mod tests {
         let rates = Rates {
             timely_bytes_per_s,
             routine_bytes_per_s: bytes_per_s,
+            receipts_bytes_per_s: bytes_per_s,
             urgent_bytes_per_s: bytes_per_s,
         };
         let (mut verified, mut saved) = (Vec::new(), None);
@@ -440,8 +442,12 @@ mod tests {
     #[test]
     fn a_walk_tells_its_time_left_whatever_is_written_meanwhile() {
         let (copies, jobs) = (&mut Copies::default(), &mut Jobs::default());
-        let rates =
-            Rates { routine_bytes_per_s: 1, timely_bytes_per_s: 0, urgent_bytes_per_s: 1 << 20 };
+        let rates = Rates {
+            routine_bytes_per_s: 1,
+            timely_bytes_per_s: 0,
+            receipts_bytes_per_s: 1,
+            urgent_bytes_per_s: 1 << 20,
+        };
         let mut scrubber = Scrubber::new(Time::ZERO, None);
         scrubber.request(ScrubReason::Urgent);
         scrubber.poll(Time::ZERO, rates, copies, jobs);
@@ -491,6 +497,7 @@ mod tests {
         let rates = Rates {
             timely_bytes_per_s: 0,
             routine_bytes_per_s: bytes_per_s,
+            receipts_bytes_per_s: bytes_per_s,
             urgent_bytes_per_s: bytes_per_s,
         };
         let (mut scrubber, mut verified) = (Scrubber::new(Time::ZERO, None), BTreeSet::new());
@@ -529,8 +536,12 @@ mod tests {
     #[test]
     fn a_walk_ends_only_when_its_last_copy_is_verified() {
         let (copies, jobs) = (&mut Copies::default(), &mut Jobs::default());
-        let rates =
-            Rates { timely_bytes_per_s: 0, routine_bytes_per_s: 1, urgent_bytes_per_s: u64::MAX };
+        let rates = Rates {
+            timely_bytes_per_s: 0,
+            routine_bytes_per_s: 1,
+            receipts_bytes_per_s: 1,
+            urgent_bytes_per_s: u64::MAX,
+        };
         let (mut scrubber, now) = (Scrubber::new(Time::ZERO, None), Time::ZERO);
         let number = scrubber.request(ScrubReason::Urgent);
         scrubber.poll(now, rates, copies, jobs);

@@ -224,7 +224,7 @@ fn an_unexplained_copy_stays_counted_until_a_walk_after_an_expiry_has_ended() {
     // This copy sorts last, and a walk takes 5 s to come to it.
     let mut rig = Rig { conflict: Some(chunk(99)), ..Rig::new() };
     rig.run(10);
-    rig.core.config.heal_bytes_per_s = 4_000_000;
+    rig.core.config.max_heal_bytes_per_s = 4_000_000;
     let counts_after_an_expiry = |rig: &mut Rig| {
         rig.expiries += 1;
         rig.core.session_manager.on_session_ended(rig.expiries);

@@ -192,6 +192,7 @@ impl ServerFile {
                 .map_or(ServerConfig::memory_for(equipment), |mib| mib << 20),
             link_bits,
             heal_bytes_per_s: self.heal_mb_s.map_or(ServerConfig::heal_rate_for(card), million),
+            max_heal_bytes_per_s: self.heal_mb_s.map_or(u64::MAX, million),
             scrub_bytes_per_s: self.scrub_mb_s.map(million),
             ..usual
         }

@@ -1,7 +1,7 @@
 //! What a [`Receiver`](crate::Receiver) hands to the disk.
 
 use bytes::Bytes;
-use chunkcast_wire::{Chunk, KeyId, Suspects};
+use chunkcast_wire::{Chunk, KeyId, Suspects, Time};
 
 use super::arrival::ArrivalId;
 
@@ -17,6 +17,7 @@ pub struct Keep {
     pub key: KeyId,
     pub chunk: Chunk,
     pub bytes: Bytes,
+    pub offered_at: Time,
     /// The holders that this copy may replace.
     pub suspects: Option<Suspects>,
     /// Set if prefixes of these bytes may have been handed out.

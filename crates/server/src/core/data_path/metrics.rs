@@ -1,6 +1,8 @@
-//! Counting what the data path does, for operators. None of the counts affects what it does.
+//! Counting what the data path does, for operators and for healing. None of the counts affects what it does.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
 
 use chunkcast_transfer::Ticket;
 use chunkcast_wire::{
@@ -10,12 +12,21 @@ use chunkcast_wire::{
 
 use crate::core::copies::MAX_COPIES_IN_PROGRESS;
 
+/// The writes that have been decided so far, and how long they took since they were offered.
+#[derive(Clone, Copy, Default)]
+pub struct WriteTimes {
+    pub count: u64,
+    pub total: Duration,
+    pub any_under_way: bool,
+}
+
 #[derive(Default)]
 pub struct Metrics {
+    pub write_times: WriteTimes,
     pub ingest: Ingest,
     pub served_bytes: u64,
-    /// When each undecided chunk was complete, and whether it has been stored since. By ticket.
-    open: SerialMap<(Time, bool, Beamline)>,
+    /// When each undecided chunk was offered and complete, and whether it has been stored since. By ticket.
+    open: SerialMap<(Range<Time>, bool, Beamline)>,
     named: BTreeMap<Beamline, BeamlineVitals>,
     others: BeamlineVitals,
 }
@@ -47,19 +58,21 @@ impl Metrics {
         self.ingest.nacks += nacks.count() as u64;
     }
 
-    pub fn on_keep(&mut self, now: Time, ticket: Ticket, size: u32, beamline: Beamline) {
+    pub fn on_keep(&mut self, arrival: Range<Time>, ticket: Ticket, size: u32, beamline: Beamline) {
         let own = self.of(beamline);
         own.kept_chunks += 1;
         own.kept_bytes += u64::from(size);
         self.ingest.kept_bytes += u64::from(size);
-        self.open.insert(ticket.0, (now, false, beamline));
+        self.open.insert(ticket.0, (arrival, false, beamline));
         if self.open.len() > MAX_COPIES_IN_PROGRESS {
             self.open.pop_first();
         }
     }
 
     pub fn on_stage(&mut self, now: Time, ticket: Ticket, stage: Stage) {
-        let Some(&mut (since, ref mut stored, beamline)) = self.open.get_mut(ticket.0) else {
+        let Some(&mut (Range { start: offered_at, end: since }, ref mut stored, beamline)) =
+            self.open.get_mut(ticket.0)
+        else {
             return;
         };
         let wait = now - since;
@@ -70,6 +83,8 @@ impl Metrics {
                 self.ingest.until_stored.record(wait);
             }
             Stage::Decided(verdict) => {
+                self.write_times.count += 1;
+                self.write_times.total += now - offered_at;
                 let own = self.of(beamline);
                 own.until_decided.record(wait);
                 own.refused += u64::from(verdict == Verdict::Barred);
@@ -97,7 +112,7 @@ mod tests {
             let (beamline, prefixes) = (number.to_string(), Vec::new());
             let key = KeyId::limited(&beamline, 0, true);
             metrics.on_grant(&Grant { key, beamline, prefixes, expires: None });
-            metrics.on_keep(Time::ZERO, Ticket(number), 1, key.beamline());
+            metrics.on_keep(Time::ZERO..Time::ZERO, Ticket(number), 1, key.beamline());
         }
         let kept = Vec::from_iter(metrics.beamlines().iter().map(|it| it.kept_bytes));
         assert_eq!(kept, [&[1; MAX_COUNTED_BEAMLINES][..], &[10]].concat());

@@ -27,6 +27,7 @@ use chunkcast_wire::{
 };
 
 use self::metrics::Metrics;
+pub use self::metrics::WriteTimes;
 use self::reads::ReadQueue;
 use self::write_ahead::WriteAhead;
 use super::config::ServerConfig;
@@ -176,9 +177,10 @@ impl DataPath {
     }
 
     pub fn next_received(&mut self, now: Time) -> Option<Received> {
-        let Keep { ticket, key, chunk, bytes, suspects, arrival } = self.receiver.next_keep()?;
+        let Keep { ticket, key, chunk, bytes, suspects, offered_at, arrival } =
+            self.receiver.next_keep()?;
         self.newly_received += 1;
-        self.metrics.on_keep(now, ticket, chunk.size, key.beamline());
+        self.metrics.on_keep(offered_at..now, ticket, chunk.size, key.beamline());
         let partial = arrival.and_then(|id| self.write_ahead.take(id));
         Some(Received { key, chunk, bytes, ticket, suspects, partial })
     }
@@ -233,6 +235,10 @@ impl DataPath {
 
     pub fn beamlines(&self) -> Vec<BeamlineVitals> {
         self.metrics.beamlines()
+    }
+
+    pub fn write_times(&self) -> WriteTimes {
+        WriteTimes { any_under_way: self.held_bytes() > 0, ..self.metrics.write_times }
     }
 
     pub fn served_bytes(&self) -> u64 {
