@@ -5,6 +5,8 @@ use chunkcast_wire::{Digest, MAX_CHUNK_BYTES, Subtrees};
 
 /// A larger chunk is hashed on several threads, since none of it can be sent before its digest is known.
 const BYTES_PER_THREAD: usize = 4 << 20;
+/// Less is hashed sooner than a thread starts.
+const MIN_BYTES_FOR_A_THREAD: usize = 256 << 10;
 
 /// Bytes with their digest. A caller that needs the digest itself passes this to
 /// [`Client::put_hashed`](crate::Client::put_hashed), so that they are hashed once.
@@ -30,7 +32,7 @@ impl Hashed {
 }
 
 fn digest_of(bytes: &[u8]) -> Digest {
-    if bytes.len() <= BYTES_PER_THREAD || bytes.len() > MAX_CHUNK_BYTES {
+    if bytes.len() < BYTES_PER_THREAD + MIN_BYTES_FOR_A_THREAD || bytes.len() > MAX_CHUNK_BYTES {
         return Digest::of(bytes);
     }
     let part =

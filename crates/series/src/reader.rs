@@ -145,8 +145,15 @@ impl Series {
     }
 
     async fn read_tail(&self, record: &Record) -> Result<Bytes, Error> {
-        let Range { start, end } = Index::tail(&self.layout, record.chunk.size);
-        exactly(end - start, self.client.get_located_range(record, start as u64..end as u64).await)
+        let read = async |Range { start, end }: Range<usize>| {
+            let range = start as u64..end as u64;
+            exactly(end - start, self.client.get_located_range(record, range).await)
+        };
+        let likely = read(Index::likely_tail(&self.layout, record.chunk.size)).await?;
+        match Index::tail(&self.layout, record.chunk.size) {
+            tail if tail.len() > likely.len() && !Index::is_within(&likely) => read(tail).await,
+            _ => Ok(likely),
+        }
     }
 
     /// Those of the wanted frames that [`Self::find`] finds.

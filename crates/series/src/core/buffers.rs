@@ -20,9 +20,11 @@ struct Idle {
 impl Pool {
     /// An empty buffer with room for at least so many bytes.
     pub fn take(&self, bytes: usize) -> Buffer {
-        let capacity = bytes.next_power_of_two().max(chunkcast_disk::BLOCK_BYTES);
+        let step = (bytes.next_power_of_two() / 8).max(chunkcast_disk::BLOCK_BYTES);
+        let capacity = bytes.next_multiple_of(step);
         let mut idle = self.idle();
-        let fitting = idle.buffers.iter().rposition(|it| it.len() == capacity);
+        let fitting =
+            idle.buffers.iter().rposition(|it| (capacity..capacity * 3 / 2).contains(&it.len()));
         let used = fitting.map(|at| idle.remove(at));
         drop(idle);
         let memory = used.unwrap_or_else(|| Aligned::zeroed(capacity));
@@ -58,7 +60,7 @@ impl Buffer {
 
     pub fn reserve(&mut self, more: usize) {
         if self.len + more > self.capacity() {
-            let mut larger = self.home.take(self.len + more);
+            let mut larger = self.home.take(self.len + more.max(self.len));
             larger.append(self.as_ref());
             *self = larger;
         }

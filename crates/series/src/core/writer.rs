@@ -11,7 +11,7 @@ use super::buffers::{Buffer, Pool};
 use super::chain::{Calls, Chain, Context, Frame, Parcel, is_timeout};
 use super::{Call, Effect, Reply, Ticket};
 use crate::Error;
-use crate::format::{Block, Index, Layout, PACK_BYTES, Pack, Slots};
+use crate::format::{Block, Index, Layout, MAX_PACK_BYTES, Pack, Slots};
 
 /// How long a pack stays open for more frames. It is half of the 20 ms that a frame may wait, so a
 /// late timer has the other half.
@@ -37,8 +37,8 @@ pub struct WriterCore {
     probe: Option<u64>,
     probed_at: Time,
     memory_bytes: usize,
-    /// The next pack will probably be as large.
-    last_pack_bytes: usize,
+    /// The largest of late, for which a new pack has room. To outgrow its buffer costs a copy.
+    usual_pack_bytes: usize,
     /// With more blocks than this, idle ones are forgotten.
     sweep_above: usize,
 }
@@ -72,7 +72,7 @@ impl WriterCore {
             probe: None,
             probed_at: Time::ZERO,
             memory_bytes: 0,
-            last_pack_bytes: 0,
+            usual_pack_bytes: 0,
             sweep_above: MAX_IDLE_CHAINS,
         }
     }
@@ -89,7 +89,7 @@ impl WriterCore {
         let (block, slot) = self.layout.place(module, ticket.number)?;
         self.layout.check_size(bytes.len())?;
         let cannot_take = |open: &OpenPack| {
-            open.index.slots().contains(slot) || open.buffer.len() + bytes.len() > PACK_BYTES
+            open.index.slots().contains(slot) || open.buffer.len() + bytes.len() > MAX_PACK_BYTES
         };
         if self.open_pack(block).is_some_and(cannot_take) {
             self.seal(now, block, out);
@@ -100,7 +100,7 @@ impl WriterCore {
         self.memory_bytes -= state.open.as_ref().map_or(0, |open| open.buffer.capacity());
         let open = state.open.get_or_insert_with(|| {
             self.due.push_back((now + LINGER, block));
-            let buffer = self.pool.take(room.max(self.last_pack_bytes.min(PACK_BYTES)));
+            let buffer = self.pool.take(room.max(self.usual_pack_bytes.min(MAX_PACK_BYTES)));
             OpenPack { buffer, index: Index::default(), frames: Vec::new(), since: now }
         });
         open.buffer.reserve(room);
@@ -113,7 +113,7 @@ impl WriterCore {
         state.seen.insert(slot);
         state.seen_count += u32::from(is_new);
         let ends_block = is_new && state.seen_count == self.layout.description().block_frames;
-        if ends_block || open.buffer.len() + bytes.len() > PACK_BYTES {
+        if ends_block || open.buffer.len() + bytes.len() > MAX_PACK_BYTES {
             self.seal(now, block, out);
         }
         Ok(())
@@ -198,7 +198,8 @@ impl WriterCore {
     fn seal(&mut self, now: Time, block: Block, out: &mut Vec<Effect>) {
         let open = self.blocks.get_mut(&block).and_then(|state| state.open.take());
         let Some(OpenPack { mut buffer, index, frames, .. }) = open else { return };
-        self.last_pack_bytes = buffer.len() + Index::max_trailer_bytes(&self.layout);
+        let needed = buffer.len() + Index::max_trailer_bytes(&self.layout);
+        self.usual_pack_bytes = needed.max(self.usual_pack_bytes / 16 * 15);
         buffer.append(&index.trailer(&self.layout, block));
         let capacity = buffer.capacity();
         self.memory_bytes -= capacity;

@@ -5,7 +5,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
-use super::{FRAME_LIMIT, MAX_BLOCK_FRAMES, MAX_FRAME_BYTES, MAX_MODULES, PACK_BYTES};
+use super::{BLOCK_BYTES, FRAME_LIMIT, MAX_BLOCK_FRAMES, MAX_FRAME_BYTES, MAX_MODULES};
 use crate::Error;
 use crate::error::require;
 
@@ -102,7 +102,8 @@ impl Description {
     pub fn encode(&self) -> Result<Vec<u8>, Error> {
         let mut chosen = self.clone();
         if self.block_frames == 0 {
-            let room = PACK_BYTES as u64 * if self.codec.is_some() { USUAL_COMPRESSION } else { 1 };
+            let room =
+                BLOCK_BYTES as u64 * if self.codec.is_some() { USUAL_COMPRESSION } else { 1 };
             let frames = room / self.uncompressed_bytes().unwrap_or(1).max(1);
             chosen.block_frames = frames.clamp(1, MAX_BLOCK_FRAMES.into()) as u32;
         }

@@ -12,6 +12,7 @@ use crate::Error;
 
 const MAGIC: &[u8; 8] = b"ccpack1\n";
 const ENTRY_BYTES: usize = 8;
+const FEW_ENTRIES: usize = 4;
 const CHECK_BYTES: usize = 16;
 /// The count of entries, the check and the magic.
 const FOOTER_BYTES: usize = 4 + CHECK_BYTES + MAGIC.len();
@@ -41,6 +42,20 @@ impl Index {
     pub fn tail(layout: &Layout, pack_bytes: u32) -> Range<usize> {
         let most = (usize::from(layout.last_slot(pack_bytes)) + 1) * ENTRY_BYTES + FOOTER_BYTES;
         (pack_bytes as usize).saturating_sub(most)..pack_bytes as usize
+    }
+
+    /// The end of the [tail](Self::tail). It is enough if [`Self::is_within`] says so, as it does for
+    /// frames of one size that were put nearly in order.
+    pub(crate) fn likely_tail(layout: &Layout, pack_bytes: u32) -> Range<usize> {
+        let Range { start, end } = Index::tail(layout, pack_bytes);
+        match layout.description().frame_bytes() {
+            Some(_) => start.max(end.saturating_sub(FEW_ENTRIES * ENTRY_BYTES + FOOTER_BYTES))..end,
+            None => start..end,
+        }
+    }
+
+    pub(crate) fn is_within(last_bytes: &[u8]) -> bool {
+        split_footer(last_bytes).is_some()
     }
 
     pub(crate) fn slots(&self) -> &Slots {
@@ -114,12 +129,12 @@ impl Index {
             if count == 0 || first.saturating_add(count - 1) > last {
                 return Err(malformed("its index names slots that its size rules out"));
             }
-            for slot in first..first + count {
-                if index.slots.contains(slot) {
-                    return Err(malformed("its index names a frame twice"));
-                }
-                index.push(slot, u32::from_le_bytes(size));
+            let slots = Slots::within(first..first + count);
+            if !(index.slots & slots).is_empty() {
+                return Err(malformed("its index names a frame twice"));
             }
+            index.slots = index.slots | slots;
+            index.entries.push(Entry { slot: first, count, frame_bytes: u32::from_le_bytes(size) });
         }
         let bare = index.frames_bytes() + (entries.len() + FOOTER_BYTES) as u64;
         let sizes = bare..bare + u64::from(layout.description().block_frames);

@@ -1,4 +1,4 @@
-use std::ops::{BitAnd, BitOr, Sub};
+use std::ops::{BitAnd, BitOr, Range, Sub};
 
 use super::MAX_BLOCK_FRAMES;
 
@@ -9,6 +9,13 @@ const WORDS: usize = MAX_BLOCK_FRAMES as usize / 64;
 pub struct Slots([u64; WORDS]);
 
 impl Slots {
+    pub fn within(Range { start, end }: Range<u16>) -> Slots {
+        let below = |slot: u16, word: usize| {
+            u64::MAX.unbounded_shl(u32::from(slot).saturating_sub(word as u32 * 64)) ^ u64::MAX
+        };
+        Slots(std::array::from_fn(|word| below(end, word) & !below(start, word)))
+    }
+
     pub fn insert(&mut self, slot: u16) {
         self.0[usize::from(slot / 64)] |= 1 << (slot % 64);
     }
