@@ -137,6 +137,8 @@ pub enum Command {
         key: u64,
         request: GroupRequest,
     },
+    /// A writer's lookup there has been refused, so a shut successor asks whether the run is new.
+    AskAbout(Run),
 }
 
 /// What a roll call awaits, besides the log's own servers, if the voters have too many bad disks.
@@ -193,6 +195,7 @@ impl Command {
             | Command::RenewCopysets { .. }
             | Command::Saved { .. }
             | Command::LacksRuns { .. }
+            | Command::AskAbout(_)
             | Command::CallEveryServer(_)
             | Command::ShownWithoutSession { .. }
             | Command::ForgetCopysets { .. }

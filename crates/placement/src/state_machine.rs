@@ -331,6 +331,7 @@ impl StateMachine {
                     self.on_reported(server, complete);
                 }
             }
+            Command::AskAbout(run) => self.ask_about_runs_around(run.prefix()),
             Command::LacksRuns { server, session, runs } => {
                 self.on_lacks_runs(server, session, runs)
             }

@@ -2,7 +2,7 @@
 //!
 //! An ID with no record is refused because some server may have yet to report a copy of it. That takes
 //! as long as reading every disk, but one seek tells a server that it has no copy in a whole run. So a
-//! refused claim makes the log ask about the runs around its ID. A run *opens* when the log itself would,
+//! refused claim, or a writer's lookup, makes the log ask about the runs around its ID. A run *opens* when the log itself would,
 //! if those who have nothing in it had finished their reports.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,6 +27,10 @@ pub(crate) struct NewRuns {
 struct Inquiry {
     began_at: u64,
     lacked_by: BTreeSet<ServerId>,
+}
+
+fn runs_around(name: &str) -> impl Iterator<Item = Run> {
+    prefixes(name).filter_map(|prefix| Run::new(prefix).ok())
 }
 
 impl NewRuns {
@@ -64,10 +68,16 @@ impl StateMachine {
         runs.map(String::from).collect()
     }
 
-    /// The runs of which `server` has yet to say that it has no copy.
-    pub fn runs_to_ask(&self, server: ServerId) -> impl Iterator<Item = &Run> {
+    /// The runs of which `server` has yet to say that it has no copy, if the question arose after this index.
+    pub fn runs_to_ask(&self, server: ServerId, after: u64) -> impl Iterator<Item = &Run> {
         let asked = self.new_runs.asked.iter().take_while(move |_| self.owes_report(server));
-        asked.filter(move |(_, it)| !it.lacked_by.contains(&server)).map(|(run, _)| run)
+        asked
+            .filter(move |(_, it)| it.began_at > after && !it.lacked_by.contains(&server))
+            .map(|(run, _)| run)
+    }
+
+    pub fn has_asked_about_runs_after(&self, index: u64) -> bool {
+        self.index > index && self.new_runs.asked.values().any(|it| it.began_at > index)
     }
 
     /// Whether a log that is shut takes this ID, which has no record. If not, it may start to ask.
@@ -75,8 +85,24 @@ impl StateMachine {
         if self.new_runs.cover(id.as_str()) || self.recovery_stage() == RecoveryStage::Complete {
             return self.takes_new_runs();
         }
+        self.ask_about_runs_around(id.as_str());
+        false
+    }
+
+    /// The innermost run around this name that the log could open, and is not asking about.
+    pub fn unasked_run_around(&self, name: &str) -> Option<Run> {
+        if self.recovery_stage() == RecoveryStage::Complete || self.new_runs.cover(name) {
+            return None;
+        }
+        runs_around(name).filter(|run| !self.new_runs.asked.contains_key(run)).last()
+    }
+
+    pub(super) fn ask_about_runs_around(&mut self, name: &str) {
+        if self.unasked_run_around(name).is_none() {
+            return;
+        }
         let asked = &mut self.new_runs.asked;
-        for run in prefixes(id.as_str()).filter_map(|prefix| Run::new(prefix).ok()) {
+        for run in runs_around(name) {
             asked
                 .entry(run)
                 .or_insert(Inquiry { began_at: self.index, lacked_by: BTreeSet::new() });
@@ -86,7 +112,6 @@ impl StateMachine {
                 asked.remove(&oldest.clone());
             }
         }
-        false
     }
 
     pub(super) fn on_lacks_runs(&mut self, server: ServerId, session: Session, runs: Vec<Run>) {

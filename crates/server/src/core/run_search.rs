@@ -1,5 +1,7 @@
 //! Finding the runs in which the disks have no copy from before a recovery, with one seek for each.
 
+use std::collections::BTreeSet;
+
 use chunkcast_store::{Copy, Job};
 use chunkcast_wire::{Chunk, ChunkId, Digest, DiskNumber, MAX_ASKED_RUNS, Run, Session};
 
@@ -22,7 +24,7 @@ pub struct RunSearch {
 }
 
 impl RunSearch {
-    /// The question is repeated, so one that comes during a search is dropped.
+    /// A writer waits for the newest question, so that comes next. One that is dropped will be repeated.
     pub fn begin(
         &mut self,
         session: Option<Session>,
@@ -30,10 +32,19 @@ impl RunSearch {
         mut runs: Vec<Run>,
         jobs: &mut Jobs,
     ) {
-        if self.left.is_empty() && self.lacked.is_empty() && !disks.is_empty() {
-            runs.truncate(MAX_ASKED_RUNS);
-            (self.session, self.disks, self.left) = (session, disks, runs);
-            self.list(None, jobs);
+        let is_idle = self.left.is_empty() && self.lacked.is_empty();
+        if disks.is_empty() || !is_idle && (self.session, &self.disks) != (session, &disks) {
+            return;
+        }
+        (self.session, self.disks) = (session, disks);
+        let known = BTreeSet::from_iter(self.left.iter().chain(&self.lacked));
+        runs.retain(|run| !known.contains(run));
+        runs.truncate(MAX_ASKED_RUNS - self.left.len() - self.lacked.len());
+        let under_way = self.left.pop();
+        self.left.extend(runs);
+        match under_way {
+            Some(run) => self.left.push(run),
+            None => self.list(None, jobs),
         }
     }
 
@@ -69,7 +80,7 @@ impl RunSearch {
     }
 
     pub fn take_lacked(&mut self, session: Session) -> Option<Vec<Run>> {
-        let lacked = self.left.is_empty().then(|| std::mem::take(&mut self.lacked));
+        let lacked = Some(std::mem::take(&mut self.lacked));
         lacked.filter(|runs| !runs.is_empty() && self.session == Some(session))
     }
 }

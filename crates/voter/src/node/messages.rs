@@ -339,6 +339,9 @@ impl VoterCore {
             | Request::FindRetirable(_)
             | Request::Retire(_)
             | Request::RetireEvenIfAbsent(_) => {
+                if matches!(role, Role::Writer | Role::Admin) {
+                    self.on_writers_lookup(&request);
+                }
                 return self.queries.await_majority(asker, request);
             }
             // A voter that may be on an old disk answers nothing until it has caught up.

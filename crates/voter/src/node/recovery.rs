@@ -12,7 +12,7 @@ use chunkcast_wire::{
 };
 
 use super::VoterCore;
-use crate::queries::{Asker, awaited_witness};
+use crate::queries::{Asker, awaited_witness, name_in};
 use crate::voter_message::VoterMessage;
 
 const MAX_ANNOUNCEMENTS_AT_ONCE: usize = 16;
@@ -138,18 +138,30 @@ impl VoterCore {
         state_machine.session(server).0 == session && !knows_of_strangers && !recalls_a_mount
     }
 
-    pub(super) fn ask_about_runs(&mut self, net: &mut NetOut) {
+    /// Puts the questions that have arisen after this index of the log.
+    pub(super) fn ask_about_runs(&mut self, after: u64, net: &mut NetOut) {
+        if !self.applier.state_machine.has_asked_about_runs_after(after) {
+            return;
+        }
         for server in self.connections.attached_servers() {
-            let runs = Vec::from_iter(self.applier.state_machine.runs_to_ask(server).cloned());
+            let runs =
+                Vec::from_iter(self.applier.state_machine.runs_to_ask(server, after).cloned());
             if !runs.is_empty() {
                 self.connections.tell(server, Message::SearchRuns(runs), net);
             }
         }
     }
 
+    /// Many writers look before they write. A reader opens no run, since only so many can be open.
+    pub(super) fn on_writers_lookup(&mut self, request: &Request) {
+        if let Some(run) = self.applier.state_machine.unasked_run_around(name_in(request)) {
+            self.intake.push(&Command::AskAbout(run));
+        }
+    }
+
     pub(super) fn on_lacks_runs(&mut self, (server, session): (ServerId, Session), runs: Vec<Run>) {
         let (said, asked) =
-            (BTreeSet::from_iter(runs), self.applier.state_machine.runs_to_ask(server));
+            (BTreeSet::from_iter(runs), self.applier.state_machine.runs_to_ask(server, 0));
         let runs = Vec::from_iter(asked.filter(|&run| said.contains(run)).cloned());
         if !runs.is_empty() {
             self.intake.push(&Command::LacksRuns { server, session, runs });

@@ -100,7 +100,7 @@ fn ids_of(request: &Request) -> &[ChunkId] {
 }
 
 /// How every ID starts that the reply could deny or leave out.
-pub(super) fn name_in(request: &Request) -> &str {
+pub(crate) fn name_in(request: &Request) -> &str {
     match request {
         Request::Locate(id) => id.as_str(),
         Request::WhyBarred(chunk) => chunk.id.as_str(),
