@@ -30,4 +30,4 @@ Now it is acknowledged 4.7 s after `recover` began, in a debug build, while an u
 ## What still waits
 
 `follow` and healing, in a new run too. So does a run that was being written when the log was lost, until its holders have reported.
-Listings and `not-found` [waited at first](../bugs/recovery/bug-series-stalls-in-a-new-run.md). One writer opens about 25 runs a second, as each holds a place in its window until it opens.
+Listings and `not-found` [waited at first](../bugs/recovery/bug-series-stalls-in-a-new-run.md). One writer then opened only 25 runs a second.

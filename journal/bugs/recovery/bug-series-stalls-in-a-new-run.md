@@ -7,8 +7,9 @@ took writes but gave no listing and no `not-found`. By reading, the same stopped
 
 **Tests.** `scripts/repro/new-run-waits-for-recover`, which failed before, and `every_chunk_of_an_open_run_is_known_unless_a_server_follows_another_log`.
 
-## Still open
+## Runs opened slowly, and only by a write
 
-Only a write makes the log ask about a run. A multipart upload begins with a lookup, so by reading it cannot open one. If lookups opened runs, any reader could use up the 16,384.
+One `put` of 500 runs took 21 s, and with 3,000 a write met its timeout. Servers were asked about a run only at the voter's next tick, and dropped a question that came during a search.
+Meanwhile the write held one of eight places in its writer's window. They are now asked as soon as the log has the question, and search for the newest first. The script's 300 runs open at 417 a second, in a debug build.
 
-One `put` of 500 runs took 21 s, in a debug build on busy cores. With 3,000, a write met its timeout.
+A multipart upload begins with a lookup, which made the log ask nothing. Now a lookup does if its key may write. A reader's still does not, or it could use up the 16,384 open runs.
