@@ -20,6 +20,8 @@ use serde::{Deserialize, Serialize};
 const DISK_BYTES_PER_BYTE: f64 = 3.5;
 /// A probe may fill this much of the free space, which on tmpfs is memory.
 const FREE_SPACE_SHARE: f64 = 0.7;
+/// The same where the servers' capacities bound it, so that no estimate can be wrong.
+const BOUNDED_SHARE: f64 = 0.85;
 const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
@@ -141,8 +143,7 @@ impl SearchArguments {
         let mut command = Command::new(&binary);
         command.arg("bench").args(arguments).arg("--json");
         command.arg(format!("--set=writers.chunks_per_s={rate}"));
-        // Older binaries do not know the option.
-        command.args(self.binary.is_none().then_some("--stop-at-loss"));
+        command.args(Some("--stop-at-loss").filter(|option| has_option(&binary, option)));
         command.stdout(stdout.try_clone()?).stderr(stderr.try_clone()?);
         let status = run_to_end(&mut command).with_context(|| binary.display().to_string())?;
         let [mut report, mut words] = [String::new(), String::new()];
@@ -155,6 +156,11 @@ impl SearchArguments {
             if status.code() == Some(2) { bad_input(problem) } else { anyhow::anyhow!(problem) }
         })
     }
+}
+
+fn has_option(binary: &Path, option: &str) -> bool {
+    let help = Command::new(binary).args(["bench", "--help"]).output();
+    help.is_ok_and(|help| String::from_utf8_lossy(&help.stdout).contains(option))
 }
 
 /// A signal reaches the child once, through us: a second would end it before it has cleaned up.
@@ -175,12 +181,12 @@ fn run_to_end(command: &mut Command) -> Result<ExitStatus> {
 /// The highest rate whose chunks fit in `dir`, unless all do.
 fn room_for_rate(workload: &Workload, dir: &Path) -> Result<Option<f64>> {
     let nearest = dir.ancestors().find(|dir| dir.exists()).unwrap_or(Path::new("."));
-    let space = free_bytes(nearest)? as f64 * FREE_SPACE_SHARE;
+    let free = free_bytes(nearest)? as f64;
     let allowed = workload.disk_bytes().map(|each| each * u64::from(workload.servers_at_end()));
-    if allowed.is_some_and(|allowed| allowed as f64 <= space) {
+    if allowed.is_some_and(|allowed| allowed as f64 <= free * BOUNDED_SHARE) {
         return Ok(None);
     }
-    let room = space / DISK_BYTES_PER_BYTE;
+    let room = free * FREE_SPACE_SHARE / DISK_BYTES_PER_BYTE;
     // Beside the runs that are kept, one is being written and one is being freed.
     let kept_s = match workload.runs.keep {
         0 => workload.duration_s,
