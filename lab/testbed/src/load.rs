@@ -84,6 +84,9 @@ impl Runner {
         let rate_limit_bits = workload.writer_bound_bits().filter(|_| writes);
         let place = (host != Host::Conductor).then(|| host.to_string());
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let sharers =
+            if writes { workload.writers.count.into() } else { workload.clients().count() };
+        let load = Load::new(workload, host).holding_its_buffer(options.memory_bytes as u64);
         let mut runner = Runner {
             cluster: cluster.clone(),
             options: Options {
@@ -92,9 +95,9 @@ impl Runner {
                 share_transfers: workload.writers.share_transfers,
                 ..options
             },
-            load: Load::new(workload, host),
+            load,
             drain_end: workload.drain_end_ns(),
-            workers: (cores / workload.clients().count()).clamp(1, workers_wanted(workload, host)),
+            workers: ((cores + sharers / 2) / sharers).clamp(1, workers_wanted(workload, host)),
             works_in_rounds: writes
                 && workload.writers.chunks_per_s
                     >= ROUNDS_FROM_PER_S * f64::from(workload.writers.count),

@@ -106,6 +106,15 @@ impl Load {
         }
     }
 
+    /// Lets an open loop hand its client all that `buffer_s` holds, up to `most_bytes`, as a detector's
+    /// program would. A client that sees only the front of its backlog cannot tell how far behind it is.
+    pub fn holding_its_buffer(mut self, most_bytes: u64) -> Load {
+        if let Role::Writer(writer) = &mut self.role {
+            writer.hold_frames_of(self.buffer, most_bytes);
+        }
+        self
+    }
+
     /// Whether the report is sure to count a lost frame of this host's.
     pub fn has_lost_frame(&self) -> bool {
         self.has_lost_frame

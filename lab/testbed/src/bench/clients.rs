@@ -25,6 +25,7 @@ use crate::{Clock, Cluster, Slot, TransportKind, bridge, json_file, parallel};
 /// Time for every client to see that the start is set.
 const START_NOTICE: Duration = Duration::from_millis(200);
 const START_POLL: Duration = Duration::from_millis(10);
+const END_POLL: Duration = Duration::from_millis(50);
 const READY: &str = "ready";
 const EFFORT: &str = "effort.json";
 const HISTORY: &str = "history";
@@ -101,6 +102,12 @@ pub fn run_client(cluster: &Cluster, host: Host) -> Result<()> {
     json_file::save(&dir.join(EFFORT), &effort)?;
 
     let end = clock.now();
+    // Hashing everything again would take the processors from the hosts that are still behind.
+    for other in workload.hosts().map(|it| cluster.slot(it).dir.join(EFFORT)) {
+        while !other.exists() && clock.now() < workload.drain_end_ns() {
+            std::thread::sleep(END_POLL);
+        }
+    }
     let contents = crate::load::contents(&load.payloads())?;
     let ops = load.finish_with(end, |payload| contents[payload]);
     let history = History { ops, ..History::default() };

@@ -229,3 +229,13 @@ fn a_run_that_was_still_empty_when_it_was_due_is_retired_later() {
     let (empty, retired) = (runs(Outcome::NotFound), runs(Outcome::Retired));
     assert!(empty.len() == 2 && empty.is_subset(&retired), "{empty:?} and {retired:?}");
 }
+
+#[test]
+fn an_open_loop_can_hand_over_all_that_its_buffer_holds() {
+    let workload = workload(&["writers.chunks_per_s=400", "writers.sizes=[[4194304, 1]]"]);
+    let handed = [0, 400 << 20, 2 << 30].map(|most_bytes| {
+        let mut load = Load::new(&workload, Host::Writer(0)).holding_its_buffer(most_bytes);
+        std::iter::from_fn(|| load.next(5000 * MILLISECOND)).count()
+    });
+    assert_eq!(handed, [64, 100, 200]);
+}

@@ -44,6 +44,7 @@ pub(super) struct Writer {
     held: usize,
     held_bytes: u64,
     max_held: usize,
+    max_held_bytes: u64,
     /// Held writes that are not with the client, by when they go to it.
     waiting: BTreeMap<Nanos, VecDeque<Write>>,
 }
@@ -69,11 +70,20 @@ impl Writer {
                 true => MAX_HELD_WRITES,
                 false => (in_flight.round() as usize).max(1),
             },
+            max_held_bytes: MAX_HELD_BYTES,
             waiting: BTreeMap::new(),
             plan,
         };
         writer.find_race(0);
         writer
+    }
+
+    pub fn hold_frames_of(&mut self, span: Nanos, most_bytes: u64) {
+        let writers = &self.plan.writers;
+        let largest = writers.sizes.iter().map(|&(size, _)| size).max().unwrap_or(0);
+        let frames = self.plan.due_by(self.me, span);
+        let bytes = frames.saturating_mul(largest.into());
+        self.max_held_bytes = bytes.min(most_bytes).max(MAX_HELD_BYTES);
     }
 
     pub fn next(&mut self, now: Nanos) -> Option<Write> {
@@ -127,7 +137,8 @@ impl Writer {
     }
 
     fn has_room(&self) -> bool {
-        self.held < self.max_held && (self.held_bytes < MAX_HELD_BYTES || !self.plan.is_open_loop())
+        self.held < self.max_held
+            && (self.held_bytes < self.max_held_bytes || !self.plan.is_open_loop())
     }
 
     fn hold(&mut self, write: &Write) {
