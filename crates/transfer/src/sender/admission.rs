@@ -20,6 +20,9 @@ const MAX_OPEN: usize = 4096;
 /// More than [`MAX_SENDING`] small writes may be sending, as each spends most of its time waiting a round trip: this
 /// many, and this many bytes for each large one, or more at a high rate.
 const MAX_SENDING_SMALL: (usize, usize) = (32, 256 << 10);
+/// A fast writer that is behind sends one write for each so many that wait, up to the second number.
+const QUEUED_PER_SENDING: usize = 8;
+const MAX_SENDING_BEHIND: usize = 64;
 
 /// Why no write was opened, and when to try again if nothing else happens.
 pub type Wait = (Hold, Time);
@@ -122,16 +125,23 @@ impl Sender {
     /// lane makes room for one more. So does each write that a stalled server holds up, or those would
     /// soon be the only ones left. A quick writer may also be sending a quarter of what the window of
     /// writes holds.
+    ///
+    /// While lanes are busy, data waits for processors and not for the network. Those serve all transfers
+    /// alike, so the busiest writer would bear the whole of a shortfall. With transfers in proportion
+    /// to their queues, all writers wait equally long.
     fn may_send_another(&mut self, now: Time, net: &NetOut) -> bool {
         let sending = || self.sending.iter().map(|number| &self.writes[number]);
-        let most = (MAX_SENDING + net.backlog.busy_lanes).min(self.shared.chunks_sent + 1);
+        let lanes = net.backlog.busy_lanes;
+        let most = (MAX_SENDING + lanes).min(self.shared.chunks_sent + 1);
+        let for_queue = if lanes > 0 { self.queue.len() / QUEUED_PER_SENDING } else { 0 };
         let held_up = sending().filter(|write| write.is_held_up(now)).count().min(2 * most);
         let held_up = if self.shared.peers.own_queue(now).is_zero() { held_up } else { 0 };
         let (count, bytes) =
             (self.sending.len(), sending().map(|it| it.payload.total_bytes()).sum::<usize>());
         let most_bytes =
             (most * MAX_SENDING_SMALL.1).max(self.shared.window.throughput(now).bytes / 4);
-        count < most + held_up || (count < MAX_SENDING_SMALL.0 && bytes < most_bytes)
+        count < (most + held_up).max(for_queue.min(MAX_SENDING_BEHIND))
+            || (count < MAX_SENDING_SMALL.0 && bytes < most_bytes)
     }
 
     /// Makes a write of the batcher's oldest chunks, if they are due and nothing in the queue is
@@ -199,5 +209,46 @@ impl Sender {
             item.on_refusal(refusal, &mut shared.notices);
         }
         self.told = Some((refusal, self.started));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use chunkcast_wire::{Addr, Chunk, ChunkId, ClusterMap, Location};
+
+    use super::*;
+    use crate::{SenderConfig, Transport};
+
+    /// How many of `queued` large writes a writer opens that has lately stored many.
+    fn opened(queued: u64, busy_lanes: usize) -> usize {
+        let (now, bytes) = (Time::ZERO, Bytes::from(vec![0; 1 << 20]));
+        let addr = |port| Addr::new([10, 0, 0, 1].into(), port);
+        let servers = [0, 1, 2].map(|n| Location { server: ServerId(n), rack: n, addr: addr(n) });
+        let mut sender = Sender::new(SenderConfig {
+            transport: Transport::Fanout,
+            mtu: 1500,
+            rate_limit_bits: None,
+            share_transfers: false,
+            seed: 1,
+        });
+        sender.set_map(&ClusterMap::seed(addr(9), &servers, &[]));
+        for _ in 0..200 {
+            let mut slot = sender.shared.window.open(now, bytes.len(), false);
+            sender.shared.window.on_stored(now, &mut slot);
+            sender.shared.window.on_decided(now, slot, Default::default());
+            sender.shared.chunks_sent += 1;
+        }
+        let chunk = Chunk::of(ChunkId::new("run/0").unwrap(), &bytes).unwrap();
+        (0..queued).for_each(|token| sender.start(now, token, chunk.clone(), bytes.clone()));
+        let mut net = NetOut::default();
+        net.backlog.busy_lanes = busy_lanes;
+        std::iter::from_fn(|| sender.open_next(now, &mut net).ok()).count()
+    }
+
+    #[test]
+    fn a_writer_with_busy_lanes_sends_in_proportion_to_its_queue() {
+        let cases = [(20, 1), (90, 1), (270, 1), (900, 1), (900, 0)];
+        assert_eq!(cases.map(|(queued, lanes)| opened(queued, lanes)), [5, 10, 30, 64, 4]);
     }
 }
