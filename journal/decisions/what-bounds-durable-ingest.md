@@ -75,7 +75,7 @@ They tie on tmpfs. The second rule's queue was taken for the disk, on few runs, 
 | 18 s of `shift.toml` at 900 chunks a second, frames lost | 0 | 2,388 |
 | `flat-out.toml` on four Zen 5 cores whose host takes free memory back, MB/s | 814 | 391 / 429 |
 
-ec638930 removed it. Mappings were not built: they would add a second way of writing that no drive uses. Recycling and a segment for each thread [were there already](store-writes.md).
+ec638930 removed it. Mappings, which no drive uses, [came later](what-bounds-a-shift.md#mappings-and-steps). Recycling and a segment for each thread [were there already](store-writes.md).
 
 ## The stalls on the disk are its own
 

@@ -3,6 +3,7 @@
 //! A drive takes a direct write from our memory by itself. On tmpfs the kernel copies it, looks up and
 //! locks each page, and reads what it is about to overwrite. A mapping avoids all but the copy, if it
 //! outlives the descriptor and so serves each time that the file is filled.
+//! `journal/decisions/what-bounds-a-shift.md` has the figures.
 
 use std::collections::BTreeMap;
 use std::fs;
