@@ -3,6 +3,7 @@
 //! The clock decides only when a step is taken. What makes a step safe is in the step itself.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
@@ -20,6 +21,9 @@ use crate::{Error, Metrics, Policy};
 const MAX_STEPS_AT_ONCE: usize = 4;
 /// The pause after a run's failure doubles, up to so many times that between surveys.
 const MAX_PAUSE_FACTOR: u32 = 16;
+
+/// After an outage, writers get one over this of `archive_after` to show that their runs go on.
+const RETURN_SHARE: u32 = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Step {
@@ -57,6 +61,10 @@ pub struct Tier {
     excess_bytes: u64,
     /// The cluster has passed the upper mark, and not yet the lower.
     is_freeing: bool,
+    /// Since when every survey has found the cluster able to take writes.
+    writable_since: Option<Instant>,
+    /// How long that was at the last survey. `None` if the cluster was full.
+    writable_for: Option<Duration>,
     jobs: BTreeMap<Run, Job>,
     running: JoinSet<(Run, Result<Archived, Error>)>,
     failures: BTreeMap<Run, Failure>,
@@ -71,6 +79,8 @@ impl Tier {
             candidates: Vec::new(),
             excess_bytes: 0,
             is_freeing: false,
+            writable_since: None,
+            writable_for: None,
             jobs: BTreeMap::new(),
             running: JoinSet::new(),
             failures: BTreeMap::new(),
@@ -87,6 +97,7 @@ impl Tier {
                 Err(error) => {
                     tracing::warn!("the runs cannot be listed: {error}");
                     self.candidates.clear();
+                    self.writable_since = None;
                 }
             }
             let survey_at = Instant::now() + self.policy.every;
@@ -106,7 +117,7 @@ impl Tier {
 
     async fn survey(&mut self) -> Result<(), chunkcast_client::Error> {
         // Read first, so that a slow survey makes no run look idle.
-        let (now, mut found) = (SystemTime::now(), BTreeMap::new());
+        let (now, began_at, mut found) = (SystemTime::now(), Instant::now(), BTreeMap::new());
         for (number, rule) in self.policy.rules.iter().enumerate() {
             for summary in runs_of(&self.client, rule).await? {
                 let last = summary.last_commit.map_or(SystemTime::UNIX_EPOCH, SystemTime::from);
@@ -123,6 +134,9 @@ impl Tier {
         self.candidates.sort_by_key(|it| std::cmp::Reverse(it.age));
 
         let status = self.client.status().await?;
+        self.writable_since =
+            takes_writes(&status).then(|| self.writable_since.unwrap_or_else(Instant::now));
+        self.writable_for = self.writable_since.map(|since| began_at - since);
         let mark =
             if self.is_freeing { self.policy.evict_down_to } else { self.policy.evict_above };
         self.is_freeing = bytes_above(&status, mark) > 0;
@@ -143,8 +157,12 @@ impl Tier {
 
     fn due_step(&self, Candidate { summary, rule, age }: &Candidate) -> Option<Step> {
         let rule = &self.policy.rules[*rule];
+        let [youngest, oldest] = [self.candidates.last(), self.candidates.first()]
+            .map(|it| it.map_or(*age, |it| it.age));
         match summary.stage {
-            RunStage::Open if *age >= rule.archive_after => Some(Step::Archive),
+            RunStage::Open if has_ended(rule, *age, youngest..oldest, self.writable_for) => {
+                Some(Step::Archive)
+            }
             RunStage::Sealed => Some(Step::Archive),
             RunStage::Archived if *age >= rule.evict_after || self.excess_bytes > 0 => {
                 Some(Step::Evict)
@@ -215,6 +233,30 @@ impl Tier {
     }
 }
 
+/// A run also has no commits while the cluster is down or full, and its writers then hold frames for it.
+/// But a full cluster must give up some run, so the oldest goes by the clock alone.
+fn has_ended(
+    rule: &Rule,
+    age: Duration,
+    all_ages: Range<Duration>,
+    writable_for: Option<Duration>,
+) -> bool {
+    age >= rule.archive_after
+        && match writable_for {
+            Some(span) => span >= rule.archive_after / RETURN_SHARE,
+            None => age - all_ages.start >= rule.archive_after || age == all_ages.end,
+        }
+}
+
+fn spaces(status: &ClusterStatus) -> impl Iterator<Item = Space> {
+    let serving = status.servers.iter().filter(|it| it.up && it.member.takes_writes());
+    serving.filter_map(|it| it.space)
+}
+
+fn takes_writes(status: &ClusterStatus) -> bool {
+    !status.log_is_full && spaces(status).filter(|it| !it.is_full()).count() >= REPLICAS
+}
+
 async fn take_step(
     step: Step,
     client: &Client,
@@ -276,8 +318,7 @@ async fn runs_of(client: &Client, rule: &Rule) -> Result<Vec<RunSummary>, chunkc
 
 /// How many bytes of chunks must go for the cluster to be no fuller than `share`.
 fn bytes_above(status: &ClusterStatus, share: f64) -> u64 {
-    let serving = status.servers.iter().filter(|it| it.up && it.member.takes_writes());
-    excess(serving.filter_map(|it| it.space), share).max(status.log_is_full.into())
+    excess(spaces(status), share).max(status.log_is_full.into())
 }
 
 /// A write needs room on three servers, so two empty ones among full ones do not help.
@@ -293,6 +334,25 @@ fn excess(servers: impl Iterator<Item = Space>, share: f64) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_run_is_not_sealed_for_a_pause_that_the_cluster_has_forced() {
+        let policy = "[[rule]]\nruns = '*'\narchive = 'tape'\narchive_after_s = 100";
+        let rule = &Policy::parse(policy, "/".as_ref()).unwrap().rules[0];
+        let has_ended = |age, youngest, writable_for: Option<u64>| {
+            let seconds = Duration::from_secs;
+            has_ended(
+                rule,
+                seconds(age),
+                seconds(youngest)..seconds(950),
+                writable_for.map(seconds),
+            )
+        };
+        assert!(has_ended(100, 100, Some(10)) && !has_ended(99, 0, Some(900)));
+        assert!(!has_ended(900, 900, Some(9)), "the cluster is only just back");
+        assert!(!has_ended(900, 890, None) && has_ended(900, 800, None), "it is full");
+        assert!(has_ended(950, 890, None), "it is full of runs that were open");
+    }
 
     #[test]
     fn a_cluster_is_too_full_as_a_whole_or_if_no_three_servers_have_room() {
