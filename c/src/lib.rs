@@ -6,6 +6,7 @@ mod boundary;
 mod callbacks;
 mod connection;
 mod follower;
+mod hidden;
 mod loan;
 mod process;
 mod reads;
