@@ -1,7 +1,7 @@
 //! What an operator sees: metrics, health checks, alerts, the status page and `doctor`.
 
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
@@ -96,13 +96,25 @@ fn metrics_and_health_follow_a_write_and_the_loss_of_the_majority() {
             && metric(&cluster, "chunkcast_cluster_bytes") == Some(100_000.0)
     });
     eventually("it was ready", || get(&holder, "/ready").starts_with("HTTP/1.1 200"));
-    eventually("every metric that an alert uses was served, and no ID", || {
-        let served = get(&holder, "/metrics") + &get(&cluster, "/metrics");
-        let words = ALERTS.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
-        let is_served =
-            |name| [' ', '{'].iter().any(|end| served.contains(&format!("\n{name}{end}")));
-        words.filter(|it| it.starts_with("chunkcast_")).all(is_served) && !served.contains("secret")
-    });
+    let policy = "[[rule]]\nruns = 'none/*'\narchive = 'tape'\narchive_after_s = 3600\n";
+    std::fs::write(lab.dir().join("policy.toml"), policy).unwrap();
+    let tier = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let _tier =
+        Running(lab.command(&format!("tier policy.toml --metrics {tier}")).spawn().unwrap());
+    let groups = Vec::from_iter(ALERTS.split("\n  - name: chunkcast-").skip(1));
+    let sources = [("cluster", &cluster), ("servers", &holder), ("tier", &tier)];
+    assert_eq!(groups.len(), sources.len());
+    for (group, (name, source)) in groups.into_iter().zip(sources) {
+        assert!(group.starts_with(name));
+        eventually(&format!("{name} served every metric that its alerts use, and no ID"), || {
+            let served = get(source, "/metrics");
+            let words = group.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
+            let is_served =
+                |name| [' ', '{'].iter().any(|end| served.contains(&format!("\n{name}{end}")));
+            words.filter(|it| it.starts_with("chunkcast_")).all(is_served)
+                && !served.contains("secret")
+        });
+    }
 
     let (voters, others): (Vec<_>, Vec<_>) = servers.iter().partition(|it| it["voter"] == true);
     voters[..3].iter().for_each(|voter| lab.kill(voter["name"].as_str().unwrap()));
@@ -194,7 +206,7 @@ fn metrics_and_the_page_show_each_beamline_and_name_no_run() {
     }
     let mut gateway = lab.command("s3 --listen 127.0.0.1:0 --metrics 127.0.0.1:0");
     gateway.envs([("AWS_ACCESS_KEY_ID", "id"), ("AWS_SECRET_ACCESS_KEY", "test")]);
-    let detector = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let detector = TcpListener::bind("127.0.0.1:0").unwrap();
     let options = "--run mx/secret --spool spool --metrics 127.0.0.1:0";
     let receiver = format!("ingest dectris tcp://{} {options}", detector.local_addr().unwrap());
     for mut command in [gateway, lab.command(&receiver)] {
