@@ -7,7 +7,6 @@ pub mod progress;
 mod reconfiguration;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::io;
 use std::time::Duration;
 
 use chunkcast_consensus::{Replica, SeatChange};
@@ -221,17 +220,17 @@ impl Leader {
         survey: &mut Survey,
         space: &dyn Fn(ServerId) -> Option<Space>,
         out: &mut Out,
-    ) -> io::Result<Option<Advice>> {
+    ) -> Option<Advice> {
         if !self.is_current(&applier.state_machine) || !applier.state_machine.allows_healing() {
-            return Ok(None);
+            return None;
         }
         self.has_begun_healing = true;
         let is_up = |server| self.liveness.route(now, server).is_some();
         let can_rebuild = |server| is_up(server) && !space(server).is_some_and(|it| it.is_full());
-        let mut advice = self.healer.advise(now, applier, &mut survey.backlog, can_rebuild)?;
+        let mut advice = self.healer.advise(now, applier, &mut survey.backlog, can_rebuild);
         let servers = healer::Servers { is_up: &is_up, space };
         self.healer.balance(now, applier, survey, &servers, &mut advice, out);
-        Ok(Some(advice))
+        Some(advice)
     }
 
     fn fences_and_silences(

@@ -87,10 +87,8 @@ impl Survey {
         })?;
         for (id, condition) in unsettled {
             // What the log changed since the table was read has been reported, and is newer.
-            if !self.backlog.has(&id) {
-                let (recent, map) = (applier.records.recent(&id), applier.state_machine.map());
-                self.backlog.set(id, recent.map_or(condition, |entry| entry.condition(map)));
-            }
+            let (recent, map) = (applier.records.recent(&id), applier.state_machine.map());
+            self.backlog.add_if_new(id, recent.map_or(condition, |entry| entry.condition(map)));
         }
         Ok(())
     }

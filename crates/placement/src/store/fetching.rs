@@ -304,6 +304,14 @@ impl RecordStore {
         }
     }
 
+    /// The ID's entry, or none if its run is freed, if memory alone can tell.
+    pub fn held_in_memory(&self, id: &ChunkId) -> Option<Option<Entry>> {
+        match self.stage_in_memory(id.as_str())? {
+            RunStage::Evicted | RunStage::Retired => Some(None),
+            _ => self.entry_in_memory(id),
+        }
+    }
+
     pub(super) fn entry_in_memory(&self, id: &ChunkId) -> Option<Option<Entry>> {
         let print = fingerprint(id);
         let mut layers = self.layers().chain(self.saved.iter().map(|layer| &**layer));

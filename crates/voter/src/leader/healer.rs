@@ -7,12 +7,11 @@ mod balancer;
 mod repair_tasks;
 
 use std::collections::BTreeMap;
-use std::io;
 use std::time::Duration;
 
 use balancer::Balancer;
 pub(crate) use balancer::{Servers, SweepSlice, Swept};
-use chunkcast_placement::{Command, Condition, Entry, Records};
+use chunkcast_placement::{Command, Condition, Entry};
 use chunkcast_wire::{
     AdvanceMeter, Advances, ChunkId, ClusterMap, Healing, Record, RecoveryStage, Retirable,
     ServerId, Time,
@@ -143,14 +142,14 @@ impl Healer {
         applier: &mut Applier,
         backlog: &mut Backlog,
         can_rebuild: impl Fn(ServerId) -> bool,
-    ) -> io::Result<Advice> {
+    ) -> Advice {
         let mut advice = Advice::default();
         if now < self.next_repairs(backlog) {
-            return Ok(advice);
+            return advice;
         }
         self.next_round = now + ROUND_EVERY;
         // Other chunks may have come before them, or a checkpoint may have dropped them.
-        if !backlog.upcoming().next().is_some_and(|id| applier.records.can_locate(id)) {
+        if backlog.upcoming().next().and_then(|id| applier.records.held_in_memory(id)).is_none() {
             self.fetched_ahead = 0;
         }
         let asked = std::mem::replace(&mut self.fetched_ahead, 2 * MAX_CHUNKS_PER_ROUND);
@@ -162,17 +161,14 @@ impl Healer {
         let targets: Vec<_> = usable.map(|(_, member)| member.location).collect();
         let (mut misses, mut receipts) = (0, 0);
         for _ in 0..MAX_CHUNKS_PER_ROUND {
-            if !backlog.upcoming().next().is_some_and(|id| applier.records.can_locate(id)) {
-                break;
-            }
+            let next = backlog.upcoming().next();
+            let Some(entry) = next.and_then(|id| applier.records.held_in_memory(id)) else { break };
             let Some((id, history)) = backlog.pop(now) else { break };
             self.fetched_ahead -= 1;
             // The end of its repair task puts it back in the queue.
             if self.repair_tasks.has(&id) {
                 continue;
             }
-            let retired = applier.records.is_freed(id.as_str())?;
-            let entry = if retired { None } else { applier.records.find(&id)? };
             let Some(entry) = entry.filter(|entry| entry.condition(map) != Condition::Settled)
             else {
                 backlog.set(id, Condition::Settled);
@@ -204,6 +200,6 @@ impl Healer {
         if advice.rebuild.values().map(Vec::len).sum::<usize>() == MAX_CHUNKS_PER_ROUND {
             self.next_round = now + ROUND_EVERY / 2;
         }
-        Ok(advice)
+        advice
     }
 }

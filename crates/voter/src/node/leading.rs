@@ -1,7 +1,5 @@
 //! Where the voter hands control to its [`Leader`], and sends what that returns.
 
-use std::io;
-
 use chunkcast_wire::{Message, NetOut, Time};
 
 use super::VoterCore;
@@ -67,12 +65,12 @@ impl VoterCore {
 
     /// Tells servers what to rebuild, each through the voter that it is attached to. Returns when
     /// there may be more to tell.
-    pub(super) fn heal(&mut self, now: Time, out: &mut Out) -> io::Result<Time> {
+    pub(super) fn heal(&mut self, now: Time, out: &mut Out) -> Time {
         let may_propose = self.has_begun_epoch();
-        let Some(leader) = &mut self.leader_state else { return Ok(Time::NEVER) };
+        let Some(leader) = &mut self.leader_state else { return Time::NEVER };
         let (survey, space) = (&mut self.survey, |server| self.spaces.get(server));
-        let Some(advice) = leader.advise(now, &mut self.applier, survey, &space, out)? else {
-            return Ok(Time::NEVER);
+        let Some(advice) = leader.advise(now, &mut self.applier, survey, &space, out) else {
+            return Time::NEVER;
         };
         // A move that is refused or lost leaves a surplus copy, which is freed.
         let mut batch = Vec::new();
@@ -98,6 +96,6 @@ impl VoterCore {
                 }
             }
         }
-        Ok(if proposed { now } else { leader.healer.next_round(&survey.backlog) })
+        if proposed { now } else { leader.healer.next_round(&survey.backlog) }
     }
 }

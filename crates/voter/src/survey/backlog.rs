@@ -1,6 +1,6 @@
 //! The chunks that need work, the most urgent first.
 
-use std::collections::BTreeMap;
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::time::Duration;
 
 use chunkcast_placement::Condition;
@@ -40,14 +40,14 @@ pub(crate) struct History {
 struct Item {
     class: usize,
     history: History,
-    /// `None` while it is out of the queue.
-    turn: Option<Turn>,
+    /// Its place in the queue, unless it has been taken from there.
+    turn: Turn,
 }
 
 #[derive(Default)]
 pub(crate) struct Backlog {
     items: BTreeMap<ChunkId, Item>,
-    queue: BTreeMap<Turn, ChunkId>,
+    queue: BTreeMap<Turn, (ChunkId, History)>,
     tracked: [u64; CLASSES],
     /// How many did not fit.
     overflow: [u64; CLASSES],
@@ -64,23 +64,27 @@ impl Backlog {
         self.tracked[class] < MAX_TRACKED / 2
     }
 
-    pub fn has(&self, id: &ChunkId) -> bool {
-        self.items.contains_key(id)
-    }
-
     pub fn set(&mut self, id: ChunkId, condition: Condition) {
         if let Some(old) = self.items.remove(&id) {
             self.tracked[old.class] -= 1;
-            old.turn.and_then(|turn| self.queue.remove(&turn));
+            self.queue.remove(&old.turn);
         }
+        self.add_if_new(id, condition);
+    }
+
+    pub fn add_if_new(&mut self, id: ChunkId, condition: Condition) {
         let Some(class) = class_of(condition) else { return };
+        let Entry::Vacant(place) = self.items.entry(id) else { return };
         if self.tracked[class] >= MAX_TRACKED {
             self.overflow[class] += 1;
             return;
         }
         self.tracked[class] += 1;
-        self.items.insert(id.clone(), Item { class, history: History::default(), turn: None });
-        self.requeue(Time::ZERO, &id);
+        self.arrivals += 1;
+        let (turn, history) =
+            ((RANK_OF_CLASS[class], Time::ZERO, self.arrivals), History::default());
+        self.queue.insert(turn, (place.key().clone(), history));
+        place.insert(Item { class, history, turn });
     }
 
     /// Drops the chunks that are retired. Those that were only counted go when they are looked for.
@@ -96,15 +100,12 @@ impl Backlog {
 
     /// The queue, in order.
     pub fn upcoming(&self) -> impl Iterator<Item = &ChunkId> {
-        self.queue.values()
+        self.queue.values().map(|(id, _)| id)
     }
 
     /// Takes a chunk from the queue. It stays counted until it is settled.
     pub fn pop(&mut self, now: Time) -> Option<(ChunkId, History)> {
-        let id = self.queue.first_entry().filter(|first| first.key().1 <= now)?.remove();
-        let item = self.items.get_mut(&id)?;
-        item.turn = None;
-        Some((id, item.history))
+        Some(self.queue.first_entry().filter(|first| first.key().1 <= now)?.remove())
     }
 
     /// Puts a chunk behind its equals.
@@ -116,8 +117,8 @@ impl Backlog {
         } else {
             (LAST_RANK, now + STUBBORN_REST, self.arrivals)
         };
-        item.turn.replace(turn).and_then(|old| self.queue.remove(&old));
-        self.queue.insert(turn, id.clone());
+        self.queue.remove(&std::mem::replace(&mut item.turn, turn));
+        self.queue.insert(turn, (id.clone(), item.history));
     }
 
     pub fn retry(&mut self, now: Time, id: &ChunkId, last_tried: Option<ServerId>) {
@@ -139,7 +140,7 @@ impl Backlog {
     /// Drops some chunks that keep failing, until the next pass.
     pub(super) fn set_aside_stubborn(&mut self, class: usize) {
         let resting = self.queue.iter().rev().take_while(|((_, due, _), _)| *due > Time::ZERO);
-        let ids = resting.take(MAX_ADDED_AT_ONCE).map(|(_, id)| id.clone());
+        let ids = resting.take(MAX_ADDED_AT_ONCE).map(|(_, (id, _))| id.clone());
         for id in Vec::from_iter(ids.filter(|id| self.items[id].class == class)) {
             self.set(id, Condition::Settled);
             self.overflow[class] += 1;

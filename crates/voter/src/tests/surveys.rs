@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use chunkcast_wire::{Chunk, ClaimKind};
+use chunkcast_wire::{
+    Archived, Chunk, ClaimKind, Digest, Reply, Request, Retirable, Run, RunStep, SimulatedAdmin,
+};
 
-use super::cluster::{Cluster, chunk};
+use super::cluster::{CLUSTER, Cluster, chunk};
 use super::{SECOND, deep_id};
 
 /// Server 8 has died with `count` chunks, far more than a voter tracks here. Nobody rebuilds them yet.
@@ -47,6 +49,20 @@ fn healing_more_chunks_than_fit_in_memory_takes_one_pass() {
         assert!(healing.surveyed && healing.short[2] + healing.rebuilt == 3000, "{healing:?}");
         healing.rebuilt == 3000
     });
+}
+
+/// The table has their rows until the next checkpoint, so the survey finds them again.
+#[test]
+fn chunks_that_are_evicted_meanwhile_do_not_hold_up_healing() {
+    let mut cluster = after_a_death(1000, 5);
+    let (run, place) = (Run::new("run").unwrap(), "/archive".into());
+    let (manifest, chunks, bytes) = (Digest::of(b""), 2000, 16_000);
+    let archived = Archived { run: run.clone(), place, manifest, chunks, bytes, serial: 1 };
+    for step in [RunStep::Seal(run), RunStep::Archive(archived.clone()), RunStep::Evict(archived)] {
+        let order = SimulatedAdmin.retire(CLUSTER, Retirable::Step(Box::new(step)));
+        assert_eq!(cluster.ask(0, Request::Retire(order)), Reply::Done);
+    }
+    cluster.until_status("healing", |it| it.healing.surveyed && it.healing.short == [0; 3]);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Advice that is out, and the choice of whom to give more.
 
+use std::array::from_fn;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -7,7 +8,8 @@ use chunkcast_placement::{CopyHealth, Entry};
 use chunkcast_wire::timeouts::{
     REBUILD_AGE_MAX, REBUILD_OVERTAKEN, REBUILDER_AVOIDED, REBUILDER_SILENT,
 };
-use chunkcast_wire::{ChunkId, ClusterMap, Location, Retirable, ServerId, Time};
+use chunkcast_wire::{ChunkId, ClusterMap, Location, REPLICAS, Retirable, ServerId, Time};
+use indexmap::IndexMap;
 
 use crate::survey::History;
 
@@ -49,7 +51,7 @@ struct RepairTask {
 
 #[derive(Default)]
 pub(super) struct RepairTasks {
-    open: BTreeMap<ChunkId, RepairTask>,
+    open: IndexMap<ChunkId, RepairTask, ahash::RandomState>,
     loads: BTreeMap<ServerId, Load>,
     /// Where the next search for a server starts, so that the work is dealt round.
     rotation: usize,
@@ -72,24 +74,24 @@ impl RepairTasks {
         targets: &[Location],
         map: &ClusterMap,
     ) -> Choice {
-        let holders = || entry.placement.servers().into_iter().zip(entry.standings(map));
-        let sound: Vec<_> =
-            holders().filter(|(_, s)| s.is_sound()).map(|(server, _)| server).collect();
-        let staying = holders().filter(|(_, copy_health)| *copy_health == CopyHealth::Settled);
-        let racks: Vec<_> =
-            staying.filter_map(|(server, _)| Some(map.location(server)?.rack)).collect();
+        let (holders, standings) = (entry.placement.servers(), entry.standings(map));
+        let sound: [_; REPLICAS] = from_fn(|at| standings[at].is_sound().then_some(holders[at]));
+        let racks: [_; REPLICAS] = from_fn(|at| {
+            let stays = standings[at] == CopyHealth::Settled;
+            map.location(holders[at]).filter(|_| stays).map(|it| it.rack)
+        });
 
         let mut best = None;
         for step in 0..targets.len() {
             let at = (self.rotation + step) % targets.len();
             let Location { server, rack, .. } = targets[at];
-            if sound.contains(&server) {
+            if sound.contains(&Some(server)) {
                 continue;
             }
             let load = self.loads.get(&server).copied().unwrap_or_default();
             let max_bytes = MIN_BYTES_PER_SERVER.max(load.recent_bytes as u64);
             let busy = load.chunks >= MAX_CHUNKS_PER_SERVER || load.bytes >= max_bytes;
-            let crowds = history.failures < MAX_TRIES_FOR_A_RACK && racks.contains(&rack);
+            let crowds = history.failures < MAX_TRIES_FOR_A_RACK && racks.contains(&Some(rack));
             let flaws = [history.last_tried == Some(server), now < load.avoid_until, crowds, busy];
             if best.is_none_or(|(least, _)| flaws < least) {
                 best = Some((flaws, at));
@@ -115,7 +117,7 @@ impl RepairTasks {
     }
 
     pub fn finish(&mut self, now: Time, id: &ChunkId) {
-        if let Some(repair_task) = self.open.remove(id) {
+        if let Some(repair_task) = self.open.swap_remove(id) {
             let load = self.unload(&repair_task);
             let fading = (-(now - load.last_success).div_duration_f64(WORK_AHEAD)).exp();
             load.recent_bytes = load.recent_bytes * fading + f64::from(repair_task.size);
@@ -152,11 +154,10 @@ impl RepairTasks {
         for (_, repair_task) in &overtaken {
             self.unload(repair_task);
         }
-        overdue
-            .into_iter()
-            .chain(overtaken)
-            .map(|(id, repair_task)| (id, repair_task.server))
-            .collect()
+        let all = overdue.into_iter().chain(overtaken);
+        let mut all = Vec::from_iter(all.map(|(id, repair_task)| (id, repair_task.server)));
+        all.sort();
+        all
     }
 
     fn unload(&mut self, repair_task: &RepairTask) -> &mut Load {
