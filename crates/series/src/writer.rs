@@ -209,7 +209,7 @@ impl Writer {
     }
 
     fn has_room(&self, state: &State) -> bool {
-        state.core.memory_bytes() < self.shared.options.memory_bytes.max(1)
+        state.core.has_room_within(self.shared.options.memory_bytes.max(1))
             && state.undelivered.len() < MAX_UNDELIVERED
     }
 

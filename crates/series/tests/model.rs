@@ -352,6 +352,16 @@ fn hosts_that_take_turns_or_each_write_a_module_make_one_call_for_a_block() {
     }
 }
 
+#[test]
+fn a_writer_at_its_bound_still_makes_one_pack_of_a_block() {
+    let (mut world, mut number) = (World::new(0, Description::default(), 1), 0);
+    while world.writers[0].has_room_within(12 << 20) {
+        world.put(0, (0, number), vec![0; 4096].into());
+        number += 1;
+    }
+    assert_eq!((number, world.calls.len()), (3 * 1024, 3));
+}
+
 fn three_packs_under_way() -> World {
     let mut world = World::new(0, Description::default(), 1);
     for number in 0..3 {

@@ -37,6 +37,8 @@ pub struct WriterCore {
     probe: Option<u64>,
     probed_at: Time,
     memory_bytes: usize,
+    /// Where the last frame went.
+    filling: Option<Block>,
     /// The largest of late, for which a new pack has room. To outgrow its buffer costs a copy.
     usual_pack_bytes: usize,
     /// With more blocks than this, idle ones are forgotten.
@@ -72,6 +74,7 @@ impl WriterCore {
             probe: None,
             probed_at: Time::ZERO,
             memory_bytes: 0,
+            filling: None,
             usual_pack_bytes: 0,
             sweep_above: MAX_IDLE_CHAINS,
         }
@@ -95,6 +98,7 @@ impl WriterCore {
             self.seal(now, block, out);
         }
 
+        self.filling = Some(block);
         let room = bytes.len() + Index::max_trailer_bytes(&self.layout);
         let state = self.blocks.entry(block).or_default();
         self.memory_bytes -= state.open.as_ref().map_or(0, |open| open.buffer.capacity());
@@ -183,6 +187,14 @@ impl WriterCore {
     /// What the packs under way hold. It is 0 exactly when nothing is left to do.
     pub fn memory_bytes(&self) -> usize {
         self.memory_bytes
+    }
+
+    /// Whether another frame keeps within this bound, give or take a pack. The pack that is being filled
+    /// does not count, or a writer at its bound would send a frame or two in each.
+    pub fn has_room_within(&self, memory_bytes: usize) -> bool {
+        let filling = || self.open_pack(self.filling?).map(|open| open.buffer.capacity());
+        self.memory_bytes < memory_bytes
+            || self.memory_bytes - filling().unwrap_or(0) < memory_bytes
     }
 
     /// Whether every pack that was sealed by this time has all its answers.
