@@ -8,6 +8,7 @@ pub(crate) mod series;
 
 use std::collections::HashMap;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
@@ -201,6 +202,7 @@ impl Runner {
                 match event {
                     Event::Answer { token, at, outcome } => self.load.answer(at, token, outcome),
                     Event::Answers { frames, at, outcome } => {
+                        let outcome = Arc::new(outcome);
                         frames.iter().for_each(|it| self.load.answer(at, it.tag, outcome.clone()));
                     }
                     Event::Crash => {

@@ -6,11 +6,12 @@ mod reader;
 mod tests;
 mod writer;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
 use std::time::Duration;
 
 use chunkcast_check::{Call, Content, Op, Outcome};
-use chunkcast_wire::ChunkId;
+use chunkcast_wire::{ChunkId, SerialMap};
 
 use self::operator::{Operator, Order};
 use self::reader::{Read, Reader};
@@ -40,7 +41,6 @@ pub enum Action {
 
 /// One host's load. Call [`next`](Load::next) until it has nothing, after each
 /// [`answer`](Load::answer) and at [`wake_at`](Load::wake_at), until [`is_done`](Load::is_done).
-#[derive(Debug)]
 pub struct Load {
     host: Host,
     role: Role,
@@ -49,7 +49,7 @@ pub struct Load {
     buffer: Nanos,
     has_lost_frame: bool,
     tokens: u64,
-    open: BTreeMap<u64, (Task, Nanos)>,
+    open: SerialMap<(Task, Nanos)>,
     answered: Vec<Answered>,
 }
 
@@ -73,7 +73,8 @@ struct Answered {
     task: Task,
     invoked: Nanos,
     returned: Nanos,
-    outcome: Outcome,
+    /// The frames of a pack share theirs.
+    outcome: Arc<Outcome>,
 }
 
 impl Task {
@@ -101,7 +102,7 @@ impl Load {
             buffer: nanos(workload.buffer_s),
             has_lost_frame: false,
             tokens: 0,
-            open: BTreeMap::new(),
+            open: SerialMap::default(),
             answered: Vec::new(),
         }
     }
@@ -153,8 +154,9 @@ impl Load {
     }
 
     /// Records an answer. A write that it does not settle is sent again a little later.
-    pub fn answer(&mut self, now: Nanos, token: u64, outcome: Outcome) {
-        let Some((task, invoked)) = self.open.remove(&token) else { return };
+    pub fn answer(&mut self, now: Nanos, token: u64, outcome: impl Into<Arc<Outcome>>) {
+        let outcome = outcome.into();
+        let Some((task, invoked)) = self.open.remove(token) else { return };
         match (&mut self.role, &task) {
             (Role::Writer(writer), Task::Write(write)) => {
                 self.has_lost_frame |= now > write.due + self.buffer && !writer.has_twins();
@@ -171,7 +173,7 @@ impl Load {
 
     /// The host's client died, and will answer none of the open calls.
     pub fn abandon(&mut self, now: Nanos) {
-        while let Some((&token, _)) = self.open.first_key_value() {
+        while let Some((token, _)) = self.open.first() {
             self.answer(now, token, Outcome::Open);
         }
     }
@@ -196,7 +198,7 @@ impl Load {
 
     /// Those whose content [`Load::finish_with`] will ask for.
     pub fn payloads(&self) -> Vec<Payload> {
-        let open = self.open.values().map(|(task, _)| task);
+        let open = self.open.iter().map(|(_, (task, _))| task);
         let tasks = self.answered.iter().map(|it| &it.task).chain(open);
         let payloads = tasks.filter_map(|task| match task {
             Task::Write(write) => Some(write.payload),
@@ -219,12 +221,13 @@ impl Load {
                 task: Task::Write(write),
                 invoked: now,
                 returned: now,
-                outcome: Outcome::Unsent,
+                outcome: Outcome::Unsent.into(),
             }));
         }
         let mut contents = HashMap::new();
         let op = |Answered { task, invoked, returned, outcome }| {
             let (id, action, due_ns) = task.parts();
+            let outcome = Arc::unwrap_or_clone(outcome);
             let call = match action {
                 Action::Put(Payload { size, .. }) if outcome == Outcome::Unsent => {
                     Call::Put(Content { digest: Default::default(), size })

@@ -1,6 +1,6 @@
 //! A load's calls on the frames of series.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, Mutex};
 
@@ -22,13 +22,13 @@ pub(super) struct Writers {
     client: Client,
     hosts: u32,
     events: Sender<Event>,
-    open: HashMap<String, Writer>,
+    open: BTreeMap<String, Writer>,
     frame: Vec<u8>,
 }
 
 impl Writers {
     pub fn new(client: Client, hosts: u32, events: Sender<Event>) -> Writers {
-        Writers { client, hosts, events, open: HashMap::new(), frame: Vec::new() }
+        Writers { client, hosts, events, open: BTreeMap::new(), frame: Vec::new() }
     }
 
     /// Returns the outcome, if that is known at once.
@@ -70,7 +70,7 @@ impl Writers {
 
 impl Drop for Writers {
     fn drop(&mut self) {
-        self.open.drain().for_each(|(_, writer)| writer.abandon());
+        std::mem::take(&mut self.open).into_values().for_each(Writer::abandon);
     }
 }
 

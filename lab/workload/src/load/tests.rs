@@ -1,3 +1,5 @@
+use std::collections::BTreeMap;
+
 use std::collections::BTreeSet;
 
 use chunkcast_check::{Fault, FaultKind, History, Placement};
