@@ -86,9 +86,18 @@ impl Series {
     }
 
     pub async fn open(client: &Client, run: Run) -> Result<Series, Error> {
-        match client.get(Layout::description_id(&run)?).await {
+        let id = Layout::description_id(&run)?;
+        let mut read = client.get(id.clone()).await;
+        if read == Err(ClusterError::NotFound) {
+            if client.list(&Layout::packs_prefix_of(&run), None).await?.records.is_empty() {
+                return Err(Error::NotFound(format!("{run} is no series")));
+            }
+            // Either it has just been created, or `recover` has lost the description and kept frames.
+            read = client.get(id).await;
+        }
+        match read {
             Ok(bytes) => Ok(Series::new(client, Layout::decode(run, &bytes)?)),
-            Err(ClusterError::NotFound) => Err(Error::NotFound(format!("{run} is no series"))),
+            Err(ClusterError::NotFound) => Err(ClusterError::Unavailable.into()),
             Err(error) => Err(error.into()),
         }
     }

@@ -32,9 +32,13 @@ Two more faults were found by reading:
 - A writer that outlived a recovery went on at link 7 although links 5 and 6 were gone, and acknowledged frames that no reader could find. A reader's cache could hide new frames likewise. Both now forget their chains when the log changes.
 - After a conflict, the rest of a pack went on with the refused bytes still in it. They are now left out.
 
+A trial then wiped six of nine servers, which destroyed 12 of 80 packs, while clients kept reading the other frames and offering other bytes for them. No rival was taken, and all 68 were right after `--adopt`.
+But the description was destroyed too, and the series was `not-found` until it was created again. It is now `unavailable` if it has packs.
+
 ## What cannot be fixed
 
 If no later pack of the block survives, nothing shows the loss. Those frames are like [a chunk that has lost every copy and record](bug-recover-adopts-a-rival.md#what-cannot-be-fixed).
+A lost description is such a chunk too. If another is created in its place, the old packs are malformed or no part of the series.
 One claim looks back over 1,024 links, which is as many as a block has frames.
 
 ## Tests

@@ -358,6 +358,27 @@ fn a_writer_and_a_reader_outlive_a_recovery_that_loses_the_end_of_their_chain() 
 }
 
 #[test]
+fn frames_that_have_lost_their_description_are_unavailable_until_it_is_created_again() {
+    let lab = &Lab::up("--servers 3");
+    let client = &connect(lab);
+    put_all(&create(client, "whole", Description::default()).unwrap(), 0, [(0, frame(0, 10))]);
+    assert!(matches!(open(client, "run"), Err(Error::NotFound(_))));
+    let name = "series.pack.000000000000000.000.000000";
+    lab.put(&format!("run/{name}"), &lab.run(&format!("get whole/{name}")).ok().stdout);
+    assert_eq!(open(client, "run").err(), Some(ClusterError::Unavailable.into()));
+    let series = create(client, "run", Description::default()).unwrap();
+    assert_eq!(block_on(series.get(0, 0)).unwrap(), frame(0, 10));
+}
+
+#[test]
+fn frames_of_one_size_that_were_put_in_reverse_are_found() {
+    let lab = &Lab::up("--servers 3");
+    let series = create(&connect(lab), "run", Description::array("uint8", &[10])).unwrap();
+    put_all(&series, 0, Vec::from_iter((0..200).rev().map(|n| (n, frame(n, 10)))));
+    assert_eq!(block_on(series.get(0, 130)).unwrap(), frame(130, 10));
+}
+
+#[test]
 fn recover_brings_back_the_frames_behind_a_pack_whose_record_is_lost() {
     let lab = &Lab::up("--servers 5");
     let client = &connect(lab);

@@ -123,7 +123,11 @@ impl Layout {
     }
 
     pub(crate) fn packs_prefix(&self) -> String {
-        format!("{}pack.", self.prefix())
+        Layout::packs_prefix_of(&self.run)
+    }
+
+    pub(crate) fn packs_prefix_of(run: &Run) -> String {
+        format!("{}{PREFIX}pack.", run.prefix())
     }
 
     /// Sorts just before the packs of the blocks that begin with this frame.
