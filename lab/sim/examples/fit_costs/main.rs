@@ -1,4 +1,4 @@
-//! Fits the simulator's processor costs to a build of chunkcast on this machine. It needs root.
+//! Fits the simulator's processor costs to a build of chunkcast on this machine. It needs root, and 32 quiet cores.
 //!
 //! ```sh
 //! cargo build --release
@@ -21,7 +21,11 @@ use chunkcast_workload::Workload;
 use clap::Parser;
 use serde::{Deserialize, Serialize};
 
+/// No cost is fitted to a load whose name ends so.
 const HELD_OUT: &str = "held-out";
+/// The busy loads need so many. Without those, every thread is cold and asleep whenever it gets work, and
+/// the fit charges a busy node for that too.
+const CORES: u16 = 32;
 /// A run that falls behind has not done the work that the simulator counts, and is made again.
 const TRIES: usize = 4;
 /// Cheaper work makes for more and smaller turns, so the work is counted again with each new fit.
@@ -96,7 +100,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             real_cores: BTreeMap::new(),
         });
     }
-    loads.sort_by_key(|load| (load.name == HELD_OUT, load.name.clone()));
+    loads.sort_by_key(|load| (load.name.ends_with(HELD_OUT), load.name.clone()));
     measure_all(&options, &mut loads)?;
     let mut costs = Costs::fixed();
     for _ in 0..ROUNDS {
@@ -167,7 +171,7 @@ fn simulate_all(loads: &[Load], costs: Costs) -> Result<Vec<Row<'_>>, CannotRun>
 
 fn simulate(load: &Load, costs: Costs) -> Result<Vec<Row<'_>>, CannotRun> {
     let mut workload = load.workload.clone();
-    workload.processors.socket_kib = 16_384;
+    (workload.processors.cores, workload.processors.socket_kib) = (CORES, 16_384);
     let ledger = count_work(&workload, costs)?;
     let row = |(&part, runs): (&Part, &Vec<f64>)| {
         let mut all = ledger.get(&part.0)?.map(|count| count / workload.duration_s);
@@ -224,7 +228,7 @@ fn fit(rows: &[Row], left_out: &str) -> Costs {
         let mut slopes = moved.map(|moved| PRIOR_WEIGHT * (moved - mean));
         for row in rows
             .iter()
-            .filter(|row| ![HELD_OUT, left_out].contains(&row.load) && row.real_cores > 0.0)
+            .filter(|row| !row.load.ends_with(HELD_OUT) && row.load != left_out && row.real_cores > 0.0)
         {
             let ns = nanoseconds(&row.work, &costs).max(1.0);
             let weight = (row.real_cores / TELLING_CORES).min(1.0);
