@@ -64,6 +64,8 @@ pub struct Streams {
     /// The streams that have something to read, or to write. Each is queued at most once.
     to_read: ReadLine,
     to_write: VecDeque<StreamId>,
+    /// The same for a voter's servers, by direction. See [`Streams::step_server`].
+    server_lines: [VecDeque<StreamId>; 2],
     pub crowds: Crowds,
     scratch: Vec<u8>,
     spares: Spares,
@@ -93,7 +95,7 @@ struct Stream {
     /// It goes to the head of both lines. See [`NetOut::prioritize`](chunkcast_wire::NetOut::prioritize).
     prioritized: bool,
     /// Its socket is in a crowd's epoll set, and never goes to a lane.
-    is_in_crowd: bool,
+    crowd: Option<Crowd>,
     /// Set once the peer is known to be a client.
     charge: Option<Charge>,
 }
@@ -148,6 +150,7 @@ impl Streams {
             handshakes: Default::default(),
             to_read: ReadLine::default(),
             to_write: VecDeque::new(),
+            server_lines: Default::default(),
             crowds: Crowds::default(),
             scratch: vec![0; SLICE_BYTES],
             spares,
@@ -243,11 +246,11 @@ impl Streams {
 
     /// With no descriptor left for the crowd's set, the stream stays as it is.
     fn join(&mut self, id: StreamId, crowd: Crowd, registry: &Registry) -> io::Result<()> {
-        if let Some(stream) = self.streams.get_mut(&id).filter(|it| !it.is_in_crowd)
+        if let Some(stream) = self.streams.get_mut(&id).filter(|it| it.crowd.is_none())
             && let Some(Connection { socket, .. }) = stream.holder.here()
             && let Ok(set) = self.crowds.registry(crowd)
         {
-            stream.is_in_crowd = true;
+            stream.crowd = Some(crowd);
             registry.deregister(socket)?;
             set.register(socket, token_of(id), Interest::READABLE | Interest::WRITABLE)?;
         }
@@ -298,12 +301,18 @@ impl Streams {
     }
 
     pub fn has_input(&self) -> bool {
-        !self.events.is_empty() || !self.to_read.is_empty() || self.lanes.has_news()
+        !self.events.is_empty()
+            || !self.to_read.is_empty()
+            || !self.server_lines[Direction::Read as usize].is_empty()
+            || self.lanes.has_news()
     }
 
     /// When there is work that no socket will announce.
     pub fn deadline(&self) -> Time {
-        if self.has_input() || !self.to_write.is_empty() {
+        if self.has_input()
+            || !self.to_write.is_empty()
+            || !self.server_lines[Direction::Write as usize].is_empty()
+        {
             return Time::ZERO;
         }
         let handshakes = self.handshakes.iter().filter_map(|kind| kind.values().next());
@@ -325,6 +334,17 @@ impl Streams {
             Direction::Read => self.to_read.pop()?,
             Direction::Write => self.to_write.pop_front()?,
         };
+        self.serve(id, direction, registry)
+    }
+
+    /// The same for the streams of a voter's servers, which wait in lines of their own. A hundred of them
+    /// take milliseconds, and a commit would stand behind them at each of its dozen hops.
+    pub fn step_server(&mut self, direction: Direction, registry: &Registry) -> Option<usize> {
+        let id = self.server_lines[direction as usize].pop_front()?;
+        self.serve(id, direction, registry)
+    }
+
+    fn serve(&mut self, id: StreamId, direction: Direction, registry: &Registry) -> Option<usize> {
         let Some(stream) = self.streams.get_mut(&id) else { return Some(0) };
         stream.in_line[direction as usize] = false;
         self.lend_if_bulky(id, 0, registry);
@@ -365,7 +385,7 @@ impl Streams {
     /// Lends the stream to a lane if the bulk bytes that it has just `moved`, and those that it has
     /// ahead, are more than the event loop's allowance.
     fn lend_if_bulky(&mut self, id: StreamId, moved: usize, registry: &Registry) {
-        let stream = self.streams.get_mut(&id).filter(|it| !it.is_in_crowd);
+        let stream = self.streams.get_mut(&id).filter(|it| it.crowd.is_none());
         let Some(connection) = stream.and_then(|it| it.holder.here()) else { return };
         if self.lanes.loop_may_move(moved, connection.bulk_ahead()) {
             return;
@@ -447,8 +467,9 @@ impl Streams {
     }
 
     fn line_up(&mut self, id: StreamId) {
-        let Some(Stream { holder: Holder::EventLoop(connection), in_line, prioritized, .. }) =
-            self.streams.get_mut(&id)
+        let Some(Stream {
+            holder: Holder::EventLoop(connection), in_line, prioritized, crowd, ..
+        }) = self.streams.get_mut(&id)
         else {
             return;
         };
@@ -456,6 +477,8 @@ impl Streams {
         if connection.readable && enters(Direction::Read) {
             if *prioritized {
                 self.to_read.push_urgent(id);
+            } else if *crowd == Some(Crowd::Servers) {
+                self.server_lines[Direction::Read as usize].push_back(id);
             } else {
                 self.to_read.push(id, !connection.is_up() && matches!(id, StreamId::Accepted(_)));
             }
@@ -463,6 +486,8 @@ impl Streams {
         if connection.can_write() && enters(Direction::Write) {
             if *prioritized {
                 self.to_write.push_front(id);
+            } else if *crowd == Some(Crowd::Servers) {
+                self.server_lines[Direction::Write as usize].push_back(id);
             } else {
                 self.to_write.push_back(id);
             }
@@ -483,7 +508,7 @@ impl Streams {
                         holder: Holder::EventLoop(Box::new(connection)),
                         in_line: [false; 2],
                         prioritized: false,
-                        is_in_crowd: false,
+                        crowd: None,
                         charge: None,
                     },
                 );
