@@ -65,10 +65,12 @@ pub enum Cost {
     LogByteIn,
     /// Applying the three claims of a chunk, in each voter.
     Decision,
+    /// What a sending lane spends on a burst besides sending it, which is mostly sleeping and waking.
+    LaneJob,
 }
 
 impl Cost {
-    pub const ALL: [Cost; 26] = [
+    pub const ALL: [Cost; 27] = [
         Cost::WakeUp,
         Cost::Turn,
         Cost::DatagramIn,
@@ -95,6 +97,7 @@ impl Cost {
         Cost::VoterTurn,
         Cost::LogByteIn,
         Cost::Decision,
+        Cost::LaneJob,
     ];
 }
 
@@ -141,6 +144,8 @@ pub enum Node {
     Voter,
     Writer,
     Reader,
+    /// A writer's, apart from its event loop.
+    SendLanes,
 }
 
 /// An amount of work: how often each of [`Cost::ALL`] is paid.

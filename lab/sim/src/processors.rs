@@ -193,6 +193,7 @@ impl World {
     pub fn start_worker(&mut self, pid: Pid, bill: &Bill, then: Option<(Duration, Due)>) {
         let Some(process) = self.process(pid) else { return };
         let (node, machine) = (process.node(), process.machine);
+        let node = if matches!(then, Some((_, Due::Sent { .. }))) { Node::SendLanes } else { node };
         let left = self.processors.charge(node, bill);
         self.processors.machines[machine].waiting.push_back((pid, Runnable::Worker { left, then }));
         self.dispatch(machine);

@@ -10,6 +10,7 @@ use std::time::Duration;
 use chunkcast_wire::send_lanes::{Load, Loads, MAX_LAG, MAX_LANES, ordered_transfer};
 use chunkcast_wire::{Time, Transmit};
 
+use crate::costs::Cost;
 use crate::process::{Due, Pid};
 use crate::world::World;
 
@@ -79,6 +80,7 @@ impl World {
         let Some((_, transmit)) = lane.jobs.front().filter(|_| !lane.is_sending) else { return };
         let mut bill = self.processors.new_bill();
         bill.add_transmit(transmit);
+        bill.add(Cost::LaneJob, 1);
         lane.is_sending = true;
         let sent = Due::Sent { lane: number, machine: process.machine };
         self.start_worker(pid, &bill, Some((Duration::ZERO, sent)));

@@ -220,16 +220,16 @@ fn fit(rows: &[Row], left_out: &str) -> Costs {
     fixed[Cost::LogByteOut as usize] = fixed[Cost::ChunkByte as usize];
     fixed[Cost::LogByteIn as usize] = fixed[Cost::ChunkByte as usize];
     fixed[Cost::Decision as usize] = fixed[Cost::MessageByte as usize] * BYTES_PER_DECISION;
+    fixed[Cost::LaneJob as usize] = fixed[Cost::DatagramOut as usize];
     fixed[Cost::VoterTurn as usize] = fixed[Cost::Turn as usize];
     let mut costs = Costs(fixed);
     for _ in 0..steps {
         let moved = Cost::ALL.map(|it| (costs.0[it as usize] / fixed[it as usize]).ln());
         let mean = moved.iter().sum::<f64>() / moved.len() as f64;
         let mut slopes = moved.map(|moved| PRIOR_WEIGHT * (moved - mean));
-        for row in rows
-            .iter()
-            .filter(|row| !row.load.ends_with(HELD_OUT) && row.load != left_out && row.real_cores > 0.0)
-        {
+        for row in rows.iter().filter(|row| {
+            !row.load.ends_with(HELD_OUT) && row.load != left_out && row.real_cores > 0.0
+        }) {
             let ns = nanoseconds(&row.work, &costs).max(1.0);
             let weight = (row.real_cores / TELLING_CORES).min(1.0);
             let error = weight * (ns / 1e9 / row.real_cores).ln();

@@ -83,6 +83,7 @@ fn part_of(arguments: &str, thread: &str) -> Option<Part> {
     let node = match thread {
         "voter" | "voter-core" | "voter-disk" | "voter-reader" => Node::Voter,
         _ if is_a("\0server\0") => Node::Server,
+        "lane" => Node::SendLanes,
         _ if is_a("\0client\0writer:") => Node::Writer,
         _ if is_a("\0client\0reader:") => Node::Reader,
         _ => return None,
