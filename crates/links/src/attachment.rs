@@ -335,6 +335,7 @@ impl Attachment {
         let may_return = may_return && self.connection(index).standing_delay().is_none();
         let is_better = match status.leader_term {
             Some(_) if is_quicker || may_return => true,
+            Some(_) if self.would_crowd(now, now - pinged_at) && !in_use_is_silent => false,
             Some(_) => now >= self.search_from() || self.route().is_none(),
             // It will at least say at once when there is a leader again.
             None => in_use_is_silent,
@@ -342,6 +343,15 @@ impl Attachment {
         if is_better && now < self.connection(index).late_at() {
             self.switch_to(now, index, net);
         }
+    }
+
+    /// Whether a voter whose pong `took` so long is better left alone for now. When most voters are slow, the
+    /// quick ones lose touch with the leader. If all their nodes moved, they would bury its last proofs.
+    fn would_crowd(&self, now: Time, took: Duration) -> bool {
+        let is_far_quicker = |it: &Connection| it.round_trip * FAR_QUICKER <= took;
+        self.in_use().is_some_and(is_far_quicker)
+            && self.was_strained_within(now, timeouts::SLOW_MAJORITY)
+            && self.leaderless_for(now) < timeouts::STARVED_PROOF
     }
 
     /// Brings the routine ping of the next voter forward, unless that has yet to answer the last.

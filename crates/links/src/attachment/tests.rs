@@ -171,6 +171,16 @@ fn a_voter_that_grows_slow_is_left_only_for_a_far_quicker_one() {
 }
 
 #[test]
+fn a_quick_voter_that_loses_touch_is_left_late_for_those_behind_long_queues() {
+    let mut rig = Rig::settled();
+    rig.writing = true;
+    rig.voters[1..].iter_mut().for_each(|voter| voter.delay = 450);
+    rig.voters[0].status.leader_term = None;
+    let took = rig.until(|rig| rig.voter_in_use().is_some_and(|voter| voter != 0));
+    assert!((4000..5000).contains(&took), "{took}");
+}
+
+#[test]
 fn the_servers_of_a_dead_voter_spread_over_the_others_with_no_handshake() {
     let mut moved_to = [0; 5];
     for server in (5..600).step_by(5).take(20) {
