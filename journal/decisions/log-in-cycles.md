@@ -37,6 +37,27 @@ Pending claims side by side (4f3ce4c0), joined claims (9f8daae5) and servers fou
 **What bounds it now.** The leader's core takes 6.3 µs a decision and its event loop 6.6, so either is full at about 155,000 a second. With 30 servers the log makes 157,000.
 A sixth of the core's time is copying, and every entry is encoded anew for each follower. The rule has no symbol above 7%.
 
+## Servers wait behind the voters
+
+A commit crosses an event loop a dozen times, and each time stood behind a sweep over 86 servers' streams. Those now have lines of their own, served six calls at a time.
+Each cell is the mean of one run of 3 s, on 32 Zen 3 cores. During the last column the host was busy. The variants were switches in a patch, which was not kept.
+
+| Each alone | Thousand a second | |
+|---|---|---|
+| bf147fae | 121, 130 | 105 |
+| Own lines, with 128 calls a turn | 121 | 119 |
+| 16 calls; the rows below start from this | 133 | 118 |
+| **6 calls (kept)** | 133 | 132 |
+| A gap of 2 ms | 133 | 130 |
+| Outcomes wait 1 ms, not 4 | 127 | 100 |
+| Turns of 8 KiB | 125 | 101 |
+| Entries wait for 48 KiB | 116 | 116 |
+| The heap keeps its pages | 123 | 96 |
+| The leader has no servers, without its first second | 107 | 104 |
+
+So the lines gain a tenth at most, and **the target is still missed**. The busiest voter's two threads and its disk's take 1.9 cores.
+A write of 4 kB was not made cheaper. Of its processor time the servers' loops take 24%, the voters 25%, the stores 31% and the writers 17%.
+
 ## The cost of an entry
 
 An entry is 24 messages between voters, five fsyncs and five signatures, or about 4.4 ms of processor time beside a fast writer. So only fewer entries help much.
