@@ -39,8 +39,11 @@ use crate::{NetCounters, now};
 
 /// So many send as fast as a keeper hashes one chunk.
 const THREADS_PER_LANE_MAX: usize = 3;
-/// With this many runnable threads for each core, more threads would only wait.
-const BUSY_HOST: f64 = 0.75;
+/// Striping saves time only if there are idle cores, and it costs a sixth more processor time. So a new
+/// transfer is striped below the first of these loads, in runnable threads for each core. The limit
+/// rises to the second over [`LONG_TRANSFER_BYTES`], as sending becomes most of a write's wait.
+const STRIPING_LOADS: (f64, f64) = (0.25, 0.75);
+const LONG_TRANSFER_BYTES: f64 = 16e6;
 /// Receivers are slower to notice a loss among striped data, and a card may reorder more of it than they
 /// allow for. So a repair stops striping for this long.
 const UNSTRIPED_AFTER_REPAIR: Duration = Duration::from_secs(1);
@@ -134,11 +137,11 @@ impl Lanes {
         if jobs.0.is_empty() {
             return;
         }
-        let may_stripe = now() >= self.unstriped_until && host_load() < BUSY_HOST;
+        let load = if now() >= self.unstriped_until { host_load() } else { f64::INFINITY };
         let busy = self.loads.0.iter().filter(|load| !load.transfers.is_empty()).count();
-        let most = if may_stripe { THREADS_PER_LANE_MAX } else { 1 };
-        let threads = most.min(self.lanes.len() / busy);
         for (lane, job) in jobs.0 {
+            let sent = job.packets.iter().find_map(|(_, packets)| packets.offset()).unwrap_or(0);
+            let threads = threads_for(sent, load).min(self.lanes.len() / busy);
             let lane = self.lanes[lane].as_mut().expect("it was prepared for the job");
             // If one cannot start, the lane is only slower.
             while lane.threads.len() < threads && lane.add_thread().is_ok() {}
@@ -182,6 +185,12 @@ impl Lanes {
             }
         }
     }
+}
+
+fn threads_for(sent_bytes: usize, host_load: f64) -> usize {
+    let (length, (least, most)) =
+        ((sent_bytes as f64 / LONG_TRANSFER_BYTES).min(1.0), STRIPING_LOADS);
+    if host_load < least + length * (most - least) { THREADS_PER_LANE_MAX } else { 1 }
 }
 
 /// Grants that are numbered, with the lane of each.

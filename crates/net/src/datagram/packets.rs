@@ -47,6 +47,12 @@ impl Packets {
         self.send_as(self.header.kind, outflow, socket, counters);
     }
 
+    /// Where they lie in their transfer, if they are data.
+    pub fn offset(&self) -> Option<usize> {
+        let Body::Burst(burst) = &self.body else { return None };
+        Some(burst.first_index as usize * usize::from(burst.piece_bytes))
+    }
+
     pub fn is_new_data(&self) -> bool {
         self.header.kind == Kind::Data
     }
