@@ -30,6 +30,8 @@ const MAX_OPEN_JOBS: usize = 2;
 /// Only a chunk's first part may be smaller, so that the disk starts early.
 const MIN_PART_BYTES: usize = 512 << 10;
 const LARGE_PART_BYTES: usize = 1 << 20;
+/// A part also holds what the server keeps in this time, so that a faster server makes no more jobs.
+const PART_TIME: Duration = Duration::from_micros(750);
 
 #[derive(Default)]
 pub struct WriteAhead {
@@ -62,6 +64,7 @@ impl WriteAhead {
 
     fn on_prefix(&mut self, now: Time, id: ArrivalId, chunk: Chunk, bytes: Bytes, jobs: &mut Jobs) {
         let part_bytes = if self.wants_large_parts { LARGE_PART_BYTES } else { MIN_PART_BYTES };
+        let part_bytes = part_bytes.max((self.kept_bytes_per_s * PART_TIME.as_secs_f64()) as usize);
         let (least, most) = MAX_UNWRITTEN_BYTES;
         let queue_bytes = (self.kept_bytes_per_s * QUEUE_TIME.as_secs_f64()) as usize;
         let queue_bytes = queue_bytes.clamp(least, most).max(chunk.size as usize);
@@ -154,6 +157,17 @@ mod tests {
         rig.write_ahead.wants_large_parts = true;
         let parts = (1..20).filter_map(|step| rig.prefix(1, step * 256 * KIB));
         assert_eq!(Vec::from_iter(parts), [LARGE_PART_BYTES; 4]);
+    }
+
+    #[test]
+    fn a_faster_server_cuts_a_chunk_into_fewer_parts() {
+        let parts = [1000, 2500, 8000].map(|mb| {
+            let mut rig = Rig::default();
+            rig.write_ahead.wants_large_parts = true;
+            rig.keep_for_a_second(mb);
+            (1..16).filter_map(|step| rig.prefix(1, step * 256 * KIB)).count()
+        });
+        assert_eq!(parts, [3, 1, 0]);
     }
 
     #[test]
