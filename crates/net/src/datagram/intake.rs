@@ -240,7 +240,67 @@ fn stretches(mut bits: u64) -> impl Iterator<Item = Range<u32>> {
 
 #[cfg(test)]
 mod tests {
+    use std::net::UdpSocket;
+
+    use chunkcast_wire::{
+        Body, Burst, KeyId, Outbox, Stamp, StreamEvent, StreamId, TransferId, Transmit,
+    };
+
     use super::*;
+    use crate::datagram::outflow::Outflow;
+    use crate::datagram::packets::Packets;
+    use crate::datagram::seal::Sealer;
+    use crate::keys::Secret;
+
+    struct Indexes(Vec<u32>);
+
+    impl Core for Indexes {
+        type Input = ();
+        type Effect = ();
+
+        fn on_input(&mut self, _: Time, (): (), _: &mut Outbox<()>) {}
+
+        fn on_stream(&mut self, _: Time, _: StreamId, _: StreamEvent, _: &mut Outbox<()>) {}
+
+        fn on_data(&mut self, _: Time, _: Source, pieces: &Pieces<'_>) {
+            self.0.extend(pieces.indexes.clone());
+        }
+
+        fn poll(&mut self, _: Time, _: &mut Outbox<()>) -> Time {
+            Time::NEVER
+        }
+    }
+
+    #[test]
+    fn striped_bursts_reach_the_core_in_order() {
+        let (keys, poll) = (DatagramKeys::Master(Secret([1; 32])), mio::Poll::new().unwrap());
+        let sockets = Sockets::bind("127.0.0.1:0".parse().unwrap(), poll.registry()).unwrap();
+        let to: Addr = sockets.own().local_addr().unwrap().to_string().parse().unwrap();
+        let (mut intake, mut sealer) = (Intake::new(sockets, &keys, to, false), Sealer::new(keys));
+        let [first, second, third] = [0, 2, 4].map(|first_index| {
+            let (transfer, stamp, payload) = (TransferId(1), Stamp(0), vec![0; 2000].into());
+            let burst =
+                Burst { transfer, first_index, repair: false, stamp, piece_bytes: 1000, payload };
+            let transmit = Transmit { to, key: KeyId::new(1, true), body: Body::Burst(burst) };
+            Packets::new(transmit, to, to, &mut sealer)
+        });
+        let (socket, counters) =
+            (UdpSocket::bind("127.0.0.1:0").unwrap(), &mut NetCounters::default());
+        let outflow = &mut Outflow::new(&socket);
+        third.send_early(outflow, &socket, counters);
+        second.send_early(outflow, &socket, counters);
+        first.send(outflow, &socket, counters);
+        outflow.send(&socket, counters);
+
+        let (mut core, deadline) = (Indexes(Vec::new()), clock::now() + Duration::from_secs(60));
+        while core.0.len() < 6 && clock::now() < deadline {
+            intake.on_ready(0);
+            intake
+                .receive(SealerId::default(), &mut core, &mut NetOut::default(), counters)
+                .unwrap();
+        }
+        assert_eq!(core.0, [0, 1, 2, 3, 4, 5]);
+    }
 
     #[test]
     fn stretches_cover_the_bits_that_are_set() {
