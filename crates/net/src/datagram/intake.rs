@@ -20,9 +20,9 @@ use crate::{NetCounters, clock};
 /// One turn of the event loop reads about this much, which stands for a few hundred microseconds.
 const BYTES_PER_TURN: usize = 1 << 20;
 
-/// A turn that leaves data behind calls one more lane for each time that its last data had waited this
-/// long. It is longer than a nap, since a short burst is cheaper to read alone.
-const WAIT_PER_CALL: Duration = Duration::from_micros(400);
+/// One more lane is called each time that the event loop has been behind with data for this long. A
+/// shorter burst is cheaper to read alone.
+const BEHIND_BEFORE_A_CALL: Duration = Duration::from_micros(500);
 
 pub struct Intake {
     pub sockets: Sockets,
@@ -36,8 +36,7 @@ pub struct Intake {
     pub has_input: bool,
     /// Whether lanes may have read more since. They do not wake the event loop.
     pub has_busy_lanes: bool,
-    /// How long the last run had been in its socket.
-    waited: Duration,
+    behind_since: Option<Time>,
     reader: Reader,
     lanes: ReceivingLanes,
     destinations: Destinations,
@@ -76,7 +75,7 @@ impl Intake {
             bulk_bytes: 0,
             has_input: false,
             has_busy_lanes: false,
-            waited: Duration::ZERO,
+            behind_since: None,
             reader: Reader::new(config.clone()),
             lanes: ReceivingLanes::new(config),
             destinations,
@@ -113,9 +112,12 @@ impl Intake {
                 break;
             }
         }
-        if self.has_input && 2 * on_data > spent && self.waited >= WAIT_PER_CALL {
-            let lanes = self.waited.div_duration_f64(WAIT_PER_CALL) as usize;
-            self.lanes.call(lanes, || self.sockets.inlets().cloned().collect());
+        let now = delivery.now;
+        if !self.has_input || 2 * on_data <= spent {
+            self.behind_since = None;
+        } else if now - *self.behind_since.get_or_insert(now) >= BEHIND_BEFORE_A_CALL {
+            self.behind_since = Some(now);
+            self.lanes.call(self.sockets.inlets().cloned().collect());
             self.has_busy_lanes = true;
         }
         Ok(received)
@@ -133,7 +135,6 @@ impl Intake {
             match item {
                 Item::Single(header, payload) => self.deliver_single(&header, &payload, to),
                 Item::Run(run) => {
-                    self.waited = to.wall_clock.duration_since(at).unwrap_or_default();
                     self.resequencer.on_run(at, run);
                     self.deliver_runs(to);
                 }

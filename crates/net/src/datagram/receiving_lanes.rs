@@ -17,7 +17,7 @@ use crate::sys;
 
 /// A node has a lane for every two cores, up to this many. Each takes about 4 GB/s, as the event loop
 /// does. More of them only contend for the socket.
-const LANES_MAX: usize = 5;
+const LANES_MAX: usize = 3;
 /// A lane that has emptied the sockets looks again after a nap, if it had found this much data.
 /// With less, the other threads can do without it.
 const BYTES_WORTH_A_NAP: usize = 512 << 10;
@@ -51,12 +51,8 @@ impl ReceivingLanes {
         self.lanes.iter().any(|lane| lane.is_busy.load(SeqCst))
     }
 
-    /// Sets so many more lanes to work on the `inlets`, as far as there are any.
-    pub fn call(&mut self, lanes: usize, inlets: impl Fn() -> Vec<Arc<Inlet>>) {
-        (0..lanes.min(self.lanes_max)).for_each(|_| self.call_one(&inlets));
-    }
-
-    fn call_one(&mut self, inlets: impl Fn() -> Vec<Arc<Inlet>>) {
+    /// Sets one more lane to work on `inlets`, if there is one.
+    pub fn call(&mut self, inlets: Vec<Arc<Inlet>>) {
         let is_idle = |lane: &&Lane| !lane.is_busy.load(SeqCst);
         if self.lanes.len() < self.lanes_max && !self.lanes.iter().any(|lane| is_idle(&lane)) {
             // If it cannot start, the node is only slower. We try again when it next falls behind.
@@ -65,7 +61,7 @@ impl ReceivingLanes {
         if let Some(lane) = self.lanes.iter().find(is_idle) {
             lane.is_busy.store(true, SeqCst);
             // An idle lane has taken its last call, so this fails only if it has just ended.
-            let _ = lane.calls.try_send(inlets());
+            let _ = lane.calls.try_send(inlets);
         }
     }
 }
