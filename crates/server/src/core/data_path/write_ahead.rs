@@ -31,7 +31,7 @@ const MAX_OPEN_JOBS: usize = 2;
 const MIN_PART_BYTES: usize = 512 << 10;
 const LARGE_PART_BYTES: usize = 1 << 20;
 /// A part also holds what the server keeps in this time, so that a faster server makes no more jobs.
-const PART_TIME: Duration = Duration::from_micros(750);
+const PART_TIME: Duration = Duration::from_micros(500);
 
 #[derive(Default)]
 pub struct WriteAhead {
@@ -161,7 +161,7 @@ mod tests {
 
     #[test]
     fn a_faster_server_cuts_a_chunk_into_fewer_parts() {
-        let parts = [1000, 2500, 8000].map(|mb| {
+        let parts = [2000, 4000, 8000].map(|mb| {
             let mut rig = Rig::default();
             rig.write_ahead.wants_large_parts = true;
             rig.keep_for_a_second(mb);
