@@ -40,7 +40,8 @@ On 32 Zen 3 cores, the wait after `heal-small.toml` is now 4 s, and after `serie
 ## Small chunks
 
 There `heal-small.toml` rebuilt 97,000 copies a second, in one run. Half of the cores were idle, but the leader's thread was 92% busy.
-It searched ordered maps of IDs nine times for each chunk, and now does twice.
+It searched ordered maps of IDs nine times for each chunk, and now does twice. On four cores that showed no gain: the leader kept about a tenth of all samples,
+and the rate was 23,000 twice, against 26,000 and 28,000 in a build without an hour of other changes. Lookups of records and of their runs now lead its profile.
 
 ## What is left
 

@@ -54,3 +54,34 @@ On three shared Zen 5 cores, a series cost 6.9 to 12.9 CPU s/GB in 8 runs, and p
 | 64 at once, asking once | 37 | 3.4 | 1.6 |
 
 A first read has two ranges, and a holder hashes 64 KiB or more for each. The index of a full pack could be inferred from its size, but then a foreign chunk of that size would pass for frames.
+
+## Where a frame's cost goes
+
+Profiled on 32 Zen 3 cores at a million frames a second offered, one run each.
+
+| | MB/s | CPU s/GB | Longest stall, ms |
+|---|---|---|---|
+| Plain chunks of 4 MB, with the faults, as the machine's first load | 1,012 | 29.7 | 231 |
+| The series, with the faults, next | 2,388 | 16.8 | 161 |
+| Plain chunks again | 3,611 | 9.4 | 44 |
+| The series, calm | 3,056 | 9.8 | 87 |
+
+- **The first touch of a virtual machine's memory can cost more than all else.** The first two rows filled tmpfs with pages that the host had yet to supply. The figures above may suffer from it too. Fill and empty tmpfs first.
+- **Plain chunks missed the 4,096 MB/s too.** The servers' hashing and writing to tmpfs took 43% of the cores.
+- **The faults are not the bound.** At 60,000 frames a second on four cores, the longest stall was 129 and 165 ms.
+
+On Zen 5, the thread that puts a frame spends 1.8 µs on it, or 0.44 s/GB. About 0.3 µs are the series' copy, lock and index. The rest is the laboratory's making, naming and recording of the frame, and page faults.
+A frame has no allocation, future or wake-up of its own. What cost more was the number of packs:
+
+| Change | Gain alone |
+|---|---|
+| A pack may have 6 MB. With no shape given, a block of 1,024 frames had made a pack of 976 and one of 48, and the large one outgrew a buffer sized by the small | Half the records: 1,000 for a million frames |
+| The pack being filled does not count against the writer's memory. At that bound, a pack left with its first frame | One pack for a block in the model. Not timed |
+| The laboratory records a frame with no allocation and no tree | Not timed alone |
+| Servers take an idle buffer of up to twice the size, since they spent 3% on page faults | Withdrawn: the pool then outgrew its bound |
+
+## The first read of a pack
+
+For frames of one size, a reader now asks for the last 60 bytes of a pack, and for the 8 kB that an index can have only if those are not enough. On four cores, in two runs, a first frame then cost
+1.7 and 1.8 lone chunks one at a time, and 2.5 and 2.7 with 64 at once. A later frame costs 1.4 and 1.6.
+**Twice is missed under load**, since the read still makes three requests where a lone chunk makes two. One request for both ranges would need a proof for two slices, and was not built.
