@@ -74,7 +74,7 @@ Prefetching is most of the gain. Rotating by shuffles, prefetching further ahead
 
 **Chunks of 32 MB** were still at 61 to 62% of 4 MB, which had become faster too, before the last two changes to them: smaller parts, and hashing on eight threads. Those were not measured on tmpfs.
 With discard the Zen 5 then gave 4.1 GB/s six wide, against 6.7 narrowed. Four chunks are in flight, and one lane sends each at 1 to 2 GB/s, which is over half of its wait.
-Only striping a transfer over lanes would lift that.
+Only [striping a transfer](one-writes-timeline.md#striping) would lift that.
 
 **Idle memory**, 24 s after a mixed load with reads, on four cores: 36 MiB where it was 55, and 45 to 47 with a voter where it was 63 to 68. The aim of 32 is missed. Of those, 23 to 26 MiB are
 the program's own file. Purging at once, with `MIMALLOC_PURGE_DELAY=0`, gave 34 and 43, but every reused page would fault.

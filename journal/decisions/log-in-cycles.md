@@ -74,7 +74,7 @@ A voter used to nap for up to 1 ms at every hop. Now only claims wait, once, in 
 A lone write of 8 kB took 2.36 ms before and 2.35 after.
 
 That writer was not bound by its waits. `flat-out.toml` is, and by arithmetic loses 4.5% for each millisecond. So the gap grows from nothing at 1 GB/s to 4 ms at 9 (4e4cf8a0):
-at this table's rate it is 1.8 ms, and at 8 GB/s 3.5 ms, where the voters should take about 0.21 s/GB. That was not measured.
+at this table's rate it is 1.8 ms, and at 8 GB/s 3.5 ms, where the voters should take about 0.21 s/GB. That was not measured, and the rule [was later removed](one-writes-timeline.md#the-gap).
 
 ## Small writes
 

@@ -36,5 +36,5 @@ the writer's one token bucket.
 | Option | Why not |
 |---|---|
 | A core for each lane | One writer would have several views of each server, and several buckets. [Measured before](sending-lanes.md). |
-| One transfer striped over lanes | It would shorten a lone write of 4 MB by up to 2 ms, but a gap would no longer mean a loss. |
+| One transfer striped over lanes | It would shorten a lone write of 4 MB by up to 2 ms, but a gap would no longer mean a loss. It was [built later](one-writes-timeline.md#striping), below the cores. |
 | A status for each run | In the model, credit every 128 KiB in place of every MiB cost 10% more CPU and 9% of the rate. |

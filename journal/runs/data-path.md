@@ -187,6 +187,6 @@ In turn, with one of the 32 cores busy with a simulation. Figures are MB/s, with
 | `server` | 7,300 (2.86); 8,179 (2.72); 8,095 (2.74) | 7,304 (2.56); 7,322 (2.53); 7,151 (2.63) |
 
 **The medians fell by 8 and 10%**, although a byte costs less. These cases keep 32 writes in flight, and the median wait rose by 1 to 2 ms, so only 19 to 21 cores are busy now.
-The [gap between the log's entries](../decisions/log-in-cycles.md) is the likely cause. That was not tested alone.
+The [gap between the log's entries](../decisions/log-in-cycles.md) is the cause, as [a later trace](../decisions/one-writes-timeline.md#the-gap) showed.
 
 heal-small.toml had not ended after 70 s there, for a reason that was not traced.

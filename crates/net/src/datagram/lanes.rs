@@ -39,7 +39,7 @@ use crate::{NetCounters, now};
 
 /// So many send as fast as a keeper hashes one chunk.
 const THREADS_PER_LANE_MAX: usize = 3;
-/// Striping saves time only if there are idle cores, and it costs a sixth more processor time. So a new
+/// Striping saves time only if there are idle cores, and it costs up to a sixth more processor time. So a new
 /// transfer is striped below the first of these loads, in runnable threads for each core. The limit
 /// rises to the second over [`LONG_TRANSFER_BYTES`], as sending becomes most of a write's wait.
 const STRIPING_LOADS: (f64, f64) = (0.25, 0.75);
