@@ -99,6 +99,16 @@ impl Follower {
         }
     }
 
+    /// For followers that must agree on each chunk's place. The chunks of evicted runs that have lost
+    /// theirs then come only from [`Cursor::Oldest`], before all others, and with the cursor 0.
+    pub fn with_lost_runs_first(self) -> Follower {
+        let unordered_runs = match self.place.cursor {
+            Cursor::Oldest => UnorderedRuns::Giving { cursor: 0, after_run: None, after_id: None },
+            _ => UnorderedRuns::Given,
+        };
+        Follower { unordered_runs, ..self }
+    }
+
     /// Whether the last batch reached the newest commit.
     pub fn is_caught_up(&self) -> bool {
         self.caught_up && self.ready.is_empty()

@@ -30,7 +30,7 @@ impl Feed {
         let prefix = arrivals.as_ref().map_or(prefix.into(), Arrivals::prefix);
         Feed {
             client: client.clone(),
-            follower: client.follow(&prefix, Cursor::Oldest),
+            follower: client.follow(&prefix, Cursor::Oldest).with_lost_runs_first(),
             prefix,
             commits: VecDeque::new(),
             known: 0..0,
@@ -47,7 +47,8 @@ impl Feed {
         let cursor = Some(cursor_at(from)).filter(|&it| !Commit::is_unordered_cursor(it));
         if start < self.known.start || from > self.known.end && cursor.is_some() {
             let cursor = cursor.map_or(Cursor::Oldest, |it| Cursor::At(it.saturating_sub(1)));
-            (self.follower, self.known.end) = (self.client.follow(&self.prefix, cursor), from);
+            (self.follower, self.known.end) =
+                (self.client.follow(&self.prefix, cursor).with_lost_runs_first(), from);
             self.commits.clear();
             self.unordered.clear();
         }
@@ -59,9 +60,12 @@ impl Feed {
     pub async fn hear(&mut self) -> Result<bool, Error> {
         let mut page = self.follower.next_batch().await?;
         let has_news = !page.is_empty();
+        for commit in page.iter_mut().filter(|it| it.cursor == 0) {
+            *commit = Commit::unordered(commit.id.clone());
+        }
         self.unordered.extend(page.extract_if(.., |it| Commit::is_unordered_cursor(it.cursor)));
         if self.unordered.len() > MAX_UNORDERED_COMMITS {
-            self.follower = self.client.follow(&self.prefix, Cursor::Oldest);
+            self.follower = self.client.follow(&self.prefix, Cursor::Oldest).with_lost_runs_first();
             self.unordered = Vec::new();
             return Err(Error::Invalid(format!(
                 "the order of over {MAX_UNORDERED_COMMITS} chunks here is lost; follow a narrower prefix"

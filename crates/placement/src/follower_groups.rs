@@ -137,6 +137,18 @@ impl FollowerGroups {
         GroupReply::Groups { more: groups.len() == MAX_PAGE_GROUPS, groups }
     }
 
+    /// A successor log may have unordered chunks that this one had not, so their positions are dealt again.
+    pub(crate) fn end_log(&mut self) {
+        for name in Vec::from_iter(self.groups.keys().cloned()) {
+            let mut group = Arc::unwrap_or_clone(self.remove(&name).expect("it was just listed"));
+            group.dismiss(|_, _| true);
+            let unordered = Spans::from_iter(Some(0..group.frontier.min(positions_of(0).start)));
+            let anew = group.returned.iter().fold(unordered, |left, it| left.without(it));
+            group.returned.extend(Some(anew).filter(|it| !it.is_empty()));
+            self.insert(name, Arc::new(group));
+        }
+    }
+
     /// The run is retired.
     pub(crate) fn drop_under(&mut self, run: &Run) {
         for name in Vec::from_iter(self.under(Some(run), None).map(|(name, _)| name.clone())) {

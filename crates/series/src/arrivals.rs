@@ -43,7 +43,7 @@ impl Arrivals {
             self.has_end |= *id == self.series.layout.end_id();
             return false;
         };
-        self.packs.insert((block, link), order);
+        self.packs.entry((block, link)).or_insert(order);
         let had_come = |pack| self.packs.get(&pack).is_some_and(|&it| it <= order);
         had_come((block, link.saturating_sub(1))) && self.modules(block).all(|it| had_come((it, 0)))
     }

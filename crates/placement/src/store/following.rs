@@ -36,6 +36,7 @@ impl RecordStore {
     /// Notes which of this log's commits its successor inherits.
     pub fn end_log(&mut self, state_machine: &StateMachine) {
         self.origin.ancestors.push(state_machine.commit_numbers());
+        self.groups.end_log();
     }
 
     /// The next commits under `prefix`, or `None` if the cursor lies beyond the newest of the log's
