@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from ._client import Client
-from ._errors import BadInput, Conflict, MissingFrames, NotFound
+from ._errors import BadInput, Conflict, Malformed, MissingFrames, NotFound, Unavailable
 from ._series import Series
 
 # One read fetches about so many bytes of pixels, and dask is given chunks of this size.
@@ -109,6 +109,12 @@ class FrameArray(ABC):
     @abstractmethod
     def _present(self) -> list[range]:
         """The numbers of the frames that were there when it was opened, or are since."""
+
+    def _is_known_whole(self) -> bool:
+        with suppress(Unavailable, Malformed):
+            stop = self._first + len(self)
+            return any(it.start <= self._first and stop <= it.stop for it in self._present())
+        return False
 
     def _length_now(self) -> int:
         return len(self)

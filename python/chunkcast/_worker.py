@@ -2,13 +2,26 @@
 
 from __future__ import annotations
 
+import atexit
+import contextlib
 import sys
 import warnings
+import weakref
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from . import _native
 from ._errors import BadInput, Conflict, Error
+
+_workers = weakref.WeakSet[_native.Worker]()
+
+
+@atexit.register
+def _close_all() -> None:
+    """Or the last acknowledgements of a worker that was not closed would be lost."""
+    for worker in list(_workers):
+        with contextlib.suppress(Error):
+            worker.close()
 
 
 @dataclass(slots=True, eq=False)
@@ -45,6 +58,7 @@ class Worker:
     def __init__(self, native: _native.Worker) -> None:
         self._native = native
         self.has_ended = False
+        _workers.add(native)
 
     def __iter__(self) -> Worker:
         return self
@@ -80,6 +94,7 @@ class Worker:
 
     def close(self) -> None:
         """Flushes and leaves. What is not acknowledged goes to other workers at once."""
+        _workers.discard(self._native)
         try:
             self._native.close()
         except Conflict as error:

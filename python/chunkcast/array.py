@@ -92,13 +92,11 @@ class RunStore(Store):
     def __init__(self, array: FrameArray) -> None:
         super().__init__(read_only=True)
         self._array, self._length, self._chunk_frames = array, len(array), 1
-        first, frame_bytes = array._first, math.prod(array.shape[1:]) * array.dtype.itemsize
+        fitting = _CHUNK_BYTES // max(math.prod(array.shape[1:]) * array.dtype.itemsize, 1)
+        frames = min(fitting, len(array) // _MIN_CHUNKS, _MAX_CHUNK_FRAMES)
         # Otherwise a missing frame would fail the reads of its neighbours.
-        if array._missing == "fill" or any(
-            it.start <= first and first + len(array) <= it.stop for it in array._present()
-        ):
-            fitting = _CHUNK_BYTES // max(frame_bytes, 1)
-            self._chunk_frames = max(min(fitting, len(array) // _MIN_CHUNKS, _MAX_CHUNK_FRAMES), 1)
+        if frames > 1 and (array._missing == "fill" or array._is_known_whole()):
+            self._chunk_frames = frames
 
     def __eq__(self, other: object) -> bool:
         return self is other

@@ -12,7 +12,7 @@ use crate::link::{Link, OfProcess, duration};
 
 type DeliveryFields<'py> = (Option<String>, Option<u64>, Vec<Bound<'py, PyBytes>>, bool, u64);
 
-#[pyclass(frozen, module = "chunkcast._native")]
+#[pyclass(frozen, weakref, module = "chunkcast._native")]
 pub struct Worker {
     // Before `link`, which must hold the last clone of the client.
     worker: OfProcess<Box<Mutex<chunkcast_groups::Worker>>>,

@@ -1,11 +1,13 @@
 """Groups of followers, on real clusters."""
 
+import itertools
 import json
 import multiprocessing
 import os
 import random
 import signal
 import subprocess
+import sys
 import time
 import warnings
 from collections import Counter
@@ -85,6 +87,32 @@ def test_progress_outlasts_the_workers_and_the_cluster(own_cluster):
         rest = drain(worker)
     assert sorted(it.id for it in deliveries[::2] + rest) == ids
     assert {it.id for it in deliveries[1::2]} <= {it.id for it in rest if it.redelivered}
+
+
+@pytest.mark.parametrize("lost_voters", [0, 3, 5])
+def test_a_group_goes_on_in_an_evicted_run_and_after_a_recovery(own_cluster, tmp_path, lost_voters):
+    client = own_cluster.connect()
+    wanted = {"run": put_chunks(client, "run", range(50)), "series": list(range(50))}
+    with Series.create(client, "series", block_frames=8).writer() as writer:
+        for number in range(50):
+            writer.put(number, part(number, 0))
+
+    def work(run: str, count: int | None) -> list:
+        with reader_of(own_cluster).follow(run, group="g") as worker:
+            return [it.ack() or it.id or it.number for it in itertools.islice(worker, count)]
+
+    before = {run: work(run, 20) for run in wanted}
+    for run in wanted:
+        own_cluster.command("archive", run, tmp_path / "tape")
+        own_cluster.command("evict", run, "--yes", "--timeout", PATIENCE)
+    if lost := [it["name"] for it in own_cluster.servers() if it["voter"]][:lost_voters]:
+        own_cluster.dev("fault", "wipe", ",".join(lost))
+        for name in lost:
+            own_cluster.dev("start", name)
+        own_cluster.command("recover", "--yes", "--servers=8", "--adopt=", "--lost", ",".join(lost))
+    for run, frames in wanted.items():
+        done = before[run] + work(run, None)
+        assert sorted(set(done) if lost else done) == frames
 
 
 def test_groups_are_apart_and_can_be_listed_and_forgotten(client, run):
@@ -167,6 +195,17 @@ def test_a_worker_that_is_slower_than_the_patience_keeps_its_frame(client, run):
         assert idle.poll(6) is None
         delivery.ack()
         slow.flush()
+
+
+def test_the_exit_closes_a_worker(cluster, client, run):
+    put_chunks(client, run, range(5))
+    program = f"""import chunkcast
+frame = next(chunkcast.Client(timeout=60).follow("{run}", group="g"))
+frame.ack()"""
+    subprocess.run([sys.executable, "-I", "-c", program], env=cluster.env, check=True)
+    assert [it.workers for it in client.groups(run)] == [0]
+    with client.follow(run, group="g") as worker:
+        assert len(drain(worker)) == 4
 
 
 def log_frames(client: Client, log: Path, stop_with: int | None) -> None:

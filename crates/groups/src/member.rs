@@ -199,9 +199,10 @@ impl Member {
             || self.life.held.len() >= MAX_HELD_SPANS && self.unfinished().len() >= MAX_HELD_SPANS
     }
 
-    /// Whether the log has every acknowledgement. If not, a turn is due at once.
-    pub fn flush(&mut self) -> bool {
-        let is_flushed = self.done().is_empty();
+    /// Whether the log has heard of these, which were [done](Self::done), or never will. If not, a turn
+    /// is due at once.
+    pub fn flush(&mut self, done: &Spans) -> bool {
+        let is_flushed = self.has_lost_deliveries || self.life.held.without(done) == self.life.held;
         self.life.due_at.take_if(|_| !is_flushed && self.life.sent.is_none());
         is_flushed
     }
@@ -231,7 +232,8 @@ impl Member {
         self.life.open.values().cloned().chain(self.life.unread.iter()).collect()
     }
 
-    fn done(&self) -> Spans {
+    /// What the log has yet to hear of.
+    pub fn done(&self) -> Spans {
         self.life.held.without(&self.unfinished())
     }
 }

@@ -58,11 +58,11 @@ impl Acks {
     /// [`Error::Conflict`] means that the worker was taken for dead since the last call, and that some
     /// of its deliveries have gone to others. It has joined again.
     pub async fn flush(&self) -> Result<(), Error> {
-        let mut turns = 0;
+        let (mut turns, done) = (0, self.with(|member| member.done()));
         let flushed = |member: &mut Member| {
-            // The first turn to end may have begun earlier. Other threads may acknowledge all the time.
+            // The first turn to end may have begun earlier.
             turns += 1;
-            match member.flush() {
+            match member.flush(&done) {
                 false if turns > 2 && member.is_full() => Some(Err(too_many_open())),
                 false => None,
                 true if member.take_loss() => Some(Err(Error::Conflict(

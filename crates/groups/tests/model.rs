@@ -112,7 +112,7 @@ impl World {
             self.acknowledged.insert(position);
             acknowledged.push(position);
         }
-        if self.rng.random_ratio(1, 10) && !member.is_leaving() && member.flush() {
+        if self.rng.random_ratio(1, 10) && !member.is_leaving() && member.flush(&member.done()) {
             if !member.take_loss() {
                 self.flushed.extend(&*acknowledged);
             }

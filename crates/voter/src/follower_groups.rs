@@ -12,8 +12,14 @@ use crate::applier::Applier;
 use crate::intake::Intake;
 use crate::queries::Asker;
 
-/// One key gets at most half.
+/// One key gets at most half, which is about 1 MB of the log.
 const MAX_WAITING: usize = 4096;
+
+/// A large request counts as several.
+fn weight(request: &GroupRequest) -> usize {
+    let GroupRequest::Turn(_, turn) = request else { return 1 };
+    1 + (2 * turn.done.len() + turn.cuts.len()) / 16
+}
 
 /// Requests on their way through the log.
 pub(crate) struct GroupOrders {
@@ -39,7 +45,7 @@ impl GroupOrders {
         if !self.shares.has_room(asker.from) {
             return asker.reply(Reply::Refused(Refusal::Busy), net);
         }
-        self.shares.add(asker.from, 1);
+        self.shares.add(asker.from, weight(&request));
         let key = asker.from.key.beamline().0;
         intake.push(&Command::FollowerGroup { key, request: request.clone() });
         self.waiting.push_back((asker, request, None));
@@ -47,21 +53,21 @@ impl GroupOrders {
 
     /// The voter's ticks call it often enough for the deadlines.
     pub fn poll(&mut self, now: Time, applier: &mut Applier, net: &mut NetOut) {
-        let mut end = |asker: Asker, reply| {
-            self.shares.remove(asker.from, 1);
+        let mut end = |asker: Asker, request: &GroupRequest, reply| {
+            self.shares.remove(asker.from, weight(request));
             asker.reply(reply, net);
         };
         for (request, reply) in applier.group_replies.drain(..) {
             let place = self.waiting.iter().position(|it| it.1 == request);
             if let Some((asker, ..)) = place.and_then(|place| self.waiting.remove(place)) {
-                end(asker, reply);
+                end(asker, &request, reply);
             }
         }
         let new = self.waiting.iter_mut().rev().take_while(|it| it.2.is_none());
         new.for_each(|it| it.2 = Some(now + timeouts::GROUP_TURN));
         // It may have been lost with a leader. The worker repeats it.
-        while let Some((asker, ..)) = self.waiting.pop_front_if(|it| it.2 <= Some(now)) {
-            end(asker, Reply::Refused(Refusal::Busy));
+        while let Some((asker, request, _)) = self.waiting.pop_front_if(|it| it.2 <= Some(now)) {
+            end(asker, &request, Reply::Refused(Refusal::Busy));
         }
     }
 }
