@@ -3,18 +3,18 @@
 //! A file's path within the folder follows the run in its ID. The same command again resumes: `get`
 //! leaves the files that it has already, and `put` comes to those that the cluster has last.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use chunkcast_client::{ChunkId, Error, Options, Run};
 use chunkcast_console::block_on;
-use chunkcast_files::{FileInfo, Files, Writer, Written};
+use chunkcast_files::{Entry, FileInfo, Files, Reader, Writer, Written};
 use chunkcast_wire::MAX_CHUNK_BYTES;
 use futures_util::future::join_all;
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
@@ -37,13 +37,13 @@ const MOST_PUT_JOBS: u64 = 64;
 /// The C library reserves 64 MiB of addresses for each thread.
 const ROOM_FOR_A_JOB: [(Resource, u64); 2] = [(Resource::Nofile, 4), (Resource::As, 256 << 20)];
 
-/// Small files need far more in flight than there are jobs, so a job writes a group of them at once.
+/// Small files need far more in flight than there are jobs, so a job copies a group of them at once.
 const MAX_GROUP_FILES: usize = 32;
 const MAX_GROUP_BYTES: u64 = 512 << 10;
 
 #[derive(clap::Args)]
 pub struct Parallel {
-    /// For a folder: how many files at once [default: 16; for put up to 64, or 2048 small ones]
+    /// For a folder: how many files at once [default: 16, for put up to 64; 32 times as many small ones]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
     jobs: Option<u16>,
 }
@@ -102,7 +102,7 @@ pub fn put(
     let upload = Upload { store, options, looks: &lock(&looks), summary, at_once };
     let most = if how.jobs.is_some() { 1 } else { MAX_GROUP_FILES.min(files.len() / copying.jobs) };
     let recorded = Mutex::new(Vec::new());
-    let untried = groups(files.iter(), most).map(|group| Ok((group, false)));
+    let untried = groups(files.iter(), most, |it| it.stamp.size).map(|group| Ok((group, false)));
     let outcome = for_each(untried, &mut copying.jobs, |(group, is_new)| {
         if !std::mem::replace(is_new, true) {
             let lookups = group.iter().map(|file| store.client().locate(file.id.clone()));
@@ -116,7 +116,7 @@ pub fn put(
     // Only a write has three holders confirm their copies.
     let outcome = outcome.and_then(|()| {
         let recorded = std::mem::take(&mut *lock(&recorded));
-        let groups = groups(recorded.into_iter(), most).map(Ok);
+        let groups = groups(recorded.into_iter(), most, |it| it.stamp.size).map(Ok);
         for_each(groups, &mut copying.jobs, |group| upload.write(group, false))
     });
     let outcome = outcome.and_then(|()| match files_in(folder, run)? == files {
@@ -130,18 +130,19 @@ pub fn put(
 }
 
 /// Each has one file at least.
-fn groups<'a>(
-    files: impl Iterator<Item = &'a LocalFile>,
+fn groups<T>(
+    files: impl Iterator<Item = T>,
     most: usize,
-) -> impl Iterator<Item = Vec<&'a LocalFile>> {
+    size: impl Fn(&T) -> u64,
+) -> impl Iterator<Item = Vec<T>> {
     let mut files = files.peekable();
     std::iter::from_fn(move || {
         let mut group = vec![files.next()?];
-        let mut bytes = group[0].stamp.size;
+        let mut bytes = size(&group[0]);
         while group.len() < most
-            && let Some(file) = files.next_if(|it| bytes + it.stamp.size <= MAX_GROUP_BYTES)
+            && let Some(file) = files.next_if(|it| bytes + size(it) <= MAX_GROUP_BYTES)
         {
-            bytes += file.stamp.size;
+            bytes += size(&file);
             group.push(file);
         }
         Some(group)
@@ -243,11 +244,15 @@ pub fn get(store: &Files, run: &Run, folder: &Path, how: &Parallel, json: bool) 
     let top = absolute.ancestors().skip(1).find(|it| it.exists()).unwrap_or(&absolute);
     let folders = Mutex::new(BTreeSet::new());
     let mut copying = Copying::new(total_bytes, how, USUAL_JOBS)?;
-    let read = |file: &FileInfo, path: &Path| -> Result<()> {
+    let read = |file: &FileInfo, fetched: Option<Reader>, path: &Path| -> Result<()> {
         let is_saved = local_files::is_saved(file, path)?;
         if !is_saved {
-            let mut reader = run_tasks(store.open_listed(&file.record))?;
-            fs::create_dir_all(path.parent().unwrap_or(top))?;
+            let mut reader =
+                fetched.map_or_else(|| run_tasks(store.open_listed(&file.record)), Ok)?;
+            let parent = path.parent().unwrap_or(top);
+            if !lock(&folders).contains(parent) {
+                fs::create_dir_all(parent)?;
+            }
             local_files::download(&mut reader, path)?;
         }
         let above = path.ancestors().skip(1).take_while(|it| it.starts_with(top));
@@ -255,13 +260,13 @@ pub fn get(store: &Files, run: &Run, folder: &Path, how: &Parallel, json: bool) 
         copying.summary.count(file.size, !is_saved);
         Ok(())
     };
-    let outcome = for_each(listed(), &mut copying.jobs, |entry| {
+    let copy = |entry: &Entry, fetched| -> Result<()> {
         let Some(file) = entry.file() else {
             leave_out(unreadable(entry.id()));
             return Ok(());
         };
         match path_of(run, file.id()).map(|path| absolute.join(path)) {
-            Ok(path) => match read(file, &path) {
+            Ok(path) => match read(file, fetched, &path) {
                 Err(error) if is_clash(&error) => leave_out(bad_input(format_args!(
                     "{} needs one name to be both a file and a folder; get it by itself",
                     file.id()
@@ -270,6 +275,28 @@ pub fn get(store: &Files, run: &Run, folder: &Path, how: &Parallel, json: bool) 
             },
             Err(_) if is_folder_marker(file) => {}
             Err(error) => leave_out(error),
+        }
+        Ok(())
+    };
+    // A file that fails here is tried again by itself, like all after it.
+    let is_crowded = AtomicBool::new(false);
+    let fetch = async |entry: &Entry| {
+        path_of(run, entry.id()).ok().filter(|path| !absolute.join(path).exists())?;
+        store
+            .open_listed(&entry.file()?.record)
+            .await
+            .inspect_err(|_| is_crowded.store(true, Relaxed))
+            .ok()
+    };
+    let most = if how.jobs.is_some() { 1 } else { MAX_GROUP_FILES.min(count / copying.jobs) };
+    let size = |entry: &Result<Entry>| entry.iter().flat_map(Entry::file).map(|it| it.size).sum();
+    let groups = groups(listed(), most, size).map(Result::<VecDeque<_>>::from_iter);
+    let outcome = for_each(groups, &mut copying.jobs, |group| {
+        let together = group.iter().filter(|_| group.len() > 1 && !is_crowded.load(Relaxed));
+        let mut fetched = run_tasks(join_all(together.map(&fetch))).into_iter();
+        while let Some(entry) = group.front() {
+            copy(entry, fetched.next().flatten())?;
+            group.pop_front();
         }
         Ok(())
     });
