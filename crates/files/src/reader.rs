@@ -114,6 +114,16 @@ impl Files {
         self.read_by_manifest(id, manifest, range).await
     }
 
+    /// The same for a file that the caller has only just located, which spares a lookup.
+    pub async fn read_located(&self, file: &FileInfo, range: Range<u64>) -> Result<Reader, Error> {
+        if file.has_parts() {
+            return self.read(file, range).await;
+        }
+        let bytes =
+            self.client.get_located_range(&file.record, range).await.map_err(of_existing)?;
+        Ok(Reader::of_chunk(self, file.id().clone(), bytes))
+    }
+
     /// The same for a file that is not located yet. For one chunk, this costs one `get_range`.
     pub async fn open_range(&self, id: ChunkId, range: Range<u64>) -> Result<Reader, Error> {
         let bytes = self.client.get_range(id.clone(), past_a_manifest(&range)).await?;

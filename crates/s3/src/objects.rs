@@ -82,7 +82,7 @@ impl Gateway {
         let size = range.end - range.start;
         let need = if file.has_parts() { size.min(READ_MEMORY_BYTES as u64) } else { size };
         let reservation = self.download_memory.reserve(need).await?;
-        let mut reader = self.files.read(file, range).await.map_err(to_s3)?;
+        let mut reader = self.files.read_located(file, range).await.map_err(to_s3)?;
         let first = reader.next().await.map_err(to_s3)?;
         let rest = stream::try_unfold(reader, async |mut reader| {
             Ok::<_, Error>(reader.next().await?.map(|bytes| (bytes, reader)))
