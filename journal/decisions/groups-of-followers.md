@@ -34,3 +34,18 @@ A worker that starts before the detector cannot know that the run will be a seri
 ## What the model found
 
 Its first version demanded that no flushed frame is delivered again. A worker that is paused, expelled and woken reads what it was dealt before it hears of that. No protocol without a clock prevents it, so the promise is that the frame is not *dealt* again.
+
+A later seed showed that a flush could succeed for a ticket from before an expulsion. Acknowledging such a ticket now fails the next flush. 3,000 seeds of each kind pass.
+
+## Measured
+
+Eight processes of Python and six servers, all on three cores of a busy Zen 5, with data in memory. One run each.
+
+| | |
+|---|---|
+| 200,000 frames of 4 kB in a series, from joining to leaving, each checked to come once (`scripts/interfaces`) | 136,000 a second |
+| 20,000 chunks of 16 kB, with `get_many` | 10,200 a second; a Rust reader alone gets 24,500 |
+| Takes for a backlog of 100,000 frames | 88 |
+| Takes for 4,000 chunks that come at 1,000 a second | 268 |
+
+Each take is one command. Heartbeats, takes that lose a race and acknowledgements that travel alone were not counted. A stream so slow that frames come singly costs a command or two for each, but no row.
