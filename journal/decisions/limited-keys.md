@@ -35,5 +35,33 @@ Offers are not enough for writes. A batch of small chunks may list its IDs after
 
 The set only grows, so copies merge in any order. A cluster that has revoked nothing sends nothing more than before.
 
+On eight servers under ten busy clients, a revoked key's last success came 0.02 to 0.09 s after `keys revoke` was started, in five trials. Two of them had a paused server, for which the command waited 2 s.
+
+## Encryption
+
+The first version (36674256) left datagrams in the clear, and warned of it. But any host may join a multicast group, so a beamline's machine could read all the others' frames with no key at all.
+The seal was AEGIS already, so c97d57cc encrypts a limited key's payloads with it. The receiver decrypts in place. The writer can no longer send from the caller's memory, and copies each piece once.
+Keys with no limits were left as they were: that copy falls on one writer's lanes, and was not measured at a writer's ceiling.
+
+## What it costs
+
+`flat-out.toml` on real multicast and tmpfs, cut to 2.5 GB, with everything on four cores of a busy Zen 5. The small chunks came from one writer. A patched `bench` gave each writer a key with prefixes and an expiry, and set 40 quotas.
+
+| MB/s: median (range) of 7, in shuffled order | 4 MiB | 16 kB |
+|---|---|---|
+| Keys with no limits, and no quota | 760 (671 to 823) | 228 (214 to 281) |
+| Limited keys and quotas, in the clear | 754 (612 to 845) | 248 (213 to 280) |
+| The same, encrypted | 752 (664 to 821) | 243 (238 to 281) |
+
+The noise hides anything under 10%, so the figure rests on `perf record` of whole runs, read-back included:
+
+| Share of all samples | 4 MiB | 16 kB |
+|---|---|---|
+| The guard, the checks of datagrams, quotas, and counts by beamline | 0.15% | 0.24% |
+| AEGIS, `memmove` and the copies on the way out, with no limits | 4.1% | 5.8% |
+| The same, encrypted | 4.3% | 5.6% |
+
+There is no figure from 32 idle cores. That run failed, because `bench` begins by locating `attach/probe`, which lay outside the keys' prefixes.
+
 **Left open.** A server's key cannot be revoked, since it holds the master secret of the datagrams. A limited admin cannot archive, because readers
 would go to the place that it names with their own rights.
