@@ -156,4 +156,18 @@ So the model is too cheap for an idle cluster, and too slow for a full server. T
 | Fitting every cost | A stream's write took 57 µs, and with that held, its read took 45. A profile of busy voters shows 15 and 6. Those two, a control byte and a handshake now keep their profiled values, and a voter's turn has its own cost. |
 | Lanes that help only within a turn | A server stopped at 5.4 GB/s. Lanes that stay, as real ones do, gave 6.6. |
 
+## Fitting every cost
+
+Now only the handshake keeps a measured value, since the loads make none. Applying a chunk and a lane's burst have costs of their own, and each load is predicted by a fit that left it out.
+
+| Fit | Held-out load, simulated over real | Other loads, each left out | A stream's write, µs | A control byte, ns |
+|---|---|---|---|---|
+| Four cores, medians of three runs | 0.94 | 0.68 to 2.22 | 50 | 184 |
+| 32 cores and five busy loads more, one run | 0.79, and 0.89 for the busy one | 0.80 to 2.34 | 42 | 354 |
+| Four cores, one run, a writer's lanes apart from its event loop | 1.00 | 0.69 to 2.38 | 49 | 288 |
+
+**None of them became the built-in table**, which is still that of 0cb77543. A real writer carries 7.0 to 8.0 GB/s, and at 7.0 its loop is 66% busy. With the third fit a simulated one stops at 6.4, on a full loop; with the built-in costs it reaches 10.4.
+So the one is too dear for a fast writer, and the other too cheap. The second fit could not tell the loop from the lanes. The fit that has both the busy loads and the lanes apart is what the command now does, and has not been run.
+One good held-out figure says little: chunks of 500 bytes are predicted at over twice their cost by all three.
+
 Still not modelled: a client's bound on memory, the wait for its hash before a write, and a reader's check of the bytes.

@@ -33,6 +33,36 @@ The result is sensitive to the costs. All three rows ran the code of b8502194:
 Without faults, 91% of transfers narrowed then, and 31% do at 0cb77543, whose sockets drop five times as much. The cause was 671db91c, which keeps spares
 for longer. With [that mended](../bugs/transport/bug-spares-overflow-fast-sockets.md), the run with faults carries 193.2 GB/s and loses 6 frames. Writers of 3 GB/s or less also spend the election held by their window of writes, while the disks stand idle.
 
+## The election
+
+A trace of every 20 ms (`CHUNKCAST_LOG=bottlenecks=debug`) shows where the frames go. Without faults the p99 is now 32 ms, at 1.01 bytes a byte.
+
+- The leader is under 2 s old when it dies, so it is not yet [missed quickly](../decisions/punctual-leaders.md), and the election takes 270 ms.
+- The disks fell idle within 150 ms: small writes filled each window and paused the writer. Then servers refused writes, first as their window of claims had aged, and then as the burst of claims passed for overload. 04f8fed5 mends those.
+- **The load itself hands a client 256 MiB at most**, which is 36 ms of the busiest writer. So the disks still fall to half their rate, and that writer has little speed to spare for catching up. A client's default allows up to 2 GiB. The load was left alone.
+- The model charged for applying a claim wherever its bytes passed. So the backlog took 40 ms at the leader, and only then 40 at the followers. bf147fae gives it a cost of its own, which the built-in table does not use yet.
+
+| One run each, with the built-in costs | GB/s | Frames lost | Told `busy` |
+|---|---|---|---|
+| 93d5ffc6 | 191.8 | 14 | 1,515 |
+| A stored large write makes room for a small one | 194.1 | 1 | 3,355 |
+| and no pause among large writes, no ageing of answers, no overload from the burst | 193.3 | 0 | 10 |
+| The same near c1aa71de, with an election that was 80 ms longer | 193.2 | 19 | 3 |
+| The same, with the warm-up, both faults and the end 0.8 s later, so that the leader is missed in 110 ms | **199.5** | **0** | |
+| Seed 2, whose rack takes the leader too, at 93d5ffc6 | 182.8 | 8,770 | |
+| The same near c1aa71de | 191.6 | 5,886 | |
+
+So the target holds for a leader that has led for 2 s, and not for the workload as it stands. The costs matter as much as the code:
+
+| [Costs](../decisions/simulated-processors.md#fitting-every-cost) | GB/s | Frames lost |
+|---|---|---|
+| All fitted on four cores, at bf147fae; without faults the p99 is 117 ms | 191.4 | 2,141 |
+| The same, with a stream's write and a voter's turn set by hand to 12 and 50 µs | 197.3 | 0 |
+| Those on seed 2, near c1aa71de | 195.5 | 2,691 |
+| All fitted on four cores, with a writer's lanes apart, near c1aa71de | 185.7 | 3,456 |
+
+`campus-rebuild.toml` near c1aa71de loses no frame, at a p99 of 32 ms, and rebuilds 854 MB/s for each survivor.
+
 ## Credit
 
 A server granted three quarters of its socket, divided among its transfers. At 25 transfers that is 480 kB each, for a round trip of about 1 ms through
