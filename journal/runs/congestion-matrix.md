@@ -125,7 +125,7 @@ They are of two kinds, going by seed 1 of cases 01, 07 and 08 and of stress case
   (125), and there are 11 in case 08. The first ones listed for case 01 are of this kind, in the cold start.
 - **`survives` and `reads-answered`**: the final read-back keeps 64 reads open, and over an uplink of 60 Mb/s some are answered `busy` after
   their 5 s. They are all of case 07's and 118 of case 08's. Case 07 has them with priority too, and they come after the load has
-  ended, so no controller changes them.
+  ended, so no controller changes them. The cause was [the reader's hedging](../bugs/transport/bug-hedged-reads-fill-the-link.md).
 
 ## What the model gained for these cases
 

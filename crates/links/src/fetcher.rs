@@ -43,6 +43,9 @@ pub struct Fetched {
 /// Asks the least busy holder, and the next whenever one refuses or falls silent. Silence is
 /// judged for each stream, not each request, so a long queue at a live holder causes no extra reads.
 ///
+/// Hedges must not overload the reader's own link, behind which every holder seems silent. So one goes
+/// only to a holder that is idle or has replied meanwhile, and the wait follows the small replies that no hedge has beaten.
+///
 /// A large reply that only trickles in is hedged too, but its stream is kept for as long as it does.
 ///
 /// A large reply may be long in starting. So a ping goes ahead of a large request on an
@@ -77,6 +80,8 @@ pub struct Fetcher {
     nanos_per_byte: f64,
     /// How long holders take to answer a ping.
     ping_timeout: TimeoutEstimator,
+    /// How long a stream is quiet before a small reply that is still wanted.
+    reply_timeout: TimeoutEstimator,
     check_at: Time,
     rng: SmallRng,
 }
@@ -97,6 +102,7 @@ struct Fetch {
     /// Those whose last word that was, in this fetch or the one before.
     unable: BTreeSet<ServerId>,
     backoff: Backoff,
+    asked_at: Time,
     ask_again_at: Time,
 }
 
@@ -149,7 +155,7 @@ struct Line {
     heard_at: Option<Time>,
     /// When part of a reply last came.
     arriving_at: Time,
-    has_replied: bool,
+    replied_at: Option<Time>,
     silent: bool,
     /// Of a first line: a bypass beside it was closed before its first reply.
     has_lost_bypass: bool,
@@ -164,7 +170,7 @@ impl Line {
             pinged_at: None,
             heard_at: None,
             arriving_at: Time::ZERO,
-            has_replied: false,
+            replied_at: None,
             silent: false,
             has_lost_bypass: false,
         }
@@ -174,7 +180,7 @@ impl Line {
     /// has accepted a new one and is still silent, it is slow, and yet another would only add to its work.
     fn stuck_after(&self, slow_starts: u32) -> Duration {
         match self.heard_at {
-            Some(_) if !self.has_replied => timeouts::HOLDER_SLOW * (1 << slow_starts),
+            Some(_) if self.replied_at.is_none() => timeouts::HOLDER_SLOW * (1 << slow_starts),
             _ => timeouts::HOLDER_STUCK,
         }
     }
@@ -206,6 +212,7 @@ impl Fetcher {
             requests_sent: 0,
             nanos_per_byte: FIRST_NANOS_PER_BYTE,
             ping_timeout: TimeoutEstimator::new(timeouts::PING),
+            reply_timeout: TimeoutEstimator::new(timeouts::HOLDER_REPLY),
             check_at: Time::NEVER,
             rng: SmallRng::seed_from_u64(seed),
         }
@@ -245,6 +252,7 @@ impl Fetcher {
             disowned,
             unable,
             backoff,
+            asked_at: Time::ZERO,
             ask_again_at: Time::ZERO,
         };
         let large = fetch.reply_bytes() >= TELLING_REPLY_BYTES;
@@ -370,7 +378,7 @@ impl Fetcher {
     fn on_reply(&mut self, now: Time, id @ (server, _): LineId, number: u64, reply: Reply) {
         let Some(line) = self.lines.get_mut(&id) else { return };
         let Some((token, size)) = line.requests.remove(&number) else { return };
-        (line.silent, line.has_replied) = (false, true);
+        (line.silent, line.replied_at) = (false, Some(now));
         self.slow_starts.remove(&server);
         let took = now - std::mem::replace(&mut line.active_at, now);
         let Reply::Bytes(bytes) = reply else {
@@ -396,8 +404,12 @@ impl Fetcher {
         if size >= TELLING_REPLY_BYTES {
             let sample = took.as_nanos() as f64 / f64::from(size);
             self.nanos_per_byte += (sample - self.nanos_per_byte) / 8.0;
+        } else if self.fetches.contains_key(&token) {
+            self.reply_timeout.on_sample(took);
         }
         if let Some(Fetch { record, unable, .. }) = self.fetches.remove(&token) {
+            // No hedge has beaten it, and avoiding it would pile the reads onto the others.
+            self.suspect_until.remove(&server);
             let (bytes, holder) = (Some(bytes), Some(server));
             self.finished.push_back(Fetched { token, record, bytes, holder, busy: false, unable });
         }
@@ -429,6 +441,14 @@ impl Fetcher {
         fetch.forgive_if_stuck(now, &mut self.rng);
         let ranked = fetch.untried.iter().filter_map(|server| {
             let member = map.members.get(server)?;
+            let is_ahead = |(_, it): (u8, &Line)| {
+                it.requests.is_empty() || (!it.silent && it.replied_at > Some(fetch.asked_at))
+            };
+            if !fetch.open.is_empty()
+                && lines_to(&self.lines, *server).map(is_ahead).max() == Some(false)
+            {
+                return None;
+            }
             let suspect = self.suspect_until.get(server).is_some_and(|&until| now < until);
             let owed: u64 = lines_to(&self.lines, *server).map(|(_, it)| it.owed_bytes()).sum();
             let sound =
@@ -469,6 +489,7 @@ impl Fetcher {
         let number = self.requests_sent;
         line.requests.insert(number, (token, fetch.reply_bytes()));
         fetch.untried.retain(|&server| server != holder.server);
+        fetch.asked_at = now;
         fetch.open.push((number, holder.server));
         let request = fetch.request_to(holder.server);
         net.send(line.stream, Message::Request { number, request });
@@ -506,7 +527,7 @@ impl Fetcher {
                 line.pinged_at.is_some_and(|at| now - at >= self.ping_timeout.timeout() + crowd);
             let slow_starts = self.slow_starts.get(&server).copied().unwrap_or(0);
             if quiet.min(now - line.arriving_at) >= line.stuck_after(slow_starts) + usual * 8 {
-                if line.heard_at.is_some() && !line.has_replied {
+                if line.heard_at.is_some() && line.replied_at.is_none() {
                     self.slow_starts.insert(server, MAX_SLOW_STARTS.min(slow_starts + 1));
                 }
                 // The link may be slower than we think, and must get longer next time.
@@ -514,7 +535,7 @@ impl Fetcher {
                     self.nanos_per_byte = (self.nanos_per_byte * 1.5).min(2000.0);
                 }
                 unwanted.push(id);
-            } else if frozen || quiet >= timeouts::HOLDER_SILENT + usual * 2 + crowd {
+            } else if frozen || quiet >= self.reply_timeout.timeout() + usual * 2 + crowd {
                 line.silent = true;
                 self.suspect_until.insert(server, now + timeouts::HOLDER_AVOIDED);
                 let waiting_here = line.requests.iter().filter(|&(&number, (token, _))| {
@@ -540,7 +561,7 @@ impl Fetcher {
     fn drop_line(&mut self, now: Time, id @ (server, index): LineId) -> Option<Line> {
         let line = self.lines.remove(&id)?;
         if index == BYPASS
-            && !line.has_replied
+            && line.replied_at.is_none()
             && let Some(first) = self.lines.get_mut(&(server, FIRST))
         {
             first.has_lost_bypass = true;

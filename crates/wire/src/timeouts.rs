@@ -198,6 +198,9 @@ pub const REQUEST_RETRY: BackoffPolicy = BackoffPolicy::new(ms(10), ms(400));
 /// A holder that has sent nothing for this long, plus the time that its bytes take, is not waited
 /// for: the next holder is asked too. It covers a read from a disk, which a ping does not.
 pub const HOLDER_SILENT: Duration = ms(40);
+/// That wait grows while replies take longer and are still the first to come.
+pub const HOLDER_REPLY: TimeoutBounds =
+    TimeoutBounds { min: HOLDER_SILENT, initial: HOLDER_SILENT, max: ms(1000) };
 /// How often a reader with open fetches looks for such holders.
 pub const FETCH_CHECK: Duration = ms(10);
 /// A stream to a holder that stays silent for this much longer is closed.
