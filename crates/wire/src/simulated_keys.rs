@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use crate::{
-    ClusterId, Retirable, Retirement, RetirementVerifier, Role, SignatureCheck,
+    ClusterId, Grant, Retirable, Retirement, RetirementVerifier, Role, SignatureCheck,
     VoterCertificateSigner, codec,
 };
 
@@ -27,6 +27,10 @@ impl SignatureCheck for SimulatedAdmin {
     fn is_by(&self, role: Role, statement: &[u8], certificate: &[u8], signature: &[u8]) -> bool {
         certificate == SimulatedKey::certificate(role)
             && signature == blake3::hash(statement).as_bytes()
+    }
+
+    fn grant_in(&self, certificate: &[u8]) -> Option<Grant> {
+        codec::decode(certificate).ok()
     }
 }
 

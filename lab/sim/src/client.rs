@@ -10,8 +10,8 @@ use chunkcast_client::Error;
 use chunkcast_client::core::{Answer, Call, ClientConfig, ClientCore, Command, Finished};
 use chunkcast_transfer::{SenderConfig, SenderCounters};
 use chunkcast_wire::{
-    Addr, Chunk, ChunkId, Core, Digest, KeyId, Placement, Reply, Request, Retirable, Role, Run,
-    ServerId, SimulatedAdmin, Time,
+    Addr, Chunk, ChunkId, Core, Digest, Grant, KeyId, Placement, Reply, Request, Retirable, Role,
+    Run, ServerId, SimulatedAdmin, Time, codec,
 };
 use chunkcast_workload::{self as lab, Action, Host, Load, Payload, READ_TIMEOUT};
 use rand::Rng;
@@ -95,12 +95,20 @@ impl World {
         self.client(host);
         let number = self.clients.range(..host).count() as u32;
         let ip = Ipv4Addr::from_bits(CLIENTS.to_bits() + number);
+        let grant = self.workload.beamline_of(host).map(|beamline| Grant {
+            key: KeyId::limited(&beamline.name, number + 1, role.may_write()),
+            beamline: beamline.name.clone(),
+            prefixes: Vec::new(),
+            expires: None,
+        });
         let socket = Socket {
             addr: Addr::new(ip, self.rng.random_range(32_768..61_000)),
             place: self.place(host),
             role,
-            key: Some(KeyId::new(number + 1, role.may_write())),
+            key: Some(grant.as_ref().map_or(KeyId::new(number + 1, role.may_write()), |it| it.key)),
         };
+        let certificate = grant.as_ref().map(|grant| codec::encode(grant).into());
+        let core = core.with_grant(grant.zip(certificate));
         let pid = self.spawn(host, Program::Client(running(core)), clock, socket);
         self.client(host).pid = Some(pid);
     }

@@ -89,6 +89,8 @@ impl Task {
 
 impl Load {
     pub fn new(workload: &Workload, host: Host) -> Load {
+        let own = workload.beamline_of(host).map(|beamline| workload.like(beamline));
+        let workload = own.as_ref().unwrap_or(workload);
         let role = match host {
             Host::Writer(number) => Role::Writer(Writer::new(workload, number)),
             Host::Reader(number) => Role::Reader(Reader::new(workload, number)),

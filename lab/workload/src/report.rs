@@ -79,6 +79,15 @@ pub struct Percentiles {
     pub max: f64,
 }
 
+/// The figures of one beamline's frames.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct BeamlineReport {
+    pub name: String,
+    pub frames_lost: u64,
+    pub goodput_mb_s: f64,
+    pub ack_ms: Option<Percentiles>,
+}
+
 /// A frame is one ID. It is acknowledged when any write of that ID is, and it waits from when the
 /// first was due, across refusals; one that is never acknowledged waits until it is refused as
 /// retired, or else until the run ends.
@@ -108,6 +117,8 @@ pub struct Report {
     pub goodput_mb_s: f64,
     pub acked_per_s: f64,
     pub ack_ms: Option<Percentiles>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub beamlines: Vec<BeamlineReport>,
     pub reads: u64,
     pub reads_not_found: u64,
     pub reads_refused: u64,
@@ -170,7 +181,18 @@ impl Report {
         let gets =
             history.ops.iter().filter(|op| op.call == Call::Get && op.host != Host::Conductor);
         let read_waits = gets.clone().filter(|op| op.due_ns >= warm);
+        let beamlines = workload.beamlines.iter().map(|beamline| {
+            let is_own = |frame: &&Frame| workload.beamline_of(frame.host) == Some(beamline);
+            let timed = frames().filter(is_own).filter(|frame| frame.due >= warm);
+            BeamlineReport {
+                name: beamline.name.clone(),
+                frames_lost: frames().filter(lost).filter(is_own).count() as u64,
+                goodput_mb_s: per_s(bytes(counted().filter(is_own))).unwrap_or(0.0) / 1e6,
+                ack_ms: Percentiles::of(timed.map(Frame::wait)),
+            }
+        });
         Report {
+            beamlines: beamlines.collect(),
             fabric: measured.fabric.clone(),
             transport: measured.transport.clone(),
             seed: workload.seed,

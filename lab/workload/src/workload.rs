@@ -1,5 +1,6 @@
 //! Workload files: a cluster, its network, a load and a list of faults.
 
+mod beamlines;
 mod validate;
 
 use std::path::Path;
@@ -7,6 +8,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 
+pub use self::beamlines::Beamline;
 use crate::{FaultKind, Host, Nanos, Target, Targets, nanos};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -34,6 +36,8 @@ pub struct Workload {
     pub processors: Processors,
     pub writers: Writers,
     pub readers: Readers,
+    #[serde(rename = "beamline", skip_serializing_if = "Vec::is_empty")]
+    pub beamlines: Vec<Beamline>,
     #[serde(rename = "fault")]
     pub faults: Vec<FaultSpec>,
 }
@@ -220,6 +224,7 @@ impl Default for Workload {
             processors: Processors::default(),
             writers: Writers::default(),
             readers: Readers::default(),
+            beamlines: Vec::new(),
             faults: Vec::new(),
         }
     }

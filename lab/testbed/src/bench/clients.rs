@@ -77,7 +77,15 @@ pub fn run_client(cluster: &Cluster, host: Host) -> Result<()> {
         let others = cluster.servers().into_iter().skip(1);
         bridge::prohibit(others.map(|number| cluster.plan.place(Host::Server(number))))?;
     }
-    let key = Some(keys::path(&cluster.file.keys, role));
+    let key = Some(match workload.beamline_of(host) {
+        Some(beamline) => {
+            let limits =
+                keys::Limits { beamline: Some(beamline.name.clone()), ..Default::default() };
+            let name = host.to_string().replace(':', "-");
+            keys::Authority::load(&cluster.file.keys)?.issue_limited(role, &name, limits)?
+        }
+        None => keys::path(&cluster.file.keys, role),
+    });
     let options = Options { key, transport: transport.into(), ..Options::default() };
     let mut runner = Runner::attach(&cluster.file, &workload, host, options)?;
     if stop_at_loss {

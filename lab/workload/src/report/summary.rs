@@ -66,6 +66,11 @@ impl Report {
         row(rows, "", [bars]);
         let stall = format!("longest stall {:.1} ms", self.longest_stall_ms);
         row(rows, "Write waits", [self.ack_ms.map(|waits| waits.to_string()), Some(stall)]);
+        for it in &self.beamlines {
+            let goodput =
+                format!("{}: {:.1} MB/s, {} lost", it.name, it.goodput_mb_s, it.frames_lost);
+            row(rows, "Beamline", [Some(goodput), it.ack_ms.map(|waits| waits.to_string())]);
+        }
         let catch_up = match self.catch_up_s {
             Some(span) => (span > 0.0).then(|| format!("gone for good after {span:.2} s")),
             None => Some("never cleared".into()),

@@ -96,12 +96,42 @@ impl Workload {
             within("a size of a series' frames", size.into(), 0.0..=MAX_FRAME_BYTES as f64)?;
         }
         self.validate_stages()?;
+        self.validate_beamlines()?;
         for (number, fault) in self.faults.iter().enumerate() {
             self.validate_times(&format!("fault.{number}"), fault)?;
         }
         within("cluster.servers with those added", self.servers_ever() as f64, 0.0..=MAX_SERVERS)?;
         (self.faults.iter().enumerate())
             .try_for_each(|(number, fault)| self.validate_aim(&format!("fault.{number}"), fault))
+    }
+
+    fn validate_beamlines(&self) -> Result<(), BadWorkload> {
+        let Workload { runs, writers, .. } = self;
+        let mut left = writers.count;
+        for (number, beamline) in self.beamlines.iter().enumerate() {
+            let is_plain = runs.count == 1
+                && runs.length_s == 0.0
+                && writers.retry_share + writers.conflict_share + writers.skew == 0.0
+                && !writers.series;
+            require(is_plain, || {
+                "with a beamline, leave out runs, series, skew, retry_share and conflict_share"
+                    .into()
+            })?;
+            let is_taken = self.beamlines[..number].iter().any(|it| it.name == beamline.name);
+            let is_word = beamline.name.bytes().all(|it| it.is_ascii_alphanumeric());
+            require(is_word && !beamline.name.is_empty() && !is_taken, || {
+                format!("give beamline.{number} a name of its own, in letters and digits")
+            })?;
+            require((1..=left).contains(&beamline.writers), || {
+                format!(
+                    "beamline.{number}.writers must be 1 or more, and writers.count leaves {left}"
+                )
+            })?;
+            left -= beamline.writers;
+            let own = self.like(beamline).validate();
+            own.map_err(|why| BadWorkload(format!("with the keys of beamline.{number}, {why}")))?;
+        }
+        Ok(())
     }
 
     fn validate_readers(&self) -> Result<(), BadWorkload> {
