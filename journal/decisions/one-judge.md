@@ -61,7 +61,7 @@ Pricing a writer's own queue against that writer alone mended seed 12000580, whe
 ## What is left
 
 - The crate has about 160 named constants, where the aim was 100. About a third bound queues and packets. The controller has a sixth, and the defences against an overloaded log another.
-- In the crowd, 99% of the writes take under 5.5 s, but two that started afresh took 14 s. `a_hundred_writers_take_turns…` is expected to fail.
+- In the crowd, 99% of the writes take under 5.5 s, but two that started afresh took 14 s. That was [mended later](../bugs/transport/bug-old-stamp-passes-for-a-queue.md).
 - Three keepers that all crawl are left only after a second.
 - The longest waits are 4.1 s in case 03, where they were 3.1, and 3.0 s in case 14. The aim is 2.5. Neither was traced.
 - The failed variants were settings of a working copy, and have no commits.

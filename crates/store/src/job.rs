@@ -16,7 +16,8 @@ pub enum Job {
     /// Checks `bytes` against `chunk` and makes them durable. A good copy that is there already is
     /// verified and kept, with its note; a damaged one is replaced. Ends in [`Done::Kept`].
     /// With `partial`, it continues where the `WriteAhead` jobs for the same bytes have come to.
-    Keep { chunk: Chunk, bytes: Bytes, partial: Option<PartialRecord> },
+    /// It passes the waiting keeps that have a higher `turn`.
+    Keep { chunk: Chunk, bytes: Bytes, partial: Option<PartialRecord>, turn: Option<u64> },
     /// Starts on a chunk that is still arriving; see [`PartialRecord::write_ahead`]. It changes no
     /// copy, and may be open together with the chunk's `Keep`. Ends in [`Done::Saved`].
     WriteAhead { chunk: Chunk, prefix: Bytes, partial: PartialRecord },
@@ -66,10 +67,23 @@ pub enum Job {
     ClearArchive,
 }
 
+/// How many jobs one with this `turn` passes, of a queue whose jobs have `turns`. One with no turn
+/// passes none, and none passes it. So no keep gets ahead of the parts that were written ahead for it.
+pub fn jobs_passed(
+    turns: impl DoubleEndedIterator<Item = Option<u64>>,
+    turn: Option<u64>,
+) -> usize {
+    turns.rev().take_while(|&other| turn.is_some() && other > turn).count()
+}
+
 impl Job {
     /// Keeps a chunk of which nothing has been written ahead.
     pub fn keep(chunk: Chunk, bytes: Bytes) -> Job {
-        Job::Keep { chunk, bytes, partial: None }
+        Job::Keep { chunk, bytes, partial: None, turn: None }
+    }
+
+    pub fn turn(&self) -> Option<u64> {
+        if let Job::Keep { turn, .. } = self { *turn } else { None }
     }
 
     pub fn read(chunk: Chunk, slice: Slice) -> Job {

@@ -6,7 +6,7 @@ use std::thread::{self, JoinHandle};
 
 use chunkcast_sys::{THREAD_IDLE_AFTER, trim_thread_heap};
 
-use crate::lock;
+use crate::{jobs_passed, lock};
 
 /// A push waits at this length. The server admits far less, so this is only a backstop.
 const MAX_QUEUED: usize = 1 << 16;
@@ -27,7 +27,7 @@ pub(crate) struct Pool<T> {
 }
 
 struct Queue<T> {
-    items: VecDeque<(usize, T)>,
+    items: VecDeque<(usize, Option<u64>, T)>,
     weight: usize,
     threads: Vec<JoinHandle<()>>,
     /// Threads that will look at the queue before they do anything else.
@@ -59,6 +59,14 @@ impl<T: Send + 'static> Pool<T> {
 
     /// Queues items with their weights.
     pub fn push(self: &Arc<Self>, items: impl IntoIterator<Item = (usize, T)>) {
+        self.push_in_turn(items.into_iter().map(|(weight, item)| (weight, None, item)));
+    }
+
+    /// The same for items that may have a turn; see [`jobs_passed`].
+    pub fn push_in_turn(
+        self: &Arc<Self>,
+        items: impl IntoIterator<Item = (usize, Option<u64>, T)>,
+    ) {
         let mut items = items.into_iter().peekable();
         if items.peek().is_none() {
             return;
@@ -67,9 +75,10 @@ impl<T: Send + 'static> Pool<T> {
         let mut queue = self.has_room.wait_while(lock(&self.queue), full).expect(POISONED);
         let was_light = !queue.items.is_empty() && self.is_light(queue.weight);
         let queued_before = queue.items.len();
-        for (weight, item) in items {
+        for (weight, turn, item) in items {
             queue.weight += weight;
-            queue.items.push_back((weight, item));
+            let place = queue.items.len() - jobs_passed(queue.items.iter().map(|it| it.1), turn);
+            queue.items.insert(place, (weight, turn, item));
         }
         // The thread that is out, or one that was woken already, will take these too.
         if self.is_light(queue.weight) && (queue.light_out || was_light && queue.idle > 0) {
@@ -178,12 +187,12 @@ impl<T: Send + 'static> Pool<T> {
 impl<T> Queue<T> {
     fn take(&mut self, limit: usize) -> Vec<T> {
         let (mut count, mut taken) = (0, 0);
-        while let Some((weight, _)) = self.items.get(count)
+        while let Some((weight, ..)) = self.items.get(count)
             && (count == 0 || taken + weight <= limit)
         {
             (count, taken) = (count + 1, taken + weight);
         }
         self.weight -= taken;
-        self.items.drain(..count).map(|(_, item)| item).collect()
+        self.items.drain(..count).map(|(.., item)| item).collect()
     }
 }

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use chunkcast_wire::Time;
 
+use crate::fading::MEMORY;
+
 /// Data may wait this long in the socket of a process that keeps up with ease.
 const USUAL_WAIT: Duration = Duration::from_micros(500);
 /// A thread that does nothing but receive counts as a port with this load, and so does a full machine.
@@ -15,7 +17,6 @@ const FIRST_SLOPE: f64 = 2.5;
 const LOAD_WITHOUT_SPARES: f64 = 0.65;
 /// Up to this, a load only helps writers to choose between servers.
 const LOAD_WITH_SPARES: f64 = 0.45;
-const MEMORY_SECONDS: f64 = 0.2;
 
 /// How short a server is of processor time for receiving.
 ///
@@ -89,13 +90,13 @@ impl PartOfTime {
     fn add(&mut self, now: Time, span: Duration) {
         if now > self.at {
             let seconds = span.min(now - self.at).as_secs_f64();
-            self.level = self.level(now) + 1.0 - (-seconds / MEMORY_SECONDS).exp();
+            self.level = self.level(now) + 1.0 - (-seconds / MEMORY).exp();
             self.at = now;
         }
     }
 
     fn level(&self, now: Time) -> f64 {
-        self.level * (-(now - self.at).as_secs_f64() / MEMORY_SECONDS).exp()
+        self.level * (-(now - self.at).as_secs_f64() / MEMORY).exp()
     }
 }
 

@@ -6,9 +6,12 @@
 
 mod bitmap;
 mod cpu_load;
+mod fading;
 mod receiver;
 mod sender;
 mod timers;
+
+use std::time::Duration;
 
 pub use chunkcast_wire::{Refusal, Stage};
 pub use receiver::{Arrival, ArrivalId, Keep, Receiver, ReceiverConfig, Ticket};
@@ -21,6 +24,12 @@ const MIN_PIECE_BYTES: usize = 256;
 /// However slow the pace, small packets go a jumbo frame's worth at a time: each burst costs a
 /// system call at the writer, and a wake-up at every member.
 const LEAST_BURST_BYTES: f64 = 9000.0;
+/// What fits one IPv4 packet, and one segmented send. It bounds a burst, and so what goes unasked.
+const MAX_IP_BYTES: u32 = 65_535;
+/// The round trip that is assumed until one has been measured.
+const FIRST_ROUND_TRIP: Duration = Duration::from_millis(2);
+/// Stamps wrap, so one that is 36 minutes old would seem to lie in the future. No report has one older than this.
+const STAMP_LIFE: Duration = Duration::from_secs(60);
 
 /// A rate in bytes a second as a [`Report`](chunkcast_wire::Report) carries it. Casts saturate, so
 /// infinity becomes "no limit".

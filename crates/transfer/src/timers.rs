@@ -2,6 +2,9 @@ use std::collections::BTreeSet;
 
 use chunkcast_wire::Time;
 
+/// A poll serves at most so many deadlines, so that packets do not wait behind a long turn.
+pub const MAX_DUE_PER_POLL: usize = 256;
+
 /// One deadline for each key, so that a poll visits only what is due.
 ///
 /// The key's owner keeps the time that is set, starting with [`Time::NEVER`], and lends it here.

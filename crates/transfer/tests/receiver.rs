@@ -36,6 +36,8 @@ fn offer(keepers: u16, pieces: usize) -> Offer {
         data_stamp: Stamp(0),
         round_trip_us: 2 * ONE_WAY.as_micros() as u32,
         oldest_open: 0,
+        age_ms: 0,
+        usual_kb_s: u32::MAX,
         suspects: None,
         chunk_list: None,
     }

@@ -45,6 +45,10 @@ pub struct Offer {
     pub round_trip_us: u32,
     /// The writer's oldest open transfer is this many IDs back. All before it are released.
     pub oldest_open: u32,
+    /// How long ago the write was first offered, in this transfer or another. The oldest go first.
+    pub age_ms: u32,
+    /// The share that ports usually grant this writer, towards which each pulls its own.
+    pub usual_kb_s: u32,
     /// Holders that the keepers' copies may replace. Only a retry names any.
     pub suspects: Option<Suspects>,
 }

@@ -14,4 +14,4 @@ The last costs bytes: that crowd's writers sent 1.28 for each, where they had se
 **What failed.** Excusing less at any loss failed `random_loss_does_not_cut_the_rate` and `a_burst_at_204_receivers…`, each on one seed of eight. A factor of 1.75 under heavy loss left
 `fanout_fills_uplinks…` at 478 MB/s, where it asks for 480. So 1.85 was chosen between two tests' limits, and that test's seeds still range from 478 to 484.
 With "low" at 1, a port at half speed cost over a tenth of the goodput on two seeds of eight. Raising the price at any loss made six-wide writers repair 5.7% behind a full uplink, where 5% is allowed; they now repair 4.4 to 5.0%.
-These tests thus have little margin, and the constants were chosen with them in view.
+These tests thus have little margin, and the constants were chosen with them in view. [A review on other seeds](../../decisions/levelling-ports.md) replaced three of them.

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use chunkcast_server::JobDone;
-use chunkcast_store::{Job, write_lanes_for};
+use chunkcast_store::{Job, jobs_passed, write_lanes_for};
 use chunkcast_voter::{VoterInput, WORKERS, Work};
 use chunkcast_wire::{Core, DiskNumber};
 use chunkcast_workload::{Host, mix};
@@ -109,7 +109,9 @@ impl Machine {
 impl World {
     pub fn submit_job(&mut self, number: u16, pid: Pid, task: Task) {
         let (worker, _) = worker_and_bytes(&task.job);
-        self.machine(number).queues.jobs[worker].waiting.push_back(task);
+        let waiting = &mut self.machine(number).queues.jobs[worker].waiting;
+        let passed = jobs_passed(waiting.iter().map(|it| it.job.turn()), task.job.turn());
+        waiting.insert(waiting.len() - passed, task);
         self.start_jobs(number, pid, worker);
     }
 

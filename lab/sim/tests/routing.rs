@@ -62,16 +62,28 @@ fn two_dozen_writers_lose_no_frame_under_heavy_loss_and_jitter() {
     }
 }
 
-// All chunks together take the uplink 4.3 s. Known issue: a write that starts afresh loses its place
-// in the line, and can take 14 s (journal/decisions/one-judge.md).
+/// All chunks together take the uplink 4.3 s.
 #[test]
-#[should_panic(expected = "a write took")]
 fn a_hundred_writers_take_turns_behind_a_queue_that_counts_packets() {
     let text = include_str!("../../../workloads/congestion/08-packet-queue.toml");
     for seed in 1..=8 {
         let settings = ["writers.count=128", "warmup_s=0", &format!("seed={seed}")];
         let longest_ms = report(text, &settings, Transport::Multicast).ack_ms.unwrap().max;
         assert!(longest_ms < 8600.0, "seed {seed}: a write took {longest_ms:.0} ms");
+    }
+}
+
+/// The final read-back asks for 64 chunks at once, which take the uplink 2 s.
+#[test]
+fn hedged_reads_do_not_overload_a_slow_uplink() {
+    for text in [
+        include_str!("../../../workloads/congestion/07-no-priority.toml"),
+        include_str!("../../../workloads/congestion/08-packet-queue.toml"),
+    ] {
+        for seed in ["seed=1", "seed=2", "seed=3"] {
+            let report = report(text, &["duration_s=10", seed], Transport::Multicast);
+            assert!(report.violations == 0 && report.readback_mb_s.unwrap() > 6.0, "{report}");
+        }
     }
 }
 

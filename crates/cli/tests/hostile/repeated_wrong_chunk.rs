@@ -29,6 +29,8 @@ fn a_short_burst_of_wrong_chunks_does_not_stop_other_writers_for_long() {
             data_stamp: Stamp(0),
             round_trip_us: 100,
             oldest_open: 0,
+            age_ms: 0,
+            usual_kb_s: u32::MAX,
             suspects: None,
             chunk_list: None,
         };

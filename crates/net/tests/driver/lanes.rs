@@ -33,6 +33,8 @@ fn end_marker(transfer: u32, sent: u32) -> Control {
         data_stamp: Stamp(0),
         round_trip_us: 0,
         oldest_open: 0,
+        age_ms: 0,
+        usual_kb_s: u32::MAX,
         suspects: None,
         chunk_list: None,
     })

@@ -58,6 +58,7 @@ pub enum Want {
         ticket: Option<Ticket>,
         suspects: Option<Suspects>,
         partial: Option<PartialRecord>,
+        turn: Option<u64>,
     },
     /// Verify the copy on the disk and claim it.
     Reclaim,
@@ -315,9 +316,11 @@ impl Copies {
             _ => matches!(want, Want::Discard),
         };
         let (phase, job, ticket) = match want {
-            Want::Keep { bytes, ticket, partial, .. } => {
-                (checking(Check::Keep), Job::Keep { chunk: chunk.clone(), bytes, partial }, ticket)
-            }
+            Want::Keep { bytes, ticket, partial, turn, .. } => (
+                checking(Check::Keep),
+                Job::Keep { chunk: chunk.clone(), bytes, partial, turn },
+                ticket,
+            ),
             Want::Reclaim | Want::Report { .. } => {
                 (checking(Check::Reclaim), Job::Verify(chunk.clone()), None)
             }

@@ -173,7 +173,13 @@ impl Rebuilder {
                     self.storing.push_back(record.chunk.clone());
                     copies.want(
                         record.chunk,
-                        Want::Keep { bytes, ticket: None, suspects: None, partial: None },
+                        Want::Keep {
+                            bytes,
+                            ticket: None,
+                            suspects: None,
+                            partial: None,
+                            turn: None,
+                        },
                         jobs,
                     );
                 }

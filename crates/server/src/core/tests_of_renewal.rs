@@ -91,7 +91,8 @@ impl Rig {
                 self.written += 1;
                 let id = ChunkId::new(&format!("z/{:08}", self.written)).unwrap();
                 let bytes = Default::default();
-                let want = Want::Keep { bytes, ticket: None, suspects: None, partial: None };
+                let want =
+                    Want::Keep { bytes, ticket: None, suspects: None, partial: None, turn: None };
                 self.core.copies.want(Chunk::of(id, b"").unwrap(), want, &mut self.core.jobs);
             }
             self.core.poll(self.now, &mut self.out);

@@ -117,7 +117,7 @@ pub(crate) enum SoloJob {
 impl From<Job> for Task {
     fn from(job: Job) -> Task {
         match job {
-            Job::Keep { chunk, bytes, partial } => {
+            Job::Keep { chunk, bytes, partial, .. } => {
                 Task::Write(Write::Keep { chunk, bytes, partial })
             }
             Job::WriteAhead { chunk, prefix, partial } => {

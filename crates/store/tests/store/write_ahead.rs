@@ -56,7 +56,7 @@ impl Arrival {
 
     fn keep(self) -> Job {
         let Frame { chunk, bytes } = self.frame;
-        Job::Keep { chunk, bytes, partial: Some(self.partial) }
+        Job::Keep { chunk, bytes, partial: Some(self.partial), turn: None }
     }
 }
 

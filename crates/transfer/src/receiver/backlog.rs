@@ -8,8 +8,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use chunkcast_wire::{SerialMap, Source, Time};
+use chunkcast_wire::{MAX_CHUNK_BYTES, SerialMap, Source, Time};
 
+use super::crowd::{Tenant, tenant_of};
 use super::keep::Ticket;
 
 /// What a chunk costs the disk besides its bytes, chiefly in syncs, as a number of bytes.
@@ -21,10 +22,14 @@ const SMOOTHING: f64 = 0.25;
 #[derive(Default)]
 pub struct Backlog {
     /// Tickets rise with time, so the first is the oldest.
-    waiting: SerialMap<(Time, Source, usize)>,
+    waiting: SerialMap<(Time, Source, usize, u64)>,
     bytes: usize,
     /// Has an entry for each writer with bytes waiting.
     bytes_by_writer: BTreeMap<Source, usize>,
+    /// For each beamline that writes: the cost of its waiting chunks, and the turn of its next one.
+    tenants: BTreeMap<Tenant, (usize, u64)>,
+    /// The highest turn that has been served.
+    served_turn: u64,
     /// A *step* is the time in which the disk finishes one chunk, or several at the same moment.
     /// These are its usual length in seconds, and the usual cost of what it finishes.
     step_seconds: f64,
@@ -38,18 +43,30 @@ impl Backlog {
         self.bytes
     }
 
-    pub fn add(&mut self, now: Time, ticket: Ticket, writer: Source, bytes: usize) {
+    /// Returns the chunk's turn (Goyal, Vin and Cheng, "Start-time Fair Queueing", SIGCOMM 1996).
+    pub fn add(&mut self, now: Time, ticket: Ticket, writer: Source, bytes: usize) -> u64 {
         if self.waiting.is_empty() {
             self.step_seconds = self.step_after_idling(now);
             self.step_began_at = now;
         }
-        self.waiting.insert(ticket.0, (now, writer, bytes));
+        let least = self.least_turn();
+        let (cost, next_turn) = self.tenants.entry(tenant_of(writer.key)).or_default();
+        let turn = least.max(*next_turn);
+        *cost += bytes + CHUNK_OVERHEAD_BYTES;
+        *next_turn = turn + bytes.max(crate::LEAST_BURST_BYTES as usize) as u64;
+        self.waiting.insert(ticket.0, (now, writer, bytes, turn));
         *self.bytes_by_writer.entry(writer).or_default() += bytes;
         self.bytes += bytes;
+        turn
     }
 
     pub fn done(&mut self, now: Time, ticket: Ticket) {
-        if let Some((_, writer, bytes)) = self.waiting.remove(ticket.0) {
+        if let Some((_, writer, bytes, turn)) = self.waiting.remove(ticket.0) {
+            self.served_turn = self.served_turn.max(turn);
+            let (cost, _) = self.tenants.entry(tenant_of(writer.key)).or_default();
+            *cost -= bytes + CHUNK_OVERHEAD_BYTES;
+            let least = self.least_turn();
+            self.tenants.retain(|_, &mut (cost, next_turn)| cost > 0 || next_turn > least);
             let of_writer = self.bytes_by_writer.entry(writer).or_default();
             *of_writer -= bytes;
             if *of_writer == 0 {
@@ -71,6 +88,22 @@ impl Backlog {
         self.bytes_by_writer.get(&writer).is_some_and(|&bytes| bytes > share)
     }
 
+    /// Whether the writer's beamline is under its share in that sense. Its chunks pass most of the queue.
+    pub fn is_mostly_of_others(&self, writer: Source) -> bool {
+        let own = self.tenants.get(&tenant_of(writer.key)).map_or(0, |&(cost, _)| cost);
+        own * (self.tenants.len() + 1) < self.cost()
+    }
+
+    /// A beamline that uses less than its share falls behind the others, and so passes them. It can save
+    /// up for one chunk of the largest size.
+    fn least_turn(&self) -> u64 {
+        self.served_turn.saturating_sub(MAX_CHUNK_BYTES as u64)
+    }
+
+    fn cost(&self) -> usize {
+        self.bytes + CHUNK_OVERHEAD_BYTES * self.waiting.len()
+    }
+
     pub fn longest_wait(&self, now: Time) -> Duration {
         self.waiting.first().map_or(Duration::ZERO, |(_, (since, ..))| now - *since)
     }
@@ -82,8 +115,7 @@ impl Backlog {
         }
         // A disk that has slowed down shows it before it finishes anything.
         let step_seconds = self.step_seconds.max(self.step_if_finished_at(now));
-        let queued_cost = (self.bytes + CHUNK_OVERHEAD_BYTES * self.waiting.len()) as f64;
-        let steps = if self.step_cost > 0.0 { queued_cost / self.step_cost } else { 0.0 };
+        let steps = if self.step_cost > 0.0 { self.cost() as f64 / self.step_cost } else { 0.0 };
         Duration::from_secs_f64(step_seconds * (steps + 1.0)).max(self.longest_wait(now))
     }
 
@@ -111,7 +143,7 @@ mod tests {
 
     fn add(backlog: &mut Backlog, now: Time, tickets: std::ops::Range<u64>) {
         let writer = Source { addr: "10.0.0.1:1".parse().unwrap(), key: KeyId::default() };
-        tickets.for_each(|ticket| backlog.add(now, Ticket(ticket), writer, CHUNK_BYTES));
+        tickets.for_each(|ticket| _ = backlog.add(now, Ticket(ticket), writer, CHUNK_BYTES));
     }
 
     /// A disk that has just worked through 20 chunks, at 40 ms each, by 800 ms.
@@ -128,6 +160,21 @@ mod tests {
         assert!((39..=40).contains(&backlog.expected_wait(at(800)).as_millis()));
         add(&mut backlog, at(800), 20..29);
         assert!((395..=405).contains(&backlog.expected_wait(at(800)).as_millis()));
+    }
+
+    #[test]
+    fn a_modest_beamline_passes_the_queue_and_one_beamline_keeps_its_order() {
+        let (mut backlog, addr) = (Backlog::default(), "10.0.0.1:1".parse().unwrap());
+        let of = |beamline, number| Source { addr, key: KeyId::limited(beamline, number, true) };
+        let greedy =
+            |number| backlog.add(at(0), Ticket(number), of("a", number as u32), CHUNK_BYTES);
+        let turns = Vec::from_iter((0..40).map(greedy));
+        assert!(turns.is_sorted());
+        (0..20).for_each(|ticket| backlog.done(at(1), Ticket(ticket)));
+        assert!(
+            backlog.is_mostly_of_others(of("b", 1)) && !backlog.is_mostly_of_others(of("a", 99))
+        );
+        assert!(backlog.add(at(1), Ticket(40), of("b", 1), CHUNK_BYTES) < turns[20]);
     }
 
     #[test]

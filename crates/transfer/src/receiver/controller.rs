@@ -14,16 +14,16 @@ use std::time::Duration;
 
 use chunkcast_wire::{DATA_OVERHEAD_BYTES, Pieces, Source, Stamp, Time};
 
-use super::fading::{Fading, blend};
 use super::path::{Path, in_hosts_us};
+use crate::fading::{Fading, MEMORY, blend};
+// The law counts in packets of this size, so that it does not depend on the MTU.
+use crate::{FIRST_ROUND_TRIP, LEAST_BURST_BYTES as PACKET_BYTES, MAX_IP_BYTES};
 
-/// The law counts in packets of this size, so that it does not depend on the MTU.
-const PACKET_BYTES: f64 = crate::LEAST_BURST_BYTES;
+/// Writers come and go, so beyond this many paths all are measured anew.
 const MAX_WRITERS: usize = 4096;
 
-/// What is assumed of a port whose rate is not configured, and of every path, until data shows more.
+/// What is assumed of a port whose rate is not configured, until data shows more.
 const FIRST_RATE: f64 = 12.5e6;
-const FIRST_ROUND_TRIP: f64 = 0.002;
 /// A port that has had no data for this long starts afresh, as its old crowd has gone.
 const IDLE: f64 = 0.5;
 
@@ -38,8 +38,7 @@ const DEAR_LOSS: (f64, f64) = (0.11, 0.5);
 /// packets may then wait, which still keeps a link busy.
 const WAITING_PRICE: (f64, f64) = (2.9, 0.0025);
 /// A packet has waited if it queued for this multiple of the control packets' mean. Jitter does not.
-/// The second holds under heavy loss, when part of that mean is the full queue itself.
-const BEYOND_JITTER: (f64, f64) = (2.0, 1.85);
+const BEYOND_JITTER: f64 = 1.75;
 /// A lost packet costs this much more than is accepted. So loss alone shrinks the window only if it takes most packets.
 const LOST_PRICE: f64 = 0.25;
 /// One late stamp must do little.
@@ -49,13 +48,11 @@ const TELLING_LOSSES: u32 = 4;
 /// Under this price nothing queues to speak of. From twice as much on, the path is full.
 const CALM_PRICE: f64 = 0.25;
 /// Ports behind one uplink see the same prices, and would drift apart. So each accepts up to this much
-/// more for setting its writers' pace, and as much again each time that its window falls by a factor of e
-/// under one packet, down to so many packets.
-const LEVELLING: f64 = 0.2;
-const SMALLEST_LEVELLED_WINDOW: f64 = 0.08;
-/// In a crowd all windows are smaller than that, and heavy loss drives them apart. So a port then accepts
-/// up to 1 more as its writers' pause between packets grows from the first of these to the second.
-const STARVING_PAUSE: (f64, f64) = (0.01, 0.11);
+/// more for setting its writers' pace, and up to as much less for granting more than their other ports.
+const LEVELLING: f64 = 0.3;
+/// Under one packet a window, packets come at random, and more of them must wait to keep a link busy. A port
+/// accepts 1 more when its window has fallen so many times by a factor of e, and that rises with the square.
+const SMALLNESS: f64 = 5.0;
 
 /// The part by which the window moves in a round trip, for each unit that the price is off 1. The clock
 /// absorbs quick changes, and a higher gain only makes the ports behind one uplink oscillate.
@@ -67,19 +64,13 @@ const LEAST_TRIP_PACKETS: f64 = 4.0;
 /// The window stays within this factor of what the fastest writer uses. One that nobody fills, or that a
 /// writer ignores because it has left us out, says nothing about the path.
 const HEADROOM: f64 = 1.5;
-/// The longest bursts are then about 100 µs apart, which is what a wake-up takes.
-const FASTEST_EVEN_PACE: f64 = 600e6;
 /// While the path is calm, a grant also lasts this long at its pace. It then takes few statuses, and
 /// covers the hosts' stalls.
 const CALM_GRANT: f64 = 0.02;
-/// Queueing counts towards the pace for at most so many round trips.
-const MOST_STRETCH: f64 = 16.0;
 
 /// The packets over which the queue is averaged for the pace, and over which the price is.
 const QUEUE_PACKETS: f64 = 8.0;
 const MEMORY_PACKETS: f64 = 128.0;
-/// The time over which the load is averaged, and peaks are remembered.
-const MEMORY: f64 = 0.2;
 /// Loss is steady if there is a gap in so many packets. Outages alone leave fewer.
 const STEADY_GAP_PACKETS: f64 = 256.0;
 
@@ -111,6 +102,8 @@ pub struct Controller {
     /// Every packet so far was calm, so the writers simply divide what the port is taken to carry.
     is_starting: bool,
     price: f64,
+    /// The logarithm of the share that our writers usually get, at all their ports.
+    log_usual_share: Option<f64>,
 
     /// Of data, while nothing queues.
     round_trip: f64,
@@ -156,10 +149,11 @@ impl Controller {
             gain: 1.0,
             is_starting: true,
             price: CALM_PRICE,
-            round_trip: FIRST_ROUND_TRIP,
+            log_usual_share: None,
+            round_trip: FIRST_ROUND_TRIP.as_secs_f64(),
             queueing: 0.0,
             control_queueing: NOISE,
-            steps: (0.0, FIRST_ROUND_TRIP),
+            steps: (0.0, FIRST_ROUND_TRIP.as_secs_f64()),
             controls: 1.0,
             loss: 0.0,
             gaps: 0.0,
@@ -205,14 +199,18 @@ impl Controller {
         }
     }
 
-    /// Takes an offer that skipped `lost` others of its transfer.
-    pub fn on_offer(&mut self, lost: u32) {
+    /// Takes an offer that skipped `lost` others of its transfer, and the share that its writer usually gets.
+    pub fn on_offer(&mut self, lost: u32, usual_share: f64) {
+        if usual_share.is_finite() {
+            let sample = usual_share.ln();
+            blend(self.log_usual_share.get_or_insert(sample), sample, 1.0 / QUEUE_PACKETS);
+        }
         let (lost, kept) = (f64::from(lost.min(1)), 1.0 - 0.5 / MEMORY_PACKETS);
         self.offers = (self.offers.0 * kept + lost, self.offers.1 * kept + lost + 1.0);
     }
 
-    /// Takes any data that reaches the port, be its transfer open or not.
-    pub fn on_run(&mut self, now: Time, from: Source, run: &Pieces<'_>, losses: Losses) {
+    /// Takes any data that reaches the port, be its transfer open or not, from a writer with this `part`.
+    pub fn on_run(&mut self, now: Time, from: Source, run: &Pieces<'_>, losses: Losses, part: f64) {
         let count = run.indexes.len().max(1) as f64;
         let bytes = run.bytes() as f64 + count * DATA_OVERHEAD_BYTES as f64;
         let packets = bytes / PACKET_BYTES;
@@ -226,7 +224,7 @@ impl Controller {
         // A port whose window has closed gets too few packets to reopen it by their number alone.
         let pause = 2.0 * (now - self.arrivals.changed_at).as_secs_f64().min(MEMORY) / MEMORY;
         let path = self.path(from);
-        path.rate.add(now, bytes, memory);
+        path.rate.add(now, bytes / part, memory);
         let (delays, writer_rate) = (path.on_data(now, run), path.rate.at(now, memory));
         self.fastest_writer.raise(now, writer_rate, memory);
         self.most_behind_control.raise(now, delays.behind_control, MEMORY / 4.0);
@@ -234,7 +232,8 @@ impl Controller {
         // Data that another writer's has overtaken by far was in a queue of its own, as before a slow link.
         let is_overtaken = |(other, at): (Source, Time)| {
             let lead = delays.queueing - (now - at).as_secs_f64();
-            other != from && lead > MOST_STRETCH * self.round_trip.max(FIRST_ROUND_TRIP)
+            other != from
+                && lead > dearest_queue(self.round_trip.max(FIRST_ROUND_TRIP.as_secs_f64()))
         };
         let is_own = self.unqueued.is_some_and(is_overtaken);
         if is_own || !self.own_queues.is_empty() {
@@ -258,7 +257,7 @@ impl Controller {
         }
         blend(
             &mut self.queueing,
-            queueing.min(MOST_STRETCH * self.round_trip + NOISE),
+            queueing.min(dearest_queue(self.round_trip) + NOISE),
             packets / QUEUE_PACKETS,
         );
 
@@ -266,7 +265,9 @@ impl Controller {
         blend(&mut self.steps.1, step, packets / MEMORY_PACKETS);
         let has_waited = self.has_waited(queueing, delays.standing, bytes / count);
         let price = self.price_of(queueing, has_waited);
-        self.measure_port(now, bytes, queueing, price);
+        // Jitter alone must not make an idle port look full.
+        let beyond = (queueing - self.jitter()).max(0.0);
+        self.measure_port(now, bytes, queueing, self.price_of(beyond, has_waited));
         self.is_starting &= price < CALM_PRICE;
         self.gain = match price < CALM_PRICE {
             true => {
@@ -297,15 +298,20 @@ impl Controller {
 
     /// The pace for all that one writer sends here: a window in each round trip, queue included.
     pub fn share(&self, now: Time) -> f64 {
-        (self.rate / self.stretch(now)).min(self.link)
+        self.share_for(now, 1.0)
+    }
+
+    /// The same for a writer that has this multiple of the window.
+    pub fn share_for(&self, now: Time, part: f64) -> f64 {
+        (part * self.rate / self.stretch(now)).min(self.link)
     }
 
     /// The wire bytes that one transfer may have under way: two windows, as a status is sent for each half
     /// of this, and a packet more, so that one loss does not stop the clock.
-    pub fn grant(&self, now: Time) -> usize {
+    pub fn grant(&self, now: Time, part: f64) -> usize {
         let calm = (1.0 - self.price / CALM_PRICE).max(0.0) * CALM_GRANT;
-        let slack = self.share(now) * calm.max(self.most_in_hosts.at(now, MEMORY));
-        (2.0 * self.rate * self.round_trip + PACKET_BYTES + slack) as usize
+        let slack = self.share_for(now, part) * calm.max(self.most_in_hosts.at(now, MEMORY));
+        (2.0 * part * self.rate * self.round_trip + PACKET_BYTES + slack) as usize
     }
 
     /// The part of the grant that this writer gets. One with a queue of its own needs less.
@@ -329,7 +335,7 @@ impl Controller {
     /// From 0 to 1: how badly a crowd overflows the path, or makes its writers pause between packets.
     pub fn pressure(&self, now: Time) -> f64 {
         let overflow = self.loss_factor().min(1.0) / self.window_packets().max(1.0);
-        let pause = 2.0 * PACKET_BYTES / self.rate / IDLE;
+        let pause = LEAST_TRIP_PACKETS * PACKET_BYTES / self.rate / MEMORY;
         self.load(now) * overflow.max(pause.min(1.0))
     }
 
@@ -353,6 +359,11 @@ impl Controller {
         self.paths.get(&writer).map_or(0.0, Path::skew)
     }
 
+    /// The stamp of the writer's latest data, whichever transfer it was for, and when that came.
+    pub fn latest_data_of(&self, writer: Source) -> Option<(Stamp, Time)> {
+        self.paths.get(&writer)?.latest_data()
+    }
+
     fn path(&mut self, writer: Source) -> &mut Path {
         if self.paths.len() >= MAX_WRITERS && !self.paths.contains_key(&writer) {
             self.paths.clear();
@@ -363,7 +374,8 @@ impl Controller {
     /// Whether the share should stay well clear of a writer's bursts. Hosts cannot keep a pace of
     /// gigabytes a second evenly, so one that is near their mean rate would hold them back.
     fn has_no_limit_in_sight(&self) -> bool {
-        self.is_starting || (self.price < CALM_PRICE && self.rate > FASTEST_EVEN_PACE)
+        let burst_gap = f64::from(MAX_IP_BYTES) / self.rate;
+        self.is_starting || (self.price < CALM_PRICE && burst_gap < NOISE / 2.0)
     }
 
     fn window_packets(&self) -> f64 {
@@ -418,13 +430,7 @@ impl Controller {
     }
 
     fn jitter(&self) -> f64 {
-        let factor = if self.loss_weight() >= 1.0 { BEYOND_JITTER.1 } else { BEYOND_JITTER.0 };
-        (factor * self.control_queueing).min(self.round_trip)
-    }
-
-    /// From 0 to 1, which is heavy loss: half of what doubles the price.
-    fn loss_weight(&self) -> f64 {
-        (2f64.powi(3) * self.loss_factor()).min(1.0)
+        (BEYOND_JITTER * self.control_queueing).min(self.round_trip)
     }
 
     fn loss_factor(&self) -> f64 {
@@ -439,7 +445,7 @@ impl Controller {
         // jitter any dearer. A full queue loses and delays offers too, but its delay is steadier.
         let loss = (self.loss - 2.0 * self.offers.0 / self.offers.1).max(0.0);
         let excused = if loss < self.loss {
-            self.jitter().min(BEYOND_JITTER.1 * self.steps.1) * (1.0 - loss / self.loss)
+            self.jitter().min(BEYOND_JITTER * self.steps.1) * (1.0 - loss / self.loss)
         } else {
             0.0
         };
@@ -452,11 +458,10 @@ impl Controller {
     /// The price at which the window stays as it is.
     fn accepted_price(&self, now: Time) -> f64 {
         let offered = self.share(now) * self.writers.saturating_sub(self.waiting).max(1) as f64;
-        let unused = (1.0 - self.arrivals.at(now, MEMORY) / offered).clamp(0.0, 1.5 * LEVELLING);
-        let smallness = -self.window_packets().clamp(SMALLEST_LEVELLED_WINDOW, 1.0).ln();
-        let (from, to) = STARVING_PAUSE;
-        let starving = ((PACKET_BYTES / self.rate - from) / (to - from)).clamp(0.0, 1.0);
-        1.0 + LEVELLING * (1.0 + smallness) + starving * self.loss_weight() - unused
+        let unused = (1.0 - self.arrivals.at(now, MEMORY) / offered).clamp(0.0, LEVELLING);
+        let smallness = (self.window_packets().min(1.0).ln() / SMALLNESS).powi(2);
+        let behind = self.log_usual_share.map_or(0.0, |usual| usual - self.share(now).ln());
+        1.0 + LEVELLING - unused + smallness + behind.clamp(-LEVELLING, 1.0)
     }
 
     /// The law.
@@ -497,6 +502,11 @@ impl Controller {
             }
         }
     }
+}
+
+/// A longer queue than this costs no more, and slows the pace no further.
+fn dearest_queue(round_trip: f64) -> f64 {
+    MOST_PRICE * TARGET_ROUND_TRIPS * round_trip
 }
 
 #[cfg(test)]

@@ -271,6 +271,8 @@ mod tests {
             data_stamp: Stamp(100),
             round_trip_us,
             oldest_open: 0,
+            age_ms: 0,
+            usual_kb_s: u32::MAX,
             suspects: None,
             chunk_list: None,
         }

@@ -22,4 +22,6 @@ pub struct Keep {
     pub suspects: Option<Suspects>,
     /// Set if prefixes of these bytes may have been handed out.
     pub arrival: Option<ArrivalId>,
+    /// The disk takes the lowest first, and so serves beamlines alike. With one beamline, turns never fall.
+    pub turn: u64,
 }

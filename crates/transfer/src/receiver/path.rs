@@ -8,13 +8,11 @@ use std::time::Duration;
 
 use chunkcast_wire::{Pieces, Stamp, Time};
 
-use super::fading::{Fading, blend};
-use super::skew::{Mark, WriterClock};
+use super::skew::{MARK_GAP, Mark, WriterClock};
+use crate::fading::{Fading, blend};
 
 /// Two clocks may differ in speed by this part beyond the skew that has shown.
 const MOST_DRIFT: f64 = 100e-6;
-/// A floor is dated anew this often, so that a new estimate of the skew does not apply to the past.
-const FLOOR_AGE: Duration = Duration::from_millis(500);
 /// It takes about so many packets to find the floor of a busy path.
 const FLOOR_PACKETS: f64 = 16.0;
 /// Queueing counts as standing once it has lasted for about so many bursts.
@@ -31,7 +29,8 @@ impl Floor {
     fn measure(&mut self, mark: Mark, skew: f64) -> i32 {
         let floor = self.0.get_or_insert(mark);
         let late_us = mark.later_than(*floor, skew + MOST_DRIFT).max(0);
-        if late_us == 0 || mark.at - floor.at > FLOOR_AGE {
+        // It is dated anew as often as the skew is estimated, which must not apply to the past.
+        if late_us == 0 || mark.at - floor.at > MARK_GAP.1 {
             *floor = mark.earlier_by(late_us);
         }
         late_us
@@ -85,6 +84,11 @@ impl Path {
     /// The part by which our clock is faster than the writer's.
     pub fn skew(&self) -> f64 {
         self.clock.skew
+    }
+
+    /// The stamp of the latest data, and when that came.
+    pub fn latest_data(&self) -> Option<(Stamp, Time)> {
+        self.burst.map(|(stamp, _)| (stamp, self.rate.changed_at))
     }
 
     /// Takes an offer or a poll, and returns for how many seconds it queued. The first shows nothing.

@@ -4,19 +4,12 @@
 
 use std::collections::BTreeMap;
 
+use chunkcast_wire::codec::encoded_len;
 use chunkcast_wire::{
-    MAX_CONTROL_BYTES, Progress, Report, Source, Stamp, Status, TransferId, TransferStatus,
+    Control, MAX_CONTROL_BYTES, Progress, Report, Source, Stamp, Status, TransferId, TransferStatus,
 };
 
 use super::inbound::Key;
-
-/// Upper bounds on the encoded sizes of the parts of a status.
-const REPORT_BYTES: usize = 96;
-const TRANSFER_BYTES: usize = 38;
-/// Its set of chunks takes a byte for each seven, and is counted as five at least.
-const VERDICT_BYTES: usize = 31;
-/// A transfer with more verdicts than this takes several statuses.
-const MAX_VERDICTS: usize = 24;
 
 /// It is emptied in every turn, so the packets that one turn takes in bound it.
 #[derive(Default)]
@@ -54,16 +47,16 @@ impl Reply {
     pub fn into_statuses(self, report: Report) -> Vec<Status> {
         let mut statuses = Vec::new();
         let mut status = Status { report, transfers: Vec::new() };
-        let mut bytes = REPORT_BYTES;
-        for transfer in self.transfers.into_values().flat_map(split) {
-            let verdicts = transfer.verdicts.iter().map(|(_, chunks)| verdict_bytes(chunks.span()));
-            let more = TRANSFER_BYTES + verdicts.sum::<usize>();
-            if bytes + more > MAX_CONTROL_BYTES {
+        // The count of transfers may take a second byte.
+        let (room, mut bytes) =
+            (MAX_CONTROL_BYTES - encoded_len(&Control::Status(status.clone())) - 1, 0);
+        for (transfer, more) in self.transfers.into_values().flat_map(|it| split(it, room)) {
+            if bytes + more > room {
                 // One question gives one sample of the round trip.
                 let next =
                     Status { report: Report { echo: None, ..report }, transfers: Vec::new() };
                 statuses.push(std::mem::replace(&mut status, next));
-                bytes = REPORT_BYTES;
+                bytes = 0;
             }
             bytes += more;
             status.transfers.push(transfer);
@@ -73,23 +66,64 @@ impl Reply {
     }
 }
 
-const fn verdict_bytes(chunks: usize) -> usize {
-    VERDICT_BYTES + 5 + chunks.div_ceil(7).saturating_sub(5)
-}
-
-fn split(status: TransferStatus) -> impl Iterator<Item = TransferStatus> {
+/// Parts that fit into `room`, each with its encoded size. A transfer with many verdicts takes several.
+fn split(status: TransferStatus, room: usize) -> impl Iterator<Item = (TransferStatus, usize)> {
     let mut rest = Some(status);
     std::iter::from_fn(move || {
         let mut part = rest.take()?;
-        if part.verdicts.len() > MAX_VERDICTS {
-            rest = Some(TransferStatus { verdicts: part.verdicts.split_off(MAX_VERDICTS), ..part });
+        let (mut bytes, mut kept) = (encoded_len(&part), part.verdicts.len());
+        while bytes > room && kept > 1 {
+            kept -= 1;
+            bytes -= encoded_len(&part.verdicts[kept]);
         }
-        Some(part)
+        if kept < part.verdicts.len() {
+            rest = Some(TransferStatus { verdicts: part.verdicts.split_off(kept), ..part });
+        }
+        Some((part, bytes))
     })
 }
 
-const _: () = assert!(
-    REPORT_BYTES + TRANSFER_BYTES + MAX_VERDICTS * verdict_bytes(chunkcast_wire::MAX_BATCH_CHUNKS)
-        <= MAX_CONTROL_BYTES,
-    "each part of a transfer's status fits one packet"
-);
+#[cfg(test)]
+mod tests {
+    use chunkcast_wire::{ChunkSet, Holder, MAX_BATCH_CHUNKS, Placement, ServerId, Verdict};
+
+    use super::*;
+
+    #[test]
+    fn any_reply_is_told_in_full_by_statuses_that_fit_a_packet() {
+        let report = Report {
+            server: ServerId(u16::MAX),
+            echo: Some(Stamp(u32::MAX)),
+            arrived: Some(Stamp(u32::MAX)),
+            refusal: None,
+            share_kb_s: u32::MAX,
+            capacity_kb_s: u32::MAX,
+            load_percent: 100,
+            transfers: u16::MAX,
+            disk_us: u32::MAX,
+        };
+        let holders = [1, 2, 3].map(|it| Holder { server: ServerId(it), incarnation: 1000 });
+        for (transfers, chunks) in [(1000, 0), (50, 7), (3, MAX_BATCH_CHUNKS)] {
+            let verdict = |chunk| {
+                let placement = Placement { generation: chunk as u32, holders };
+                let mut set = ChunkSet::default();
+                set.insert(chunk);
+                (Verdict::Found(placement), set)
+            };
+            let status = |transfer| {
+                let verdicts = (0..chunks).map(verdict).collect();
+                (
+                    transfer,
+                    TransferStatus { transfer, serial: 1, progress: Progress::Decided, verdicts },
+                )
+            };
+            let all = (0..transfers as u64).map(TransferId).map(status).collect();
+            let statuses = Reply { echo: None, transfers: all }.into_statuses(report);
+            let told =
+                statuses.iter().flat_map(|it| &it.transfers).map(|it| it.verdicts.len().max(1));
+            assert_eq!(told.sum::<usize>(), transfers * chunks.max(1));
+            let sizes = statuses.into_iter().map(|it| encoded_len(&Control::Status(it)));
+            assert!(sizes.max().unwrap() <= MAX_CONTROL_BYTES);
+        }
+    }
+}

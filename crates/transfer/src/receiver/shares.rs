@@ -1,11 +1,11 @@
 //! How much of a server's memory each writer holds, so that none can crowd out the others.
 //!
 //! Memory is handed out first come, first served while there is enough. When it runs short, shares
-//! are equal, first among keys and then among the addresses that use one key.
+//! are equal, first among beamlines or unlimited keys, and then among the addresses of each.
 
 use std::collections::BTreeMap;
 
-use chunkcast_wire::{KeyId, Source};
+use chunkcast_wire::{Beamline, Source};
 
 pub struct MemoryShares {
     memory_bytes: usize,
@@ -50,23 +50,23 @@ impl MemoryShares {
     /// than an equal share, and more than `wanting` then would, so the two never take turns.
     pub fn hog(&self, wanting: Source, size: usize) -> Option<Source> {
         let wanted = size + self.transfer_charge;
-        let mut by_key = BTreeMap::from([(wanting.key, wanted)]);
-        let mut of_own_key = BTreeMap::from([(wanting, wanted)]);
+        let mut by_beamline = BTreeMap::from([(wanting.key.beamline(), wanted)]);
+        let mut of_own = BTreeMap::from([(wanting, wanted)]);
         for (&writer, &charge) in &self.charges {
-            *by_key.entry(writer.key).or_default() += charge;
-            if writer.key == wanting.key {
-                *of_own_key.entry(writer).or_default() += charge;
+            *by_beamline.entry(writer.key.beamline()).or_default() += charge;
+            if writer.key.beamline() == wanting.key.beamline() {
+                *of_own.entry(writer).or_default() += charge;
             }
         }
-        match over_share(&by_key, wanting.key, self.memory_bytes) {
-            Some(key) => self.largest_of(key),
-            None => over_share(&of_own_key, wanting, self.memory_bytes / by_key.len()),
+        match over_share(&by_beamline, wanting.key.beamline(), self.memory_bytes) {
+            Some(beamline) => self.largest_of(beamline),
+            None => over_share(&of_own, wanting, self.memory_bytes / by_beamline.len()),
         }
     }
 
-    fn largest_of(&self, key: KeyId) -> Option<Source> {
-        let of_key = self.charges.iter().filter(|(writer, _)| writer.key == key);
-        of_key.max_by_key(|(_, charge)| **charge).map(|(writer, _)| *writer)
+    fn largest_of(&self, beamline: Beamline) -> Option<Source> {
+        let writers = self.charges.iter().filter(|(writer, _)| writer.key.beamline() == beamline);
+        writers.max_by_key(|(_, charge)| **charge).map(|(writer, _)| *writer)
     }
 }
 

@@ -11,12 +11,13 @@ use std::time::Duration;
 
 use chunkcast_wire::{Stamp, Time};
 
+/// Enough for a few late packets to leave a majority on the line.
 const MAX_MARKS: usize = 8;
 /// Any two marks lie on a line, so it takes one more to show a skew.
 const LEAST_MARKS: usize = 3;
 /// Marks are a quarter as far apart as all of them span, within these bounds. So a new writer's skew
 /// is soon known roughly, and a change of skew is followed in a few seconds.
-const MARK_GAP: (Duration, Duration) = (Duration::from_millis(10), Duration::from_millis(500));
+pub const MARK_GAP: (Duration, Duration) = (Duration::from_millis(10), Duration::from_millis(500));
 /// A mark is on the line if it is above it by at most this part of the line's whole rise or fall.
 const TOLERANCE: f64 = 0.1;
 /// A steeper line is a queue, or a writer that has restarted.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use chunkcast_wire::Time;
 
-use super::fading::Fading;
+use crate::fading::Fading;
 
 /// The rest is for prefixes and control packets, which come unasked.
 const PART_OF_SOCKET: f64 = 0.75;

@@ -2,19 +2,17 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::time::Duration;
 
 use chunkcast_wire::timeouts::EARLY_DATA_LIFE;
-use chunkcast_wire::{Data, Refusal, Source, Stamp, Time};
+use chunkcast_wire::{Data, Refusal, Stamp, Time};
 
 use super::inbound::Key;
+use crate::MIN_PIECE_BYTES;
 
-const MAX_EARLY_PIECES: usize = 256;
+/// Two batches that went unasked.
 const MAX_EARLY_BYTES: usize = 512 << 10;
+/// More transfers than end while a late packet is on its way.
 const MAX_ENDED: usize = 4096;
-const MAX_WRITERS: usize = 4096;
-/// Stamps wrap, so one that is 36 minutes old would seem to its writer to lie in the future.
-const STAMP_LIFE: Duration = Duration::from_secs(60);
 
 pub struct EarlyPiece {
     key: Key,
@@ -52,7 +50,7 @@ impl Early {
 
     fn trim(&mut self, now: Time) {
         while let Some(oldest) = self.pieces.front()
-            && (self.pieces.len() > MAX_EARLY_PIECES
+            && (self.pieces.len() > MAX_EARLY_BYTES / MIN_PIECE_BYTES
                 || self.bytes > MAX_EARLY_BYTES
                 || now - oldest.at > EARLY_DATA_LIFE)
         {
@@ -101,35 +99,5 @@ impl Ended {
         let skipped = run.start.saturating_sub(*highest).saturating_sub(1);
         *highest = run.end.saturating_sub(1).max(*highest);
         Some(skipped)
-    }
-}
-
-/// The stamp of each writer's latest data, whichever transfer it was for, and when that came.
-#[derive(Default)]
-pub struct Arrivals {
-    /// Packets come in bursts, so most of them touch only this.
-    latest: Option<(Source, (Stamp, Time))>,
-    others: BTreeMap<Source, (Stamp, Time)>,
-}
-
-impl Arrivals {
-    pub fn note(&mut self, now: Time, from: Source, stamp: Stamp) {
-        if let Some((other, arrival)) = self.latest.replace((from, (stamp, now)))
-            && other != from
-        {
-            if self.others.len() >= MAX_WRITERS {
-                self.others.clear();
-            }
-            self.others.insert(other, arrival);
-        }
-    }
-
-    pub fn of(&self, writer: Source) -> Option<(Stamp, Time)> {
-        let latest = self.latest.filter(|(from, _)| *from == writer).map(|(_, it)| it);
-        latest.or_else(|| self.others.get(&writer).copied())
-    }
-
-    pub fn recent_stamp_of(&self, now: Time, writer: Source) -> Option<Stamp> {
-        self.of(writer).filter(|&(_, at)| now - at < STAMP_LIFE).map(|(stamp, _)| stamp)
     }
 }

@@ -10,10 +10,10 @@ use std::time::Duration;
 use chunkcast_wire::timeouts::{FULL_WINDOW_POLL_MAX, TRANSFER_RETRY};
 use chunkcast_wire::{Seen, Stamp, Time};
 
+use super::timing::TRIES_FOR_SILENCE;
+
 /// Data that seemed lost may be in a long queue, so each timeout in a row is this many times the last.
 const BACKOFF: f64 = 1.5;
-/// Random loss seldom takes more windows in a row than this.
-const CHANCE_TIMEOUTS: u8 = 2;
 
 #[derive(Default)]
 pub struct Flight {
@@ -115,7 +115,7 @@ impl Flight {
 
     /// Whether more windows in a row have been lost than chance explains.
     pub fn is_stalled(&self) -> bool {
-        self.timeouts > CHANCE_TIMEOUTS
+        u32::from(self.timeouts) >= TRIES_FOR_SILENCE.0
     }
 
     pub fn has_timed_out(&self) -> bool {

@@ -13,12 +13,10 @@ use chunkcast_wire::{REPLICAS, Time};
 
 use super::member::{Member, Step};
 use super::outbound::Outbound;
-use super::peers::{CROWDED_LOAD, LEAST_SECONDS, Peer};
+use super::payload::Payload;
+use super::peers::{CROWDED_LOAD, LEAST_SECONDS, MARGIN, Peer};
 use super::shared::{OWN_LOAD_AT_BOUND, Shared};
-use super::write::Write;
 
-/// Sound ports behind one uplink, and busy disks, differ by nearly this factor by chance.
-pub const MARGIN: f64 = 4.0;
 /// A member that gets nothing for this part of the time is better served by unicast.
 const MOST_STALLED: f64 = 0.4;
 
@@ -34,24 +32,39 @@ pub enum Fault {
     Late,
 }
 
+/// What the judge sees of a write.
+pub struct Case<'a> {
+    pub outbounds: &'a [Outbound],
+    pub payload: &'a Payload,
+    pub is_settled: bool,
+    /// The factor on its patience.
+    pub leniency: u32,
+}
+
+impl Case<'_> {
+    fn members(&self) -> impl Iterator<Item = &Member> {
+        self.outbounds.iter().flat_map(|outbound| &outbound.members)
+    }
+}
+
 pub struct Judge<'a> {
     now: Time,
-    write: &'a Write,
+    write: Case<'a>,
     shared: &'a Shared,
     /// When a member that is sound now will be at fault, if nothing is heard until then.
     pub next_at: Time,
 }
 
 /// Starts and stops the clocks that the judge reads. Call before each judging.
-pub fn note_waits(now: Time, write: &mut Write, shared: &Shared) {
+pub fn note_waits(now: Time, outbounds: &mut [Outbound], shared: &Shared) {
     let capacity = |it: &Member| shared.peers[it.server].capacity.min(shared.token_bucket.rate());
     // A queue in front of our own link lowers the capacity of just the members that it has reached.
-    let reached = write.members().filter(|it| {
+    let reached = outbounds.iter().flat_map(|it| &it.members).filter(|it| {
         it.flight.window.is_none()
             || ((it.step, it.have) > (Step::Receiving, 0) && !it.flight.has_timed_out())
     });
     let best = reached.map(capacity).fold(0.0, f64::max);
-    for outbound in &mut write.outbounds {
+    for outbound in outbounds {
         outbound.note_waits(now);
         for member in &mut outbound.members {
             let straggles = MARGIN * capacity(member) < best;
@@ -61,7 +74,7 @@ pub fn note_waits(now: Time, write: &mut Write, shared: &Shared) {
 }
 
 impl<'a> Judge<'a> {
-    pub fn new(now: Time, write: &'a Write, shared: &'a Shared) -> Judge<'a> {
+    pub fn new(now: Time, write: Case<'a>, shared: &'a Shared) -> Judge<'a> {
         Judge { now, write, shared, next_at: Time::NEVER }
     }
 
@@ -71,7 +84,7 @@ impl<'a> Judge<'a> {
             None
         } else if self.is_silent(member) {
             Some(Fault::Silent)
-        } else if self.write.is_settled() {
+        } else if self.write.is_settled {
             None
         } else if self.is_deaf(outbound, member) {
             Some(Fault::Deaf)
@@ -124,7 +137,7 @@ impl<'a> Judge<'a> {
         let (peer, patience) = (&peers[member.server], self.shared.patience_with(member.server));
         // A slow server is asked one question at a time, so this one may never have left.
         let answers_others = peer.questions.is_slow() && peer.report_age(self.now) < patience;
-        !answers_others && peers.heard_at > question.since + patience * self.write.leniency()
+        !answers_others && peers.heard_at > question.since + patience * self.write.leniency
     }
 
     fn is_deaf(&self, outbound: &Outbound, member: &Member) -> bool {
@@ -255,7 +268,7 @@ impl<'a> Judge<'a> {
         if !member.counts() || (is_queued && self.write.outbounds.len() > 1) {
             return Time::NEVER;
         }
-        let class = self.shared.class(&self.write.payload);
+        let class = self.shared.class(self.write.payload);
         let ahead = || self.write.members().filter(|it| it.keep && it.step > member.step);
         let (allowed, may_hedge) = match ahead().map(|it| it.took[member.step as usize]).max() {
             Some(took) => {
@@ -279,7 +292,8 @@ impl<'a> Judge<'a> {
         let deadline = since + if may_hedge { allowed } else { 8 * allowed };
         // That may be many seconds, which is too long to wait for one that gets no further at all. But
         // one whose data waits behind our older writes has had no chance.
-        let had_chance = member.flight.has_timed_out() || !self.write.has_unsent();
+        let had_chance =
+            member.flight.has_timed_out() || !self.write.outbounds.iter().any(Outbound::has_unsent);
         match ahead().map(|it| it.step_since).max() {
             Some(at) if had_chance || member.step > Step::Receiving => {
                 deadline.min(at.max(member.step_since).max(member.gained_at) + KEEPER_STARVED)

@@ -11,7 +11,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use chunkcast_wire::timeouts::WRITE_WINDOW_DELAY;
+use chunkcast_wire::timeouts::{REPORT_LIFE, WRITE_WINDOW_DELAY};
 use chunkcast_wire::{ClusterMap, ServerId, Time};
 
 /// Relief begins when writes wait for the log for the first of these parts of [`WRITE_WINDOW_DELAY`],
@@ -20,11 +20,6 @@ const SLOW_LOG: (f64, f64) = (0.4, 0.6);
 /// Nothing is spared if more than one server in so many is on a voter's machine. The others then
 /// never take over a quarter more than their part.
 const MIN_SERVERS_PER_SPARED: usize = 5;
-/// An older measurement says nothing about the log.
-const WAIT_LIFE: Duration = Duration::from_secs(1);
-/// For this long after a server beside a voter had no majority, the log counts as slow unmeasured.
-/// That includes the pause between probes of such a server.
-const OUTAGE_LIFE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct LogRelief {
@@ -51,13 +46,13 @@ impl LogRelief {
     pub fn on_decided(&mut self, now: Time, waited: Duration) {
         // Clipped, so that the few writes that outlast a fault do not count for many.
         self.wait = (self.wait * 15 + waited.min(2 * WRITE_WINDOW_DELAY)) / 16;
-        self.expires_at = now + WAIT_LIFE;
+        self.expires_at = now + REPORT_LIFE;
     }
 
     /// Only the word of a server beside a voter counts. Any other may be cut off by itself.
     pub fn on_no_majority(&mut self, now: Time, server: ServerId) {
         if self.spared.contains(&server) {
-            (self.wait, self.expires_at) = (2 * WRITE_WINDOW_DELAY, now + OUTAGE_LIFE);
+            (self.wait, self.expires_at) = (2 * WRITE_WINDOW_DELAY, now + REPORT_LIFE);
         }
     }
 
@@ -96,7 +91,7 @@ mod tests {
         let relief = relief(40, 50);
         let urgency = |server| relief.urgency(Time::ZERO, ServerId(server));
         assert_eq!([0, 44, 5, 45].map(urgency), [1.0, 1.0, 0.0, 0.0]);
-        assert_eq!(relief.urgency(Time::ZERO + WAIT_LIFE, ServerId(0)), 0.0);
+        assert_eq!(relief.urgency(Time::ZERO + REPORT_LIFE, ServerId(0)), 0.0);
     }
 
     #[test]
@@ -106,7 +101,7 @@ mod tests {
         assert_eq!(relief.urgency(Time::ZERO, ServerId(0)), 0.0);
         relief.on_no_majority(Time::ZERO, ServerId(44));
         assert_eq!(relief.urgency(Time::ZERO, ServerId(0)), 1.0);
-        assert_eq!(relief.urgency(Time::ZERO + OUTAGE_LIFE, ServerId(0)), 0.0);
+        assert_eq!(relief.urgency(Time::ZERO + REPORT_LIFE, ServerId(0)), 0.0);
     }
 
     #[test]

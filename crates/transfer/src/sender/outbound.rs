@@ -16,7 +16,7 @@ use super::payload::Payload;
 use super::peers::Peers;
 use super::repairs::Repairs;
 use super::shared::Shared;
-use crate::LEAST_BURST_BYTES;
+use crate::{LEAST_BURST_BYTES, MAX_IP_BYTES, to_kb_s};
 
 /// What goes unasked: one burst at the pace last granted, within these bounds.
 const PREFIX_BYTES: (f64, f64) = (16_384.0, 65_536.0);
@@ -24,8 +24,7 @@ const PREFIX_BYTES: (f64, f64) = (16_384.0, 65_536.0);
 const BURST_SECONDS: f64 = 0.001;
 /// A small window shows a queue, to which long bursts would add.
 const LEAST_BURSTS_PER_WINDOW: f64 = 8.0;
-/// What fits one IPv4 packet, and one segmented send.
-pub const MAX_IP_BYTES: u32 = 65_535;
+/// The most that every kernel takes in one segmented send.
 const MOST_BURST_PIECES: u32 = 64;
 
 /// Why an offer is sent.
@@ -545,6 +544,8 @@ impl Outbound {
             data_stamp: self.data_stamp,
             round_trip_us: shared.timing.round_trip().as_micros() as u32,
             oldest_open: shared.ids_back_to_oldest(self.id),
+            age_ms: payload.first_tried_at.map_or(0, |at| (now - at).as_millis() as u32),
+            usual_kb_s: to_kb_s(shared.peers.usual_share()),
             suspects: (!payload.suspects.is_empty()).then_some(payload.suspects),
         }
     }

@@ -1,11 +1,11 @@
 //! What the transfers of one write carry.
 
-use chunkcast_wire::{Chunk, ChunkList, MAX_CONTROL_BYTES, Rope, Suspects, codec};
+use chunkcast_wire::{Chunk, ChunkList, MAX_CONTROL_BYTES, Rope, Suspects, Time, codec};
 
 use super::item::Item;
 
 /// What an offer has left for naming chunks.
-pub const OFFER_ROOM_BYTES: usize = MAX_CONTROL_BYTES - 97;
+pub const OFFER_ROOM_BYTES: usize = MAX_CONTROL_BYTES - 107;
 
 /// An upper bound on what that takes.
 pub fn naming_bytes(chunk: &Chunk) -> usize {
@@ -20,6 +20,8 @@ pub struct Payload {
     /// Holders that do not count for this write, although the log may think them healthy. Only a
     /// write of a single chunk has any.
     pub suspects: Suspects,
+    /// Its place in the servers' lines dates from then, however often it starts afresh.
+    pub first_tried_at: Option<Time>,
 }
 
 impl Payload {
@@ -33,7 +35,7 @@ impl Payload {
             bytes: list.len().try_into().expect("a batch has few chunks, and IDs are short"),
         });
         let parts = items.iter().map(|item| item.bytes.clone()).chain(list.map(Into::into));
-        Payload { chunks, chunk_list, bytes: parts.collect(), suspects }
+        Payload { chunks, chunk_list, bytes: parts.collect(), suspects, first_tried_at: None }
     }
 
     pub fn chunks_for_offer(&self) -> Vec<Chunk> {

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use chunkcast_wire::timeouts::{
     BLOCKED_PROBE_REPEAT, BUSY_SERVER_PROBE, DEAF_SERVER_AVOIDED, FULL_SERVER_PROBE,
-    LATE_KEEPER_AVOIDED, MEMBER_DEAF, REPORT_LIFE, SERVER_PROBE, SLOW_ANSWER, SLOW_MEMBER_DEAF,
+    LATE_KEEPER_AVOIDED, MEMBER_DEAF, MEMBER_SILENCE_MIN, REPORT_LIFE, SERVER_PROBE, SLOW_ANSWER,
+    SLOW_MEMBER_DEAF,
 };
 use chunkcast_wire::{Addr, ClusterMap, Refusal, Report, ServerId, Stamp, Time};
 use rand::SeedableRng;
@@ -16,17 +17,16 @@ use super::batcher::BASE_BATCH_BYTES;
 use super::log_relief::LogRelief;
 use super::questions::QuestionWindow;
 use super::window::MAX_SENDING;
-use crate::from_kb_s;
+use crate::fading::MEMORY;
+use crate::{STAMP_LIFE, from_kb_s};
 
-/// One answer raises a server's own round trip as if it took at most twice the usual, plus this.
-const ROUND_TRIP_RISE: Duration = Duration::from_millis(4);
 /// A question overtakes the data at a port, and on average waits only for half of the packet that is
 /// leaving. Data behind a queue of a hundred packets waits this many times as long.
 const DATA_WAIT_PER_QUESTION_WAIT: u32 = 200;
+/// Sound ports behind one uplink, and busy disks, differ by nearly this factor by chance.
+pub const MARGIN: f64 = 4.0;
 /// From this load on, data queues at a port.
 pub const CROWDED_LOAD: f64 = 0.75;
-/// A port's crowd changes in about this time, so a report of this age counts for half.
-const CROWD_LIFE: Duration = Duration::from_millis(250);
 /// What every write takes, however quick its servers are. Smaller differences between them are no
 /// reason to choose one.
 pub const LEAST_SECONDS: f64 = 0.005;
@@ -153,7 +153,7 @@ impl Peer {
 
     /// From 1 down to 0: how much its last report still says about its port.
     fn trust(&self, now: Time) -> f64 {
-        1.0 / (1.0 + self.report_age(now).as_secs_f64() / CROWD_LIFE.as_secs_f64())
+        1.0 / (1.0 + self.report_age(now).as_secs_f64() / MEMORY)
     }
 
     pub fn capacity(&self, now: Time) -> f64 {
@@ -459,8 +459,9 @@ impl Peers {
         (self.heard_at, self.last_heard) = (now, Some(report.server));
         let load = f64::from(report.load_percent) / 100.0;
         follow(&mut self.mean_load, load);
-        // Stamps wrap, so an old one cannot be compared.
-        self.arrived.take_if(|(_, at, _)| now - *at > REPORT_LIFE);
+        // Stamps wrap, so an old one cannot be compared. But if we forgot one while servers still tell of
+        // it, it would seem to have only just come out of a long queue.
+        self.arrived.take_if(|(_, at, _)| now - *at > 2 * STAMP_LIFE);
         if let Some(stamp) = report.arrived
             && self.arrived.is_none_or(|(newest, ..)| stamp.since(newest) > 0)
         {
@@ -496,8 +497,9 @@ impl Peers {
             (peer.back_at, peer.rests_until) = (Some(now), now);
         } else if let Some(took) = took {
             peer.least_round_trip = peer.least_round_trip.min(took);
+            // An answer counts for no longer than we would have waited for it.
             peer.round_trip =
-                (peer.round_trip * 7 + took.min(2 * peer.round_trip + ROUND_TRIP_RISE)) / 8;
+                (peer.round_trip * 7 + took.min(2 * peer.round_trip + MEMBER_SILENCE_MIN)) / 8;
         }
         if peer.listed_as_full && report.refusal != Some(Refusal::NoSpace) {
             peer.rests_until = now;
@@ -553,6 +555,27 @@ mod tests {
         assert!(is_slow(&peer, 200_000));
         peer.capacity = f64::INFINITY;
         assert!(!is_slow(&peer, 200_000) && !is_slow(&peer, 4_000_000));
+    }
+
+    #[test]
+    fn a_writer_that_has_long_sent_nothing_has_no_queue_of_its_own() {
+        let mut peers = Peers::default();
+        peers.grow_to(1);
+        let report = Report {
+            server: ServerId(0),
+            echo: None,
+            arrived: Some(Stamp::of(Time::ZERO)),
+            refusal: None,
+            share_kb_s: 1000,
+            capacity_kb_s: 1000,
+            load_percent: 100,
+            transfers: 50,
+            disk_us: 0,
+        };
+        for now in (0..300).map(|poll| Time::ZERO + Duration::from_millis(200 * poll)) {
+            peers.on_report(now, &report, Duration::ZERO);
+            assert_eq!(peers.own_queue(now), Duration::ZERO, "at {now:?}");
+        }
     }
 
     #[test]

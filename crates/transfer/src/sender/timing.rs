@@ -6,17 +6,18 @@ use chunkcast_wire::timeouts::{MEMBER_SILENCE_MIN, TRANSFER_RETRY};
 use chunkcast_wire::{Time, TimeoutEstimator};
 
 use super::peers::MEMORY_SAMPLES;
+use crate::FIRST_ROUND_TRIP;
 
-/// The round trip that is assumed until one has been measured.
-const FIRST_ROUND_TRIP: Duration = Duration::from_millis(2);
 /// Longer than any network that a cluster is built on.
 const LONG_ROUND_TRIP: Duration = Duration::from_millis(20);
 /// An answer that took this many times the patience is no scheduling noise. It counts only if no
 /// other has counted since its question was asked, so at most once in each of its round trips.
 const STALE_ANSWER_PATIENCES: u32 = 4;
+/// A host that stalls does so again within a second or two, or not for long.
 const PEAK_HALF_LIFE_SECONDS: f64 = 0.5;
 /// A member is asked until loss alone would leave it unheard only with this chance, within bounds.
 const CHANCE_OF_SILENCE: f64 = 1e-4;
+/// Those bounds. Two tries can fall into one short outage.
 pub const TRIES_FOR_SILENCE: (u32, u32) = (3, 12);
 
 /// The time that servers take to answer, scheduling noise included.
@@ -94,6 +95,7 @@ impl Timing {
 /// Extra copies that may be written because a keeper is late, for each write: a thirtieth more disk
 /// bytes at most, however the timers are fooled.
 const HEDGES_PER_WRITE: f32 = 0.1;
+/// Enough for all the open writes that one stalled server holds up.
 const MOST_HEDGES_SAVED: f32 = 6.0;
 
 /// What is learnt from chunks within a factor of 16 in size.
@@ -104,8 +106,14 @@ pub struct SizeClass {
     hedges: f32,
 }
 
+impl Default for SizeClass {
+    fn default() -> SizeClass {
+        SizeClass { settling: None, hedges: MOST_HEDGES_SAVED }
+    }
+}
+
 impl SizeClass {
-    pub const NEW: SizeClass = SizeClass { settling: None, hedges: MOST_HEDGES_SAVED };
+    /// As many as cover every size.
     pub const COUNT: usize = 8;
 
     pub fn of(size: u32) -> usize {
@@ -141,7 +149,7 @@ mod tests {
 
     #[test]
     fn waiting_out_lost_packets_does_not_feed_on_itself() {
-        let mut class = SizeClass::NEW;
+        let mut class = SizeClass::default();
         for write in 0..1000 {
             let polled = write % 4 != 0;
             let wait = if polled { class.settling() * 3 / 2 } else { Duration::ZERO };

@@ -24,8 +24,8 @@ const DEPTH_PART_OF_MARGIN: f64 = 0.5;
 const ROOM_PART_OF_MARGIN: f64 = 0.75;
 /// Control packets borrow this much, so that they do not wait behind data.
 const MOST_DEBT_BYTES: f64 = 16.0 * 1024.0;
-/// The bucket makes up for a process that wakes this late.
-const DEPTH_SECONDS: f64 = 0.002;
+/// The bucket and the pacing make up for a process that wakes this late.
+pub const MOST_CATCH_UP: Duration = Duration::from_millis(2);
 /// Packets bunch up on their way, and the bound should hold wherever it is measured. Also, a bound
 /// equal to the link's rate would never let the link's queue drain.
 const PART_OF_BOUND: f64 = 0.985;
@@ -55,7 +55,7 @@ impl TokenBucket {
         let rate =
             bound_bits.map_or(f64::INFINITY, |bits| bits.max(8) as f64 / 8.0 * PART_OF_BOUND);
         let margin = rate * (1.0 - PART_OF_BOUND) * WINDOW_SECONDS;
-        let depth = (rate * DEPTH_SECONDS)
+        let depth = (rate * MOST_CATCH_UP.as_secs_f64())
             .max(2.0 * LEAST_BURST_BYTES.max(mtu as f64))
             .min(BASE_DEPTH_BYTES.max(DEPTH_PART_OF_MARGIN * margin));
         let (waiting, scratch) = (VecDeque::new(), Vec::new());

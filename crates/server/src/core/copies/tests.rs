@@ -11,7 +11,13 @@ struct Bench {
 
 impl Bench {
     fn keep(&mut self) {
-        let want = Want::Keep { bytes: Bytes::new(), ticket: None, suspects: None, partial: None };
+        let want = Want::Keep {
+            bytes: Bytes::new(),
+            ticket: None,
+            suspects: None,
+            partial: None,
+            turn: None,
+        };
         self.copies.want(chunk(1), want, &mut self.jobs);
     }
 
@@ -65,7 +71,7 @@ fn a_retry_that_meets_a_pending_claim_has_the_copy_verified_and_mended_first() {
     let mut bench = Bench::default();
     let send = |bench: &mut Bench, ticket| {
         let (bytes, ticket) = (Bytes::new(), Some(Ticket(ticket)));
-        let want = Want::Keep { bytes, ticket, suspects: None, partial: None };
+        let want = Want::Keep { bytes, ticket, suspects: None, partial: None, turn: None };
         bench.copies.want(chunk(1), want, &mut bench.jobs);
     };
     let won = Outcome::Holder { placement: placement(), whole: true, existing: false };

@@ -52,6 +52,8 @@ pub struct Received {
     pub suspects: Option<Suspects>,
     /// What has been written ahead.
     pub partial: Option<PartialRecord>,
+    /// See [`Keep::turn`].
+    pub turn: u64,
 }
 
 /// Events may come in any order. After each batch of them, drain [`Self::next_received`], then call
@@ -177,12 +179,12 @@ impl DataPath {
     }
 
     pub fn next_received(&mut self, now: Time) -> Option<Received> {
-        let Keep { ticket, key, chunk, bytes, suspects, offered_at, arrival } =
+        let Keep { ticket, key, chunk, bytes, suspects, offered_at, arrival, turn } =
             self.receiver.next_keep()?;
         self.newly_received += 1;
         self.metrics.on_keep(offered_at..now, ticket, chunk.size, key.beamline());
         let partial = arrival.and_then(|id| self.write_ahead.take(id));
-        Some(Received { key, chunk, bytes, ticket, suspects, partial })
+        Some(Received { key, chunk, bytes, ticket, suspects, partial, turn })
     }
 
     /// Writes ahead if the disks have no queue, and starts the reads that there is memory for.
@@ -193,7 +195,7 @@ impl DataPath {
         while let Some((id, arrival)) = self.receiver.next_arrival() {
             self.write_ahead.on_arrival(now, id, arrival, jobs);
         }
-        while let Some(read) = self.reads.start_next(now) {
+        while let Some(read) = self.reads.start_next(now, |key| self.receiver.outranks(key)) {
             jobs.submit(Job::read(read.chunk.clone(), read.slice), Purpose::Read(read));
         }
     }

@@ -8,7 +8,9 @@
 
 use std::collections::BTreeMap;
 
-use chunkcast_wire::{FairQueue, MAX_CHUNK_BYTES, Requester, Shares, StreamId, Time, timeouts};
+use chunkcast_wire::{
+    FairQueue, KeyFingerprint, MAX_CHUNK_BYTES, Requester, Shares, StreamId, Time, timeouts,
+};
 
 use crate::core::jobs::Read;
 
@@ -24,6 +26,8 @@ pub struct ReadQueue {
     /// The bytes that started reads hold.
     charged: Shares,
     accounts: BTreeMap<StreamId, Account>,
+    /// The stream whose read is at the disk although it yields to writes.
+    yielding: Option<StreamId>,
 }
 
 /// A stream that holds memory.
@@ -50,6 +54,7 @@ impl ReadQueue {
             waiting_shares: Shares::new(MAX_WAITING),
             charged: Shares::new(memory_bytes),
             accounts: BTreeMap::new(),
+            yielding: None,
         }
     }
 
@@ -63,9 +68,18 @@ impl ReadQueue {
         room
     }
 
-    /// The next read in turn that has memory.
-    pub fn start_next(&mut self, now: Time) -> Option<Read> {
-        let read = self.waiting.pop_if(|read| may_start(read, &self.charged, self.memory_bytes))?;
+    /// The next read in turn that has memory. One whose key `yields` to writes waits until the disk has
+    /// finished the last such read.
+    pub fn start_next(
+        &mut self,
+        now: Time,
+        yields: impl Fn(KeyFingerprint) -> bool,
+    ) -> Option<Read> {
+        let read = self.waiting.pop_if(|read| {
+            may_start(read, &self.charged, self.memory_bytes)
+                && (self.yielding.is_none() || !yields(read.from.key))
+        })?;
+        self.yielding = self.yielding.or_else(|| yields(read.from.key).then_some(read.from.stream));
         let (from, cost) = (read.from, charge(read.slice.encoded_bytes()));
         self.waiting_shares.remove(from, 1);
         self.charged.add(from, cost);
@@ -76,6 +90,7 @@ impl ReadQueue {
 
     /// The disk has finished a read of `size` bytes. Returns whether its stream is still open.
     pub fn on_read(&mut self, now: Time, stream: StreamId, size: usize) -> bool {
+        self.yielding.take_if(|yielding| *yielding == stream);
         let Some(account) = self.accounts.get_mut(&stream) else { return false };
         if account.reading == self.charged.of_stream(stream) {
             // Until now the stream had nothing to take, so the wait was not the reader's fault.
@@ -143,7 +158,7 @@ fn may_start(read: &Read, charged: &Shares, memory: usize) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use chunkcast_wire::{Chunk, KeyFingerprint, Slice};
+    use chunkcast_wire::{Chunk, Slice};
 
     use super::*;
     use crate::core::tests::chunk;
@@ -162,7 +177,7 @@ mod tests {
         for stream in 0..streams {
             while queue.push(read(1, stream, size)) {}
         }
-        while let Some(read) = queue.start_next(Time::ZERO) {
+        while let Some(read) = queue.start_next(Time::ZERO, |_| false) {
             queue.on_read(Time::ZERO, read.from.stream, size);
         }
         queue
@@ -172,18 +187,33 @@ mod tests {
     fn closing_a_stream_frees_no_memory_that_the_disk_is_still_filling() {
         let mut queue = ReadQueue::new(MIN_CHARGE_BYTES / 2);
         [1, 2].into_iter().for_each(|stream| assert!(queue.push(read(1, stream, 0))));
-        assert_eq!(queue.start_next(Time::ZERO), Some(read(1, 1, 0)));
+        assert_eq!(queue.start_next(Time::ZERO, |_| false), Some(read(1, 1, 0)));
         queue.on_closed(StreamId::Accepted(1));
-        assert_eq!(queue.start_next(Time::ZERO), None);
+        assert_eq!(queue.start_next(Time::ZERO, |_| false), None);
         assert!(!queue.on_read(Time::ZERO, StreamId::Accepted(1), 0));
-        assert_eq!(queue.start_next(Time::ZERO), Some(read(1, 2, 0)));
+        assert_eq!(queue.start_next(Time::ZERO, |_| false), Some(read(1, 2, 0)));
+    }
+
+    #[test]
+    fn reads_that_yield_to_writes_go_one_at_a_time_and_hold_up_no_other() {
+        let mut queue = ReadQueue::new(MEMORY);
+        for (key, stream) in [(1, 1), (1, 2), (2, 3), (2, 4)] {
+            queue.push(read(key, stream, 0));
+        }
+        let started = |queue: &mut ReadQueue| {
+            let reads = std::iter::from_fn(|| queue.start_next(Time::ZERO, |key| key.0 == 1));
+            Vec::from_iter(reads.map(|it| it.from.stream))
+        };
+        assert_eq!(started(&mut queue), [1, 3, 4].map(StreamId::Accepted));
+        queue.on_read(Time::ZERO, StreamId::Accepted(1), 0);
+        assert_eq!(started(&mut queue), [StreamId::Accepted(2)]);
     }
 
     #[test]
     fn four_stalled_streams_do_not_hold_up_a_fifth_of_the_same_key() {
         let mut queue = stalled(4, 4 << 20);
         assert!(queue.push(read(1, 99, 4 << 20)));
-        assert_eq!(queue.start_next(Time::ZERO), Some(read(1, 99, 4 << 20)));
+        assert_eq!(queue.start_next(Time::ZERO, |_| false), Some(read(1, 99, 4 << 20)));
     }
 
     #[test]
@@ -192,7 +222,10 @@ mod tests {
             let mut queue = stalled(5000, size);
             assert!(queue.charged.total() < MEMORY * 3 / 2 + MAX_CHUNK_BYTES);
             assert!(queue.push(read(2, 9999, MAX_CHUNK_BYTES)));
-            assert_eq!(queue.start_next(Time::ZERO), Some(read(2, 9999, MAX_CHUNK_BYTES)));
+            assert_eq!(
+                queue.start_next(Time::ZERO, |_| false),
+                Some(read(2, 9999, MAX_CHUNK_BYTES))
+            );
         }
     }
 

@@ -4,7 +4,7 @@ use chunkcast_wire::timeouts::{SPARE_LIFE, WRITE_STALL};
 use chunkcast_wire::{NetOut, Placement, REPLICAS, Refusal, ServerId, Time, Verdict};
 
 use super::{STRIKES_FOR_UNICAST, Write};
-use crate::sender::judge::{Fault, Judge, note_waits};
+use crate::sender::judge::{Fault, note_waits};
 use crate::sender::member::{Member, Step};
 use crate::sender::outbound::Outbound;
 use crate::sender::peers::CROWDED_LOAD;
@@ -42,11 +42,11 @@ impl Write {
         shared: &mut Shared,
         net: &mut NetOut,
     ) -> Option<Time> {
-        note_waits(now, self, shared);
+        note_waits(now, &mut self.outbounds, shared);
         let mut fell_silent = false;
         // One at a time, since each finding changes what the others are compared with.
         let wake = loop {
-            let mut judge = Judge::new(now, self, shared);
+            let mut judge = self.judge(now, shared);
             let found = self.outbounds.iter().enumerate().find_map(|(number, outbound)| {
                 let mut members = outbound.members.iter().enumerate();
                 members.find_map(|(at, it)| Some((number, at, judge.fault_of(outbound, it)?)))
@@ -157,7 +157,7 @@ impl Write {
             return true;
         }
         // Once only, since it may be our own link that crawls.
-        let judge = Judge::new(now, self, shared);
+        let judge = self.judge(now, shared);
         if self.strikes == 0 && self.outbounds.iter().all(|outbound| judge.crawls(outbound)) {
             self.strikes += 1;
             return true;
@@ -235,7 +235,7 @@ impl Write {
                     shared.peers[member.server].refusal().is_none_or(|r| r == Refusal::Busy);
                 !member.keep && !member.silent && willing && useful(member)
             });
-            let judge = Judge::new(now, self, shared);
+            let judge = self.judge(now, shared);
             let ranked = spares.into_iter().map(|(outbound, at)| {
                 let it = &self.outbounds[outbound].members[at];
                 let (fit, seconds) = judge.fitness_of(it);

@@ -2,6 +2,9 @@
 
 use chunkcast_wire::Time;
 
+/// The seconds over which a load is averaged. A port's crowd changes in about this time.
+pub const MEMORY: f64 = 0.2;
+
 /// A value that falls to 1/e of itself in each `memory` seconds.
 #[derive(Clone, Copy, Default)]
 pub struct Fading {

@@ -1,0 +1,37 @@
+//! Under overload, beamlines share the cluster whatever their number of processes.
+
+use chunkcast_sim::{Transport, run};
+use chunkcast_workload::{Report, Workload};
+
+fn report(settings: &[&str]) -> Report {
+    let smaller = ["cluster.servers=6", "duration_s=8", "warmup_s=2", "readers.count=2"];
+    let settings = Vec::from_iter(smaller.iter().chain(settings).map(|it| it.to_string()));
+    let workload = Workload::parse(include_str!("../../../workloads/beamlines.toml"), &settings);
+    let (report, _) = run(&workload.unwrap(), Transport::Multicast).unwrap();
+    assert_eq!((report.violations, report.beamlines[0].frames_lost), (0, 0), "{report}");
+    report
+}
+
+/// The most that a greedy beamline got, as a multiple of the least. Their processes differ twelvefold.
+fn spread(report: &Report) -> f64 {
+    let greedy = report.beamlines[1..].iter().map(|it| it.goodput_mb_s);
+    greedy.clone().fold(0.0, f64::max) / greedy.fold(f64::INFINITY, f64::min)
+}
+
+#[test]
+fn a_modest_beamline_waits_under_twice_as_long_beside_greedy_ones_that_share_full_ports() {
+    let modest = "beamline.0.chunks_per_s=20";
+    let calm = report(&[modest, "writers.chunks_per_s=0.001", "readers={}"]);
+    let full = report(&[modest]);
+    let p99 = |report: &Report| report.beamlines[0].ack_ms.unwrap().p99;
+    assert!(p99(&full) < 2.0 * p99(&calm), "{full}\n{calm}");
+    // The ports carry 247 MB/s.
+    assert!(spread(&full) < 1.2 && full.goodput_mb_s > 0.9 * 247.0, "{full}");
+}
+
+#[test]
+fn beamlines_share_slow_disks_and_a_modest_one_loses_no_frame() {
+    let full = report(&["beamline.0.chunks_per_s=15", "disk.write_mb_s=60"]);
+    // The disks take 120 MB/s.
+    assert!(spread(&full) < 1.5 && full.goodput_mb_s > 0.85 * 120.0, "{full}");
+}
