@@ -23,6 +23,9 @@ All is simulated, on seeds from 101, with three to eight seeds a figure. *Starvi
 | Turns begin at shorter pauses | 256 writers, the worst seed | 8.7 s | 6.4 s |
 | One factor of 1.7 to 1.75 for jitter | `a_full_uplink…`, repairs | 5.1% | 4.7% |
 | Smallness counts by its square, from a higher base | 10 | 18.5 MB/s | 19.3 |
+| The pull | `tiny_buffers_on_narrow_uplinks…`: `fanout`, and multicast | 22.2, 21.0 MB/s | 23.6, 21.3 |
+| Two racks' repairs are not merged into a multicast | The same, multicast, which must get nine tenths of `fanout` | 21.3 MB/s | 21.8 |
+| | 04 | 20.3 MB/s, 1.73 bytes a byte | 20.9 MB/s, 1.96 |
 | The load leaves out delay that jitter explains | An idle cluster with 10 ms of jitter: six wide | 19% | 87% |
 | | With 5 ms | 85% | 99% |
 

@@ -135,6 +135,8 @@ impl Peer {
             data_stamp: stamp,
             round_trip_us: 100,
             oldest_open: 0,
+            age_ms: 0,
+            usual_kb_s: u32::MAX,
             suspects: None,
         };
         let payload = chunkcast_client::Bytes::from(bytes).into();

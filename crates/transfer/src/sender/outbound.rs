@@ -5,15 +5,15 @@ use std::time::Duration;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::timeouts::TRANSFER_KEEPALIVE;
 use chunkcast_wire::{
-    Addr, Burst, Control, DATA_OVERHEAD_BYTES, Duty, Nack, NetOut, Offer, Seen, ServerId, Stamp,
-    Time, TransferId,
+    Addr, Burst, Control, DATA_OVERHEAD_BYTES, Duty, Nack, NetOut, Offer, REPLICAS, Seen, ServerId,
+    Stamp, Time, TransferId,
 };
 
 use super::batcher::BASE_BATCH_BYTES;
 use super::flight::Flight;
 use super::member::{Member, Step};
 use super::payload::Payload;
-use super::peers::Peers;
+use super::peers::{CROWDED_LOAD, Peers};
 use super::repairs::Repairs;
 use super::shared::Shared;
 use crate::{LEAST_BURST_BYTES, MAX_IP_BYTES, to_kb_s};
@@ -355,6 +355,16 @@ impl Outbound {
         let only_to = asker
             .filter(|_| self.is_multicast() && shared.repair_rate.is_high() && !is_outage)
             .map(|asker| asker.server);
+        let racks =
+            || self.members.iter().filter(|it| it.keep).map(|it| shared.peers[it.server].rack);
+        let share_a_rack =
+            racks().enumerate().any(|(at, rack)| racks().take(at).any(|it| it == rack));
+        // Unicast repairs must not hide a group that gets next to nothing.
+        let lacks_few = nack.pieces.iter().count() * 2 < self.sent as usize;
+        self.repairs.stay_apart = lacks_few
+            && self.members.len() <= REPLICAS
+            && !share_a_rack
+            && shared.token_bucket.load(now) < CROWDED_LOAD;
         let pieces = self.repairs.on_nack(nack, self.sent, only_to);
         if !pieces.bits.is_empty() {
             let echo = Control::Repairing { transfer: self.id, pieces };

@@ -38,6 +38,8 @@ pub struct Repairs {
     queue: VecDeque<Repair>,
     queued: BTreeSet<Repair>,
     resent_at: BTreeMap<Repair, Stamp>,
+    /// Set while two members' repairs cost less than one to all, which would cross a third uplink.
+    pub stay_apart: bool,
 }
 
 impl Repairs {
@@ -65,7 +67,7 @@ impl Repairs {
     /// A piece that is still waiting to go to another member goes to all in its place.
     fn add(&mut self, piece: u32, only_to: Option<ServerId>) {
         let others = (piece, Some(ServerId(0)))..(piece + 1, None);
-        if let Some(&other) = self.queued.range(others).next()
+        if let Some(&other) = self.queued.range(others).next().filter(|_| !self.stay_apart)
             && let Some(place) = self.queue.iter_mut().rfind(|queued| **queued == other)
         {
             *place = (piece, None);
