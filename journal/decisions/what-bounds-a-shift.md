@@ -95,3 +95,29 @@ So it takes both the product's rule and the laboratory's change, and neither gai
 The rule as kept acts only while lanes are busy, so that a crowded network gets no more transfers than before.
 
 Readers ask for the latest frames. While writers are behind, most reads are rightly answered `not-found`, which spares the machine up to 2% of its work.
+
+## The number
+
+f7c1d65 and 8863a800 ran in turn on one machine: `shift.toml` with `cluster.disk_gb=5.5`, from a high rate downwards until one held. Each rate ran once, and a run that lost a frame was interrupted.
+
+| Commit | Faults | Chunks a second | Outcome | MB/s | CPU s/GB | Median; p99; longest wait, ms |
+|---|---|---|---|---|---|---|
+| f7c1d65 | Yes | 1,100 | Held | 3,721 | 7.08 | 34; 739; 1,112 |
+| 8863a800 | Yes | 1,450; 1,380 | Lost a frame by 6 s; by 11 s | | | |
+| | Yes | **1,315** | **Held** | **4,467** | 6.31 | 109; 1,114; 1,699 |
+| | No | 1,450; 1,380 | Lost a frame by 5 s; by 6 s | | | |
+| The same on the disk, with `disk_gb=0.6` | Yes | 52 | Held, and no more was tried | 174 | 11.29 | 15; 29; 245 |
+
+**Twice f7c1d65 is missed.** The ratio of the rates that held is 1.2, and that flatters us: f7c1d65 held the first rate tried. By its waits its limit is near 1,150, which would make it 1.15.
+It had held less on other machines. The laboratory's change (8796bb55) is part of the gain, since the sender's rule (7589eba0) needs it. With faults the rate is at least 95% of that without.
+
+That is 248 MB/s for each server, and 159 for each of 28 busy cores. Twice 3.7 GB/s on those cores allows 3.8 s/GB. The hashes, MACs and copies alone take 3.1, and making the bytes 0.13.
+
+| `flat-out.toml`, one run each | Commit | MB/s | CPU s/GB | Median; p99, ms |
+|---|---|---|---|---|
+| tmpfs, where every page is new | f7c1d65 | 2,786 | 8.58 | 24; 33 |
+| | 8863a800 | 3,066 | 7.95 | 21; 30 |
+| 2.2 GB to the disk, within its allowance for bursts | f7c1d65 | 1,055 | 7.13 | 62; 117 |
+| | 8863a800 | 995 | 7.54 | 65; 118 |
+
+So none of this helps `flat-out.toml`. On new pages the machine is full at 3.8 GB/s.

@@ -22,4 +22,13 @@ Only one of the three can write, and the others hold their lanes while they wait
 ## Still open
 
 Neither of the two other rules gained clearly, so neither was kept. 5829f23e stays, for [what it gains on fast disks](../../decisions/cost-of-a-byte.md).
-Not tried: a lane that only small chunks may use, or a job that leaves its part to the one that is writing.
+
+b8b348cc gave small chunks lanes of their own. That ends the wait in the store, by its test, but **did not shorten the longest waits** of a cluster like the one above:
+
+| Longest wait of a small `put` in each run, s | 93d5ffc6 | b70358c6 |
+|---|---|---|
+| Three writers put a file of 64 MiB each | 1.9, 4.1, 2.4 | 1.8, 3.1, 2.8 |
+| Three files each | 3.7, 3.6 | 9.7, 5.8 |
+
+The second row is worse, for a reason that was not found. Meanwhile a `put` with a short timeout ends as `busy`.
+By the code, a server refuses chunks of every size once any has waited 750 ms for its disk (`refusal_for`). Not tried: a refusal that names the largest size that is still taken.
