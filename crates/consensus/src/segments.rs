@@ -430,6 +430,56 @@ mod tests {
         }
     }
 
+    /// Each record has a term of its own and one of a few sizes, so new ones often end where torn ones did.
+    #[test]
+    fn a_torn_record_never_returns_once_a_start_has_gone_on_without_it() {
+        use rand::{Rng, SeedableRng};
+        for seed in 0..std::env::var("CHUNKCAST_SEEDS").map_or(8, |it| it.parse().unwrap()) * 20 {
+            let (disk, mut rng) = (SimDisk::new(seed), rand::rngs::SmallRng::seed_from_u64(seed));
+            let (mut term, mut durable, mut attempted) = (0, LogId::default(), LogId::default());
+            for _ in 0..60 {
+                match rng.random_range(0..6) {
+                    0 => disk.fail_next_sync(),
+                    _ => disk.lose_power_after(rng.random_range(0..30)),
+                }
+                disk.set_full(rng.random_bool(0.2));
+                match open(&disk) {
+                    Err(OpenError::Damaged(what)) => panic!("seed {seed}: {what}"),
+                    Err(_) => {}
+                    Ok((writer, state, log)) => {
+                        assert!([durable, attempted].contains(&log.last()), "seed {seed}");
+                        assert_eq!(state.term, log.last().term, "seed {seed}");
+                        attempted = log.last();
+                        loop {
+                            (durable, term) = (attempted, term + 1);
+                            let size = [1, 4050, 10_000][rng.random_range(0..3)];
+                            let command = vec![rng.random_range(0..2); size].into();
+                            let record = Record {
+                                state: HardState { term, ..state },
+                                after: Mark { id: durable, digest: NO_DIGEST },
+                                entries: vec![Entry { term, command, ..Entry::default() }],
+                            };
+                            attempted = record.last();
+                            if rng.random_bool(0.1) {
+                                disk.fail_next_sync();
+                            }
+                            let trim = durable.index.saturating_sub(4);
+                            if writer.run(Work { record, trim, whole: true }).0.is_err() {
+                                break;
+                            }
+                        }
+                    }
+                }
+                match (disk.is_powered(), rng.random()) {
+                    (false, _) => disk.revive(),
+                    (true, false) => disk.kill(),
+                    (true, true) => disk.power_loss(),
+                }
+            }
+            assert!(durable.index > 10, "seed {seed}");
+        }
+    }
+
     #[test]
     fn a_full_disk_still_takes_small_records() {
         let disk = SimDisk::new(1);

@@ -141,6 +141,11 @@ impl Headroom {
         self.own_room < RoomFor::Writes
     }
 
+    /// For the leader: whether the log lives on its reserve.
+    pub fn is_rationed(&self) -> bool {
+        self.room_of_log < RoomFor::Healing
+    }
+
     /// The free space that a server needs to take a new seat: a table like this one, and its reserve.
     pub fn bytes_for_a_seat(&self) -> u64 {
         BASE_RESERVE_BYTES + 2 * self.table_bytes

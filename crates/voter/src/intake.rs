@@ -29,6 +29,14 @@ const MAX_SMALL_ENTRIES_IN_FLIGHT: u64 = 4;
 /// About 40 decisions, which bear the cost of an entry as well as a cycle's do at ordinary rates.
 const WORTHWHILE_BATCH_BYTES: usize = 8 << 10;
 
+/// What becomes of a command while the log lives on its reserve.
+pub(crate) enum Ration {
+    Propose,
+    Keep,
+    /// Its sender repeats it until it takes effect, so copies would pile up.
+    Drop,
+}
+
 /// First in, first out, which keeps each server's claims in order.
 #[derive(Default)]
 pub(crate) struct Intake {
@@ -148,14 +156,17 @@ impl Intake {
         due_at.filter(|&at| at > now).unwrap_or(Time::NEVER)
     }
 
-    /// A batch of the commands that are `wanted`. The others stay, in order.
-    pub fn take_out(&mut self, wanted: impl Fn(&Command) -> bool) -> Vec<u8> {
+    /// A batch of the commands to propose. Those that are kept stay in order.
+    pub fn ration(&mut self, judge: impl Fn(&Command) -> Ration) -> Vec<u8> {
         let mut taken = Vec::new();
         for batch in Vec::from_iter(std::iter::from_fn(|| self.pop())) {
             for command in Command::read_batch(&batch).flatten() {
-                match wanted(&command) && taken.len() < FULL_BATCH_BYTES {
-                    true => command.append_to(&mut taken),
-                    false => self.push(&command),
+                match judge(&command) {
+                    Ration::Propose if taken.len() < FULL_BATCH_BYTES => {
+                        command.append_to(&mut taken)
+                    }
+                    Ration::Propose | Ration::Keep => self.push(&command),
+                    Ration::Drop => {}
                 }
             }
         }

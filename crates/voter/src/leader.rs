@@ -43,6 +43,8 @@ pub(crate) struct Leader {
     copysets: CopysetRenewal,
     repair_after: Duration,
     pub wanted_seats: usize,
+    /// The log lives on its reserve, which nothing periodic may use up.
+    pub is_rationed: bool,
     listed_racks: BTreeMap<ServerId, u16>,
     last_tick: Time,
     /// How far the log had come at each recent tick: the bridge from this clock to log indexes.
@@ -60,6 +62,7 @@ impl Leader {
             reconfiguration: Reconfiguration::new(replica.seat(), repair_after),
             repair_after,
             wanted_seats: config.wanted_seats(&config.configured),
+            is_rationed: false,
             listed_racks: listed.map(|(&server, it)| (server, it.location.rack)).collect(),
             lag_causes: LagCauses::new(now),
             choked_since: None,
@@ -97,7 +100,7 @@ impl Leader {
         self.liveness.inherit(state_machine);
         // These bypass the intake, which would hand them to the next leader when they are stale.
         let mut batch = Vec::new();
-        let renewal = self.copysets.due(now, state_machine);
+        let renewal = if self.is_rationed { None } else { self.copysets.due(now, state_machine) };
         let forget = Command::ForgetCopysets { through: state_machine.index() };
         let upkeep = [expiry, renewal, state_machine.has_former_copysets().then_some(forget)];
         let commands =
@@ -247,7 +250,7 @@ impl Leader {
             if may_fence && silence >= self.repair_after {
                 tracing::warn!(%server, "fencing a silent server");
                 Some(Command::Fence { server, session })
-            } else if silence >= recorded + RECORD_SILENCE_EVERY {
+            } else if silence >= recorded + RECORD_SILENCE_EVERY && !self.is_rationed {
                 Some(Command::Silent { server, session, millis: silence.as_millis() as u64 })
             } else {
                 (silence < recorded).then_some(Command::Silent { server, session, millis: 0 })

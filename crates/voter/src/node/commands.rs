@@ -10,6 +10,7 @@ use super::VoterCore;
 use crate::channel::Channel;
 use crate::entries::{batch_entry, dated_entry, verified_entry};
 use crate::headroom::RoomFor;
+use crate::intake::Ration;
 use crate::voter_message::VoterMessage;
 
 const MAX_QUOTAS_PER_TICK: usize = 256;
@@ -34,8 +35,8 @@ impl VoterCore {
             // The log refused it, and would refuse the commands too.
         } else if self.replica.is_leader() && !self.can_serve() {
             proposed |= self.propose_founding();
-        } else if self.replica.is_leader() && self.headroom.room_of_log < RoomFor::Healing {
-            // Each tick proposes what retirements need.
+        } else if self.replica.is_leader() && self.headroom.is_rationed() {
+            // Each tick proposes the little that cannot wait.
         } else if self.replica.is_leader() {
             let since_1970 =
                 self.proposer.calendar.map(|(read_at, reading)| reading + (now - read_at));
@@ -64,14 +65,35 @@ impl VoterCore {
         proposed
     }
 
-    /// A retirement is acknowledged once enough servers have saved its position, and for that they
-    /// need sessions. Servers repeat both kinds of command.
-    pub(super) fn propose_for_retirements(&mut self) {
-        let batch = self.intake.take_out(|command| {
-            matches!(
-                command,
-                Command::Register(_) | Command::RegisterAt(..) | Command::Saved { .. }
-            )
+    /// A tick's proposals while the log lives on its reserve.
+    pub(super) fn propose_rationed(&mut self) {
+        // A retirement is acknowledged once enough servers have saved its position. For that, and to
+        // answer a roll call, they need sessions.
+        let needs_servers = self.headroom.room_of_log >= RoomFor::Retirements
+            || self.applier.state_machine.is_in_doubt();
+        let batch = self.intake.ration(|command| match command {
+            // Listings and retirements wait for the end of a roll call.
+            Command::Shown { .. }
+            | Command::ShownWithoutSession { .. }
+            | Command::Succeeded(_)
+            | Command::Foreign(_)
+            | Command::Recover(_) => Ration::Propose,
+            Command::Register(_) | Command::RegisterAt(..) | Command::Saved { .. } => {
+                if needs_servers {
+                    Ration::Propose
+                } else {
+                    Ration::Drop
+                }
+            }
+            Command::FollowerGroup { .. }
+            | Command::Quota(..)
+            | Command::VoterCertificate(_)
+            | Command::Drain { .. }
+            | Command::Unexplained { .. }
+            | Command::AskAbout(_)
+            | Command::LacksRuns { .. }
+            | Command::Suspect(..) => Ration::Drop,
+            _ => Ration::Keep,
         });
         if !batch.is_empty() {
             _ = self.replica.propose(batch_entry(&batch));
@@ -142,5 +164,16 @@ impl VoterCore {
                 self.intake.push(&Command::VoterCertificate(voter_certificate));
             }
         }
+    }
+}
+
+#[cfg(test)]
+impl VoterCore {
+    pub(crate) fn room_of_log(&self) -> RoomFor {
+        self.headroom.room_of_log
+    }
+
+    pub(crate) fn queued_bytes(&self) -> usize {
+        self.intake.bytes()
     }
 }

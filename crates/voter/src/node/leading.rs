@@ -5,7 +5,6 @@ use chunkcast_wire::{Message, NetOut, Time};
 use super::VoterCore;
 use crate::Out;
 use crate::entries::batch_entry;
-use crate::headroom::RoomFor;
 use crate::leader::Leader;
 use crate::voter_message::VoterMessage;
 
@@ -49,6 +48,7 @@ impl VoterCore {
         let state_machine = &self.applier.state_machine;
         if may_propose {
             leader.wanted_seats = self.config.wanted_seats(state_machine.map());
+            leader.is_rationed = self.headroom.is_rationed();
             let certificates = &mut self.voter_certificates;
             leader.tick(now, state_machine, &mut self.replica, certificates, &has_room, &short);
         }
@@ -57,8 +57,8 @@ impl VoterCore {
         self.survey.rotate();
         let (seats, majority) = (&state_machine.map().seats, self.replica.seats().majority());
         self.headroom.judge(now, self.config.me, seats, majority, &self.replica.peers());
-        if may_propose && self.can_serve() && self.headroom.room_of_log == RoomFor::Retirements {
-            self.propose_for_retirements();
+        if may_propose && self.can_serve() && self.headroom.is_rationed() {
+            self.propose_rationed();
         }
         self.send_beacons(now, net);
     }
@@ -67,7 +67,10 @@ impl VoterCore {
     /// there may be more to tell.
     pub(super) fn heal(&mut self, now: Time, out: &mut Out) -> Time {
         let may_propose = self.has_begun_epoch();
-        let Some(leader) = &mut self.leader_state else { return Time::NEVER };
+        let Some(leader) = self.leader_state.as_mut().filter(|_| !self.headroom.is_rationed())
+        else {
+            return Time::NEVER;
+        };
         let (survey, space) = (&mut self.survey, |server| self.spaces.get(server));
         let Some(advice) = leader.advise(now, &mut self.applier, survey, &space, out) else {
             return Time::NEVER;
