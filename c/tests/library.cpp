@@ -270,6 +270,21 @@ static void a_series_refuses_other_frames_and_descriptions() {
     assert(ends == std::vector<chunkcast_status>{CHUNKCAST_CONFLICT});
 }
 
+static void an_evicted_run_is_sealed_and_reads_from_its_archive() {
+    Client client = connect();
+    assert(put_guarded(connect(), "old/", 3, 4000)[CHUNKCAST_OK] == 3);
+    for (std::string step : {"archive old tape", "evict old --yes"}) {
+        assert(system(("\"$CHUNKCAST_BIN\" " + step).c_str()) == 0);
+        auto ends = put_guarded(connect(), "old/", 4, 4000);
+        assert(ends[CHUNKCAST_OK] == 3 && ends[CHUNKCAST_SEALED] == 1);
+        assert(status_of([&] { client.put("old/0", "other", 5); }) == CHUNKCAST_CONFLICT);
+        assert(status_of([&] { client.get("old/3"); }) == CHUNKCAST_NOT_FOUND);
+        assert_holds(client, "old/", 3, 4000);
+    }
+    assert(truncate("tape/old/1", 3999) == 0);
+    assert(status_of([&] { client.get("old/1"); }) == CHUNKCAST_UNAVAILABLE);
+}
+
 static void a_forked_child_is_refused_and_harms_nothing() {
     Client client = connect();
     chunkcast::Follower follower = client.follow("forked/");
@@ -332,6 +347,7 @@ int main() {
     RUN(each_frame_of_a_series_is_answered_once_and_followed_with_all_its_modules);
     RUN(workers_share_frames_and_take_over_what_one_leaves);
     RUN(a_series_refuses_other_frames_and_descriptions);
+    RUN(an_evicted_run_is_sealed_and_reads_from_its_archive);
     RUN(a_forked_child_is_refused_and_harms_nothing);
     RUN(its_threads_block_signals_and_the_callers_does_not);
     RUN(writes_ride_out_the_loss_of_the_majority);

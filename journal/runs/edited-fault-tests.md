@@ -135,3 +135,10 @@ No fault test was edited or deleted.
 | 860415e7 replaces a test of `combine` with one of the whole disk set | As strict: it shows that the listing waits for the disk. |
 | ac1bdd16 excuses a drained holder if a generation was never seen | Narrow: it needs both, and its test shows that either alone is still a breach. |
 | 25c45545 rewrites the checker's case for frames | Stricter. |
+
+## Sealing and archiving
+
+| Edit | Verdict |
+|---|---|
+| bf6da0f0 makes three helpers of the series' tests public, and adds an import | As strict. No assertion changed there, or in f141e887 and edc0196e. |
+| d4713ddf adds rollbacks to `scripts/archive-soak` | Stricter. |

@@ -144,6 +144,13 @@ impl Archive {
         entries.filter(|it| it.iter().all(stays_within)).ok_or_else(|| self.store.damaged(&key))
     }
 
+    /// Whether its index has this very chunk in this object.
+    pub async fn has_in(&self, key: &str, chunk: &Chunk) -> Result<bool, Error> {
+        let Some(page) = self.pages_from(chunk.id.as_str()).first() else { return Ok(false) };
+        let entries = self.page(page, Source::Any).await?;
+        Ok(entries.iter().any(|it| it.chunk == *chunk && it.location().0 == key))
+    }
+
     /// A chunk's verified bytes.
     pub async fn read(&self, entry: &Entry) -> Result<Bytes, Error> {
         let span = spans([(entry.location(), (&entry.chunk).into())].into_iter()).remove(0);

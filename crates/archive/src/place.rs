@@ -1,7 +1,7 @@
 //! Where an archive is, as a user names it and the log keeps it.
 
 use std::fmt;
-use std::path::{self, PathBuf};
+use std::path::{self, Component, Path, PathBuf};
 
 use chunkcast_wire::MAX_PLACE_BYTES;
 
@@ -20,11 +20,23 @@ pub(crate) fn variable(names: &[&str]) -> Option<String> {
     names.iter().find_map(|name| std::env::var(name).ok().filter(|it| !it.is_empty()))
 }
 
+/// A path with `..` works only as long as each folder that it passes through is there.
+fn without_detour(path: &Path) -> std::io::Result<PathBuf> {
+    let parts = Vec::from_iter(path.components());
+    let end = parts.iter().rposition(|it| *it == Component::ParentDir).unwrap_or(0);
+    let mut direct = PathBuf::from_iter(&parts[..=end]).canonicalize()?;
+    direct.extend(&parts[end + 1..]);
+    Ok(direct)
+}
+
 impl Place {
     /// As a user gives it. What it leaves to the working folder or the environment is filled in, so
     /// that every reader finds the same place.
     pub fn from_user(text: &str) -> Result<Place, Error> {
         let mut place = Place::parse(text)?;
+        if let Place::Folder(root) = &mut place {
+            *root = without_detour(root).map_err(|it| Error::BadPlace(format!("{text}: {it}")))?;
+        }
         if let Place::Bucket { endpoint, region, .. } = &mut place {
             *endpoint = endpoint.take().or(variable(&[
                 "AWS_ENDPOINT_URL_S3",
@@ -44,6 +56,9 @@ impl Place {
             return Err(bad("it is too long, or has a control character"));
         }
         let Some((scheme, rest)) = text.split_once("://") else {
+            if text.starts_with("s3:") {
+                return Err(bad("give a folder, or s3://BUCKET/PREFIX"));
+            }
             let path = path::absolute(text).map_err(|error| bad(&error.to_string()))?;
             path.to_str().ok_or_else(|| bad("its path is not UTF-8"))?;
             return Ok(Place::Folder(path.components().collect()));

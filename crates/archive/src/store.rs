@@ -1,6 +1,7 @@
 //! Objects in a folder or a bucket. An object appears whole or not at all.
 
 mod bucket;
+mod connector;
 mod folder;
 
 use std::fmt::Display;
@@ -76,24 +77,23 @@ impl Store {
         })
     }
 
-    /// Begins an object of the run that has this `layout`.
-    pub async fn create(&self, layout: &Layout, key: &str, size: u64) -> Result<Draft, Error> {
+    /// Begins an object of the run that has this `layout`. Without `replace`, one that appears
+    /// meanwhile is kept, and this fails.
+    pub async fn create(
+        &self,
+        layout: &Layout,
+        key: &str,
+        size: u64,
+        replace: bool,
+    ) -> Result<Draft, Error> {
         let state = match (self.backend.clone(), layout.clone()) {
             (Backend::Folder(it), layout) => {
                 blocking(move || it.create(layout.folder())).await.map(DraftState::File)
             }
-            (Backend::Bucket(it), _) => it.create(key, size).map(DraftState::Upload),
+            (Backend::Bucket(it), _) => it.create(key, size, replace).map(DraftState::Upload),
         };
         let state = state.map_err(|error| self.failure(key, error))?;
-        Ok(Draft { store: self.clone(), key: key.into(), state })
-    }
-
-    pub async fn remove(&self, key: &str) -> Result<(), Error> {
-        let removed = match (self.backend.clone(), key.to_owned()) {
-            (Backend::Folder(it), key) => blocking(move || it.remove(&key)).await,
-            (Backend::Bucket(it), key) => it.remove(&key).await.map_err(io::Error::from),
-        };
-        removed.map_err(|error| self.failure(key, error))
+        Ok(Draft { store: self.clone(), key: key.into(), replace, state })
     }
 
     /// Makes durable the names of all objects that were read from the [medium](Source::Medium).
@@ -123,6 +123,7 @@ impl Store {
 pub struct Draft {
     store: Store,
     key: String,
+    replace: bool,
     state: DraftState,
 }
 
@@ -133,7 +134,7 @@ enum DraftState {
 
 impl Draft {
     pub async fn append(self, pieces: Vec<Bytes>) -> Result<Draft, Error> {
-        let Draft { store, key, state } = self;
+        let Draft { store, key, replace, state } = self;
         let state = match state {
             DraftState::File(it) => {
                 blocking(move || it.append(&pieces)).await.map(DraftState::File)
@@ -141,11 +142,11 @@ impl Draft {
             DraftState::Upload(it) => it.append(pieces).await.map(DraftState::Upload),
         };
         let state = state.map_err(|error| store.failure(&key, error))?;
-        Ok(Draft { store, key, state })
+        Ok(Draft { store, key, replace, state })
     }
 
-    /// Without `replace`, a folder keeps a file that has appeared meanwhile, and this fails.
-    pub async fn commit(self, replace: bool) -> Result<(), Error> {
+    pub async fn commit(self) -> Result<(), Error> {
+        let replace = self.replace;
         let committed = match (self.state, self.key.clone()) {
             (DraftState::File(it), key) => blocking(move || it.commit(&key, replace)).await,
             (DraftState::Upload(it), _) => it.commit().await,

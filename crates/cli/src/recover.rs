@@ -15,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use chunkcast_archive::Place;
 use chunkcast_client::{ChunkId, Client, ClusterStatus, Error, ServerId};
 use chunkcast_console::block_on;
 use chunkcast_wire::{
@@ -61,6 +62,13 @@ pub struct Recover {
     /// Use it if no writer ever offered two contents under one of those IDs
     #[arg(long, value_name = "PREFIX")]
     adopt: Vec<String>,
+    /// Believe the evictions to this folder or bucket that were signed with keys since replaced;
+    /// repeatable. It is asked for if there are any
+    #[arg(long, value_name = "DEST", value_parser = Place::from_user)]
+    archive: Vec<Place>,
+    /// Go on without all other such evictions. Their IDs are then not found, and take any bytes
+    #[arg(long)]
+    forget_evictions: bool,
     /// Replace the log although it has a leader, because it has lost commits
     #[arg(long)]
     force: bool,
@@ -114,7 +122,12 @@ impl Recover {
         let take = |step| block_on(client.recovery(None, RecoveryRequest::Step(step))).map(drop);
         in_steps(&former_voters, RecoveryStep::FormerVoters).try_for_each(take)?;
         let outlived = status.custody.recovery.as_ref().map_or(&[][..], |it| &it.outlived);
-        let inherited = archives::inherit(&client, &census, outlived)?;
+        let mut inherited = archives::inherit(&client, &census, outlived)?;
+        inherited.sign_anew(&client, &self.archive)?;
+        let stage = status.custody.recovery.as_ref().map(|it| it.stage);
+        if stage == Some(RecoveryStage::InheritingRetirements) && !self.forget_evictions {
+            inherited.check_evictions()?;
+        }
         let listed = BTreeSet::from_iter(status.servers.iter().map(|it| it.member.location.server));
         let known = census.map.members.values().map(|member| member.location);
         let strangers = Vec::from_iter(known.filter(|at| !listed.contains(&at.server)));

@@ -22,7 +22,8 @@ impl Client {
         }
     }
 
-    /// Returns when the run has come at least this far. Needs an admin's key.
+    /// Returns when the run has come at least this far, or was archived anew so that the step is void.
+    /// Needs an admin's key.
     ///
     /// The log cannot see an archive, so the caller vouches for it. [`RunStep::Evict`] deletes every copy.
     pub async fn take_step(&self, step: RunStep) -> Result<(), Error> {

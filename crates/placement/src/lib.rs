@@ -38,7 +38,9 @@ pub use quotas::Quotas;
 pub use records::{Confirmed, MemoryRecords, Records};
 pub use retirements::Milestone;
 pub use rows::{TableEdit, scan_table};
-pub use state_machine::{Counters, Move, StateMachine, VOTERS_TO_OPEN, is_pinned, outgrew_archive};
+pub use state_machine::{
+    Counters, Move, StateMachine, VOTERS_TO_OPEN, is_pinned, is_superseded, outgrew_archive,
+};
 pub use store::{Checkpoint, Fetch, Fetched, RecordStore, RecordView, Scope};
 pub use totals::Totals;
 pub use unsettled::Sieve;

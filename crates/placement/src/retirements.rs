@@ -38,16 +38,20 @@ pub struct Milestone {
     pub stage: RunStage,
     /// That of the order's archive, or 0.
     serial: u32,
+    /// Tells archives of one serial apart.
+    archive: [u8; 8],
     /// Tells the signatures for one order apart.
     signature: [u8; 8],
 }
 
 impl Milestone {
     pub fn of(Retirement { target, signature, .. }: &Retirement) -> Milestone {
+        let short = |bytes: &[u8]| *Digest::of(bytes).0.first_chunk().expect("it has 32 bytes");
         Milestone {
             stage: target.stage(),
             serial: target.archive().map_or(0, |it| it.serial),
-            signature: *Digest::of(signature).0.first_chunk().expect("a digest has 32 bytes"),
+            archive: target.archive().map_or([0; 8], |it| short(&codec::encode(it))),
+            signature: short(signature),
         }
     }
 
@@ -56,20 +60,28 @@ impl Milestone {
         (self.stage, self.serial)
     }
 
+    /// Whether this has another archive than `order`, and one that is no older.
+    pub fn supersedes(self, order: Milestone) -> bool {
+        (1..=self.serial).contains(&order.serial) && self.archive != order.archive
+    }
+
     /// That of a retired name is its signature alone.
     fn row(self) -> Vec<u8> {
         let mut row = self.signature.to_vec();
         if self.stage != RunStage::Retired {
-            codec::encode_into(&self.rank(), &mut row);
+            codec::encode_into(&(self.rank(), self.archive), &mut row);
         }
         row
     }
 
     fn from_row(row: &[u8]) -> Option<Milestone> {
         let (&signature, rest) = row.split_first_chunk()?;
-        let (stage, serial) =
-            if rest.is_empty() { (RunStage::Retired, 0) } else { codec::decode(rest).ok()? };
-        Some(Milestone { stage, serial, signature })
+        let ((stage, serial), archive) = if rest.is_empty() {
+            ((RunStage::Retired, 0), [0; 8])
+        } else {
+            codec::decode(rest).ok()?
+        };
+        Some(Milestone { stage, serial, archive, signature })
     }
 }
 

@@ -36,7 +36,7 @@ use self::moves::{Moves, Spread};
 pub(crate) use self::new_runs::NewRuns;
 use self::opening::{Edition, Opening};
 pub use self::recovery::VOTERS_TO_OPEN;
-pub use self::retiring::{is_pinned, outgrew_archive};
+pub use self::retiring::{is_pinned, is_superseded, outgrew_archive};
 use self::suspected::Suspected;
 use crate::account::Account;
 use crate::pending::{Pending, PendingClaim};
@@ -319,6 +319,7 @@ impl StateMachine {
             Command::Inherit(retirement) => self.inherit(&retirement, records, notices)?,
             Command::Retire(it) if is_pinned(records, &it.target)? => {}
             Command::Retire(it) if outgrew_archive(records, &it.target)? => {}
+            Command::Retire(it) if is_superseded(records, &it)? => {}
             Command::Retire(retirement) => self.retire(&retirement, records, notices)?,
             Command::RetireUnsigned(run) => self.retire_unsigned(run, records, notices)?,
             Command::Recover(RecoveryStep::AdoptWithheld(ids)) => {

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use chunkcast_archive::{
-    Content, Entry, Finding, Layout, Manifest, PAGE_CHUNKS, PageRef, Place, Store, in_task, inspect,
+    Archive, Content, Entry, Finding, Layout, Manifest, PAGE_CHUNKS, PageRef, Place, Store,
+    in_task, inspect,
 };
 use chunkcast_client::{Archived, Bytes, Client, Record, Run, RunStage, RunStep};
 use chunkcast_wire::Digest;
@@ -15,8 +16,8 @@ use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
-use crate::Error;
 use crate::plan::{self, Object, Plan};
+use crate::{Error, losses};
 
 /// For the chunks that are on their way.
 const MEMORY_BYTES: u64 = 256 << 20;
@@ -46,20 +47,27 @@ pub async fn archive(
 ) -> Result<Archived, Error> {
     let (store, place) = (Store::open(place.clone())?, place.to_string());
     client.seal(run.clone()).await?;
-    let earlier = client.run_state(run.clone()).await?.archive;
+    let state = client.run_state(run.clone()).await?;
+    if let Some(outer) = state.archive.as_ref().filter(|it| it.run != *run)
+        && state.summary.stage == RunStage::Evicted
+    {
+        return Err(Error::EvictedWithin { run: run.clone(), outer: outer.run.clone() });
+    }
+    losses::check(client, run).await?;
+    let mut mended = None;
+    if let Some(earlier) = state.archive.filter(|it| it.place == place) {
+        // The place may have been emptied since, and filled by another cluster.
+        let latest = Archive::latest(store.clone(), &earlier.run).await;
+        mended = latest.ok().filter(|it| it.digest == earlier.manifest);
+    }
     let copier = Arc::new(Copier {
         client: client.clone(),
         store,
         layout: Layout::of(run),
-        may_replace: earlier.as_ref().is_some_and(|it| it.place == place),
+        mended,
         progress,
     });
     let manifest = copier.copy_run(run).await?;
-    if let Some(fuller) = earlier.filter(|it| it.run == *run && it.chunks > manifest.chunks)
-        && client.first_retired_run(run.prefix()).await?.is_none()
-    {
-        return Err(Error::Shrunk(fuller.place));
-    }
     let (text, Manifest { chunks, bytes, .. }) = (manifest.encode(), manifest);
     let (Copier { store, layout, .. }, manifest) = (&*copier, Digest::of(&text));
     copier.keep_text(&layout.manifest(manifest), text).await?;
@@ -92,7 +100,8 @@ struct Copier {
     client: Client,
     store: Store,
     layout: Layout,
-    may_replace: bool,
+    /// The recorded archive, if it is here. Only its own objects are written over.
+    mended: Option<Archive>,
     progress: Arc<Progress>,
 }
 
@@ -108,6 +117,10 @@ impl Copier {
             manifest.chunks += page.len() as u64;
             manifest.bytes += size_of_all(&page);
             let (objects, entries) = plan.lay_out(&self.layout, page);
+            let text = Entry::encode_page(&entries);
+            let (size, digest) = (text.len() as u32, Digest::of(&text));
+            self.keep_text(&self.layout.index(digest), text).await?;
+            manifest.pages.push(PageRef { last_id, size, digest });
             for object in objects {
                 let need = size_of_all(&object.records)
                     .clamp(OBJECT_MEMORY_BYTES.0, OBJECT_MEMORY_BYTES.1);
@@ -118,10 +131,6 @@ impl Copier {
                 let copier = self.clone();
                 copies.spawn(async move { (copier.copy(object).await, room).0 });
             }
-            let text = Entry::encode_page(&entries);
-            let (size, digest) = (text.len() as u32, Digest::of(&text));
-            self.keep_text(&self.layout.index(digest), text).await?;
-            manifest.pages.push(PageRef { last_id, size, digest });
         }
         while let Some(ended) = copies.join_next().await {
             ended.expect("no copy panics")?;
@@ -137,12 +146,18 @@ impl Copier {
             (size_of_all(&records), Vec::from_iter(records.iter().map(content_of)));
         let largest = contents.iter().map(|it| u64::from(it.size)).fold(1, u64::max);
         let reads = (OBJECT_MEMORY_BYTES.1 / largest).clamp(1, MAX_READS_PER_OBJECT) as usize;
-        let client = self.client.clone();
+        let (client, first) = (self.client.clone(), records[0].chunk.clone());
         let pieces = stream::iter(records).map(move |record| {
             let client = client.clone();
             in_task(async move { Ok(client.get_located_range(&record, 0..u64::MAX).await?) })
         });
-        let may_replace = self.may_replace || key.starts_with(self.layout.folder());
+        let may_replace = async {
+            match &self.mended {
+                _ if key.starts_with(self.layout.folder()) => true,
+                Some(archive) => archive.has_in(&key, &first).await == Ok(true),
+                None => false,
+            }
+        };
         let counter = match self.keep(&key, &contents, pieces.buffered(reads), may_replace).await? {
             Finding::Sound => &self.progress.found,
             _ => &self.progress.copied,
@@ -153,7 +168,7 @@ impl Copier {
 
     async fn keep_text(&self, key: &str, text: Vec<u8>) -> Result<(), Error> {
         let content = Content { size: text.len() as u32, digest: Digest::of(&text) };
-        self.keep(key, &[content], stream::iter([Ok(text.into())]), true).await.map(drop)
+        self.keep(key, &[content], stream::iter([Ok(text.into())]), async { true }).await.map(drop)
     }
 
     /// Returns, once the object has been read back, what was there before.
@@ -162,28 +177,26 @@ impl Copier {
         key: &str,
         contents: &[Content],
         pieces: impl Stream<Item = Result<Bytes, Error>> + Unpin,
-        may_replace: bool,
+        may_replace: impl Future<Output = bool>,
     ) -> Result<Finding, Error> {
+        let in_the_way = || Error::InTheWay(self.store.place().name_of(key));
         let before = inspect(&self.store, key, contents).await?;
-        match before {
-            Finding::Sound => return Ok(before),
-            Finding::Different if !may_replace => {
-                return Err(Error::InTheWay(self.store.place().name_of(key)));
-            }
-            _ => {}
+        if before == Finding::Sound {
+            return Ok(before);
+        }
+        if before == Finding::Different && !may_replace.await {
+            return Err(in_the_way());
         }
         let size = contents.iter().map(|it| u64::from(it.size)).sum();
         let written = self.write(key, size, pieces, before == Finding::Different).await;
-        // A write also fails if another archiver has got there first.
+        // A write also fails if another archiver has got there first. Nothing is removed for a bad
+        // read, since that archiver may have evicted the run by now.
         match (inspect(&self.store, key, contents).await, written) {
             (Ok(Finding::Sound), _) => Ok(before),
+            (Ok(Finding::Different), Err(_)) if before == Finding::Missing => Err(in_the_way()),
             (_, Err(error)) => Err(error),
             (Err(error), _) => Err(error.into()),
-            (Ok(_), Ok(())) => {
-                // Otherwise the next attempt would take it for somebody else's.
-                let _ = self.store.remove(key).await;
-                Err(self.store.damaged(key).into())
-            }
+            (Ok(_), Ok(())) => Err(self.store.damaged(key).into()),
         }
     }
 
@@ -194,7 +207,7 @@ impl Copier {
         mut pieces: impl Stream<Item = Result<Bytes, Error>> + Unpin,
         replace: bool,
     ) -> Result<(), Error> {
-        let mut draft = self.store.create(&self.layout, key, size).await?;
+        let mut draft = self.store.create(&self.layout, key, size, replace).await?;
         let (mut gathered, mut gathered_bytes) = (Vec::new(), 0);
         while let Some(piece) = pieces.try_next().await? {
             gathered_bytes += piece.len();
@@ -206,7 +219,7 @@ impl Copier {
         if !gathered.is_empty() {
             draft = draft.append(gathered).await?;
         }
-        Ok(draft.commit(replace).await?)
+        Ok(draft.commit().await?)
     }
 }
 

@@ -1,6 +1,6 @@
 //! Freeing a run whose archive has just been found whole.
 
-use chunkcast_archive::{Archive, Source};
+use chunkcast_archive::{Archive, Entry, Source};
 use chunkcast_client::{Archived, Client, Run, RunStage, RunStep};
 use futures_util::TryStreamExt;
 
@@ -28,20 +28,27 @@ pub async fn evict(client: &Client, run: &Run) -> Result<Archived, Error> {
     archive.verify().await?;
     has_every_chunk(&archive, client).await?;
     client.take_step(RunStep::Evict(archived.clone())).await?;
-    Ok(archived)
+    let state = client.run_state(run.clone()).await?;
+    match state.archive {
+        Some(archived) if state.summary.stage == RunStage::Evicted => Ok(archived),
+        Some(newer) => Err(Error::Overtaken(newer.place)),
+        None => Err(chunkcast_client::Error::Retired.into()),
+    }
 }
 
-/// After `recover`, a sealed run may have gained a chunk.
+/// After `recover`, a sealed run may have gained a chunk. It may also have a record with no bytes in
+/// place of one, which is withheld or stands for a lost pack. The archive knows better then.
 async fn has_every_chunk(archive: &Archive, client: &Client) -> Result<(), Error> {
     let (mut records, mut page) = (plan::records(client, &archive.manifest.run), Vec::new());
     while let Some(record) = records.try_next().await? {
-        let id = &record.chunk.id;
-        if page.binary_search(&record.chunk).is_err()
+        let (chunk, id) = (&record.chunk, &record.chunk.id);
+        if page.last().is_none_or(|last: &Entry| last.chunk.id < *id)
             && let Some(next) = archive.pages_from(id.as_str()).first()
         {
-            page = archive.page(next, Source::Any).await?.into_iter().map(|it| it.chunk).collect();
+            page = archive.page(next, Source::Any).await?;
         }
-        if page.binary_search(&record.chunk).is_err() {
+        let found = page.binary_search_by_key(&id, |it| &it.chunk.id);
+        if !found.is_ok_and(|at| page[at].chunk == *chunk || chunk.size == 0) {
             return Err(Error::Incomplete(id.clone()));
         }
     }

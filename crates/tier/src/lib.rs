@@ -7,6 +7,7 @@
 
 mod copying;
 mod evicting;
+mod losses;
 mod metrics;
 mod plan;
 mod policy;
@@ -36,12 +37,16 @@ pub enum Error {
         "{run} is archived only as a part of {outer}; evict that, or archive this run by itself"
     )]
     ArchivedWithin { run: Run, outer: Run },
+    #[error("{run} was evicted as a part of {outer}, so only that can be archived anew")]
+    EvictedWithin { run: Run, outer: Run },
     #[error("the archive lacks {0}, which the cluster has; archive the run again")]
     Incomplete(chunkcast_client::ChunkId),
     #[error("another order for the run came first, and its archive is now at {0}")]
     Overtaken(String),
-    #[error("the cluster has lost chunks that the archive at {0} has; evict the run to read them")]
-    Shrunk(String),
+    #[error(
+        "the cluster has lost chunks that the archive at {place} has; evict {run} to read them"
+    )]
+    Shrunk { run: Run, place: String },
 }
 
 impl Error {
@@ -50,9 +55,10 @@ impl Error {
             Error::Cluster(error) => error.kind(),
             Error::Archive(chunkcast_archive::Error::BadPlace(_))
             | Error::NotArchived(_)
+            | Error::EvictedWithin { .. }
             | Error::ArchivedWithin { .. } => ErrorKind::BadInput,
             Error::Archive(_) | Error::Incomplete(_) => ErrorKind::Unavailable,
-            Error::InTheWay(_) | Error::Overtaken(_) | Error::Shrunk(_) => ErrorKind::Conflict,
+            Error::InTheWay(_) | Error::Overtaken(_) | Error::Shrunk { .. } => ErrorKind::Conflict,
         }
     }
 }

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use chunkcast_archive::{Entry, Layout, is_plain};
 use chunkcast_client::{ChunkId, Client, Error, Located, Record, Run};
 use chunkcast_files::{FileInfo, Files, is_undecided};
+use chunkcast_wire::Retirable;
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
@@ -40,7 +41,7 @@ pub struct Object {
 #[derive(Default)]
 pub struct Plan {
     small_chunks: u64,
-    /// IDs that are folders too, and manifests of files that lack a part.
+    /// IDs that are or were folders too, and manifests of files that lack a part.
     unfit: BTreeSet<ChunkId>,
     /// The parts of each large file, which the archive has in one piece.
     files: BTreeMap<ChunkId, Vec<Record>>,
@@ -72,6 +73,14 @@ impl Plan {
                     None => _ = plan.unfit.insert(id),
                 }
             }
+        }
+        // An earlier archive may have made folders for runs that are retired now.
+        let mut from = Some(String::new());
+        while let Some(start) = from {
+            let page = client.retired_runs(run.prefix(), &start).await?;
+            let folders = page.runs.iter().flat_map(|it| Retirable::names_covering(it.prefix()));
+            plan.unfit.extend(folders.flat_map(|it| ChunkId::new(&it[..it.len() - 1])));
+            from = page.next;
         }
         plan.files.retain(|id, _| !plan.unfit.contains(id));
         for (file, parts) in &plan.files {

@@ -3,29 +3,29 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use object_store::aws::{AmazonS3Builder, AwsCredential};
 use object_store::buffered::BufWriter;
 use object_store::path::Path;
 use object_store::{
-    ClientOptions, Error, GetOptions, ObjectStore, ObjectStoreExt, Result, RetryConfig,
-    StaticCredentialProvider,
+    Error, GetOptions, ObjectStore, ObjectStoreExt, Result, RetryConfig, StaticCredentialProvider,
 };
 use tokio::io::AsyncWriteExt;
 
+use super::connector::{self, Connector};
 use crate::place::variable;
 
 /// A larger object is uploaded in parts.
 const MIN_PART_BYTES: u64 = 40 << 20;
 const MAX_PARTS: u64 = 10_000;
 const PARTS_IN_FLIGHT: usize = 2;
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(300);
 const RETRIES: usize = 4;
 
 pub struct Bucket {
     store: Arc<dyn ObjectStore>,
+    /// The same, but its uploads replace what is there.
+    replacing: Arc<dyn ObjectStore>,
     prefix: String,
 }
 
@@ -54,7 +54,6 @@ impl Bucket {
         let none = AwsCredential { key_id: String::new(), secret_key: String::new(), token: None };
         let mut builder = AmazonS3Builder::new()
             .with_bucket_name(bucket)
-            .with_client_options(ClientOptions::new().with_timeout(REQUEST_TIMEOUT))
             .with_retry(retry)
             // Every byte is read back and verified, which a second hash would only slow.
             .with_unsigned_payload(true)
@@ -63,13 +62,17 @@ impl Bucket {
             // With no provider, the library would ask a cloud's metadata address for keys.
             .with_credentials(Arc::new(StaticCredentialProvider::new(keys.unwrap_or(none))));
         if let Some(endpoint) = endpoint {
-            builder =
-                builder.with_endpoint(endpoint).with_allow_http(endpoint.starts_with("http:"));
+            builder = builder.with_endpoint(endpoint);
         }
         if let Some(region) = region {
             builder = builder.with_region(region);
         }
-        Ok(Bucket { store: Arc::new(builder.build()?), prefix: prefix.into() })
+        let client = connector::client().map_err(io::Error::other)?;
+        let build = |may_replace| {
+            let connector = Connector { client: client.clone(), may_replace };
+            builder.clone().with_http_connector(connector).build().map(Arc::new)
+        };
+        Ok(Bucket { store: build(false)?, replacing: build(true)?, prefix: prefix.into() })
     }
 
     fn path(&self, key: &str) -> Result<Path> {
@@ -96,14 +99,11 @@ impl Bucket {
         }
     }
 
-    pub fn create(&self, key: &str, size: u64) -> io::Result<Upload> {
+    pub fn create(&self, key: &str, size: u64, replace: bool) -> io::Result<Upload> {
+        let store = if replace { &self.replacing } else { &self.store };
         let part_bytes = MIN_PART_BYTES.max(size.div_ceil(MAX_PARTS)) as usize;
-        let writer = BufWriter::with_capacity(self.store.clone(), self.path(key)?, part_bytes);
+        let writer = BufWriter::with_capacity(store.clone(), self.path(key)?, part_bytes);
         Ok(Upload(Some(Box::new(writer.with_max_concurrency(PARTS_IN_FLIGHT)))))
-    }
-
-    pub async fn remove(&self, key: &str) -> Result<()> {
-        self.store.delete(&self.path(key)?).await
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, File, Permissions};
 use std::io::{self, IoSlice, Write};
 use std::ops::Range;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
 
@@ -20,7 +20,7 @@ const MAX_UNSYNCED_FOLDERS: usize = 4096;
 
 pub struct Folder {
     root: PathBuf,
-    /// With each, all the folders around it, up to the one that holds the root.
+    /// With each, all the folders around it, on its file system. An archiver may have made any of them.
     unsynced: Mutex<BTreeSet<PathBuf>>,
 }
 
@@ -78,12 +78,15 @@ impl Folder {
             Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => return Ok(()),
             synced => synced?,
         }
-        let top = self.root.parent().unwrap_or(&self.root);
         let mut unsynced = self.unsynced.lock().unwrap_or_else(PoisonError::into_inner);
-        for folder in path.ancestors().skip(1).take_while(|it| it.starts_with(top)) {
-            if !unsynced.insert(folder.into()) {
+        for folder in path.ancestors().skip(1) {
+            if unsynced.contains(folder)
+                || !folder.starts_with(&self.root)
+                    && folder.metadata()?.dev() != self.root.metadata()?.dev()
+            {
                 break;
             }
+            unsynced.insert(folder.into());
         }
         if unsynced.len() < MAX_UNSYNCED_FOLDERS { Ok(()) } else { sync_each(&mut unsynced) }
     }
@@ -98,10 +101,6 @@ impl Folder {
         let mut builder = tempfile::Builder::new();
         builder.prefix(DRAFT_PREFIX).rand_bytes(16).permissions(Permissions::from_mode(0o666));
         Ok(DraftFile { file: builder.tempfile_in(drafts)?, folder: self })
-    }
-
-    pub fn remove(&self, key: &str) -> io::Result<()> {
-        fs::remove_file(self.root.join(key))
     }
 
     pub fn remove_drafts(&self, drafts: &str) -> io::Result<()> {
@@ -150,5 +149,19 @@ impl DraftFile {
             self.file.persist_noclobber(path)?
         };
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_names_of_new_folders_around_an_archive_are_synced_too() {
+        let old = tempfile::tempdir().unwrap();
+        let folder = Arc::new(Folder::new(old.path().join("all/of/these")));
+        folder.clone().create("run").unwrap().commit("run/0", false).unwrap();
+        folder.read("run/0", 0..0, Source::Medium).unwrap();
+        assert!(folder.unsynced.lock().unwrap().contains(old.path()));
     }
 }

@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, bail};
-use chunkcast_client::{Bytes, Client, ServerId};
+use anyhow::{Context, Result, bail};
+use chunkcast_archive::Place;
+use chunkcast_client::{Bytes, Client, Error, RunStage, ServerId};
 use chunkcast_console::block_on;
 use chunkcast_wire::{
     Addr, ArchivePage, ArchivedRetirement, DiskNumber, MAX_PAGE_RETIREMENTS, RecoveryReply,
@@ -11,6 +12,8 @@ use chunkcast_wire::{
 };
 
 use super::census::{Census, ask_each};
+use crate::connection::run_tasks;
+use crate::output;
 
 #[derive(Default)]
 pub struct Inherited {
@@ -19,6 +22,48 @@ pub struct Inherited {
     /// Those that came after the log had opened, and would delete chunks.
     pub overtaken: BTreeSet<Retirable>,
     pub unreadable: Vec<ServerId>,
+}
+
+impl Inherited {
+    /// New keys void every signature, and a stolen key may have made orders up. So the admin names the
+    /// places to believe, and an order counts if its manifest is there.
+    pub fn sign_anew(&mut self, client: &Client, places: &[Place]) -> Result<()> {
+        let steps = self.unverified.iter().filter(|it| matches!(it, Retirable::Step(_)));
+        let (mut signed, mut others) = (Vec::new(), Vec::new());
+        for target in steps.cloned() {
+            let is_named = |place: &str| places.iter().any(|it| it.to_string() == place);
+            let named = target.archive().filter(|it| is_named(&it.place));
+            let opened = named.map(|it| run_tasks(chunkcast_archive::Archive::recorded(it)));
+            if opened.is_some_and(|it| it.map_err(output::note).is_ok()) {
+                signed.push(client.sign(target));
+            } else {
+                others.push(Retirement {
+                    target,
+                    certificate: Bytes::new(),
+                    signature: Bytes::new(),
+                });
+            }
+        }
+        // The log asks for no signature on an order that it has now gone beyond.
+        signed.append(&mut others);
+        signed.chunks(MAX_PAGE_RETIREMENTS).try_for_each(|page| submit(client, page.to_vec(), self))
+    }
+
+    /// A log that opened without an eviction would deny that its chunks exist.
+    pub fn check_evictions(&self) -> Result<()> {
+        let evictions = self.unverified.iter().filter(|it| it.stage() == RunStage::Evicted);
+        let places = BTreeSet::from_iter(
+            evictions.flat_map(Retirable::archive).map(|it| format!("{:?}", it.place)),
+        );
+        if places.is_empty() {
+            return Ok(());
+        }
+        Err(Error::Unavailable).context(format!(
+            "the new log stays shut, because evictions to {} have no valid signature. Repeat this \
+             with --archive DEST for each that is yours, and then with --forget-evictions if any remain",
+            output::list(&places)
+        ))
+    }
 }
 
 #[derive(Clone, Copy)]

@@ -7,7 +7,7 @@ use chunkcast_client::{ChunkId, Client, ClusterStatus, Error, Record, ServerId};
 use chunkcast_console::block_on;
 use chunkcast_wire::{
     Digest, Holder, MAX_STEP_IDS, RecoveryRequest, RecoveryStage, RecoveryStatus, RecoveryStep,
-    WITHHELD_DIGEST,
+    Retirable, WITHHELD_DIGEST,
 };
 use indicatif::HumanCount;
 use serde_json::json;
@@ -89,6 +89,8 @@ pub fn print(
     let mut files = if can_list { lost_files::find(client, "")? } else { Default::default() };
     files.lost.retain(|id| lost.binary_search(id).is_err() && withheld.binary_search(id).is_err());
     let names = |servers: &[ServerId]| Vec::from_iter(servers.iter().map(ToString::to_string));
+    let (steps, retirements): (Vec<_>, Vec<_>) =
+        inherited.unverified.iter().partition(|it| matches!(it, Retirable::Step(_)));
     if json {
         output::json(&json!({
             "founding": status.custody.founding.map(|founding| founding.to_string()),
@@ -101,7 +103,8 @@ pub fn print(
             "withheld_chunks": withheld,
             "files_that_lost_a_part": files.lost,
             "files_not_checked": files.unchecked,
-            "unverified_retirements": Vec::from_iter(inherited.unverified.iter().map(ToString::to_string)),
+            "unverified_retirements": Vec::from_iter(retirements.iter().map(ToString::to_string)),
+            "unverified_stages": Vec::from_iter(steps.iter().map(ToString::to_string)),
             "unreadable_archives": names(&inherited.unreadable),
         }))?;
     } else {
@@ -132,10 +135,16 @@ pub fn print(
         "A chunk that lost all its copies and is in no surviving voter's table cannot be named; \
          check your runs with `chunkcast ls --missing`.",
     );
-    if !inherited.unverified.is_empty() {
+    if !steps.is_empty() {
+        output::note(format_args!(
+            "Not recovered: the stages of {} have no valid signature. Seal or archive those runs again.",
+            output::list(&steps)
+        ));
+    }
+    if !retirements.is_empty() {
         output::note(format_args!(
             "Not recovered: the retirements of {} have no valid signature, so those names are free again.",
-            output::list(&inherited.unverified)
+            output::list(&retirements)
         ));
     }
     if !inherited.overtaken.is_empty() {

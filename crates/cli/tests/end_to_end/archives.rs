@@ -35,7 +35,11 @@ fn files_in(folder: &Path) -> Vec<PathBuf> {
     entries.filter(|it| it.file_type().is_file()).map(|it| it.into_path()).collect()
 }
 
-fn store(lab: &Lab, ids: impl IntoIterator<Item = String>, size: u32) -> Vec<(String, Vec<u8>)> {
+pub fn store(
+    lab: &Lab,
+    ids: impl IntoIterator<Item = String>,
+    size: u32,
+) -> Vec<(String, Vec<u8>)> {
     let chunks = Vec::from_iter(ids.into_iter().zip(0..).map(|(id, n)| (id, frame(n, size))));
     assert!(put_together(lab, &chunks, 60).iter().all(Option::is_none));
     chunks
@@ -290,6 +294,20 @@ fn a_runs_stage_outlasts_the_loss_of_every_voter() {
     assert_eq!(lab.run("follow gone/1 --count 1").ok().text(), "gone/10\n");
 }
 
+pub const MINIO_KEYS: (&str, &str) = ("archivist", "only-for-this-test");
+
+/// It has the bucket `tape`, and may not serve yet.
+pub fn start_minio(lab: &Lab) -> (Background, String) {
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    fs::create_dir_all(lab.dir().join("minio/tape")).unwrap();
+    let (user, secret) = MINIO_KEYS;
+    let mut minio = Command::new("minio");
+    minio.args(["server", "minio", "--quiet", "--address", &address]).current_dir(lab.dir());
+    minio.envs([("MINIO_ROOT_USER", user), ("MINIO_ROOT_PASSWORD", secret)]).env("HOME", lab.dir());
+    minio.envs(["MINIO_UPDATE", "MINIO_BROWSER", "MINIO_CALLHOME_ENABLE"].map(|it| (it, "off")));
+    (Background::start(&mut minio), address)
+}
+
 #[test]
 fn a_run_is_archived_to_a_real_s3_server_and_read_from_there() {
     if !has_program("minio") {
@@ -297,14 +315,7 @@ fn a_run_is_archived_to_a_real_s3_server_and_read_from_there() {
     }
     let lab = &Lab::up("--servers 3");
     let stored = store_awkward_run(lab);
-    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
-    fs::create_dir_all(lab.dir().join("minio/tape")).unwrap();
-    let (user, secret) = ("archivist", "only-for-this-test");
-    let mut minio = Command::new("minio");
-    minio.args(["server", "minio", "--quiet", "--address", &address]).current_dir(lab.dir());
-    minio.envs([("MINIO_ROOT_USER", user), ("MINIO_ROOT_PASSWORD", secret)]).env("HOME", lab.dir());
-    minio.envs(["MINIO_UPDATE", "MINIO_BROWSER", "MINIO_CALLHOME_ENABLE"].map(|it| (it, "off")));
-    let minio = Background::start(&mut minio);
+    let ((minio, address), (user, secret)) = (start_minio(lab), MINIO_KEYS);
     let signed = |line: &str, secret| {
         let mut command = lab.command(line);
         command.env("CHUNKCAST_ARCHIVE_ACCESS_KEY_ID", user).env("NO_PROXY", "127.0.0.1");

@@ -1,6 +1,7 @@
 //! The real binary, run as a user would run it.
 
 mod archives;
+mod archives_at_risk;
 mod authority;
 mod bad_input;
 mod batches;

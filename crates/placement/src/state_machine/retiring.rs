@@ -23,6 +23,12 @@ pub fn outgrew_archive(records: &impl Records, target: &Retirable) -> io::Result
     Ok(records.totals(target)?.chunks > archive.chunks)
 }
 
+/// Whether the run was archived anew since this order was made. The archive that it names may be gone.
+pub fn is_superseded(records: &impl Records, order: &Retirement) -> io::Result<bool> {
+    let recorded = records.milestone(order.target.name())?;
+    Ok(recorded.is_some_and(|it| it.supersedes(Milestone::of(order))))
+}
+
 impl StateMachine {
     /// How many retirements servers can read. They are numbered from 0.
     pub fn retirements(&self) -> u64 {

@@ -1,0 +1,261 @@
+//! Archives that have the only copy, beside other archivers and after `recover`.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::{Arc, RwLock, mpsc};
+use std::thread;
+use std::time::Duration;
+
+use chunkcast_client::{Archived, Run, RunStage, RunStep};
+use chunkcast_console::block_on;
+use chunkcast_series::Description;
+
+use crate::archives::{MINIO_KEYS, start_minio, store};
+use crate::lab::{Lab, eventually, finish, frame, has_program};
+use crate::series::{connect, create, put};
+
+const NINE_SERVERS: &str = "--servers 9 --repair-after 600";
+
+/// Wipes the voters and these servers, and returns the command that recovers from that.
+fn wipe_voters_and(lab: &Lab, others: Vec<String>) -> String {
+    let lost = BTreeSet::from_iter((0..5).map(|n| format!("server:{n}")).chain(others));
+    let lost = Vec::from_iter(lost).join(",");
+    lab.run(&format!("dev fault . wipe {lost}")).ok();
+    (0..9).for_each(|number| drop(lab.run(&format!("dev start . server:{number}"))));
+    format!("recover --yes --servers 9 --lost {lost} --adopt run/")
+}
+
+/// Afterwards the cluster has neither a copy nor a record of the chunk.
+fn lose(lab: &Lab, id: &str) {
+    lab.run(&wipe_voters_and(lab, lab.holders(id))).ok();
+}
+
+#[test]
+fn mending_replaces_nothing_of_another_cluster() {
+    let first = Lab::up("--servers 3");
+    let (tape, old_tape) = (first.dir().join("tape"), first.dir().join("old"));
+    first.put("run/0", b"first");
+    first.run("archive run tape").ok();
+    fs::rename(&tape, &old_tape).unwrap();
+    // What another cluster's run of the same name leaves there.
+    fs::create_dir_all(tape.join("run/.chunkcast-archive")).unwrap();
+    for root in [&tape, &old_tape] {
+        fs::write(root.join("run/0"), "second").unwrap();
+        fs::write(root.join("run/.chunkcast-archive/latest"), "ab".repeat(32)).unwrap();
+    }
+    for _ in 0..2 {
+        first.run("archive run tape").fails(7, "other bytes");
+    }
+    fs::remove_dir_all(&tape).unwrap();
+    fs::rename(&old_tape, &tape).unwrap();
+    first.run("archive run tape").fails(7, "other bytes");
+    assert_eq!(fs::read(tape.join("run/0")).unwrap(), b"second");
+}
+
+#[test]
+fn a_run_is_archived_again_after_one_within_it_is_retired() {
+    let lab = &Lab::up("--servers 3");
+    let stored = store(lab, ["run/0", "run/a", "run/a/b/c"].map(String::from), 100);
+    lab.run("archive run tape").ok();
+    lab.run("retire run/a/b --yes").ok();
+    fs::write(lab.dir().join("tape/run/0"), "rot").unwrap();
+    lab.run("archive run tape").ok();
+    lab.run("evict run --yes").ok();
+    stored[..2].iter().for_each(|(id, bytes)| lab.assert_holds(id, bytes));
+}
+
+#[test]
+fn an_archive_outlives_the_folder_from_which_it_was_named() {
+    let lab = &Lab::up("--servers 3");
+    lab.put("run/0", b"frame");
+    let scratch = lab.dir().join("scratch");
+    fs::create_dir(&scratch).unwrap();
+    let mut archive = lab.command("archive run ../tape --cluster ../cluster.toml");
+    finish(archive.current_dir(&scratch), &[]).ok();
+    lab.run("evict run --yes").ok();
+    fs::remove_dir(scratch).unwrap();
+    lab.assert_holds("run/0", b"frame");
+    lab.run("archive run s3:/bucket").fails(2, "s3://BUCKET");
+}
+
+#[test]
+fn an_order_that_was_overtaken_does_not_take_a_run_back_to_its_old_archive() {
+    let lab = &Lab::up("--servers 3");
+    let (client, run) = (connect(lab), Run::new("run").unwrap());
+    let state = || block_on(client.run_state(run.clone())).unwrap();
+    lab.put("run/0", b"frame");
+    lab.run("archive run old").ok();
+    let old = state().archive.unwrap();
+    lab.run("archive run new").ok();
+    fs::remove_dir_all(lab.dir().join("old")).unwrap();
+    // The last acts of commands that were paused meanwhile.
+    let rival = Archived { serial: old.serial + 1, ..old.clone() };
+    for step in [RunStep::Evict(old), RunStep::Archive(rival.clone())] {
+        block_on(client.take_step(step)).unwrap();
+        lab.assert_holds("run/0", b"frame");
+        assert_eq!(state().summary.stage, RunStage::Archived);
+    }
+    lab.run("evict run --yes").ok();
+    block_on(client.take_step(RunStep::Evict(rival))).unwrap();
+    lab.assert_holds("run/0", b"frame");
+}
+
+#[test]
+fn a_run_that_the_cluster_has_wholly_lost_reads_from_its_archive_once_evicted() {
+    let lab = &Lab::up(NINE_SERVERS);
+    lab.put("run/0", b"frame");
+    lab.run("archive run tape").ok();
+    lose(lab, "run/0");
+    lab.run("evict run --yes --timeout 60").ok();
+    lab.assert_holds("run/0", b"frame");
+}
+
+#[test]
+fn no_new_archive_hides_a_chunk_that_only_an_older_one_has() {
+    let lab = &Lab::up(NINE_SERVERS);
+    let stored = store(lab, (0..200).map(|n| format!("run/in/{n}")), 100);
+    lab.put("run/in/bad/0", b"frame");
+    lab.run("retire run/in/bad --yes").ok();
+    lab.run("archive run/in tape").ok();
+    lose(lab, "run/in/0");
+    for line in ["archive run tape", "archive run/in tape", "archive run/in other"] {
+        lab.run(line).fails(7, "evict run/in");
+    }
+    for line in ["evict run/in --yes", "archive run tape", "evict run --yes"] {
+        lab.run(line).ok();
+    }
+    stored.iter().step_by(20).for_each(|(id, bytes)| lab.assert_holds(id, bytes));
+}
+
+#[test]
+fn the_stand_in_for_a_lost_pack_does_not_replace_the_archived_pack() {
+    let lab = &Lab::up(NINE_SERVERS);
+    let open = || create(&connect(lab), "run", Description::default()).unwrap();
+    let (series, stored) = (open(), |n| (n, frame(n, 5000)));
+    (0..100).for_each(|n| assert_eq!(put(&series, 0, [stored(n)]), [Ok(())]));
+    lab.run("archive run tape").ok();
+    let records = block_on(connect(lab).list("run/series.pack", None)).unwrap().records;
+    lose(lab, records[1].chunk.id.as_str());
+    let again = lab.run("archive run tape");
+    lab.run("archived verify run tape").ok();
+    again.fails(7, "evict run");
+    lab.run("evict run --yes").ok();
+    let read = block_on(open().read(0, 0..100)).unwrap();
+    assert!(read.into_iter().eq((0..100).map(|n| Some(stored(n).1.into()))));
+}
+
+#[test]
+fn a_chunk_that_returns_to_an_archived_run_is_not_evicted() {
+    let lab = &Lab::up(NINE_SERVERS);
+    let stored = store(lab, (0..200).map(|n| format!("run/{n}")), 100);
+    let has_few_voters = |id| lab.holders(id).iter().any(|it| it.as_str() > "server:4");
+    let (id, bytes) = stored.iter().find(|(id, _)| has_few_voters(id)).unwrap();
+    let away = lab.holders(id);
+    away.iter().for_each(|server| lab.kill(server));
+    let voters = (0..5).map(|n| format!("server:{n}"));
+    let wiped = Vec::from_iter(voters.filter(|it| !away.contains(it)));
+    lab.run(&format!("dev fault . wipe {}", wiped.join(","))).ok();
+    wiped.iter().for_each(|server| drop(lab.run(&format!("dev start . {server}"))));
+    let lost = [&wiped[..], &away].concat().join(",");
+    lab.run(&format!("recover --yes --servers 9 --lost {lost} --adopt run/")).ok();
+    lab.run("archive run tape").ok();
+    away.iter().for_each(|server| drop(lab.run(&format!("dev start . {server}"))));
+    eventually("the chunks were back", || {
+        lab.run("recover --adopt run/");
+        lab.run("ls run/").text().lines().count() == stored.len()
+            && lab.run(&format!("get {id}")).code == 0
+    });
+    lab.run("evict run --yes").fails(4, "the archive lacks");
+    for line in ["recover --adopt run/", "archive run tape", "evict run --yes"] {
+        lab.run(line).ok();
+    }
+    lab.assert_holds(id, bytes);
+}
+
+#[test]
+fn an_eviction_under_replaced_keys_outlasts_the_loss_of_every_voter() {
+    let lab = &Lab::up(NINE_SERVERS);
+    store(lab, (0..50).map(|n| format!("run/{n}")), 100);
+    lab.run("seal run").ok();
+    for (run, dest) in [("gone", "old"), ("gone", "tape"), ("doubted", "elsewhere")] {
+        lab.put(&format!("{run}/0"), b"frame");
+        lab.run(&format!("archive {run} {dest}")).ok();
+        lab.run(&format!("evict {run} --yes")).ok();
+    }
+    lab.run("dev down .").ok();
+    fs::remove_dir_all(lab.dir().join("keys")).unwrap();
+    lab.run("keys create").ok();
+    lab.run("dev up .").ok();
+    let recover = wipe_voters_and(lab, Vec::new());
+    lab.run(&recover).fails(4, "--archive");
+    lab.run("get gone/0 --timeout 2").exits(4);
+    lab.run(&format!("{recover} --archive tape")).fails(4, "elsewhere");
+    let report = lab.run(&format!("{recover} --forget-evictions")).ok().stderr;
+    assert!(report.contains("run (sealed)") && report.contains("doubted (evicted)"), "{report}");
+    assert!(!report.contains("retirements of") && !report.contains("gone ("), "{report}");
+    lab.assert_holds("gone/0", b"frame");
+    lab.feed("put gone/0 - --timeout 60", b"other").fails(7, "conflict");
+}
+
+/// Passes requests on to `server`. Each upload is announced, and then waits for the gate.
+fn slow_way_to(server: String, gate: Arc<RwLock<()>>) -> (String, mpsc::Receiver<()>) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, (announce, uploads)) = (listener.local_addr().unwrap(), mpsc::channel());
+    thread::spawn(move || {
+        for mut from in listener.incoming().flatten() {
+            let (gate, announce) = (gate.clone(), announce.clone());
+            let mut to = TcpStream::connect(&server).unwrap();
+            let mut back = (to.try_clone().unwrap(), from.try_clone().unwrap());
+            thread::spawn(move || {
+                (io::copy(&mut back.0, &mut back.1), back.1.shutdown(Shutdown::Both))
+            });
+            thread::spawn(move || {
+                let mut bytes = vec![0; 1 << 16];
+                while let length @ 1.. = from.read(&mut bytes)? {
+                    if bytes.starts_with(b"PUT ") {
+                        drop((announce.send(()), gate.read()));
+                    }
+                    to.write_all(&bytes[..length])?;
+                }
+                io::Result::Ok(())
+            });
+        }
+    });
+    (address.to_string(), uploads)
+}
+
+/// The runs `0` and `in/0` lie at the same keys, as two clusters' runs of one name would.
+#[test]
+fn a_slow_upload_does_not_replace_what_has_become_an_only_copy() {
+    if !has_program("minio") {
+        return;
+    }
+    let lab = &Lab::up("--servers 3");
+    let ((_minio, direct), gate) = (start_minio(lab), Arc::<RwLock<()>>::default());
+    let run = |line: &str| {
+        let mut command = lab.command(line);
+        command.env("CHUNKCAST_ARCHIVE_ACCESS_KEY_ID", MINIO_KEYS.0).env("NO_PROXY", "127.0.0.1");
+        finish(command.env("CHUNKCAST_ARCHIVE_SECRET_ACCESS_KEY", MINIO_KEYS.1), &[])
+    };
+    let dest = format!("s3://tape?endpoint=http://{direct}");
+    eventually("it served", || run(&format!("archived ls run {dest}")).stderr.contains("missing"));
+    // The second is uploaded in parts.
+    for (name, size) in [(0, 1000), (1, 50 << 20)] {
+        lab.put(&format!("{name}/frame"), &frame(1, size));
+        lab.put(&format!("in/{name}/frame"), b"the only copy");
+        let (slow, uploads) = slow_way_to(direct.clone(), gate.clone());
+        let line = format!("archive {name} s3://tape/in?endpoint=http://{slow}");
+        let late = thread::scope(|scope| {
+            let (shut, late) = (gate.write(), scope.spawn(|| run(&line)));
+            uploads.recv_timeout(Duration::from_secs(60)).unwrap();
+            run(&format!("archive in/{name} {dest}")).ok();
+            run(&format!("evict in/{name} --yes")).ok();
+            drop(shut);
+            late.join().unwrap()
+        });
+        assert_eq!(run(&format!("get in/{name}/frame")).ok().text(), "the only copy");
+        late.fails(7, "other bytes");
+    }
+}
