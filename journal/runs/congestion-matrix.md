@@ -117,6 +117,34 @@ Flat out: 82% of the optimum on average, and 54% at worst.
 
 Flat out: 94% of the optimum on average, and 79% at worst.
 
+## Levelled ports
+
+[The decision](../decisions/levelling-ports.md) has the steps. At 3b06448a, with no runs of `fanout`:
+
+| Case | Optimum, MB/s | MB/s | % of optimum | % of fanout | Longest wait, s | Bytes a byte | Jain | Six wide, % | Messages a chunk | Violations |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 01-incast | 24.7 | 23.0 | 93 |  | 1.99 | 1.04 | 1.00 | 0 | 273 | 0 |
+| 02-full-ports | 197.7 | 192.1 | 97 |  | 1.86 | 1.03 | 1.00 | 0 | 274 | 0 |
+| 03-full-uplinks | 98.8 | 95.3 | 96 |  | 1.70 | 1.06 | 1.00 | 0 | 330 | 0 |
+| 04-buffer-12 | 24.7 | 21.0 | 85 |  | 2.27 | 1.96 | 1.00 | 0 | 382 | 0 |
+| 05-buffer-4000 | 98.8 | 97.7 | 99 |  | 1.93 | 1.02 | 1.00 | 0 | 211 | 0 |
+| 06-fast-shallow | 494.2 | 479.6 | 97 |  | 1.13 | 2.12 | 1.00 | 0 | 803 | 0 |
+| 07-no-priority | 7.4 | 7.4 | 100 |  | 1.29 | 1.11 | 1.00 | 0 | 220 | 2 |
+| 08-packet-queue | 7.4 | 7.0 | 95 |  | 2.60 | 1.39 | 1.00 | 0 | 238 | 0 |
+| 09-loss-5 | 47.0 | 45.6 | 97 |  | 0.82 | 1.18 | 1.00 | 0 | 212 | 0 |
+| 10-data-loss-15 | 24.5 | 18.9 | 77 |  | 0.79 | 1.55 | 1.00 | 0 | 273 | 0 |
+| 11-slow-port | 210.0 | 203.8 | 97 |  | 1.23 | 1.05 | 1.00 | 1 | 367 | 0 |
+| 12-slow-writer | 1.0 | 1.0 | 99 |  | 1.58 | 1.02 | 1.00 | 73 | 699 | 0 |
+| 13-dead-server | 288.3 | 282.6 | 98 |  | 0.31 | 1.02 | 1.00 | 1 | 131 | 0 |
+| 14-mixed-sizes | 49.4 | 42.5 |  |  | 2.91 | 1.02 | 0.86 | 2 | 162 | 0 |
+| 15-pulses | 988.4 | 800.0 |  |  | 0.59 | 1.05 | 1.00 | 1 | 218 | 0 |
+| 16-larkspur-fifth | 16062.1 | 8120.0 |  |  | 0.03 | 1.01 | 1.00 | 99 | 97 | 0 |
+
+Flat out: 95% of the optimum on average, and 77% at worst.
+
+Case 07's two violations are one read of the read-back. Cases 04, 06 and 10 send more bytes than before, and case 10 lost two points, since different racks' repairs are no longer merged.
+The stress cases with 128 and 256 writers get 89 and 90%, with no violation. `nack-burst.toml`, cut to 7 s, has 1.72 to 1.74 NACKs a lossy transfer, where it had 1.62.
+
 ## The rate controller's violations
 
 They are of two kinds, going by seed 1 of cases 01, 07 and 08 and of stress case 08. The others were not looked at.

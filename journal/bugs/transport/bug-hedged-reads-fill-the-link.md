@@ -16,3 +16,5 @@ at once, which take the uplink 2.1 s, and most were answered `busy` after 5 s. W
 
 After the first, all hedges went to whichever holder fell silent last. After the second, five of eight holders were avoided for 2 s, and the others' queues grew to 22 replies.
 The read-back now gets 7.2 of the link's 7.4 MB/s. The test is `hedged_reads_do_not_overload_a_slow_uplink`.
+
+**Still open.** At 3b06448a, one read in 24 seeds of case 07 ended as `busy`, on seed 2. It was among the first, before any reply had been timed. We did not trace it.
