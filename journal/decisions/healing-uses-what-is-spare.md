@@ -35,13 +35,14 @@ Simulated with fitted costs, one seed each, before and after this change alone. 
 
 The campus's earlier figure of 312 had become 431 through other work. The price is in the rows with narrow uplinks and slow disks, where the longest wait rose from 42 to 87 ms and from 68 to 100.
 
-On 32 Zen 3 cores, the wait after `heal-small.toml` is now 4 s, and after `series.toml` 5 to 8 s.
+On 32 Zen 3 cores, the wait after `heal-small.toml` is now 4 s, and after `series.toml` 5 to 10 s.
 
 ## Small chunks
 
 There `heal-small.toml` rebuilt 97,000 copies a second, in one run. Half of the cores were idle, but the leader's thread was 92% busy.
 It searched ordered maps of IDs nine times for each chunk, and now does twice. On four cores that showed no gain: the leader kept about a tenth of all samples,
 and the rate was 23,000 twice, against 26,000 and 28,000 in a build without an hour of other changes. Lookups of records and of their runs now lead its profile.
+On the 32 cores, 3b06448a rebuilt **120,000 copies a second**, in one run. That build has other changes too.
 
 ## What is left
 

@@ -80,6 +80,16 @@ A frame has no allocation, future or wake-up of its own. What cost more was the 
 | The laboratory records a frame with no allocation and no tree | Not timed alone |
 | Servers take an idle buffer of up to twice the size, since they spent 3% on page faults | Withdrawn: the pool then outgrew its bound |
 
+With those changes and others, at 3b06448a, `series.toml` gave these runs with its faults, after tmpfs had been filled and emptied. No promise was broken.
+
+| Offered a second | Acknowledged a second | Lost (over 2 s late) | p99, ms | Longest stall, ms | CPU s/GB | Waited for the host, s |
+|---|---|---|---|---|---|---|
+| 1,000,000 | 608,000 | 2.3 of 5 million | 3,358 | 145 | 9.3 | 66 |
+| 1,000,000 | 769,000 | 41,401 | 1,998 | 111 | 8.3 | 15 |
+| 850,000 | **825,000** | 0 | 720 | 114 | 8.2 | 3 |
+
+Each made about 1,000 records a second or fewer. **A million is still missed**: at 8.2 s/GB it needs 34 cores.
+
 ## The first read of a pack
 
 For frames of one size, a reader now asks for the last 60 bytes of a pack, and for the 8 kB that an index can have only if those are not enough. On four cores, in two runs, a first frame then cost
