@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
 use std::{ptr, slice};
 
 use crate::copy_streaming;
@@ -18,6 +19,8 @@ pub struct MappedFile {
     solid: usize,
     /// The pages before this have been faulted in.
     touched: usize,
+    /// How many the file had at the last look. With fewer, somebody has made a hole.
+    blocks: u64,
 }
 
 // SAFETY: the mapping belongs to this value alone, and any thread may use or end it.
@@ -49,8 +52,8 @@ impl MappedFile {
 
     /// Sees to it that the mapping reaches `end`, and says whether the file's pages do.
     fn cover(&mut self, file: &File, end: usize) -> bool {
-        let size = file.metadata().map_or(0, |it| it.len() as usize);
-        if size < self.len {
+        let (size, blocks) = file.metadata().map_or((0, 0), |it| (it.len() as usize, it.blocks()));
+        if size < self.len || blocks < self.blocks {
             *self = MappedFile::default();
         }
         if (self.solid + 1..=size).contains(&end) {
@@ -62,6 +65,7 @@ impl MappedFile {
             }
             self.solid = solid.min(self.len);
         }
+        self.blocks = blocks;
         end <= self.solid
     }
 
@@ -70,7 +74,7 @@ impl MappedFile {
         // SAFETY: the kernel chooses a free address.
         match unsafe { libc::mmap(ptr::null_mut(), len, access, libc::MAP_SHARED, file, 0) } {
             libc::MAP_FAILED => MappedFile::default(),
-            start => MappedFile { start: start.cast(), len, solid: 0, touched: 0 },
+            start => MappedFile { start: start.cast(), len, solid: 0, touched: 0, blocks: 0 },
         }
     }
 }
@@ -108,5 +112,20 @@ mod tests {
 
         file.set_len(PAGE as u64).unwrap();
         assert_eq!([1, 0].map(overwrite), [false, true]);
+    }
+
+    #[test]
+    fn a_hole_that_appears_later_is_left_to_the_kernel() {
+        const PAGE: usize = FAULT_AROUND_BYTES;
+        let (file, mut mapped) =
+            (tempfile::tempfile_in("/dev/shm").unwrap(), MappedFile::default());
+        let mut overwrite = |page| mapped.overwrite(&file, page * PAGE, &[&[2; PAGE]]);
+        file.write_all_at(&[1; 3 * PAGE], 0).unwrap();
+        assert!(overwrite(2));
+        file.set_len(PAGE as u64).unwrap();
+        file.write_all_at(&[1; PAGE], 2 * PAGE as u64).unwrap();
+        assert_eq!([1, 0].map(&mut overwrite), [false, true]);
+        file.write_all_at(&[1; PAGE], PAGE as u64).unwrap();
+        assert!(overwrite(2));
     }
 }
