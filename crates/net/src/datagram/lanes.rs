@@ -19,6 +19,8 @@
 //! Lanes share the node's address and its counts, so to a receiver there is still one sender.
 
 mod queue;
+#[cfg(test)]
+mod striping_tests;
 
 use std::net::UdpSocket;
 use std::sync::atomic::{AtomicUsize, Ordering};
