@@ -326,6 +326,24 @@ mod tests {
     }
 
     #[test]
+    fn every_processor_hashes_any_number_of_inputs_alike() {
+        let (_, bytes) = chunk_of(3 * MAX_WIDTH * BLOCK_LEN);
+        let mut platforms = vec![Some(Platform::detect()), Some(Platform::portable())];
+        #[cfg(target_arch = "x86_64")]
+        platforms.extend([Platform::sse41(), Platform::avx2()]);
+        for platform in platforms.drain(..).flatten() {
+            for count in 1..=3 * MAX_WIDTH {
+                let (pairs, mut nodes) = (&bytes.as_chunks::<BLOCK_LEN>().0[..count], Vec::new());
+                by_vectors(platform, pairs, &mut nodes, |inputs, out| {
+                    platform.hash_many(inputs, &KEY, 0, IncrementCounter::No, PARENT, 0, 0, out);
+                });
+                let one_by_one = pairs.iter().flat_map(|pair| parents(pair.as_chunks().0));
+                assert!(one_by_one.eq(nodes), "{platform:?} {count}");
+            }
+        }
+    }
+
+    #[test]
     fn every_range_has_a_slice_that_matches_and_is_hardly_larger() {
         for (chunk, bytes) in sizes().map(chunk_of) {
             let (size, subtrees) = (bytes.len() as u64, Subtrees::of(&bytes));
