@@ -101,6 +101,9 @@ impl Stat {
 pub struct Usage {
     pub cpu: Duration,
     pub peak_rss_bytes: u64,
+    pub rss_bytes: u64,
+    /// The part of that which is mapped files on tmpfs.
+    pub tmpfs_bytes: u64,
 }
 
 /// The folder of one process, with its log and, until it is stopped on purpose, its identity.
@@ -289,10 +292,13 @@ impl Process {
             let line = status.lines().find_map(|line| line.strip_prefix(name))?;
             line.split_whitespace().next()?.parse::<u64>().ok()
         };
-        // Mapped files on tmpfs are a server's disk, and not its memory.
-        let peak_kib = kib("VmHWM:")?.saturating_sub(kib("RssShmem:").unwrap_or(0));
         let seconds = ticks as f64 / rustix::param::clock_ticks_per_second() as f64;
-        Some(Usage { cpu: Duration::from_secs_f64(seconds), peak_rss_bytes: peak_kib << 10 })
+        Some(Usage {
+            cpu: Duration::from_secs_f64(seconds),
+            peak_rss_bytes: kib("VmHWM:")? << 10,
+            rss_bytes: kib("VmRSS:")? << 10,
+            tmpfs_bytes: kib("RssShmem:").unwrap_or(0) << 10,
+        })
     }
 }
 

@@ -165,6 +165,9 @@ impl Conductor {
                     bail!("a part of the history is lost, as {casualty}");
                 }
             }
+            if wake == now + TURN {
+                meter.sample_in_turn(cluster);
+            }
             self.lookout.look(|status| meter.on_status(now, status));
             let (chunks, bytes) = self.lookout.look(|it| (it.chunks, it.bytes)).unwrap_or_default();
             (journal.tell)(Progress::Load { at: Duration::from_nanos(now), chunks, bytes });

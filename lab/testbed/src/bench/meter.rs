@@ -19,6 +19,8 @@ use super::space::SpaceMeter;
 use crate::process::Usage;
 use crate::{Clock, Cluster, FabricKind, lab_disk, status};
 
+const SERVERS_PER_TURN: usize = 4;
+
 /// The bridge's counters, which cannot be reset.
 #[derive(Clone, Copy, Default)]
 struct BridgeTotals {
@@ -39,10 +41,32 @@ impl BridgeTotals {
     }
 }
 
+/// The most memory that a server has used. Mapped files on tmpfs are its disk, and do not count.
+///
+/// The kernel's peak includes them, and does not say how many there were at the time. So from the
+/// first on, only the readings themselves count.
+#[derive(Default)]
+struct OwnMemory {
+    peak_bytes: u64,
+    has_mapped: bool,
+}
+
+impl OwnMemory {
+    fn add(&mut self, usage: Usage) {
+        self.has_mapped |= usage.tmpfs_bytes > 0;
+        self.peak_bytes = self.peak_bytes.max(match self.has_mapped {
+            true => usage.rss_bytes.saturating_sub(usage.tmpfs_bytes),
+            false => usage.peak_rss_bytes,
+        });
+    }
+}
+
 #[derive(Default)]
 pub struct Meter {
     /// The last reading of each life of each server, by number and process ID.
     usage: BTreeMap<(u16, u32), Usage>,
+    memory: BTreeMap<(u16, u32), OwnMemory>,
+    turns: usize,
     cpu_before: BTreeMap<u16, Duration>,
     clock: Option<Clock>,
     /// From the start of the load until it had drained.
@@ -94,8 +118,18 @@ impl Meter {
     pub fn sample(&mut self, cluster: &Cluster, servers: &[u16]) {
         for &server in servers {
             let Some(process) = cluster.slot(Host::Server(server)).running() else { continue };
-            self.usage.extend(process.usage().map(|usage| ((server, process.pid), usage)));
+            let Some(usage) = process.usage() else { continue };
+            self.usage.insert((server, process.pid), usage);
+            self.memory.entry((server, process.pid)).or_default().add(usage);
         }
+    }
+
+    /// Samples the next few servers, which takes too little time to hold up a fault.
+    pub fn sample_in_turn(&mut self, cluster: &Cluster) {
+        let servers = cluster.servers();
+        let mut groups = servers.chunks(SERVERS_PER_TURN);
+        self.turns = (self.turns + 1) % groups.len().max(1);
+        self.sample(cluster, groups.nth(self.turns).unwrap_or_default());
     }
 
     pub fn on_status(&mut self, at: Nanos, status: &ClusterStatus) {
@@ -185,7 +219,7 @@ impl Meter {
             writer: cores(writers().map(|it| it.cpu).max()),
             reader: cores(readers.map(|it| it.cpu).max()),
         };
-        let rss_bytes = self.usage.values().map(|usage| usage.peak_rss_bytes).max();
+        let rss_bytes = self.memory.values().map(|memory| memory.peak_bytes).max();
         let log = self.status_before.zip(status(admin));
         let grown = |count: fn(&ClusterStatus) -> u64| {
             log.as_ref().map(|(before, after)| count(after).saturating_sub(count(before)))
@@ -228,4 +262,20 @@ fn ratio(above: u64, below: u64) -> Option<f64> {
 
 fn disk_bytes(cluster: &Cluster) -> u64 {
     cluster.slots_of(&cluster.servers()).iter().map(lab_disk::bytes_written).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn mapped_files_neither_hide_a_peak_of_memory_nor_pass_for_one() {
+        let mut memory = OwnMemory::default();
+        let readings = [(300, 100, 0), (900, 900, 500), (3000, 3000, 2900), (3000, 100, 0)];
+        let peaks = readings.map(|(peak_rss_bytes, rss_bytes, tmpfs_bytes)| {
+            memory.add(Usage { peak_rss_bytes, rss_bytes, tmpfs_bytes, ..Usage::default() });
+            memory.peak_bytes
+        });
+        assert_eq!(peaks, [300, 400, 400, 400]);
+    }
 }
