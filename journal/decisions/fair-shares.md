@@ -33,6 +33,9 @@ Sharing costs the cluster 3 to 5% of its goodput. The memory is counted in bytes
 One run of `beamlines.toml` on the relay at 3b06448a, on four cores, with six servers, links of 200 Mb/s, two greedy readers, and 4 MB/s for the modest beamline. The greedy ones got 14.4, 12.8 and 14.6 MB/s.
 The modest one lost no frame. Its p50 and p99 were 84 and 119 ms, against 49 and 51 when calm. That p99 is the worst of 64 frames.
 
+At the file's full size it did far worse, in three runs of 9 s on 32 virtual cores that a busy host kept waiting. The cluster took 332 to 398 MB/s, so the ports were not the limit, and we did not find what was.
+The greedy beamlines got 75 to 103, 73 to 108 and 134 to 154 MB/s. The modest one lost no frame, but its p99 was 330 to 830 ms, against 20.
+
 ## What failed
 
 | Tried | Result |
