@@ -16,6 +16,7 @@ use serde_json::json;
 
 use crate::exit::bad_input;
 use crate::listing::{no_such_run, note_retired, pages, unreadable};
+use crate::series::parse_range;
 use crate::{lost_files, output};
 
 /// The series of all numbered names that resemble no other, such as those with a random suffix.
@@ -442,12 +443,6 @@ impl Indices {
         gaps.extend(next.filter(|&next| next <= end).map(|next| (next, end)));
         gaps
     }
-}
-
-pub fn parse_range(text: &str) -> Result<RangeInclusive<u64>, &'static str> {
-    let parse = |(first, last): (&str, &str)| Some(first.parse().ok()?..=last.parse().ok()?);
-    let range = text.split_once('-').and_then(parse).filter(|range| !range.is_empty());
-    range.ok_or("give the first index and the last, like 0-9999")
 }
 
 fn parse_pattern(text: &str) -> Result<String, &'static str> {

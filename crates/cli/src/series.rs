@@ -15,7 +15,7 @@ use serde_json::{Map, Value, json};
 
 use crate::connection::{Connection, Patience};
 use crate::exit::bad_input;
-use crate::{gaps, local_files, output};
+use crate::{local_files, output};
 
 /// `get` reads about so much at once.
 const BATCH_BYTES: usize = 64 << 20;
@@ -189,8 +189,14 @@ pub struct Get {
     output: Option<PathBuf>,
 }
 
+pub fn parse_range(text: &str) -> Result<RangeInclusive<u64>, &'static str> {
+    let parse = |(first, last): (&str, &str)| Some(first.parse().ok()?..=last.parse().ok()?);
+    let range = text.split_once('-').and_then(parse).filter(|range| !range.is_empty());
+    range.ok_or("give the first index and the last, like 0-9999")
+}
+
 fn parse_frames(text: &str) -> Result<RangeInclusive<u64>, &'static str> {
-    text.parse().map(|number| number..=number).or_else(|_| gaps::parse_range(text))
+    text.parse().map(|number| number..=number).or_else(|_| parse_range(text))
 }
 
 impl Get {

@@ -267,7 +267,9 @@ async fn read(
             Arrival::Parts(parts) => {
                 for message in message::split(&parts) {
                     counters.received.fetch_add(1, Relaxed);
-                    delivery.accept(naming.id_of(&message, delivery), message).await;
+                    let id =
+                        naming.id_of(&message, &delivery.tracker, &delivery.counters.malformed);
+                    delivery.accept(id, message).await;
                 }
             }
             Arrival::Connected(true) => {

@@ -4,12 +4,12 @@
 //! detector does, so the receiver makes up a unique ID for each series. Receivers that share a
 //! detector cannot agree on one, since only one of them gets the header, and use the bare number.
 
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use chunkcast_client::{ChunkId, Run};
 
-use crate::delivery::Delivery;
 use crate::header::{Header, Kind};
 use crate::message::short_hash;
 use crate::series::{MALFORMED_FOLDER, Tracker};
@@ -27,10 +27,10 @@ impl Naming {
         Naming { run, is_shared, current: None, has_ended: false }
     }
 
-    pub fn id_of(&mut self, message: &[u8], delivery: &Delivery) -> ChunkId {
+    pub fn id_of(&mut self, message: &[u8], tracker: &Tracker, malformed: &AtomicU64) -> ChunkId {
         let id = match Header::parse(message) {
             Ok(header) => {
-                let series = self.series_of(&header, &delivery.tracker);
+                let series = self.series_of(&header, tracker);
                 if header.kind == (Kind::Start { images: None }) {
                     tracing::warn!(
                         "{series} announces no number of images, so it cannot be called complete; \
@@ -42,7 +42,7 @@ impl Naming {
             Err(why) => {
                 let id = format!("{}/{MALFORMED_FOLDER}/{}", self.run, short_hash(message));
                 tracing::warn!("a message is malformed, and is kept as {id}: {why}");
-                delivery.counters.malformed.fetch_add(1, Relaxed);
+                malformed.fetch_add(1, Relaxed);
                 id
             }
         };

@@ -12,7 +12,7 @@ use std::net::UdpSocket;
 use std::sync::{Mutex, MutexGuard};
 use std::time::SystemTime;
 
-use super::reader::Arrival;
+use super::arrival::Arrival;
 
 /// Reads stop while arrivals of this [`Arrival::cost`] wait for the event loop.
 const QUEUED_COST_MAX: usize = 4 << 20;
@@ -126,7 +126,7 @@ impl State {
 mod tests {
     use std::time::Duration;
 
-    use super::super::reader::Item;
+    use super::super::arrival::Item;
     use super::*;
 
     fn inlet() -> Inlet {

@@ -9,8 +9,9 @@ use chunkcast_wire::frame::{Header, Kind, SealerId};
 use chunkcast_wire::relay::Notice;
 use chunkcast_wire::{Addr, Content, Control, Core, Held, NetOut, Pieces, Source, Time, codec};
 
+use super::arrival::{Arrival, Item, Payload, Run};
 use super::gate::{Admission, ClockPayload, Gate};
-use super::reader::{Arrival, Destinations, Item, Payload, Reader, ReaderConfig, Run};
+use super::reader::{Destinations, Reader, ReaderConfig};
 use super::receiving_lanes::ReceivingLanes;
 use super::resequencer::Resequencer;
 use super::sockets::Sockets;

@@ -13,8 +13,9 @@ use std::time::SystemTime;
 use chunkcast_wire::TransferId;
 use chunkcast_wire::frame::{Header, Kind};
 
+use super::arrival::Run;
 use super::lanes::LEAD_BURSTS;
-use super::reader::{Run, TransferName};
+use super::reader::TransferName;
 
 /// Twice a sender's lead, since its threads may also use different queues of its card.
 const LEAD_BYTES: usize = 2 * LEAD_BURSTS * (64 << 10);
@@ -99,7 +100,7 @@ mod tests {
     use chunkcast_wire::frame::Kind::{Data, EarlyData, Repair};
     use chunkcast_wire::{Addr, DestinationId};
 
-    use super::super::reader::Payload;
+    use super::super::arrival::Payload;
     use super::*;
 
     const RUN_BYTES: usize = 64 << 10;
