@@ -125,6 +125,29 @@ def test_each_access_key_has_its_own_rights(cluster, client, run, tmp_path: Path
         eventually(lambda: refusal(reader.get_object, **own) == DENIED)
 
 
+@pytest.mark.parametrize("mistake", ["typo", "new new-secret absent.key", "new new-secret keys"])
+def test_a_mistake_in_the_access_keys_keeps_no_removed_key_alive(
+    cluster, run, tmp_path: Path, mistake: str
+) -> None:
+    cluster.command("put", f"{run}/0", "-", input=b"frame")
+    (tmp_path / "keys").write_text("stays stays-secret\ngoes goes-secret")
+    with gateway(cluster, "--access-keys", tmp_path / "keys") as url:
+
+        def status(name: str) -> int:
+            try:
+                response = s3_as(url, name).get_object(Bucket=run, Key="0")
+            except ClientError as error:
+                response = error.response
+            return int(response["ResponseMetadata"]["HTTPStatusCode"])
+
+        assert status("goes") == 200
+        (tmp_path / "keys").write_text(f"{mistake}\nstays   stays-secret")
+        eventually(lambda: status("goes") == 403)
+        assert status("stays") == 200
+        (tmp_path / "keys").write_text("goes goes-secret")
+        eventually(lambda: (status("goes"), status("stays")) == (200, 403))
+
+
 def test_evicting_gives_room_back_and_the_gateway_opens_no_more_of_the_archive(
     cluster, client, run, tmp_path: Path
 ) -> None:

@@ -47,14 +47,15 @@ pub struct S3 {
 
 impl S3 {
     pub fn run(self, connection: &Connection) -> Result<()> {
-        let listed = self.read_keys()?;
-        if listed.is_empty() {
+        let text = self.read_text()?;
+        let mut in_use = self.parse(&text)?;
+        if in_use.is_empty() {
             return Err(bad_input(NEEDS_KEYS));
         }
         let listener = listen(self.listen)?;
         let metrics = self.metrics.map(listen).transpose()?;
         let (keys, mut clients) = (AccessKeys::default(), Clients::new());
-        keys.replace(self.connect(connection, &listed, &mut clients)?);
+        keys.replace(self.connect(connection, &in_use, &mut clients)?);
         output::line(format_args!("http://{}", listener.local_addr()?))?;
         if let Some(metrics) = &metrics {
             output::line(format_args!("http://{}/metrics", metrics.local_addr()?))?;
@@ -62,40 +63,50 @@ impl S3 {
         let (shared, domains) = (keys.clone(), self.domain.clone());
         let gateway = thread::spawn(|| chunkcast_s3::serve(listener, metrics, shared, domains));
 
-        let (mut last_read, mut last_settled) = (Ok(listed.clone()), Ok(listed));
+        let mut last_read = Ok((text, Ok(in_use.clone())));
+        let mut last_settled = last_read.clone();
         while !gateway.is_finished() {
             thread::sleep(READ_KEYS_EVERY);
+            let read = self.read_text().map_err(|error| error.to_string()).map(|text| {
+                let listed = self.parse(&text).map_err(|error| error.to_string());
+                (text, listed)
+            });
             // A file that is being written counts only once it has stayed the same.
-            let read = self.read_keys().map_err(|error| error.to_string());
             if replace(&mut last_read, read.clone()) != read
                 || replace(&mut last_settled, read.clone()) == read
             {
                 continue;
             }
-            match read.map_err(bad_input).and_then(|it| self.connect(connection, &it, &mut clients))
-            {
-                Ok(new) => keys.replace(new),
+            let taken = read.map_err(bad_input).and_then(|(text, listed)| {
+                // A mistake in one line must not keep the key of another alive.
+                let is_gone = |key: &mut Listed| !lines(&text).any(|words| words == key.words);
+                in_use.extract_if(.., is_gone).for_each(|key| keys.remove(&key.id));
+                let listed = listed.map_err(bad_input)?;
+                keys.replace(self.connect(connection, &listed, &mut clients)?);
+                Ok(listed)
+            });
+            match taken {
+                Ok(listed) => in_use = listed,
                 Err(error) => {
-                    output::note(format_args!("The access keys stay as they were: {error}"))
+                    output::note(format_args!("No access key is added or renewed: {error}"))
                 }
             }
         }
         Ok(gateway.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?)
     }
 
-    fn read_keys(&self) -> Result<Vec<Listed>> {
-        let read = |path: &Path| {
-            fs::read_to_string(path)
-                .map_err(|error| bad_input(format_args!("cannot read {}: {error}", path.display())))
-        };
+    fn read_text(&self) -> Result<String> {
         let names = ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"];
         let usual = || Ok(names.map(|name| env::var(name).unwrap_or_default()).join(" "));
-        let text = self.access_keys.as_deref().map_or_else(usual, read)?;
+        self.access_keys.as_deref().map_or_else(usual, read)
+    }
+
+    /// Also reads the keys that it names.
+    fn parse(&self, text: &str) -> Result<Vec<Listed>> {
         let folder = self.access_keys.as_deref().and_then(Path::parent).unwrap_or(Path::new(""));
         let mut listed = Vec::<Listed>::new();
-        for line in text.lines().map(str::trim).filter(|it| !it.is_empty() && !it.starts_with('#'))
-        {
-            let (id, secret, path) = match Vec::from_iter(line.split_whitespace())[..] {
+        for words in lines(text) {
+            let (id, secret, path) = match words[..] {
                 [id, secret] => (id, secret, None),
                 [id, secret, key] => (id, secret, Some(folder.join(key))),
                 _ => return Err(bad_input(NEEDS_KEYS)),
@@ -104,7 +115,8 @@ impl S3 {
                 return Err(bad_input(format_args!("the access key {id} is listed twice")));
             }
             let content = path.as_deref().map(read).transpose()?;
-            listed.push(Listed { id: id.into(), secret: secret.into(), path, content });
+            let words = words.into_iter().map(String::from).collect();
+            listed.push(Listed { words, id: id.into(), secret: secret.into(), path, content });
         }
         Ok(listed)
     }
@@ -121,7 +133,7 @@ impl S3 {
             timeout: self.patience.timeout,
             ..connection.options(&file, self.transport)?
         };
-        for Listed { id, secret, path, content } in listed.iter().cloned() {
+        for Listed { id, secret, path, content, .. } in listed.iter().cloned() {
             let client = match needed.get(&content).or(clients.get(&content)) {
                 Some(client) => client.clone(),
                 None => {
@@ -137,9 +149,21 @@ impl S3 {
     }
 }
 
+fn read(path: &Path) -> Result<String> {
+    fs::read_to_string(path)
+        .map_err(|error| bad_input(format_args!("cannot read {}: {error}", path.display())))
+}
+
+/// The words of each line that is neither blank nor a comment.
+fn lines(text: &str) -> impl Iterator<Item = Vec<&str>> {
+    let lines = text.lines().map(|line| Vec::from_iter(line.split_whitespace()));
+    lines.filter(|words| words.first().is_some_and(|first| !first.starts_with('#')))
+}
+
 /// One line of the access keys.
 #[derive(Clone, PartialEq)]
 struct Listed {
+    words: Vec<String>,
     id: String,
     secret: String,
     /// These two are of its chunkcast key, unless that is the gateway's own.

@@ -33,6 +33,10 @@ impl AccessKeys {
         *self.0.write().unwrap_or_else(PoisonError::into_inner) = keys.collect();
     }
 
+    pub fn remove(&self, id: &str) {
+        self.0.write().unwrap_or_else(PoisonError::into_inner).remove(id);
+    }
+
     fn get(&self, id: &str) -> S3Result<(SecretKey, Files)> {
         let found = self.0.read().unwrap_or_else(PoisonError::into_inner).get(id).cloned();
         found.ok_or_else(|| s3_error!(NotSignedUp, "the gateway has no such access key"))
