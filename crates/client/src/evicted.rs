@@ -28,6 +28,26 @@ fn past(run: &Run) -> String {
     format!("{run}0")
 }
 
+fn empty_summary(run: Run) -> RunSummary {
+    RunSummary {
+        run,
+        chunks: 0,
+        bytes: 0,
+        first_commit: None,
+        last_commit: None,
+        stage: RunStage::Evicted,
+        evicted_chunks: 0,
+        evicted_bytes: 0,
+    }
+}
+
+fn count(summary: &mut RunSummary, record: &Record) {
+    summary.evicted_chunks += 1;
+    summary.evicted_bytes += u64::from(record.chunk.size);
+    summary.first_commit = summary.first_commit.into_iter().chain(record.committed_at).min();
+    summary.last_commit = summary.last_commit.max(record.committed_at);
+}
+
 impl Client {
     /// Lists the chunks whose IDs start with `prefix`. For the next page, pass this one's last ID.
     ///
@@ -151,8 +171,8 @@ impl Client {
         let (mut runs, mut last) = (Vec::<RunSummary>::new(), after.as_ref().map(Run::first_id));
         loop {
             let page = self.list(outer.prefix(), last).await?;
-            for Record { chunk, committed_at, .. } in &page.records {
-                let (id, start) = (chunk.id.as_str(), outer.prefix().len());
+            for record in &page.records {
+                let (id, start) = (record.chunk.id.as_str(), outer.prefix().len());
                 let Some(slash) = id[start..].find('/') else { continue };
                 let run = Run::new(&id[..=start + slash])?;
                 if Some(&run) <= after.as_ref() {
@@ -162,26 +182,26 @@ impl Client {
                     if runs.len() == PAGE_RUNS {
                         return Ok(RunPage { next: runs.last().map(|it| it.run.clone()), runs });
                     }
-                    runs.push(RunSummary {
-                        run,
-                        chunks: 0,
-                        bytes: 0,
-                        first_commit: None,
-                        last_commit: None,
-                        stage: RunStage::Evicted,
-                        evicted_chunks: 0,
-                        evicted_bytes: 0,
-                    });
+                    runs.push(empty_summary(run));
                 }
-                let summary = runs.last_mut().expect("there is one now");
-                summary.evicted_chunks += 1;
-                summary.evicted_bytes += u64::from(chunk.size);
-                summary.first_commit = summary.first_commit.into_iter().chain(*committed_at).min();
-                summary.last_commit = summary.last_commit.max(*committed_at);
+                count(runs.last_mut().expect("there is one now"), record);
             }
             last = page.records.last().filter(|_| page.more).map(|it| it.chunk.id.clone());
             if last.is_none() {
                 return Ok(RunPage { runs, next: None });
+            }
+        }
+    }
+
+    /// The same for one of those runs.
+    pub(crate) async fn count_evicted(&self, run: &Run) -> Result<RunSummary, Error> {
+        let (mut summary, mut last) = (empty_summary(run.clone()), None);
+        loop {
+            let page = self.list_prefix(run.prefix(), last).await?;
+            page.records.iter().for_each(|record| count(&mut summary, record));
+            last = page.records.last().filter(|_| page.more).map(|it| it.chunk.id.clone());
+            if last.is_none() {
+                return Ok(summary);
             }
         }
     }

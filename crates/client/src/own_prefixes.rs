@@ -1,7 +1,7 @@
 //! Listings that are wider than a limited key. A voter answers for one of the key's prefixes at a time,
 //! so the client goes through them in order.
 
-use chunkcast_wire::{ChunkId, RetiredPage, Run, RunPage};
+use chunkcast_wire::{ChunkId, RetiredPage, Run, RunPage, RunStage, RunState, RunSummary};
 
 use crate::{Client, Error, Page};
 
@@ -44,8 +44,8 @@ impl Client {
         let mut runs = Vec::new();
         for &run in own {
             if Some(run) > after.as_ref() {
-                match self.run_state(run.clone()).await {
-                    Ok(state) => runs.push(state.summary),
+                match self.own_summary(run).await {
+                    Ok(summary) => runs.push(summary),
                     Err(Error::Retired | Error::NotFound) => {}
                     Err(error) => return Err(error),
                 }
@@ -53,6 +53,14 @@ impl Client {
         }
         runs.retain(|it| it.chunks + it.evicted_chunks > 0);
         Ok(RunPage { runs, next: None })
+    }
+
+    async fn own_summary(&self, run: &Run) -> Result<RunSummary, Error> {
+        let RunState { summary, archive } = self.run_state(run.clone()).await?;
+        if summary.stage == RunStage::Evicted && archive.is_some_and(|it| it.run != *run) {
+            return Box::pin(self.count_evicted(run)).await;
+        }
+        Ok(summary)
     }
 
     pub(crate) async fn own_retired_runs(

@@ -1,5 +1,7 @@
 //! An admin's standing orders, which every server keeps.
 
+use std::collections::BTreeMap;
+
 use chunkcast_wire::{QuotaUse, Reply, Request, Restriction, ServerId};
 
 use crate::core::Call;
@@ -8,6 +10,17 @@ use crate::{Client, Error};
 impl Client {
     /// The quotas that bound any ID with this prefix. One that was removed has no `bytes`.
     pub async fn quotas(&self, prefix: &str) -> Result<Vec<QuotaUse>, Error> {
+        let Some(own) = self.own_prefixes(prefix) else { return self.ask_quotas(prefix).await };
+        let mut all = BTreeMap::new();
+        for run in own {
+            all.extend(
+                self.ask_quotas(run.prefix()).await?.into_iter().map(|it| (it.run.clone(), it)),
+            );
+        }
+        Ok(all.into_values().collect())
+    }
+
+    async fn ask_quotas(&self, prefix: &str) -> Result<Vec<QuotaUse>, Error> {
         match self.reply_to(Call::AskVoter(Request::Quotas { prefix: prefix.into() })).await? {
             Reply::Quotas(quotas) => Ok(quotas),
             _ => Err(Error::Unavailable),

@@ -37,8 +37,20 @@ pub use self::reading::Item;
 pub use self::session::Acks;
 pub use self::worker::{Delivery, Options, Worker};
 
-/// The groups of a run and of those within it, or all.
+/// The groups of a run and of those within it, or all. A limited key gets those that it may see.
 pub async fn list(client: &Client, within: Option<&Run>) -> Result<Vec<GroupSummary>, Error> {
+    let own = client.grant().map(|it| it.prefixes_within(within.map_or("", Run::prefix)));
+    let Some(own) = own.filter(|it| !it.is_empty()) else {
+        return list_pages(client, within).await;
+    };
+    let mut all = Vec::new();
+    for run in own {
+        all.extend(list_pages(client, Some(run)).await?);
+    }
+    Ok(all)
+}
+
+async fn list_pages(client: &Client, within: Option<&Run>) -> Result<Vec<GroupSummary>, Error> {
     let mut all = Vec::<GroupSummary>::new();
     loop {
         let after = all.last().map(|it| it.group.clone());

@@ -191,7 +191,15 @@ fn a_limited_key_cannot_read_list_follow_or_find_an_id_outside_its_prefixes() {
     for run in ["mx", "mx2", "saxs", "gone", "absent"] {
         let (prefix, chunk) = (format!("{run}/"), chunk(&format!("{run}/0")));
         let both = vec![own.chunk.id.clone(), chunk.id.clone()];
+        let group = GroupName { run: run.parse().unwrap(), name: "g".into(), of_series: false };
+        let groups = GroupRequest::List { within: run.parse().ok(), after: None };
         for (to, request) in [
+            (voter, Request::FollowerGroup(GroupRequest::Turn(group.clone(), Box::default()))),
+            (voter, Request::FollowerGroup(GroupRequest::Peek(group.clone()))),
+            (voter, Request::FollowerGroup(GroupRequest::Forget(group, 0))),
+            (voter, Request::FollowerGroup(groups)),
+            (voter, Request::UnorderedRun { prefix: prefix.clone(), after: None }),
+            (voter, Request::Suspect(chunk.id.clone(), Suspects::default())),
             (holder, Request::Read(chunk.clone())),
             (holder, Request::ReadCommitted(chunk.clone())),
             (holder, Request::ReadSlice { chunk: chunk.clone(), range: 0..1, committed: true }),
@@ -220,6 +228,42 @@ fn a_limited_key_cannot_read_list_follow_or_find_an_id_outside_its_prefixes() {
         assert!(page.commits.iter().map(|it| it.id.as_str()).eq(["mx/0"]), "{page:?}");
         let retired = Request::RetiredRuns { prefix: wide.into(), from: "gone/0".into() };
         assert_eq!(peer.ask(voter, retired), Reply::RetiredRuns(RetiredPage::default()));
+    }
+}
+
+#[test]
+fn another_runs_digest_or_cursor_takes_a_limited_key_nowhere() {
+    let others = ["a/theirs/0", "a/theirs-gone/0", "mx0/theirs/0", "z/theirs/0", "z/theirs-gone/0"];
+    let cluster = Cluster::with_chunks(3, &[&others[..], &["mx/own/0"]].concat());
+    fs::create_dir(cluster.room.path().join("archive")).unwrap();
+    for line in [
+        "retire a/theirs-gone --yes",
+        "retire z/theirs-gone --yes",
+        "archive mx0/theirs archive",
+        "evict mx0/theirs --yes",
+    ] {
+        outcome(cluster.run(line)).unwrap();
+    }
+    let peer = cluster.peer(&cluster.issue("reader", "mx", "--prefix mx"));
+    let (holder, voter) = (cluster.file.servers[0].addr, cluster.file.servers[0].voter_addr());
+    for id in ["mx/own/0", "mx/absent"] {
+        let borrowed = Chunk { id: id.parse().unwrap(), ..chunk("z/theirs/0") };
+        let reply = peer.ask(holder, Request::ReadCommitted(borrowed));
+        assert_eq!(reply, Reply::Refused(Refusal::Unavailable));
+    }
+    for name in others.into_iter().chain(["a", "mx", "mx0", "z"]) {
+        let prefix = || String::from("mx/");
+        for request in [
+            Request::List { prefix: prefix(), after: name.parse().ok(), limit: 100 },
+            Request::Follow { prefix: prefix(), from: Cursor::Oldest, after: name.parse().ok() },
+            Request::Runs { within: "mx".parse().ok(), after: name.parse().ok() },
+            Request::RetiredRuns { prefix: prefix(), from: name.into() },
+            Request::UnorderedRun { prefix: prefix(), after: name.parse().ok() },
+        ] {
+            let reply = peer.ask(voter, request.clone());
+            assert!(!matches!(reply, Reply::Refused(_)), "{request:?}: {reply:?}");
+            assert!(!format!("{reply:?}").contains("theirs"), "{request:?}: {reply:?}");
+        }
     }
 }
 
@@ -488,5 +532,32 @@ fn a_key_with_several_prefixes_lists_them_all_and_nothing_between() {
     assert_eq!(
         chunkcast_console::block_on(client.first_retired_run("")),
         Ok("d/gone".parse().ok())
+    );
+}
+
+#[test]
+fn a_limited_key_sees_all_its_quotas_and_groups_and_its_runs_within_an_evicted_one() {
+    let cluster = Cluster::with_chunks(3, &["a/own/0", "a/own/1", "a/other/0", "c/0"]);
+    cluster.issue("reader", "many", "--prefix a/empty --prefix a/own --prefix c");
+    let peer = cluster.peer(&cluster.file.credential(Role::Reader).unwrap());
+    for run in ["a", "a/other", "a/own", "c"] {
+        outcome(cluster.run(&format!("quota set {run} --bytes 1000"))).unwrap();
+        let group = GroupName { run: run.parse().unwrap(), name: "g".into(), of_series: false };
+        let join = Request::FollowerGroup(GroupRequest::Turn(group, Box::default()));
+        peer.ask(cluster.file.servers[0].voter_addr(), join);
+    }
+    fs::create_dir(cluster.room.path().join("archive")).unwrap();
+    outcome(cluster.run("archive a archive")).unwrap();
+    outcome(cluster.run("evict a --yes")).unwrap();
+    let column = |(line, field): (&str, &str)| {
+        let printed = outcome(cluster.run(&format!("{line} --json --key keys/many.key")));
+        let rows: Vec<serde_json::Value> = serde_json::from_slice(&printed.ok()?).unwrap();
+        Some(Vec::from_iter(rows.iter().map(|row| row[field].clone())))
+    };
+    let asked =
+        [("quota list", "prefix"), ("groups", "run"), ("runs", "run"), ("runs a", "evicted_bytes")];
+    assert_eq!(
+        serde_json::json!(asked.map(column)),
+        serde_json::json!([["a/", "a/own/", "c/"], ["a/own", "c"], ["a/own", "c"], [14]])
     );
 }
