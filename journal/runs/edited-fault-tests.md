@@ -142,3 +142,14 @@ No fault test was edited or deleted.
 |---|---|
 | bf6da0f0 makes three helpers of the series' tests public, and adds an import | As strict. No assertion changed there, or in f141e887 and edc0196e. |
 | d4713ddf adds rollbacks to `scripts/archive-soak` | Stricter. |
+
+## Limited keys and quotas
+
+| Edit | Verdict |
+|---|---|
+| 5afd7b93 looks for each group of alerts in its own process | Stricter: a metric that another process serves no longer counts. |
+| f1c260a0 waits for a quota's warnings | As strict on the product's promise. It demands them at exactly 80%, where 100% had passed, but no longer at the first try. |
+| f1c260a0 expects `NotLimitable` for a server, not an admin | That is the new rule, and a new test bounds the limited admin. |
+| f1c260a0 demands `AccessDenied` of a revoked access key, not any 403 | Stricter. |
+| 69401579 adds a quota to the test of restarts and `recover` | Stricter. |
+| 18abe1ac, 36674256 and c97d57cc follow new types in the tests of frames, reads and the gate | No assertion changed. |
