@@ -45,6 +45,7 @@ pub struct Fetched {
 ///
 /// Hedges must not overload the reader's own link, behind which every holder seems silent. So one goes
 /// only to a holder that is idle or has replied meanwhile, and the wait follows the small replies that no hedge has beaten.
+/// A holder that owes only large replies also gets one small hedge, which adds little to them.
 ///
 /// A large reply that only trickles in is hedged too, but its stream is kept for as long as it does.
 ///
@@ -187,6 +188,10 @@ impl Line {
 
     fn owed_bytes(&self) -> u64 {
         self.requests.values().map(|&(_, size)| u64::from(size) + 1).sum()
+    }
+
+    fn owes_small_reply(&self) -> bool {
+        self.requests.values().any(|&(_, size)| size < TELLING_REPLY_BYTES)
     }
 
     fn owed_in_large_replies(&self) -> u64 {
@@ -444,8 +449,14 @@ impl Fetcher {
             let is_ahead = |(_, it): (u8, &Line)| {
                 it.requests.is_empty() || (!it.silent && it.replied_at > Some(fetch.asked_at))
             };
+            let lines = || lines_to(&self.lines, *server);
+            let adds_little = || {
+                fetch.reply_bytes() < TELLING_REPLY_BYTES
+                    && !lines().any(|(_, it)| it.owes_small_reply())
+            };
             if !fetch.open.is_empty()
-                && lines_to(&self.lines, *server).map(is_ahead).max() == Some(false)
+                && lines().map(is_ahead).max() == Some(false)
+                && !adds_little()
             {
                 return None;
             }

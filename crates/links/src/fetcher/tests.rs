@@ -305,3 +305,28 @@ fn a_small_fetch_takes_its_turn_at_a_holder_that_refuses_another_stream() {
     fetcher.on_stream(ms(3), small, StreamEvent::Closed { denied: false });
     assert_eq!(asked(&mut fetcher, ms(3), net).map(|it| it.0), Some(large));
 }
+
+#[test]
+fn a_small_read_leaves_a_frozen_holder_while_the_others_send_large_replies() {
+    let (mut fetcher, net) = (started_on(32_000_000), &mut NetOut::default());
+    let large = fetcher.fetches[&7].record.clone();
+    let busy = [7, 8].map(|token| {
+        fetcher.cancel(token);
+        fetcher.start(token, large.clone(), None);
+        let (stream, _) = asked(&mut fetcher, ms(0), net).unwrap();
+        let pong = Message::Pong { status: Default::default(), majority_age_ms: None };
+        fetcher.on_stream(ms(0), stream, StreamEvent::Message(pong));
+        stream
+    });
+    fetcher.start(9, started().fetches.remove(&7).unwrap().record, None);
+    let (frozen, _) = asked(&mut fetcher, ms(0), net).unwrap();
+    assert!(!busy.contains(&frozen));
+    fetcher.on_stream(ms(0), frozen, StreamEvent::up_with_usual_key(Role::Server(ServerId(0))));
+    let hedged_at = (0..10_000).step_by(10).find(|&now| {
+        busy.iter().for_each(|&stream| fetcher.on_arriving(ms(now), stream));
+        asked(&mut fetcher, ms(now), net);
+        fetcher.fetches[&9].untried.len() < 2
+    });
+    // The large replies may fill the reader's link, which is allowed for.
+    assert!(hedged_at.unwrap() < 1000, "{hedged_at:?}");
+}
