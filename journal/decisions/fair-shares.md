@@ -27,6 +27,7 @@ All is simulated, on one seed or two, with working copies. Figures are the modes
 | A steeper weight, and a longer memory | 30 beamlines, and half of a share | 35, 121 | 22, 27 |
 
 Sharing costs the cluster 3 to 5% of its goodput. The memory is counted in bytes, since its noise goes by the number of chunks. In seconds it would let a newcomer starve a steady beamline on a fast port.
+In bytes it [did so on a slow one](../bugs/transport/bug-newcomer-shuts-out-steady-beamlines.md), so it is short unless beamlines compete for a full port.
 
 ## On real processes
 

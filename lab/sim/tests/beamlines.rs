@@ -35,3 +35,25 @@ fn beamlines_share_slow_disks_and_a_modest_one_loses_no_frame() {
     // The disks take 120 MB/s.
     assert!(spread(&full) < 1.5 && full.goodput_mb_s > 0.85 * 120.0, "{full}");
 }
+
+/// Each steady beamline takes over four fifths of its share. The greedy one sleeps through the first 20 s.
+#[test]
+fn a_greedy_newcomer_does_not_shut_out_steady_beamlines() {
+    for (steady, rate) in [(1, 21), (2, 13)] {
+        let line = |name| format!("{{ name = 's{name}', writers = 1, chunks_per_s = {rate} }},");
+        let (beamlines, count) = (String::from_iter((0..steady).map(line)), steady + 1);
+        let text = format!(
+            "duration_s = 30
+            cluster = {{ servers = 6 }}
+            fabric = {{ writer_link_mbit = 1000, server_link_mbit = 200, delay_us = 100 }}
+            writers = {{ count = {count}, in_flight = 16, sizes = [[1000000, 1.0]] }}
+            beamline = [{beamlines} {{ name = 'new', writers = 1 }}]
+            fault = [{{ at_s = 0.1, for_s = 20, kind = 'pause', target = 'writer:{steady}' }}]"
+        );
+        let (report, _) = run(&Workload::parse(&text, &[]).unwrap(), Transport::Multicast).unwrap();
+        assert_eq!(report.violations, 0, "{report}");
+        for beamline in &report.beamlines[..steady] {
+            assert!(beamline.frames_lost == 0 && beamline.ack_ms.unwrap().max < 600.0, "{report}");
+        }
+    }
+}

@@ -20,6 +20,11 @@ use crate::fading::blend;
 /// A beamline that has sent under half of what the greediest has weighs this many times as much as all
 /// greedy ones together.
 const MOST_FAVOUR: f64 = 8.0;
+/// While beamlines compete for a full port, all accounts are halved whenever one holds so many bytes.
+const CONTESTED_MEMORY_BYTES: f64 = 2.0 * MAX_CHUNK_BYTES as f64;
+/// The same at other times. A newcomer is favoured until it has caught up, which must not take long
+/// beside a beamline that took nothing from anyone.
+const CALM_MEMORY_BYTES: f64 = 8e6;
 /// The scale follows about so many bytes, which are a few of the longest bursts.
 const SCALE_BYTES: f64 = 280e3;
 
@@ -48,7 +53,7 @@ pub struct Crowd {
 #[derive(Default)]
 struct Account {
     writers: usize,
-    /// Its recent bytes. All accounts are halved whenever one holds two chunks of the largest size.
+    /// Its recent bytes.
     sent: f64,
     sent_at: Time,
     turns: Turns,
@@ -100,12 +105,14 @@ impl Crowd {
     }
 
     /// Counts data that has reached the port. Returns the part that its writer had.
-    pub fn on_run(&mut self, now: Time, writer: Source, bytes: usize) -> f64 {
+    pub fn on_run(&mut self, now: Time, writer: Source, bytes: usize, port_is_full: bool) -> f64 {
         let part = self.part_for(writer);
+        let is_contested = port_is_full && self.is_mixed();
         let account = self.tenants.entry(tenant_of(writer.key)).or_default();
         (account.sent, account.sent_at) = (account.sent + bytes as f64, now);
         self.most_sent = self.most_sent.max(account.sent);
-        if account.sent > 2.0 * MAX_CHUNK_BYTES as f64 {
+        let memory = if is_contested { CONTESTED_MEMORY_BYTES } else { CALM_MEMORY_BYTES };
+        if account.sent > memory {
             self.tenants.values_mut().for_each(|it| it.sent /= 2.0);
             self.most_sent /= 2.0;
         }
