@@ -153,3 +153,14 @@ No fault test was edited or deleted.
 | f1c260a0 demands `AccessDenied` of a revoked access key, not any 403 | Stricter. |
 | 69401579 adds a quota to the test of restarts and `recover` | Stricter. |
 | 18abe1ac, 36674256 and c97d57cc follow new types in the tests of frames, reads and the gate | No assertion changed. |
+
+## Fair shares and hedged reads
+
+| Edit in d3c6adc1 | Verdict |
+|---|---|
+| Two tests in `log_relief.rs` take their span from `REPORT_LIFE` | The outage's span was 2 s already. The other grew from 1 to 2 s with the product, and no document promises either. Both followed a constant and would pass if relief ended early, so they now check 1,999 and 2,000 ms. |
+| `a_hundred_writers_take_turns…` is no longer expected to fail | Stricter. |
+| All others gain fields or arguments | As strict. |
+
+Each of its seven new tests failed on a planted fault: equal weights, turns in order of arrival, `busy` for all alike, hedges to any holder, a fixed wait, a stamp forgotten early, verdicts left unsplit, or reads that never yield.
+The order of the real store's queue and extreme numbers in offers had no test, and now have one each.

@@ -196,3 +196,18 @@ impl<T> Queue<T> {
         self.items.drain(..count).map(|(.., item)| item).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lower_turns_go_first_but_nothing_passes_an_item_with_no_turn() {
+        let (done, order) = std::sync::mpsc::channel();
+        let pool = Pool::new("test", 1, 1, move |items: Vec<usize>| done.send(items[0]).unwrap());
+        let turns = [Some(5), Some(9), Some(5), None, Some(7), Some(1), None];
+        pool.push_in_turn(turns.into_iter().enumerate().map(|(item, turn)| (1, turn, item)));
+        assert_eq!(Vec::from_iter(order.iter().take(turns.len())), [0, 2, 1, 3, 5, 4, 6]);
+        pool.close();
+    }
+}

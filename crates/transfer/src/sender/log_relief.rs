@@ -91,7 +91,8 @@ mod tests {
         let relief = relief(40, 50);
         let urgency = |server| relief.urgency(Time::ZERO, ServerId(server));
         assert_eq!([0, 44, 5, 45].map(urgency), [1.0, 1.0, 0.0, 0.0]);
-        assert_eq!(relief.urgency(Time::ZERO + REPORT_LIFE, ServerId(0)), 0.0);
+        let after = |ms| relief.urgency(Time::ZERO + Duration::from_millis(ms), ServerId(0));
+        assert_eq!([1999, 2000].map(after), [1.0, 0.0]);
     }
 
     #[test]
@@ -101,7 +102,8 @@ mod tests {
         assert_eq!(relief.urgency(Time::ZERO, ServerId(0)), 0.0);
         relief.on_no_majority(Time::ZERO, ServerId(44));
         assert_eq!(relief.urgency(Time::ZERO, ServerId(0)), 1.0);
-        assert_eq!(relief.urgency(Time::ZERO + REPORT_LIFE, ServerId(0)), 0.0);
+        let after = |ms| relief.urgency(Time::ZERO + Duration::from_millis(ms), ServerId(0));
+        assert_eq!([1999, 2000].map(after), [1.0, 0.0]);
     }
 
     #[test]
