@@ -7,10 +7,12 @@ from __future__ import annotations
 
 import copy
 import errno
+import io
 import os
 import sys
 import tempfile
 import warnings
+import weakref
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -20,7 +22,7 @@ from typing import Any
 
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
 
-from . import Client, Conflict, NotFound, Record
+from . import BadInput, Client, Conflict, NotFound, Record
 from ._connections import Settings
 
 __all__ = ["ChunkcastFileSystem"]
@@ -34,6 +36,7 @@ _ZARR_METADATA = ("zarr.json", ".zarray", ".zgroup", ".zmetadata")
 
 # The folder and drafts of each. They are no instance's, since Zarr makes instances of its own.
 _transactions: dict[Settings, tuple[str, dict[str, Path]]] = {}
+_draft_writers: weakref.WeakSet[_DraftWriter] = weakref.WeakSet()
 os.register_at_fork(after_in_child=_transactions.clear)
 
 
@@ -159,12 +162,12 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if path not in self._drafts and mode[0] != "w" and mode != "rb" and self.isfile(path):
             raise FileExistsError(errno.EEXIST, "a stored file never changes", path)
         if path in self._drafts:
-            return self._drafts[path].open(mode)
+            return self._open_draft(path, self._drafts[path], mode)
         if mode != "rb" and self._draft_folder:
             if mode[0] == "r":
                 raise _absent(path)
             draft = Path(self._draft_folder, os.urandom(16).hex())
-            file = draft.open(mode)
+            file = self._open_draft(path, draft, mode)
             self._drafts[path] = draft
             return file
         if mode != "rb":
@@ -172,6 +175,12 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if "cache_type" not in options:
             options |= {"cache_type": "blockcache", "cache_options": {"maxblocks": _CACHED_BLOCKS}}
         return _File(self, path, mode, block_size or _BLOCK_BYTES, **options)
+
+    def _open_draft(self, path: str, draft: Path, mode: str) -> io.BufferedIOBase:
+        if mode == "rb":
+            return draft.open("rb")
+        raw = _DraftWriter(draft, mode, path, self._drafts)
+        return io.BufferedRandom(raw) if raw.readable() else io.BufferedWriter(raw)
 
     def cp_file(self, path1: str, path2: str, **_: Any) -> None:
         if not self.isdir(path1):
@@ -201,6 +210,9 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     def _store_drafts(self) -> None:
         """Zarr takes an absent chunk for one of fill values, so what names chunks goes last."""
+        for writer in list(_draft_writers):
+            if not writer.closed and self._drafts.get(writer.path) == writer.name:
+                raise BadInput(f"{writer.path} is still open, so no file of the block is stored")
         turns: dict[float, list[str]] = {}
         for path in self._drafts:
             is_metadata = path.rpartition("/")[2] in _ZARR_METADATA
@@ -245,6 +257,21 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
             inner, slash, _ = after[len(prefix) :].partition("/")
             if slash and len((past := f"{prefix}{inner}/\U0010ffff").encode()) <= 256:
                 after = max(after, past)
+
+
+class _DraftWriter(io.FileIO):
+    """It lies beneath any buffers, which are empty once it is closed."""
+
+    def __init__(self, draft: Path, mode: str, path: str, drafts: dict[str, Path]) -> None:
+        self.path, self._drafts, self._error_at_opening = path, drafts, sys.exc_info()[1]
+        super().__init__(draft, mode)
+        _draft_writers.add(self)
+
+    def close(self) -> None:
+        is_broken_off = not self.closed and sys.exc_info()[1] not in (None, self._error_at_opening)
+        super().close()
+        if is_broken_off and self._drafts.pop(self.path, None) is not None:
+            _warn_not_stored(self.path, "was closed during an exception")
 
 
 class _File(AbstractBufferedFile):  # type: ignore[misc]
@@ -295,9 +322,12 @@ class _File(AbstractBufferedFile):  # type: ignore[misc]
 
     def _give_up(self, why: str) -> None:
         if not self.closed and self.writable():
-            words = f"{self.path} {why}, and so is NOT stored"
-            warnings.warn(words, RuntimeWarning, stacklevel=2)
+            _warn_not_stored(self.path, why)
         self.closed = True
+
+
+def _warn_not_stored(path: str, why: str) -> None:
+    warnings.warn(f"{path} {why}, and so is NOT stored", RuntimeWarning, stacklevel=3)
 
 
 def _file(record: Record) -> dict[str, Any]:

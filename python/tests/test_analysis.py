@@ -160,6 +160,23 @@ def test_a_write_that_is_broken_off_leaves_its_name_free(fs, run):
     assert not fs.exists(run)
 
 
+@pytest.mark.filterwarnings("ignore:.*NOT stored")
+def test_a_transaction_stores_no_half_of_a_file(fs, run):
+    with pytest.raises(chunkcast.BadInput, match="still open"), fs.transaction:
+        fs.pipe(f"{run}/whole", b"whole")
+        unclosed = fs.open(f"{run}/unclosed", "w")
+        unclosed.write("in a buffer")
+    unclosed.close()
+    assert not fs.exists(run)
+    with fs.transaction:
+        fs.pipe(f"{run}/whole", b"whole")
+        for mode, half in [("wb", b"half"), ("w+b", b"half"), ("w", "half")]:
+            with pytest.raises(ZeroDivisionError), fs.open(f"{run}/{mode}", mode) as file:
+                file.write(half)
+                file.write(half * (1 // 0))
+    assert fs.ls(run, detail=False) == [f"{run}/whole"]
+
+
 def test_a_failure_is_never_taken_for_an_absent_file(fs, run):
     fs.pipe(f"{run}/0", b"")
     fs.client.retire(run)
