@@ -14,7 +14,9 @@ use super::StateMachine;
 use crate::knowledge::{open_run_around, prefixes};
 
 /// Further runs wait for the end of the recovery.
-const MAX_OPEN_RUNS: usize = 16_384;
+pub(super) const MAX_OPEN_RUNS: usize = 16_384;
+/// Analysis with a writer's key looks for any number of absent names, so the rest is kept for writes.
+const MAX_OPEN_RUNS_FOR_LOOKUPS: usize = MAX_OPEN_RUNS / 2;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct NewRuns {
@@ -89,8 +91,14 @@ impl StateMachine {
         false
     }
 
+    /// What a writer's lookup of this name should make the log ask about.
+    pub fn run_to_open_for_lookup(&self, name: &str) -> Option<Run> {
+        self.unasked_run_around(name)
+            .filter(|_| self.new_runs.open.len() < MAX_OPEN_RUNS_FOR_LOOKUPS)
+    }
+
     /// The innermost run around this name that the log could open, and is not asking about.
-    pub fn unasked_run_around(&self, name: &str) -> Option<Run> {
+    fn unasked_run_around(&self, name: &str) -> Option<Run> {
         if self.recovery_stage() == RecoveryStage::Complete || self.new_runs.cover(name) {
             return None;
         }

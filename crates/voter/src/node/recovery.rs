@@ -154,7 +154,7 @@ impl VoterCore {
 
     /// Many writers look before they write. A reader opens no run, since only so many can be open.
     pub(super) fn on_writers_lookup(&mut self, request: &Request) {
-        if let Some(run) = self.applier.state_machine.unasked_run_around(name_in(request)) {
+        if let Some(run) = self.applier.state_machine.run_to_open_for_lookup(name_in(request)) {
             self.intake.push(&Command::AskAbout(run));
         }
     }

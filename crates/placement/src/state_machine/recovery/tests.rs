@@ -692,6 +692,21 @@ fn no_run_opens_while_more_than_reports_keep_the_log_shut() {
     }
 }
 
+#[test]
+fn lookups_leave_room_for_the_runs_that_are_written() {
+    let mut log = Log::successor(0..SERVERS);
+    log.report(1..SERVERS, true);
+    for number in 0..crate::state_machine::new_runs::MAX_OPEN_RUNS {
+        if let Some(run) = log.state_machine.run_to_open_for_lookup(&format!("{number}/0")) {
+            log.apply(Command::AskAbout(run));
+            log.lack(0..1, &number.to_string());
+        }
+    }
+    assert!(log.state_machine.takes_new_runs() && log.is_shut());
+    log.lack(0..1, "unknown");
+    assert_eq!(log.claim(0, "unknown/1", b"", ClaimKind::Holds), Outcome::Pending);
+}
+
 fn link(number: u32) -> String {
     format!("run/series.pack.000000000001024.000.{number:06}")
 }
