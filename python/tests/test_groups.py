@@ -5,6 +5,7 @@ import json
 import multiprocessing
 import os
 import random
+import shutil
 import signal
 import subprocess
 import sys
@@ -270,3 +271,83 @@ def test_the_command_acknowledges_only_what_its_command_has_done(cluster, client
     assert cluster.command(*follow) == b"3\n4\n"
     cluster.command("groups", run, "--forget", "spots")
     assert cluster.command(*follow).split() == [b"0", b"1", b"2", b"3", b"4"]
+
+
+def test_a_group_that_is_older_than_its_series_passes_over_no_frame(client, run):
+    with client.follow(run, group="g", start="newest") as early:
+        with Series.create(client, run).writer() as writer:
+            for number in range(5):
+                writer.put(number, part(number, 0))
+        with client.follow(run, group="g", start="newest") as late:
+            assert sorted(it.number for it in drain(late) + drain(early)) == list(range(5))
+
+
+def test_a_malformed_pack_takes_no_readable_frame_with_it(client, run):
+    series, numbers, errors = Series.create(client, run, block_frames=8), [], 0
+
+    def put(number: int) -> None:
+        with series.writer() as writer:
+            writer.put(number, part(number, 0))
+
+    list(map(put, range(2)))
+    # By its size it may have the first two frames, and the third.
+    other = Series.create(client, f"{run}0", block_frames=8)
+    with other.writer() as writer:
+        writer.put(2, part(2, 0))
+    pack = "series.pack.000000000000000.000.00000"
+    client.put(f"{run}/{pack}2", bytes(client.locate(f"{run}0/{pack}0").size))
+    list(map(put, range(3, 10)))
+    with client.follow(run, group="g") as worker:
+        while True:
+            try:
+                delivery = worker.poll()
+            except chunkcast.Malformed:
+                errors += 1
+                continue
+            if not delivery:
+                break
+            numbers.append(delivery.number)
+    assert numbers == [0, 1, *range(3, 10)] and errors
+
+
+@pytest.mark.parametrize("lost_voters", [3, 5])
+@pytest.mark.filterwarnings("ignore:.*out of its group")
+def test_live_workers_miss_nothing_across_a_recovery(own_cluster, lost_voters):
+    client = own_cluster.connect()
+    series = Series.create(client, "series", block_frames=8)
+    wanted = {"run": [], "series": []}
+
+    def write(numbers: range) -> None:
+        wanted["run"] += put_chunks(client, "run", numbers)
+        wanted["series"] += numbers
+        with series.writer() as writer:
+            for number in numbers:
+                writer.put(number, part(number, 0))
+
+    write(range(60))
+    workers = {run: reader_of(own_cluster).follow(run, group="g") for run in wanted}
+    done = {run: [next(workers[run]) for _ in range(30)][::2] for run in wanted}
+    for run, worker in workers.items():
+        list(map(chunkcast.Delivery.ack, done[run]))
+        worker.flush()
+    # Long enough for a checkpoint, from which the successor starts.
+    time.sleep(6)
+    lost = [it["name"] for it in own_cluster.servers() if it["voter"]][:lost_voters]
+    own_cluster.dev("fault", "kill", ",".join(lost))
+    for name in lost:
+        shutil.rmtree(own_cluster.folder / name.replace(":", "-") / "data/voter")
+    for name in lost:
+        own_cluster.dev("start", name)
+    own_cluster.command("recover", "--yes", "--servers=8")
+    write(range(60, 100))
+    for run, worker in workers.items():
+        own_cluster.command("seal", run)
+        with worker:
+            done[run] += [it.ack() or it for it in worker]
+        assert sorted({it.id or it.number for it in done[run]}) == wanted[run]
+
+
+def test_a_file_whose_name_begins_like_a_pack_is_dealt_as_a_file(client, run):
+    client.put(f"{run}/series.pack.gz", b"")
+    with client.follow(run, group="g") as worker:
+        assert [it.id for it in drain(worker)] == [f"{run}/series.pack.gz"]

@@ -184,7 +184,10 @@ impl FollowerGroups {
             None => Arc::new(Group {
                 founder: key,
                 born: at.index,
-                frontier: if turn.only_new { positions_of(at.newest).end } else { 0 },
+                frontier: match turn.only_new && !self.has_awaited_its_series(name) {
+                    true => positions_of(at.newest).end,
+                    false => 0,
+                },
                 workers: BTreeMap::new(),
                 returned: Vec::new(),
             }),
@@ -193,6 +196,11 @@ impl FollowerGroups {
         let reply = Arc::make_mut(&mut group).take_turn(turn, at, max_weight);
         self.insert(name.clone(), group);
         reply
+    }
+
+    /// Whether the group was founded before its run became a series. Every frame is then new to it.
+    fn has_awaited_its_series(&self, name: &GroupName) -> bool {
+        self.groups.contains_key(&GroupName { of_series: false, ..name.clone() })
     }
 
     fn room_for(&self, founder: u64) -> usize {
@@ -372,6 +380,24 @@ mod tests {
         assert_eq!(turn(groups, by(0, 0)), None);
         let lease = turn(groups, WorkerTurn { expel_through: AT.index, ..by(0, 0) }).unwrap();
         assert!(lease.granted.len() == 1 && lease.is_redelivery && lease.progress.workers == 1);
+    }
+
+    #[test]
+    fn a_successor_deals_what_was_held_and_the_unordered_positions_once_each() {
+        let (groups, first) = (&mut FollowerGroups::default(), positions_of(0).start);
+        turn(groups, by(1, 0));
+        turn(groups, WorkerTurn { cuts: vec![first + 30], ..by(1, 1) });
+        turn(groups, WorkerTurn { done: vec![0..5, 9..first + 20], ..by(1, 2) });
+        // A founding that is interrupted does it again.
+        (0..2).for_each(|_| groups.end_log());
+        assert_eq!(turn(groups, by(1, 3)), None);
+        turn(groups, by(2, 0));
+        let take = |number| {
+            turn(groups, WorkerTurn { takes_back: true, ..by(2, number) })?.granted.iter().next()
+        };
+        let mut dealt = Vec::from_iter((1..10).map_while(take));
+        dealt.sort_by_key(|it| it.start);
+        assert_eq!(dealt, [0..5, 5..9, 9..first, first + 20..first + 30]);
     }
 
     #[test]

@@ -8,9 +8,12 @@ use std::collections::BTreeMap;
 
 use chunkcast_client::{ChunkId, Error as ClusterError, Run};
 use futures_util::future::try_join_all;
+use futures_util::{StreamExt, stream};
 
-use crate::core::{Block, Slots};
+use crate::core::{Block, Extent, Slots};
 use crate::{Error, Frame, Series};
+
+const SLOTS_AT_ONCE: usize = 8;
 
 pub struct Arrivals {
     series: Series,
@@ -53,19 +56,19 @@ impl Arrivals {
         self.has_end
     }
 
-    /// The number and size of each frame that this commit made whole, in order.
+    /// The number and size of each frame that this commit made whole, in order. If there is none, and
+    /// the block has a malformed pack, that is the error.
     pub async fn completed_by(&self, id: &ChunkId, order: u64) -> Result<Vec<(u64, usize)>, Error> {
         let layout = &self.series.layout;
         let Some((block, _)) = layout.parse(id) else { return Ok(Vec::new()) };
         let slots = 0..layout.description().block_frames as u16;
         let all = Slots::from_iter(slots.clone());
-        let found =
-            try_join_all(self.modules(block).map(|it| self.series.find(it, all, None))).await?;
+        let found = try_join_all(self.modules(block).map(|it| self.readable(it, all))).await?;
         // By slot: its parts, their bytes, and when the last arrived.
         let mut frames = vec![(0, 0, 0); slots.len()];
-        for (block, found) in self.modules(block).zip(&found) {
+        for (block, (extents, _)) in self.modules(block).zip(&found) {
             let arrivals = self.arrivals_of_links(block);
-            for extent in &found.extents {
+            for extent in extents {
                 let link = layout.parse(&extent.record.chunk.id).map(|(_, link)| link as usize);
                 let Some(&arrival) = link.and_then(|link| arrivals.get(link)) else { continue };
                 for (slot, range) in &extent.frames {
@@ -76,7 +79,29 @@ impl Arrivals {
             }
         }
         let whole = slots.zip(frames).filter(|(_, it)| (it.0, it.2) == (found.len(), order));
-        Ok(whole.map(|(slot, (_, bytes, _))| (layout.number(block, slot), bytes)).collect())
+        let whole = Vec::from_iter(whole.map(|(slot, it)| (layout.number(block, slot), it.1)));
+        found.into_iter().find_map(|it| it.1).filter(|_| whole.is_empty()).map_or(Ok(whole), Err)
+    }
+
+    /// The frames that no malformed pack may have, and the error of the others.
+    async fn readable(
+        &self,
+        block: Block,
+        slots: Slots,
+    ) -> Result<(Vec<Extent>, Option<Error>), Error> {
+        let malformed = match self.series.find(block, slots, None).await {
+            Err(error @ Error::Malformed { .. }) => error,
+            found => return Ok((found?.extents, None)),
+        };
+        let find = |slot| self.series.find(block, Slots::from_iter([slot]), None);
+        let mut each = stream::iter(Vec::from_iter(slots.iter())).map(find).buffered(SLOTS_AT_ONCE);
+        let mut extents = Vec::new();
+        while let Some(found) = each.next().await {
+            if !matches!(found, Err(Error::Malformed { .. })) {
+                extents.extend(found?.extents);
+            }
+        }
+        Ok((extents, Some(malformed)))
     }
 
     /// Frames that are known to be whole.

@@ -89,7 +89,8 @@ impl Series {
         let id = Layout::description_id(&run)?;
         let mut read = client.get(id.clone()).await;
         if read == Err(ClusterError::NotFound) {
-            if client.list(&Layout::packs_prefix_of(&run), None).await?.records.is_empty() {
+            let listed = client.list(&Layout::packs_prefix_of(&run), None).await?.records;
+            if !listed.iter().any(|it| Layout::may_be_pack_of(&run, &it.chunk.id)) {
                 return Err(Error::NotFound(format!("{run} is no series")));
             }
             // Either it has just been created, or `recover` has lost the description and kept frames.

@@ -130,6 +130,13 @@ impl Layout {
         format!("{}{PREFIX}pack.", run.prefix())
     }
 
+    /// Whether it is named like a pack of this run, whatever the description.
+    pub(crate) fn may_be_pack_of(run: &Run, id: &ChunkId) -> bool {
+        let shape = |it: u8| if it.is_ascii_digit() { b'0' } else { it };
+        let numbers = id.as_str().strip_prefix(&Layout::packs_prefix_of(run));
+        numbers.is_some_and(|it| it.bytes().map(shape).eq(*b"000000000000000.000.000000"))
+    }
+
     /// Sorts just before the packs of the blocks that begin with this frame.
     pub(crate) fn before_packs(&self, first: u64) -> ChunkId {
         id(format!("{}{:015}", self.packs_prefix(), first.min(FRAME_LIMIT - 1)))
