@@ -164,3 +164,12 @@ No fault test was edited or deleted.
 
 Each of its seven new tests failed on a planted fault: equal weights, turns in order of arrival, `busy` for all alike, hedges to any holder, a fixed wait, a stamp forgotten early, verdicts left unsplit, or reads that never yield.
 The order of the real store's queue and extreme numbers in offers had no test, and now have one each.
+
+## Gaps in series, faster scrubs and forks
+
+| Edit | Verdict |
+|---|---|
+| b847cbf0 adds `--adopt` to `recover_brings_back_the_frames_behind_a_pack_whose_record_is_lost` | Stricter on answers: it keeps every assertion, and demands that the frames are neither denied nor replaced before. `recover` alone no longer has to bring them back, which is the product's change |
+| c0207c59 sets `max_heal_bytes_per_s` in `an_unexplained_copy_stays_counted_until_a_walk_after_an_expiry_has_ended` | As strict. The walk has the same 4 MB/s, which the old setting no longer bounds |
+| 9365b661 adds a lookup and 300 runs to `new-run-waits-for-recover` | Stricter. It still fails if the recovery ends before the questions about the old run |
+| 72c5510b replaces `test_a_forked_child_is_told_to_connect_again` with `test_a_forked_child_is_told_to_follow_anew` | As strict for what still cannot cross a fork, and the child's `close` must still spare the parent. `test_clients_and_arrays_go_on_in_a_forked_child` covers the client |

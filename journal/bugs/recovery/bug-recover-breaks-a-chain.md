@@ -39,6 +39,8 @@ But the description was destroyed too, and the series was `not-found` until it w
 
 If no later pack of the block survives, nothing shows the loss. Those frames are like [a chunk that has lost every copy and record](bug-recover-adopts-a-rival.md#what-cannot-be-fixed).
 A lost description is such a chunk too. If another is created in its place, the old packs are malformed or no part of the series.
+`--adopt` gives a gap's name to an empty chunk for good, since the lost frames can be put again behind it. If a server that was declared lost then returns with the pack, it keeps its copy and `status` says `unexplained-copies`,
+but the frames stay `not-found`, even after `recover --force`. Before `--adopt`, its return brings them all back.
 One claim looks back over 1,024 links, which is as many as a block has frames.
 
 ## Tests
