@@ -1,6 +1,6 @@
 # An attempt to get round limited keys, revocation and quotas
 
-Someone who wrote none of it tried each "cannot" of [the table](../../docs/operate/beamlines.md#limited-keys) on d66f1741, with `dev` clusters of 6 to 9 servers on the relay fabric. Each trial ran once.
+Someone who wrote none of it tried each "cannot" of [the table](../../docs/operate/beamlines.md#limited-keys) on d66f1741, with `dev` clusters of 6 to 9 servers, most on the relay fabric. Each trial ran once.
 **No limited key wrote, read, listed, followed or found an ID outside its prefixes.**
 
 ## Found
@@ -29,6 +29,8 @@ Someone who wrote none of it tried each "cannot" of [the table](../../docs/opera
 | 3 GB of refused writes, on disks of 2.4 GB in all | The folders took 359 MB afterwards. Another beamline's 1,068 writes took 64 ms at most. |
 | A receiver beyond its quota: its key is revoked, the next one's expires and it is killed, and a third gets room | All 1,200 images were stored |
 | A series beyond its quota | 1,430 frames stored and 3,570 handed back; all 5,000 after a retry |
+| On real multicast: an encrypted file of 70 MB, and four writers whose quota races six evictions | It read back, and each evicted run had exactly the quota's bytes |
+| Revoking at three servers with no seat, in a minority | As documented, the command succeeds and the key goes on writing beside the majority. It stopped 0.2 s after the cut. |
 | A cluster and keys made by f7c1d65 | The keys keep their rights and can be revoked. It issues limited keys, and takes quotas. |
 
 ## Only read
@@ -36,4 +38,4 @@ Someone who wrote none of it tried each "cannot" of [the table](../../docs/opera
 Every request, reply and datagram was compared with its guard. A manifest holds digests and no IDs, so it cannot name another folder's parts. No way to repeat a nonce was found: one sealer numbers
 each burst before a lane gets it, a repair is numbered anew, and each endpoint draws its own subkey, as it does after a restart or a fork.
 
-**Not tried:** real multicast, wrong clocks, C, thousands of keys, and a quota that races an eviction.
+**Not tried:** wrong clocks, C, and thousands of keys.
