@@ -11,6 +11,7 @@ use chunkcast_wire::{Archived, ChunkId, Digest};
 use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, Weighter};
 use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{Archive, Entry, Error, PageRef, Place, Source, Store};
@@ -20,6 +21,8 @@ const MAX_MANIFESTS: usize = 1024;
 const MAX_INDEX_BYTES: u64 = 128 << 20;
 /// A range is verified with its whole chunk, which is kept for the next ranges.
 const MAX_CHUNK_CACHE_BYTES: u64 = 256 << 20;
+/// Further calls wait.
+const MAX_OPEN_CALLS: usize = 256;
 const HASHING_THREADS: usize = 4;
 /// A file system that hangs takes no more than these.
 const MAX_READING_THREADS: usize = 32;
@@ -53,6 +56,7 @@ where
 }
 
 struct Caches {
+    turns: Semaphore,
     stores: Cache<String, Store>,
     archives: Cache<Archived, Arc<Archive>>,
     pages: Cache<Digest, Page, BySize>,
@@ -149,7 +153,10 @@ impl Archives {
         let failure = |why: String| Error::Store { object: archived.place.clone(), why };
         let (runtime, caches) = self.start().map_err(|error| failure(error.to_string()))?;
         let archived = archived.clone();
-        let work = async move { work(Opened::new(caches, &archived).await?).await };
+        let work = async move {
+            let _turn = caches.turns.acquire().await;
+            work(Opened::new(caches.clone(), &archived).await?).await
+        };
         let task = runtime.spawn(async move { tokio::time::timeout(timeout, work).await });
         let ended = AbortOnDropHandle::new(task).await.map_err(|it| failure(it.to_string()))?;
         ended.map_err(|_| failure("it did not answer in time".into()))?
@@ -163,6 +170,7 @@ impl Archives {
                 let mut builder = Builder::new_multi_thread();
                 builder.worker_threads(HASHING_THREADS).max_blocking_threads(MAX_READING_THREADS);
                 let caches = Caches {
+                    turns: Semaphore::new(MAX_OPEN_CALLS),
                     stores: Cache::new(MAX_STORES),
                     archives: Cache::new(MAX_MANIFESTS),
                     pages: cache_of(MAX_INDEX_BYTES),

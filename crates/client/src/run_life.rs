@@ -22,6 +22,14 @@ impl Client {
         }
     }
 
+    /// The next run within this one that was ever archived by itself. Begin with `within` as `after`.
+    pub async fn archived_run(&self, within: Run, after: Run) -> Result<Option<Run>, Error> {
+        match self.reply_to(Call::AskVoter(Request::ArchivedRun { within, after })).await? {
+            Reply::ArchivedRun(run) => Ok(run),
+            _ => Err(Error::Unavailable),
+        }
+    }
+
     /// Returns when the run has come at least this far, or was archived anew so that the step is void.
     /// Needs an admin's key.
     ///

@@ -27,6 +27,7 @@ pub(crate) const SHALLOW_NAMES: usize = 8;
 /// A read of the table takes about as long as finding this many names in the cache.
 const CACHED_NAMES_PER_READ: usize = 8;
 
+const ARCHIVED_KEYS: &[u8] = b"\0archived";
 const EVICTED_KEYS: &[u8] = b"\0evicted";
 const UNORDERED_KEYS: &[u8] = b"\0unordered";
 
@@ -235,6 +236,11 @@ impl RetirementRows {
         self.first_name(table, EVICTED_KEYS, &format!("{name}\0"))
     }
 
+    /// The same, of those that were archived.
+    pub fn archived_after(&self, table: &dyn View, name: &str) -> io::Result<Option<String>> {
+        self.first_name(table, ARCHIVED_KEYS, &format!("{name}\0"))
+    }
+
     pub fn mark_unordered(&mut self, run: &str) {
         Arc::make_mut(&mut self.unsaved).insert([UNORDERED_KEYS, run.as_bytes()].concat(), vec![1]);
     }
@@ -332,7 +338,7 @@ pub(crate) fn is_retirement(milestone: Milestone) -> bool {
 }
 
 fn archive_key(run: &str, stage: RunStage) -> Vec<u8> {
-    let kind: &[u8] = if stage == RunStage::Evicted { EVICTED_KEYS } else { b"\0archived" };
+    let kind: &[u8] = if stage == RunStage::Evicted { EVICTED_KEYS } else { ARCHIVED_KEYS };
     [kind, run.as_bytes()].concat()
 }
 

@@ -4,7 +4,6 @@
 
 use chunkcast_archive::{Archive, Source};
 use chunkcast_client::{Archived, Client, Run, RunStage};
-use chunkcast_wire::Retirable;
 use futures_util::TryStreamExt;
 
 use crate::{Error, plan};
@@ -14,27 +13,19 @@ pub async fn check(client: &Client, run: &Run) -> Result<(), Error> {
     if client.status().await?.custody.founding.is_some_and(|it| it.recoveries == 0) {
         return Ok(());
     }
-    check_archive_of(client, run, |_| true).await?;
-    let (mut records, mut last_id) = (plan::records(client, run), run.first_id());
-    while let Some(record) = records.try_next().await? {
-        let names = Retirable::names_covering(record.chunk.id.as_str());
-        let new = names.filter(|name| !last_id.as_str().starts_with(name));
-        for inner in Vec::from_iter(new.flat_map(Run::new)) {
-            check_archive_of(client, &inner, |it| it.run == inner).await?;
-        }
-        last_id = record.chunk.id;
+    let mut next = Some(run.clone());
+    while let Some(one) = next {
+        check_archive_of(client, &one).await?;
+        next = client.archived_run(run.clone(), one).await?;
     }
     Ok(())
 }
 
-async fn check_archive_of(
-    client: &Client,
-    run: &Run,
-    is_wanted: impl FnOnce(&Archived) -> bool,
-) -> Result<(), Error> {
+async fn check_archive_of(client: &Client, run: &Run) -> Result<(), Error> {
     let state = client.run_state(run.clone()).await?;
-    let is_held = state.summary.stage == RunStage::Archived;
-    let Some(archived) = state.archive.filter(|it| is_held && is_wanted(it)) else { return Ok(()) };
+    let (RunStage::Archived, Some(archived)) = (state.summary.stage, state.archive) else {
+        return Ok(());
+    };
     let has_lost = match has_more_of(client, run, &archived).await {
         // An archive that is gone must be replaceable, so its counts have to do.
         Err(Error::Archive(_)) => {

@@ -62,7 +62,9 @@ impl Grant {
             | Request::Quotas { prefix }
             | Request::UnorderedRun { prefix, .. }
             | Request::RetiredRuns { prefix, .. } => self.narrow(prefix),
-            Request::RunState(run) => self.covers(run.prefix()),
+            Request::RunState(run) | Request::ArchivedRun { within: run, .. } => {
+                self.covers(run.prefix())
+            }
             Request::FollowerGroup(request) => self.covers(request.prefix()),
             Request::Runs { within, .. } => {
                 within.as_ref().is_some_and(|run| self.covers(run.prefix()))

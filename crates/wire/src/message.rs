@@ -344,6 +344,11 @@ pub enum Request {
     },
     /// To a voter.
     FollowerGroup(GroupRequest),
+    /// To a voter, like `List`: the next run within this one that was ever archived by itself.
+    ArchivedRun {
+        within: Run,
+        after: Run,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -401,6 +406,7 @@ pub enum Reply {
         more: bool,
     },
     FollowerGroup(GroupReply),
+    ArchivedRun(Option<Run>),
 }
 
 /// The cluster's health, as the leader sees it, or as one voter does when there is no leader.

@@ -105,11 +105,32 @@ fn an_order_that_was_overtaken_does_not_take_a_run_back_to_its_old_archive() {
 #[test]
 fn a_run_that_the_cluster_has_wholly_lost_reads_from_its_archive_once_evicted() {
     let lab = &Lab::up(NINE_SERVERS);
-    lab.put("run/0", b"frame");
-    lab.run("archive run tape").ok();
-    lose(lab, "run/0");
-    lab.run("evict run --yes --timeout 60").ok();
-    lab.assert_holds("run/0", b"frame");
+    lab.put("run/deep/in/0", b"frame");
+    store(lab, (0..200).map(|n| format!("run/{n}")), 100);
+    lab.run("archive run/deep/in tape").ok();
+    lose(lab, "run/deep/in/0");
+    lab.run("archive run tape").fails(7, "evict run/deep/in");
+    lab.run("evict run/deep/in --yes").ok();
+    lab.assert_holds("run/deep/in/0", b"frame");
+}
+
+#[test]
+fn reads_of_an_archive_that_hangs_hold_up_no_read_of_the_cluster() {
+    let lab = &Lab::up("--servers 3");
+    let (client, silent) = (connect(lab), TcpListener::bind("127.0.0.1:0").unwrap());
+    let stored = store(lab, ["new/0", "old/0"].map(String::from), 100);
+    lab.run("archive old tape").ok();
+    let archived = block_on(client.run_state("old".parse().unwrap())).unwrap().archive.unwrap();
+    let place = format!("s3://tape?endpoint=http://{}", silent.local_addr().unwrap());
+    block_on(client.take_step(RunStep::Evict(Archived { place, serial: 2, ..archived }))).unwrap();
+    let get = |id: &str| Box::pin(client.get(id.parse().unwrap()));
+    let mut hung = Vec::from_iter((0..1000).map(|_| get("old/0")));
+    let mut last = get("new/0");
+    let read = block_on(std::future::poll_fn(|context| {
+        assert!(hung.iter_mut().all(|it| it.as_mut().poll(context).is_pending()));
+        last.as_mut().poll(context)
+    }));
+    assert!(read.unwrap() == stored[0].1);
 }
 
 #[test]
@@ -199,8 +220,12 @@ fn an_eviction_under_replaced_keys_outlasts_the_loss_of_every_voter() {
     lab.feed("put gone/0 - --timeout 60", b"other").fails(7, "conflict");
 }
 
-/// Passes requests on to `server`. Each upload is announced, and then waits for the gate.
-fn slow_way_to(server: String, gate: Arc<RwLock<()>>) -> (String, mpsc::Receiver<()>) {
+/// Passes requests on to `server`. Each that starts with `method` is announced, and then waits for the gate.
+fn slow_way_to(
+    server: String,
+    method: &'static [u8],
+    gate: Arc<RwLock<()>>,
+) -> (String, mpsc::Receiver<()>) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let (address, (announce, uploads)) = (listener.local_addr().unwrap(), mpsc::channel());
     thread::spawn(move || {
@@ -214,7 +239,7 @@ fn slow_way_to(server: String, gate: Arc<RwLock<()>>) -> (String, mpsc::Receiver
             thread::spawn(move || {
                 let mut bytes = vec![0; 1 << 16];
                 while let length @ 1.. = from.read(&mut bytes)? {
-                    if bytes.starts_with(b"PUT ") {
+                    if bytes.starts_with(method) {
                         drop((announce.send(()), gate.read()));
                     }
                     to.write_all(&bytes[..length])?;
@@ -245,7 +270,7 @@ fn a_slow_upload_does_not_replace_what_has_become_an_only_copy() {
     for (name, size) in [(0, 1000), (1, 50 << 20)] {
         lab.put(&format!("{name}/frame"), &frame(1, size));
         lab.put(&format!("in/{name}/frame"), b"the only copy");
-        let (slow, uploads) = slow_way_to(direct.clone(), gate.clone());
+        let (slow, uploads) = slow_way_to(direct.clone(), b"PUT ", gate.clone());
         let line = format!("archive {name} s3://tape/in?endpoint=http://{slow}");
         let late = thread::scope(|scope| {
             let (shut, late) = (gate.write(), scope.spawn(|| run(&line)));
@@ -258,4 +283,17 @@ fn a_slow_upload_does_not_replace_what_has_become_an_only_copy() {
         assert_eq!(run(&format!("get in/{name}/frame")).ok().text(), "the only copy");
         late.fails(7, "other bytes");
     }
+
+    // A slow eviction frees nothing once the run has another archive.
+    let (slow, reads) = slow_way_to(direct, b"GET ", gate.clone());
+    run(&format!("archive 0 s3://tape/slow?endpoint=http://{slow}")).ok();
+    reads.try_iter().for_each(drop);
+    thread::scope(|scope| {
+        let (shut, late) = (gate.write(), scope.spawn(|| run("evict 0 --yes")));
+        reads.recv_timeout(Duration::from_secs(60)).unwrap();
+        run("archive 0 folder").ok();
+        drop(shut);
+        late.join().unwrap().fails(7, "came first");
+    });
+    assert_eq!(lab.holders("0/frame").len(), 3);
 }

@@ -42,6 +42,13 @@ impl RecordStore {
         found.map(|(run, stage)| self.retirements.archive(&*self.rows, run, stage)).transpose()
     }
 
+    /// The next run within this one that was ever archived by itself, even if it has no chunk now.
+    pub fn archived_run(&self, within: &Run, after: &Run) -> io::Result<Option<Run>> {
+        let found =
+            self.retirements.archived_after(&*self.rows, after.prefix().max(within.prefix()))?;
+        Ok(found.filter(|it| it.starts_with(within.prefix())).and_then(|it| Run::new(&it).ok()))
+    }
+
     /// The next run that is [marked unordered](Records::mark_unordered), within or around `prefix`.
     pub fn unordered_run(&self, prefix: &str, after: Option<&Run>) -> io::Result<Option<Run>> {
         // The digit 0 is the character after the slash.

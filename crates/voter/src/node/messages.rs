@@ -334,6 +334,7 @@ impl VoterCore {
             | Request::Quotas { .. }
             | Request::RunState(_)
             | Request::UnorderedRun { .. }
+            | Request::ArchivedRun { .. }
             | Request::Follow { .. }
             | Request::Drain { .. }
             | Request::FindRetirable(_)

@@ -260,6 +260,9 @@ fn look_up(
         Request::UnorderedRun { prefix, after } => {
             Reply::UnorderedRun(records.unordered_run(prefix, after.as_ref())?)
         }
+        Request::ArchivedRun { within, after } => {
+            Reply::ArchivedRun(records.archived_run(within, after)?)
+        }
         Request::RunState(run) => Reply::RunState(Box::new(RunState {
             summary: records.run_summary(run.clone())?,
             archive: records.archive_around(run.prefix())?,
