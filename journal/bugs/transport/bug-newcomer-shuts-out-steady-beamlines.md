@@ -11,6 +11,7 @@ Figures are a steady beamline's lost frames and longest wait in ms, on one seed.
 |---|---|---|---|
 | One of 21 MB/s | 92, 2,211 | 0, 1,265 | 0, 329 |
 | Two of 13 MB/s | 99, 2,922 | 0, 435 | 0, 435 |
+| Seven of 5.5 MB/s, for 45 s | 77, 3,366 | | 0, 678 |
 | One of 18 MB/s, in chunks of 4 MB | 14, 2,290 | 0, 753 | 0, 650 |
 | One of 18 MB/s, with fast ports and slow disks | 0, 450 | 0, 526 | 0, 526 |
 
@@ -19,4 +20,4 @@ The test is `a_greedy_newcomer_does_not_shut_out_steady_beamlines`.
 
 ## Still open
 
-Suspected: where several steady beamlines together keep a port over 75% full, a newcomer still has the long head start.
+Suspected: where several steady beamlines together keep a port over 75% full with never a dip, a newcomer still has the long head start.
