@@ -173,3 +173,13 @@ The order of the real store's queue and extreme numbers in offers had no test, a
 | c0207c59 sets `max_heal_bytes_per_s` in `an_unexplained_copy_stays_counted_until_a_walk_after_an_expiry_has_ended` | As strict. The walk has the same 4 MB/s, which the old setting no longer bounds |
 | 9365b661 adds a lookup and 300 runs to `new-run-waits-for-recover` | Stricter. It still fails if the recovery ends before the questions about the old run |
 | 72c5510b replaces `test_a_forked_child_is_told_to_connect_again` with `test_a_forked_child_is_told_to_follow_anew` | As strict for what still cannot cross a fork, and the child's `close` must still spare the parent. `test_clients_and_arrays_go_on_in_a_forked_child` covers the client |
+
+## The log's windows, and two excuses in the checker
+
+| Edit | Verdict |
+|---|---|
+| 3dfbf81d needs all of three voters that have been four | Exact: it is the product's own rule for a majority. Three that were never four, a learner and a server with no seat are still no excuse. |
+| 3dfbf81d excuses a former holder once all three later ones were destroyed | It was too wide: "no good copy is left" held of disks that nobody had read. It now needs all three audited, and `disks_that_nobody_read_do_not_excuse_a_former_holder` shows that. |
+| 04f8fed5 changes `it_grows_with_answers_and_shrinks_without` | The rule changed: a silent log keeps the window for 600 ms, where it shrank after 300 to 600. The test is as exact on both sides of the new limit, and adds that a slow log still shrinks it. |
+| 32884cdb drives `small_entries_are_spaced_only_while…` and the cadence's tests by decisions, not bytes | As strict. The same three waits are demanded to the nanosecond, and bytes are no longer an input. |
+| 5afd7b93 looks for each alert's metrics at its own process | Stricter. Another process's metric no longer counts, and a new group of alerts fails the test. |

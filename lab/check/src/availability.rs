@@ -99,7 +99,11 @@ fn holder_in_reach(read: &Timed, ack: &Timed, story: &Story, faults: &Faults) ->
 /// Copies move with no fault too, to spread over racks and new servers. Such a move surely came
 /// before the read if the chunk's last three holders had all lost their copies by then.
 fn was_lost_after_leaving(holder: u16, read: &Timed, story: &Story, faults: &Faults) -> bool {
-    let had_lost_it = |&it: &u16| it != holder && faults.last_harmed_by(it, story, read.outer().to);
+    let had_lost_it = |&it: &u16| {
+        it != holder
+            && faults.audited.contains(&it)
+            && faults.last_harmed_by(it, story, read.outer().to)
+    };
     story.copies.iter().all(|copy| !copy.good)
         && story.records.iter().any(|record| record.placement.holders.iter().all(had_lost_it))
 }

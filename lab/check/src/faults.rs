@@ -92,6 +92,8 @@ pub(crate) struct Faults<'a> {
     /// With those that were added.
     pub servers_ever: u16,
     pub repair_after: Nanos,
+    /// The servers whose disks were read at the end.
+    pub audited: &'a [u16],
 }
 
 impl<'a> Faults<'a> {
@@ -117,7 +119,8 @@ impl<'a> Faults<'a> {
         let struck = history.faults.iter().flat_map(|fault| &fault.targets);
         let counts = struck.filter_map(|host| Some(host.server()?.saturating_add(1)));
         let servers_ever = counts.fold(servers, u16::max);
-        Faults { blows, partitions, servers, servers_ever, repair_after }
+        let audited = history.audit.as_ref().map_or(&[][..], |it| &it.servers);
+        Faults { blows, partitions, servers, servers_ever, repair_after, audited }
     }
 
     pub fn felt(&self, span: Span) -> impl Iterator<Item = &Blow<'a>> + Clone {

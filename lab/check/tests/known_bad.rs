@@ -861,3 +861,13 @@ fn a_former_holder_is_excused_only_if_all_three_later_ones_were_destroyed_before
     assert!(blames_former_holder(&[wipe(10, &[5, 7]), wipe(26, &[8])]));
     assert!(blames_former_holder(&[wipe(10, &[5, 7, 8]), wipe(26, &[8])]));
 }
+
+#[test]
+fn disks_that_nobody_read_do_not_excuse_a_former_holder() {
+    let ops = [acked(), get((25_000, 25_100), Unavailable)];
+    let mut audit = Audit { servers: vec![5, 6, 7], ..audited(&[]).audit.unwrap() };
+    audit.records[0].placement = at(2, [5, 8, 7]);
+    let wipe = during((10, 11), FaultKind::Wipe, &[5, 7, 8]);
+    let history = History { audit: Some(audit), ..history(&ops, &[wipe]) };
+    assert!(rules(&history).contains(&Rule::HolderServes));
+}
