@@ -45,6 +45,22 @@ A claim on new holders waits for two more commits and an fsync. In one simulated
 
 Voters first announced a widening as a loss of commands, so servers repeated every open claim. That took the log of `log-starved.toml` to 1,463 decisions in one second, where its test demands 1,500. They now repeat only the pending ones.
 
+## Three servers in three racks
+
+Twelve real servers in six racks lost power, and three with no seat stayed off:
+
+| Off | The cut came | Writes |
+|---|---|---|
+| 9, 10, 11; or 5, 10, 11 | straight after a new cluster's first write | wait |
+| 9, 10, 11 | 0.3 s, 1 s or 3 s after it | go on |
+| 5, 10, 11 | later | go on |
+| 6, 7, 8; or 7, 9, 11 | later | wait |
+
+A new log allows any three holders. The leader proposes the first copysets at a tick, servers save them, and the next tick forgets the former ones. That takes up to 0.4 s.
+A backup from before then cannot show on which servers a history that went on has placed chunks, so no rule may do without three. Doing both steps without a tick would only shorten that time, once in a cluster's life, and was not built.
+
+Later, three servers are awaited if they share a group, as many do among twelve. They may be the only holders of an acknowledged chunk.
+
 ## `resume`
 
 Three servers of one group, or two voters of seven, must still be awaited. `resume` tells each running voter which others to do without. It still needs a majority and takes its floor from all who answer, which `--trust-disk` does not.
