@@ -14,6 +14,7 @@ mod history;
 mod late_mounts;
 mod own_disks;
 mod proofs;
+mod replicas;
 mod reserve;
 mod resumed;
 mod slow_lookups;
