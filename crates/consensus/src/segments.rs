@@ -152,6 +152,10 @@ impl LogWriter {
         self.0.try_lock().map_or(Ok(()), |segments| segments.check_in_place())
     }
 
+    pub fn reserve_bytes(&self) -> u64 {
+        self.1.wanted_bytes
+    }
+
     /// What the log could still write on a disk with so much free, as a multiple of its whole reserve.
     pub fn reserves_left(&self, free_bytes: u64) -> f64 {
         self.1.left_bytes.load(Relaxed).saturating_add(free_bytes) as f64

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use chunkcast_consensus::{LogWriter, PeerStatus};
 use chunkcast_disk::{Access, Disk, Table};
-use chunkcast_wire::timeouts::VOTER_SPACE_REPORT_LIFE;
+use chunkcast_wire::timeouts::{PEER_PROBE, VOTER_SPACE_REPORT_LIFE};
 use chunkcast_wire::{Seat, ServerId, Time};
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +53,7 @@ pub(crate) enum RoomFor {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct DiskUsage {
     log_reserves_left: f64,
+    bytes_for_claims: u64,
     free_bytes: u64,
     log_bytes: u64,
     table_bytes: u64,
@@ -81,7 +82,15 @@ impl DiskUsage {
         }
         let free_bytes = disk.free_bytes()?;
         let log_reserves_left = log.reserves_left(free_bytes);
-        Ok(DiskUsage { log_reserves_left, free_bytes, log_bytes, table_bytes: table.used_bytes() })
+        let bytes_for_claims =
+            ((log_reserves_left - KEPT_FOR_RETIREMENTS) * log.reserve_bytes() as f64) as u64;
+        Ok(DiskUsage {
+            log_reserves_left,
+            bytes_for_claims,
+            free_bytes,
+            log_bytes,
+            table_bytes: table.used_bytes(),
+        })
     }
 }
 
@@ -97,8 +106,14 @@ pub(crate) struct Headroom {
     reports: BTreeMap<ServerId, (Time, RoomFor)>,
     /// The leader's verdict, whether that is this voter or another.
     pub log_is_full: bool,
-    /// That of a majority, as this voter last judged when it led.
+    /// That of a majority, as far as this voter can judge.
     pub room_of_log: RoomFor,
+    /// Until then, a new leader takes the others to have no more room than it has.
+    reports_due_at: Time,
+    /// What claims may take of this voter's disk until it is measured again. They can outrun any report.
+    bytes_for_claims: u64,
+    /// The size of the batch that this did not suffice for.
+    refused_bytes: u64,
 }
 
 impl Headroom {
@@ -129,7 +144,7 @@ impl Headroom {
             _ => RoomFor::Healing,
         };
         self.measure_at = now + if is_short { MEASURE_EVERY_WHILE_SHORT } else { MEASURE_EVERY };
-        self.table_bytes = usage.table_bytes;
+        (self.table_bytes, self.bytes_for_claims) = (usage.table_bytes, usage.bytes_for_claims);
         out.effects.push(VoterEffect::Space {
             used_bytes,
             // The table can double, or a snapshot can put a second one beside it.
@@ -139,6 +154,28 @@ impl Headroom {
 
     pub fn is_short(&self) -> bool {
         self.own_room < RoomFor::Writes
+    }
+
+    /// Call on each turn until this voter has taken up the lead.
+    pub fn on_following(&mut self, now: Time) {
+        (self.room_of_log, self.reports_due_at) = (self.own_room, now + PEER_PROBE * 2);
+    }
+
+    /// Whether the leader may propose a batch of this size. If not, the log is rationed.
+    pub fn spend(&mut self, now: Time, bytes: u64) -> bool {
+        let fits = self.has_room_for(now, bytes);
+        if fits {
+            (self.bytes_for_claims, self.refused_bytes) =
+                (self.bytes_for_claims.saturating_sub(bytes), 0);
+        } else {
+            (self.room_of_log, self.refused_bytes) = (RoomFor::Retirements, bytes);
+        }
+        fits
+    }
+
+    fn has_room_for(&self, now: Time, bytes: u64) -> bool {
+        let others_could_go_on = !self.log_is_full && now >= self.reports_due_at;
+        !self.is_short() || others_could_go_on || bytes <= self.bytes_for_claims
     }
 
     /// For the leader: whether the log lives on its reserve.
@@ -201,6 +238,8 @@ impl Headroom {
         let mut rooms = Vec::from_iter(without_room.iter().map(room_of));
         rooms.sort();
         let needed = rooms.into_iter().rev().take(majority.saturating_sub(with_room.len()));
-        self.room_of_log = needed.min().unwrap_or_default();
+        let presumed = (now < self.reports_due_at).then_some(self.own_room);
+        let spent = (!self.has_room_for(now, self.refused_bytes)).then_some(RoomFor::Retirements);
+        self.room_of_log = needed.chain(presumed).chain(spent).min().unwrap_or_default();
     }
 }

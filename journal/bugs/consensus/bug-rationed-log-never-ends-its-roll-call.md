@@ -10,4 +10,4 @@
 
 **Fix.** A roll call's commands are proposed on any part of the reserve. Healing and periodic upkeep pause. A command that its sender repeats is dropped, not kept.
 
-**Test.** The last three in the voter's `tests/reserve.rs`.
+**Test.** `the_roll_call_after_a_power_cut_ends_on_what_is_left` and the next two, in the voter's `tests/reserve.rs`.

@@ -30,6 +30,9 @@ pub(super) struct Proposer {
 impl VoterCore {
     /// Returns whether it proposed anything.
     pub(super) fn pass_on_commands(&mut self, now: Time, net: &mut NetOut) -> bool {
+        if self.leader_state.is_none() {
+            self.headroom.on_following(now);
+        }
         let mut proposed = self.begin_epoch();
         if self.replica.is_leader() && !self.has_begun_epoch() {
             // The log refused it, and would refuse the commands too.
@@ -43,6 +46,7 @@ impl VoterCore {
             let time = since_1970.and_then(|it| CommitTime::from_millis(it.as_millis() as u64));
             while let in_flight = self.replica.last_proposed() - self.replica.commit_index()
                 && let Some(batch) = self.intake.due(now, in_flight, &self.cadence)
+                && self.headroom.spend(now, batch.len() as u64)
                 && self.replica.propose(dated_entry(batch, time)).is_ok()
             {
                 self.intake.pop();

@@ -126,3 +126,31 @@ fn repeated_requests_do_not_pile_up_behind_a_rationed_log() {
         assert!(queued[1] <= queued[0] + 100, "{queued:?}");
     }
 }
+
+#[test]
+fn a_new_leader_rations_the_log_before_it_has_heard_from_the_others() {
+    let mut cluster = on_full_disks(5);
+    use_reserve_until(&mut cluster, RoomFor::Retirements);
+    for number in 400..800 {
+        (0..3).for_each(|server| cluster.connection(server).claim(chunk(number), ClaimKind::Holds));
+    }
+    for _ in 0..5 {
+        (0..5).for_each(|voter| cluster.restart_voter(voter, false));
+        (0..3).for_each(|server| cluster.connection(server).switch_voter());
+        cluster.run(3 * SECOND);
+    }
+    assert_eq!(retire(&mut cluster, 400), Reply::Done);
+}
+
+/// As when servers claim all their copies again.
+#[test]
+fn a_flood_of_claims_does_not_outrun_the_rationing() {
+    let mut cluster = on_full_disks(5);
+    cluster.connections.values_mut().for_each(|it| it.be_patient());
+    for number in 400..800 {
+        (0..3).for_each(|server| cluster.connection(server).claim(chunk(number), ClaimKind::Holds));
+        cluster.run(SECOND / 1000);
+    }
+    cluster.run(3 * SECOND);
+    assert!((0..10).all(|number| retire(&mut cluster, number) == Reply::Done));
+}
