@@ -5,6 +5,8 @@ import pickle
 import subprocess
 import sys
 import threading
+import time
+from collections import Counter
 
 import dask.array
 import h5py
@@ -123,6 +125,23 @@ def test_a_writer_outlasts_a_lost_majority_or_hands_its_frames_back(own_cluster)
         writer.put_block(0, frames)
     healing.join()
     assert np.array_equal(series.array(), frames)
+
+
+def test_frames_that_run_out_of_time_in_a_minority_say_no_majority(own_cluster) -> None:
+    client = own_cluster.connect(host="writer:0", timeout=3)
+    of_series, of_chunks = Series.create(client, "run").writer(), client.writer()
+    own_cluster.dev("fault", "partition", "leader,server:5,writer:0")
+    time.sleep(3)
+    for number in range(50):
+        of_series.put(number, b"frame")
+        of_chunks.put(f"chunks/{number}", b"frame")
+        time.sleep(0.02)
+    for writer in of_series, of_chunks:
+        with pytest.raises(chunkcast.WriteFailed) as failure:
+            writer.close()
+        errors = Counter(type(frame.error) for frame in failure.value.frames)
+        # Just after a stall of its own host, a client cannot know, and says `busy`.
+        assert errors.total() == 50 and errors[chunkcast.NoMajority] > 25, errors
 
 
 def test_the_exit_waits_for_a_writer_that_was_not_closed(cluster, client, run) -> None:

@@ -318,8 +318,15 @@ impl Shared {
                 }
             };
             let pause = backoff.next_pause(&mut rand::rng());
-            let may_retry = self.options.outlast_refusals && began.elapsed() + 2 * pause < timeout;
-            if !may_retry || !reply.as_ref().is_err_and(ClusterError::is_transient) {
+            if !self.options.outlast_refusals
+                || !reply.as_ref().is_err_and(ClusterError::is_transient)
+            {
+                return reply;
+            }
+            let left = timeout.saturating_sub(began.elapsed());
+            if left <= 2 * pause {
+                // An early refusal would take the younger packs with it.
+                tokio::time::sleep(left).await;
                 return reply;
             }
             tokio::time::sleep(pause).await;

@@ -301,8 +301,9 @@ impl ClientCore {
 
     fn advance(&mut self, now: Time, token: u64, out: &mut Outbox<Finished>) {
         let Some(open) = self.calls.get_mut(token) else { return };
+        let grace_ends_at = (open.called_at + timeouts::NEW_CALL_GRACE).min(open.deadline);
         let quorum = match *open.task {
-            _ if now < open.called_at + timeouts::NEW_CALL_GRACE => Quorum::Awaited,
+            _ if now < grace_ends_at => Quorum::Awaited,
             Task::Put(_) if self.attachment.status().in_minority => Quorum::Lost,
             Task::Put(_) => self.attachment.quorum(now, open.called_at..open.deadline),
             _ if self.attachment.majority_lost(now) => Quorum::Lost,

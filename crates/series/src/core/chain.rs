@@ -256,10 +256,12 @@ impl Chain {
                 self.reads_links = !self.reads_links;
                 self.links.insert(link, Link::Taken);
             }
-            // Younger packs have more time. But `busy` is a refusal if it comes early.
+            // Younger packs have more time. But these two are refusals if they come early.
             Err(error)
-                if is_timeout(&error)
-                    && (error != ClusterError::Busy || cx.now >= parcel.life.end) =>
+                if match error {
+                    ClusterError::Busy | ClusterError::NoMajority => cx.now >= parcel.life.end,
+                    _ => is_timeout(&error),
+                } =>
             {
                 parcel.finish(Err(error.into()), cx)
             }

@@ -1,0 +1,21 @@
+# A buffered writer in a minority handed its frames back as `busy`
+
+Found by `scripts/outside-check/run series`, whose rule `D31 minority-says-so` failed: 630 of 854 frames that were put and handed back within a clean cut said `busy`, not `no-majority`.
+None was acknowledged, and all came back with their bytes. The harm is that the message blames overload.
+
+With an idle cluster, a timeout of 5 s, and a put every 20 ms from well after the cut, 93 of 100 frames of a series said so, and 89 of 100 of the ordinary Python writer's.
+A plain `put` says `no-majority`.
+
+## The cause
+
+Both writers try again until their timeout, in `call_patiently` and `Files::put_until`, and return the last try's error. No call said `no-majority` before `NEW_CALL_GRACE`, which is 400 ms.
+The last try usually has less time than that, so it runs out, which is `busy`.
+
+## Fix
+
+The grace ends with the call's own time. A series' chain no longer passes a refusal that comes at the end of one pack's time on to younger packs.
+The same trial then gave 2 and 1 of 100, and `busy` for a lone frame, on a heavily loaded host. Those were not traced: a client that has just stalled itself says `busy` by design.
+
+## Test
+
+`a_write_with_a_short_timeout_says_no_majority_once_that_is_lost` in crates/client, and `test_frames_that_run_out_of_time_in_a_minority_say_no_majority` in Python.
