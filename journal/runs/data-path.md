@@ -190,3 +190,40 @@ In turn, with one of the 32 cores busy with a simulation. Figures are MB/s, with
 The [gap between the log's entries](../decisions/log-in-cycles.md) is the cause, as [a later trace](../decisions/one-writes-timeline.md#the-gap) showed.
 
 heal-small.toml had not ended after 70 s there, for a reason that was not traced.
+
+## The shift, at f7c1d65 and 5e10d63b
+
+`shift.toml` for 60 s with its faults, on Zen 3 cores, multicast and tmpfs, with `cluster.disk_gb=5.5`. Before each turn, 110 GB were warmed. A run ended at its first lost frame, and none that reported broke a promise.
+The first turn of 5e10d63b was `scripts/data-path shift`, which took 265 s. The others went in steps of 65 chunks a second.
+
+| Turn | Commit | Lost frames, with the second at which the load ended | Held | Host's delay, s |
+|---|---|---|---|---|
+| 1 | f7c1d65 | 1,150 (4.8); 1,085 (6.6); 1,020 (3.8); 955 (3.4); 890 (16.2) | None | 137 |
+| | 5e10d63b | 1,595; 1,520; 1,379; 1,279 | 1,020; 1,186 | 144 |
+| 2 | f7c1d65 | 1,150 (4.8); 1,085 (8.4) | Probably 1,020: its load ran to the end, but our limit of 110 s cut the read-back short | 16 |
+| | 5e10d63b | 1,251 (4.4) | 1,186 | 63 |
+| 3 | f7c1d65 | 1,150 (4.0); 1,085 (4.6); 1,020 (5.2) | 955 | 63 |
+| | 5e10d63b | Nothing higher was tried | 1,186; 1,251 | 11 |
+
+| Commit | Held, chunks a second | MB/s | CPU s/GB | Median wait, ms | p99, ms | Longest, ms |
+|---|---|---|---|---|---|---|
+| f7c1d65 | 955 | 3,232 | 7.94 | 44 | 1,035 | 1,433 |
+| 5e10d63b | 1,020 | 3,479 | | | 990 | 1,560 |
+| | 1,186 | 4,012 / 4,026 / 4,016 | - / 6.72 / 6.73 | - / 81 / 44 | 860 / 807 / 340 | 1,226 / 1,264 / 965 |
+| | 1,251 | 4,246 | 6.61 | 91 | 1,034 | 1,439 |
+
+**The gain is about 1.2 times, where the aim was two.** Turn 2 gives 1.16, turn 3 gives 1.31, and the calmest turn of each commit 1.23.
+Neither commit repeated [its single run on another machine](../decisions/what-bounds-a-shift.md#the-number), of 1,100 and 1,315.
+Ten of the eleven timed losses came before the first fault. So this figure mostly measures a start on new pages of tmpfs, and not the faults.
+
+On another such machine, whose cores waited under 0.4 s for the host in each turn:
+
+| Case | Commit | MB/s | CPU s/GB | Median wait, ms | p99, ms |
+|---|---|---|---|---|---|
+| `disk-burst` | f7c1d65 | 1,128 / 981 / 923 | 7.10 / 7.30 / 7.39 | 57.2 / 66.6 / 72.2 | 127 / 116 / 121 |
+| | 5e10d63b | 1,100 / 915 / 847 | 7.00 / 7.46 / 7.76 | 60.2 / 71.9 / 78.7 | 87 / 105 / 127 |
+| `lone` | f7c1d65 | | 583 / 629 / 682 | 2.2 / 2.3 / 2.5 | 3 / 3 / 4 |
+| | 5e10d63b | | 628 / 718 / 841 | 2.2 / 2.6 / 3.0 | 3 / 4 / 4 |
+
+**Neither case has gained, and both may have lost.** On the disk the medians are 7% slower and 2% dearer, and a lone write takes 13% longer.
+But the machine grew slower from turn to turn by more than that, and 5e10d63b always ran second. It needs runs in the other order.
