@@ -404,3 +404,30 @@ The cause was not found. Fresh windows may take the hosts' delays for queues. On
 |---|---|---|
 | `multicast`: a frame's mean time, in each of the first 4 s after the power cut | 1.2 to 1.7 s | 2.7 to 3.4 s |
 | `crashes`, seed 1: `busy` with no fault to explain it | 1 | 8 |
+
+## With rights, groups and the archive, on d66f1741
+
+Run 28 had the same 64 scenarios, once each, with seed 8303, by someone who wrote none of the code. The program and the package were release builds without LTO, and upgrades were from f7c1d65.
+Two or three scenarios at a time shared 8 cores with builds and other clusters. The machine's load was 40 to 210, on 32 cores.
+
+Every scenario was staged. Of 3,785,649 puts, gets and locates, none had wrong bytes, a second content, or not-found for a known chunk. All 1,186,925 chunks were read back, and no server crashed.
+Eight scenarios failed. The run says nothing of later commits.
+
+| Promise | Breaches | Where, and why |
+|---|---|---|
+| B8, D2 | **31, 1** | `busy` in `partitions`, `crashes`, `old-voters-after-a-power-cut`, `disks-put-back` and `rot-and-drain`. All but one were frames. The cores were idle for at most 2.2% of each call, which is the likely cause; they were not run again on free cores |
+| D7 | **6** | `rack-stays-off`: starting 15 servers after the power cut took 11 s, and [the log waits](../../docs/reference/promises.md) for more than the majority that the judge counts. Every client had a write acknowledged within 1 s of the last start |
+| D7 | **2** | A writer of frames. In `several-disks` it waited likewise, until 0.4 s after the last start. In `strangers` it offered nothing for 1.3 s, and then one frame took 3 s, on cores that were 3% idle |
+| B10 | **1** | `partitions`: a chunk that was committed at a cut and [never acknowledged](../bugs/consensus/bug-unacknowledged-chunk-in-a-minority.md). All 34,780 reads of acknowledged chunks held |
+
+Run 29 had the five new scenarios for D28 to D40, on 5e10d63b, with the same seed. Their users had 840,854 answers about frames and chunks, and all 192,015 known ones were read back.
+Every scenario was staged, and all rules held but two.
+
+| Promise | Breaches | Where, and why |
+|---|---|---|
+| D30 | **1** | `rights`: [`recover` adopted refused writes](../bugs/recovery/bug-recover-passes-a-quota.md), and left 566,980 bytes under a quota of 500,000. New |
+| D31 | **2,218** of 2,443 | `series` and `groups`: a series' writer in a minority handed its frames back as `busy`, not `no-majority`. It gave its last try's error, and that try was too short to know. New |
+
+Before it, nine trials on other seeds and earlier builds broke only that rule of D30. Two of them, of `tiers`, were not staged, since the scenario misread `runs --json`.
+After them the cut was made longer, since no series' put had lain wholly within it, and the rule that D31 broke was added.
+`--spoil` showed that the judge let a group deal a chunk that nobody had offered. With that mended, each new rule catches its lie. No flaw was planted in the program.
