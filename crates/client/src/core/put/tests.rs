@@ -378,14 +378,15 @@ fn a_retry_counts_only_the_holders_that_have_verified_their_copies() {
 #[test]
 fn a_write_with_a_short_timeout_says_no_majority_once_that_is_lost() {
     let (mut core, out) = (client_of(&[0, 1, 2].map(ServerId)), &mut Outbox::default());
-    core.poll(Time::ZERO, out);
+    let start = Time::ZERO + Duration::from_millis(1);
+    core.poll(start, out);
     let status = chunkcast_wire::LeaderStatus { leader_term: Some(1), ..Default::default() };
     let pong = chunkcast_wire::Message::Pong { status, majority_age_ms: Some(0) };
     let stream = core.attachment.stream().unwrap();
-    core.on_stream(Time::ZERO, stream, chunkcast_wire::StreamEvent::Message(pong), out);
+    core.on_stream(start, stream, chunkcast_wire::StreamEvent::Message(pong), out);
     let (waited, timeout) = (Duration::ZERO, timeouts::NEW_CALL_GRACE / 4);
     for ms in 0..6000 {
-        let now = Time::ZERO + Duration::from_millis(ms);
+        let now = start + Duration::from_millis(ms);
         if ms % 5000 == 0 {
             let call = Call::Put { chunk: sending().chunk, bytes: Bytes::new() };
             core.on_input(now, Command::Start { token: ms + 1, call, waited, timeout }, out);
