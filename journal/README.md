@@ -82,16 +82,26 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 
 ## Speed and scale
 
+- [An archive behind the cluster](decisions/the-archive.md)
+- [Fair shares for beamlines](decisions/fair-shares.md)
 - [Following the bottleneck of flat-out ingest](decisions/ingest-bottlenecks.md)
-- [Writing a chunk while it arrives](decisions/writing-while-arriving.md), with the timeline of one write
-- [Where the slowest requests came from](decisions/slow-requests.md)
-- [Overload that fed itself, and the window that ended it](decisions/overload.md), with oldest first against newest first
+- [Groups of followers](decisions/groups-of-followers.md)
+- [Healing and scrubbing use what is spare](decisions/healing-uses-what-is-spare.md)
 - [Large chunks at and above the disks' peak](decisions/disks-at-their-peak.md)
+- [Levelling ports by what their writers get elsewhere](decisions/levelling-ports.md)
+- [Limited keys, and revoking them](decisions/limited-keys.md)
+- [Overload that fed itself, and the window that ended it](decisions/overload.md), with oldest first against newest first
+- [Python for analysis, and the other interfaces](decisions/python-for-analysis.md)
+- [Quotas](decisions/quotas.md)
 - [Ten thousand small writes a second](decisions/small-writes.md)
+- [The cost of a small chunk](decisions/cost-of-a-small-chunk.md)
 - [What 600 servers showed that the simulator did not](decisions/scale.md)
 - [What a byte costs on its way in](decisions/cost-of-a-byte.md)
-- [The cost of a small chunk](decisions/cost-of-a-small-chunk.md)
+- [What bounds a shift](decisions/what-bounds-a-shift.md)
 - [What bounds durable ingest](decisions/what-bounds-durable-ingest.md)
+- [Where a large write's time goes](decisions/one-writes-timeline.md)
+- [Where the slowest requests came from](decisions/slow-requests.md)
+- [Writing a chunk while it arrives](decisions/writing-while-arriving.md), with the timeline of one write
 
 ## The laboratory
 
@@ -121,6 +131,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 Measurements and checks of past commits.
 
 - [A table of 100 million records, and the rate of healing](runs/hundred-million-records.md)
+- [An attempt to get round limited keys, revocation and quotas](runs/getting-round-rights.md)
 - [Are the edited fault tests as strict as before?](runs/edited-fault-tests.md)
 - [Breaking fetched rows, resumed copies, moves and surveys](runs/breaking-lookups-copies-and-moves.md)
 - [Checking the promises near and past capacity](runs/promises-under-load.md)

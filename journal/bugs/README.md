@@ -11,6 +11,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A leader whose checkpoints stalled kept the lead](consensus/bug-55-leader-with-stalled-checkpoints.md)
 - [A leader whose port dropped large packets kept the lead](consensus/bug-52-leader-loses-large-packets.md)
 - [A ledger of over 16 MiB blocked snapshots](consensus/bug-large-ledger-blocks-snapshots.md)
+- [A log on its reserve never ended its roll call, and used the reserve up while idle](consensus/bug-rationed-log-never-ends-its-roll-call.md)
 - [A majority that gives no sign for a second and a half is called `no-majority` (open, no fix possible)](consensus/bug-slow-majority-or-none.md)
 - [A minority refused a chunk that was committed but never acknowledged](consensus/bug-unacknowledged-chunk-in-a-minority.md)
 - [A minority refused acknowledged chunks whose holder it could reach](consensus/bug-07-minority-refuses.md)
@@ -22,6 +23,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A resumed leader gave new entries the names of forgotten commits](consensus/bug-resumed-leader-forges-entries.md)
 - [A voter that met a shortage of descriptors at its start never ran](consensus/bug-voter-without-descriptors.md)
 - [A voter that missed half a minute of log had to copy the whole table](consensus/bug-54-returned-voter-stalls-the-majority.md)
+- [A voter that was only cut off lost its seat, with no successor](consensus/bug-cut-off-voter-loses-its-seat.md)
 - [A voter that went back without starting lost commits](consensus/bug-resumed-voter.md)
 - [A voter with a bad sector in its table was never replaced](consensus/bug-58-voter-table-bad-sector.md)
 - [After a `chown`, a voter's folder passes for a copy](consensus/bug-chown-passes-for-a-copy.md)
@@ -30,12 +32,14 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [After a wrong `--trust-disk`, the voters that returned reopened the log](consensus/bug-two-leaders-after-wrong-trust.md)
 - [Bug 76: a majority behind slow links was called `no-majority`](consensus/bug-76-no-majority-behind-slow-voters.md)
 - [Bug 77: a cluster that was short of processor time said `no-majority` and `unavailable`, and collapsed](consensus/bug-77-starved-host-says-no-majority.md)
+- [Claims used up the log's reserve before the leader rationed it](consensus/bug-claims-outrun-the-rationing.md)
 - [Equally starved voters handed the lead over](consensus/bug-starved-voters-hand-over.md)
 - [Healing stopped while the voters were full](consensus/bug-09-no-healing-while-voters-full.md)
 - [Nothing noticed that the log had gone back](consensus/bug-03-the-log-went-back.md)
 - [One bad row in one voter's table stopped all writes after a power cut](consensus/bug-bad-row-stops-a-restart.md)
 - [One old disk lost an entry that was committed together with a promotion](consensus/bug-05-old-disk-at-a-promotion.md)
 - [Open: after a power cut, voters of two histories elect nobody](consensus/bug-two-histories-elect-nobody.md)
+- [Retirements stopped voters whose disks were full](consensus/bug-retirements-stop-full-voters.md)
 - [The backlog of an outage went to the voters' machines, and cleared slowly](consensus/bug-backlog-starves-the-voters.md)
 - [Three of five voters ran, and no write was taken](consensus/bug-15-restart-with-two-dead-voters.md)
 - [Two old voter disks made the log forget chunks](consensus/bug-02-two-old-voter-disks.md)
@@ -49,13 +53,16 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 ## Interfaces
 
 - [A bucket in the host's name bound the wrong ID](interfaces/bug-s3-bucket-in-the-hosts-name.md)
+- [A buffered writer in a minority handed its frames back as `busy`](interfaces/bug-last-try-says-busy.md)
 - [A call outlived its timeout while it waited for its turn](interfaces/bug-59-call-outlives-its-timeout.md)
 - [A client's cache hid a writer on the file server](interfaces/bug-cache-hides-a-remote-writer.md)
 - [A file that had lost its part list could not be retired](interfaces/bug-file-with-no-part-list-stays.md)
 - [A file that was being written through a mapping got no wait](interfaces/bug-mapped-writer-gets-no-wait.md)
 - [A file was called stored although a part had been retired during its upload](interfaces/bug-part-retired-during-its-upload.md)
 - [A form's file was stored under the name `${filename}`](interfaces/bug-48-form-ignores-filename.md)
+- [A group of followers passed over frames, or could not be joined](interfaces/bug-groups-pass-over-frames.md)
 - [A killed receiver lost the images of its last second](interfaces/bug-41-unspooled-images.md)
+- [A limited key was not shown all its runs, quotas and groups](interfaces/bug-limited-keys-miss-their-own.md)
 - [A log that hung stopped a receiver](interfaces/bug-hung-log-stops-a-receiver.md)
 - [A receiver gave up messages that its spool had failed to sync](interfaces/bug-spool-that-fails-to-sync.md)
 - [A receiver that was killed beside a hung disk kept its share of the frames](interfaces/bug-killed-receiver-keeps-its-share.md)
@@ -69,6 +76,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A series with no `end` got no verdict if the next one was short](interfaces/bug-aborted-series-gets-no-verdict.md)
 - [A spool disk that hung stopped a receiver](interfaces/bug-hung-spool-stops-a-receiver.md)
 - [A stopping receiver called a series incomplete, and then completed it](interfaces/bug-stale-last-verdict.md)
+- [A transaction of fsspec stored half a file](interfaces/bug-transaction-stores-half-a-file.md)
 - [After one protocol error the receiver never connected again](interfaces/bug-40-receiver-never-reconnects.md)
 - [An idle receiver read a series' `start` again and again](interfaces/bug-short-series-is-read-again.md)
 - [Any local account could read the receiver's spool](interfaces/bug-35-spool-readable-by-any-user.md)
@@ -105,8 +113,10 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 ## Laboratory
 
 - [A server's pause voids a run with `disk.discard` (open)](laboratory/bug-a-pause-voids-a-discarding-run.md)
+- [On tmpfs, `bench` can report the wrong peak of a server's memory](laboratory/bug-mapped-files-hide-a-peak.md)
 - [Open: the checker demands writes that the cluster has reason to refuse](laboratory/bug-checker-demands-impossible-writes.md)
 - [The `slow_disk` fault could outlast its end by a minute](laboratory/bug-slow-disk-fault-outlasts-heal.md)
+- [The checker demanded a chunk of a server that had handed it on](laboratory/bug-checker-blames-a-former-holder.md)
 - [The checker knew of no roll call](laboratory/bug-checker-knew-of-no-roll-call.md)
 - [The checker missed that a drained copy had left and come back](laboratory/bug-checker-misses-a-move-and-back.md)
 - [The outside check took `busy` on two full cores for a breach](laboratory/bug-busy-on-two-full-cores.md)
@@ -160,6 +170,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [After `recover`, intact frames of a series were `not-found` and took other bytes](recovery/bug-recover-breaks-a-chain.md)
 - [Chunks under a name that `recover` had freed were deleted](recovery/bug-20-freed-name-swallows-chunks.md)
 - [During `recover`, a rival could beat a last copy whose disk is not mounted](recovery/bug-rival-beats-an-unmounted-disk.md)
+- [During `recover`, lookups could keep new runs shut](recovery/bug-lookups-use-up-the-open-runs.md)
 - [One completely full disk could keep a successor log shut](recovery/bug-full-disk-after-a-retirement-holds-up-recover.md)
 - [One slow disk kept a successor from seating its voters](recovery/bug-slow-learner-holds-up-recover.md)
 - [Open: `recover` is wrong if what it is told is wrong](recovery/bug-recover-takes-the-operators-word.md)
@@ -174,11 +185,14 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [`recover` denied the chunks of a server that was switched off](recovery/bug-17-recover-denies-an-absent-servers-chunks.md)
 - [`recover` did not wait for servers that no answering server knew](recovery/bug-26-servers-that-nobody-knows.md)
 - [`recover` failed once the map had about 2,000 names](recovery/bug-27-recover-with-many-names.md)
+- [`recover` takes a run beyond its quota](recovery/bug-recover-passes-a-quota.md)
 - [`recover` waited while fewer than four servers had room for a voter](recovery/bug-full-disks-leave-too-few-voters.md)
 
 ## Security
 
+- [A mistake in the gateway's file of access keys kept removed keys alive](security/bug-removed-access-key-lives-on.md)
 - [A receipt counted for more than a majority, or than three true copies](security/bug-receipt-overrules-the-living.md)
+- [A revoked admin can still give orders through a server that missed the revocation (open)](security/bug-revoked-admin-at-a-cut-off-server.md)
 - [After `recover`, readers put one receipt into the log many times](security/bug-repeated-proofs.md)
 - [Another cluster at a founder's address turned `no-majority` into `denied`](security/bug-67-stranger-at-a-voters-address.md)
 - [Any local account could read the chunks](security/bug-35-chunks-readable-by-any-user.md)
@@ -201,12 +215,14 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A disk that hung at the start kept the whole server down](storage/bug-62-hung-disk-stops-the-start.md)
 - [A large disk that was being searched was taken for hung](storage/bug-18-large-disks-taken-for-hung.md)
 - [A lost end of the journal and a second fault cost copies, some unnoticed](storage/bug-lost-journal-end-and-a-second-fault.md)
+- [A mapping on tmpfs does not notice a new hole](storage/bug-mapping-misses-a-new-hole.md)
 - [A missing segment file was not reported](storage/bug-12-missing-segment.md)
 - [A new disk replayed every retirement before its server freed anything](storage/bug-new-disk-replays-retirements.md)
 - [A retirement that was lost with the journal's end was never carried out](storage/bug-retirement-lost-with-the-journals-end.md)
 - [A retry was acknowledged on pending copies that had rotted](storage/bug-14-rotten-pending-copies.md)
 - [A server whose disk had failed was not fenced](storage/bug-11-failed-disk-never-fenced.md)
 - [A zeroed end of the journal made the store delete intact copies](storage/bug-10-zeroed-end-after-compaction.md)
+- [An archive's only copy could be replaced, hidden or forgotten](storage/bug-archives-lose-only-copies.md)
 - [An empty chunk counted as a copy although its record was gone](storage/bug-empty-chunk-without-a-record.md)
 - [Merging open segments could loop for ever](storage/bug-61-packing-never-ends.md)
 - [One full disk stopped retirements and writes on a server's other disks](storage/bug-56-one-full-disk-stops-the-others.md)
@@ -225,12 +241,16 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 ## Transport
 
 - [128 writers behind one uplink collapse (open)](transport/bug-collapse-with-128-writers.md)
+- [A greedy newcomer made steady beamlines lose frames](transport/bug-newcomer-shuts-out-steady-beamlines.md)
 - [A keeper that got nothing held its trio for five seconds](transport/bug-starved-keeper-holds-its-trio.md)
 - [A keeper whose port crawled was never replaced](transport/bug-crawling-keeper-paces-its-group.md)
 - [A read over a slow link failed, with time to spare](transport/bug-read-over-a-slow-link.md)
 - [A server that answered a survey late was flooded](transport/bug-late-answer-to-a-survey-floods-a-port.md)
+- [A small read stayed with a frozen holder for 6 s](transport/bug-small-read-stays-with-a-frozen-holder.md)
+- [A small read waited 5 s behind large ones, and ended as `busy`](transport/bug-small-reads-wait-behind-large-ones.md)
 - [A writer that was paused in a transfer then trickled for seconds](transport/bug-unconfirmed-repairs-after-a-pause.md)
 - [A writer took its own stalls for a queue at the voters, and lost frames](transport/bug-writer-holds-back-for-its-own-stalls.md)
+- [An old stamp passed for a queue](transport/bug-old-stamp-passes-for-a-queue.md)
 - [An overloaded reader was told `unavailable`](transport/bug-overloaded-reader-is-told-unavailable.md)
 - [Behind full uplinks, sound ports passed for crawling ones](transport/bug-widening-behind-full-uplinks.md)
 - [Behind uplinks of 200 Mb/s, goodput is below unicast's](transport/bug-narrow-uplinks-fall-below-unicast.md)
@@ -245,6 +265,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [Fast servers with idle cores kept spares that overflowed their sockets](transport/bug-spares-overflow-fast-sockets.md)
 - [Goodput collapses behind a full uplink that gives control packets no priority (open)](transport/bug-collapse-without-priority.md)
 - [Group addresses could run out of the multicast range](transport/bug-69-group-addresses.md)
+- [Hedged reads filled the reader's link](transport/bug-hedged-reads-fill-the-link.md)
 - [Links that crawled for a moment passed for deafness, and cost 8 s of unicast](transport/bug-crawling-links-pass-for-deafness.md)
 - [Multicast falls behind unicast on a path that loses only data (open)](transport/bug-multicast-on-a-path-that-loses-data.md)
 - [No read succeeded if handshakes took over 1.5 s](transport/bug-60-slow-handshakes.md)
@@ -258,6 +279,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [Overloaded holders are sent their chunks again (partly open)](transport/bug-slow-holders-are-sent-chunks-again.md)
 - [Ports share a full uplink unequally (partly open)](transport/bug-ports-share-an-uplink-unequally.md)
 - [Ports starved behind an uplink, and writers herded after stalls](transport/bug-ports-starve-and-writers-herd.md)
+- [Repeated offers filled a slow listener's link](transport/bug-repeats-fill-a-slow-listeners-link.md)
 - [Servers that heard offers but no data were not routed around](transport/bug-75-deaf-to-data.md)
 - [Under storm control, a writer flooded its link with repairs](transport/bug-throttled-multicast.md)
 - [With dozens of writers, an overload fed itself for half a minute](transport/bug-questions-crowd-out-writes.md)
