@@ -280,6 +280,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [Ports share a full uplink unequally (partly open)](transport/bug-ports-share-an-uplink-unequally.md)
 - [Ports starved behind an uplink, and writers herded after stalls](transport/bug-ports-starve-and-writers-herd.md)
 - [Repeated offers filled a slow listener's link](transport/bug-repeats-fill-a-slow-listeners-link.md)
+- [Sending more while behind slows a small machine, which then loses frames](transport/bug-sending-more-slows-a-small-machine.md)
 - [Servers that heard offers but no data were not routed around](transport/bug-75-deaf-to-data.md)
 - [Under storm control, a writer flooded its link with repairs](transport/bug-throttled-multicast.md)
 - [With dozens of writers, an overload fed itself for half a minute](transport/bug-questions-crowd-out-writes.md)
