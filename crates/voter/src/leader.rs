@@ -120,6 +120,7 @@ impl Leader {
         let is_up = |server| self.liveness.route(now, server).is_some();
         let servers = Servers {
             is_up: &is_up,
+            is_in_shortage: &|server| self.liveness.is_in_shortage(now, server),
             has_room,
             short_of_space,
             listed_racks: &self.listed_racks,

@@ -112,6 +112,8 @@ pub(crate) enum VoterMessage {
     Delayed(Duration),
     /// From a leader that is stopped most of the time, on each tick: for how long it lately was.
     Stopped(Duration),
+    /// To the leader, on each tick: the servers that have said [`Message::VoterInShortage`].
+    Shortages(Vec<ServerId>),
 }
 
 /// The log that a voter belongs to. Every log that `init` makes has the same seats, so the seats do
@@ -135,6 +137,7 @@ impl VoterMessage {
             }
             VoterMessage::Alive { .. }
             | VoterMessage::Sessions(_)
+            | VoterMessage::Shortages(_)
             | VoterMessage::ShortOfSpace(_)
             | VoterMessage::HasRoom
             | VoterMessage::Hindered(_)

@@ -155,6 +155,9 @@ pub enum Message {
     },
     /// Between a voter and any server, either way.
     Restrictions(RestrictionGossip),
+    /// From a server, after each `Pong`: only a shortage of descriptors or memory stops its voter, so a
+    /// new seat would be of no use to it.
+    VoterInShortage,
 }
 
 /// How a voter sees the log.

@@ -375,6 +375,9 @@ pub const SEAT_WIPED: Duration = ms(1000);
 /// A seat that stays silent this long while its server is up has no voter behind it. This catches a
 /// wipe whose change of incarnation came too soon for this leader to see.
 pub const SEAT_DESERTED: Duration = ms(10_000);
+/// A seat goes with no successor only once it has been missed for this long beside a server that is up.
+/// A server that is cut off passes for up through [`LIVENESS_REPORT_COVERS`] and [`SERVER_UP`].
+pub const SEAT_MISSED_ALONE: Duration = ms(2000);
 /// A learner has to hear of its seat and make a folder before it can answer.
 pub const LEARNER_SILENT_MIN: Duration = ms(5000);
 /// A seat that answers but never catches up, its disk being full perhaps, is given this long, plus

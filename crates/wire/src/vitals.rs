@@ -77,6 +77,8 @@ pub enum VoterState {
     Failed,
     /// Its folder is corrupt or unreadable, so it counts as an empty one until its seat is replaced.
     Damaged,
+    /// The process is out of descriptors or memory. The voter starts again when that passes.
+    InShortage,
 }
 
 /// Counts since the server started.

@@ -707,6 +707,11 @@ fn a_run_with_two_of_six_servers_paused_and_two_full_passes() {
 }
 
 #[test]
+fn a_run_with_a_voter_cut_off_no_server_free_and_two_wipes_passes() {
+    assert_each_seed_passes(&[24_000_464]);
+}
+
+#[test]
 fn a_run_with_one_of_four_voters_unseated_and_another_paused_passes() {
     assert_each_seed_passes(&[17_009_631]);
 }

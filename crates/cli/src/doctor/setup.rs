@@ -16,6 +16,10 @@ pub fn examine(file: &ClusterFile, vitals: &[Vitals]) -> Vec<Finding> {
             "There, `chown -R` the data folder to the server's user, and restart the server.",
         ));
     }
+    if let Some(names) = with(VoterState::InShortage) {
+        let found = format!("the voter of {names} cannot run, for want of descriptors or memory");
+        findings.push(Finding::failed("voters", found, "Raise that process's limits."));
+    }
     if let Some(names) = with(VoterState::Failed) {
         let found = format!("the voter of {names} cannot run");
         findings.push(Finding::failed("voters", found, "That server's log says why."));

@@ -22,7 +22,13 @@ pub enum Fitness {
 impl Fitness {
     pub fn of(space: Option<Space>, voter: VoterState) -> Fitness {
         match (space, voter) {
-            (_, VoterState::Failed | VoterState::Forbidden | VoterState::Damaged) => Fitness::Unfit,
+            (
+                _,
+                VoterState::Failed
+                | VoterState::Forbidden
+                | VoterState::Damaged
+                | VoterState::InShortage,
+            ) => Fitness::Unfit,
             (Some(space), _) if space.is_full() => Fitness::Unfit,
             (Some(_), _) => Fitness::Fit,
             (None, _) => Fitness::Unknown,

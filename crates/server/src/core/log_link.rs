@@ -26,11 +26,12 @@ impl ServerCore {
         event: StreamEvent,
         net: &mut NetOut,
     ) {
-        if let StreamEvent::Message(Message::Pong { status, .. }) = &event
-            && status.leader_term.is_none()
-            && self.seat_is_empty()
-        {
-            net.send(stream, Message::SeatIsEmpty);
+        if let StreamEvent::Message(Message::Pong { status, .. }) = &event {
+            if status.leader_term.is_none() && self.seat_is_empty() {
+                net.send(stream, Message::SeatIsEmpty);
+            } else if self.voter_is_in_shortage() {
+                net.send(stream, Message::VoterInShortage);
+            }
         }
         match self.attachment.on_stream(now, stream, event, net) {
             Heard::Handled => {}

@@ -20,6 +20,10 @@ impl ServerCore {
             && self.has_seat()
     }
 
+    pub(super) fn voter_is_in_shortage(&self) -> bool {
+        self.voter_state == Some(VoterState::InShortage)
+    }
+
     pub fn beamlines(&self) -> Vec<BeamlineVitals> {
         self.data_path.beamlines()
     }

@@ -130,7 +130,11 @@ impl SeatHost {
             }
             Err(error) => {
                 tracing::error!("this server cannot vote now: {error}");
-                if is_damaged(&error) { VoterState::Damaged } else { VoterState::Failed }
+                match error {
+_ if is_damaged(&error) => VoterState::Damaged,
+_ if error.is_shortage() => VoterState::InShortage,
+_ => VoterState::Failed,
+}
             }
         });
     }

@@ -26,12 +26,22 @@ pub(crate) struct Liveness {
     admissions: BTreeMap<ServerId, Time>,
     /// The session of each server's process, and the voter that reported it.
     sessions: BTreeMap<ServerId, (Session, ServerId)>,
+    /// When each server was last said to lack the descriptors or memory for its voter.
+    shortages: BTreeMap<ServerId, Time>,
 }
 
 impl Liveness {
     pub fn new(now: Time) -> Liveness {
-        let (sightings, reports, admissions, sessions) = Default::default();
-        Liveness { since: now, inherited: None, sightings, reports, admissions, sessions }
+        let (sightings, reports, admissions, sessions, shortages) = Default::default();
+        Liveness {
+            since: now,
+            inherited: None,
+            sightings,
+            reports,
+            admissions,
+            sessions,
+            shortages,
+        }
     }
 
     /// Takes over the silences in the log, once. Call it only when the state machine is current.
@@ -48,6 +58,14 @@ impl Liveness {
     pub fn on_report(&mut self, now: Time, voter: ServerId, servers: &[ServerId]) {
         self.reports.insert(voter, now);
         self.sightings.extend(servers.iter().map(|&server| (server, (now, voter))));
+    }
+
+    pub fn on_shortages(&mut self, now: Time, servers: &[ServerId]) {
+        self.shortages.extend(servers.iter().map(|&server| (server, now)));
+    }
+
+    pub fn is_in_shortage(&self, now: Time, server: ServerId) -> bool {
+        self.shortages.get(&server).is_some_and(|&at| now - at <= SERVER_CHANGES_VOTER)
     }
 
     pub fn on_sessions(&mut self, voter: ServerId, sessions: &[(ServerId, Option<Session>)]) {

@@ -9,8 +9,8 @@ use std::time::Duration;
 use chunkcast_consensus::{PeerStatus, SeatChange};
 use chunkcast_placement::{StateMachine, VOTERS_TO_OPEN};
 use chunkcast_wire::timeouts::{
-    BETTER_SEAT_STEADY, LEARNER_SILENT_MIN, SEAT_CATCH_UP, SEAT_DESERTED, SEAT_SHORT_OF_SPACE,
-    SEAT_WIPED,
+    BETTER_SEAT_STEADY, LEARNER_SILENT_MIN, SEAT_CATCH_UP, SEAT_DESERTED, SEAT_MISSED_ALONE,
+    SEAT_SHORT_OF_SPACE, SEAT_WIPED,
 };
 use chunkcast_wire::{Incarnation, Member, RecoveryStage, Seat, SeatId, ServerId, Time};
 
@@ -35,6 +35,8 @@ pub(crate) enum Move {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Fitness {
     Gone,
+    /// It has been missed for too long, but its folder may be sound. Only another server is better.
+    Away,
     /// It still votes, but rot was found in its table.
     Damaged,
     Draining,
@@ -46,6 +48,8 @@ enum Fitness {
 /// What the leader knows of the servers, beyond what the log says.
 pub(crate) struct Servers<'a> {
     pub is_up: &'a dyn Fn(ServerId) -> bool,
+    /// Whether it says that it lacks the descriptors or memory for its voter.
+    pub is_in_shortage: &'a dyn Fn(ServerId) -> bool,
     /// Whether its disk could take a voter's folder.
     pub has_room: &'a dyn Fn(ServerId) -> bool,
     /// Those whose voters say that they are short of space.
@@ -62,6 +66,8 @@ struct Watch {
     first_copying: Duration,
     last_caught_up: Time,
     server_last_down: Time,
+    /// When its server was last down or in a shortage, either of which explains a silence.
+    last_excused: Time,
     last_had_space: Time,
     /// Its server's, when the seat last answered.
     incarnation: Incarnation,
@@ -297,16 +303,33 @@ impl Reconfiguration {
             first_copying: copying,
             last_caught_up: now,
             server_last_down: now,
+            last_excused: now,
             last_had_space: now,
             incarnation: member.incarnations.first(),
         };
-        let Watch { since, last_caught_up, server_last_down, last_had_space, incarnation, .. } =
-            self.known.entry(seat.id).or_insert(first);
+        let Watch {
+            since,
+            last_caught_up,
+            server_last_down,
+            last_excused,
+            last_had_space,
+            incarnation,
+            ..
+        } = self.known.entry(seat.id).or_insert(first);
         if peer.is_none_or(|peer| peer.caught_up) {
             *last_caught_up = now;
         }
+        if !(servers.is_up)(seat.server) {
+            (*server_last_down, *last_excused) = (now, now);
+        } else if (servers.is_in_shortage)(seat.server) {
+            *last_excused = now;
+        }
+        let missed_for = |span: Duration| {
+            let is_unexplained = span.min(now - *last_excused) >= SEAT_MISSED_ALONE;
+            if is_unexplained || seat.joining.is_some() { Fitness::Gone } else { Fitness::Away }
+        };
         if now - *last_caught_up >= self.repair_after + SEAT_CATCH_UP + copying {
-            return Fitness::Gone;
+            return missed_for(now - *last_caught_up);
         }
         // The fence shows that the server has been away for `repair_after`, whichever leaders
         // counted that time. This leader need not count it again for the seat.
@@ -319,25 +342,24 @@ impl Reconfiguration {
             *incarnation = member.incarnations.first();
         }
         let silence = silence.min(now - *since);
-        if !(servers.is_up)(seat.server) {
-            *server_last_down = now;
-        }
         if silence.min(now - *server_last_down) >= SEAT_DESERTED {
-            return Fitness::Gone;
+            return missed_for(silence);
         }
+        let is_wiped = *incarnation != member.incarnations.first();
         let patience = match seat.joining {
             Some(chosen) if chosen != member.incarnations.first() || member.fenced => {
                 return Fitness::Gone;
             }
             Some(_) => self.repair_after.max(LEARNER_SILENT_MIN),
-            None if *incarnation != member.incarnations.first() => SEAT_WIPED,
+            None if is_wiped => SEAT_WIPED,
             None => self.repair_after,
         };
         if !servers.short_of_space.contains(&seat.server) {
             *last_had_space = now;
         }
         match member.draining {
-            _ if silence >= patience => Fitness::Gone,
+            _ if silence >= patience && is_wiped => Fitness::Gone,
+            _ if silence >= patience => missed_for(silence),
             _ if self.damaged.contains(&seat.id) => Fitness::Damaged,
             true => Fitness::Draining,
             false if now - *last_had_space >= SEAT_SHORT_OF_SPACE => Fitness::ShortOfSpace,
@@ -373,6 +395,7 @@ mod tests {
             let listed_racks = &founders.chain(listed_rack.map(|it| (ServerId(5), it))).collect();
             let servers = Servers {
                 is_up: &|_| true,
+                is_in_shortage: &|_| false,
                 has_room: &|_| true,
                 short_of_space: &[],
                 wanted_seats: 5,
@@ -407,6 +430,7 @@ mod tests {
         }
         let servers = Servers {
             is_up: &|_| true,
+            is_in_shortage: &|_| false,
             has_room: &|_| true,
             short_of_space: &[],
             wanted_seats: 5,
@@ -449,6 +473,7 @@ mod tests {
         let mut reconfiguration = Reconfiguration::new(SeatId(1), Duration::from_secs(10));
         let servers = Servers {
             is_up: &|_| true,
+            is_in_shortage: &|_| false,
             has_room: &|_| true,
             short_of_space: &[],
             wanted_seats: 5,

@@ -253,6 +253,7 @@ impl VoterCore {
             (Message::Proof(chunk, receipt), Role::Server(server)) => {
                 self.postpone(now, Postponed::Proof(server, chunk, Box::new(receipt)), net)
             }
+            (Message::VoterInShortage, Role::Server(server)) => _ = self.shortages.insert(server),
             (Message::SeatIsEmpty, Role::Server(server)) => self.replica.on_empty_folder(server),
             (Message::Voter(bytes), Role::Server(server)) => match VoterMessage::decode(&bytes) {
                 Some(VoterMessage::VoterCertificates(founding, voter_certificates)) => {
@@ -460,6 +461,11 @@ impl VoterCore {
             VoterMessage::Alive(servers) if seated => {
                 if let Some(leader_state) = &mut self.leader_state {
                     leader_state.liveness.on_report(now, from, &servers);
+                }
+            }
+            VoterMessage::Shortages(servers) if seated => {
+                if let Some(leader_state) = &mut self.leader_state {
+                    leader_state.liveness.on_shortages(now, &servers);
                 }
             }
             VoterMessage::Spaces(reports) if seated && self.replica.is_leader() => {

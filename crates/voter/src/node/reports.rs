@@ -11,13 +11,18 @@ impl VoterCore {
         let sessions = alive.iter().map(|&server| (server, self.connections.session_of(server)));
         self.report_sessions(now, sessions.collect(), net);
         let damaged = self.scrubber.is_damaged().then(|| self.seat());
+        let shortages = Vec::from_iter(std::mem::take(&mut self.shortages));
         if let Some(leader_state) = &mut self.leader_state {
             leader_state.liveness.on_report(now, self.config.me, &alive);
+            leader_state.liveness.on_shortages(now, &shortages);
             if let Some(seat) = damaged {
                 leader_state.on_damaged(seat);
             }
         } else if let Some(leader) = self.other_leader() {
             self.say(now, leader, &VoterMessage::Alive(alive), net);
+            if !shortages.is_empty() {
+                self.say(now, leader, &VoterMessage::Shortages(shortages), net);
+            }
             if let Some(seat) = damaged {
                 self.say(now, leader, &VoterMessage::TableDamaged(seat), net);
             }
