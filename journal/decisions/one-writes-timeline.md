@@ -120,3 +120,14 @@ The allocator keeps 2 to 3 MiB for each thread that has worked, and only a force
 
 The resident size also counts 23 to 29 MiB of the program's file, in builds without LTO, so **the aim of 32 is missed**. All processes share those pages, and the kernel can take them back.
 Unmapping them would lower the figure and free nothing, so we did not.
+
+At 961c9766 we measured again: seven servers of `dev up` on four cores, after 1.2 GB of mixed sizes and a few reads, in one run. MiB:
+
+| | Server | With a voter |
+|---|---|---|
+| Its own, before any load | 4 | 7 to 9 |
+| Its own, 24 s after the load | 10 and 17 | 23 to 27 |
+| Files, before the load and after it | 23 to 24 | 25 to 26 |
+
+So a server without a voter has 33 to 41 resident. About 16 of those are the program's code, out of 35, and the files' share is nearly whole before any work is done.
+Not tried: a build without the laboratory, and having the linker put the server's functions together.
