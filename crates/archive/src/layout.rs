@@ -46,6 +46,11 @@ impl Layout {
         format!("{}/latest", self.folder)
     }
 
+    /// An empty object, which is written twice to see whether a bucket refuses that.
+    pub(crate) fn probe(&self) -> String {
+        format!("{}/probe", self.folder)
+    }
+
     pub fn manifest(&self, digest: Digest) -> String {
         self.named("manifest", digest)
     }

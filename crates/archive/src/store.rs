@@ -8,8 +8,10 @@ use std::fmt::Display;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use tokio::sync::Notify;
 
 use self::bucket::{Bucket, Upload};
 use self::folder::{DraftFile, Folder};
@@ -20,6 +22,8 @@ use crate::{Error, Layout, Place};
 pub struct Store {
     place: Arc<Place>,
     backend: Backend,
+    patience: Option<Duration>,
+    read_ended: Arc<Notify>,
 }
 
 #[derive(Clone)]
@@ -53,7 +57,18 @@ impl Store {
                 Backend::Bucket(Arc::new(bucket.map_err(bad)?))
             }
         };
-        Ok(Store { place: Arc::new(place), backend })
+        Ok(Store { place: Arc::new(place), backend, patience: None, read_ended: Arc::default() })
+    }
+
+    /// Reads fail once none has ended for so long. Many that share a slow link may each take longer.
+    pub fn with_patience(self, patience: Duration) -> Store {
+        Store { patience: Some(patience), ..self }
+    }
+
+    async fn hangs(&self) -> io::Error {
+        let Some(patience) = self.patience else { return std::future::pending().await };
+        while tokio::time::timeout(patience, self.read_ended.notified()).await.is_ok() {}
+        io::Error::new(io::ErrorKind::TimedOut, format!("no answer for {patience:?}"))
     }
 
     pub fn place(&self) -> &Place {
@@ -67,14 +82,29 @@ impl Store {
         range: Range<u64>,
         source: Source,
     ) -> Result<(Bytes, u64), Error> {
-        let read = match (self.backend.clone(), key.to_owned()) {
-            (Backend::Folder(it), key) => blocking(move || it.read(&key, range, source)).await,
-            (Backend::Bucket(it), key) => it.read(&key, range).await.map_err(io::Error::from),
+        let read = async {
+            match (self.backend.clone(), key.to_owned()) {
+                (Backend::Folder(it), key) => blocking(move || it.read(&key, range, source)).await,
+                (Backend::Bucket(it), key) => it.read(&key, range).await.map_err(io::Error::from),
+            }
         };
+        let read = tokio::select! {
+            biased;
+            read = read => read,
+            error = self.hangs() => return Err(self.failure(key, error)),
+        };
+        self.read_ended.notify_waiters();
         read.map_err(|error| match error.kind() {
             io::ErrorKind::NotFound => Error::Missing(self.place.name_of(key)),
             _ => self.failure(key, error),
         })
+    }
+
+    /// Whether [`Self::create`] can keep its word. If not, only a name that follows from the content
+    /// is safe from a slow upload of other bytes.
+    pub async fn has_conditional_writes(&self, layout: &Layout) -> Result<bool, Error> {
+        let (Backend::Bucket(it), key) = (&self.backend, layout.probe()) else { return Ok(true) };
+        it.has_conditional_writes(&key).await.map_err(|error| self.failure(&key, error))
     }
 
     /// Begins an object of the run that has this `layout`. Without `replace`, one that appears

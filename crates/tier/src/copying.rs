@@ -16,6 +16,7 @@ use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
+use crate::losses::Salvage;
 use crate::plan::{self, Object, Plan};
 use crate::{Error, losses};
 
@@ -53,7 +54,7 @@ pub async fn archive(
     {
         return Err(Error::EvictedWithin { run: run.clone(), outer: outer.run.clone() });
     }
-    losses::check(client, run).await?;
+    let salvage = losses::check(client, run).await?.map(Arc::new);
     let mut mended = None;
     if let Some(earlier) = state.archive.filter(|it| it.place == place) {
         // The place may have been emptied since, and filled by another cluster.
@@ -65,6 +66,7 @@ pub async fn archive(
         store,
         layout: Layout::of(run),
         mended,
+        salvage,
         progress,
     });
     let manifest = copier.copy_run(run).await?;
@@ -102,16 +104,25 @@ struct Copier {
     layout: Layout,
     /// The recorded archive, if it is here. Only its own objects are written over.
     mended: Option<Archive>,
+    salvage: Option<Arc<Salvage>>,
     progress: Arc<Progress>,
 }
 
 impl Copier {
     async fn copy_run(self: &Arc<Self>, run: &Run) -> Result<Manifest, Error> {
-        let mut plan = Plan::of(&self.client, run).await?;
+        let (mut plan, records) = match &self.salvage {
+            Some(it) => {
+                (Plan::packed(), stream::iter(it.records(&self.client).await?).map(Ok).boxed())
+            }
+            None => (Plan::of(&self.client, run).await?, plan::records(&self.client, run)),
+        };
+        if !self.store.has_conditional_writes(&self.layout).await? {
+            plan = Plan::packed();
+        }
         let mut manifest = Manifest { run: run.clone(), chunks: 0, bytes: 0, pages: Vec::new() };
         let (memory, mut copies) =
             (Arc::new(Semaphore::new(MEMORY_BYTES as usize)), JoinSet::new());
-        let mut pages = plan::records(&self.client, run).try_chunks(PAGE_CHUNKS);
+        let mut pages = records.try_chunks(PAGE_CHUNKS);
         while let Some(page) = pages.try_next().await.map_err(|failed| failed.1)? {
             let last_id = page.last().expect("no page is empty").chunk.id.clone();
             manifest.chunks += page.len() as u64;
@@ -147,9 +158,17 @@ impl Copier {
         let largest = contents.iter().map(|it| u64::from(it.size)).fold(1, u64::max);
         let reads = (OBJECT_MEMORY_BYTES.1 / largest).clamp(1, MAX_READS_PER_OBJECT) as usize;
         let (client, first) = (self.client.clone(), records[0].chunk.clone());
+        let salvage = self.salvage.clone();
         let pieces = stream::iter(records).map(move |record| {
-            let client = client.clone();
-            in_task(async move { Ok(client.get_located_range(&record, 0..u64::MAX).await?) })
+            let (client, salvage) = (client.clone(), salvage.clone());
+            in_task(async move {
+                if let Some(salvage) = salvage
+                    && let Some(read) = salvage.read(&record.chunk.id).await
+                {
+                    return read;
+                }
+                Ok(client.get_located_range(&record, 0..u64::MAX).await?)
+            })
         });
         let may_replace = async {
             match &self.mended {

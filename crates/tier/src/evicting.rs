@@ -1,6 +1,6 @@
 //! Freeing a run whose archive has just been found whole.
 
-use chunkcast_archive::{Archive, Entry, Source};
+use chunkcast_archive::{Archive, Entry, Place, Source, Store};
 use chunkcast_client::{Archived, Client, Run, RunStage, RunStep};
 use futures_util::TryStreamExt;
 
@@ -24,7 +24,8 @@ pub async fn own_archive(client: &Client, run: &Run) -> Result<Archived, Error> 
 /// Reads the run's whole archive, and only if it has every chunk lets the servers delete theirs.
 pub async fn evict(client: &Client, run: &Run) -> Result<Archived, Error> {
     let archived = own_archive(client, run).await?;
-    let archive = Archive::recorded(&archived).await?;
+    let store = Store::open(Place::parse(&archived.place)?)?.with_patience(client.timeout());
+    let archive = Archive::open(store, run, archived.manifest).await?;
     archive.verify().await?;
     has_every_chunk(&archive, client).await?;
     client.take_step(RunStep::Evict(archived.clone())).await?;
@@ -38,7 +39,7 @@ pub async fn evict(client: &Client, run: &Run) -> Result<Archived, Error> {
 
 /// After `recover`, a sealed run may have gained a chunk. It may also have a record with no bytes in
 /// place of one, which is withheld or stands for a lost pack. The archive knows better then.
-async fn has_every_chunk(archive: &Archive, client: &Client) -> Result<(), Error> {
+pub async fn has_every_chunk(archive: &Archive, client: &Client) -> Result<(), Error> {
     let (mut records, mut page) = (plan::records(client, &archive.manifest.run), Vec::new());
     while let Some(record) = records.try_next().await? {
         let (chunk, id) = (&record.chunk, &record.chunk.id);

@@ -41,6 +41,10 @@ pub enum Error {
     EvictedWithin { run: Run, outer: Run },
     #[error("the archive lacks {0}, which the cluster has; archive the run again")]
     Incomplete(chunkcast_client::ChunkId),
+    #[error(
+        "the cluster and the archive have other bytes for {0}; `archived get` reads the archive's"
+    )]
+    Rivals(chunkcast_client::ChunkId),
     #[error("another order for the run came first, and its archive is now at {0}")]
     Overtaken(String),
     #[error(
@@ -58,7 +62,9 @@ impl Error {
             | Error::EvictedWithin { .. }
             | Error::ArchivedWithin { .. } => ErrorKind::BadInput,
             Error::Archive(_) | Error::Incomplete(_) => ErrorKind::Unavailable,
-            Error::InTheWay(_) | Error::Overtaken(_) | Error::Shrunk { .. } => ErrorKind::Conflict,
+            Error::InTheWay(_) | Error::Rivals(_) | Error::Overtaken(_) | Error::Shrunk { .. } => {
+                ErrorKind::Conflict
+            }
         }
     }
 }

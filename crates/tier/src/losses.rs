@@ -2,23 +2,33 @@
 //!
 //! That archive then has the only copy of some chunks, and a newer one would hide them for ever.
 
-use chunkcast_archive::{Archive, Source};
-use chunkcast_client::{Archived, Client, Run, RunStage};
+use std::collections::BTreeMap;
+
+use chunkcast_archive::{Archive, Entry, Source};
+use chunkcast_client::{Bytes, ChunkId, Client, Record, Run, RunStage};
 use futures_util::TryStreamExt;
 
+use crate::evicting::has_every_chunk;
 use crate::{Error, plan};
 
-/// Fails if the run's archive, or that of a run within it, has a chunk that the cluster lacks.
-pub async fn check(client: &Client, run: &Run) -> Result<(), Error> {
+/// Fails if the run's archive, or that of a run within it, has a chunk that the cluster lacks, unless
+/// that must be salvaged.
+pub async fn check(client: &Client, run: &Run) -> Result<Option<Salvage>, Error> {
     if client.status().await?.custody.founding.is_some_and(|it| it.recoveries == 0) {
-        return Ok(());
+        return Ok(None);
     }
-    let mut next = Some(run.clone());
+    let salvage = match check_archive_of(client, run).await {
+        Err(shrunk @ Error::Shrunk { .. }) => {
+            Some(Salvage::of(client, run).await.ok().flatten().ok_or(shrunk)?)
+        }
+        checked => checked.map(|()| None)?,
+    };
+    let mut next = client.archived_run(run.clone(), run.clone()).await?;
     while let Some(one) = next {
         check_archive_of(client, &one).await?;
         next = client.archived_run(run.clone(), one).await?;
     }
-    Ok(())
+    Ok(salvage)
 }
 
 async fn check_archive_of(client: &Client, run: &Run) -> Result<(), Error> {
@@ -26,7 +36,8 @@ async fn check_archive_of(client: &Client, run: &Run) -> Result<(), Error> {
     let (RunStage::Archived, Some(archived)) = (state.summary.stage, state.archive) else {
         return Ok(());
     };
-    let has_lost = match has_more_of(client, run, &archived).await {
+    let first = async { lacked(client, run, &Archive::recorded(&archived).await?, 1).await };
+    let has_lost = match first.await {
         // An archive that is gone must be replaceable, so its counts have to do.
         Err(Error::Archive(_)) => {
             let it = client.run_state(archived.run.clone()).await?.summary;
@@ -34,29 +45,79 @@ async fn check_archive_of(client: &Client, run: &Run) -> Result<(), Error> {
                 || it.bytes + it.evicted_bytes < archived.bytes)
                 && client.first_retired_run(archived.run.prefix()).await?.is_none()
         }
-        compared => compared?,
+        first => !first?.is_empty(),
     };
     if has_lost { Err(Error::Shrunk { run: archived.run, place: archived.place }) } else { Ok(()) }
 }
 
-async fn has_more_of(client: &Client, run: &Run, archived: &Archived) -> Result<bool, Error> {
-    let (archive, mut records) = (Archive::recorded(archived).await?, plan::records(client, run));
+/// The archive's entries for the first `limit` chunks that the cluster lacks.
+async fn lacked(
+    client: &Client,
+    run: &Run,
+    archive: &Archive,
+    limit: usize,
+) -> Result<BTreeMap<ChunkId, Entry>, Error> {
+    let (mut lacked, mut records) = (BTreeMap::new(), plan::records(client, run));
     let mut held = records.try_next().await?;
     for page in archive.pages_from(run.prefix()) {
-        let chunks = archive.page(page, Source::Any).await?.into_iter().map(|it| it.chunk);
-        for chunk in Vec::from_iter(chunks.filter(|it| it.id.as_str().starts_with(run.prefix()))) {
-            while held.as_ref().is_some_and(|it| it.chunk.id < chunk.id) {
+        for entry in archive.page(page, Source::Any).await? {
+            let id = &entry.chunk.id;
+            while held.as_ref().is_some_and(|it| it.chunk.id < *id) {
                 held = records.try_next().await?;
             }
-            if held.as_ref().is_none_or(|it| it.chunk != chunk)
-                && client.locate(chunk.id).await.err() != Some(chunkcast_client::Error::Retired)
+            if id.as_str().starts_with(run.prefix())
+                && held.as_ref().is_none_or(|it| it.chunk != entry.chunk)
+                && client.locate(id.clone()).await.err() != Some(chunkcast_client::Error::Retired)
             {
-                return Ok(true);
+                lacked.insert(id.clone(), entry);
+                if lacked.len() == limit {
+                    return Ok(lacked);
+                }
             }
         }
         if !page.last_id.as_str().starts_with(run.prefix()) {
             break;
         }
     }
-    Ok(false)
+    Ok(lacked)
+}
+
+/// What only a run's archive has, where the cluster has chunks that the archive lacks too. Neither can
+/// then stand for the other, so the next archive is made from both.
+pub struct Salvage {
+    archive: Archive,
+    entries: BTreeMap<ChunkId, Entry>,
+}
+
+impl Salvage {
+    /// `None` if the run can be evicted as it is.
+    async fn of(client: &Client, run: &Run) -> Result<Option<Salvage>, Error> {
+        let archive = Archive::recorded(&crate::own_archive(client, run).await?).await?;
+        match has_every_chunk(&archive, client).await {
+            Err(Error::Incomplete(_)) => {}
+            compared => return compared.map(|()| None),
+        }
+        let entries = lacked(client, run, &archive, usize::MAX).await?;
+        Ok(Some(Salvage { archive, entries }))
+    }
+
+    /// The records of both, in order of ID.
+    pub async fn records(&self, client: &Client) -> Result<Vec<Record>, Error> {
+        let mut all = Vec::from_iter(self.entries.values().map(Entry::record));
+        let mut held = plan::records(client, &self.archive.manifest.run);
+        while let Some(record) = held.try_next().await? {
+            if !self.entries.contains_key(&record.chunk.id) {
+                plan::check_decided(&record)?;
+                all.push(record);
+            } else if record.chunk.size > 0 {
+                return Err(Error::Rivals(record.chunk.id));
+            }
+        }
+        all.sort_by(|one, other| one.chunk.id.cmp(&other.chunk.id));
+        Ok(all)
+    }
+
+    pub async fn read(&self, id: &ChunkId) -> Option<Result<Bytes, Error>> {
+        Some(self.archive.read(self.entries.get(id)?).await.map_err(Error::from))
+    }
 }

@@ -32,6 +32,14 @@ pub fn records(client: &Client, run: &Run) -> BoxStream<'static, Result<Record, 
     pages.try_flatten().boxed()
 }
 
+pub fn check_decided(record: &Record) -> Result<(), Error> {
+    if is_undecided(record) {
+        tracing::error!("{} is withheld until `recover --adopt`", record.chunk.id);
+        return Err(Error::Unavailable);
+    }
+    Ok(())
+}
+
 /// These chunks' bytes, one after another.
 pub struct Object {
     pub key: String,
@@ -40,6 +48,7 @@ pub struct Object {
 
 #[derive(Default)]
 pub struct Plan {
+    packs_all: bool,
     small_chunks: u64,
     /// IDs that are or were folders too, and manifests of files that lack a part.
     unfit: BTreeSet<ChunkId>,
@@ -50,15 +59,17 @@ pub struct Plan {
 }
 
 impl Plan {
+    /// Every chunk goes into a pack, whose name follows from its content.
+    pub fn packed() -> Plan {
+        Plan { packs_all: true, ..Plan::default() }
+    }
+
     pub async fn of(client: &Client, run: &Run) -> Result<Plan, Error> {
         let (mut plan, files) = (Plan::default(), Files::new(client.clone()));
         // The IDs with which the last one starts.
         let (mut records, mut stems) = (records(client, run), Vec::<ChunkId>::new());
         while let Some(record) = records.try_next().await? {
-            if is_undecided(&record) {
-                tracing::error!("{} is withheld until `recover --adopt`", record.chunk.id);
-                return Err(Error::Unavailable);
-            }
+            check_decided(&record)?;
             let id = record.chunk.id.clone();
             plan.small_chunks += u64::from(record.chunk.size < SMALL_BYTES);
             stems.retain(|stem| id.as_str().starts_with(stem.as_str()));
@@ -112,7 +123,11 @@ impl Plan {
             let is_one_of_many = size < SMALL_BYTES && self.small_chunks > MAX_LOOSE_SMALL_CHUNKS;
             if let Some(parts) = self.files.remove(id) {
                 objects.push(Object { key: id.to_string(), records: parts });
-            } else if is_plain(id.as_str()) && !self.unfit.contains(id) && !is_one_of_many {
+            } else if !self.packs_all
+                && is_plain(id.as_str())
+                && !self.unfit.contains(id)
+                && !is_one_of_many
+            {
                 entries.push(entry(&record, None));
                 objects.push(Object { key: id.to_string(), records: vec![record] });
                 continue;

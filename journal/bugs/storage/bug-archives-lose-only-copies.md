@@ -18,4 +18,12 @@ A review of [the archive](../../decisions/the-archive.md) found these before any
 Three more were found by reading. Of a new `DEST`, only the last folder's name was synced. One bad read-back deleted an object that another `tier` might have evicted to, so `archive` now deletes nothing but drafts.
 And the S3 client followed redirects to any address. The last two have no test.
 
-**Not closed.** `recover` may adopt a refused write into a sealed run. A seal names no set of IDs, so with no table that copy cannot be told from an acknowledged one that was never marked.
+A second pass closed these, each with a test that failed first. And `recover` [no longer adopts a refused write](../recovery/bug-recover-passes-a-quota.md) into a sealed run unasked.
+
+| What happened | Fix | Test |
+|---|---|---|
+| A bucket that ignores or refuses `If-None-Match` still let a slow upload replace an only copy. | `archive` writes a probe twice. If both succeed, all chunks go into packs, whose names follow from their content. A lock would not do, since nothing stops an upload that is under way. | `a_slow_upload_replaces_nothing_…` |
+| `evict --timeout` did not bound reads of the archive. | They fail once none has ended for that long. A bound on each would fail on a slow link, which 16 reads share. | `evict_gives_up_…` |
+| A run that had both lost and gained chunks could be neither archived nor evicted. | `archive` joins the old archive with the cluster's chunks. It holds all of that run's records in memory. | `a_run_that_has_both_lost_…` |
+
+If `--adopt` has given an archived ID other bytes, both commands still refuse, and name it. Only an admin can say which content is right.

@@ -99,6 +99,17 @@ impl Bucket {
         }
     }
 
+    /// Some servers refuse the condition on an upload, and others ignore it.
+    pub async fn has_conditional_writes(&self, probe: &str) -> Result<bool> {
+        for _ in 0..2 {
+            match self.store.put(&self.path(probe)?, Bytes::new().into()).await {
+                Err(Error::Precondition { .. } | Error::AlreadyExists { .. }) => return Ok(true),
+                written => written?,
+            };
+        }
+        Ok(false)
+    }
+
     pub fn create(&self, key: &str, size: u64, replace: bool) -> io::Result<Upload> {
         let store = if replace { &self.replacing } else { &self.store };
         let part_bytes = MIN_PART_BYTES.max(size.div_ceil(MAX_PARTS)) as usize;

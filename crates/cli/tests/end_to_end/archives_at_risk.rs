@@ -221,9 +221,23 @@ fn an_eviction_under_replaced_keys_outlasts_the_loss_of_every_voter() {
 }
 
 /// Passes requests on to `server`. Each that starts with `method` is announced, and then waits for the gate.
+/// That of `archive`'s probe does not.
 fn slow_way_to(
     server: String,
     method: &'static [u8],
+    gate: Arc<RwLock<()>>,
+) -> (String, mpsc::Receiver<()>) {
+    editing_way_to(server, method, |_| {}, gate)
+}
+
+fn position(bytes: &[u8], word: &[u8]) -> Option<usize> {
+    bytes.windows(word.len()).take(2000).position(|it| it == word)
+}
+
+fn editing_way_to(
+    server: String,
+    method: &'static [u8],
+    edit: fn(&mut [u8]),
     gate: Arc<RwLock<()>>,
 ) -> (String, mpsc::Receiver<()>) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -239,7 +253,9 @@ fn slow_way_to(
             thread::spawn(move || {
                 let mut bytes = vec![0; 1 << 16];
                 while let length @ 1.. = from.read(&mut bytes)? {
-                    if bytes.starts_with(method) {
+                    edit(&mut bytes[..length]);
+                    if bytes.starts_with(method) && position(&bytes[..length], b"/probe ").is_none()
+                    {
                         drop((announce.send(()), gate.read()));
                     }
                     to.write_all(&bytes[..length])?;
@@ -296,4 +312,77 @@ fn a_slow_upload_does_not_replace_what_has_become_an_only_copy() {
         late.join().unwrap().fails(7, "came first");
     });
     assert_eq!(lab.holders("0/frame").len(), 3);
+}
+
+#[test]
+fn a_slow_upload_replaces_nothing_in_a_bucket_that_ignores_conditions() {
+    if !has_program("minio") {
+        return;
+    }
+    let lab = &Lab::up("--servers 3");
+    let ((_minio, direct), gate) = (start_minio(lab), Arc::<RwLock<()>>::default());
+    let run = |line: &str| {
+        let mut command = lab.command(line);
+        command.env("CHUNKCAST_ARCHIVE_ACCESS_KEY_ID", MINIO_KEYS.0).env("NO_PROXY", "127.0.0.1");
+        finish(command.env("CHUNKCAST_ARCHIVE_SECRET_ACCESS_KEY", MINIO_KEYS.1), &[])
+    };
+    let ignore: fn(&mut [u8]) =
+        |bytes| position(bytes, b"if-none-match").into_iter().for_each(|at| bytes[at] = b'x');
+    let list = format!("archived ls run s3://tape?endpoint=http://{direct}");
+    eventually("it served", || run(&list).stderr.contains("missing"));
+    let (fast, _uploads) = editing_way_to(direct.clone(), b"PUT ", ignore, Arc::default());
+    let (slow, uploads) = editing_way_to(direct, b"PUT /tape/in/run/frame", ignore, gate.clone());
+    lab.put("run/frame", b"other bytes");
+    lab.put("in/run/frame", b"the only copy");
+    let line = format!("archive run s3://tape/in?endpoint=http://{slow}");
+    thread::scope(|scope| {
+        let (shut, late) = (gate.write(), scope.spawn(|| run(&line).ok()));
+        eventually("it hung or ended", || uploads.try_recv().is_ok() || late.is_finished());
+        run(&format!("archive in/run s3://tape?endpoint=http://{fast}")).ok();
+        run("evict in/run --yes").ok();
+        drop(shut);
+    });
+    run("evict run --yes").ok();
+    assert_eq!(run("get in/run/frame").ok().text(), "the only copy");
+    assert_eq!(run("get run/frame").ok().text(), "other bytes");
+}
+
+#[test]
+fn evict_gives_up_on_an_archive_that_hangs() {
+    let lab = &Lab::up("--servers 3");
+    let (client, silent) = (connect(lab), TcpListener::bind("127.0.0.1:0").unwrap());
+    lab.put("run/0", b"frame");
+    lab.run("archive run tape").ok();
+    let archived = block_on(client.run_state("run".parse().unwrap())).unwrap().archive.unwrap();
+    let place = format!("s3://tape?endpoint=http://{}", silent.local_addr().unwrap());
+    block_on(client.take_step(RunStep::Archive(Archived { place, serial: 2, ..archived })))
+        .unwrap();
+    let mut evict = lab.command("evict run --yes --timeout 2");
+    let mut evict = evict.env("NO_PROXY", "127.0.0.1").spawn().unwrap();
+    eventually("it gave up", || evict.try_wait().unwrap().is_some());
+    assert_eq!(evict.wait().unwrap().code(), Some(4));
+    assert_eq!(lab.holders("run/0").len(), 3);
+}
+
+/// The recorded archive is another cluster's, which differs from the run as `recover` can make it.
+#[test]
+fn a_run_that_has_both_lost_and_gained_chunks_is_archived_with_all_of_them() {
+    let (lab, tape) = (Lab::up("--servers 3"), tempfile::tempdir().unwrap());
+    ["run/both", "run/lost"].iter().for_each(|id| drop(lab.put(id, id.as_bytes())));
+    let archive = format!("archive run {}", tape.path().display());
+    lab.run(&archive).ok();
+    let archived = block_on(connect(&lab).run_state("run".parse().unwrap())).unwrap().archive;
+    drop(lab);
+
+    let lab = &Lab::up("--servers 3");
+    ["run/both", "run/gained"].iter().for_each(|id| drop(lab.put(id, id.as_bytes())));
+    lab.run("recover --force --yes").ok();
+    lab.run("seal run").ok();
+    block_on(connect(lab).take_step(RunStep::Archive(archived.unwrap()))).unwrap();
+    lab.run("evict run --yes").fails(4, "the archive lacks run/gained");
+    lab.run(&archive).ok();
+    lab.run("evict run --yes").ok();
+    ["run/both", "run/gained", "run/lost"]
+        .iter()
+        .for_each(|id| lab.assert_holds(id, id.as_bytes()));
 }
