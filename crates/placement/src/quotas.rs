@@ -1,7 +1,7 @@
 //! Bounds on the bytes that runs may hold.
 //!
 //! The rule has every run's [totals](crate::Totals) at hand when it commits a chunk, so a quota is
-//! exact, and needs no count of its own. It is looked at only then, and so never touches a stored chunk.
+//! exact, and needs no count of its own. It is looked at only for new IDs, and so never touches a stored chunk.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -47,10 +47,8 @@ impl Quotas {
         if self.0.is_empty() {
             return Ok(false);
         }
-        for (run, quota) in self.around(id.as_str()) {
-            if let Some(limit) = quota.bytes
-                && records.bytes_of_live_run(run)? + u64::from(size) > limit
-            {
+        for (run, limit) in self.limits_on(id) {
+            if records.bytes_of_live_run(run)? + u64::from(size) > limit {
                 return Ok(true);
             }
         }
@@ -66,6 +64,10 @@ impl Quotas {
             Ok(QuotaUse { run: run.clone(), quota, used_bytes })
         };
         self.around(prefix).chain(within).map(with_use).collect()
+    }
+
+    pub(crate) fn limits_on(&self, id: &ChunkId) -> impl Iterator<Item = (&Run, u64)> {
+        self.around(id.as_str()).filter_map(|(run, quota)| Some((run, quota.bytes?)))
     }
 
     fn around(&self, name: &str) -> impl Iterator<Item = (&Run, &Quota)> {

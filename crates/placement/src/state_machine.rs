@@ -11,6 +11,7 @@ mod moves;
 mod new_runs;
 mod opening;
 mod recovery;
+mod refused;
 mod retiring;
 mod sites;
 mod suspected;
@@ -36,6 +37,7 @@ use self::moves::{Moves, Spread};
 pub(crate) use self::new_runs::NewRuns;
 use self::opening::{Edition, Opening};
 pub use self::recovery::VOTERS_TO_OPEN;
+pub(crate) use self::refused::UnmarkedBytes;
 pub use self::retiring::{is_pinned, is_superseded, outgrew_archive};
 use self::suspected::Suspected;
 use crate::account::Account;
@@ -94,6 +96,8 @@ pub struct StateMachine {
     new_runs: NewRuns,
     /// Format 11 ends before this field.
     quotas: Quotas,
+    /// Format 12 ends before this field.
+    unmarked_bytes: UnmarkedBytes,
 }
 
 impl StateMachine {
@@ -127,6 +131,7 @@ impl StateMachine {
             copysets: Copysets::default(),
             new_runs: NewRuns::default(),
             quotas: Quotas::default(),
+            unmarked_bytes: UnmarkedBytes::default(),
         }
     }
 

@@ -37,14 +37,16 @@ use crate::fingerprint::fingerprint;
 use crate::follower_groups::{FollowerGroups, GroupChanges};
 use crate::retirements::{RetirementChanges, RetirementRows};
 use crate::rows::{FIRST_RECORD_KEY, TableEdit, damaged, record_row, saved_entry, scan_records};
-use crate::state_machine::{Copysets, NewRuns, format3, format4};
+use crate::state_machine::{Copysets, NewRuns, UnmarkedBytes, format3, format4};
 use crate::totals::{self, Totals};
 use crate::vacancies::{Gap, Vacancies};
 use crate::{Confirmed, Entry, Milestone, Quotas, Records, StateMachine};
 
 const STATE_MACHINE_KEY: &[u8] = &[0];
 /// Of the state machine and of every entry in its table.
-const FORMAT_VERSION: u8 = 12;
+const FORMAT_VERSION: u8 = 13;
+/// Its state machine ends before the unmarked bytes.
+const FORMAT_12: u8 = 12;
 /// Its state machine ends before the quotas.
 const FORMAT_11: u8 = 11;
 /// Its state machine ends before the copysets.
@@ -127,12 +129,20 @@ impl RecordStore {
         match row.split_first() {
             Some((format @ &(FORMAT_10 | FORMAT_9 | FORMAT_8), old)) => {
                 let moves = if *format == FORMAT_10 { &[] } else { NO_MOVES };
-                let rest =
-                    codec::encode(&(Copysets::default(), NewRuns::default(), Quotas::default()));
+                let rest = codec::encode(&(
+                    Copysets::default(),
+                    NewRuns::default(),
+                    Quotas::default(),
+                    UnmarkedBytes::default(),
+                ));
                 codec::decode(&[old, moves, &rest].concat()).map(Some).map_err(damaged)
             }
             Some((&FORMAT_11, old)) => {
-                let rest = codec::encode(&Quotas::default());
+                let rest = codec::encode(&(Quotas::default(), UnmarkedBytes::default()));
+                codec::decode(&[old, &rest].concat()).map(Some).map_err(damaged)
+            }
+            Some((&FORMAT_12, old)) => {
+                let rest = codec::encode(&UnmarkedBytes::default());
                 codec::decode(&[old, &rest].concat()).map(Some).map_err(damaged)
             }
             Some((&FORMAT_VERSION, state_machine)) => {

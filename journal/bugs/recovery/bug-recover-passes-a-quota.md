@@ -1,14 +1,14 @@
-# `recover` takes a run beyond its quota
+# `recover` took a run beyond its quota
 
-**Open.** Found by `scripts/outside-check/run rights`, whose rule `D30 quota-holds-through-recover` fails. Nothing is lost, and no ID changes its content.
+Found by `scripts/outside-check/run rights`, whose rule `D30 quota-holds-through-recover` failed. Nothing is lost, and no ID changes its content.
 
 Three writers raced for a quota of 500,000 bytes, and the run held exactly that many through kills, a cut and a power cut. After `recover` it held 784,630.
 The 64 new chunks had not been seen before. All twelve that were looked up had been told `over-quota`, about 40 s earlier.
 
 ## The cause
 
-A successor adopts every copy that a server reports, marked or not ([promise 20](../../../docs/reference/promises.md)). It must: an unmarked copy may belong to a commit
-that a reader has seen and that only the lost log knew. It cannot tell those from refused ones, so it cannot keep both that promise and the quota.
+A successor adopted every copy that a server reports, marked or not ([promise 20](../../../docs/reference/promises.md)). An unmarked copy may belong to a commit
+that a reader has seen and that only the lost log knew.
 
 Two things make such copies more common than they need be:
 
@@ -23,4 +23,21 @@ The first guess was that refused copies are never freed. That was wrong:
 | No time | 116 |
 | Five killed leaders in about 35 s | 52 |
 
-Looking at the quota for each claim, as at a seal, would leave only the writes in flight. That was not tried.
+## The fix
+
+The log also looks at the quota at an ID's first claim, so a late claim is released at once. That is a second lookup for each chunk of a run with a quota, and its cost was not measured.
+
+A successor has every marked copy before it adopts an unmarked one, and an acknowledged chunk is marked on all its holders. So (`state_machine/refused.rs`):
+
+| An ID with only unmarked copies | Is |
+|---|---|
+| Fits its quotas, in an open run | adopted, as before |
+| Is sealed out, or does not fit beside the marked chunks alone; no disk is lost | released. It was never acknowledged. |
+| The same, but a disk is lost, which may have had its mark | withheld |
+| Would fit, but for other unmarked chunks | withheld, since either may be the one that a reader saw |
+
+Withholding them all needs no count, but would leave each refused ID `unavailable` to its writer's retry, and stop `archive`, until an admin adopted the very writes that were refused.
+
+## What stays open
+
+A commit that none of its three holders has noted by the time that its run is sealed, or its quota lowered, looks like a refused write once no table has it. It is released. Its writer still has it, but a listing may have shown it.

@@ -75,6 +75,10 @@ impl StateMachine {
                     Outcome::Expired
                 }
                 _ if stage != RunStage::Open => Outcome::Barred(Bar::Sealed),
+                // Otherwise a claim that comes after the refusal would keep its copy until it expires.
+                _ if !contested && self.quotas.bar(&id, size, records)? => {
+                    Outcome::Barred(Bar::OverQuota)
+                }
                 _ if !contested && self.pending.chunks() >= MAX_PENDING_CHUNKS => Outcome::Expired,
                 (None, ClaimKind::Holds | ClaimKind::Replaces(_)) => {
                     let StateMachine { copysets, accounts, map_history, index, .. } = self;

@@ -19,6 +19,7 @@ use chunkcast_wire::{
 use serde::{Deserialize, Serialize};
 
 use super::opening::{Edition, Opening};
+use super::refused::Room;
 use super::withheld::withhold;
 use super::{Counters, StateMachine, tell};
 use crate::account::Account;
@@ -485,14 +486,32 @@ impl StateMachine {
         if marked.is_none() && recovery.stage < RecoveryStage::AdoptingUnmarked {
             return Ok(Outcome::Pending);
         }
-        let evidence = match self.edition {
-            Edition::First => Evidence::Enough,
+        // A gap is proof that some bytes were committed under the ID.
+        let (is_unproven, size) = (marked.is_none() && gap.is_none(), claim.content.1);
+        let room =
+            if is_unproven { self.room_for_unmarked(&id, size, records)? } else { Room::Enough };
+        let has_every_mark = || {
+            recovery.servers_owing(Owes::AllCopies).next().is_none()
+                && self
+                    .opening
+                    .as_ref()
+                    .is_some_and(|it| it.lost.is_empty() && it.lost_disks.is_empty())
+        };
+        let is_late = recovery.owing.get(&claim.holder.server) == Some(&Owes::AllCopies);
+        let evidence = match room {
+            Room::None(_) if is_late => return Ok(Outcome::Pending),
+            Room::None(bar) if has_every_mark() => return Ok(Outcome::Barred(bar)),
+            Room::None(_) | Room::Contested => Evidence::Unmarked,
+            _ if self.edition == Edition::First => Evidence::Enough,
             _ if marked.is_none() && self.may_have_lost_whole_chunks() => Evidence::Unmarked,
             _ => Evidence::Lone,
         };
         let Some(entry) = self.reported_entry(claim, kind, evidence) else {
             return Ok(Outcome::Pending);
         };
+        if is_unproven {
+            self.count_unmarked(&id, size);
+        }
         let entry = match gap {
             Some(Entry { committed_at, is_in_feed, .. }) => {
                 let entry = Entry { committed_at, is_in_feed, ..entry };

@@ -456,9 +456,11 @@ fn a_quota_bars_only_new_ids_and_an_older_order_does_not_undo_a_newer() {
     let (mut log, barred) = (Log::new(), Outcome::Barred(chunkcast_wire::Bar::OverQuota));
     let write =
         |log: &mut Log| (0..3).map(|server| log.claim(server, 1, Holds)).collect::<Vec<_>>();
+    (0..2).for_each(|server| drop(log.claim(server, 1, Holds)));
     log.apply(quota(2, Some(8)));
     log.apply(quota(1, None));
-    assert_eq!(write(&mut log)[2], [(0, barred), (1, barred), (2, barred)]);
+    assert_eq!(log.claim(2, 1, Holds), [(0, barred), (1, barred), (2, barred)]);
+    assert_eq!(write(&mut log), [[(0, barred)], [(1, barred)], [(2, barred)]]);
     assert_eq!((log.records.len(), log.state_machine.pending_claims()), (0, 0));
 
     log.apply(quota(3, Some(9)));

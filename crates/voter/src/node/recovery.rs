@@ -71,7 +71,11 @@ impl VoterCore {
                 self.replica.excuse(&silent);
                 return asker.reply(Reply::Done, net);
             }
-            step @ RecoveryRequest::Step(_) => step,
+            step @ RecoveryRequest::Step(_) => {
+                // They must be in the log before any copy is adopted.
+                self.propose_missing_quotas();
+                step
+            }
             _ => return asker.reply(Reply::Refused(Refusal::Unavailable), net),
         };
         self.queries.await_majority(asker, Request::Recovery(request));

@@ -1,3 +1,5 @@
+mod refused;
+
 use chunkcast_wire::*;
 
 use crate::{Command, MemoryRecords, Notice, Records, StateMachine};
