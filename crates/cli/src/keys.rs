@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use chunkcast_net::ClusterFile;
 use chunkcast_net::keys::{self, Authority, IssuedKey, Limits};
 use chunkcast_wire::{Role, Run};
@@ -28,7 +28,8 @@ pub enum Keys {
         #[arg(long, value_name = "SECONDS", default_value = "2", value_parser = seconds)]
         timeout: Duration,
     },
-    /// Withdraw a client's key from the running cluster, for ever
+    /// Withdraw a client's key from the running cluster, for ever. For an admin's key with no
+    /// prefixes, this needs the authority in the cluster's key folder
     Revoke {
         /// As `keys list` shows it, or else the path of the key's file
         name: String,
@@ -152,6 +153,14 @@ fn revoke(
     }
     for key in &named {
         restrictions::impose(&client, file, &key.revocation())?;
+    }
+    let is_unlimited = |key: &IssuedKey| key.grant.as_ref().is_none_or(|it| it.prefixes.is_empty());
+    for key in named.iter().filter(|key| key.role == Role::Admin && is_unlimited(key)) {
+        let dismiss =
+            || restrictions::dismiss(&client, file, &Authority::load(&file.keys)?, key.fingerprint);
+        dismiss().with_context(|| {
+            format!("{name} can still give orders through a server that missed this, so repeat it")
+        })?;
     }
     output::note(format_args!("{name} is revoked."));
     Ok(())

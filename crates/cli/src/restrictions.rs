@@ -1,4 +1,4 @@
-//! Telling every server of an admin's standing order, which needs no majority of the voters.
+//! Telling every server of an admin's standing order, which needs no log.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -6,7 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use chunkcast_client::{Client, ClusterFile, Error, ServerId};
 use chunkcast_console::block_on;
-use chunkcast_wire::{MAX_RESTRICTIONS, REPLICAS, Restriction};
+use chunkcast_net::keys::Authority;
+use chunkcast_wire::{Dismissal, KeyFingerprint, MAX_RESTRICTIONS, REPLICAS, Restriction};
 use futures_util::future::join_all;
 
 use crate::output;
@@ -38,14 +39,60 @@ fn ask_all<T, F: Future<Output = Result<T, Error>>>(
     answers
 }
 
-/// Succeeds if the order is on so many disks that any two may be lost.
+/// Fails unless these are the servers of most voters. Otherwise the others could go on without them.
+fn check_majority(client: &Client, file: &ClusterFile, servers: &[ServerId]) -> Result<(), Error> {
+    let hasty = client.with_timeout(client.timeout().min(PATIENCE_WITH_ONE));
+    let seats = block_on(hasty.status()).unwrap_or_default().seats;
+    let seated = Vec::from_iter(seats.iter().filter(|it| it.joining.is_none()).map(|it| it.server));
+    let voters = if seated.is_empty() { &file.voters } else { &seated };
+    let among = voters.iter().filter(|it| servers.contains(it)).count();
+    if 2 * among > voters.len() { Ok(()) } else { Err(Error::NoMajority) }
+}
+
+/// Succeeds if the order is on so many disks that any two may be lost, and most voters have it.
 pub fn impose(client: &Client, file: &ClusterFile, restriction: &Restriction) -> Result<()> {
     let order = async |client: Client, server| client.restrict(server, restriction.clone()).await;
+    tell_all(client, file, order)
+}
+
+/// Voids what a revoked admin's key orders from now on. Each order that has succeeded is with most
+/// voters, so one of those that answer here has it, and it is upheld.
+pub fn dismiss(
+    client: &Client,
+    file: &ClusterFile,
+    authority: &Authority,
+    key: KeyFingerprint,
+) -> Result<()> {
+    let ask = async |client: Client, server| client.restrictions(server).await;
+    let (mut heard, mut upheld) = (Vec::new(), BTreeSet::new());
+    for (server, answer) in ask_all(client, file, ask) {
+        heard.extend(answer.is_ok().then_some(server));
+        upheld.extend(answer.iter().flatten().map(Restriction::hash));
+    }
+    check_majority(client, file, &heard)?;
+    // With no leader, the log may be one that has been replaced.
+    let status = block_on(client.status())?;
+    let log = status.leader.and(status.custody.founding).ok_or(Error::NoMajority)?;
+    let signed = authority.sign(Dismissal { key, log, upheld })?;
+    tell_all(client, file, async |client: Client, server| {
+        client.pass_on(server, signed.clone()).await
+    })
+}
+
+fn tell_all<F: Future<Output = Result<(), Error>>>(
+    client: &Client,
+    file: &ClusterFile,
+    order: impl Fn(Client, ServerId) -> F,
+) -> Result<()> {
     let (told, failed): (Vec<_>, Vec<_>) =
         ask_all(client, file, order).into_iter().partition(|(_, answer)| answer.is_ok());
     let any_said = |error| failed.iter().any(|(_, answer)| answer.as_ref().err() == Some(&error));
     let (count, silent) = (told.len(), output::list(failed.iter().map(|(server, _)| server)));
     if count >= REPLICAS {
+        let told = Vec::from_iter(told.iter().map(|(server, _)| *server));
+        check_majority(client, file, &told).with_context(|| {
+            format!("{count} servers have saved this, but most voters are among {silent}")
+        })?;
         if !failed.is_empty() {
             output::note(format_args!(
                 "No answer from {silent}. Each learns of this as soon as it reaches a voter that has."

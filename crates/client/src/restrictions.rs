@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use chunkcast_wire::{QuotaUse, Reply, Request, Restriction, ServerId};
+use chunkcast_wire::{QuotaUse, Reply, Request, Restriction, ServerId, SignedRestriction};
 
 use crate::core::Call;
 use crate::{Client, Error};
@@ -30,7 +30,12 @@ impl Client {
     /// Gives one server a restriction, and returns once that is on its disk. The server passes it on to
     /// its voter, and so to all others. Needs an admin's key.
     pub async fn restrict(&self, server: ServerId, restriction: Restriction) -> Result<(), Error> {
-        let request = Request::Restrict(Box::new(restriction.signed_by(self.credential())));
+        self.pass_on(server, restriction.signed_by(self.credential())).await
+    }
+
+    /// The same for one that the authority has signed.
+    pub async fn pass_on(&self, server: ServerId, signed: SignedRestriction) -> Result<(), Error> {
+        let request = Request::Restrict(Box::new(signed));
         self.reply_to(Call::AskServer(server, request)).await.map(drop)
     }
 

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterId, Digest, KeyFingerprint, KeyId, RetirementVerifier, Role, Run,
+    ClusterId, Digest, Founding, KeyFingerprint, KeyId, RetirementVerifier, Role, Run,
     VoterCertificateSigner, codec,
 };
 
@@ -24,6 +24,20 @@ pub enum Restriction {
     /// A client's key, by its names in datagrams and on streams.
     Revocation(KeyId, KeyFingerprint),
     Quota(Run, Quota),
+    Dismissal(Dismissal),
+}
+
+/// Voids all that a revoked admin's key has signed or will sign, but for what is listed here.
+///
+/// An order has no date, and a server that missed the revocation passes on new ones. Only the authority
+/// can sign this, or the revoked key could answer with one of its own.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dismissal {
+    pub key: KeyFingerprint,
+    /// The key has founded no later log.
+    pub log: Founding,
+    /// The [hashes](Restriction::hash) of the restrictions that were in force.
+    pub upheld: BTreeSet<u64>,
 }
 
 /// Of two for one run, the greater holds.
@@ -65,22 +79,28 @@ impl Restriction {
         SignedRestriction { restriction: self, certificate: key.certificate(), signature }
     }
 
-    fn statement(&self, cluster: ClusterId) -> Vec<u8> {
+    pub fn statement(&self, cluster: ClusterId) -> Vec<u8> {
         let mut statement = format!("chunkcast 1 restriction\ncluster {cluster}\n").into_bytes();
         codec::encode_into(self, &mut statement);
         statement
     }
 
-    fn hash(&self) -> u64 {
+    pub fn hash(&self) -> u64 {
         let digest = Digest::of(&codec::encode(self));
         u64::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"))
     }
 }
 
 impl SignedRestriction {
+    /// For a dismissal, that is whoever has the authority's key.
     pub fn is_by_an_admin(&self, verifier: &RetirementVerifier) -> bool {
         let statement = self.restriction.statement(verifier.cluster());
-        verifier.is_by(Role::Admin, &statement, &self.certificate, &self.signature)
+        match self.restriction {
+            Restriction::Dismissal(_) => {
+                self.certificate.is_empty() && verifier.is_by_authority(&statement, &self.signature)
+            }
+            _ => verifier.is_by(Role::Admin, &statement, &self.certificate, &self.signature),
+        }
     }
 }
 
@@ -101,12 +121,32 @@ pub struct Restrictions {
     revoked_keys: BTreeSet<KeyId>,
     revoked_fingerprints: BTreeSet<KeyFingerprint>,
     quotas: BTreeMap<Run, Quota>,
+    dismissals: BTreeMap<u64, Dismissal>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct TooManyRestrictions;
 
 impl Restrictions {
+    /// Whether a dismissal has voided it.
+    pub fn voids(&self, signed: &SignedRestriction, verifier: &RetirementVerifier) -> bool {
+        let mut of_signer = self.dismissals_of(verifier.fingerprint_in(&signed.certificate));
+        of_signer.any(|it| !it.upheld.contains(&signed.restriction.hash()))
+    }
+
+    /// Call after adding a dismissal.
+    pub fn drop_void(&mut self, verifier: &RetirementVerifier) {
+        let all = std::mem::take(self);
+        all.iter().filter(|it| !all.voids(it, verifier)).for_each(|it| _ = self.add(it.clone()));
+    }
+
+    pub(crate) fn dismissals_of(
+        &self,
+        key: Option<KeyFingerprint>,
+    ) -> impl Iterator<Item = &Dismissal> {
+        self.dismissals.values().filter(move |it| Some(it.key) == key)
+    }
+
     /// Returns whether it changed anything.
     pub fn add(&mut self, signed: SignedRestriction) -> Result<bool, TooManyRestrictions> {
         let hash = signed.restriction.hash();
@@ -122,10 +162,11 @@ impl Restrictions {
         }
         if self.by_hash.contains_key(&hash) {
             return Ok(false);
-        } else if self.by_hash.len() >= MAX_RESTRICTIONS {
-            return Err(TooManyRestrictions);
         }
         match &signed.restriction {
+            // The dismissed key may have filled the set.
+            Restriction::Dismissal(it) => _ = self.dismissals.insert(hash, it.clone()),
+            _ if self.by_hash.len() >= MAX_RESTRICTIONS => return Err(TooManyRestrictions),
             &Restriction::Revocation(key, fingerprint) => {
                 self.revoked_keys.insert(key);
                 self.revoked_fingerprints.insert(fingerprint);
@@ -162,10 +203,11 @@ impl Restrictions {
         self.by_hash.keys().copied().collect()
     }
 
-    /// A page of those that a peer lacks.
+    /// A page of those that a peer lacks. Dismissals come first, since a void quota keeps out a good one.
     pub fn missing_from(&self, has: &BTreeSet<u64>) -> Vec<SignedRestriction> {
-        let missing = self.by_hash.iter().filter(|(hash, _)| !has.contains(hash));
-        missing.map(|(_, signed)| signed.clone()).take(MAX_PAGE_RESTRICTIONS).collect()
+        let others = self.by_hash.keys().filter(|hash| !self.dismissals.contains_key(hash));
+        let missing = self.dismissals.keys().chain(others).filter(|hash| !has.contains(hash));
+        missing.map(|hash| self.by_hash[hash].clone()).take(MAX_PAGE_RESTRICTIONS).collect()
     }
 }
 

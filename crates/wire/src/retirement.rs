@@ -11,8 +11,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Archived, ChunkId, ClusterId, Founding, Grant, MAX_PLACE_BYTES, Role, Run, RunStage, RunStep,
-    ServerId, VoterCertificate,
+    Archived, ChunkId, ClusterId, Founding, Grant, KeyFingerprint, MAX_PLACE_BYTES, Role, Run,
+    RunStage, RunStep, ServerId, VoterCertificate,
 };
 
 /// The most retirements in one message. With their certificates and places they fit in a client's 64 KiB.
@@ -147,6 +147,15 @@ pub trait SignatureCheck: fmt::Debug + Send + Sync {
     fn grant_in(&self, _certificate: &[u8]) -> Option<Grant> {
         None
     }
+
+    /// The key that a certificate names, whoever has issued it.
+    fn fingerprint_in(&self, _certificate: &[u8]) -> Option<KeyFingerprint> {
+        None
+    }
+
+    fn is_by_authority(&self, _statement: &[u8], _signature: &[u8]) -> bool {
+        false
+    }
 }
 
 /// Decides whether a retirement was signed by an admin of one cluster, and checks its voter certificates.
@@ -184,6 +193,14 @@ impl RetirementVerifier {
 
     pub fn grant_in(&self, certificate: &[u8]) -> Option<Grant> {
         self.check.grant_in(certificate)
+    }
+
+    pub fn fingerprint_in(&self, certificate: &[u8]) -> Option<KeyFingerprint> {
+        self.check.fingerprint_in(certificate)
+    }
+
+    pub(crate) fn is_by_authority(&self, statement: &[u8], signature: &[u8]) -> bool {
+        self.check.is_by_authority(statement, signature)
     }
 
     /// Whether it is signed by the key that it names. That key need not have any authority.

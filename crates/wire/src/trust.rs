@@ -6,10 +6,11 @@
 //! signature for a server that the log has seated. A voter certificate lasts as long as its log.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use crate::{
-    Chunk, ClusterMap, Founding, Receipt, RetirementVerifier, Role, ServerId, VoterCertificate,
-    Voucher,
+    Chunk, ClusterMap, Founding, Receipt, Restrictions, RetirementVerifier, Role, ServerId,
+    VoterCertificate, Voucher,
 };
 
 /// So many bad signatures end the search for a chain. An honest list has some after new keys are made.
@@ -21,6 +22,7 @@ pub struct Trust {
     verifier: RetirementVerifier,
     founders: Vec<ServerId>,
     expects_receipts: bool,
+    restrictions: Arc<Restrictions>,
 }
 
 impl Trust {
@@ -29,7 +31,26 @@ impl Trust {
         let founders = Vec::from_iter(seed.seats.iter().map(|seat| seat.server));
         let expects_receipts =
             verifier.first_founders() == Some(&founders.iter().copied().collect());
-        Trust { verifier, founders, expects_receipts }
+        Trust { verifier, founders, expects_receipts, restrictions: Arc::default() }
+    }
+
+    /// From now on, a [dismissed](crate::Dismissal) admin's signature starts no chain in a later log.
+    pub fn heed(&mut self, restrictions: Arc<Restrictions>) {
+        self.restrictions = restrictions;
+    }
+
+    /// Whether an admin founded this map's log after being dismissed.
+    pub fn is_usurped(&self, map: &ClusterMap) -> bool {
+        let is_void = |it| map.founding.is_some_and(|founding| self.is_void(founding, it));
+        map.voter_certificates.iter().any(is_void)
+            && map.founding.is_some_and(|it| it.recoveries > 0)
+            && !self.is_ordered(map.founding, &map.voter_certificates)
+    }
+
+    fn is_void(&self, founding: Founding, signed: &VoterCertificate) -> bool {
+        let key = || self.verifier.fingerprint_in(&signed.certificate);
+        signed.by == Role::Admin
+            && self.restrictions.dismissals_of(key()).any(|it| !it.log.continues(Some(founding)))
     }
 
     pub fn founders(&self) -> BTreeSet<ServerId> {
@@ -119,7 +140,9 @@ impl Trust {
                 .rev()
                 .filter(|voter_certificate| voter_certificate.by == signer)
             {
-                if voters.contains(&voter_certificate.server) {
+                if voters.contains(&voter_certificate.server)
+                    || self.is_void(founding, voter_certificate)
+                {
                     continue;
                 }
                 if self.verifier.verify_voter_certificate(founding, voter_certificate) {

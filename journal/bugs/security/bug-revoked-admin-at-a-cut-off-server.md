@@ -1,4 +1,4 @@
-# A revoked admin can still give orders through a server that missed the revocation (open)
+# A revoked admin could give orders through a server that missed the revocation
 
 ## How it shows
 
@@ -26,4 +26,23 @@ A server checks revocation when a key connects, and not when another server pass
 | Refuse all that a revoked key has signed | An order has no date. A wiped or new server would refuse the revocations that this admin made in good standing, so those keys would come back. It would refuse a log which that admin founded, too. |
 | A revocation lists the admin's orders that stand | The former admin revokes the present one with an empty list, and nothing says which came first. |
 
-It takes an order among admins' orders: either a majority's word for each, which `keys revoke` and `recover` do without on purpose, or the authority's signature on the revocation of an admin. There is no test.
+It takes an order among admins' orders: either a majority's word for each, which `keys revoke` and `recover` do without on purpose, or the authority's signature on the revocation of an admin.
+
+## The fix
+
+The authority signs a *dismissal*: the key, the hashes of the restrictions in force, and the present log. All else that the key has signed is void, and a server drops it in whatever order the two arrive,
+so sets still merge to one result. The revoked key cannot answer in kind. The list is complete because `keys revoke` now succeeds only with most voters, and a dismissal is made from most voters' lists.
+
+| Path | What closes it |
+|---|---|
+| Revocations and quotas, by gossip | `Restrictions::voids` |
+| A quota that a cut-off voter proposes on its return | Only the leader proposes quotas. No test covers this. |
+| A successor's announcement | `Trust` starts no chain from the key in a later log. |
+| Clients, which know of no dismissal | The answer to the announcement brings the dismissal to the false log. Its voters then drop every stream, and its servers hide their map. |
+
+`dev up` now tries the next key when one is denied. The tests are in `end_to_end/revoked_admins.rs`, and all four failed before.
+
+## What stays open
+
+A dismissal does not list retirements, of which there can be millions. A server of the false log archives those that the key signs there, and a later `recover` which includes that server would inherit them.
+A client or a server that meets the false log before either has heard of the dismissal follows it. Neither was staged.

@@ -7,6 +7,7 @@
 //! notes/N/
 //! ```
 
+use std::cell::Cell;
 use std::fs;
 use std::net::{Ipv4Addr, TcpStream};
 use std::path::{Path, PathBuf};
@@ -189,10 +190,23 @@ impl Cluster {
     pub fn up(&self) -> Result<()> {
         self.start_fabric()?;
         self.start_servers(&self.servers())?;
-        let client = self.connect()?;
-        self.wait_on(&self.slots(), "the cluster to take writes", || {
-            status(&client).is_some_and(|status| takes_writes(&status, &self.servers()))
-        })
+        let issued = keys::issued(&self.file.keys)?.into_iter();
+        let paths = issued.map(|key| self.file.keys.join(format!("{}.key", key.name)));
+        for key in paths.filter(|path| path.exists()) {
+            let client = self.connect_with(Options { key: Some(key), ..Options::default() })?;
+            let (client, is_denied) = (client.with_timeout(STATUS_PATIENCE), Cell::new(false));
+            self.wait_on(&self.slots(), "the cluster to take writes", || {
+                let status = crate::block_on(client.status());
+                is_denied.set(matches!(status, Err(chunkcast_client::Error::Denied)));
+                is_denied.get() || status.is_ok_and(|it| takes_writes(&it, &self.servers()))
+            })?;
+            if !is_denied.get() {
+                return Ok(());
+            }
+        }
+        bail!(
+            "the servers run, but every key is revoked or has expired; see `chunkcast keys issue`"
+        )
     }
 
     pub fn start_fabric(&self) -> Result<()> {

@@ -19,6 +19,7 @@ mod operators;
 mod quotas;
 mod real_machines;
 mod recovery;
+mod revoked_admins;
 mod runs;
 #[path = "../saved/mod.rs"]
 mod saved;

@@ -22,6 +22,10 @@ impl Attachment {
         self.trust.as_ref()
     }
 
+    pub fn trust_mut(&mut self) -> Option<&mut Trust> {
+        self.trust.as_mut()
+    }
+
     /// Takes a map from an admin.
     pub fn offer_map(&mut self, now: Time, update: MapUpdate, net: &mut NetOut) {
         self.apply(now, update, None, net);

@@ -3,7 +3,8 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use chunkcast_wire::{
-    ClusterId, Grant, KeyId, MAX_CONTROL_BYTES, MAX_SIGNATURE_BYTES, Role, Run, ServerId,
+    ClusterId, Dismissal, Grant, KeyId, MAX_CONTROL_BYTES, MAX_SIGNATURE_BYTES, Restriction, Role,
+    Run, ServerId, SignedRestriction,
 };
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
@@ -12,6 +13,7 @@ use rcgen::{
 use serde::{Deserialize, Serialize};
 
 use super::credential::CredentialFile;
+use super::signing::Signer;
 use super::{ANY_SERVER, KeyError, Secret, VERSION, issued};
 use crate::random::random;
 
@@ -100,6 +102,14 @@ impl Authority {
 
     pub fn cluster(&self) -> ClusterId {
         self.file.cluster
+    }
+
+    pub fn sign(&self, dismissal: Dismissal) -> Result<SignedRestriction, KeyError> {
+        let malformed = |problem| KeyError::Malformed { path: self.folder.join(FILE), problem };
+        let signer = Signer::new(&self.file.private_key, &[]).map_err(malformed)?;
+        let restriction = Restriction::Dismissal(dismissal);
+        let signature = signer.signature(&restriction.statement(self.cluster()));
+        Ok(SignedRestriction { restriction, certificate: signer.certificate, signature })
     }
 
     /// Writes the role's usual credential, and returns its [`path`](super::path).

@@ -20,7 +20,7 @@ pub struct IssuedKey {
     pub role: Role,
     pub grant: Option<Grant>,
     id: KeyId,
-    fingerprint: KeyFingerprint,
+    pub fingerprint: KeyFingerprint,
 }
 
 impl IssuedKey {

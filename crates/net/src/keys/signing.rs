@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use aws_lc_rs::signature::Ed25519KeyPair;
 use bytes::Bytes;
-use chunkcast_wire::{ClusterId, Grant, Retirable, Retirement, Role, SignatureCheck};
+use chunkcast_wire::{
+    ClusterId, Grant, KeyFingerprint, Retirable, Retirement, Role, SignatureCheck,
+};
 use rustls::pki_types::{CertificateDer, TrustAnchor, UnixTime};
 use webpki::{EndEntityCert, KeyUsage, aws_lc_rs::ED25519};
 
@@ -33,13 +35,13 @@ impl Signer {
 
 /// Accepts the signatures of keys that the cluster's authority certified for the role in question.
 #[derive(Clone, Debug)]
-pub(super) struct AdminCheck(TrustAnchor<'static>);
+pub(super) struct AdminCheck(TrustAnchor<'static>, CertificateDer<'static>);
 
 impl AdminCheck {
     pub fn new(authority: &[u8]) -> Result<AdminCheck, String> {
         let authority = CertificateDer::from(authority);
         let anchor = webpki::anchor_from_trusted_cert(&authority).map_err(|it| it.to_string())?;
-        Ok(AdminCheck(anchor.to_owned()))
+        Ok(AdminCheck(anchor.to_owned(), authority.clone().into_owned()))
     }
 
     /// Fails unless the cluster's authority has issued the certificate.
@@ -67,6 +69,15 @@ impl SignatureCheck for AdminCheck {
     fn grant_in(&self, certificate: &[u8]) -> Option<Grant> {
         let certificate = CertificateDer::from(certificate);
         super::holder_of(&certificate)?.2.filter(|_| self.issued(&certificate).is_ok())
+    }
+
+    fn fingerprint_in(&self, certificate: &[u8]) -> Option<KeyFingerprint> {
+        Some(super::holder_of(&certificate.into())?.1)
+    }
+
+    fn is_by_authority(&self, statement: &[u8], signature: &[u8]) -> bool {
+        let authority = EndEntityCert::try_from(&self.1);
+        authority.and_then(|it| it.verify_signature(ED25519, statement, signature)).is_ok()
     }
 }
 

@@ -31,6 +31,8 @@ pub struct Rights {
     held: VecDeque<(Time, Source, Control)>,
     /// Checking a certificate takes 0.1 ms, so a key may show only one false one in a tick.
     forgers: BTreeSet<KeyId>,
+    /// A dismissed admin has founded the server's log, so no client may be shown its map.
+    pub is_usurped: bool,
 }
 
 impl Rights {
@@ -80,6 +82,15 @@ impl Rights {
 impl ServerCore {
     /// A core reads no clock and no file, so the process says these a few times a second.
     pub fn set_restrictions(&mut self, calendar: Duration, restrictions: Arc<Restrictions>) {
+        self.attachment.trust_mut().into_iter().for_each(|it| it.heed(restrictions.clone()));
+        let is_usurped =
+            self.attachment.trust().is_some_and(|it| it.is_usurped(self.attachment.map()));
+        if !std::mem::replace(&mut self.rights.is_usurped, is_usurped) && is_usurped {
+            tracing::error!(
+                "a revoked admin's key has founded this server's log, which the others do not \
+                 follow; see \"Revocation\" in docs/operate/beamlines.md"
+            );
+        }
         (self.rights.calendar, self.rights.restrictions) = (calendar, restrictions);
     }
 

@@ -135,6 +135,7 @@ impl ServerCore {
                 None
             }
             Request::Lookup(_) => Some(busy),
+            Request::Map if self.rights.is_usurped => Some(Reply::Refused(Refusal::Unavailable)),
             Request::Map if std::mem::replace(&mut connection.has_map, true) => Some(busy),
             Request::Map => Some(Reply::Map(self.attachment.map().whole())),
             Request::Vitals => Some(Reply::Vitals(Box::new(self.vitals(now)))),

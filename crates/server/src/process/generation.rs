@@ -72,6 +72,10 @@ impl Guarded for Watched {
     fn on_restrictions(&mut self, _calendar: Duration, restrictions: Arc<Restrictions>) {
         self.0.set_restrictions(restrictions);
     }
+
+    fn is_usurper(&self, restrictions: &Arc<Restrictions>) -> bool {
+        self.0.is_usurper(restrictions.clone())
+    }
 }
 
 impl Core for Watched {

@@ -33,6 +33,12 @@ fn calendar() -> Duration {
 pub trait Guarded: Core {
     /// Called before any event, after each change, and a few times a second.
     fn on_restrictions(&mut self, calendar: Duration, restrictions: Arc<Restrictions>);
+
+    /// Whether it is a voter of a log that a dismissed admin has founded. Clients know of no
+    /// dismissals and would believe it, so it is left with no stream.
+    fn is_usurper(&self, _restrictions: &Arc<Restrictions>) -> bool {
+        false
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,6 +60,7 @@ pub struct Guard<C> {
     /// Requests by stream and number, each with the version that must be saved before it is answered.
     unsaved: Vec<(StreamId, u64, u64)>,
     review_at: Time,
+    is_usurper: bool,
 }
 
 struct Peer {
@@ -80,7 +87,19 @@ impl<C: Guarded> Guard<C> {
         let (version, restrictions) = (shared.version(), shared.current());
         core.on_restrictions(calendar(), restrictions.clone());
         let (peers, turned_away, unsaved, review_at) = Default::default();
-        Guard { core, me, shared, restrictions, version, peers, turned_away, unsaved, review_at }
+        let is_usurper = core.is_usurper(&restrictions);
+        Guard {
+            core,
+            me,
+            shared,
+            restrictions,
+            version,
+            peers,
+            turned_away,
+            unsaved,
+            review_at,
+            is_usurper,
+        }
     }
 
     /// No event follows the core's own close, so the guard looks at what the core has asked for.
@@ -101,6 +120,10 @@ impl<C: Guarded> Guard<C> {
 
     /// Returns whether the stream is let in.
     fn on_up(&mut self, now: Time, stream: StreamId, mut peer: Peer, net: &mut NetOut) -> bool {
+        if self.is_usurper {
+            self.turned_away.insert(stream, now);
+            return false;
+        }
         if let Some(lapse) = peer.lapse(&self.restrictions, calendar()) {
             self.turn_away(now, stream, lapse, net);
             return false;
@@ -128,6 +151,12 @@ impl<C: Guarded> Guard<C> {
             Message::Restrictions(gossip) if matches!(peer.role, Role::Server(_)) => {
                 self.on_gossip(stream, gossip, net);
                 return false;
+            }
+            // A successor announces itself, and may not know that its admin is dismissed.
+            Message::Map(_) if matches!(peer.role, Role::Server(_)) && peer.gossiped.is_none() => {
+                self.peers.entry(stream).and_modify(|it| it.gossiped = Some(BTreeSet::new()));
+                self.send_summary(stream, net);
+                return true;
             }
             _ => return true,
         };
@@ -201,6 +230,14 @@ impl<C: Guarded> Guard<C> {
         }
         let calendar = calendar();
         self.core.on_restrictions(calendar, self.restrictions.clone());
+        self.is_usurper = self.core.is_usurper(&self.restrictions);
+        while self.is_usurper
+            && let Some((stream, _)) = self.peers.pop_first()
+        {
+            let closed = StreamEvent::Closed { denied: true };
+            self.with_core(out, |core, out| core.on_stream(now, stream, closed, out));
+            out.net.close(stream);
+        }
         let lapse_of =
             |(&id, peer): (_, &Peer)| Some((id, peer.lapse(&self.restrictions, calendar)?));
         for (stream, lapse) in Vec::from_iter(self.peers.iter().filter_map(lapse_of)) {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use chunkcast_wire::{
-    Restrictions, RetirementVerifier, SignedRestriction, TooManyRestrictions, codec,
+    Restriction, Restrictions, RetirementVerifier, SignedRestriction, TooManyRestrictions, codec,
 };
 
 use super::{ServerError, spawn};
@@ -85,7 +85,13 @@ impl SharedRestrictions {
         page.retain(|signed| signed.is_by_an_admin(&self.0.verifier));
         let (are_genuine, mut current) = (page.len() == offered, self.lock());
         for signed in page {
-            if Arc::make_mut(&mut current).add(signed)? {
+            let dismisses = matches!(signed.restriction, Restriction::Dismissal(_));
+            if !current.voids(&signed, &self.0.verifier)
+                && Arc::make_mut(&mut current).add(signed)?
+            {
+                if dismisses {
+                    Arc::make_mut(&mut current).drop_void(&self.0.verifier);
+                }
                 self.0.version.fetch_add(1, SeqCst);
                 self.0.changed.notify_all();
             }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chunkcast_placement::Command;
-use chunkcast_wire::{CommitTime, Founding, NetOut, Restrictions, ServerId, Time, timeouts};
+use chunkcast_wire::{CommitTime, Founding, NetOut, Restrictions, ServerId, Time, Trust, timeouts};
 
 use super::VoterCore;
 use crate::channel::Channel;
@@ -146,9 +146,17 @@ impl VoterCore {
         self.proposer.restrictions = restrictions;
     }
 
-    /// The log lacks one that an admin has just set, and a successor lacks them all.
+    /// Whether an admin whom these restrictions dismiss has founded its log.
+    pub fn is_usurper(&self, restrictions: Arc<Restrictions>) -> bool {
+        let mut trust = Trust::clone(self.voter_certificates.trust());
+        trust.heed(restrictions);
+        trust.is_usurped(self.applier.state_machine.map())
+    }
+
+    /// The log lacks one that an admin has just set, and a successor lacks them all. Only the leader
+    /// proposes them, since a voter that was cut off may have a dismissed admin's.
     pub(super) fn propose_missing_quotas(&mut self) {
-        if self.has_state && self.replica.leader_in_touch().is_some() {
+        if self.has_state && self.replica.is_leader() {
             let logged = self.applier.state_machine.quotas();
             let ordered = self.proposer.restrictions.quotas().iter();
             let missing = ordered.filter(|&(run, &quota)| logged.is_news(run, quota));

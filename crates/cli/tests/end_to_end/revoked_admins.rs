@@ -1,0 +1,81 @@
+//! An admin's key that is revoked while some servers cannot hear of it.
+
+use std::fs;
+
+use crate::lab::{Lab, eventually};
+
+const AS_FORMER: &str = "--key keys/former.key --host writer:1 --timeout 2";
+
+/// Server 5 has no seat. The key `old` was revoked by `former` in good standing.
+fn with_a_server_that_missed_the_revocation() -> Lab {
+    let lab = Lab::up("--servers 6 --repair-after 600");
+    lab.put("run/0", b"frame");
+    for line in [
+        "keys issue admin --name former",
+        "keys issue writer --name old",
+        "keys revoke old --key keys/former.key",
+        "dev fault . partition server:5,writer:1",
+        "keys revoke former --host writer:0",
+    ] {
+        lab.run(line).ok();
+    }
+    lab
+}
+
+#[test]
+fn what_a_revoked_admin_orders_at_a_cut_off_server_is_void_and_earlier_orders_stand() {
+    let lab = with_a_server_that_missed_the_revocation();
+    lab.run(&format!("keys revoke writer {AS_FORMER}")).fails(4, "only 1 servers");
+    // This one travels with it, and so shows when it has arrived.
+    lab.run("keys issue reader --name marker").ok();
+    lab.run("keys revoke marker --host writer:1 --timeout 2").fails(4, "only 1 servers");
+    lab.run("dev heal .").ok();
+    eventually("the orders had spread", || lab.run("ls run/ --key keys/marker.key").code == 9);
+    lab.feed("put run/1 - --key keys/writer.key", b"frame").ok();
+    let keys = lab.run("keys list --json").ok().json();
+    let revoked = keys.as_array().unwrap().iter().filter(|it| it["revoked"] == true);
+    assert_eq!(Vec::from_iter(revoked.map(|it| &it["name"])), ["former", "marker", "old"]);
+}
+
+#[test]
+fn no_other_server_follows_the_log_of_a_revoked_admin() {
+    let lab = with_a_server_that_missed_the_revocation();
+    let lost = "server:0,server:1,server:2,server:3,server:4";
+    lab.run(&format!("recover --force --yes --servers 6 --lost {lost} {AS_FORMER}"));
+    let saved = || fs::read(lab.data("server:5").join("restrictions")).unwrap();
+    let before = saved();
+    let status = lab.run(&format!("status --json {AS_FORMER}")).json();
+    assert_eq!(status["leader"], "server:5", "{status}");
+    lab.feed_at("writer:0", "put run/1 -", b"later").ok();
+    lab.run("dev heal .").ok();
+    eventually("it had met the others", || saved() != before);
+    lab.put("run/2", b"last");
+    lab.assert_holds("run/1", b"later");
+    let status = chunkcast_console::block_on(crate::series::connect(&lab).status()).unwrap();
+    assert_eq!(status.custody.founding.unwrap().recoveries, 0);
+}
+
+#[test]
+fn the_log_that_an_admin_founded_outlasts_that_key() {
+    let lab = Lab::up("--servers 6");
+    lab.put("run/0", b"frame");
+    for line in [
+        "recover --force --yes",
+        "keys issue admin --name next",
+        "keys revoke admin --key keys/next.key",
+        "dev fault . wipe server:5",
+        "dev down .",
+        "dev up .",
+    ] {
+        lab.run(line).ok();
+    }
+    lab.feed("put run/1 - --key keys/writer.key --timeout 60", b"frame").ok();
+}
+
+#[test]
+fn a_revocation_that_most_voters_lack_is_no_success() {
+    let lab = Lab::up("--servers 6 --repair-after 600");
+    lab.run("dev fault . partition server:3,server:4,server:5,writer:1").ok();
+    let ran = lab.run("keys revoke writer --host writer:1 --timeout 2");
+    assert!(ran.code != 0 && ran.stderr.contains("most voters"), "{}", ran.stderr);
+}
