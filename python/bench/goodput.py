@@ -7,10 +7,10 @@ this checks only that it is the right one.
 """
 
 import argparse
-import http.client
 import multiprocessing
 import os
 import resource
+import selectors
 import shutil
 import socket
 import statistics
@@ -20,7 +20,7 @@ import tempfile
 import time
 import urllib.request
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
@@ -41,6 +41,7 @@ RUN_TIMEOUT_S = 120
 MAX_KEPT_BYTES = 2_000_000_000
 BATCH_BYTES = 256_000_000
 PROCESSES = 8
+MAX_HEAD_BYTES = 4096
 FORK = multiprocessing.get_context("fork")
 
 
@@ -177,7 +178,8 @@ def time_ingest(load: Load, *more: str, congestion: bytes = b"reno") -> Timing:
 
 
 def s3_requests(load: Load, url: str, method: str, first: int) -> tuple[float, float, list[int]]:
-    """One process's share. They are signed beforehand, since boto3 is slower than the gateway."""
+    """One process's share. They are signed beforehand and sent on bare sockets, since boto3 and
+    http.client each take more CPU time than the gateway."""
     signer = boto3.client(
         "s3",
         endpoint_url=url,
@@ -186,26 +188,46 @@ def s3_requests(load: Load, url: str, method: str, first: int) -> tuple[float, f
         region_name="us-east-1",
         config=botocore.config.Config(signature_version="s3v4"),
     )
-    indices, threads = range(first, load.frames, PROCESSES), load.in_flight // PROCESSES
+    indices, lanes = range(first, load.frames, PROCESSES), load.in_flight // PROCESSES
     sign = partial(signer.generate_presigned_url, f"{method.lower()}_object")
     paths = {index: sign({"Bucket": "run", "Key": f"{index:08}"})[len(url) :] for index in indices}
     last_bytes = [0] * load.frames
+    host, body_size = url[len("http://") :], load.size * (method == "PUT")
+    headers = f"HTTP/1.1\r\nHost: {host}\r\nContent-Length: {body_size}\r\n\r\n"
 
-    def send(thread: int) -> None:
-        connection, room = http.client.HTTPConnection(url[len("http://") :]), bytearray(load.size)
-        for index in indices[thread::threads]:
-            body = s3_ring[index % len(s3_ring)].data if method == "PUT" else None
-            connection.request(method, paths[index], body)
-            response = connection.getresponse()
-            if (response.status, response.readinto(room)) != (200, 0 if body else load.size):
-                raise RuntimeError(response.status, room[:500])
-            response.close()
-            last_bytes[index] = room[-1]
+    def converse(connection: socket.socket, share: range) -> Iterator[int]:
+        """Yields the event that it waits for."""
+        room = bytearray(MAX_HEAD_BYTES + load.size)
+        for index in share:
+            head = f"{method} {paths[index]} {headers}".encode()
+            body = s3_ring[index % len(s3_ring)].data[:body_size]
+            sent = connection.sendmsg([head, body]) - len(head)
+            while sent < body_size:
+                yield selectors.EVENT_WRITE
+                sent += connection.send(body[sent:])
+            length, end = 0, -1
+            while end < 0 or length < end + 4 + load.size - body_size:
+                yield selectors.EVENT_READ
+                length += (more := connection.recv_into(memoryview(room)[length:]))
+                end = room.find(b"\r\n\r\n", 0, length)
+                if not more or (end >= 0 and not room.startswith(b"HTTP/1.1 200")):
+                    raise RuntimeError(room[: min(length, MAX_HEAD_BYTES)])
+            last_bytes[index] = room[length - 1]
 
     all_are_ready.wait(RUN_TIMEOUT_S)
-    began = time.monotonic()
-    with ThreadPoolExecutor(threads) as pool:
-        list(pool.map(send, range(threads)))
+    began, waiting = time.monotonic(), selectors.DefaultSelector()
+    for number in range(lanes):
+        connection = socket.create_connection(("127.0.0.1", int(host.partition(":")[2])))
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        connection.setblocking(False)
+        steps = converse(connection, indices[number::lanes])
+        waiting.register(connection, selectors.EVENT_WRITE, steps)
+    while waiting.get_map():
+        for key, _ in waiting.select():
+            if (event := next(key.data, None)) is None:
+                waiting.unregister(key.fileobj)
+            elif event != key.events:
+                waiting.modify(key.fileobj, event, key.data)
     return began, time.monotonic(), last_bytes
 
 
