@@ -351,3 +351,19 @@ def test_a_file_whose_name_begins_like_a_pack_is_dealt_as_a_file(client, run):
     client.put(f"{run}/series.pack.gz", b"")
     with client.follow(run, group="g") as worker:
         assert [it.id for it in drain(worker)] == [f"{run}/series.pack.gz"]
+
+
+def test_a_slow_worker_takes_little_of_a_burst_that_follows_a_trickle(client, run) -> None:
+    series = Series.create(client, run, shape=(1,), block_frames=1024)
+    with series.writer() as writer, client.follow(run, group="g") as slow:
+        for number in range(3):
+            writer.put(number, b"x")
+            writer.flush()
+            assert slow.poll(PATIENCE).number == number
+            time.sleep(0.2)
+        writer.put_block(3, memoryview(bytes(1021)).cast("B", (1021, 1)))
+        writer.flush()
+        assert slow.poll(PATIENCE).number == 3
+        with client.follow(run, group="g") as other:
+            delivery = other.poll(5)
+            assert delivery and delivery.number <= 5

@@ -47,13 +47,25 @@ impl Pace {
         commits: impl Iterator<Item = FeedPosition>,
         count: usize,
     ) -> (Vec<FeedPosition>, bool) {
-        let share = self.frames as f64 / self.frames_per_commit.max(1.0);
-        let step = (share * POSITIONS_PER_COMMIT as f64).ceil() as FeedPosition;
+        let guess = self.frames_per_commit.round() as usize;
+        self.cuts_by_size(frontier, commits.map(|start| (start, guess)), count)
+    }
+
+    /// The same with no guess, given how many frames each commit has.
+    pub fn cuts_by_size(
+        &self,
+        frontier: FeedPosition,
+        commits: impl Iterator<Item = (FeedPosition, usize)>,
+        count: usize,
+    ) -> (Vec<FeedPosition>, bool) {
+        // Each position weighs as much as its commit has frames.
+        let step = self.frames as FeedPosition * POSITIONS_PER_COMMIT;
         let (mut cuts, mut at, mut left) = (Vec::new(), frontier, step);
-        for start in commits {
+        for (start, frames) in commits {
+            let (end, weight) = (start + POSITIONS_PER_COMMIT, frames.max(1) as FeedPosition);
             at = at.max(start);
-            while let advance @ 1.. = left.min((start + POSITIONS_PER_COMMIT).saturating_sub(at)) {
-                (at, left) = (at + advance, left - advance);
+            while let advance @ 1.. = left.div_ceil(weight).min(end.saturating_sub(at)) {
+                (at, left) = (at + advance, left.saturating_sub(advance * weight));
                 if left == 0 {
                     cuts.push(at);
                     left = step;

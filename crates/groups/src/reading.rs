@@ -4,6 +4,7 @@
 //! over its positions, in order of number.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use chunkcast_client::ChunkId;
 use chunkcast_series::{Arrivals, Frame};
@@ -15,6 +16,8 @@ use crate::feed::{Feed, order_at};
 use crate::pace::{BATCH_BYTES, MAX_BATCH_FRAMES, Pace};
 
 const MAX_BATCH_PACKS: usize = 64;
+/// A pack that cannot be read must hold up only the worker that takes it.
+const COUNTING_PATIENCE: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Item {
@@ -51,6 +54,16 @@ pub(crate) async fn read(
     let within = commits.into_iter().filter(|it| it.0 >= span.start);
     let (positions, items) = within.map(|(at, id)| (*at, Item::Chunk(id.clone()))).unzip();
     Ok(Batch { end, positions, items, ..Batch::default() })
+}
+
+/// How many frames the feed's first packs before `end` complete, where that is quickly known.
+pub(crate) async fn count_frames(feed: &Feed, end: FeedPosition) -> Vec<Option<usize>> {
+    let Some(arrivals) = &feed.arrivals else { return Vec::new() };
+    let packs = feed.commits().take_while(|it| it.0 < end).take(MAX_BATCH_PACKS);
+    let lookups = Vec::from_iter(packs.map(|it| {
+        tokio::time::timeout(COUNTING_PATIENCE, arrivals.completed_by(&it.1, order_at(it.0)))
+    }));
+    join_all(lookups).await.into_iter().map(|it| Some(it.ok()?.ok()?.len())).collect()
 }
 
 async fn read_frames(

@@ -246,6 +246,12 @@ impl Worker {
         let (cuts, are_all) =
             self.pace.cuts(self.frontier, self.feed.commits().map(|it| it.0), rivals);
         if progress.has_returned || !cuts.is_empty() && (!are_all || self.feed.is_caught_up()) {
+            let (cuts, are_all) = match (&self.series, cuts.last()) {
+                (Some(series), Some(&end)) if series.description().block_frames > 1 => {
+                    self.cuts_by_indexes(series, end, rivals).await
+                }
+                _ => (cuts, are_all),
+            };
             if are_all && cuts.len() == 1 {
                 self.take_at = Instant::now() + GATHERING;
             }
@@ -268,6 +274,20 @@ impl Worker {
             self.has_ended = self.is_over().await? && may_go;
         }
         Ok(self.feed.is_caught_up() && cuts.is_empty())
+    }
+
+    /// The last packs do not tell the next ones' sizes, as a burst may follow a trickle. So those up to
+    /// the guessed `end` are counted, and any other is taken to be full.
+    async fn cuts_by_indexes(
+        &self,
+        series: &Series,
+        end: FeedPosition,
+        count: usize,
+    ) -> (Vec<FeedPosition>, bool) {
+        let full = series.description().block_frames as usize;
+        let mut sizes = reading::count_frames(&self.feed, end).await.into_iter();
+        let commits = self.feed.commits().map(|it| (it.0, sizes.next().flatten().unwrap_or(full)));
+        self.pace.cuts_by_size(self.frontier, commits, count)
     }
 
     async fn peek(&self) -> Result<GroupProgress, Error> {
