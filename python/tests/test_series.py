@@ -2,6 +2,7 @@
 
 import json
 import pickle
+import signal
 import subprocess
 import sys
 import threading
@@ -140,8 +141,37 @@ def test_frames_that_run_out_of_time_in_a_minority_say_no_majority(own_cluster) 
         with pytest.raises(chunkcast.WriteFailed) as failure:
             writer.close()
         errors = Counter(type(frame.error) for frame in failure.value.frames)
-        # Just after a stall of its own host, a client cannot know, and says `busy`.
-        assert errors.total() == 50 and errors[chunkcast.NoMajority] > 25, errors
+        assert errors == {chunkcast.NoMajority: 50}
+
+
+def test_a_writer_in_a_minority_says_so_though_it_is_paused_beyond_its_timeout(own_cluster) -> None:
+    program = """import sys, time, chunkcast
+client = chunkcast.Client(host="writer:0", timeout=3)
+of_series, of_chunks = chunkcast.Series.create(client, "run").writer(), client.writer()
+print(flush=True)
+sys.stdin.readline()
+for number in range(50):
+    of_series.put(number % 40, b"frame")  # A frame that comes again waits for its first pack.
+    of_chunks.put(f"chunks/{number}", b"frame")
+    time.sleep(0.02)
+time.sleep(0.5)
+print(flush=True)
+for writer in of_series, of_chunks:
+    try:
+        writer.close()
+    except chunkcast.WriteFailed as failure:
+        print(*(type(frame.error).__name__ for frame in failure.frames))"""
+    line, pipe = [sys.executable, "-c", program], subprocess.PIPE
+    with subprocess.Popen(line, env=own_cluster.env, stdin=pipe, stdout=pipe, text=True) as child:
+        child.stdout.readline()
+        own_cluster.dev("fault", "partition", "leader,server:5,writer:0")
+        time.sleep(3)
+        print(file=child.stdin, flush=True)
+        child.stdout.readline()
+        child.send_signal(signal.SIGSTOP)
+        time.sleep(3)
+        child.send_signal(signal.SIGCONT)
+        assert Counter(child.stdout.read().split()) == {"NoMajority": 100}
 
 
 def test_the_exit_waits_for_a_writer_that_was_not_closed(cluster, client, run) -> None:

@@ -170,6 +170,10 @@ impl Files {
             {
                 Err(error) if error.is_transient() && left() > 2 * pause => {
                     tokio::time::sleep(pause).await;
+                    // The sleep may have outlasted the time, and a try with none can only say `busy`.
+                    if left() < pause / 2 {
+                        return Err(error);
+                    }
                 }
                 outcome => return outcome,
             }

@@ -324,12 +324,12 @@ impl Shared {
                 return reply;
             }
             let left = timeout.saturating_sub(began.elapsed());
-            if left <= 2 * pause {
-                // An early refusal would take the younger packs with it.
-                tokio::time::sleep(left).await;
+            // An early refusal would take the younger packs with it.
+            tokio::time::sleep(if left <= 2 * pause { left } else { pause }).await;
+            // Any sleep may outlast the time, and a try with none can only say `busy`.
+            if began.elapsed() >= timeout {
                 return reply;
             }
-            tokio::time::sleep(pause).await;
         }
     }
 

@@ -14,8 +14,15 @@ The last try usually has less time than that, so it runs out, which is `busy`.
 ## Fix
 
 The grace ends with the call's own time. A series' chain no longer passes a refusal that comes at the end of one pack's time on to younger packs.
-The same trial then gave 2 and 1 of 100, and `busy` for a lone frame, on a heavily loaded host. Those were not traced: a client that has just stalled itself says `busy` by design.
+The same trial then gave 2 and 1 of 100, and `busy` for a lone frame, on a heavily loaded host.
+
+The first guess, that the client's own stall excuses the voters, was wrong. The pause between two tries had outlasted the time that was left, and a call with no time says `busy` before it reaches the core.
+A writer that was stopped for 3 s showed it: of 100 frames, 17 said `busy`. Another 10, which had waited behind a pack with the same frame, said `unavailable`.
+Both writers now give the last refusal if the pause has used up their time, and a pack whose time ran out while it waited shares the error of the one before it.
+
+A `put` that finds the writer's memory full for its whole timeout still says `busy`, also in a minority.
 
 ## Test
 
-`a_write_with_a_short_timeout_says_no_majority_once_that_is_lost` in crates/client, and `test_frames_that_run_out_of_time_in_a_minority_say_no_majority` in Python.
+`a_write_with_a_short_timeout_says_no_majority_once_that_is_lost` in crates/client, and `test_frames_that_run_out_of_time_in_a_minority_say_no_majority` and
+`test_a_writer_in_a_minority_says_so_though_it_is_paused_beyond_its_timeout` in Python. Both demand it of every frame.

@@ -263,7 +263,14 @@ impl Chain {
                     _ => is_timeout(&error),
                 } =>
             {
-                parcel.finish(Err(error.into()), cx)
+                parcel.finish(Err(error.clone().into()), cx);
+                // Those that have waited for it until their own time was up had the same trouble.
+                let now = cx.now;
+                for late in self.parcels.iter_mut() {
+                    if late.call.is_none() && late.placed.is_none() && now >= late.life.end {
+                        late.finish(Err(error.clone().into()), cx);
+                    }
+                }
             }
             // Only a `recover` that lost the pack can bring this about.
             Err(ClusterError::NotFound) => parcel.finish(Err(ClusterError::Unavailable.into()), cx),
