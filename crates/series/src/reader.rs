@@ -58,6 +58,7 @@ pub(crate) struct Found {
     pub extents: Vec<Extent>,
     /// If not, all was known already, and nothing has shown that the run is not retired.
     asked_voter: bool,
+    has_lost_link: bool,
 }
 
 fn exactly(length: usize, read: Result<Bytes, ClusterError>) -> Result<Bytes, Error> {
@@ -76,9 +77,15 @@ fn withholds(records: &[Record]) -> bool {
 
 impl Series {
     /// Reads one module's part of a frame, verified.
+    ///
+    /// In a block that has lost a pack, a missing frame is `unavailable`, like a chunk with no copy.
     pub async fn get(&self, module: u16, number: u64) -> Result<Bytes, Error> {
         let (block, slot) = self.layout.place(module, number)?;
-        let frame = self.read_block(block, Slots::from_iter([slot])).await?.pop();
+        let found = self.find(block, Slots::from_iter([slot]), None).await?;
+        if found.extents.is_empty() && found.has_lost_link {
+            return Err(ClusterError::Unavailable.into());
+        }
+        let frame = self.read_found(found).await?.pop();
         frame.map(|(_, bytes)| bytes).ok_or_else(|| {
             Error::NotFound(match self.description().modules {
                 1 => format!("{} has no frame {number}", self.run()),
@@ -87,7 +94,8 @@ impl Series {
         })
     }
 
-    /// Reads many, in the order asked for, with one request for neighbours. `None` is `not-found`.
+    /// Reads many, in the order asked for, with one request for neighbours. `None` is a frame that
+    /// is [missing](Self::missing): it was never stored, or `recover --adopt` has given it up.
     pub async fn read(
         &self,
         module: u16,
@@ -116,7 +124,11 @@ impl Series {
         block: Block,
         wanted: Slots,
     ) -> Result<Vec<(u16, Bytes)>, Error> {
-        let Found { extents, asked_voter } = self.find(block, wanted, None).await?;
+        self.read_found(self.find(block, wanted, None).await?).await
+    }
+
+    async fn read_found(&self, found: Found) -> Result<Vec<(u16, Bytes)>, Error> {
+        let Found { extents, asked_voter, .. } = found;
         let mut reads = Vec::new();
         for Extent { record, frames } in &extents {
             let neighbours = frames.chunk_by(|a, b| b.1.start - a.1.end <= MAX_GAP_BYTES);
@@ -201,11 +213,12 @@ impl Series {
                     reads.buffered(RANGES_AT_ONCE).try_collect::<()>().await?;
                 }
                 _ => {
+                    let has_lost_link = view.lock().has_lost_link();
                     if has_learnt {
                         let bytes = view.lock().memory_bytes() as u64;
                         self.views.0.insert((founding, block), (view, bytes));
                     }
-                    return Ok(Found { extents, asked_voter });
+                    return Ok(Found { extents, asked_voter, has_lost_link });
                 }
             }
             has_learnt = true;

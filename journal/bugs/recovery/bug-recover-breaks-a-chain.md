@@ -40,7 +40,9 @@ But the description was destroyed too, and the series was `not-found` until it w
 If no later pack of the block survives, nothing shows the loss. Those frames are like [a chunk that has lost every copy and record](bug-recover-adopts-a-rival.md#what-cannot-be-fixed).
 A lost description is such a chunk too. If another is created in its place, the old packs are malformed or no part of the series.
 `--adopt` gives a gap's name to an empty chunk for good, since the lost frames can be put again behind it. If a server that was declared lost then returns with the pack, it keeps its copy and `status` says `unexplained-copies`,
-but the frames stay `not-found`, even after `recover --force`. Before `--adopt`, its return brings them all back.
+but the frames stay out of reach, even after `recover --force`. Before `--adopt`, its return brings them all back.
+They were `not-found`, which was untrue. Now `get` says `unavailable` for any frame that is missing from a chain with an empty link. Batched reads, arrays and `series missing` count it as missing.
+The pack cannot take its name back, since its frames may have been put again with other bytes. It could be put at the chain's end, as its check leaves out the link. That needs a way to read an unexplained copy, and was not built.
 One claim looks back over 1,024 links, which is as many as a block has frames.
 
 ## Tests

@@ -397,6 +397,8 @@ fn recover_brings_back_the_frames_behind_a_pack_whose_record_is_lost() {
 
     assert_eq!(lab.run("recover --adopt run/ --timeout 60").ok().text(), "");
     assert_eq!(lab.run("series missing run --timeout 60").exits(3).text(), "0\n2-3\n");
+    // A server may yet return with that pack.
+    assert_eq!(block_on(series.get(0, 3)), Err(chunkcast_client::Error::Unavailable.into()));
     let results = put(&series, 0, [(2, frame(2, 10)), (4, frame(4, 10)), (5, frame(0, 10))]);
     assert!(matches!(results[..], [Ok(()), Ok(()), Err(Error::Conflict(_))]), "{results:?}");
 }

@@ -88,6 +88,11 @@ impl ChainView {
         self.links.len() as u32
     }
 
+    /// Whether `recover` has given up one of its packs. That may have had any frame that is not found.
+    pub fn has_lost_link(&self) -> bool {
+        self.links.iter().any(|(record, _)| record.chunk.size == 0)
+    }
+
     /// For a link that [`Need::Indexes`] has named.
     pub fn add_index(&mut self, link: u32, tail: &[u8]) -> Result<(), Error> {
         let (record, index) = &mut self.links[link as usize];
