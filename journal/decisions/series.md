@@ -95,3 +95,10 @@ Each made about 1,000 records a second or fewer. **A million is still missed**: 
 For frames of one size, a reader now asks for the last 60 bytes of a pack, and for the 8 kB that an index can have only if those are not enough. On four cores, in two runs, a first frame then cost
 1.7 and 1.8 lone chunks one at a time, and 2.5 and 2.7 with 64 at once. A later frame costs 1.4 and 1.6.
 **Twice is missed under load**, since the read still makes three requests where a lone chunk makes two. One request for both ranges would need a proof for two slices, and was not built.
+
+## Fresh pages under a backlog
+
+One profile at 961c9766: one writer offered 125,000 frames a second to six servers for 3 s, all on four Zen 5 cores. They fell a second behind, at 407 MB/s and 8.1 CPU s/GB.
+Counting only samples during the load, **clearing new pages took 19% of all**: 8.7% in the thread that puts frames, and 10.3% in the servers' receiving. The keepers' hashing took 5%.
+In the putting thread it was 62%, where the series' lock, copy and index were 10%. The likely cause is that each pack of a growing backlog needs a new buffer at both ends, so falling behind makes a frame dearer.
+Nothing was changed. Untried: touching a writer's buffers before its first frame, and streaming stores into the pack.
