@@ -16,7 +16,10 @@ The last try usually has less time than that, so it runs out, which is `busy`.
 The grace ends with the call's own time. A series' chain no longer passes a refusal that comes at the end of one pack's time on to younger packs.
 The same trial then gave 2 and 1 of 100, and `busy` for a lone frame, on a heavily loaded host.
 
-The first guess, that the client's own stall excuses the voters, was wrong. The pause between two tries had outlasted the time that was left, and a call with no time says `busy` before it reaches the core.
+The first guess, that the client's own stall excuses the voters, was wrong. A trace showed that the sender sheds a queued write 2 to 7 ms before its deadline, which for a short try is still within the grace.
+That was the cause of all 8 such answers in one run of 100 frames. A shed write now has no grace.
+
+There was a second cause. The pause between two tries can outlast the time that is left, and a call with no time says `busy` before it reaches the core.
 A writer that was stopped for 3 s showed it: of 100 frames, 17 said `busy`. Another 10, which had waited behind a pack with the same frame, said `unavailable`.
 Both writers now give the last refusal if the pause has used up their time, and a pack whose time ran out while it waited shares the error of the one before it.
 

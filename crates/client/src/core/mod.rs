@@ -302,8 +302,10 @@ impl ClientCore {
     fn advance(&mut self, now: Time, token: u64, out: &mut Outbox<Finished>) {
         let Some(open) = self.calls.get_mut(token) else { return };
         let grace_ends_at = (open.called_at + timeouts::NEW_CALL_GRACE).min(open.deadline);
+        // Such a write ends now, so it has no use for the grace.
+        let is_shed = matches!(&*open.task, Task::Put(put) if put.is_shed());
         let quorum = match *open.task {
-            _ if now < grace_ends_at => Quorum::Awaited,
+            _ if now < grace_ends_at && !is_shed => Quorum::Awaited,
             Task::Put(_) if self.attachment.status().in_minority => Quorum::Lost,
             Task::Put(_) => self.attachment.quorum(now, open.called_at..open.deadline),
             _ if self.attachment.majority_lost(now) => Quorum::Lost,
