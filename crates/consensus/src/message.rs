@@ -1,6 +1,5 @@
 //! What voters say to each other. raft-rs's protobuf never touches the network.
 
-use bytes::Bytes;
 use chunkcast_wire::SeatId;
 use serde::{Deserialize, Serialize};
 
@@ -162,16 +161,6 @@ impl PeerMessage {
                 | Body::AskVote { .. }
                 | Body::Confirm { .. }
         )
-    }
-
-    /// The bytes of commands that it carries, for callers that account for queues.
-    pub fn command_bytes(&self) -> usize {
-        match &self.body {
-            Body::Append { entries, .. } => {
-                entries.iter().map(|entry| &entry.command).map(Bytes::len).sum()
-            }
-            _ => 0,
-        }
     }
 
     /// Whether it belongs to the flow of log entries, which can be large and is fastest in order.

@@ -117,7 +117,7 @@ fn only_an_admin_with_a_true_signature_can_retire_a_name_that_holds_nothing() {
 }
 
 #[test]
-fn a_server_that_never_had_a_seat_is_not_heard_in_voter_message() {
+fn a_server_that_never_had_a_seat_is_not_heard_by_the_voters() {
     const THIEF: u16 = 5;
     let mut cluster = Cluster::start(6, 3);
     let founding = cluster.status().custody.founding.unwrap();

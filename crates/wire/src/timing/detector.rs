@@ -55,10 +55,6 @@ impl FailureDetector {
         self.estimator.on_timeout();
     }
 
-    pub fn is_expecting(&self) -> bool {
-        self.silent_since.is_some()
-    }
-
     /// For how long the peer has owed an answer and been silent.
     pub fn silence(&self, now: Time) -> Duration {
         self.silent_since.map_or(Duration::ZERO, |since| now - since)
