@@ -183,3 +183,9 @@ The order of the real store's queue and extreme numbers in offers had no test, a
 | 04f8fed5 changes `it_grows_with_answers_and_shrinks_without` | The rule changed: a silent log keeps the window for 600 ms, where it shrank after 300 to 600. The test is as exact on both sides of the new limit, and adds that a slow log still shrinks it. |
 | 32884cdb drives `small_entries_are_spaced_only_while…` and the cadence's tests by decisions, not bytes | As strict. The same three waits are demanded to the nanosecond, and bytes are no longer an input. |
 | 5afd7b93 looks for each alert's metrics at its own process | Stricter. Another process's metric no longer counts, and a new group of alerts fails the test. |
+
+## The log's reserve
+
+| Edit | Verdict |
+|---|---|
+| bcaee5c0 gives `on_full_disks` a number of servers, and puts them in the rig's `no_room` | As strict, by reading. Both earlier tests keep their five servers, faults, waits and assertions. `no_room` only keeps a machine with no voter from taking a new seat, where the rig would otherwise panic on the full disk. All five have seats, and the server that is added later is not in the set. |
