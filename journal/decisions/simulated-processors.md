@@ -166,8 +166,23 @@ Now only the handshake keeps a measured value, since the loads make none. Applyi
 | 32 cores and five busy loads more, one run | 0.79, and 0.89 for the busy one | 0.80 to 2.34 | 42 | 354 |
 | Four cores, one run, a writer's lanes apart from its event loop | 1.00 | 0.69 to 2.38 | 49 | 288 |
 
-**None of them became the built-in table**, which is still that of 0cb77543. A real writer carries 7.0 to 8.0 GB/s, and at 7.0 its loop is 66% busy. With the third fit a simulated one stops at 6.4, on a full loop; with the built-in costs it reaches 10.4.
-So the one is too dear for a fast writer, and the other too cheap. The second fit could not tell the loop from the lanes. The fit that has both the busy loads and the lanes apart is what the command now does, and has not been run.
+None of them replaced the built-in table of 0cb77543. A real writer carries 7.0 to 8.0 GB/s, and at 7.0 its loop is 66% busy. With the third fit a simulated one stops at 6.4, on a full loop; with the built-in costs it reaches 10.4.
+So the one is too dear for a fast writer, and the other too cheap. The second fit could not tell the loop from the lanes.
 One good held-out figure says little: chunks of 500 bytes are predicted at over twice their cost by all three.
 
-Still not modelled: a client's bound on memory, the wait for its hash before a write, and a reader's check of the bytes.
+## The built-in table
+
+It is the command's output, unchanged: 32 quiet cores of a Zen 5, the code of 961c9766, busy loads too, the lanes apart, and medians of three runs.
+
+| Simulated over real processor time | |
+|---|---|
+| The busy held-out load, which has the campus's sizes | 1.00; 0.77 to 1.42 by kind of thread |
+| The light held-out load | 0.83 |
+| The other loads, each left out | 0.77 to 1.55, and 2.25 for `tiny` |
+| A writer's event loop at 4.4 GB/s | **1.62** |
+| The servers' event loops in the busy held-out load | **0.77** |
+
+So it is too harsh on a fast writer, and too kind to servers. Three quarters of such a writer's loop is the cost of a control byte, which is charged for a datagram's
+headers too: 38 µs for a status of 150 bytes. A cost for each item inside would probably fit better, and `tiny` too. That was not tried.
+
+Outside tests, a writer now holds up to 2 GiB, as a real one does on a host of 64 GiB. Still not modelled: the wait for its hash before a write, and a reader's check of the bytes.

@@ -231,6 +231,16 @@ impl Bill {
         Bill { costs, work, nanoseconds: self.nanoseconds * factor }
     }
 
+    /// Each cost that is a fiftieth of the bill or more, with its count and its milliseconds.
+    pub fn largest_parts(&self) -> String {
+        let part = |cost: Cost| {
+            let count = self.work[cost as usize];
+            let ns = count * self.costs.0[cost as usize];
+            (ns * 50.0 > self.nanoseconds).then(|| format!("{cost:?}:{count:.0}:{:.0}", ns / 1e6))
+        };
+        Vec::from_iter(Cost::ALL.into_iter().filter_map(part)).join(",")
+    }
+
     pub fn time(&self, slowdown: f64) -> Duration {
         Duration::from_nanos((self.nanoseconds * slowdown) as u64)
     }

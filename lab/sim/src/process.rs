@@ -147,6 +147,7 @@ pub struct Process {
     pub turn_left: Duration,
     /// The processor time of all its turns.
     pub loop_time: Duration,
+    pub loop_bill: Bill,
     pub last_turn_at: Time,
     /// What that turn spent on receiving datagrams.
     receive_time: Duration,
@@ -181,6 +182,7 @@ impl Process {
             inbox: Inbox::default(),
             has_news: false,
             has_backlog: false,
+            loop_bill: bill.scaled(0.0),
             bill,
             outgoing: NetOut::default(),
             receiving_lanes: ReceivingLanes::new(cores),

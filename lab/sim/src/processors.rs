@@ -88,6 +88,10 @@ impl Processors {
         self.settings.socket_kib as usize * 1024
     }
 
+    pub fn have_fixed_costs(&self) -> bool {
+        *self.costs == Costs::fixed()
+    }
+
     pub fn are_free(&self) -> bool {
         self.settings.cores == 0
     }
@@ -328,6 +332,7 @@ impl World {
         if node == Node::Voter && self.processors.cores() >= RELIEF_CORES_MIN {
             lane_work.extend(process.relief.take_from(now, &mut bill, self.processors.slowdown()));
         }
+        process.loop_bill.add_bill(&bill);
         lane_work.iter().for_each(|work| self.start_worker(pid, work, None));
         self.processors.charge(node, &bill)
     }

@@ -18,6 +18,8 @@ use crate::{Costs, Hazards, Ledger};
 
 /// A load that may write more than this runs hollow. Real stores keep three copies in memory.
 const MAX_REAL_BYTES: f64 = 3e9;
+/// What a real client holds by default, on a host with 64 GiB of memory or more.
+const CLIENT_MEMORY_BYTES: u64 = 2 << 30;
 const BOOT_WITHIN: Duration = Duration::from_secs(30);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
@@ -137,8 +139,11 @@ impl World {
         self.socket_drops = 0;
         self.processors.used = Duration::ZERO;
         let before = (self.log_counters(), self.disk_bytes());
+        // Tests and seeds have the least memory that a client gets.
+        let memory = if self.processors.have_fixed_costs() { 0 } else { CLIENT_MEMORY_BYTES };
         for host in self.workload.hosts() {
-            self.client(host).load = Some(Load::new(&self.workload, host));
+            let load = Load::new(&self.workload, host).holding_its_buffer(memory);
+            self.client(host).load = Some(load);
             self.client(host).pid.into_iter().for_each(|pid| self.stir(pid));
         }
         let mut schedule = Schedule::new(&self.workload);
@@ -223,6 +228,7 @@ impl World {
                 host = %process.host,
                 node = ?process.node(),
                 loop_s = process.loop_time.as_secs_f64(),
+                spent_on = process.loop_bill.largest_parts(),
                 own_link_s = held_s(Hold::OwnLink),
                 network_s = held_s(Hold::Network),
                 disks_s = held_s(Hold::Disks),
