@@ -174,9 +174,13 @@ fn a_chunk_that_returns_to_an_archived_run_is_not_evicted() {
     let has_few_voters = |id| lab.holders(id).iter().any(|it| it.as_str() > "server:4");
     let (id, bytes) = stored.iter().find(|(id, _)| has_few_voters(id)).unwrap();
     let away = lab.holders(id);
+    let mut spared = block_on(connect(lab).list("run/", None)).unwrap().records;
+    assert_eq!(spared.len(), stored.len());
     away.iter().for_each(|server| lab.kill(server));
     let voters = (0..5).map(|n| format!("server:{n}"));
     let wiped = Vec::from_iter(voters.filter(|it| !away.contains(it)));
+    // Three wiped voters may have had every copy of some other chunk.
+    spared.retain(|it| it.placement.servers().iter().any(|it| !wiped.contains(&it.to_string())));
     lab.run(&format!("dev fault . wipe {}", wiped.join(","))).ok();
     wiped.iter().for_each(|server| drop(lab.run(&format!("dev start . {server}"))));
     let lost = [&wiped[..], &away].concat().join(",");
@@ -185,7 +189,8 @@ fn a_chunk_that_returns_to_an_archived_run_is_not_evicted() {
     away.iter().for_each(|server| drop(lab.run(&format!("dev start . {server}"))));
     eventually("the chunks were back", || {
         lab.run("recover --adopt run/");
-        lab.run("ls run/").text().lines().count() == stored.len()
+        let listed = lab.run("ls run/").text();
+        spared.iter().all(|it| listed.split_whitespace().any(|id| id == it.chunk.id.as_str()))
             && lab.run(&format!("get {id}")).code == 0
     });
     lab.run("evict run --yes").fails(4, "the archive lacks");
