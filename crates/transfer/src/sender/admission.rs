@@ -6,6 +6,7 @@
 //! Writes are opened oldest first. But one batch of small chunks may pass the large writes that wait
 //! for their turn, since on crowded ports those take seconds each.
 
+use chunkcast_wire::send_lanes::MAX_LANES;
 use chunkcast_wire::timeouts::SERVER_PROBE;
 use chunkcast_wire::{NetOut, ServerId, Time};
 
@@ -21,6 +22,7 @@ const MAX_OPEN: usize = 4096;
 /// many, and this many bytes for each large one, or more at a high rate.
 const MAX_SENDING_SMALL: (usize, usize) = (32, 256 << 10);
 /// A fast writer that is behind sends one write for each so many that wait, up to the second number.
+/// A machine with fewer lanes gets its part of that: four cores lost 40% of their rate with so many.
 const QUEUED_PER_SENDING: usize = 8;
 const MAX_SENDING_BEHIND: usize = 64;
 
@@ -140,7 +142,8 @@ impl Sender {
             (self.sending.len(), sending().map(|it| it.payload.total_bytes()).sum::<usize>());
         let most_bytes =
             (most * MAX_SENDING_SMALL.1).max(self.shared.window.throughput(now).bytes / 4);
-        count < (most + held_up).max(for_queue.min(MAX_SENDING_BEHIND))
+        let most_behind = MAX_SENDING_BEHIND * net.backlog.lanes / MAX_LANES;
+        count < (most + held_up).max(for_queue.min(most_behind))
             || (count < MAX_SENDING_SMALL.0 && bytes < most_bytes)
     }
 
@@ -221,7 +224,7 @@ mod tests {
     use crate::{SenderConfig, Transport};
 
     /// How many of `queued` large writes a writer opens that has lately stored many.
-    fn opened(queued: u64, busy_lanes: usize) -> usize {
+    fn opened(queued: u64, busy_lanes: usize, lanes: usize) -> usize {
         let (now, bytes) = (Time::ZERO, Bytes::from(vec![0; 1 << 20]));
         let addr = |port| Addr::new([10, 0, 0, 1].into(), port);
         let servers = [0, 1, 2].map(|n| Location { server: ServerId(n), rack: n, addr: addr(n) });
@@ -242,13 +245,19 @@ mod tests {
         let chunk = Chunk::of(ChunkId::new("run/0").unwrap(), &bytes).unwrap();
         (0..queued).for_each(|token| sender.start(now, token, chunk.clone(), bytes.clone()));
         let mut net = NetOut::default();
-        net.backlog.busy_lanes = busy_lanes;
+        (net.backlog.busy_lanes, net.backlog.lanes) = (busy_lanes, lanes);
         std::iter::from_fn(|| sender.open_next(now, &mut net).ok()).count()
     }
 
     #[test]
     fn a_writer_with_busy_lanes_sends_in_proportion_to_its_queue() {
         let cases = [(20, 1), (90, 1), (270, 1), (900, 1), (900, 0)];
-        assert_eq!(cases.map(|(queued, lanes)| opened(queued, lanes)), [5, 10, 30, 64, 4]);
+        let opened = cases.map(|(queued, busy)| opened(queued, busy, MAX_LANES));
+        assert_eq!(opened, [5, 10, 30, 64, 4]);
+    }
+
+    #[test]
+    fn a_writer_with_few_cores_sends_few_at_once_however_far_behind() {
+        assert_eq!([1, 3, 7].map(|lanes| opened(900, 1, lanes)), [5, 16, 37]);
     }
 }

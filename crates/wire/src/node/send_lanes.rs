@@ -30,6 +30,8 @@ pub struct Backlog {
     pub transfers: Vec<(TransferId, usize)>,
     pub wire_bytes: usize,
     pub busy_lanes: usize,
+    /// How many the machine allows.
+    pub lanes: usize,
 }
 
 /// What one lane holds.
@@ -68,6 +70,7 @@ impl Loads {
             transfers: held.collect(),
             wire_bytes: self.0.iter().map(|load| load.wire_bytes).sum(),
             busy_lanes: self.0.iter().filter(|load| !load.transfers.is_empty()).count(),
+            lanes: self.0.len(),
         }
     }
 
