@@ -189,3 +189,10 @@ The order of the real store's queue and extreme numbers in offers had no test, a
 | Edit | Verdict |
 |---|---|
 | bcaee5c0 gives `on_full_disks` a number of servers, and puts them in the rig's `no_room` | As strict, by reading. Both earlier tests keep their five servers, faults, waits and assertions. `no_room` only keeps a machine with no voter from taking a new seat, where the rig would otherwise panic on the full disk. All five have seats, and the server that is added later is not in the set. |
+
+## The store and the data path
+
+| Edit | Verdict |
+|---|---|
+| c97f9c83 fits the lanes' tests and `fuzz_header` to new types | As strict. |
+| e63b94c9 moves two rates in `a_faster_server_cuts_a_chunk_into_fewer_parts` | As strict: they follow the new constant, with the same counts. |
