@@ -22,7 +22,6 @@ pub struct StoreConfig {
     pub checkpoint_changes: usize,
     pub index_memory_bytes: u64,
     /// How many threads of [`crate::Workers`] may hash and write at once, each to its own segment.
-    /// Small chunks have as many again.
     pub write_lanes: usize,
     /// The descriptors that the store may use. It keeps half of them for writing, and an eighth for reading.
     pub open_files: usize,

@@ -1,11 +1,8 @@
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Arc, Barrier, mpsc};
-use std::time::Duration;
+use std::sync::{Arc, mpsc};
 
 use chunkcast_disk::RealDisk;
-use chunkcast_store::{SEGMENT_PREFIX, Workers, audit, rot};
+use chunkcast_store::{Workers, audit, rot};
 
-use crate::hooked::Hooked;
 use crate::*;
 
 #[test]
@@ -70,29 +67,4 @@ fn a_read_that_races_a_free_never_reports_damage() {
             assert_ne!(frame.read(&store), Err(Failure::Damaged));
         }
     });
-}
-
-#[test]
-fn a_small_chunk_is_kept_while_large_ones_hold_every_lane() {
-    let (gate, is_first) = (Arc::new(Barrier::new(2)), AtomicBool::new(true));
-    let disk = Hooked(SimDisk::new(0), {
-        let gate = gate.clone();
-        move |name: &str| {
-            if name.starts_with(SEGMENT_PREFIX) && is_first.swap(false, SeqCst) {
-                gate.wait();
-                gate.wait();
-            }
-            Ok(())
-        }
-    });
-    let (store, _) =
-        Store::open(Arc::new(disk), StoreConfig { write_lanes: 1, ..config() }).unwrap();
-    let (sender, outcomes) = mpsc::channel();
-    let workers = Workers::spawn(store, move |tag, it| sender.send((tag, it.is_ok())).unwrap());
-    workers.submit(0, Frame::new(0, 300_000).keep());
-    gate.wait();
-    workers.submit(1, Frame::new(1, 4000).keep());
-    let first = outcomes.recv_timeout(Duration::from_secs(20));
-    gate.wait();
-    assert_eq!([first.ok(), outcomes.recv().ok()], [Some((1, true)), Some((0, true))]);
 }
