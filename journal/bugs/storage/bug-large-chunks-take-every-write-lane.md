@@ -30,5 +30,5 @@ b8b348cc gave small chunks lanes of their own. That ends the wait in the store, 
 | Three writers put a file of 64 MiB each | 1.9, 4.1, 2.4 | 1.8, 3.1, 2.8 |
 | Three files each | 3.7, 3.6 | 9.7, 5.8 |
 
-The second row is worse, for a reason that was not found. Meanwhile a `put` with a short timeout ends as `busy`.
+The second row is worse, for a reason that was not found, so those lanes and their test were removed. Meanwhile a `put` with a short timeout ends as `busy`.
 By the code, a server refuses chunks of every size once any has waited 750 ms for its disk (`refusal_for`). Not tried: a refusal that names the largest size that is still taken.
