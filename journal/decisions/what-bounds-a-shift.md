@@ -121,3 +121,44 @@ That is 248 MB/s for each server, and 159 for each of 28 busy cores. Twice 3.7 G
 | | 8863a800 | 995 | 7.54 | 65; 118 |
 
 So none of this helps `flat-out.toml`. On new pages the machine is full at 3.8 GB/s.
+
+## On a disk, and at part load
+
+CPU s/GB at 961c9766, from one `perf` of each. `disk-burst` is `flat-out.toml` at 1,016 MB/s, for which `bench` gave 7.60, and 7.25 in a second run. So f7c1d65's 7.30 is within our own spread.
+The shift had no faults and ran at 174 MB/s, for 11.27.
+
+| | `disk-burst` | The shift at 52 a second |
+|---|---|---|
+| Keepers: BLAKE3 | 1.23 | 1.10 |
+| The store and its journal: all else, with the file system | 0.51 | 1.00 |
+| Servers: the two copies and the MACs | 1.57 | 1.25 |
+| Servers: turns, wake-ups and new buffers | 1.64 | 2.21 |
+| Writers' lanes, and clients' loops | 1.62 | 1.51 |
+| Voters and their disks | 0.70 | 2.13 |
+| Making the bytes, and clients' BLAKE3 | Not separated | 0.91 |
+| Reads: TLS, the disk, and the holder's BLAKE3 | | 1.28 |
+
+The first column's threads also started the cluster and read it back, so its rows for loops and voters are somewhat high.
+
+**Wrong guess:** that the file system's work for each segment counts. It is under a tenth. The shift looks dear at a low rate because its readers go on at their own, and because no two
+writes share a turn or an entry of the log: the voters spend 7 ms for each write. `disk-burst` pays for spares, since its machine has idle cores. Nothing here was cut.
+
+## Our own BLAKE3 for AVX2: built, and removed
+
+The commit "hash: try kernels for AVX2" has it, with the program that timed it. These are s/GB for each of 32 threads on the Zen 3, in two runs:
+
+| | From the cache | From memory |
+|---|---|---|
+| The library | 0.344 / 0.336 | 0.411 / 0.422 |
+| One vector | 0.375 / 0.364 | 0.496 / 0.463 |
+| With prefetching | 0.409 / 0.392 | 0.409 / 0.397 |
+| The same, one G after another | 0.382 / 0.381 | 0.381 / 0.365 |
+| Two vectors in that order | 0.609 / 0.583 | 0.584 / 0.587 |
+
+The best gains a tenth from memory and loses as much from the cache. By arithmetic that is 1.5% of a shift, too little for a second kernel. It was not run in a cluster.
+
+## Not tried
+
+- **Narrowing sooner on a full machine.** A server asks for it when receiving takes a quarter of a thread. At 4.4 GB/s each of 18 is near that, by arithmetic, so some transfers may stay wide
+  at the limit, for 2.1 s/GB more. On four overloaded cores, 14% did. Look at `narrowed_share` of a full shift first.
+- **Filling spare files while idle** would spare the start its new pages. But the closed loop above stops at 4.5 GB/s on recycled files, and the shift holds 4.47 already. No drive would gain.
