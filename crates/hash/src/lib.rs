@@ -9,11 +9,7 @@
 #![allow(unsafe_code)]
 
 #[cfg(target_arch = "x86_64")]
-pub mod avx2;
-#[cfg(target_arch = "x86_64")]
 mod avx512;
-#[cfg(target_arch = "x86_64")]
-mod schedule;
 
 /// The key and the flags of plain hashing, from sections 2.2 and 2.3 of BLAKE3's specification.
 pub const KEY: [u32; 8] = [
