@@ -1,7 +1,27 @@
 # The campus in the simulator, and the transport's evidence
 
 `chunkcast bench workloads/campus.toml --fabric sim` offers 200 GB/s to 120 servers. The aim is no frame lost, 99% of that rate, at most 1.15 bytes
-sent a byte, and a p99 under 60 ms without faults. **With faults it is not met.** Each figure here is one run of seed 1, on a busy Zen 5.
+sent a byte, and a p99 under 60 ms without faults. **It is not met.** Each figure here is one run, of seed 1 unless it says otherwise, on a busy Zen 5.
+
+## With every cost fitted
+
+These ran the product of 961c9766, with the [costs and the load](../decisions/simulated-processors.md#the-built-in-table) of 517c98d6. Those two changes were not measured apart.
+
+| | Seed | GB/s | Frames lost | p99, ms | Bytes a byte |
+|---|---|---|---|---|---|
+| `--no-faults --set duration_s=1` | 1 | 197.6 | 0 | **193** | 1.01 |
+| With its faults | 1 | **197.8** | **173** | 516 | 1.04 |
+| Not kept: no probation for a new leader | 1 | 197.8 | 1 | 382 | 1.04 |
+| | 2, with two elections | 199.6 | 1 | 323 | 1.03 |
+| | 3 | 198.6 | 11 | 346 | 1.05 |
+| | 4, with two elections | 197.9 | 0 | 366 | 1.03 |
+
+**The busiest writer's event loop is the bound.** It is full of statuses below the 7.4 GB/s that it is offered. Every lost frame is that writer's, and without faults the others' p99 is 36 ms.
+The fit overstates such a loop 1.6 times, so a real one may keep up. The costs were left as fitted.
+
+Without the probation an election takes about 130 ms, but `a_leader_keeps_the_lead_if_all_voters_are_as_starved` fails. Ending it after a count of messages would tell a busy leader from that test's.
+
+## Earlier
 
 | At 0cb77543 | GB/s | Frames lost | p99, ms | Bytes a byte | The simulator took |
 |---|---|---|---|---|---|
