@@ -36,3 +36,10 @@ It showed two costs that one machine had hidden:
 
 - **A nearly idle cluster narrows.** At a sixth of its capacity the relays sent 3.5 bytes for each that they received, against 5.6 before. Flat out it is 3.0 against 5.8, which is probably where the gain through relays comes from.
 - **A writer's thread takes two to three times the CPU for each byte.** At 90 MB/s it made 7,300 sends a second, so it was pacing single packets, and a quarter of its time went on timers.
+
+## Three sizes, and real faults
+
+Two questions remain that one machine cannot answer. Does goodput go on growing from 6 to 12 to 24 servers' machines, once each has its own cores?
+And do the lanes, the writing ahead and the shared receipts keep every promise when a kernel really drops its unsynced pages, and a network really parts, at three quarters of the peak?
+
+The first needs 24 machines for servers, and the second 12, so that two can fail in a cluster that has copysets.
