@@ -163,7 +163,7 @@ pub fn run(
         measured.notes.extend(journal.survive(meter::who_served(&cluster, &admin))?);
     }
     if durable {
-        examine(&cluster, &admin, clock, &mut history, &mut journal)?;
+        examine(&cluster, admin, clock, &mut history, &mut journal)?;
     } else {
         examine_log(&cluster, &admin, &mut history, &mut journal)?;
     }
@@ -193,7 +193,7 @@ fn settle(cluster: &Cluster, admin: &Client, history: &History) -> Result<()> {
 /// Reads everything back, then stops the cluster and audits its disks.
 fn examine(
     cluster: &Cluster,
-    admin: &Client,
+    admin: Client,
     clock: Clock,
     history: &mut History,
     journal: &mut Journal<'_>,
@@ -203,11 +203,13 @@ fn examine(
     let readers = (0..READ_BACK_CLIENTS).map(|_| cluster.connect()).collect::<Result<Vec<_>>>()?;
     let reads = aftermath::read_back(&readers, &ids, aftermath::reads_in_flight(history), clock)?;
     history.ops.extend(reads);
-    let records = journal.survive(aftermath::records(admin))?;
+    let records = journal.survive(aftermath::records(&admin))?;
 
     journal.phase("Auditing the disks");
-    journal.survive(aftermath::await_releases(admin, &cluster.servers()))?;
+    journal.survive(aftermath::await_releases(&admin, &cluster.servers()))?;
     journal.casualties(&cluster.slots());
+    // A client that outlives its network logs an error.
+    drop((admin, readers));
     cluster.down()?;
     let servers = cluster.servers();
     let copies = parallel::map(&servers, |&server| {
