@@ -43,3 +43,22 @@ Two questions remain that one machine cannot answer. Does goodput go on growing 
 And do the lanes, the writing ahead and the shared receipts keep every promise when a kernel really drops its unsynced pages, and a network really parts, at three quarters of the peak?
 
 The first needs 24 machines for servers, and the second 12, so that two can fail in a cluster that has copysets.
+
+Servers' machines had 2 cores, and there was a machine of 4 cores with two writers for every three of them. The build was 961c9766. Semicolons separate two sets of machines.
+
+| Servers | Fabric | MB/s in each run | For each server | p99 in the median second, ms |
+|---|---|---|---|---|
+| 6 | unicast | 426 / 437 / 393; 402 / 396 / 414 | 68 | 233 to 298 |
+| 12 | unicast | 831 / 790 / 807; 806 / 744 / 778 | 66 | 240 to 317 |
+| 24 | unicast | 1,585 / 1,651 / 1,602 | 67 | 260 to 276 |
+| 6 | relay | 235 / 234 / 266 | 39 | 366 to 446 |
+
+**Goodput grows with the machines.** Every write was acknowledged and read back. Each writers' machine sent about 640 MB/s into its tunnel at every size, so this shows no bound of the cluster's, and not its ceiling.
+
+### Power cuts through the page cache
+
+Twelve servers ran with `--no-direct-io`, and were offered 600 MB/s for 44 s. In turn, the leader and a voter lost power, four servers and two writers were cut off, three voters lost power, and then all did.
+All 13,200 frames were acknowledged and read back, and each has exactly three good copies on the disks. But the run was set up badly twice over, and `check` failed:
+
+- **It was an overload.** Through the page cache, on other file systems than in the table, the peak was under the offered rate. So 11,040 frames were late, by up to 30 s. Two writes took over 8 s each, which breaks `no-write-starves`.
+- **Three disks filled.** The other 2,950 violations come with 1,475 copies that the listed records place on those three, and that the audit found on others. That is what levelling does, 30 s after a disk fills, and `read-back` does not wait for it. The recipe now says so.
