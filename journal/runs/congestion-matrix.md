@@ -144,6 +144,8 @@ Flat out: 95% of the optimum on average, and 77% at worst.
 
 Case 07's two violations are one read of the read-back. Cases 04, 06 and 10 send more bytes than before, and case 10 lost two points, since different racks' repairs are no longer merged.
 The stress cases with 128 and 256 writers get 89 and 90%, with no violation. `nack-burst.toml`, cut to 7 s, has 1.72 to 1.74 NACKs a lossy transfer, where it had 1.62.
+In a trace of 70 of its NACKs, only five asked for nothing new. One burst takes different pieces from each keeper, probably since their ports' queues differ, so longer waits cannot suppress the rest.
+Merging repairs from a writer's load of 0.6, in place of 0.75, changes nothing in case 10.
 
 On the relay, with 32 virtual cores of a busy host, three runs of `flush.toml` sent 1.35, 1.25 and 1.15 bytes a byte, the less the calmer the host was. None had a violation, and the longest wait was 8.1 s.
 

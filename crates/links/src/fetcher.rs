@@ -45,6 +45,7 @@ pub struct Fetched {
 ///
 /// Hedges must not overload the reader's own link, behind which every holder seems silent. So one goes
 /// only to a holder that is idle or has replied meanwhile, and the wait follows the small replies that no hedge has beaten.
+/// Nor does one join a queue that, going by the time since its last reply, takes longer than the read has waited.
 /// A holder that owes only large replies also gets one small hedge, which adds little to them.
 ///
 /// A large reply that only trickles in is hedged too, but its stream is kept for as long as it does.
@@ -447,7 +448,9 @@ impl Fetcher {
         let ranked = fetch.untried.iter().filter_map(|server| {
             let member = map.members.get(server)?;
             let is_ahead = |(_, it): (u8, &Line)| {
-                it.requests.is_empty() || (!it.silent && it.replied_at > Some(fetch.asked_at))
+                let queue = (now - it.active_at) * it.requests.len() as u32;
+                let has_replied = !it.silent && it.replied_at > Some(fetch.asked_at);
+                it.requests.is_empty() || (has_replied && queue < now - fetch.asked_at)
             };
             let lines = || lines_to(&self.lines, *server);
             let adds_little = || {

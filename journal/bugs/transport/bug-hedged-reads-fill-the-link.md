@@ -17,4 +17,6 @@ at once, which take the uplink 2.1 s, and most were answered `busy` after 5 s. W
 After the first, all hedges went to whichever holder fell silent last. After the second, five of eight holders were avoided for 2 s, and the others' queues grew to 22 replies.
 The read-back now gets 7.2 of the link's 7.4 MB/s. The test is `hedged_reads_do_not_overload_a_slow_uplink`.
 
-**Still open.** At 3b06448a, one read in 24 seeds of case 07 ended as `busy`, on seed 2. It was among the first, before any reply had been timed. We did not trace it.
+**A pile of hedges.** At 3b06448a, one read in 24 seeds of case 07 ended as `busy`, on seed 2.
+As the uplink's queue built up, the holders seemed to fall silent one after another. The last took 16 hedges, and owed 24 replies. The others were now avoided, so a new read went behind those, at about 0.27 s each.
+A hedge now joins no queue that, going by the time since its last reply, takes longer than the read has waited. Cases 07 and 08 have no violation on seeds 1 to 3. The test is `no_read_waits_behind_a_pile_of_hedges`.

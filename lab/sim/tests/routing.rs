@@ -87,6 +87,14 @@ fn hedged_reads_do_not_overload_a_slow_uplink() {
     }
 }
 
+/// Hedges once piled up at the holder that fell silent last, and a read behind them ran out of time.
+#[test]
+fn no_read_waits_behind_a_pile_of_hedges() {
+    let text = include_str!("../../../workloads/congestion/07-no-priority.toml");
+    let report = report(text, &["seed=2", "warmup_s=0"], Transport::Multicast);
+    assert_eq!(report.violations, 0, "{report}");
+}
+
 #[test]
 fn a_flush_into_full_ports_sends_each_byte_about_once() {
     let report = report(include_str!("../../../workloads/flush.toml"), &[], Transport::Multicast);
