@@ -152,18 +152,22 @@ pub(crate) struct Punctuality {
     gaps: [Duration; 2],
     span_began: Time,
     punctual_from: Time,
+    /// A new leader is on trial until then, or until it has been heard so many more times.
+    trial: (Time, u32),
 }
 
 impl Punctuality {
     /// In heartbeats: 2 s for a new leader, and 30 s after a late one.
     const PROBATION: u32 = 40;
     const PROBATION_AFTER_LATENESS: u32 = 600;
+    /// A busy leader shows its punctuality sooner, and its loss costs more.
+    const TRIAL_HEARINGS: u32 = 256;
     /// A silence of 1 s is an outage, which no timeout would have waited for.
     const OUTAGE: u32 = 20;
 
     pub fn new(heartbeat: Duration) -> Punctuality {
-        let (leader, former_leader, gaps, span_began, punctual_from) = Default::default();
-        Punctuality { heartbeat, leader, former_leader, gaps, span_began, punctual_from }
+        let (leader, former_leader, gaps, span_began, punctual_from, trial) = Default::default();
+        Punctuality { heartbeat, leader, former_leader, gaps, span_began, punctual_from, trial }
     }
 
     pub fn on_message(&mut self, from: SeatId, now: Time) {
@@ -186,10 +190,12 @@ impl Punctuality {
             }
             former_leader => {
                 self.former_leader = former_leader;
-                self.put_on_probation(Self::PROBATION, now);
+                self.trial = (now + self.heartbeat * Self::PROBATION, Self::TRIAL_HEARINGS);
             }
         }
-        (now >= self.punctual_from).then(|| self.gaps[0].max(self.gaps[1]))
+        self.trial.1 = self.trial.1.saturating_sub(1);
+        let is_on_trial = now < self.trial.0 && self.trial.1 > 0;
+        (now >= self.punctual_from && !is_on_trial).then(|| self.gaps[0].max(self.gaps[1]))
     }
 
     fn on_late(&mut self, silence: Duration, now: Time) {
@@ -244,6 +250,18 @@ impl AwakeClock {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_busy_leader_is_punctual_within_half_a_second() {
+        for (gap_ms, is_punctual) in [(1, true), (20, false)] {
+            let mut punctuality = Punctuality::new(Duration::from_millis(50));
+            let mut gap = None;
+            for ms in (0..500).step_by(gap_ms) {
+                gap = punctuality.on_leader_heard(SeatId(1), Time(ms * 1_000_000));
+            }
+            assert_eq!(gap.is_some(), is_punctual);
+        }
+    }
 
     #[test]
     fn a_pause_counts_for_no_more_than_the_slack() {
