@@ -51,13 +51,14 @@ Twelve real servers in six racks lost power, and three with no seat stayed off:
 
 | Off | The cut came | Writes |
 |---|---|---|
-| 9, 10, 11; or 5, 10, 11 | straight after a new cluster's first write | wait |
+| 9, 10, 11; or 5, 10, 11 | straight after a new cluster's first write, while each step waited for a tick | wait |
 | 9, 10, 11 | 0.3 s, 1 s or 3 s after it | go on |
 | 5, 10, 11 | later | go on |
 | 6, 7, 8; or 7, 9, 11 | later | wait |
 
-A new log allows any three holders. The leader proposes the first copysets at a tick, servers save them, and the next tick forgets the former ones. That takes up to 0.4 s.
-A backup from before then cannot show on which servers a history that went on has placed chunks, so no rule may do without three. Doing both steps without a tick would only shorten that time, once in a cluster's life, and was not built.
+A new log allows any three holders. The leader proposes the first copysets, servers save them, and the leader forgets the former ones. With a tick before each of its steps, that took up to 0.4 s.
+A backup from before then cannot show on which servers a history that went on has placed chunks, so no rule may do without three. The rule stays, but once every server has registered neither step waits for a tick.
+What is left is three commits and an fsync, once in a cluster's life. `a_rack_may_stay_off_straight_after_a_new_clusters_first_writes` fails with the ticks.
 
 Later, three servers are awaited if they share a group, as many do among twelve. They may be the only holders of an acknowledged chunk.
 

@@ -100,9 +100,8 @@ impl Leader {
         self.liveness.inherit(state_machine);
         // These bypass the intake, which would hand them to the next leader when they are stale.
         let mut batch = Vec::new();
-        let renewal = if self.is_rationed { None } else { self.copysets.due(now, state_machine) };
-        let forget = Command::ForgetCopysets { through: state_machine.index() };
-        let upkeep = [expiry, renewal, state_machine.has_former_copysets().then_some(forget)];
+        let [renewal, forget] = self.copysets.due(now, state_machine, !self.is_rationed);
+        let upkeep = [expiry, renewal, forget];
         let commands =
             self.fences_and_silences(now, state_machine).chain(upkeep.into_iter().flatten());
         commands.for_each(|command| command.append_to(&mut batch));
@@ -157,6 +156,25 @@ impl Leader {
             }
             None => {}
         }
+    }
+
+    /// Returns whether it proposed anything.
+    pub fn hasten_copysets(
+        &mut self,
+        now: Time,
+        state_machine: &StateMachine,
+        replica: &mut Replica,
+    ) -> bool {
+        if self.is_rationed
+            || !self.is_current(state_machine)
+            || !self.copysets.is_urgent(state_machine)
+        {
+            return false;
+        }
+        let mut batch = Vec::new();
+        let commands = self.copysets.due(now, state_machine, true);
+        commands.iter().flatten().for_each(|command| command.append_to(&mut batch));
+        replica.propose(batch_entry(&batch)).inspect_err(|_| self.copysets.on_refused()).is_ok()
     }
 
     /// Call for each notice of each entry that is applied.

@@ -294,6 +294,12 @@ impl StateMachine {
             && self.takes_new_ids()
     }
 
+    /// Whether a roll call would wait for any three servers, although the log could keep copysets.
+    pub fn lacks_copysets(&self) -> bool {
+        let Copysets { current, former, .. } = &self.copysets;
+        (current.is_none() || former.iter().any(|(_, it)| it.is_none())) && self.keeps_copysets()
+    }
+
     pub fn has_wide_copysets(&self) -> bool {
         self.copysets.newest().is_none_or(|it| it.shape != Shape::NARROWEST)
     }

@@ -11,14 +11,39 @@ const NARROW_EVERY: Duration = Duration::from_secs(5);
 pub(crate) struct CopysetRenewal {
     map_version: Option<u64>,
     narrow_at: Time,
+    /// Whether it has proposed to forget the former copysets that the log still has.
+    is_forgetting: bool,
 }
 
 impl CopysetRenewal {
     pub fn new(now: Time) -> CopysetRenewal {
-        CopysetRenewal { map_version: None, narrow_at: now + NARROW_EVERY }
+        CopysetRenewal { map_version: None, narrow_at: now + NARROW_EVERY, is_forgetting: false }
     }
 
-    pub fn due(&mut self, now: Time, state_machine: &StateMachine) -> Option<Command> {
+    /// Until a log has its first copysets, a power cut has it wait for any three servers. So once all
+    /// have registered, neither step towards those waits for a tick.
+    pub fn is_urgent(&self, state_machine: &StateMachine) -> bool {
+        let map = state_machine.map();
+        let has_step = self.map_version != Some(map.version)
+            || state_machine.has_former_copysets() && !self.is_forgetting;
+        has_step
+            && state_machine.lacks_copysets()
+            && map.members.keys().all(|&server| state_machine.session(server).1)
+    }
+
+    pub fn due(
+        &mut self,
+        now: Time,
+        state_machine: &StateMachine,
+        may_renew: bool,
+    ) -> [Option<Command>; 2] {
+        self.is_forgetting = state_machine.has_former_copysets();
+        let forget = Command::ForgetCopysets { through: state_machine.index() };
+        let renewal = if may_renew { self.renewal(now, state_machine) } else { None };
+        [renewal, self.is_forgetting.then_some(forget)]
+    }
+
+    fn renewal(&mut self, now: Time, state_machine: &StateMachine) -> Option<Command> {
         let version = state_machine.keeps_copysets().then(|| state_machine.map().version);
         let is_stale = std::mem::replace(&mut self.map_version, version) != Some(version?);
         let is_time = now >= self.narrow_at;

@@ -63,6 +63,15 @@ impl VoterCore {
         self.send_beacons(now, net);
     }
 
+    /// Returns whether it proposed anything.
+    pub(super) fn hasten_copysets(&mut self, now: Time) -> bool {
+        let may_propose = self.has_begun_epoch();
+        let leader = self.leader_state.as_mut().filter(|_| may_propose);
+        leader.is_some_and(|it| {
+            it.hasten_copysets(now, &self.applier.state_machine, &mut self.replica)
+        })
+    }
+
     /// Tells servers what to rebuild, each through the voter that it is attached to. Returns when
     /// there may be more to tell.
     pub(super) fn heal(&mut self, now: Time, out: &mut Out) -> Time {

@@ -61,6 +61,16 @@ fn a_rack_may_stay_off_and_so_may_three_servers_that_share_no_group() {
 }
 
 #[test]
+fn a_rack_may_stay_off_straight_after_a_new_clusters_first_writes() {
+    for seed in 1..5 {
+        let mut cluster = Cluster::start_with(24, seed, HOUR);
+        let holders = triple(&cluster, true);
+        (0..3).for_each(|number| _ = cluster.write(number..number + 1, &holders));
+        assert_eq!(awaited_after_a_power_cut(&mut cluster, &RACK), 0, "seed {seed}");
+    }
+}
+
+#[test]
 fn servers_that_have_lately_shared_a_chunk_are_awaited_until_the_copysets_narrow() {
     let mut cluster = start(2);
     for (number, holders) in (0..).zip([&triple(&cluster, false), &RACK[..3]]) {
