@@ -130,12 +130,14 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 
 Measurements and checks of past commits.
 
+- [A partial review of the code from f7c1d65 to 961c9766](runs/code-review.md)
 - [A table of 100 million records, and the rate of healing](runs/hundred-million-records.md)
 - [An attempt to get round limited keys, revocation and quotas](runs/getting-round-rights.md)
 - [Are the edited fault tests as strict as before?](runs/edited-fault-tests.md)
 - [Breaking fetched rows, resumed copies, moves and surveys](runs/breaking-lookups-copies-and-moves.md)
 - [Checking the promises near and past capacity](runs/promises-under-load.md)
 - [Checks of the promises, up to fcecef5](runs/checks-up-to-fcecef5.md)
+- [Idle cores at the ceilings](runs/idle-cores-at-the-ceilings.md)
 - [Overload, as measured up to fcecef5](runs/overload.md)
 - [Performance](runs/performance.md)
 - [Power cuts with bad disks, and a log's first opening](runs/power-cuts-with-bad-disks.md)
@@ -149,6 +151,7 @@ Measurements and checks of past commits.
 - [The data path, against f7c1d65 and Ceph](runs/data-path.md)
 - [The new layout, names and seams changed no behaviour](runs/groundwork.md)
 - [The three failures that bite at scale](runs/three-failures.md)
+- [What bounds the gateway on small frames](runs/the-gateways-small-frames.md)
 - [What the fixes between fcecef5 and f7c1d65 cost](runs/cost-of-the-fixes.md)
 - [What the placement log can take](runs/log.md)
 - [When a server fails](runs/tails.md)
