@@ -161,7 +161,7 @@ for writer in of_series, of_chunks:
         writer.close()
     except chunkcast.WriteFailed as failure:
         print(*(type(frame.error).__name__ for frame in failure.frames))"""
-    line, pipe = [sys.executable, "-c", program], subprocess.PIPE
+    line, pipe = [sys.executable, "-I", "-c", program], subprocess.PIPE
     with subprocess.Popen(line, env=own_cluster.env, stdin=pipe, stdout=pipe, text=True) as child:
         child.stdout.readline()
         own_cluster.dev("fault", "partition", "leader,server:5,writer:0")
