@@ -29,3 +29,6 @@ Runs of `.ci/run` on bdf74079, in order, with none left out. Each that we ran ha
 | 32 | on the CI service | 8 min 4 s | green |
 | 32, shared with eight builds | warm | 9 min 12 s | green |
 | 2 | warm | 53 min 25 s | One check failed: the outside check's judge [took `busy` on full cores for a breach](../bugs/laboratory/bug-busy-on-two-full-cores.md) |
+
+At 961c9766 a run on two cores took 72 minutes, and 3 of its 2,096 checks failed. One was a test of the archive, which ec85ac3f mends. One was `no_writer_starves_behind_full_uplinks`,
+whose 96 simulations met the guard against hangs after 30 minutes, so the simulator's tests now get 80. The third was not identified.

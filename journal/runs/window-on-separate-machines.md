@@ -62,3 +62,8 @@ All 13,200 frames were acknowledged and read back, and each has exactly three go
 
 - **It was an overload.** Through the page cache, on other file systems than in the table, the peak was under the offered rate. So 11,040 frames were late, by up to 30 s. Two writes took over 8 s each, which breaks `no-write-starves`.
 - **Three disks filled.** The other 2,950 violations come with 1,475 copies that the listed records place on those three, and that the audit found on others. That is what levelling does, 30 s after a disk fills, and `read-back` does not wait for it. The recipe now says so.
+
+### Power cuts with direct I/O: no verdict
+
+Two more runs had direct I/O. The last, at 4ab08e7b, found a peak of 735 / 710 / 737 MB/s on twelve servers, and offered three quarters of it during a partition and three power cuts.
+The histories of both were lost before they were judged, so they show nothing about faults.
