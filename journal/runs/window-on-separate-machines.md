@@ -63,7 +63,20 @@ All 13,200 frames were acknowledged and read back, and each has exactly three go
 - **It was an overload.** Through the page cache, on other file systems than in the table, the peak was under the offered rate. So 11,040 frames were late, by up to 30 s. Two writes took over 8 s each, which breaks `no-write-starves`.
 - **Three disks filled.** The other 2,950 violations come with 1,475 copies that the listed records place on those three, and that the audit found on others. That is what levelling does, 30 s after a disk fills, and `read-back` does not wait for it. The recipe now says so.
 
-### Power cuts with direct I/O: no verdict
+### Power cuts and a partition at three quarters of the peak
 
-Two more runs had direct I/O. The last, at 4ab08e7b, found a peak of 735 / 710 / 737 MB/s on twelve servers, and offered three quarters of it during a partition and three power cuts.
-The histories of both were lost before they were judged, so they show nothing about faults.
+The histories of two runs were lost before they were judged. This is the third, at 18e66cc1, with direct I/O and unicast. Half of the chunks had 4 MB and half 16 kB.
+Flat out, the twelve servers took 817 MB/s in one run. Then they were offered 612 MB/s for 32 s, beside four readers.
+
+| From, s | Fault | Longest wait of a frame due then, s |
+|---|---|---|
+| 5.3 | Two voters and another server are cut off for 4 s | 0.5 |
+| 13.3 | Two servers lose power for 3 s | 0.7 |
+| 20.3 | Two voters lose power for 3 s | 1.4, and 1.9 just after their return |
+| 28.3 | All twelve lose power for 2 s | 5.7 |
+
+All 9,760 frames were acknowledged, and all read back right after the last fault. The audit found 29,280 copies, which is three each, and none damaged.
+669 frames were over 2 s late. All of those were due after 26 s, and still waited when every server lost power. The leader, server 3, was hit only then.
+
+`check` found no fault in 22,569 calls but one, for every chunk: `survives` wants the reading back to follow the conductor's wait for healing, and we ran the two side by side.
+So the reads were compared with the writes by a separate script. The recipe now stresses the order.
