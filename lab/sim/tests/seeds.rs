@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Mutex;
+use std::sync::{Mutex, OnceLock};
 
 use chunkcast_check::{Call, Outcome, Rule, SECOND, check};
 use chunkcast_sim::{
@@ -80,13 +80,30 @@ fn no_writer_waits_four_seconds_for_anothers_slow_link_or_a_keeper_that_crawls()
 fn no_writer_of_the_slowest_heavy_seeds_waits_four_seconds() {
     assert_each_seed_passes(&[12_003_929, 12_006_166]);
     // Any change of timing draws those two anew, so their workloads run with other seeds too.
-    for (seed, drawn) in (1..=64).flat_map(|seed| [(seed, 12_006_166), (seed, 12_003_929)]) {
-        let workload = Workload { seed, ..draw(drawn) };
-        let (report, _) = run_with(&workload, transport_of(drawn), draw_hazards(drawn)).unwrap();
-        if let Some(violation) = report.first_violations.first() {
-            panic!("seed {seed}: {violation}");
+    assert_redrawn_seeds_pass(
+        (1..=64).rev().flat_map(|seed| [(12_006_166, seed), (12_003_929, seed)]),
+    );
+}
+
+/// Each case is the seed that draws a workload, and the seed to run that with. They run side by side.
+fn assert_redrawn_seeds_pass(cases: impl Iterator<Item = (u64, u64)> + Send) {
+    let (cases, failure) = (Mutex::new(cases), OnceLock::new());
+    let next = || cases.lock().unwrap().next().filter(|_| failure.get().is_none());
+    std::thread::scope(|scope| {
+        for _ in 0..8 {
+            scope.spawn(|| {
+                while let Some((drawn, seed)) = next() {
+                    let workload = Workload { seed, ..draw(drawn) };
+                    let (report, _) =
+                        run_with(&workload, transport_of(drawn), draw_hazards(drawn)).unwrap();
+                    if let Some(violation) = report.first_violations.first() {
+                        failure.get_or_init(|| format!("{drawn} with seed {seed}: {violation}"));
+                    }
+                }
+            });
         }
-    }
+    });
+    assert_eq!(failure.get(), None);
 }
 
 #[test]
@@ -100,13 +117,7 @@ fn loss_and_reordering_do_not_pass_for_congestion_on_the_heavy_seeds_that_showed
 #[should_panic(expected = "majority-writes")]
 fn dozens_of_writers_on_a_lossy_path_wait_under_four_seconds() {
     const DRAWN: u64 = 11_000_726;
-    for seed in [DRAWN].into_iter().chain(1..=24) {
-        let workload = Workload { seed, ..draw(DRAWN) };
-        let (report, _) = run_with(&workload, transport_of(DRAWN), draw_hazards(DRAWN)).unwrap();
-        if let Some(violation) = report.first_violations.first() {
-            panic!("seed {seed}: {violation}");
-        }
-    }
+    assert_redrawn_seeds_pass([DRAWN].into_iter().chain(1..=24).map(|seed| (DRAWN, seed)));
 }
 
 // Known issue: see seed 16000500 in journal/bugs/transport/bug-slow-writers-on-heavy-seeds.md.
