@@ -44,6 +44,8 @@ pub enum Effect {
     Call {
         token: u64,
         call: Call,
+        /// How long its pack has waited already, which counts towards a refusal.
+        waited: Duration,
         timeout: Duration,
     },
     Answer(Answers),

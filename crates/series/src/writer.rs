@@ -276,8 +276,8 @@ impl Shared {
         }
         for effect in effects {
             match effect {
-                Effect::Call { token, call, timeout } => {
-                    self.runtime.spawn(self.clone().call(token, call, timeout));
+                Effect::Call { token, call, waited, timeout } => {
+                    self.runtime.spawn(self.clone().call(token, call, waited, timeout));
                 }
                 Effect::Answer(answers) => {
                     state.undelivered.push_back(answers);
@@ -289,8 +289,8 @@ impl Shared {
         result
     }
 
-    async fn call(self: Arc<Self>, token: u64, call: Call, timeout: Duration) {
-        let reply = self.call_patiently(call, timeout).await;
+    async fn call(self: Arc<Self>, token: u64, call: Call, waited: Duration, timeout: Duration) {
+        let reply = self.call_patiently(call, waited, timeout).await;
         let mut state = self.state();
         let founding = self.client.founding();
         let is_new_log = std::mem::replace(&mut state.founding, founding) != founding;
@@ -303,8 +303,14 @@ impl Shared {
         self.progress.notify_all();
     }
 
-    async fn call_patiently(&self, call: Call, timeout: Duration) -> Result<Reply, ClusterError> {
-        let (client, began) = (self.client.with_timeout(timeout), Instant::now());
+    async fn call_patiently(
+        &self,
+        call: Call,
+        waited: Duration,
+        timeout: Duration,
+    ) -> Result<Reply, ClusterError> {
+        let (client, began) =
+            (self.client.with_timeout(timeout).having_waited(waited), Instant::now());
         let mut backoff = Backoff::new(CALL_RETRY);
         loop {
             let client = client.with_time_left(began);

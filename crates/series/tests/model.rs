@@ -27,6 +27,7 @@ struct OpenCall {
     /// How many puts of frames came before it.
     puts_before: u64,
     reply: Option<Result<Reply, ClusterError>>,
+    waited: Duration,
 }
 
 struct World {
@@ -95,10 +96,17 @@ impl World {
         for effect in effects {
             match effect {
                 Effect::Answer(answers) => self.judge(answers),
-                Effect::Call { token, call, .. } => {
+                Effect::Call { token, call, waited, .. } => {
                     self.note("calls");
                     let puts_before = self.puts;
-                    self.calls.push(OpenCall { writer, token, call, puts_before, reply: None });
+                    self.calls.push(OpenCall {
+                        writer,
+                        token,
+                        call,
+                        waited,
+                        puts_before,
+                        reply: None,
+                    });
                 }
             }
         }
@@ -387,11 +395,22 @@ fn a_pack_that_times_out_does_not_take_later_ones_with_it() {
 
 #[test]
 fn the_packs_that_wait_behind_a_refused_one_are_refused_with_it() {
-    for refusal in [ClusterError::NoMajority, ClusterError::Busy] {
-        let mut world = three_packs_under_way();
-        (0..4).for_each(|_| world.step_call(1));
-        world.fail_call(0, refusal);
-        assert_eq!(world.count("failed"), 3);
+    let mut world = three_packs_under_way();
+    (0..4).for_each(|_| world.step_call(1));
+    world.fail_call(0, ClusterError::NoMajority);
+    assert_eq!(world.count("failed"), 3);
+}
+
+#[test]
+fn the_pack_behind_a_busy_one_asks_for_itself_at_once_and_its_wait_counts() {
+    let mut world = three_packs_under_way();
+    (0..4).for_each(|_| world.step_call(1));
+    world.pass(Duration::from_secs(1));
+    for failed in 1..=3 {
+        // The first call began as its pack was sealed.
+        assert_eq!(world.calls[0].waited >= Duration::from_secs(1), failed > 1);
+        world.fail_call(0, ClusterError::Busy);
+        assert_eq!(world.count("failed"), failed);
     }
 }
 

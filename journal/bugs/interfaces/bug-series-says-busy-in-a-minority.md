@@ -1,6 +1,10 @@
 # A series can say `busy` for too long in a minority
 
-Open. Seed 332, run as a series, breaks *minority-refuses*: frames put 2.1 s after a cut get `busy`, not `no-majority`. As chunks the seed passes.
+**How it showed.** Seed 332, run as a series, broke *minority-refuses*: frames put 2.1 s after a cut got `busy`, not `no-majority`. As chunks the seed passed.
 
-The likely cause is that a chain shares an early `busy` with every pack that waits, however young. If each tried by itself, some would be refused too late.
-A fix would tell the client how long a pack has already waited, which its core takes and its API does not.
+**Cause.** A chain shared an early `busy` with every pack that waited, however young. That answer is right only for a write that began soon after the last sign of a majority.
+
+**Fix.** Each pack asks for itself. So that none is refused late, it tells the client how long it has already waited (`Client::having_waited`). Other refusals are still shared.
+
+**Tests.** `frames_that_are_put_long_after_a_cut_do_not_share_an_older_packs_busy` runs the seed. The series' model demanded the sharing of `busy`,
+so that half of its test became `the_pack_behind_a_busy_one_asks_for_itself_at_once_and_its_wait_counts`.

@@ -128,20 +128,30 @@ impl World {
 
     /// Makes a call outside the load, and returns the token of its answer.
     pub fn start_inspection(&mut self, host: Host, call: Call, timeout: Duration) -> u64 {
+        self.start_after_waiting(host, call, Duration::ZERO, timeout)
+    }
+
+    /// The same for a call that has stood in a queue.
+    pub fn start_after_waiting(
+        &mut self,
+        host: Host,
+        call: Call,
+        waited: Duration,
+        timeout: Duration,
+    ) -> u64 {
         let client = self.client(host);
         client.inspections += 1;
         let (token, pid) = (FIRST_INSPECTION + client.inspections, client.pid);
-        self.start_call(host, token, call, timeout);
+        self.start_call(host, Command::Start { token, call, waited, timeout });
         pid.into_iter().for_each(|pid| self.stir(pid));
         token
     }
 
-    fn start_call(&mut self, host: Host, token: u64, call: Call, timeout: Duration) {
+    fn start_call(&mut self, host: Host, command: Command) {
         let now = self.now;
         let Some(process) = self.client(host).pid.and_then(|pid| self.process_mut(pid)) else {
             return;
         };
-        let command = Command::Start { token, call, waited: Duration::ZERO, timeout };
         let now = process.clock.read(now);
         if let Program::Client(client) = &mut process.program {
             client.core.on_input(now, command, &mut client.out);
@@ -172,7 +182,8 @@ impl World {
                     retire_call(request.id.as_str())
                 }
             };
-            self.start_call(host, request.token, call, request.timeout);
+            let (token, timeout) = (request.token, request.timeout);
+            self.start_call(host, Command::Start { token, call, waited: Duration::ZERO, timeout });
         }
         if self.workload.writers.series {
             self.send_due_packs(host);

@@ -155,7 +155,7 @@ impl World {
         event(core, now, &mut effects);
         for effect in effects {
             match effect {
-                Effect::Call { token, call, timeout } => {
+                Effect::Call { token, call, waited, timeout } => {
                     let call = match call {
                         series::Call::Put(id, bytes) => put(id, bytes),
                         series::Call::Get(id) => Call::Get(id),
@@ -167,7 +167,9 @@ impl World {
                         Call::Put { chunk, .. } => Some(chunk.clone()),
                         _ => None,
                     };
-                    self.call_for(host, Purpose::Write(run.into(), token, pack), call, timeout);
+                    let started = self.start_after_waiting(host, call, waited, timeout);
+                    let purpose = Purpose::Write(run.into(), token, pack);
+                    self.client(host).series.calls.insert(started, purpose);
                 }
                 Effect::Answer(Answers { frames, result, .. }) => {
                     let outcome = result.map_or_else(|it| self.refusal(it), |it| lab::acked(&it));

@@ -30,3 +30,8 @@ fn drawn_seeds_keep_every_promise_for_the_frames_of_series() {
     assert!(sum(|it| it.conflicts) > 0 && sum(|it| it.reads_not_found) > 0);
     assert!(sum(|it| it.records.unwrap_or(0)) < sum(|it| it.acked));
 }
+
+#[test]
+fn frames_that_are_put_long_after_a_cut_do_not_share_an_older_packs_busy() {
+    assert_eq!(run_as_series(332).unwrap().1.first_violations, []);
+}

@@ -152,7 +152,7 @@ impl Parcel {
         }
         cx.calls.blocks.insert(token, cx.block);
         self.call = Some(OpenCall { token, link, is_put: matches!(call, Call::Put(..)) });
-        cx.out.push(Effect::Call { token, call, timeout });
+        cx.out.push(Effect::Call { token, call, waited: cx.now - self.life.start, timeout });
         true
     }
 
@@ -256,10 +256,10 @@ impl Chain {
                 self.reads_links = !self.reads_links;
                 self.links.insert(link, Link::Taken);
             }
-            // Younger packs have more time. But these two are refusals if they come early.
+            // Younger packs have more time, and a slow majority may prove to be lost meanwhile.
             Err(error)
                 if match error {
-                    ClusterError::Busy | ClusterError::NoMajority => cx.now >= parcel.life.end,
+                    ClusterError::NoMajority => cx.now >= parcel.life.end,
                     _ => is_timeout(&error),
                 } =>
             {

@@ -143,7 +143,7 @@ impl WriterCore {
         if self.probe_at() <= now {
             let token = *self.probe.insert(self.calls.new_token());
             let call = Call::List { prefix: self.layout.end_id().to_string(), after: None };
-            out.push(Effect::Call { token, call, timeout: self.timeout });
+            out.push(Effect::Call { token, call, waited: Duration::ZERO, timeout: self.timeout });
             let slow = self.calls.reads.iter().filter(|&(_, &began)| began + PROBE_EVERY <= now);
             for block in Vec::from_iter(slow.map(|(read, _)| self.calls.blocks[read])) {
                 self.with_chain(now, block, out, Chain::on_slow_read);
