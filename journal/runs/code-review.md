@@ -25,12 +25,10 @@ The change adds 84,000 lines. About 4,000 were read, independently of their writ
 
 | Finding | Note |
 |---|---|
-| `Follower::resume_from` and `Writer::wait_for_room` in `series` have no caller and no test | They are public API. The first promises that no frame is missed |
 | `get_object` and `head_object` in `s3` begin with the same 15 lines | The library gives them different input types |
 | `voter/src/node/messages.rs` and `is_read` in `queries.rs` both list the requests that read | The lists differ in part, and a new read must go in both |
 | Three of the store's test files have similar wrappers of a disk | `hooked.rs` might serve all |
 | Functions of 100 lines or more | In `voter`: `next_move` 176, `on_message` 139, `on_voter_message` 133, `look_up` 113, `turn` 100. In `placement`: `apply` 111 |
-| A series' follower forgets no block after a frame that never comes | Its memory grows by 136 bytes a block, with no named bound |
 | `Store::remove_drafts` removes every draft of a run's archive | By reading, that includes those of a second archiver, whose commit would then fail. Its callers were not read |
 
 Files over 700 lines are now all tests or checks:

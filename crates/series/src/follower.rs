@@ -6,7 +6,7 @@
 //! No read stays open between calls. Nothing would poll it, and it would keep its place among the
 //! client's open reads from all others.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::pin::pin;
 use std::time::{Duration, Instant};
@@ -16,7 +16,8 @@ use chunkcast_client::Cursor;
 use futures_util::future::{join_all, try_join_all};
 
 use crate::core::{Block, Slots};
-use crate::{Error, FRAME_LIMIT, Series};
+use crate::given::Given;
+use crate::{Error, Series};
 
 /// A batch ends with the frame that takes it beyond this size.
 const BATCH_BYTES: usize = 16 << 20;
@@ -46,11 +47,8 @@ pub struct Follower {
     failed: VecDeque<u64>,
     retry_at: Instant,
     batches: VecDeque<(u64, Result<Batch, Error>)>,
-    /// What has been given of each block since the first gap: 136 bytes for about 4 MB of frames.
-    given: BTreeMap<u64, Slots>,
+    given: Given,
     end: End,
-    /// Below this, every frame that was asked for has been given. Blocks wholly below it are forgotten.
-    complete_below: u64,
     last_news: Instant,
     ready: VecDeque<Frame>,
 }
@@ -91,9 +89,8 @@ impl Series {
             failed: VecDeque::new(),
             retry_at: Instant::now(),
             batches: VecDeque::new(),
-            given: BTreeMap::new(),
+            given: Given::new(self.layout.clone(), from),
             end: End::Unknown,
-            complete_below: from,
             last_news: Instant::now(),
             ready: VecDeque::new(),
         }
@@ -173,8 +170,9 @@ impl Follower {
             self.read_changed().await;
         }
         let Some((first, batch)) = self.batches.pop_front() else {
-            let is_over =
-                |end| self.complete_below >= end || self.last_news.elapsed() >= self.patience;
+            let is_over = |end| {
+                self.given.complete_below() >= end || self.last_news.elapsed() >= self.patience
+            };
             let is_over = self.is_caught_up() && self.end().is_some_and(is_over);
             return Ok((!is_over).then(Vec::new));
         };
@@ -187,7 +185,7 @@ impl Follower {
             }
         }
         let Batch { slots, frames, .. } = batch?;
-        self.note_given(first, slots);
+        self.given.note(first, slots);
         Ok(Some(frames))
     }
 
@@ -204,7 +202,7 @@ impl Follower {
 
     /// A follower that starts from this frame misses nothing that this one has yet to give.
     pub fn resume_from(&self) -> u64 {
-        self.ready.iter().map(|frame| frame.number).fold(self.complete_below, u64::min)
+        self.ready.iter().map(|frame| frame.number).fold(self.given.complete_below(), u64::min)
     }
 
     async fn hear_commits(&mut self) -> Result<(), Error> {
@@ -214,7 +212,7 @@ impl Follower {
             self.last_news = Instant::now();
             if let Some((Block { first, module }, _)) = layout.parse(&commit.id)
                 && self.modules.contains(&module)
-                && first + layout.block_span() > self.complete_below
+                && !self.given.wanted(first).is_empty()
                 && !self.failed.contains(&first)
             {
                 self.changed.insert(first);
@@ -227,9 +225,7 @@ impl Follower {
 
     fn read(&self, first: u64) -> impl Future<Output = (u64, Result<Batch, Error>)> + use<> {
         let (series, modules) = (self.series.clone(), self.modules.clone());
-        let (block, numbers) = (Block { first, module: 0 }, self.complete_below..FRAME_LIMIT);
-        let given = self.given.get(&first).copied().unwrap_or_default();
-        let wanted = series.layout.slots_within(block, &numbers) - given;
+        let wanted = self.given.wanted(first);
         async move { (first, series.read_whole(first, modules, wanted).await) }
     }
 
@@ -261,24 +257,5 @@ impl Follower {
         self.failed.rotate_left(1);
         self.retry_at = Instant::now() + RETRY_PAUSE;
         Ok(())
-    }
-
-    fn note_given(&mut self, first: u64, slots: Slots) {
-        if slots.is_empty() {
-            return;
-        }
-        let layout = &self.series.layout;
-        let given = self.given.entry(first).or_default();
-        *given = *given | slots;
-        while let Ok((block, slot)) = layout.place(0, self.complete_below)
-            && self.given.get(&block.first).is_some_and(|given| given.contains(slot))
-        {
-            self.complete_below += 1;
-        }
-        while let Some(oldest) = self.given.first_entry()
-            && oldest.key() + layout.block_span() <= self.complete_below
-        {
-            oldest.remove();
-        }
     }
 }

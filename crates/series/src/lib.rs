@@ -30,6 +30,7 @@ pub mod core;
 mod error;
 mod follower;
 mod format;
+mod given;
 mod reader;
 mod survey;
 mod writer;

@@ -147,6 +147,42 @@ fn a_follower_gets_each_frame_once_it_has_all_its_modules() {
 }
 
 #[test]
+fn a_follower_that_resumes_misses_no_frame_that_the_last_had_yet_to_give() {
+    let lab = &Lab::up("--servers 3");
+    let description = Description { hosts: 2, block_frames: 10, ..Description::default() };
+    let series = &create(&connect(lab), "run", description).unwrap();
+    put_all(series, 0, (0..60).filter(|&n| n != 33).map(|n| (n, frame(n, 8))));
+    let (mut follower, mut left) = (series.follow(3), BTreeSet::from_iter(3..60));
+    while left.len() > 1 {
+        assert_eq!(Some(&follower.resume_from()), left.first());
+        assert!(left.remove(&block_on(follower.next()).unwrap().unwrap().number));
+    }
+
+    put_all(series, 0, [(33, frame(33, 8))]);
+    block_on(series.end(60)).unwrap();
+    let mut heir = series.follow(follower.resume_from());
+    let frames = std::iter::from_fn(|| block_on(heir.next()).unwrap());
+    assert_eq!(BTreeSet::from_iter(frames.map(|it| it.number)), BTreeSet::from_iter(33..60));
+    assert_eq!(heir.resume_from(), 60);
+}
+
+#[test]
+fn a_full_writer_has_room_again_once_its_packs_are_answered() {
+    let lab = &Lab::up("--servers 3");
+    let series = &create(&connect(lab), "run", Description::default()).unwrap();
+    let options = WriterOptions { memory_bytes: 1, ..WriterOptions::default() };
+    let writer = series.writer_with(options, drop).unwrap();
+    assert!(writer.wait_for_room(Duration::ZERO));
+    lab.run("dev fault . pause server:0,server:1,server:2").ok();
+    writer.put(0, 0, b"frame", 0).unwrap();
+    assert!(!writer.wait_for_answers(Duration::ZERO));
+    assert!(!writer.wait_for_room(Duration::from_millis(100)));
+    lab.run("dev heal .").ok();
+    assert!(writer.wait_for_room(Duration::from_secs(60)));
+    writer.flush().unwrap();
+}
+
+#[test]
 fn the_newest_frame_is_found_among_more_packs_than_a_listing_has() {
     let lab = &Lab::up("--servers 3");
     let description = Description { block_frames: 1, modules: 2, ..Description::default() };

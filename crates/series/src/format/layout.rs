@@ -81,12 +81,19 @@ impl Layout {
     }
 
     /// Whose turn a frame is, and how many frames that host has had before it.
-    fn position(&self, number: u64) -> (u64, u64) {
+    pub(crate) fn position(&self, number: u64) -> (u64, u64) {
         let (hosts, turn) = self.turns();
         (number / turn % hosts, number / turn / hosts * turn + number % turn)
     }
 
-    fn number_at(&self, host: u64, position: u64) -> u64 {
+    /// How many of a host's frames are numbered below this.
+    pub(crate) fn frames_below(&self, host: u64, number: u64) -> u64 {
+        let (hosts, turn) = self.turns();
+        let round = hosts * turn;
+        number / round * turn + (number % round).saturating_sub(host * turn).min(turn)
+    }
+
+    pub(crate) fn number_at(&self, host: u64, position: u64) -> u64 {
         let (hosts, turn) = self.turns();
         (position / turn * hosts + host) * turn + position % turn
     }
