@@ -434,7 +434,12 @@ def main() -> None:
     parser.add_argument("--dir", default="/dev/shm", help="needs 18 MB for each large frame kept")
     parser.add_argument("--binary", default=RELEASE / "chunkcast")
     parser.add_argument("--fabric", choices=["relay", "multicast"], default="relay")
-    parser.add_argument("--discard", action="store_true", help="servers keep no writer's bytes")
+    parser.add_argument(
+        "--discard",
+        action=argparse.BooleanOptionalAction,
+        default=False,
+        help="servers keep no writer's bytes",
+    )
     parser.add_argument("--servers", type=int, default=12)
     parser.add_argument("--large", type=int, default=500, help="frames of 4 MB in a run")
     parser.add_argument("--small", type=int, default=10_000, help="frames of 16 kB in a run")
