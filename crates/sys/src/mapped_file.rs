@@ -15,7 +15,8 @@ const FAULT_AROUND_BYTES: usize = 64 << 10;
 pub struct MappedFile {
     start: *mut u8,
     len: usize,
-    /// The file has no hole before this. A store to one would raise SIGBUS on a full tmpfs.
+    /// The file has no hole before this. A store to one would raise SIGBUS on a full tmpfs. It may lie
+    /// beyond the mapping, so that a file that grows is searched only once.
     solid: usize,
     /// The pages before this have been faulted in.
     touched: usize,
@@ -53,20 +54,20 @@ impl MappedFile {
     /// Sees to it that the mapping reaches `end`, and says whether the file's pages do.
     fn cover(&mut self, file: &File, end: usize) -> bool {
         let (size, blocks) = file.metadata().map_or((0, 0), |it| (it.len() as usize, it.blocks()));
-        if size < self.len || blocks < self.blocks {
+        if size < self.len.max(self.solid) || blocks < self.blocks {
             *self = MappedFile::default();
         }
         if (self.solid + 1..=size).contains(&end) {
             // SAFETY: takes no pointers.
             let hole = unsafe { libc::lseek(file.as_raw_fd(), self.solid as _, libc::SEEK_HOLE) };
-            let solid = usize::try_from(hole).unwrap_or(0).min(size);
-            if solid >= end && solid > self.len {
-                *self = MappedFile::map(file, size);
-            }
-            self.solid = solid.min(self.len);
+            self.solid = usize::try_from(hole).unwrap_or(0).min(size);
         }
-        self.blocks = blocks;
-        end <= self.solid
+        let solid = self.solid;
+        if (self.len + 1..=solid).contains(&end) {
+            *self = MappedFile::map(file, size);
+        }
+        (self.solid, self.blocks) = (solid, blocks);
+        end <= solid.min(self.len)
     }
 
     fn map(file: &File, len: usize) -> MappedFile {
