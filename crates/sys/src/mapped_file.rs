@@ -116,6 +116,20 @@ mod tests {
     }
 
     #[test]
+    fn a_file_that_grows_is_not_searched_from_its_start_again() {
+        const PAGE: usize = FAULT_AROUND_BYTES;
+        let (file, mut mapped) =
+            (tempfile::tempfile_in("/dev/shm").unwrap(), MappedFile::default());
+        file.set_len(4 * PAGE as u64).unwrap();
+        for start in (0..4).map(|page| page * PAGE) {
+            assert!(!mapped.overwrite(&file, start, &[&[2; PAGE]]));
+            assert_eq!(mapped.solid, start);
+            file.write_all_at(&[1; PAGE], start as u64).unwrap();
+        }
+        assert!(mapped.overwrite(&file, 0, &[&[2; PAGE]]));
+    }
+
+    #[test]
     fn a_hole_that_appears_later_is_left_to_the_kernel() {
         const PAGE: usize = FAULT_AROUND_BYTES;
         let (file, mut mapped) =
