@@ -107,7 +107,8 @@ pub const BLOCK_BYTES: usize = 4096;
 pub enum Access {
     Buffered,
     /// Past the page cache where the file system allows. Offsets, lengths and memory are then
-    /// multiples of [`BLOCK_BYTES`].
+    /// multiples of [`BLOCK_BYTES`]. On a disk that [is in memory](Disk::is_in_memory), a write's parts
+    /// may be anywhere and of any length.
     Direct,
 }
 

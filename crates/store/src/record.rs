@@ -25,6 +25,8 @@ const MAGIC: [u8; 4] = [MAGIC_START, b'r', b'e', b'2'];
 const FORMAT_1_MAGIC: [u8; 4] = [MAGIC_START, b'r', b'e', b'c'];
 /// Only the drive reads what is staged, so it is copied past the cache where that is worth a fence.
 const MIN_STREAMED_BYTES: usize = 2 << 10;
+/// Less is copied sooner than the kernel takes one more part.
+const MIN_BORROWED_BYTES: usize = 2 << 10;
 /// The most that a header takes besides the chunk's ID.
 const MAX_HEADER_OVERHEAD_BYTES: u64 = 14 + 2 + 32 + 5;
 /// Where the subtrees start in a large record.
@@ -191,18 +193,27 @@ pub(crate) struct Layout<'a> {
     borrowed: Vec<(usize, &'a [u8])>,
 }
 
-/// The whole blocks of `bytes` that direct I/O can take as they are, and the rest.
-fn split_borrowable(bytes: &[u8]) -> (&[u8], &[u8]) {
+/// What the disk can take of `bytes` as they are, and the rest. Direct I/O takes only whole blocks.
+fn split_borrowable(bytes: &[u8], is_in_memory: bool) -> (&[u8], &[u8]) {
+    if is_in_memory && bytes.len() >= MIN_BORROWED_BYTES {
+        return (bytes, &[]);
+    }
     let (blocks, rest) = bytes.split_at(bytes.len() / BLOCK_BYTES * BLOCK_BYTES);
     if bytes.len() >= LARGE_BYTES && is_aligned(blocks) { (blocks, rest) } else { (&[], bytes) }
 }
 
 impl<'a> Layout<'a> {
-    /// `start` is on a block boundary.
-    pub fn new(segment: SegmentId, start: u64, chunks: &[&'a Content], pool: &Buffers) -> Self {
+    /// `start` is on a block boundary. A disk that is in memory copies from anywhere by itself.
+    pub fn new(
+        segment: SegmentId,
+        start: u64,
+        chunks: &[&'a Content],
+        pool: &Buffers,
+        is_in_memory: bool,
+    ) -> Self {
         let end = chunks.iter().fold(0, |end, (chunk, ..)| end_after(end, chunk)) as usize;
         let borrowed: usize =
-            chunks.iter().map(|(_, bytes, _)| split_borrowable(bytes).0.len()).sum();
+            chunks.iter().map(|(_, bytes, _)| split_borrowable(bytes, is_in_memory).0.len()).sum();
         // With few sizes, the pool is likely to have one.
         let room = (end.next_multiple_of(BLOCK_BYTES) - borrowed).next_power_of_two();
         let mut layout = Layout::empty(start, pool.take(room));
@@ -211,7 +222,7 @@ impl<'a> Layout<'a> {
                 layout.pad_to(layout.end.next_multiple_of(BLOCK));
             }
             let extent = layout.add_header(segment, chunk, subtrees);
-            layout.add_payload(bytes);
+            layout.add_payload(bytes, is_in_memory);
             layout.pad_to(extent.end());
         }
         layout.pad_to(layout.end.next_multiple_of(BLOCK));
@@ -230,12 +241,12 @@ impl<'a> Layout<'a> {
     ) -> Self {
         assert!(chunk.size as usize >= LARGE_BYTES && offset.is_multiple_of(BLOCK_BYTES));
         let part_start = start + BLOCK + offset as u64;
-        let staged = pool.take(2 * BLOCK_BYTES + split_borrowable(part).1.len());
+        let staged = pool.take(2 * BLOCK_BYTES + split_borrowable(part, false).1.len());
         let mut layout = Layout::empty(if offset == 0 { start } else { part_start }, staged);
         if offset == 0 {
             layout.add_header(segment, chunk, &Subtrees::default());
         }
-        layout.add_payload(part);
+        layout.add_payload(part, false);
         layout.pad_to(layout.end.next_multiple_of(BLOCK));
         layout
     }
@@ -277,11 +288,11 @@ impl<'a> Layout<'a> {
         extent
     }
 
-    fn add_payload(&mut self, bytes: &'a [u8]) {
-        let (blocks, rest) = split_borrowable(bytes);
-        if !blocks.is_empty() {
-            self.borrowed.push((self.staged_bytes, blocks));
-            self.end += blocks.len() as u64;
+    fn add_payload(&mut self, bytes: &'a [u8], is_in_memory: bool) {
+        let (borrowed, rest) = split_borrowable(bytes, is_in_memory);
+        if !borrowed.is_empty() {
+            self.borrowed.push((self.staged_bytes, borrowed));
+            self.end += borrowed.len() as u64;
         }
         self.copy(rest);
     }
@@ -329,8 +340,11 @@ mod tests {
             let bytes = assembly.finish();
             (Chunk::of(ChunkId::new("run/1").unwrap(), &bytes).unwrap(), bytes, Subtrees::default())
         });
-        let layout =
-            Layout::new(SegmentId::first_in(3), 0, &chunks.each_ref(), &Buffers::default());
+        let [layout, in_memory] = [false, true].map(|it| {
+            Layout::new(SegmentId::first_in(3), 0, &chunks.each_ref(), &Buffers::default(), it)
+        });
+        assert_eq!(in_memory.parts()[1].as_ptr(), chunks[1].1.as_ptr());
+        assert!(in_memory.parts().concat() == layout.parts().concat());
         assert_eq!(layout.parts()[1].as_ptr(), chunks[2].1.as_ptr());
         assert!(layout.parts().into_iter().all(is_aligned));
 

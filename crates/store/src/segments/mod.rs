@@ -114,6 +114,7 @@ struct Reader {
 
 pub(crate) struct Segments {
     disk: Arc<dyn Disk>,
+    pub is_in_memory: bool,
     config: StoreConfig,
     meter: Meter,
     buffers: Buffers,
@@ -146,6 +147,7 @@ impl Segments {
                 unused_file,
                 config.open_files / 2,
             ))),
+            is_in_memory: disk.is_in_memory(),
             disk,
             config,
             meter,
@@ -282,7 +284,8 @@ impl Segments {
 
     fn write_granted(&self, grant: &mut Grant, chunks: &[&Content]) -> io::Result<Vec<Extent>> {
         let segment = &mut grant.segment;
-        let layout = Layout::new(segment.id, segment.end, &chunks[..grant.chunks], &self.buffers);
+        let chunks = &chunks[..grant.chunks];
+        let layout = Layout::new(segment.id, segment.end, chunks, &self.buffers, self.is_in_memory);
         self.write_layout(segment, &layout)?;
         segment.sync_up_to(layout.end)?;
         Ok(layout.extents)

@@ -67,7 +67,6 @@ pub struct Store {
     log_binding: Mutex<SavedLogBinding>,
     /// Its address tells this store's partial records from those of the server's other disks.
     owner_token: Arc<()>,
-    is_in_memory: bool,
 }
 
 /// Shows that a job which may take minutes is not hung: the next `Measure` tells of each step.

@@ -108,7 +108,6 @@ impl Store {
         }
         let store = Store {
             log_binding: Mutex::new(log_binding),
-            is_in_memory: disk.is_in_memory(),
             disk,
             config,
             meter,

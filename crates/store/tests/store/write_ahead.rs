@@ -391,3 +391,33 @@ fn on_tmpfs_chunks_go_in_steps_to_new_and_recycled_files() {
     let copies = audit(&RealDisk::open(&folder).unwrap()).unwrap().copies;
     assert_eq!(copies.iter().filter(|copy| copy.sound).count(), 4);
 }
+
+#[test]
+fn on_tmpfs_the_jobs_of_one_chunk_may_all_run_at_once() {
+    let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+    let config = StoreConfig { segment_bytes: 16 << 20, ..config() };
+    let (store, _) = Store::open(Arc::new(RealDisk::open(&folder).unwrap()), config).unwrap();
+    one(&store, Job::SaveIdentity(identity(1))).unwrap();
+    for number in 0..20 {
+        let frame = Frame::new(number, 12 * STEP_BYTES + 5000);
+        let mut arrival = Arrival::of(&frame);
+        let parts = Vec::from_iter(std::iter::from_fn(|| arrival.next_part()).step_by(3));
+        std::thread::scope(|scope| {
+            for job in parts.into_iter().chain([arrival.keep()]) {
+                scope.spawn(|| one(&store, job).unwrap());
+            }
+        });
+        assert!(frame.read(&store).is_ok());
+    }
+}
+
+#[test]
+fn on_tmpfs_small_chunks_of_any_length_share_a_write() {
+    let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+    let open =
+        || Store::open(Arc::new(RealDisk::open(&folder).unwrap()), roomy_config()).unwrap().0;
+    let frames = Vec::from_iter((0..200).map(|n| Frame::new(n, n as usize * 101)));
+    assert!(open().run(frames.iter().map(Frame::keep).collect()).iter().all(Result::is_ok));
+    let store = open();
+    assert!(frames.iter().all(|frame| frame.read(&store).is_ok()));
+}
