@@ -38,6 +38,13 @@ fn keys_from_environment() -> Option<AwsCredential> {
     })
 }
 
+fn is_refused<T>(written: Result<T>) -> Result<bool> {
+    match written {
+        Err(Error::Precondition { .. } | Error::AlreadyExists { .. }) => Ok(true),
+        written => written.map(|_| false),
+    }
+}
+
 impl Bucket {
     pub fn new(
         bucket: &str,
@@ -99,15 +106,26 @@ impl Bucket {
         }
     }
 
-    /// Some servers refuse the condition on an upload, and others ignore it.
+    /// Some servers refuse the condition on an upload, and others ignore it, or heed it only if the
+    /// upload is in one piece.
     pub async fn has_conditional_writes(&self, probe: &str) -> Result<bool> {
-        for _ in 0..2 {
-            match self.store.put(&self.path(probe)?, Bytes::new().into()).await {
-                Err(Error::Precondition { .. } | Error::AlreadyExists { .. }) => return Ok(true),
-                written => written?,
-            };
+        let path = self.path(probe)?;
+        let put = || self.store.put(&path, Bytes::new().into());
+        if !is_refused(put().await)? && !is_refused(put().await)? {
+            return Ok(false);
         }
-        Ok(false)
+        let mut upload = self.store.put_multipart(&path).await?;
+        let in_parts = async {
+            upload.put_part(Bytes::new().into()).await?;
+            upload.complete().await
+        };
+        let written = in_parts.await;
+        if written.is_err() {
+            // It only takes space.
+            let _ = upload.abort().await;
+        }
+        // Packs are safe anywhere, also with a server that takes no empty part.
+        Ok(is_refused(written).unwrap_or(false))
     }
 
     pub fn create(&self, key: &str, size: u64, replace: bool) -> io::Result<Upload> {

@@ -259,7 +259,8 @@ fn editing_way_to(
                 let mut bytes = vec![0; 1 << 16];
                 while let length @ 1.. = from.read(&mut bytes)? {
                     edit(&mut bytes[..length]);
-                    if bytes.starts_with(method) && position(&bytes[..length], b"/probe ").is_none()
+                    if bytes.starts_with(method)
+                        && position(&bytes[..length], b"-archive/probe").is_none()
                     {
                         drop((announce.send(()), gate.read()));
                     }
@@ -319,8 +320,26 @@ fn a_slow_upload_does_not_replace_what_has_become_an_only_copy() {
     assert_eq!(lab.holders("0/frame").len(), 3);
 }
 
+fn hide_condition(request: &mut [u8]) {
+    position(request, b"if-none-match").into_iter().for_each(|at| request[at] = b'x');
+}
+
 #[test]
 fn a_slow_upload_replaces_nothing_in_a_bucket_that_ignores_conditions() {
+    race_two_uploads(hide_condition, b"PUT /tape/in/run/frame", b"other bytes");
+}
+
+#[test]
+fn a_slow_upload_replaces_nothing_in_a_bucket_that_ignores_conditions_on_parts() {
+    let ignore: fn(&mut [u8]) = |request| {
+        if request.starts_with(b"POST ") {
+            hide_condition(request);
+        }
+    };
+    race_two_uploads(ignore, b"POST /tape/in/run/frame", &vec![7; 41 << 20]);
+}
+
+fn race_two_uploads(ignore: fn(&mut [u8]), held: &'static [u8], other_bytes: &[u8]) {
     if !has_program("minio") {
         return;
     }
@@ -331,13 +350,11 @@ fn a_slow_upload_replaces_nothing_in_a_bucket_that_ignores_conditions() {
         command.env("CHUNKCAST_ARCHIVE_ACCESS_KEY_ID", MINIO_KEYS.0).env("NO_PROXY", "127.0.0.1");
         finish(command.env("CHUNKCAST_ARCHIVE_SECRET_ACCESS_KEY", MINIO_KEYS.1), &[])
     };
-    let ignore: fn(&mut [u8]) =
-        |bytes| position(bytes, b"if-none-match").into_iter().for_each(|at| bytes[at] = b'x');
     let list = format!("archived ls run s3://tape?endpoint=http://{direct}");
     eventually("it served", || run(&list).stderr.contains("missing"));
     let (fast, _uploads) = editing_way_to(direct.clone(), b"PUT ", ignore, Arc::default());
-    let (slow, uploads) = editing_way_to(direct, b"PUT /tape/in/run/frame", ignore, gate.clone());
-    lab.put("run/frame", b"other bytes");
+    let (slow, uploads) = editing_way_to(direct, held, ignore, gate.clone());
+    lab.feed("put run/frame - --timeout 60", other_bytes).ok();
     lab.put("in/run/frame", b"the only copy");
     let line = format!("archive run s3://tape/in?endpoint=http://{slow}");
     thread::scope(|scope| {
@@ -349,7 +366,7 @@ fn a_slow_upload_replaces_nothing_in_a_bucket_that_ignores_conditions() {
     });
     run("evict run --yes").ok();
     assert_eq!(run("get in/run/frame").ok().text(), "the only copy");
-    assert_eq!(run("get run/frame").ok().text(), "other bytes");
+    assert!(run("get run/frame").ok().stdout == other_bytes);
 }
 
 #[test]
