@@ -196,3 +196,19 @@ The order of the real store's queue and extreme numbers in offers had no test, a
 |---|---|
 | c97f9c83 fits the lanes' tests and `fuzz_header` to new types | As strict. |
 | e63b94c9 moves two rates in `a_faster_server_cuts_a_chunk_into_fewer_parts` | As strict: they follow the new constant, with the same counts. |
+
+## Seats, archives, quotas and lanes
+
+| Edit | Verdict |
+|---|---|
+| 232c9784 expects back only the chunks that have a copy left | The old test was wrong: it could wipe all three holders. The new one names each chunk where the old counted lines, and keeps every later assertion. |
+| 6d5047d4 drops `test_object_metadata_replaced_on_put` from the pinned S3 tests, and adds three | Right. It passed only while no metadata was kept, and the guide says that the first stays. |
+| 2aa65f2e changes `a_quota_bars_only_new_ids_and_an_older_order_does_not_undo_a_newer` | Stricter. It keeps the refusal at the third claim, and adds one at the first. |
+| ec85ac3f and the probe's later fix let the probe through the slow proxy | As strict. Otherwise the probe would be held in place of the upload, and the race would not be staged. |
+| d5e79c2c gives `a_writer_with_busy_lanes_sends_in_proportion_to_its_queue` twelve lanes | As strict: the same five counts, and a new test for fewer lanes. |
+| a16a79e5 removes `a_small_chunk_is_kept_while_large_ones_hold_every_lane` | It goes with the lanes that b8b348cc had added. No release promised that, and the known issues list the wait. |
+| 07f748e1 adds a shortage of over 12 s to `voter-runs-out-of-descriptors` | Stricter. |
+| 6014af3c runs two known issues' seeds side by side, and 2124dec8 lets a simulated test take longer before it is called hung | As strict: the same seeds and the same checks, all in virtual time. |
+| 3c3ecc44 splits `the_packs_that_wait_behind_a_refused_one_are_refused_with_it` | The rule for `busy` changed. The new test demands that each later pack asks at once and carries its wait, which keeps the 2 s. The half for `no-majority` is as it was. |
+
+ad563b9e's `only_a_busy_leader_is_punctual_within_half_a_second` fails once the count of messages is taken out.
