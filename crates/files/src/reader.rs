@@ -15,7 +15,7 @@ const MAX_PARTS_IN_FLIGHT: usize = 4;
 /// The most that reading a file with parts takes: those in flight, and one in the caller's hands.
 pub const READ_MEMORY_BYTES: usize = (MAX_PARTS_IN_FLIGHT + 1) * PART_BYTES;
 
-/// Gives verified bytes in order. After an error, drop it.
+/// Gives verified bytes in order. After an error, it gives only that error.
 pub struct Reader {
     client: Client,
     file: ChunkId,
@@ -28,6 +28,7 @@ pub struct Reader {
     in_flight: VecDeque<AbortOnDropHandle<Result<Bytes, Error>>>,
     /// When a whole file with parts is read.
     whole: Option<WholeHash>,
+    failure: Option<Error>,
 }
 
 /// The hash of a whole file. Each part's task adds to it and hands it to the next, so that it is
@@ -177,6 +178,7 @@ impl Files {
             waiting,
             in_flight: VecDeque::new(),
             whole: None,
+            failure: None,
         }
     }
 
@@ -211,8 +213,15 @@ impl Reader {
     }
 
     /// The next bytes, or `None` at the end. The last bytes of a whole file are given only if all
-    /// of it matches the digest in its manifest.
+    /// of it matches the digest in its manifest. A call that is dropped loses nothing.
     pub async fn next(&mut self) -> Result<Option<Bytes>, Error> {
+        if let Some(error) = &self.failure {
+            return Err(error.clone());
+        }
+        self.next_part().await.inspect_err(|error| self.failure = Some(error.clone()))
+    }
+
+    async fn next_part(&mut self) -> Result<Option<Bytes>, Error> {
         if let Some(bytes) = self.ready.take() {
             return Ok(Some(bytes));
         }
@@ -235,8 +244,10 @@ impl Reader {
                 Ok(bytes)
             })));
         }
-        let Some(oldest) = self.in_flight.pop_front() else { return Ok(None) };
-        oldest.await.map_err(|_| Error::Stopped)?.map(Some)
+        let Some(oldest) = self.in_flight.front_mut() else { return Ok(None) };
+        let outcome = oldest.await;
+        self.in_flight.pop_front();
+        outcome.map_err(|_| Error::Stopped)?.map(Some)
     }
 }
 

@@ -15,8 +15,8 @@ pub const WRITE_MEMORY_BYTES: usize = (MAX_PARTS_IN_FLIGHT + 1) * PART_BYTES;
 
 /// Writes one file. It holds the first 64 MiB back, until it knows whether they need parts.
 ///
-/// After an error, drop it. Parts that were stored stay until their run is retired, and writing the
-/// same file again uses them.
+/// After a `write` that failed or was dropped, `finish` fails. Parts that were stored stay until
+/// their run is retired, and writing the same file again uses them.
 pub struct Writer {
     files: Files,
     /// `None` once the file is too large for one chunk.
@@ -115,7 +115,12 @@ impl PartWriter {
             self.send().await?;
         }
         self.wait_until_in_flight(0).await?;
-        Ok(Content { parts: self.stored, digest: Digest(self.hasher.finalize().into()) })
+        let content = Content { parts: self.stored, digest: Digest(self.hasher.finalize().into()) };
+        // They differ after a `write` that failed or was dropped, and a file can't be written again.
+        if content.size() != self.hasher.count() {
+            return Err(Error::Unavailable);
+        }
+        Ok(content)
     }
 
     async fn send(&mut self) -> Result<(), Error> {

@@ -2,9 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
+use std::future::poll_fn;
 use std::io::Write;
 use std::os::unix::fs::FileExt;
+use std::pin::pin;
 use std::process::{Command, Stdio};
+use std::task::Poll;
 use std::time::Duration;
 
 use chunkcast_client::{ChunkId, Client, ClusterFile, Error, Options};
@@ -404,4 +407,51 @@ fn small_files_that_are_written_together_each_get_their_own_answer() {
 
     lab.put("taken/345", b"other bytes");
     lab.run("put taken in --timeout 60").fails(7, "in/345");
+}
+
+fn files_of(lab: &Lab) -> Files {
+    let cluster = ClusterFile::load(lab.dir().join("cluster.toml")).unwrap();
+    let options = Options { timeout: Duration::from_secs(60), ..Options::default() };
+    Files::new(Client::connect(&cluster, options).unwrap())
+}
+
+/// Begins a call and drops it, as a timeout does.
+async fn abandon(call: impl Future) {
+    let mut call = pin!(call);
+    assert!(poll_fn(|it| Poll::Ready(call.as_mut().poll(it).is_pending())).await);
+}
+
+#[test]
+fn a_reader_goes_on_where_it_was_after_a_call_that_was_dropped_or_failed() {
+    let lab = Lab::up("--servers 3");
+    put_by_hand(&lab, "run/whole", &[b"one", b"two", b"three"], |_| false);
+    put_by_hand(&lab, "run/lacking", &[b"four", b"five", b"six"], |it| it == b"four");
+    let files = files_of(&lab);
+    on_one_thread(async {
+        let open = async |id: &str| files.open_range(id.parse().unwrap(), 1..99).await.unwrap();
+        let mut reader = open("run/whole").await;
+        abandon(reader.next()).await;
+        assert_eq!(reader.next().await, Ok(Some("ne".into())));
+
+        let mut reader = open("run/lacking").await;
+        assert_eq!(reader.next().await, Err(Error::Unavailable));
+        assert_eq!(reader.next().await, Err(Error::Unavailable));
+    });
+}
+
+#[test]
+fn a_writer_that_has_lost_a_part_makes_no_file() {
+    let lab = Lab::up("--servers 3");
+    let (files, id) = (files_of(&lab), ChunkId::new("run/cut").unwrap());
+    on_one_thread(async {
+        let mut writer = files.writer(id.clone()).unwrap();
+        abandon(writer.write(&frame(1, LARGE as u32))).await;
+        assert_eq!(writer.finish().await.err(), Some(Error::Unavailable));
+        assert_eq!(files.locate(id).await.err(), Some(Error::NotFound));
+    });
+}
+
+/// No task runs while the caller does, so a call that waits for one is pending at first.
+fn on_one_thread(work: impl Future<Output = ()>) {
+    tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(work);
 }
