@@ -25,8 +25,8 @@ Not tried: systemd's units, the packages of install.md, `cargo install`, `pip in
   The Rust ones were found by comparing public declarations, not by compiling old programs.
 - The S3 guide said that all access keys have the same rights, and two guides that only retiring frees space.
 
-## Left
+## Mended later
 
-- With no majority, `status` can say `Space 0 B free of 0 B`, where it does not know.
-- Under `eval`, the note of `dev up` ends in "To use them:" with nothing after it.
-- `seal` says "1 chunks".
+- With no majority, `status` could say `Space 0 B free of 0 B`, where it did not know.
+- Under `eval`, the note of `dev up` ended in "To use them:" with nothing after it.
+- `seal` said "1 chunks".

@@ -36,7 +36,7 @@ fn on_every_core<T>(work: impl Future<Output = T>) -> Result<T> {
 }
 
 fn size_in_words(chunks: u64, bytes: u64) -> String {
-    format!("{} chunks and {}", HumanCount(chunks), DecimalBytes(bytes))
+    format!("{} and {}", output::count(HumanCount(chunks), "chunk"), DecimalBytes(bytes))
 }
 
 fn to_json(Archived { run, place, manifest, chunks, bytes, .. }: &Archived) -> Value {

@@ -185,8 +185,9 @@ fn describe(client: &Client, target: &Retirable) -> Result<String> {
     if summary.stage == RunStage::Retired {
         return Ok(format!("{run} is retired already. This signs that again."));
     }
-    let (count, fate) = (summary.chunks, fate_of_archive(run, archive.as_ref()));
-    Ok(format!("This deletes {count} chunks under {run}/, and refuses those IDs for ever. {fate}"))
+    let (chunks, fate) =
+        (output::count(summary.chunks, "chunk"), fate_of_archive(run, archive.as_ref()));
+    Ok(format!("This deletes {chunks} under {run}/, and refuses those IDs for ever. {fate}"))
 }
 
 fn fate_of_archive(run: &Run, archive: Option<&Archived>) -> String {

@@ -422,10 +422,9 @@ impl Copying {
         let Copying { total_bytes, summary: Summary { bar, copied, skipped }, .. } = self;
         bar.finish_and_clear();
         let (copied, skipped) = (copied.into_inner(), skipped.into_inner());
+        let files = output::count(copied, "file");
         if outcome.is_err() {
-            output::note(format_args!(
-                "Stopped after {copied} files. The same command again resumes."
-            ));
+            output::note(format_args!("Stopped after {files}. The same command again resumes."));
             return outcome;
         }
         if json {
@@ -434,9 +433,7 @@ impl Copying {
             );
         }
         let size = DecimalBytes(total_bytes);
-        output::line(format_args!(
-            "{copied} files copied, {skipped} were there already; {size} in all"
-        ))
+        output::line(format_args!("{files} copied, {skipped} there already; {size} in all"))
     }
 }
 

@@ -169,7 +169,7 @@ impl Put {
         })?;
         match json {
             true => output::json(&json!({ "frames": frames })),
-            false => output::line(format_args!("{}: {frames} frames", series.run())),
+            false => output::line(format!("{}: {}", series.run(), output::count(frames, "frame"))),
         }
     }
 }

@@ -365,7 +365,7 @@ fn await_drained(client: &Client, server: ServerId) -> Result<()> {
         is_first_look = false;
         if reported_at.elapsed() >= REPORT_EVERY {
             reported_at = Instant::now();
-            eprintln!("Waiting for {server} to drain: {left}.");
+            output::note(format_args!("Waiting for {server} to drain: {left}."));
         }
         std::thread::sleep(ASK_EVERY);
     }

@@ -59,6 +59,12 @@ pub fn list(items: impl IntoIterator<Item = impl Display>) -> String {
     items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(", ")
 }
 
+/// `1 chunk` or `2 chunks`.
+pub fn count(number: impl Display, noun: &str) -> String {
+    let number = number.to_string();
+    format!("{number} {noun}{}", if number == "1" { "" } else { "s" })
+}
+
 /// Like `2026-03-01T09:30:00.250Z`.
 pub fn time(time: chunkcast_client::CommitTime) -> String {
     humantime::format_rfc3339_millis(time.into()).to_string()

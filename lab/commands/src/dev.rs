@@ -151,7 +151,7 @@ impl Up {
         }
         let (servers, dir) = (cluster.servers().len(), cluster.dir.display());
         output::note(format_args!(
-            "{servers} servers take writes. `chunkcast dev down {dir}` stops them. To use them:"
+            "{servers} servers take writes. `chunkcast dev down {dir}` stops them."
         ));
         output::line(format_args!("export CHUNKCAST_CLUSTER={}", cluster.file_path().display()))
     }

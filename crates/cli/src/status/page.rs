@@ -4,7 +4,7 @@
 //! asks about beamlines, less often. Visitors see what they last found, so they add no load to the cluster.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -19,10 +19,9 @@ use serde_json::{Value, json};
 use super::beamlines::{Beamlines, Observer};
 use super::space::ClusterSpace;
 use super::{probe, progress, state, to_json};
-use crate::connection::Connection;
+use crate::connection::{Connection, listen};
 use crate::doctor::Probed;
 use crate::examiner::{Examiner, Persistence, Target};
-use crate::exit::bad_input;
 use crate::output;
 
 const PAGE: &str = include_str!("page.html");
@@ -69,9 +68,7 @@ struct Rates {
 
 pub fn serve(connection: &Connection, addr: SocketAddr) -> Result<()> {
     // Before connecting, which may move this thread into a local cluster's network.
-    let listener = TcpListener::bind(addr).map_err(|error| {
-        bad_input(format_args!("cannot listen on {addr}: {error}; choose another address"))
-    })?;
+    let listener = listen(addr)?;
     let client = connection.connect(STATUS_PATIENCE)?;
     let file = connection.file()?;
     let mut examiner = Examiner::connect(connection, &file)?;

@@ -81,6 +81,9 @@ pub fn space_json(space: Space) -> Value {
 
 impl fmt::Display for ClusterSpace {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.with_room == 0 && self.full.is_empty() {
+            return f.write_str("unknown");
+        }
         let (free, capacity) = (self.total.free_bytes, self.total.capacity_bytes);
         write!(f, "{} free of {}", DecimalBytes(free), DecimalBytes(capacity))?;
         if free > 0 {
@@ -106,6 +109,13 @@ impl fmt::Display for ClusterSpace {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn space_that_no_server_has_reported_is_unknown() {
+        assert_eq!(ClusterSpace::new([].into_iter()).to_string(), "unknown");
+        let full = ClusterSpace::new([(ServerId(0), Space::default())].into_iter());
+        assert!(full.to_string().starts_with("0 B free of 0 B; server:0 is full"), "{full}");
+    }
 
     #[test]
     fn space_counts_only_while_three_servers_have_room() {
