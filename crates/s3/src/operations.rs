@@ -110,6 +110,26 @@ fn check_conditions(file: &FileInfo, conditions: Conditions) -> S3Result<()> {
     Ok(())
 }
 
+/// The object that a GET or a HEAD names, and its [`Selection`]. Their inputs share fields but no type.
+macro_rules! select_for {
+    ($gateway:expr, $request:expr) => {{
+        refuse_unsupported(&$request.headers)?;
+        let input = $request.input;
+        refuse_if(input.version_id.is_some(), "versions")?;
+        let file = $gateway.locate(&input.bucket, &input.key).await?;
+        let conditions = Conditions {
+            if_match: input.if_match,
+            if_none_match: input.if_none_match,
+            if_modified_since: input.if_modified_since,
+            if_unmodified_since: input.if_unmodified_since,
+        };
+        check_conditions(&file, conditions)?;
+        let selection =
+            $gateway.select(&file, input.range, input.part_number, input.checksum_mode).await?;
+        (file, selection)
+    }};
+}
+
 impl Gateway {
     async fn locate(&self, bucket: &str, key: &str) -> S3Result<FileInfo> {
         self.files.locate(id_of(bucket, key)?).await.map_err(to_s3)
@@ -179,21 +199,8 @@ impl S3 for Gateway {
     }
 
     async fn get_object(&self, request: S3Request<GetObjectInput>) -> Answer<GetObjectOutput> {
-        refuse_unsupported(&request.headers)?;
-        let input = request.input;
-        refuse_if(input.version_id.is_some(), "versions")?;
-        let file = self.locate(&input.bucket, &input.key).await?;
-        check_conditions(
-            &file,
-            Conditions {
-                if_match: input.if_match,
-                if_none_match: input.if_none_match,
-                if_modified_since: input.if_modified_since,
-                if_unmodified_since: input.if_unmodified_since,
-            },
-        )?;
-        let Selection { range, content_range, parts_count, checksum } =
-            self.select(&file, input.range, input.part_number, input.checksum_mode).await?;
+        let (file, Selection { range, content_range, parts_count, checksum }) =
+            select_for!(self, request);
         let (download, mut headers) = tokio::join!(
             self.fetch(&file, range.clone()),
             Metadata::headers_of(&self.files, &file)
@@ -214,21 +221,8 @@ impl S3 for Gateway {
     }
 
     async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Answer<HeadObjectOutput> {
-        refuse_unsupported(&request.headers)?;
-        let input = request.input;
-        refuse_if(input.version_id.is_some(), "versions")?;
-        let file = self.locate(&input.bucket, &input.key).await?;
-        check_conditions(
-            &file,
-            Conditions {
-                if_match: input.if_match,
-                if_none_match: input.if_none_match,
-                if_modified_since: input.if_modified_since,
-                if_unmodified_since: input.if_unmodified_since,
-            },
-        )?;
-        let Selection { range, content_range, parts_count, checksum } =
-            self.select(&file, input.range, input.part_number, input.checksum_mode).await?;
+        let (file, Selection { range, content_range, parts_count, checksum }) =
+            select_for!(self, request);
         let checksum = self.resolve(&file, checksum).await?;
         let output = HeadObjectOutput {
             parts_count,
