@@ -83,7 +83,8 @@ pub(crate) enum Body {
         round: u64,
     },
 
-    /// See [`RecoveryRound`](crate::recovery round::Recovery round). The receiver first raises its term to `promise`.
+    /// See [`RecoveryRound`](crate::recovery_round::RecoveryRound). The receiver first raises its
+    /// term to `promise`.
     RecoveryRound {
         nonce: u64,
         promise: u64,

@@ -9,7 +9,7 @@ use crate::message::{Body, Report};
 use crate::recovery_round::{Basis, Finding, RecoveryRound, TERMS_SKIPPED};
 
 pub(super) enum RecoveryState {
-    /// Takes no part, but answers the surveys of others.
+    /// Takes no part, but answers the recovery rounds of others.
     Asking(RecoveryRound),
     /// Follows, and votes only for logs that reach `floor`. If no leader is heard by `doubt_at`,
     /// it measures the floor again. That recovery round waits for slow voters itself, so it starts early.
