@@ -4,7 +4,7 @@
 run, and never act on what `status` or `drain` tells them. Users start a new client for each command, and do.
 
 **Choice.** More rules in the checker would not have changed who makes the calls. So `scripts/black-box` uses only the command
-line, and has a small judge of its own. Three of the four bugs that this round found in the system needed it; see
+line, and has a small judge of its own. Three of the four bugs that were then found in the system needed it; see
 [bugs-found.md](../bugs/bugs-found.md). No run of the real system gave a wrong answer or lost a chunk.
 
 ## Every run of `chaos.toml` on the relay
@@ -147,7 +147,7 @@ The verdicts come from the diffs, except where a run is named. No workload that 
 | A simulated server remembers its seat (f749f4b) | Sound. `SeatHost` keeps its seat across a failed read in the same way. |
 | The hand-over from a hung leader is tested in the simulator (611d26f) | Stricter. With the fix taken out, the new test fails, though on only some of its ten seeds (first on seed 8). The old one passed without the fix. |
 | `freed_space_comes_back…` (7cbbbd9) | It has the workload and limit of fcad07b again, and two more demands. |
-| The two tests of the voter's quota (e748b92) | The margin moved from the voter to the store, and their figures moved with it. The voter's test gained a step for its hysteresis. Both were written in this round. |
+| The two tests of the voter's quota (e748b92) | The margin moved from the voter to the store, and their figures moved with it. The voter's test gained a step for its hysteresis. Both tests were as new as the quota. |
 | A frame that is refused as `retired` stops waiting (d88c5f4) | It is still lost, so no verdict on lost frames changes. The percentiles of runs with such frames are lower than before, and cannot be compared with older ones. |
 | A probe of the search stops at its first lost frame (b995b1c) | As strict. It stops only for a frame that the report counts as lost, so such a probe cannot hold. Its other figures are those of a shorter run. |
 | Payloads come from a cipher's key stream, and the read-back keeps more reads open (896afb9, 5caa5df) | As strict. The bytes are still new and incompressible. |
