@@ -298,7 +298,7 @@ def _lay_out(
     present = np.ones(len(indices), np.uint8)
     for gap in gaps:
         present[gap.start - indices.start : gap.stop - indices.start] = 0
-    axes = ["frame_number", *["."] * len(form.shape)]
+    axes = ["frame_number", *["."] * (data.ndim - 1)]
     plot = _group(entry, "data", "NXdata", signal="data", axes=axes, frame_number_indices=0)
     plot["data"] = data
     plot["frame_number"] = np.arange(indices.start, indices.stop)

@@ -81,6 +81,7 @@ def test_a_series_of_modules_opens_and_exports_with_no_shape_given(client, run, 
     with h5py.File(tmp_path / "b.h5") as file:
         assert np.array_equal(file["entry/data/data"], frames)
         assert json.loads(file["entry/metadata/data"][()]) == metadata
+        assert list(file["entry/data"].attrs["axes"]) == ["frame_number", ".", ".", "."]
 
 
 def test_compressed_frames_are_exported_as_they_are(client, run, tmp_path) -> None:
