@@ -130,7 +130,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 
 Measurements and checks of past commits.
 
-- [A partial review of the code from f7c1d65 to 961c9766](runs/code-review.md)
+- [A review of the product's source at 18e66cc1](runs/code-review.md)
 - [A table of 100 million records, and the rate of healing](runs/hundred-million-records.md)
 - [An attempt to get round limited keys, revocation and quotas](runs/getting-round-rights.md)
 - [Are the edited fault tests as strict as before?](runs/edited-fault-tests.md)
