@@ -115,7 +115,11 @@ import signal, sys, chunkcast
 client = chunkcast.Client(timeout=60)
 signal.signal(signal.SIGALRM, signal.default_int_handler)
 signal.setitimer(signal.ITIMER_REAL, 1, 1)
-client.download(*sys.argv[1:])
+try:
+    client.download(*sys.argv[1:])
+finally:
+    # An alarm during a slow exit, with the handler gone, would end the process.
+    signal.setitimer(signal.ITIMER_REAL, 0)
 """
 
 
