@@ -121,7 +121,7 @@ The same reviewer read two changes to the system for safety.
 | Change | Verdict |
 |---|---|
 | The second survey starts after 200 ms (f851507) | Safe. Each floor still needs a cover, and standing sooner skips no check of a vote. One old disk depends on no timer. With two, a third voter may now be silent for 0.8 s, not 1.6 s, which is still above the documented 600 ms. |
-| A suspect that claims again is not displaced for 10 s (4a24882) | Safe for data, as it only withholds a replacement, but **it broke promise 2's progress**; see [bugs-found.md](../bugs/bugs-found.md). 3db0d0e mends the case that was reproduced: twelve runs then took at most 0.6 s. The old race remains beyond 16,384 such suspects, or for a claim that is over 10 s late. It adds a field to the ledger under the same format number, so tables from earlier in this round no longer open. Those of fcad07b are still upgraded. |
+| A suspect that claims again is not displaced for 10 s (4a24882) | Safe for data, as it only withholds a replacement, but **it broke promise 2's progress**; see [bugs-found.md](../bugs/bugs-found.md). 3db0d0e mends the case that was reproduced: twelve runs then took at most 0.6 s. The old race remains beyond 16,384 such suspects, or for a claim that is over 10 s late. It adds a field to the ledger under the same format number, so tables written since fcad07b and before this change no longer open. Those of fcad07b are still upgraded. |
 
 ## The third round
 
