@@ -43,9 +43,9 @@ use crate::{NetCounters, now};
 const THREADS_PER_LANE_MAX: usize = 3;
 /// Striping saves time only if there are idle cores, and it costs up to a sixth more processor time. So a new
 /// transfer is striped below the first of these loads, in runnable threads for each core. The limit
-/// rises to the second over [`LONG_TRANSFER_BYTES`], as sending becomes most of a write's wait.
-const STRIPING_LOADS: (f64, f64) = (0.25, 0.75);
-const LONG_TRANSFER_BYTES: f64 = 16e6;
+/// rises to the second over [`LONG_TRANSFER_BYTES`], ever faster, as sending becomes most of a write's wait.
+const STRIPING_LOADS: (f64, f64) = (0.25, 0.9);
+const LONG_TRANSFER_BYTES: f64 = 8e6;
 /// Receivers are slower to notice a loss among striped data, and a card may reorder more of it than they
 /// allow for. So a repair stops striping for this long.
 const UNSTRIPED_AFTER_REPAIR: Duration = Duration::from_secs(1);
@@ -192,7 +192,7 @@ impl Lanes {
 fn threads_for(sent_bytes: usize, host_load: f64) -> usize {
     let (length, (least, most)) =
         ((sent_bytes as f64 / LONG_TRANSFER_BYTES).min(1.0), STRIPING_LOADS);
-    if host_load < least + length * (most - least) { THREADS_PER_LANE_MAX } else { 1 }
+    if host_load < least + length * length * (most - least) { THREADS_PER_LANE_MAX } else { 1 }
 }
 
 /// Grants that are numbered, with the lane of each.

@@ -110,9 +110,9 @@ fn writer_with_busy_lanes(busy: u64) -> Writer {
 #[test]
 fn a_longer_transfer_is_striped_on_a_busier_machine() {
     let mut writer = writer_with_busy_lanes(1);
-    let threads = [0, 8_000_000, 60_000_000]
-        .map(|sent| [0.2, 0.45, 0.7, 0.8].map(|load| writer.threads(sent, load)));
-    assert_eq!(threads, [[3, 1, 1, 1], [3, 3, 1, 1], [3, 3, 3, 1]]);
+    let threads = [0, 4_000_000, 6_000_000, 60_000_000]
+        .map(|sent| [0.2, 0.45, 0.7, 0.95].map(|load| writer.threads(sent, load)));
+    assert_eq!(threads, [[3, 1, 1, 1], [3, 1, 1, 1], [3, 3, 1, 1], [3, 3, 3, 1]]);
 }
 
 #[test]
