@@ -95,6 +95,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [Quotas](decisions/quotas.md)
 - [Ten thousand small writes a second](decisions/small-writes.md)
 - [The cost of a small chunk](decisions/cost-of-a-small-chunk.md)
+- [The near misses: 32 MB, 16 kB and idle memory](decisions/near-misses.md)
 - [What 600 servers showed that the simulator did not](decisions/scale.md)
 - [What a byte costs on its way in](decisions/cost-of-a-byte.md)
 - [What bounds a shift](decisions/what-bounds-a-shift.md)

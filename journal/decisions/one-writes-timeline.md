@@ -98,7 +98,7 @@ None raised the rate beyond the noise, on either machine unless one is named.
 | `SCHED_BATCH` for the store's threads, on the Zen 3 | |
 | 768 KiB sent unasked, not 64 | The wait for credit moved into the sending |
 | Up to five receiving lanes, called by how long data waits (57ca9d85, removed by cd6db920) | Zen 3: 4.82, 3.58 and 3.54 GB/s against 4.90, 3.62 and 3.49, the last two with 16 in flight |
-| One job writes all that the others have hashed (b007dbf2, removed by 8927ff68) | On four cores a 32 MB chunk's tail fell from 6 to 3 ms, and its whole wait stayed at 45 |
+| One job writes all that the others have hashed (b007dbf2, removed by 8927ff68) | On four cores a 32 MB chunk's tail fell from 6 to 3 ms, and its whole wait stayed at 45. On 32 cores [it gains, and is back](near-misses.md) |
 | Naps of 100 µs; reads of two messages; on the Zen 3, the heap in huge pages | |
 
 **Cheap spares were not built.** A spare that puts off its MAC must still move the datagram to memory, so it saves only the MAC: at most a quarter of its work on the bytes, and 2% of all time when six wide.
