@@ -351,3 +351,45 @@ fn fuzz_both_ends_with_damaged_packets() {
         }
     });
 }
+
+/// What a keeper tells its writer, and after how many microseconds. It gets one piece in each, and the
+/// chunk then reaches a further stage every `stage_us`.
+fn told(pieces: u32, stage_us: u64) -> Vec<(u64, Progress)> {
+    let (me, memory_bytes, socket_bytes) = (ServerId(0), 1 << 20, 1 << 18);
+    let link_bits = Some(100 << 30);
+    let config = ReceiverConfig { me, memory_bytes, socket_bytes, link_bits, seed: 1 };
+    let mut receiver = Receiver::new(config, Box::new(|size| Box::new(vec![0; size])));
+    let (writer, mut ticket, mut told) = (source(1, true), None, Vec::new());
+    let mut stages = [Stage::Stored, Stage::Counted, Stage::Decided(Verdict::Conflict)].into_iter();
+    receiver.on_control(Time::ZERO, writer, Control::Offer(offer(1, pieces as usize)));
+    for us in 0..=u64::from(pieces) + 3 * stage_us {
+        let (now, mut net) = (Time(us * 1000), NetOut::default());
+        if (1..=u64::from(pieces)).contains(&us) {
+            receiver.on_data(now, writer, Data { stamp: Stamp::of(now), ..piece(us as u32 - 1) });
+            ticket = receiver.next_keep().map(|keep| keep.ticket);
+        } else if let Some(ticket) = ticket.filter(|_| (us - u64::from(pieces)) % stage_us == 0) {
+            receiver.report(now, ticket, stages.next().unwrap());
+        }
+        receiver.poll(now, &mut net);
+        for sent in net.transmits {
+            let Body::Control(Control::Status(status)) = sent.body else { continue };
+            told.extend(status.transfers.iter().map(|it| (us, it.progress)));
+        }
+    }
+    told
+}
+
+#[test]
+fn a_chunk_that_fits_its_window_and_meets_a_quick_disk_takes_three_statuses() {
+    let told = told(80, 100);
+    assert!(matches!(told[0], (0, Progress::Receiving { window: 90_000..100_000, .. })));
+    assert_eq!(told[1..], [(180, Progress::Stored), (380, Progress::Decided)]);
+}
+
+#[test]
+fn a_writer_hears_of_a_window_that_it_needs_and_of_a_disk_that_lags() {
+    let told = told(120, 1000);
+    assert!(matches!(told[1], (45, Progress::Receiving { have: 45, .. })), "{told:?}");
+    let steps = [(420, Progress::Writing), (1120, Progress::Stored), (3120, Progress::Decided)];
+    assert_eq!(told[2..], steps);
+}

@@ -132,7 +132,7 @@ pub struct Duty {
     pub server: ServerId,
     /// Ask for missing pieces and store the chunk. Otherwise hold what arrives, as a spare.
     pub keep: bool,
-    /// Send a status now, and from now on at every step.
+    /// Send a status now, and from now on whenever there is news.
     pub answer: bool,
 }
 

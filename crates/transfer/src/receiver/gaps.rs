@@ -82,6 +82,11 @@ impl Gaps {
         self.have.count()
     }
 
+    /// The writer's, as its last offer gave it.
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
     pub fn first_missing(&self) -> u32 {
         self.first_missing
     }

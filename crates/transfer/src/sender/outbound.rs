@@ -452,20 +452,23 @@ impl Outbound {
     }
 
     /// A member that owes an answer is asked again after a round trip. One that has answered is asked
-    /// again after half the time that the transfer has waited so far.
+    /// again after half the time that the transfer has waited so far, but not for a verdict that is not
+    /// due yet.
     fn poll_due_at(&self, member: &Member, payload: &Payload, shared: &Shared) -> Time {
         let sent_all_at = self.sent_all_at.expect("all is sent before news is awaited");
         let heard_at = member.heard_at.unwrap_or(Time::ZERO).max(self.offered_at).max(sent_all_at);
         let waited = heard_at - sent_all_at;
+        let expected = shared.class(payload).settling() * 3 / 2 + shared.timing.retry();
+        let usual = expected.saturating_sub(waited).max(waited / 2);
         let (from, wait) = match member.question {
             Some(question) => (question.asked_at, shared.retry_after(question.tries)),
             None if self.small && self.serial == 1 => {
-                let expected = shared.class(payload).settling() * 3 / 2 + shared.timing.retry();
                 // That another member was overdue must not put off the first question to this one.
                 let has_answered = self.was_overdue && member.heard_at.is_some();
                 let further = if has_answered { shared.timing.patience() } else { Duration::ZERO };
-                (heard_at, expected.saturating_sub(waited).max(waited / 2).max(further))
+                (heard_at, usual.max(further))
             }
+            None if member.step >= Step::Stored => (heard_at, usual.max(shared.timing.patience())),
             None => (heard_at, (waited / 2).max(shared.timing.patience())),
         };
         from + wait.min(TRANSFER_KEEPALIVE)
