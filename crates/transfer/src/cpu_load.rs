@@ -18,7 +18,7 @@ const LOAD_WITHOUT_SPARES: f64 = 0.65;
 /// Up to this, a load only helps writers to choose between servers.
 const LOAD_WITH_SPARES: f64 = 0.45;
 
-/// How short a server is of processor time for receiving.
+/// How short a process is of processor time for receiving.
 ///
 /// Behind a fast port the processor is the bottleneck, and spare copies waste it just as they would
 /// waste the port. So writers are told of it as load. There are two signs, and neither is enough
@@ -62,21 +62,11 @@ impl CpuLoad {
     pub fn level_without_slack(&self, now: Time) -> f64 {
         self.level(now).max(load_of_spares(self.busy.level(now)))
     }
-}
 
-/// How much of a writer's event loop goes on statuses. Half of them come from spares, and no lane can
-/// take any.
-#[derive(Default)]
-pub struct StatusLoad(PartOfTime);
-
-impl StatusLoad {
-    pub fn on_receive_time(&mut self, now: Time, busy: Duration) {
-        self.0.add(now, busy);
-    }
-
-    /// A load that narrows nothing counts as 0, since it would only hide which servers are idle.
-    pub fn percent(&self, now: Time) -> u8 {
-        let load = load_of_spares(self.0.level(now));
+    /// For a writer's own loop. A load that narrows nothing counts as 0, since it would only hide which
+    /// servers are idle.
+    pub fn narrowing_percent(&self, now: Time) -> u8 {
+        let load = self.level(now);
         if load > LOAD_WITH_SPARES { (100.0 * load) as u8 } else { 0 }
     }
 }

@@ -1,6 +1,6 @@
 //! Behind 100 Gb/s links the bottleneck is a thread, and not a port.
 
-use chunkcast_sim::{Transport, run};
+use chunkcast_sim::{Cost, Costs, Transport, run, run_at_costs};
 use chunkcast_workload::Workload;
 
 /// Each writer and each server has the load that it has in `larkspur-dense.toml`.
@@ -22,6 +22,26 @@ fn writers_send_2500_mb_a_second_each_and_spare_the_servers_threads() {
     assert!(report.ack_ms.as_ref().unwrap().p50 < 100.0, "{report}");
     assert!(report.narrowed_share.unwrap() > 0.2, "{report}");
     assert!(report.rate_over_bound.unwrap() <= 1.0, "{report}");
+}
+
+/// Two of Larkspur's writers, which need no lanes.
+const UNHURRIED: &str = r#"
+duration_s = 1
+warmup_s = 0.3
+cluster = { servers = 24, racks = 6 }
+processors = { cores = 16 }
+fabric = { writer_link_mbit = 10000, server_link_mbit = 10000, buffer_kib = 8192, delay_us = 25 }
+writers = { count = 2, chunks_per_s = 312 }"#;
+
+#[test]
+fn a_writer_with_time_to_spare_keeps_its_spares() {
+    let (workload, mut costs) = (Workload::parse(UNHURRIED, &[]).unwrap(), Costs::fixed());
+    // Statuses then take well over a fifth of each writer's loop.
+    costs.0[Cost::ControlByte as usize] *= 6.0;
+    let (report, _) =
+        run_at_costs(&workload, Transport::Multicast, Default::default(), costs).unwrap();
+    assert_eq!((report.violations, report.frames_lost), (0, 0), "{report}");
+    assert!(report.narrowed_share.unwrap() < 0.1, "{report}");
 }
 
 /// One writer whose bound is under its link's rate, and well over what one thread sends.

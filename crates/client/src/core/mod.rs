@@ -497,8 +497,8 @@ impl Core for ClientCore {
         }
     }
 
-    fn on_receive_time(&mut self, now: Time, busy: Duration, _host_load: f64) {
-        self.sender.on_receive_time(now, busy);
+    fn on_receive_time(&mut self, now: Time, busy: Duration, host_load: f64) {
+        self.sender.on_receive_time(now, busy, host_load);
     }
 
     fn on_control(&mut self, now: Time, from: Source, control: Control, net: &mut NetOut) {
