@@ -1,13 +1,12 @@
 //! One transfer: a write's bytes on their way to one address, be that a group, a trio or a single server.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::timeouts::TRANSFER_KEEPALIVE;
 use chunkcast_wire::{
-    Addr, Burst, Control, DATA_OVERHEAD_BYTES, Duty, Nack, NetOut, Offer, PieceSet, REPLICAS, Seen,
-    ServerId, Stamp, Time, TransferId,
+    Addr, Burst, Control, DATA_OVERHEAD_BYTES, Duty, Nack, NetOut, Offer, REPLICAS, Seen, ServerId,
+    Stamp, Time, TransferId,
 };
 
 use super::batcher::BASE_BATCH_BYTES;
@@ -49,9 +48,6 @@ pub struct Outbound {
     /// When the last new piece left.
     pub sent_all_at: Option<Time>,
     repairs: Repairs,
-    /// The members whose NACKs were answered to them alone. Such an echo silences nobody, and ahead of the
-    /// repair it would take the last place in a full queue. So it waits for the next offer.
-    unechoed: BTreeSet<ServerId>,
     /// All of it goes unasked, and members stay quiet unless something goes wrong.
     small: bool,
     serial: u32,
@@ -106,7 +102,6 @@ impl Outbound {
             pieces,
             sent_all_at: (pieces == 0).then_some(now),
             repairs: Repairs::default(),
-            unechoed: BTreeSet::new(),
             small,
             serial: 0,
             began_at: now,
@@ -319,8 +314,7 @@ impl Outbound {
             shared.chunks_sent += usize::from(self.sent == self.pieces);
         }
         let burst = Burst { transfer, first_index: run.start, repair, stamp, piece_bytes, payload };
-        let to = only_to.map_or(self.to, |server| shared.peers[server].addr);
-        let wire_bytes = shared.token_bucket.burst(now, to, burst, net);
+        let wire_bytes = shared.token_bucket.burst(now, self.address(only_to, shared), burst, net);
         shared.repair_rate.on_burst(wire_bytes, repair);
         let hears =
             |it: &&mut Member| it.is_paced() && only_to.is_none_or(|only| only == it.server);
@@ -372,15 +366,14 @@ impl Outbound {
             && !share_a_rack
             && shared.token_bucket.load(now) < CROWDED_LOAD;
         let pieces = self.repairs.on_nack(nack, self.sent, only_to);
-        if pieces.bits.is_empty() {
-            return;
-        }
-        if self.is_multicast() && only_to.is_none() {
+        if !pieces.bits.is_empty() {
             let echo = Control::Repairing { transfer: self.id, pieces };
-            shared.token_bucket.control(now, self.to, echo, net);
-        } else if let Some(asker) = asker {
-            self.unechoed.insert(asker.server);
+            shared.token_bucket.control(now, self.address(only_to, shared), echo, net);
         }
+    }
+
+    fn address(&self, only_to: Option<ServerId>, shared: &Shared) -> Addr {
+        only_to.map_or(self.to, |server| shared.peers[server].addr)
     }
 
     /// Sends an offer, or has members polled, if either is due. Returns when the transfer next needs a
@@ -398,10 +391,6 @@ impl Outbound {
         let due = (self.offer_due_at(payload, shared) <= now).then(|| self.overdue_occasion());
         self.was_overdue |= due.is_some();
         if let Some(occasion) = self.owed.take().max(due) {
-            for server in std::mem::take(&mut self.unechoed) {
-                let echo = Control::Repairing { transfer: self.id, pieces: PieceSet::default() };
-                shared.token_bucket.control(now, shared.peers[server].addr, echo, net);
-            }
             let poll = occasion != Occasion::Marker;
             self.polls += u32::from(poll);
             let has_unsent = self.has_unsent();
