@@ -26,6 +26,8 @@ const MIN_PIECE_BYTES: usize = 256;
 const LEAST_BURST_BYTES: f64 = 9000.0;
 /// What fits one IPv4 packet, and one segmented send. It bounds a burst, and so what goes unasked.
 const MAX_IP_BYTES: u32 = 65_535;
+/// From this load on, data queues at a port.
+const CROWDED_LOAD: f64 = 0.75;
 /// The round trip that is assumed until one has been measured.
 const FIRST_ROUND_TRIP: Duration = Duration::from_millis(2);
 /// Stamps wrap, so one that is 36 minutes old would seem to lie in the future. No report has one older than this.

@@ -14,8 +14,9 @@ use chunkcast_wire::{REPLICAS, Time};
 use super::member::{Member, Step};
 use super::outbound::Outbound;
 use super::payload::Payload;
-use super::peers::{CROWDED_LOAD, LEAST_SECONDS, MARGIN, Peer};
+use super::peers::{LEAST_SECONDS, MARGIN, Peer};
 use super::shared::{OWN_LOAD_AT_BOUND, Shared};
+use crate::CROWDED_LOAD;
 
 /// A member that gets nothing for this part of the time is better served by unicast.
 const MOST_STALLED: f64 = 0.4;

@@ -13,10 +13,10 @@ use super::batcher::BASE_BATCH_BYTES;
 use super::flight::Flight;
 use super::member::{Member, Step};
 use super::payload::Payload;
-use super::peers::{CROWDED_LOAD, Peers};
+use super::peers::Peers;
 use super::repairs::Repairs;
 use super::shared::Shared;
-use crate::{LEAST_BURST_BYTES, MAX_IP_BYTES, to_kb_s};
+use crate::{CROWDED_LOAD, LEAST_BURST_BYTES, MAX_IP_BYTES, to_kb_s};
 
 /// What goes unasked: one burst at the pace last granted, within these bounds.
 const PREFIX_BYTES: (f64, f64) = (16_384.0, 65_536.0);

@@ -18,15 +18,13 @@ use super::log_relief::LogRelief;
 use super::questions::QuestionWindow;
 use super::window::MAX_SENDING;
 use crate::fading::MEMORY;
-use crate::{STAMP_LIFE, from_kb_s};
+use crate::{CROWDED_LOAD, STAMP_LIFE, from_kb_s};
 
 /// A question overtakes the data at a port, and on average waits only for half of the packet that is
 /// leaving. Data behind a queue of a hundred packets waits this many times as long.
 const DATA_WAIT_PER_QUESTION_WAIT: u32 = 200;
 /// Sound ports behind one uplink, and busy disks, differ by nearly this factor by chance.
 pub const MARGIN: f64 = 4.0;
-/// From this load on, data queues at a port.
-pub const CROWDED_LOAD: f64 = 0.75;
 /// What every write takes, however quick its servers are. Smaller differences between them are no
 /// reason to choose one.
 pub const LEAST_SECONDS: f64 = 0.005;

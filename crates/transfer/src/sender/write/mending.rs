@@ -4,10 +4,10 @@ use chunkcast_wire::timeouts::{SPARE_LIFE, WRITE_STALL};
 use chunkcast_wire::{NetOut, Placement, REPLICAS, Refusal, ServerId, Time, Verdict};
 
 use super::{STRIKES_FOR_UNICAST, Write};
+use crate::CROWDED_LOAD;
 use crate::sender::judge::{Fault, note_waits};
 use crate::sender::member::{Member, Step};
 use crate::sender::outbound::Outbound;
-use crate::sender::peers::CROWDED_LOAD;
 use crate::sender::shared::Shared;
 
 /// Bounds the copies that one write can cost.
