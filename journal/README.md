@@ -84,6 +84,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 
 - [An archive behind the cluster](decisions/the-archive.md)
 - [Fair shares for beamlines](decisions/fair-shares.md)
+- [Fewer statuses for a fast writer](decisions/fewer-statuses.md)
 - [Following the bottleneck of flat-out ingest](decisions/ingest-bottlenecks.md)
 - [Groups of followers](decisions/groups-of-followers.md)
 - [Healing and scrubbing use what is spare](decisions/healing-uses-what-is-spare.md)

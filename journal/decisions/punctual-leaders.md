@@ -25,6 +25,18 @@ That was with heartbeats every 50 ms, and 100 to 130 ms. With both changes, the 
 
 On eight real servers behind the relay, in a debug build on four shared cores, with 200 writes of 100 kB a second, seven freezes stalled writes for 112, 117, 123, 125, 126, 127 and 180 ms. In the last run the median write took four times as long as in the others, as a simulation shared those cores.
 
+## A busy leader's probation
+
+A new leader was punctual only after 2 s. The [campus](../runs/campus.md) loses its leader sooner, and stalled for 270 ms or more.
+
+| Option | Campus, seed 1, one run each |
+|---|---|
+| As it was | 197.8 GB/s; 173 frames lost; p99 516 ms |
+| No probation. A leader among starved voters then loses the lead, which a test forbids | 197.8; 1; 382 |
+| **It also ends once the leader has been heard 256 times** (ad563b9e) | 198.8; 0; 363, at 18e66cc1 |
+
+An idle leader needs over 2 s for so many messages, so only a busy one gains. Seeds 2 and 3 then lost 2 frames and none.
+
 ## Cost
 
 A first stall of 100 to 250 ms on a calm cluster now costs an election. No timeout under 150 ms can avoid that, as such a stall looks like a freeze. Further ones within 30 s of each other cost none.
