@@ -10,9 +10,9 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use chunkcast_wire::{
     Control, Core, Destination, Grant, KeyFingerprint, Lapse, MAX_PAGE_RESTRICTIONS,
-    MAX_RESTRICTIONS, Message, NetOut, Outbox, Pieces, Refusal, Reply, Request, RestrictionGossip,
-    Restrictions, Role, ServerId, SignedRestriction, Source, StreamEvent, StreamId, StreamOp, Time,
-    TransferId, hashes_of,
+    MAX_RESTRICTIONS, Message, NetOut, Outbox, Pieces, Refusal, Reply, Request, Restriction,
+    RestrictionGossip, Restrictions, Role, ServerId, SignedRestriction, Source, StreamEvent,
+    StreamId, StreamOp, Time, TransferId, hashes_of,
 };
 
 use super::restrictions::SharedRestrictions;
@@ -61,6 +61,10 @@ pub struct Guard<C> {
     unsaved: Vec<(StreamId, u64, u64)>,
     review_at: Time,
     is_usurper: bool,
+}
+
+fn count_dismissals(restrictions: &Restrictions) -> usize {
+    restrictions.iter().filter(|it| matches!(it.restriction, Restriction::Dismissal(_))).count()
 }
 
 struct Peer {
@@ -306,9 +310,16 @@ impl<C: Guarded> Core for Guard<C> {
     fn poll(&mut self, now: Time, out: &mut Outbox<C::Effect>) -> Time {
         let version = self.shared.version();
         if std::mem::replace(&mut self.version, version) != version {
+            let dismissed = count_dismissals(&self.restrictions);
             (self.restrictions, self.review_at) = (self.shared.current(), now);
+            // An order that is void now may have kept out a good one, which no peer offers again.
+            let may_lack_some = count_dismissals(&self.restrictions) > dismissed;
             for (&stream, _) in self.peers.iter().filter(|(_, peer)| peer.gossiped.is_some()) {
                 self.send_summary(stream, &mut out.net);
+                if may_lack_some {
+                    let has = RestrictionGossip::Has(self.restrictions.hashes());
+                    out.net.send(stream, Message::Restrictions(has));
+                }
             }
         }
         if now >= self.review_at {
