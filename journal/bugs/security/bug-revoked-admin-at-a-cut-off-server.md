@@ -44,5 +44,6 @@ so sets still merge to one result. The revoked key cannot answer in kind. The li
 
 ## What stays open
 
-A dismissal does not list retirements, of which there can be millions. A server of the false log archives those that the key signs there, and a later `recover` which includes that server would inherit them.
-A client or a server that meets the false log before either has heard of the dismissal follows it. Neither was staged.
+A dismissal does not list retirements, of which there can be millions. A server of the false log archives those that the key signs there, and a later `recover` which includes that server inherits them.
+It [refuses to](bug-void-orders-still-acted.md) once that server has heard of the dismissal.
+A client or a server that meets the false log before either has heard of the dismissal follows it. That was not staged.

@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use chunkcast_client::{Client, ClusterStatus, Error, ServerId};
 use chunkcast_wire::{
     Addr, ClusterMap, DescribedDisk, DiskNumber, Founding, Location, MapUpdate, Member,
-    RecoveryReply, Reply, ServerSites, Trust,
+    RecoveryReply, Reply, Restrictions, ServerSites, SignedRestriction, Trust,
 };
 use tokio::task::JoinSet;
 
@@ -128,6 +128,7 @@ impl Census {
             known.members.insert_if_absent(id, Member::unregistered(server.location));
         }
         discount_lone_claims(&mut servers, &client.trust(&seed), &seed);
+        check_for_usurped(client, &servers, &client.trust(&seed))?;
 
         let Some(founding) = servers.values().filter_map(|it| it.map.founding).max() else {
             return Err(Error::Unavailable)
@@ -317,6 +318,46 @@ fn discount_lone_claims(
         output::note(format_args!("{id} names a log that no admin has signed for; it is left out"));
         servers.remove(&id);
     }
+}
+
+/// A successor inherits from every server that joins it, so it would carry out what a dismissed admin
+/// has retired in a false log. Each server speaks only for itself here.
+fn check_for_usurped(
+    client: &Client,
+    servers: &BTreeMap<ServerId, Server>,
+    trust: &Trust,
+) -> Result<()> {
+    let logs = BTreeSet::from_iter(servers.values().filter_map(|it| it.map.founding));
+    // With no other log left, this is the only way to the chunks.
+    let has_rival =
+        |it: &Server| logs.len() > 1 && it.map.founding.is_some_and(|it| it.recoveries > 0);
+    let answers = ask_each(servers.iter().filter(|(_, it)| has_rival(it)), |(&id, _)| {
+        let client = client.clone();
+        async move { (id, client.restrictions(id).await) }
+    });
+    let mut usurped = BTreeSet::new();
+    for (id, answer) in answers {
+        let (mut trust, mut known) = (trust.clone(), Restrictions::default());
+        for restriction in answer.with_context(|| {
+            format!("cannot ask {id} for its revocations; list it in the cluster file or stop it")
+        })? {
+            let (certificate, signature) = Default::default();
+            _ = known.add(SignedRestriction { restriction, certificate, signature });
+        }
+        let map = &servers[&id].map;
+        let was_ordered = trust.is_ordered(map.founding, &map.voter_certificates);
+        trust.heed(known.into());
+        if was_ordered && !trust.is_ordered(map.founding, &map.voter_certificates) {
+            usurped.insert(id);
+        }
+    }
+    if usurped.is_empty() {
+        return Ok(());
+    }
+    Err(Error::Unavailable).context(format!(
+        "a revoked admin's key has founded the log of {}; stop each, name it in --lost, and repeat this",
+        output::list(usurped)
+    ))
 }
 
 fn describe_lineages(servers: &BTreeMap<ServerId, Server>) -> String {

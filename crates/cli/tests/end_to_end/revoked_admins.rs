@@ -2,13 +2,18 @@
 
 use std::fs;
 
+use chunkcast_client::ServerId;
+
 use crate::lab::{Lab, eventually};
 
 const AS_FORMER: &str = "--key keys/former.key --host writer:1 --timeout 2";
 
 /// Server 5 has no seat. The key `old` was revoked by `former` in good standing.
 fn with_a_server_that_missed_the_revocation() -> Lab {
-    let lab = Lab::up("--servers 6 --repair-after 600");
+    miss_the_revocation(Lab::up("--servers 6 --repair-after 600"))
+}
+
+fn miss_the_revocation(lab: Lab) -> Lab {
     lab.put("run/0", b"frame");
     for line in [
         "keys issue admin --name former",
@@ -78,4 +83,39 @@ fn a_revocation_that_most_voters_lack_is_no_success() {
     lab.run("dev fault . partition server:3,server:4,server:5,writer:1").ok();
     let ran = lab.run("keys revoke writer --host writer:1 --timeout 2");
     assert!(ran.code != 0 && ran.stderr.contains("most voters"), "{}", ran.stderr);
+}
+
+#[test]
+fn a_revocation_holds_where_a_revoked_admin_had_ordered_the_same() {
+    let lab = with_a_server_that_missed_the_revocation();
+    lab.run(&format!("keys revoke reader {AS_FORMER}")).fails(4, "only 1 servers");
+    lab.run("keys revoke reader --host writer:0").ok();
+    lab.run("dev heal .").ok();
+    let client = crate::series::connect(&lab);
+    let of = |server| chunkcast_console::block_on(client.restrictions(ServerId(server)));
+    let all = of(0).unwrap();
+    eventually("it had all that the others have", || of(5).is_ok_and(|it| it == all));
+}
+
+#[test]
+fn recover_inherits_no_retirement_from_the_log_of_a_revoked_admin() {
+    let lab = Lab::up("--servers 6 --repair-after 600");
+    // A run with no chunk there could not be retired.
+    let is_held = |n| lab.put(&format!("run/more/{n}"), b"frame").contains(&"server:5".into());
+    assert!((0..200).any(is_held));
+    let lab = miss_the_revocation(lab);
+    let lost = "server:0,server:1,server:2,server:3,server:4";
+    lab.run(&format!("recover --force --yes --servers 6 --lost {lost} {AS_FORMER}")).ok();
+    lab.run(&format!("retire run --yes {AS_FORMER}")).ok();
+    let saved = || fs::read(lab.data("server:5").join("restrictions")).unwrap();
+    let before = saved();
+    lab.run("dev heal .").ok();
+    eventually("it had met the others", || saved() != before);
+    lab.run("recover --force --yes --timeout 5").fails(4, "founded the log of server:5");
+    lab.kill("server:5");
+    lab.run("recover --force --yes --timeout 5 --lost server:5").ok();
+    lab.run("dev start . server:5");
+    eventually("it had joined", || lab.run("status").text().contains("6 up"));
+    lab.put("run/1", b"later");
+    lab.assert_holds("run/0", b"frame");
 }
