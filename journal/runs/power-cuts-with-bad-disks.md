@@ -22,5 +22,5 @@ One more, two damaged folders of five that both open again, did not finish in 10
    The rule before 7f0f8b20 waited here. Until 5 or 6 is heard, the five have the disks of a cluster that lost two folders before anybody joined, which must go on. It [now takes](../decisions/three-bad-disks.md) an image of the whole disk, and newcomers that are silent and in no cluster file.
 2. **Two empty folders of four.** With no server to spare, a voter that was away for `repair_after` gives up its seat on its return, and four vote for about half a second. Two that are emptied then leave no majority.
    Waiting a moment for a returning voter would make that rarer. It cannot go altogether, since a lost seat is renewed in the same way.
-3. By reading: a server frees a retired run's copies without first saving the log's position, which can lag by a second. With three bad disks, the log could then lose that retirement unnoticed. Its chunks would be `unavailable`,
-   and those servers would skip the next retirement, which gets the same number. From 12 servers on, such a retirement has not been acknowledged.
+
+A third point, that a server freed a retired run's copies before it saved the log's position, is [fixed](../bugs/placement/bug-freed-before-the-position-is-saved.md).

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use chunkcast_wire::{Request, StreamId};
+use chunkcast_placement::StateMachine;
+use chunkcast_wire::{NetOut, Request, StreamId};
 
+use crate::connections::Connections;
 use crate::queries::{Asker, Queries};
 
 /// Requests that are answered as soon as there is a retirement that their sender lacks. No majority
@@ -14,6 +16,8 @@ pub(crate) struct RetirementWatchers {
     waiting: BTreeMap<StreamId, (Asker, u64)>,
     /// No request can be answered while the log has at most this many retirements.
     idle_through: u64,
+    /// How many the log had at the last look.
+    count: u64,
 }
 
 impl RetirementWatchers {
@@ -26,8 +30,22 @@ impl RetirementWatchers {
         self.waiting.remove(&stream);
     }
 
-    /// Passes on the requests that a log with `count` retirements can answer.
-    pub fn wake(&mut self, count: u64, queries: &mut Queries) {
+    /// Passes on the requests that the log can answer. Each server first gets the position, which it
+    /// saves before it acts.
+    pub fn wake(
+        &mut self,
+        state_machine: &StateMachine,
+        connections: &mut Connections,
+        queries: &mut Queries,
+        net: &mut NetOut,
+    ) {
+        let count = state_machine.retirements();
+        if std::mem::replace(&mut self.count, count) != count {
+            for server in connections.attached_servers() {
+                connections.update_position(server, state_machine);
+                connections.send_outcomes(server, net);
+            }
+        }
         if count <= self.idle_through {
             return;
         }

@@ -64,7 +64,9 @@ impl ServerCore {
             self.session_manager.end_session();
             self.begin_report_if_owed();
         }
-        if !self.custody.purge.has_outdated_jobs() {
+        if !self.custody.purge.has_outdated_jobs()
+            && !self.custody.high_water_mark.holds_up_retirements()
+        {
             self.custody.log_bindings.poll(now, &mut self.jobs);
         }
     }

@@ -23,6 +23,8 @@ pub struct HighWaterMark {
     durable: Option<LogPosition>,
     /// The log waits to hear that a position at or after this index is durable.
     demanded: Option<u64>,
+    /// A page of retirements waits for the same.
+    needed: Option<u64>,
     /// `Time::NEVER` while it is being saved.
     save_at: Time,
     /// The route, session and epoch of the last [`Message::Progress`], and its number.
@@ -40,6 +42,7 @@ impl HighWaterMark {
     /// For when the server changes to another log.
     pub fn start_over(&mut self) {
         (self.position, self.saved, self.durable, self.demanded) = (None, None, None, None);
+        self.needed = None;
     }
 
     /// It moves only along one history, so a log that has gone back cannot erase the evidence,
@@ -80,23 +83,34 @@ impl HighWaterMark {
         self.durable = self.saved;
         // The voter asks again, so a disk that refuses is not tried in a loop.
         self.demanded = self.demanded.filter(|_| ok);
+        // A full disk may need its retirements first.
+        self.needed = self.needed.filter(|_| ok);
+    }
+
+    /// A log that lost these retirements unnoticed would list freed chunks, and give the next
+    /// retirements numbers that this server passes over. The voter has sent their position first.
+    pub fn on_retirements(&mut self) {
+        let is_unsaved = self.saved != self.position || self.save_at == Time::NEVER;
+        self.needed = self.position.filter(|_| is_unsaved).map(|it| it.index);
+    }
+
+    pub fn holds_up_retirements(&self) -> bool {
+        self.needed > self.durable.map(|it| it.index)
     }
 
     pub fn on_demand(&mut self, index: u64) {
         self.demanded = Some(index).filter(|_| self.position.is_some_and(|it| it.index >= index));
     }
 
-    /// Saves the position at once if the log waits for it, and returns it when that is done. A full
-    /// disk does so too, or a full cluster could not start to use new servers. Call only with a session.
+    /// Saves the position at once if retirements or the log wait for it, and returns it for the log
+    /// when that is done. A full disk does so too, or a full cluster could not start to use new
+    /// servers. Call only with a session.
     pub fn meet_demand(&mut self, jobs: &mut Jobs) -> Option<LogPosition> {
-        let index = self.demanded?;
-        let durable = self.durable.filter(|it| it.index >= index);
-        if durable.is_some() {
-            self.demanded = None;
-        } else if self.save_at != Time::NEVER {
+        let met = self.durable.filter(|it| self.demanded.take_if(|at| it.index >= *at).is_some());
+        if (self.demanded.is_some() || self.holds_up_retirements()) && self.save_at != Time::NEVER {
             self.save_if_due(self.save_at, jobs);
         }
-        durable
+        met
     }
 }
 

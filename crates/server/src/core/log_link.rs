@@ -60,6 +60,7 @@ impl ServerCore {
                 }
             }
             Message::Reply { reply: Reply::Retirements { first, page }, .. } => {
+                self.custody.high_water_mark.on_retirements();
                 self.custody.retirements.on_page(first, page, &mut self.custody.log_bindings);
             }
             Message::Reply { reply: Reply::Located(Some(record)), .. } => self.on_located(record),

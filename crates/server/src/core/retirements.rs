@@ -4,7 +4,7 @@
 //! server needs no memory of retired runs, and a restart costs nothing however many there are. For
 //! each page of retirements, the server
 //!
-//! 1. archives it on every disk, where `recover` can find it;
+//! 1. saves the log's position, and archives the page on every disk, where `recover` can find it;
 //! 2. looks in its index for a copy under each retirement, which most servers do not have;
 //! 3. if there is one, verifies the signature, and only then deletes.
 //!

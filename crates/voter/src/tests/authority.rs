@@ -201,3 +201,19 @@ fn a_writers_suspicion_counts_for_one_chunk_and_not_for_long() {
         cluster.run(2 * timeouts::CLAIM_EXPIRY);
     }));
 }
+
+#[test]
+fn servers_get_the_position_of_a_retirement_without_waiting_for_a_ping() {
+    let mut cluster = Cluster::start(9, 1);
+    cluster.run(SECOND);
+    let leader = cluster.leader();
+    let indexes = |cluster: &mut Cluster| {
+        Vec::from_iter((0..9).map(|server| cluster.connection(server).position.unwrap().index))
+    };
+    for name in ["a/", "b/", "c/"] {
+        let before = indexes(&mut cluster).into_iter().max();
+        assert_eq!(cluster.ask(leader, Request::RetireEvenIfAbsent(signed(name))), Reply::Done);
+        cluster.run(SECOND / 16);
+        assert!(indexes(&mut cluster).into_iter().min() > before, "{name}");
+    }
+}
