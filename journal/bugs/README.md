@@ -193,6 +193,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 
 - [A mistake in the gateway's file of access keys kept removed keys alive](security/bug-removed-access-key-lives-on.md)
 - [A receipt counted for more than a majority, or than three true copies](security/bug-receipt-overrules-the-living.md)
+- [A revoked admin's void orders still had effects](security/bug-void-orders-still-acted.md)
 - [A revoked admin can still give orders through a server that missed the revocation (open)](security/bug-revoked-admin-at-a-cut-off-server.md)
 - [After `recover`, readers put one receipt into the log many times](security/bug-repeated-proofs.md)
 - [Another cluster at a founder's address turned `no-majority` into `denied`](security/bug-67-stranger-at-a-voters-address.md)
@@ -210,6 +211,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 
 ## Storage
 
+- [The probe for conditional writes missed uploads in parts](storage/bug-probe-misses-uploads-in-parts.md)
 - [A bad sector in a hint stopped the store from opening](storage/bug-66-bad-sector-in-a-hint.md)
 - [A chunk could stay on two disks of one server for good](storage/bug-68-duplicates-on-two-disks.md)
 - [A disk that failed and then hung held up its server's reads for ever](storage/bug-failed-disk-that-then-hangs.md)

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use chunkcast_wire::{QuotaUse, Reply, Request, Restriction, ServerId, SignedRestriction};
+use chunkcast_wire::{
+    Location, QuotaUse, Reply, Request, Restriction, ServerId, SignedRestriction,
+};
 
 use crate::core::Call;
 use crate::{Client, Error};
@@ -41,7 +43,16 @@ impl Client {
 
     /// The restrictions that one server has. Needs an admin's key.
     pub async fn restrictions(&self, server: ServerId) -> Result<Vec<Restriction>, Error> {
-        match self.reply_to(Call::AskServer(server, Request::Restrictions)).await? {
+        self.list_restrictions(Call::AskServer(server, Request::Restrictions)).await
+    }
+
+    /// The same of a server that no map need list.
+    pub async fn restrictions_at(&self, at: Location) -> Result<Vec<Restriction>, Error> {
+        self.list_restrictions(Call::AskServerAt(at.server, at.addr, Request::Restrictions)).await
+    }
+
+    async fn list_restrictions(&self, call: Call) -> Result<Vec<Restriction>, Error> {
+        match self.reply_to(call).await? {
             Reply::Restrictions(all) => Ok(all),
             _ => Err(Error::Unavailable),
         }

@@ -331,15 +331,15 @@ fn check_for_usurped(
     // With no other log left, this is the only way to the chunks.
     let has_rival =
         |it: &Server| logs.len() > 1 && it.map.founding.is_some_and(|it| it.recoveries > 0);
-    let answers = ask_each(servers.iter().filter(|(_, it)| has_rival(it)), |(&id, _)| {
-        let client = client.clone();
-        async move { (id, client.restrictions(id).await) }
+    let answers = ask_each(servers.iter().filter(|(_, it)| has_rival(it)), |(&id, it)| {
+        let (client, at) = (client.clone(), it.location);
+        async move { (id, client.restrictions_at(at).await) }
     });
     let mut usurped = BTreeSet::new();
     for (id, answer) in answers {
         let (mut trust, mut known) = (trust.clone(), Restrictions::default());
         for restriction in answer.with_context(|| {
-            format!("cannot ask {id} for its revocations; list it in the cluster file or stop it")
+            format!("cannot ask {id} for its revocations; repeat this, or stop it")
         })? {
             let (certificate, signature) = Default::default();
             _ = known.add(SignedRestriction { restriction, certificate, signature });
