@@ -210,5 +210,8 @@ The order of the real store's queue and extreme numbers in offers had no test, a
 | 07f748e1 adds a shortage of over 12 s to `voter-runs-out-of-descriptors` | Stricter. |
 | 6014af3c runs two known issues' seeds side by side, and 2124dec8 lets a simulated test take longer before it is called hung | As strict: the same seeds and the same checks, all in virtual time. |
 | 3c3ecc44 splits `the_packs_that_wait_behind_a_refused_one_are_refused_with_it` | The rule for `busy` changed. The new test demands that each later pack asks at once and carries its wait, which keeps the 2 s. The half for `no-majority` is as it was. |
+| 7b4b8a41 stops the alarm in `test_a_wait_for_a_pipe_answers_ctrl_c` | As strict. That happens only after `download` has ended, and the process must still die of the interrupt. |
+| 1ec7d794 changes the table in `a_longer_transfer_is_striped_on_a_busier_machine` | As exact for the new constants, with one more row. |
+| bba1c0d8 adds an assertion on the exported axes | Stricter. |
 
 ad563b9e's `only_a_busy_leader_is_punctual_within_half_a_second` fails once the count of messages is taken out.
