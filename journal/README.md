@@ -143,6 +143,7 @@ Measurements and checks of past commits.
 - [Overload, as measured up to fcecef5](runs/overload.md)
 - [Performance](runs/performance.md)
 - [Power cuts with bad disks, and a log's first opening](runs/power-cuts-with-bad-disks.md)
+- [Reading seats, probation, quotas and dismissals for faults](runs/breaking-seats-probation-and-quotas.md)
 - [Runs of the outside check](runs/outside-check-runs.md)
 - [Runs on separate machines](runs/many-machines.md)
 - [Scale](runs/scale.md)

@@ -8,3 +8,5 @@ A review of 6c978db6 staged both with real processes. Each test is in `end_to_en
 | Both admins revoked one key. The cut-off server then lacked that revocation, and still did 90 s later. | It had the order's hash, so nobody sent the good copy. The dismissal then dropped its own, and a server asked only when a peer's set changed. | A server that gains a dismissal asks its peers for what it lacks. |
 
 The first fix is a check in the command. It misses a server that has yet to hear of the dismissal. Closing that needs dismissals that cover retirements.
+We tried also counting a dismissal that two other servers have. Its test passed without it in 3 runs of 3, since the server heard first once the cut healed, so it was not kept.
+The gap needs a cut that leaves the admin in reach of both sides, or a server that starts in mid-recovery.
