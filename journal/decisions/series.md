@@ -101,4 +101,43 @@ For frames of one size, a reader now asks for the last 60 bytes of a pack, and f
 One profile at 961c9766: one writer offered 125,000 frames a second to six servers for 3 s, all on four Zen 5 cores. They fell a second behind, at 407 MB/s and 8.1 CPU s/GB.
 Counting only samples during the load, **clearing new pages took 19% of all**: 8.7% in the thread that puts frames, and 10.3% in the servers' receiving. The keepers' hashing took 5%.
 In the putting thread it was 62%, where the series' lock, copy and index were 10%. The likely cause is that each pack of a growing backlog needs a new buffer at both ends, so falling behind makes a frame dearer.
-Nothing was changed. Untried: touching a writer's buffers before its first frame, and streaming stores into the pack.
+Touching a writer's buffers before its first frame was not tried.
+
+## Three ways to spare a pack
+
+`series.toml` with no faults, on 32 Zen 3 cores, in turn. Each figure is the GB committed in the first 4 s, of 16.4 offered. About 27 cores were busy.
+
+| Each alone | GB | Kept |
+|---|---|---|
+| As it was | 12.4 / 12.3 / 12.5 | |
+| Streaming stores into the pack | 12.4 / 11.9 / 12.9 | No: within the noise |
+| Writers keep 2 GiB of idle buffers, and servers 512 MiB | 12.8 / 12.8 / 13.2 | No: eight times the idle memory for 4% |
+| A pack stays open for 40 ms | 12.5 / 12.9 / 13.7 | No: a frame may wait only 20 |
+| On another machine, at a76445d9 | 12.1 / 12.2 | |
+| There, a pack gets 5 ms more if its pace then completes the block | 12.6 / 13.0 | Not yet: it came too late for 0.2.0 |
+
+A host fills a block in 8 ms, so a short stall splits it in two packs. The likely cost is a second record, and an odd size that misses the servers' idle buffers. The last row has only two runs.
+
+## All the targets on 32 cores
+
+These are two runs on Zen 3 cores, with three copies on tmpfs. The build was a76445d9 **with the 5 ms above**, and with fewer reads in `scripts/series-speed`.
+
+| | Target | Measured |
+|---|---|---|
+| `series.toml`, a million offered a second | All, none lost | **806,000 / 799,000**, at 8.4 / 8.3 CPU s/GB. None was lost, from 1,100 records a second |
+| One writer in Rust, frames a second | | 584,000 / 595,000 |
+| In C++; in Python | 90%; 50% of that | 102 / 99%; 89 / 90% |
+| A pack's first frame, in lone chunks: one at a time; 64 at once | 2 | 1.4 / 1.4; **2.3 / 2.2** |
+| A later frame, likewise | 2 | 0.8 / 0.8; 1.3 / 1.3 |
+| The first 4 kB read of a 4 MB chunk: one at a time; 32 at once | 2 | 0.7 / 1.1; 0.9 / 1.0 |
+| Dask; xarray, frames of 16 kB a second | 20,000 | 47,500 / 52,500; 42,900 / 44,700 |
+| `put` of a folder of 16 kB files, a second | Half of Rust | 25,800 / 27,700, where Rust with 256 in flight has 13,300 / 12,900 |
+| A group of eight workers, frames of 4 kB a second | 100,000 | 351,000 / 339,000 |
+| From acknowledgement to a follower: median; p99, ms | 3 | 0.9 / 1.2; 2.3 / 2.4 |
+
+**A million is missed.** No frame was lost only because the load ends after 5 s: the longest waits were 1.85 and 1.96 s, of 2 allowed. On 28 busy cores a million allows 6.8 s/GB, and plain chunks take 7.3.
+The row for `put` flatters it, since that Rust client is likely held back by its window. With 8,000 writes in flight, one writer reaches 101,000 a second.
+
+On a machine whose cores waited 450 s for their host, a build without the 5 ms carried 336,000 frames a second and lost four in five. It also gave `put` 62% of Rust, and the group 145,000.
+
+The commands are `scripts/series-speed`, and `scripts/interfaces --no-discard --large 0 --small 20000 --kinds put dask xarray series`.
