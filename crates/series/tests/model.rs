@@ -370,6 +370,18 @@ fn a_writer_at_its_bound_still_makes_one_pack_of_a_block() {
     assert_eq!((number, world.calls.len()), (3 * 1024, 3));
 }
 
+#[test]
+fn only_a_pack_that_is_about_to_complete_its_block_waits_a_little_longer() {
+    for (frames, calls_at_10_ms) in [(600, 1), (700, 0)] {
+        let mut world = World::new(0, Description::default(), 1);
+        (0..frames).for_each(|number| world.put(0, (0, number), "frame".into()));
+        world.pass(Duration::from_millis(10));
+        assert_eq!(world.calls.len(), calls_at_10_ms);
+        world.pass(Duration::from_millis(5));
+        assert_eq!(world.calls.len(), 1);
+    }
+}
+
 fn three_packs_under_way() -> World {
     let mut world = World::new(0, Description::default(), 1);
     for number in 0..3 {

@@ -16,6 +16,9 @@ use crate::format::{Block, Index, Layout, MAX_PACK_BYTES, Pack, Slots};
 /// How long a pack stays open for more frames. It is half of the 20 ms that a frame may wait, so a
 /// late timer has the other half.
 pub const LINGER: Duration = Duration::from_millis(10);
+/// A pack stays open so much longer if, at its pace, that completes its block. Otherwise the last few
+/// frames would cost a second record, and each reader of them a listing.
+const LINGER_TO_COMPLETE: Duration = Duration::from_millis(5);
 /// A read can do without a majority, so it may try for long. A writer must be refused within 2 s, so
 /// while it reads a pack it asks the voters this often.
 const PROBE_EVERY: Duration = Duration::from_millis(250);
@@ -150,7 +153,16 @@ impl WriterCore {
             }
         }
         while let Some((_, block)) = self.due.pop_front_if(|(due, _)| *due <= now) {
-            if self.open_pack(block).is_some_and(|open| open.since + LINGER <= now) {
+            let Some(open) = self.open_pack(block).filter(|it| it.since + LINGER <= now) else {
+                continue;
+            };
+            let lacking = self.layout.description().block_frames - self.blocks[&block].seen_count;
+            let is_on_course =
+                lacking > 0 && LINGER * lacking <= LINGER_TO_COMPLETE * open.frames.len() as u32;
+            let latest = open.since + LINGER + LINGER_TO_COMPLETE;
+            if is_on_course && now < latest {
+                self.due.insert(self.due.partition_point(|it| it.0 <= latest), (latest, block));
+            } else {
                 self.seal(now, block, out);
             }
         }
