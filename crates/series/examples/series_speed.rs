@@ -12,7 +12,8 @@ use futures_util::{StreamExt, stream};
 
 /// Frames cycle through so much memory, which no cache holds.
 const RING_BYTES: usize = 256_000_000;
-const PASSES: u64 = 8;
+/// At least so many single frames are timed in each way.
+const READS: u64 = 1500;
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn Error>> {
@@ -50,16 +51,17 @@ async fn main() -> Result<(), Box<dyn Error>> {
     // A pass reads one frame of each block, and opens the series anew, so that no index is known.
     let block = u64::from(series.description().block_frames);
     let blocks = frames / block;
+    let passes = READS.div_ceil(blocks.max(1));
     let picks = |pass| (0..blocks).map(move |at| at * block + (at + pass) * 7919 % block);
     let id = &|number: u64| ChunkId::new(&format!("{run}/lone/{number}")).expect("it is short");
     let put = |number| async move { drop(client.put(id(number), frame(number).to_vec()).await) };
     if size > 1 << 20 {
         return Ok(());
     }
-    stream::iter((0..PASSES).flat_map(picks)).for_each_concurrent(256, put).await;
+    stream::iter((0..passes).flat_map(picks)).for_each_concurrent(256, put).await;
     for in_flight in [1, 64] {
         let mut took = [Duration::ZERO; 3];
-        for pass in 0..PASSES {
+        for pass in 0..passes {
             let series = &Series::open(client, run.clone()).await?;
             for (kind, took) in took.iter_mut().enumerate() {
                 let get = |number| async move {
@@ -69,12 +71,12 @@ async fn main() -> Result<(), Box<dyn Error>> {
                     };
                     assert!(bytes.is_some_and(|bytes| bytes == frame(number)));
                 };
-                let (numbers, began) = (picks(pass + kind as u64 * PASSES), Instant::now());
+                let (numbers, began) = (picks(pass + kind as u64 * passes), Instant::now());
                 stream::iter(numbers).for_each_concurrent(in_flight, get).await;
                 *took += began.elapsed();
             }
         }
-        let [lone, first, later] = took.map(|it| it.as_secs_f64() * 1e6 / (PASSES * blocks) as f64);
+        let [lone, first, later] = took.map(|it| it.as_secs_f64() * 1e6 / (passes * blocks) as f64);
         println!(
             "{in_flight} at once, µs: lone {lone:.1}, frame {first:.1}, with its index {later:.1}"
         );
