@@ -13,8 +13,8 @@ use super::{Call, Effect, Reply, Ticket};
 use crate::Error;
 use crate::format::{Block, Index, Layout, MAX_PACK_BYTES, Pack, Slots};
 
-/// How long a pack stays open for more frames. It is half of the 20 ms that a frame may wait, so a
-/// late timer has the other half.
+/// How long a pack stays open for more frames. A frame may wait 20 ms, which leaves slack for a late
+/// timer.
 pub const LINGER: Duration = Duration::from_millis(10);
 /// A pack stays open so much longer if, at its pace, that completes its block. Otherwise the last few
 /// frames would cost a second record, and each reader of them a listing.
