@@ -9,10 +9,6 @@
 //!
 //! A claim thus waits once. Nothing delays what voters say to each other, or a commit. The gap follows
 //! the rate of commits, which all voters see alike, and is zero at the rates of lone writes.
-//!
-//! Large chunks can fill a machine at a rate of commits that earns no gap. Their bytes then wait for
-//! processors far longer than for the log, so a voter on such a machine keeps a longer gap.
-//! journal/decisions/a-full-machine.md has the measurements.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -23,19 +19,9 @@ use chunkcast_wire::{Coalescing, Crowd, GatherUntil, Time};
 const DECISION_RATES: Range<f64> = 1000.0..8000.0;
 /// So the longest gap is 4 ms.
 const GATHERINGS_PER_GAP: u32 = 4;
-/// The gap on a crowded machine grows over these bytes committed a second, and also over these runnable
-/// threads for each core. Below either, it would cost writes more time than it saves.
-const CROWDED_BYTE_RATES: Range<f64> = 0.5e9..2.0e9;
-const CROWDED_LOADS: Range<f64> = 1.5..3.0;
-const GATHERINGS_PER_CROWDED_GAP: f64 = 8.0;
-/// The machine's load is averaged over about this long.
-const LOAD_MEMORY: Duration = Duration::from_millis(200);
 
 pub(crate) struct Cadence {
     decisions: Coalescing,
-    bytes: Coalescing,
-    /// The mean, and when it was last sampled.
-    host_load: (f64, Time),
     /// The last index of the log, that of the proposals, and when either last changed.
     indexes: (u64, u64),
     grew_at: Time,
@@ -54,8 +40,6 @@ impl Default for Cadence {
     fn default() -> Cadence {
         Cadence {
             decisions: Coalescing::new(DECISION_RATES),
-            bytes: Coalescing::new(CROWDED_BYTE_RATES),
-            host_load: (0.0, Time::ZERO),
             indexes: (0, 0),
             grew_at: Time::ZERO,
             servers: Reading::default(),
@@ -66,16 +50,8 @@ impl Default for Cadence {
 
 impl Cadence {
     /// Call on every turn, with what it has committed.
-    pub fn on_committed(&mut self, now: Time, chunks: u64, bytes: u64) {
+    pub fn on_committed(&mut self, now: Time, chunks: u64) {
         self.decisions.count(now, chunks);
-        self.bytes.count(now, bytes);
-    }
-
-    /// Call on every turn, with the machine's runnable threads for each core.
-    pub fn on_host_load(&mut self, now: Time, load: f64) {
-        let (mean, sampled_at) = self.host_load;
-        let weight = (now - sampled_at).div_duration_f64(LOAD_MEMORY).min(1.0);
-        self.host_load = (mean + weight * (load - mean), now);
     }
 
     /// Call whenever the log or the proposals may have grown.
@@ -93,10 +69,7 @@ impl Cadence {
     }
 
     pub fn gap(&self) -> Duration {
-        let Range { start, end } = CROWDED_LOADS;
-        let crowding = ((self.host_load.0 - start) / (end - start)).clamp(0.0, 1.0);
-        let crowded_gap = self.bytes.gathering().mul_f64(crowding * GATHERINGS_PER_CROWDED_GAP);
-        crowded_gap.max(GATHERINGS_PER_GAP * self.decisions.gathering())
+        GATHERINGS_PER_GAP * self.decisions.gathering()
     }
 
     /// When the cycle ends that was under way at `since`. Entries that keep coming put it off by
@@ -137,7 +110,7 @@ pub(crate) mod tests {
     /// As of one second, with these commits behind it.
     pub fn after(chunks: u64) -> Cadence {
         let mut cadence = Cadence::default();
-        cadence.on_committed(START, chunks, 0);
+        cadence.on_committed(START, chunks);
         cadence
     }
 
@@ -149,20 +122,6 @@ pub(crate) mod tests {
             assert_eq!(cadence.gather_until(START).due(START).count(), Crowd::ALL.len());
             assert_eq!(cadence.propose_at(START, false), START);
         }
-    }
-
-    #[test]
-    fn only_many_bytes_on_a_crowded_machine_lengthen_the_gap() {
-        let gap_ms = |(bytes, load)| {
-            let mut cadence = Cadence::default();
-            cadence.on_committed(START, 900, bytes);
-            cadence.on_host_load(START, load);
-            // One sample does not move the mean far.
-            cadence.on_host_load(START + Duration::from_millis(10), load + 4.0);
-            cadence.gap().as_millis()
-        };
-        let (few, many) = (400_000_000, 4_000_000_000);
-        assert_eq!([(many, 1.2), (few, 9.0), (many, 2.1), (many, 9.0)].map(gap_ms), [0, 0, 4, 8]);
     }
 
     /// Each has claims whenever it reads, and those make an entry 0.3 ms later.

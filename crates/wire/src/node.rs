@@ -208,8 +208,6 @@ pub struct NetOut {
     pub joins: Option<Vec<Addr>>,
     /// Set by the driver before each poll, for the core to read.
     pub backlog: send_lanes::Backlog,
-    /// The same, but only for a voter. See [`Core::on_receive_time`].
-    pub host_load: f64,
     /// Holds until the core changes it.
     pub gather_until: GatherUntil,
     streams_opened: u64,

@@ -14,7 +14,7 @@ use std::time::Duration;
 use chunkcast_wire::{Core, GatherUntil, Outbox, StreamEvent, StreamId, StreamOp, Time};
 use rustix::time::{ClockId, clock_gettime};
 
-use super::{Handle, HostLoad};
+use super::Handle;
 
 /// Shares of one processor, which the event loop and the core take together. Two threads take up to
 /// half as much again as one, so these need not be far apart.
@@ -36,7 +36,6 @@ pub struct Relieved<C: Core> {
     /// When the load was last judged, and the processor time of both threads by then.
     judged: (Time, Duration),
     has_cores: bool,
-    host_load: HostLoad,
 }
 
 enum Place<C: Core> {
@@ -52,7 +51,6 @@ struct Away<C: Core> {
     events: Vec<(Time, Event<C::Input>)>,
     deadline: Time,
     processor_time: Duration,
-    host_load: f64,
 }
 
 enum Event<I> {
@@ -71,7 +69,6 @@ struct Queue<I> {
     events: Vec<(Time, Event<I>)>,
     turns: usize,
     looked_at: Time,
-    host_load: f64,
     is_recalled: bool,
 }
 
@@ -115,7 +112,6 @@ impl<C: Core> Guest<C> {
             }
             std::mem::swap(&mut events, &mut queue.events);
             let Queue { looked_at, is_recalled, .. } = *queue;
-            self.out.net.host_load = queue.host_load;
             drop(queue);
             shared.changed.notify_one();
             events.drain(..).for_each(|(now, event)| self.hear(now, event));
@@ -163,7 +159,6 @@ fn closed_by(ops: &[(StreamId, StreamOp)]) -> impl Iterator<Item = StreamId> {
 
 impl<C: Core> Away<C> {
     fn collect(&mut self, now: Time, out: &mut Outbox<C::Effect>) {
-        self.host_load = out.net.host_load;
         for mut turn in self.turns.try_iter() {
             self.events.extend(closed_by(&turn.stream_ops).map(|it| (now, Event::Gone(it))));
             out.effects.append(&mut turn.effects);
@@ -182,7 +177,6 @@ impl<C: Core> Away<C> {
             queue = waited.unwrap_or_else(PoisonError::into_inner).0;
         }
         queue.events.append(&mut self.events);
-        queue.host_load = self.host_load;
         (queue.turns, queue.looked_at, queue.is_recalled) = (queue.turns + 1, now, is_recalled);
         drop(queue);
         self.shared.changed.notify_one();
@@ -195,8 +189,7 @@ impl<C: Core<Input: Send, Effect: Send> + Send + 'static> Relieved<C> {
     pub fn new(core: C, event_loop: Handle<C::Input>) -> Relieved<C> {
         let has_cores = thread::available_parallelism().is_ok_and(|it| it.get() > 1);
         let judged = (Time::ZERO, Duration::ZERO);
-        let (place, host_load) = (Some(Place::Here(core)), HostLoad::default());
-        Relieved { place, event_loop, judged, has_cores, host_load }
+        Relieved { place: Some(Place::Here(core)), event_loop, judged, has_cores }
     }
 
     fn follow_load(&mut self, now: Time, out: &mut Outbox<C::Effect>) {
@@ -218,13 +211,8 @@ impl<C: Core<Input: Send, Effect: Send> + Send + 'static> Relieved<C> {
 
     /// With no thread to be had, the core stays.
     fn leave(&self, core: C, out: &mut Outbox<C::Effect>) -> Place<C> {
-        let queue = Queue {
-            events: Vec::new(),
-            turns: 0,
-            looked_at: Time::ZERO,
-            host_load: 0.0,
-            is_recalled: false,
-        };
+        let queue =
+            Queue { events: Vec::new(), turns: 0, looked_at: Time::ZERO, is_recalled: false };
         let shared = Arc::new(Shared { queue: Mutex::new(queue), changed: Condvar::new() });
         let ((send_guest, guest), (send_turn, turns)) = (mpsc::channel(), mpsc::channel());
         let (theirs, event_loop) = (shared.clone(), self.event_loop.clone());
@@ -245,15 +233,7 @@ impl<C: Core<Input: Send, Effect: Send> + Send + 'static> Relieved<C> {
         guest.closed.extend(closed_by(&guest.out.net.stream_ops));
         drop(send_guest.send(guest));
         let (events, deadline, processor_time) = (Vec::new(), Time::ZERO, Duration::ZERO);
-        Place::Away(Away {
-            thread,
-            shared,
-            turns,
-            events,
-            deadline,
-            processor_time,
-            host_load: 0.0,
-        })
+        Place::Away(Away { thread, shared, turns, events, deadline, processor_time })
     }
 
     fn recall(now: Time, mut away: Away<C>, out: &mut Outbox<C::Effect>) -> C {
@@ -293,7 +273,6 @@ impl<C: Core<Input: Send, Effect: Send> + Send + 'static> Core for Relieved<C> {
         if now - self.judged.0 >= PERIOD {
             self.follow_load(now, out);
         }
-        out.net.host_load = self.host_load.at(now);
         let judge_at = self.judged.0 + PERIOD;
         match self.place() {
             Place::Here(core) => core.poll(now, out),
