@@ -155,10 +155,9 @@ The commit "hash: try kernels for AVX2" has it, with the program that timed it. 
 | The same, one G after another | 0.382 / 0.381 | 0.381 / 0.365 |
 | Two vectors in that order | 0.609 / 0.583 | 0.584 / 0.587 |
 
-The best gains a tenth from memory and loses as much from the cache. By arithmetic that is 1.5% of a shift, too little for a second kernel. It was not run in a cluster.
+The best gains a tenth from memory and loses as much from the cache. By arithmetic that is 1.5% of a shift, too little for a second kernel. A cluster later [showed more](a-full-machine.md), so it is back.
 
 ## Not tried
 
-- **Narrowing sooner on a full machine.** A server asks for it when receiving takes a quarter of a thread. At 4.4 GB/s each of 18 is near that, by arithmetic, so some transfers may stay wide
-  at the limit, for 2.1 s/GB more. On four overloaded cores, 14% did. Look at `narrowed_share` of a full shift first.
+- **Narrowing sooner on a full machine.** A full shift turned out to [narrow 99.8% already](a-full-machine.md#transfers-are-narrowed-already).
 - **Filling spare files while idle** would spare the start its new pages. But the closed loop above stops at 4.5 GB/s on recycled files, and the shift holds 4.47 already. No drive would gain.
