@@ -4,7 +4,7 @@
 
 `shift.toml` [stops at 1.2 times f7c1d65](what-bounds-a-shift.md), and `flat-out.toml` on tmpfs at 2.5 times Ceph. The aims are 2 and 4. Earlier trials of three samples each could not tell a gain of 3% from noise.
 
-**Result.** Two changes were kept, which gain 3.6% and 5% when switched alone. In whole shifts their gain is within the noise. **Both aims are still missed.**
+**Result.** Two changes gain 3.6% and 5% when switched alone. In whole shifts their gain is within the noise, so neither was kept. **Both aims are still missed.**
 
 **Method.** Three virtual machines with 32 Zen 3 cores, Linux 6.18 and warmed memory. Switches changed one thing every 0.7 s in a running cluster, in random order.
 The patch was not kept. The load was the shift as a closed loop, with no faults, once files were being recycled.
@@ -64,11 +64,11 @@ Ordinary stores in place of streaming ones gave 3.76. They add one pass over mem
 
 ## The decisions
 
-**The kernel for AVX2 is back.** It [had been removed](what-bounds-a-shift.md#our-own-blake3-for-avx2-built-and-removed) on the evidence of a loop, which predicted 1.5%. In a loop it is still a tenth slower than the library for bytes in the cache.
+**The kernel for AVX2 stays out.** The commit "hash: use our own kernel with AVX2 too" has it. It [had been removed](what-bounds-a-shift.md#our-own-blake3-for-avx2-built-and-removed) on the evidence of a loop, which predicted 1.5%. In a loop it is still a tenth slower than the library for bytes in the cache.
 No Intel processor was tried, and reads and small chunks were not measured with it.
 
-**The log's gap follows the machine's load.** A gap helps where writes queue for processors, and harms a writer with few in flight. The number of runnable threads tells these apart: 4 for each core, against 1.2.
-So the gap grows to 8 ms between 1.5 and 3. It also needs 0.5 to 2 GB/s of commits, so that small writes on a machine that others keep busy lose nothing. The simulator gives voters no load, and so does not run this rule.
+**So does a gap that follows the machine's load,** in "voter: keep a longer gap while large chunks crowd the machine". A gap helps where writes queue for processors, and harms a writer with few in flight. The number of runnable threads tells these apart: 4 for each core, against 1.2.
+So that gap grows to 8 ms between 1.5 and 3. It also needs 0.5 to 2 GB/s of commits, so that small writes on a machine that others keep busy lose nothing. The simulator gives voters no load, and so cannot check this rule. And only a cluster that shares one machine would gain, since a voter knows only its own load.
 
 ## Whole shifts
 

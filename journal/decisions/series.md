@@ -114,7 +114,7 @@ Touching a writer's buffers before its first frame was not tried.
 | Writers keep 2 GiB of idle buffers, and servers 512 MiB | 12.8 / 12.8 / 13.2 | No: eight times the idle memory for 4% |
 | A pack stays open for 40 ms | 12.5 / 12.9 / 13.7 | No: a frame may wait only 20 |
 | On another machine, at a76445d9 | 12.1 / 12.2 | |
-| There, a pack gets 5 ms more if its pace then completes the block | 12.6 / 13.0 | Not yet: it came too late for 0.2.0 |
+| There, a pack gets 5 ms more if its pace then completes the block | 12.6 / 13.0 | Yes |
 
 A host fills a block in 8 ms, so a short stall splits it in two packs. The likely cost is a second record, and an odd size that misses the servers' idle buffers. The last row has only two runs.
 

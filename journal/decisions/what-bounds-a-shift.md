@@ -155,7 +155,7 @@ The commit "hash: try kernels for AVX2" has it, with the program that timed it. 
 | The same, one G after another | 0.382 / 0.381 | 0.381 / 0.365 |
 | Two vectors in that order | 0.609 / 0.583 | 0.584 / 0.587 |
 
-The best gains a tenth from memory and loses as much from the cache. By arithmetic that is 1.5% of a shift, too little for a second kernel. A cluster later [showed more](a-full-machine.md), so it is back.
+The best gains a tenth from memory and loses as much from the cache. By arithmetic that is 1.5% of a shift, too little for a second kernel. A cluster later [showed 3.6%](a-full-machine.md), and whole shifts nothing.
 
 ## Not tried
 
