@@ -46,6 +46,10 @@ pub async fn archive(
     place: &Place,
     progress: Arc<Progress>,
 ) -> Result<Archived, Error> {
+    // The log would let an admin of some runs seal this one, for ever, and refuse only the record.
+    if client.grant().is_some_and(|grant| !grant.covers("")) {
+        return Err(chunkcast_client::Error::Denied.into());
+    }
     let (store, place) = (Store::open(place.clone())?, place.to_string());
     client.seal(run.clone()).await?;
     let state = client.run_state(run.clone()).await?;

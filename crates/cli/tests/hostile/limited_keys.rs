@@ -504,6 +504,8 @@ fn a_limited_admin_seals_and_retires_its_own_runs_and_does_nothing_else() {
 
     fs::create_dir(cluster.room.path().join("archive")).unwrap();
     assert_eq!(cluster.code("archive mx/b archive --key keys/staff.key"), 9);
+    assert_eq!(cluster.code("put mx/b/1 input"), 0, "the denied order has sealed the run");
+    assert_eq!(fs::read_dir(cluster.room.path().join("archive")).unwrap().count(), 0);
     let lines = ["seal mx/a", "put mx/a/1 input", "retire mx/b --yes", "get mx/b/0", "get saxs/0"];
     assert_eq!(
         lines.map(|it| cluster.code(&format!("{it} --key keys/staff.key"))),
