@@ -57,3 +57,21 @@ fn a_greedy_newcomer_does_not_shut_out_steady_beamlines() {
         }
     }
 }
+
+#[test]
+fn one_process_gets_as_much_as_four_from_ports_whose_speed_is_learnt() {
+    let text = "duration_s = 19
+        warmup_s = 4
+        cluster = { servers = 6 }
+        fabric = { server_link_mbit = 200, delay_us = 100, rates_known = false }
+        writers = { count = 6, in_flight = 12, sizes = [[1000000, 1.0]] }
+        beamline = [
+            { name = 'modest', writers = 1, chunks_per_s = 5 },
+            { name = 'one', writers = 1 },
+            { name = 'four', writers = 4 },
+        ]";
+    let (report, _) = run(&Workload::parse(text, &[]).unwrap(), Transport::Multicast).unwrap();
+    assert_eq!((report.violations, report.beamlines[0].frames_lost), (0, 0), "{report}");
+    // The ports carry 49 MB/s.
+    assert!(spread(&report) < 1.2 && report.goodput_mb_s > 0.85 * 49.0, "{report}");
+}

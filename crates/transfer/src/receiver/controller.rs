@@ -298,12 +298,13 @@ impl Controller {
 
     /// The pace for all that one writer sends here: a window in each round trip, queue included.
     pub fn share(&self, now: Time) -> f64 {
-        self.share_for(now, 1.0)
+        (self.rate / self.stretch(now)).min(self.link)
     }
 
-    /// The same for a writer that has this multiple of the window.
+    /// The same for a writer that has this multiple of the window. One that was granted more than the port
+    /// carries would take it for a slow one, and send its chunks again elsewhere.
     pub fn share_for(&self, now: Time, part: f64) -> f64 {
-        (part * self.rate / self.stretch(now)).min(self.link)
+        (part * self.rate / self.stretch(now)).min(self.capacity(now))
     }
 
     /// The wire bytes that one transfer may have under way: two windows, as a status is sent for each half
