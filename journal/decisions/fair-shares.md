@@ -29,6 +29,20 @@ All is simulated, on one seed or two, with working copies. Figures are the modes
 Sharing costs the cluster 3 to 5% of its goodput. The memory is counted in bytes, since its noise goes by the number of chunks. In seconds it would let a newcomer starve a steady beamline on a fast port.
 In bytes it [did so on a slow one](../bugs/transport/bug-newcomer-shuts-out-steady-beamlines.md), so it is short unless beamlines compete for a full port.
 
+## Ports whose speed is learnt
+
+All of the above had `link_mbit` set, which is not the default. The outside check's `shares` did not, and one process got half of what four did, in five runs of five.
+A writer's pace was capped by the configured link alone. So a favoured writer was granted more than the port carries, and sent a sixth of all bytes twice with no packet lost: it takes such a port for one that cannot keep up.
+The pace is now capped by the measured capacity. With one beamline that changes nothing.
+
+| Simulated, one seed, `rates_known = false` | Greedy beamlines, MB/s | Modest p99, ms | Bytes sent a byte |
+|---|---|---|---|
+| Six ports of 200 Mb/s, one process and four | 13.5, 21.8 → 19.8, 20.8 | 141 → 81 | 1.16 → 1.01 |
+| `beamlines.toml` | 116, 144, 146 → 139, 148, 149 | 47 → 27 | 1.10 → 1.01 |
+| The same with 1% loss | 107, 139, 143 → 135, 143, 146 | 67 → 46 | 1.13 → 1.04 |
+
+With known rates, `beamlines.toml` is unchanged. With chunks of 4 MB its modest p99 fell from 109 to 76 ms. Behind full disks it rose from 197 to 228 ms, and goodput fell by 1.4%.
+
 ## On real processes
 
 One run of `beamlines.toml` on the relay at 3b06448a, on four cores, with six servers, links of 200 Mb/s, two greedy readers, and 4 MB/s for the modest beamline. The greedy ones got 14.4, 12.8 and 14.6 MB/s.

@@ -26,7 +26,7 @@ import chunkcast
 from facility_record import Notebook, Use, content
 from record import TRANSIENT, fingerprint, now
 
-THREADS = 24
+THREADS, GREEDY_THREADS = 24, 12
 OVERDUE_S = 1  # older work is dropped, which leaves gaps
 stopping = threading.Event()
 
@@ -142,6 +142,29 @@ class Chunks(User):
         with ThreadPoolExecutor(THREADS) as pool:
             list(pool.map(work, range(THREADS)))
 
+    def pace(self) -> None:
+        """Writes each new ID when it is due, and nothing else."""
+        with ThreadPoolExecutor(THREADS) as pool:
+            for index in itertools.count(self.due() + 1):
+                if stopping.wait(max(0, self.spec.began + index / self.spec.rate - now())):
+                    return
+                pool.submit(self.put, *self.place(index), 0)
+
+    def flat_out(self, step: Callable[[int], None]) -> None:
+        def work(thread: int) -> None:
+            while not stopping.is_set():
+                step(next(turns))
+
+        turns = itertools.count()
+        with ThreadPoolExecutor(GREEDY_THREADS) as pool:
+            list(pool.map(work, range(GREEDY_THREADS)))
+
+    def flood(self) -> None:
+        self.flat_out(lambda n: self.put(f"{self.spec.run}/r0", f"{self.spec.peer}-{n}", 0))
+
+    def devour(self) -> None:
+        self.flat_out(lambda _: self.get(*self.place(self.past())))
+
     def stray(self) -> None:
         """Makes every kind of call on a run that its key does not cover."""
         calls: dict[str, Callable[[str, str], Any]] = {
@@ -229,6 +252,21 @@ class Frames(User):
                 self.note(one._replace(content=fingerprint(data)))
             else:
                 self.note(one._replace(answer="NotFound") if frames else one)
+
+    def time_lone_frames(self) -> None:
+        """Puts a frame and a chunk in turn. It does not flush, which might send the pack early."""
+
+        def wait_for(writer: Any, name: object) -> float:
+            start = now()
+            writer.put(name, bytes(self.spec.sizes[0]))
+            while writer.progress.pending:
+                time.sleep(0.0005)
+            return now() - start
+
+        with self.series.writer() as frames, self.client.writer() as chunks:
+            for n in range(200):
+                waits = wait_for(frames, n), wait_for(chunks, f"{self.spec.run}/chunks/{n}")
+                self.note(Use("lone", self.spec.run, "", now(), now(), detail=waits))
 
     def survey(self) -> None:
         series, run = self.series, self.spec.run

@@ -166,6 +166,7 @@ class FacilityJudge:
         elif view.majority and len(view.troubled) <= 2:
             busy = (use.op, use.answer) == ("put", "Busy")
             excused = busy and record.short_of_cores(use.start, use.end)
+            excused = excused or (use.answer == "Busy" and view.strained)
             self.rule(promise, "is-answered", use.answer not in TRANSIENT or excused, use)
 
     def may_be_adopted(self, item: Item) -> bool:

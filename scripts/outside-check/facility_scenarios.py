@@ -45,15 +45,16 @@ def faults(c: Cluster) -> None:
 class Facility(Notebook):
     """The operator, who starts the users' processes and records each order."""
 
-    def __init__(self, c: Cluster) -> None:
+    def __init__(self, c: Cluster, **cluster: float) -> None:
         super().__init__(c.folder, "operator")
-        c.up(servers=8, repair_after=3)
+        c.up(**{"servers": 8, "repair_after": 3, **cluster})
         c.load("s", 200, [0, 1])
         self.c, self.random = c, random.Random(f"{c.seed}-operator")
         self.users: dict[str, Spec] = {}
         self.loads: list[Spec] = []
         self.archive = c.home.parent / "archive"
         self.archive.mkdir()
+        self.place = str(self.archive)
 
     def user(self, load: Spec, role: str, host: str, **more: Any) -> str:
         spec = {**USER, **load, **more, "role": role, "host": host}
@@ -162,7 +163,7 @@ class Facility(Notebook):
 
     def unpack(self, run: str) -> None:
         start, folder = now(), self.archive.with_name("unpacked") / run
-        code = self.c.cli("archived", "unpack", run, self.archive, folder, must=False).returncode
+        code = self.c.cli("archived", "unpack", run, self.place, folder, must=False).returncode
         files = {path.name: fingerprint(path.read_bytes()) for path in folder.glob("*")}
         self.note(Use("unpack", run, "", start, now(), f"exit {code}" if code else "ok", "", files))
 

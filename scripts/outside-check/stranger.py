@@ -67,6 +67,10 @@ class Stranger:
         for _ in self.heard(seconds):
             pass
 
+    def count(self, text: str, seconds: str) -> int:
+        """How many datagrams show a text."""
+        return sum(text.encode() in datagram for _, _, datagram in self.heard(seconds))
+
     def meddle(self, seconds):
         """Sends a share of what it hears again: as it is, changed, or to another node. It sends old datagrams too."""
         draw = self.random
@@ -114,5 +118,4 @@ if __name__ == "__main__":
     stranger = Stranger(*sys.argv[1:])
     for line in sys.stdin:
         order, *arguments = line.split()
-        getattr(stranger, order)(*arguments)
-        print("done", flush=True)
+        print(getattr(stranger, order)(*arguments), flush=True)
