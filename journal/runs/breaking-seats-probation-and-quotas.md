@@ -12,6 +12,7 @@ A review by someone who wrote none of them. It is by reading and by their own te
 | 6c978db6, dismissals | [Two faults](../bugs/security/bug-void-orders-still-acted.md). The first fix could stop `recover` at a server that no cluster file lists, and now asks it by address. |
 | ec85ac3f, archives | [One fault](../bugs/storage/bug-probe-misses-uploads-in-parts.md). |
 | 587043ff to 832e9352, tmpfs | No fault found. Parts stay in order, `Keep` writes what is left, and a write of more parts than the kernel takes is split. |
+| 1e8ca5d5 and 5907ceb6, fewer statuses | No fault found. With the fix below, the simulator's `seeds` and `power_cuts` pass, and so do twelve tests of faults on real processes. |
 | Retirements below 12 servers | [One fault](../bugs/placement/bug-freed-before-the-position-is-saved.md). |
 
 With all five voters' disks full to the last byte, a server with room was given a seat but had not caught up after 25 s. The leader kept saying that its disk was full, so it probably could make no snapshot. Writes were refused meanwhile.

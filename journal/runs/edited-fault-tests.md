@@ -213,5 +213,7 @@ The order of the real store's queue and extreme numbers in offers had no test, a
 | 7b4b8a41 stops the alarm in `test_a_wait_for_a_pipe_answers_ctrl_c` | As strict. That happens only after `download` has ended, and the process must still die of the interrupt. |
 | 1ec7d794 changes the table in `a_longer_transfer_is_striped_on_a_busier_machine` | As exact for the new constants, with one more row. |
 | bba1c0d8 adds an assertion on the exported axes | Stricter. |
+| d42a6c3f adds two assertions to the test of a limited admin | Stricter. |
+| 7037db76 lets `facility_judge.py` excuse `Busy` while the cluster is strained | Looser for such spans, as `judge.py` already is. By its author's word no earlier scenario of that judge slows a link, which we did not check. |
 
 ad563b9e's `only_a_busy_leader_is_punctual_within_half_a_second` fails once the count of messages is taken out.
