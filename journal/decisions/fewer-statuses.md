@@ -23,13 +23,13 @@ All is simulated: `campus.toml` with `--no-faults --set duration_s=1`, one run o
 | The same, with a wait of two round trips; of four | 58; 48 | 26.8; 26.2 |
 | **Those three, and no poll for a verdict before it is half as late again as usual** | **44** | 22.5 |
 
-The last change was not measured alone. We kept three round trips, since a writer may ask after four. The wire is unchanged, and the [matrix](../runs/congestion-matrix.md) moved by a point at most.
+The last change was not measured alone. We kept three round trips, since a writer may ask after four. The wire is unchanged, and the [matrix](../runs/congestion-matrix.md#fewer-statuses)'s goodput moved by a point at most. Its case 05 waited longer, perhaps by chance.
 A keeper that dies between `Stored` and `Decided` is now first asked about half a write's time later. None of this was timed on real processes.
 
 ## Larkspur narrowed for no reason
 
 With the refitted costs, statuses take a third of the loop of Larkspur's writers. They narrowed from a fifth on, a rule that was [made for a writer of 100 Gb/s](cost-of-a-byte.md#when-to-narrow), so only 61% of transfers stayed six wide.
-Fewer statuses made that 67%. A writer now follows a server's rule, with the same code: a fifth counts only while its machine or its lanes are busy. All transfers then stay six wide, and the p99 rises from 34 to 37 ms.
+Fewer statuses made that 67%. A writer now follows a server's rule, with the same code: a fifth counts only while its machine or its lanes are busy. All transfers then stay six wide, and the p99 rises from 34 to 37 ms. Switch buffers drop more, so repairs grow from 54 to 175 MB of 120 GB.
 
 ## Not built
 

@@ -1,7 +1,33 @@
 # The campus in the simulator, and the transport's evidence
 
 `chunkcast bench workloads/campus.toml --fabric sim` offers 200 GB/s to 120 servers. The aim is no frame lost, 99% of that rate, at most 1.15 bytes
-sent a byte, and a p99 under 60 ms without faults. **It is not met.** Each figure here is one run, of seed 1 unless it says otherwise, on a busy Zen 5.
+sent a byte, and a p99 under 60 ms without faults. **It is met.** Each figure here is one run, of seed 1 unless it says otherwise, on a busy host.
+
+## Met
+
+The costs and the workload are those of the next section. What changed is [a busy leader's probation](../decisions/punctual-leaders.md#a-busy-leaders-probation), and then [the number of statuses](../decisions/fewer-statuses.md).
+
+| | Seed | With the first, at 18e66cc1: GB/s; frames lost; p99, ms | With both, at 5cf0f6d6 | Longest wait, ms | Bytes a byte |
+|---|---|---|---|---|---|
+| `--no-faults --set duration_s=1` | 1 | 197.4; 0; **196** | 198.8; 0; 46 | 85 | 1.01 |
+| | 2 | | 200.5; 0; 40 | 85 | 1.01 |
+| | 3 | | 200.0; 0; 41 | 82 | 1.01 |
+| `--no-faults` | 1 | | 199.8; 0; 43 | 85 | 1.01 |
+| With its faults | 1 | 198.8; 0; 363 | 199.7; 0; 299 | 452 | 1.04 |
+| | 2, with two elections | 198.6; **2**; 328 | 199.5; 0; 276 | 444 | 1.03 |
+| | 3 | 198.0; 0; 351 | 199.7; 0; 278 | 449 | 1.04 |
+
+A frame is lost at 600 ms. Without faults, 92% of transfers are narrowed, since the servers' credit outgrows their sockets.
+
+| Workload, at 5cf0f6d6 | GB/s | Frames lost | p99, ms | Six wide | At 18e66cc1: p99; six wide |
+|---|---|---|---|---|---|
+| `larkspur.toml` | 40.1 | 0 | 38 | 100% | 35; 61% |
+| `larkspur-burst.toml`, with 1.03 NACKs a lossy transfer | 40.0 | 0 | 40 | 100% | 37; 61% |
+| `larkspur-failures.toml` | 40.0 | 0 | 40 | 100% | 39; 55% |
+| `larkspur-dense.toml` | 40.0 | 0 | 56 | 1% | 59; 1% |
+| `campus-rebuild.toml`, with 789 MB/s rebuilt for each survivor | 40.3 | 0 | 35 | 2% | |
+
+At deb9ecbd, `larkspur-outage.toml` clears its backlog 4.8 s after its 3 s without a majority, which make 28% of its frames late. `nack-burst.toml`, cut to 7 s, has 1.63 NACKs a lossy transfer and 491 messages a chunk, where f7c1d65 had 1.47 and 455.
 
 ## With every cost fitted
 
@@ -16,10 +42,10 @@ These ran the product of 961c9766, with the [costs and the load](../decisions/si
 | | 3 | 198.6 | 11 | 346 | 1.05 |
 | | 4, with two elections | 197.9 | 0 | 366 | 1.03 |
 
-**The busiest writer's event loop is the bound.** It is full of statuses below the 7.4 GB/s that it is offered. Every lost frame is that writer's, and without faults the others' p99 is 36 ms.
+**The busiest writer's event loop was the bound.** It was full of statuses below the 7.4 GB/s that it is offered. Every lost frame is that writer's, and without faults the others' p99 is 36 ms.
 The fit overstates such a loop 1.6 times, so a real one may keep up. The costs were left as fitted.
 
-Without the probation an election takes about 130 ms, but `a_leader_keeps_the_lead_if_all_voters_are_as_starved` fails. Ending it after a count of messages would tell a busy leader from that test's.
+Without the probation an election takes about 130 ms, but `a_leader_keeps_the_lead_if_all_voters_are_as_starved` fails.
 
 ## Earlier
 

@@ -149,6 +149,49 @@ Merging repairs from a writer's load of 0.6, in place of 0.75, changes nothing i
 
 On the relay, with 32 virtual cores of a busy host, three runs of `flush.toml` sent 1.35, 1.25 and 1.15 bytes a byte, the less the calmer the host was. None had a violation, and the longest wait was 8.1 s.
 
+## Fewer statuses
+
+[The decision](../decisions/fewer-statuses.md) has the steps. At 5cf0f6d6:
+
+| Case | Optimum, MB/s | MB/s | % of optimum | % of fanout | Longest wait, s | Bytes a byte | Jain | Six wide, % | Messages a chunk | Violations |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 01-incast | 24.7 | 23.0 | 93 | 96 | 1.99 | 1.03 | 1.00 | 0 | 267 | 0 |
+| 02-full-ports | 197.7 | 192.0 | 97 | 102 | 1.88 | 1.03 | 1.00 | 0 | 268 | 0 |
+| 03-full-uplinks | 98.8 | 95.2 | 96 | 98 | 1.59 | 1.06 | 1.00 | 0 | 326 | 0 |
+| 04-buffer-12 | 24.7 | 20.9 | 85 | 92 | 2.18 | 1.96 | 1.00 | 0 | 374 | 0 |
+| 05-buffer-4000 | 98.8 | 97.7 | 99 | 100 | 3.10 | 1.02 | 1.00 | 0 | 204 | 0 |
+| 06-fast-shallow | 494.2 | 476.7 | 96 | 98 | 0.75 | 2.13 | 1.00 | 0 | 803 | 0 |
+| 07-no-priority | 7.4 | 7.4 | 100 | 304 | 1.26 | 1.14 | 1.00 | 0 | 222 | 0 |
+| 08-packet-queue | 7.4 | 7.1 | 96 | 296 | 2.79 | 1.38 | 1.00 | 0 | 232 | 0 |
+| 09-loss-5 | 47.0 | 45.5 | 97 | 100 | 0.73 | 1.18 | 1.00 | 0 | 206 | 0 |
+| 10-data-loss-15 | 24.5 | 19.0 | 78 | 200 | 0.69 | 1.55 | 1.00 | 0 | 268 | 0 |
+| 11-slow-port | 210.0 | 204.0 | 97 | 128 | 1.39 | 1.05 | 1.00 | 1 | 361 | 0 |
+| 12-slow-writer | 1.0 | 1.0 | 99 | 330 | 1.84 | 1.02 | 1.00 | 72 | 700 | 0 |
+| 13-dead-server | 288.3 | 282.9 | 98 | 138 | 0.31 | 1.02 | 1.00 | 1 | 128 | 0 |
+| 14-mixed-sizes | 49.4 | 42.5 |  | 102 | 2.87 | 1.02 | 0.86 | 2 | 156 | 0 |
+| 15-pulses | 988.4 | 800.0 |  | 100 | 0.57 | 1.05 | 1.00 | 1 | 214 | 0 |
+| 16-larkspur-fifth | 16062.1 | 8108.6 |  | 154 | 0.03 | 1.01 | 1.00 | 100 | 92 | 0 |
+
+Flat out: 95% of the optimum on average, and 78% at worst.
+
+That 78% is rounded up from 77.6. The stress cases with 128 and 256 writers get 88% each, with no violation, and stalling hosts 85%.
+
+**The aim of no wait over 2.5 s is missed in three cases.**
+
+| Case | What its longest waits are | Tried | Longest wait, s |
+|---|---|---|---|
+| 05 | Not traced. Over eight seeds it is 2.18 s before these changes, 2.55 and 2.18 with parts of them, and 3.10 with all, so it may be chance | | |
+| 08, ten seeds | One last repair is lost about seven times, and the waits between tries grow to 300 ms | As it was | 2.79 |
+| | | A lone asker's echo follows its repair (31cc2780) | 2.90 |
+| | | That, with a backoff of 1.2 for 1.5; with none | 2.66; 2.14 |
+| 14, three seeds | A chance burst of 4 MB chunks, which share the ports and end together. An ideal queue, oldest first, would take 0.8 s | As it was | 2.91 |
+| | | A writer's weight follows its oldest write's age from 0.5 s, up to eightfold; its square | 2.76; 3.01 |
+| | | The square from 0.25 s, up to 64-fold | 3.78 |
+
+None was kept, and only the echo has a commit. The backoff is for data that is only in a long queue, and we did not measure what its removal costs there.
+
+Of the crate's named constants, only one was found to be redundant: the load of a full port had two names. One was added, so the aim of under 100 is still missed by about 50.
+
 ## The rate controller's violations
 
 They are of two kinds, going by seed 1 of cases 01, 07 and 08 and of stress case 08. The others were not looked at.
