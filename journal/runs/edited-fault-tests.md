@@ -214,6 +214,15 @@ The order of the real store's queue and extreme numbers in offers had no test, a
 | 1ec7d794 changes the table in `a_longer_transfer_is_striped_on_a_busier_machine` | As exact for the new constants, with one more row. |
 | bba1c0d8 adds an assertion on the exported axes | Stricter. |
 | d42a6c3f adds two assertions to the test of a limited admin | Stricter. |
-| 7037db76 lets `facility_judge.py` excuse `Busy` while the cluster is strained | Looser for such spans, as `judge.py` already is. By its author's word no earlier scenario of that judge slows a link, which we did not check. |
 
 ad563b9e's `only_a_busy_leader_is_punctual_within_half_a_second` fails once the count of messages is taken out.
+
+## A crowded rack, and `busy` on slowed links
+
+Both were judged by reading. 7037db76 has the only edit of the outside check's judges from 961c9766 to 33c2cdb5.
+
+| Edit | Verdict |
+|---|---|
+| 9aabef30 lets `copies-stay-in-one-rack` try its put up to ten times | As strict for its bug. The faults, the 60 s and both verdicts are the same, and neither is tried twice. Only `busy` is retried, which is right when every voter's disk is full, and a failure to stage still fails the script. It no longer notices if such a put is refused most of the time. |
+| 7037db76 lets `facility_judge.py` excuse `Busy` while something is slow, full or overloaded | No promise is weaker. `series`, `groups`, `rights`, `archives` and `tiers` record no such event, so they are judged as before. Of the new scenarios only `shares` does, where B11 and D5 allow `busy`. D41 still demands each of the modest beamline's writes within 2 s, and `unavailable` and `no-majority` are still breaches. But D41 leaves out the flood's first 4 s, so there the excuse covers the modest beamline too. |
+| 7037db76's other edits | As strict. They add roles and parameters whose defaults are the old values. |
