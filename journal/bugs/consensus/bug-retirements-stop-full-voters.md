@@ -24,7 +24,7 @@ A file of ballast, deleted when the disk is full, was not built: whatever filled
 
 ## What remains
 
-Any reserve ends. This one holds some thousands of retirements, each of which frees space. If something else takes all of that, `retire` then says `busy` until a megabyte or two are freed.
+Any reserve ends. This one holds some thousands of retirements, each of which frees space. If something else takes all of that, the voters then refuse retirements as `busy` until a megabyte or two are freed. `retire` asks again until its timeout, and says `unavailable`.
 A file system that copies on write does not keep allocated space.
 
 ## Test

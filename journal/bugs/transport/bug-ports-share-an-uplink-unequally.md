@@ -44,7 +44,7 @@ So with 8 packets the fix costs about a tenth of the goodput, which stays well o
 | Twenty times the additive increase | No promise broken on 24 seeds of the first row, but [narrow uplinks](bug-narrow-uplinks-fall-below-unicast.md) fell under 90% of `fanout`. |
 | Shallow at once, or after 0.6 s with a longer memory | The burst of a cold start set it off behind buffers of eight packets. |
 
-**Still open.** Until the loss is heavy, which takes seconds from a cold start, the ports still differ severalfold. Now and then a writer waits 4 to 6 s.
+**What that left, before the clocked window.** Until the loss is heavy, which takes seconds from a cold start, the ports still differ severalfold. Now and then a writer waits 4 to 6 s.
 A write to six ports also needs all their shares at one moment, while its writer's later writes take each as it comes free. That seems to be what held that write to two pieces a second, and it is not mended.
 That wait has no bound, and needs no small buffer. With 6 servers whose ports are full, and 3 writers with 12 writes each, one of the first writes waits until the load ends: 12.8 s of 12 on 23 simulated seeds of 24,
 and 40.8 s of 40 on 4 of 4. Buffers of 4 MiB and uplinks of 1 Gb/s change nothing, and 97fe7f1 does the same. With 8 servers, 4 seeds had no write over 3 s.
