@@ -71,7 +71,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A retired run listed as empty, so `rclone sync` deleted the archive's copy](interfaces/bug-retired-run-lists-as-empty.md)
 - [A retired series stopped the receiver for good](interfaces/bug-43-retired-series-wedges-receiver.md)
 - [A series said `busy` for too long in a minority](interfaces/bug-series-says-busy-in-a-minority.md)
-- [A series' replay can say `unavailable` in a minority (open)](interfaces/bug-replay-says-unavailable-in-a-minority.md)
+- [A series' replay said `unavailable` in a minority](interfaces/bug-replay-says-unavailable-in-a-minority.md)
 - [A series that awaited its trigger was called incomplete](interfaces/bug-armed-series-is-given-up.md)
 - [A series that was cut short by a kill got no verdict](interfaces/bug-42-no-verdict-after-a-kill.md)
 - [A series with no `end` got no verdict if the next one was short](interfaces/bug-aborted-series-gets-no-verdict.md)

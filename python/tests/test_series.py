@@ -145,6 +145,22 @@ def test_frames_that_run_out_of_time_in_a_minority_say_no_majority(own_cluster) 
         assert errors == {chunkcast.NoMajority: 50}
 
 
+def test_frames_that_are_put_again_in_a_minority_say_no_majority(own_cluster) -> None:
+    writer = Series.create(own_cluster.connect(host="writer:0", timeout=5), "run").writer()
+    for number in range(50):
+        writer.put(number, b"frame")
+    writer.flush()
+    own_cluster.dev("fault", "partition", "writer:0")
+    time.sleep(3)
+    for number in range(50):
+        writer.put(number, b"frame")
+        time.sleep(0.02)
+    with pytest.raises(chunkcast.WriteFailed) as failure:
+        writer.close()
+    errors = Counter(type(frame.error) for frame in failure.value.frames)
+    assert errors == {chunkcast.NoMajority: 50}
+
+
 def test_a_writer_in_a_minority_says_so_though_it_is_paused_beyond_its_timeout(own_cluster) -> None:
     program = """import sys, time, chunkcast
 client = chunkcast.Client(host="writer:0", timeout=3)

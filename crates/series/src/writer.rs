@@ -8,7 +8,7 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use chunkcast_client::{Client, Error as ClusterError, Options};
+use chunkcast_client::{Client, Error as ClusterError, ErrorKind, Options};
 use chunkcast_wire::timeouts::CALL_RETRY;
 use chunkcast_wire::{Backoff, Founding, Time};
 use tokio::runtime::{Handle, Runtime};
@@ -23,6 +23,8 @@ const MAX_THREADS: usize = 4;
 const BYTES_PER_LOCK: usize = 256 << 10;
 /// With so many answers waiting for the callback, the writer takes no more frames.
 const MAX_UNDELIVERED: usize = 4096;
+/// A client that has lost its majority says so at once. Any other may hold a failed frame this much longer.
+const LAST_QUESTION: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug)]
 pub struct WriterOptions {
@@ -290,7 +292,19 @@ impl Shared {
     }
 
     async fn call(self: Arc<Self>, token: u64, call: Call, waited: Duration, timeout: Duration) {
-        let reply = self.call_patiently(call, waited, timeout).await;
+        let mut reply = self.call_patiently(call.clone(), waited, timeout).await;
+        if let (Call::Get(id), Err(error)) = (call, &mut reply)
+            && error.is_transient()
+            && self.options.outlast_refusals
+        {
+            // A read does not tell whether the majority is lost, and the core's probe outlasts it.
+            let client = self.client.with_timeout(LAST_QUESTION).having_waited(waited + timeout);
+            if let Err(refusal) = client.list(id.as_str(), None).await
+                && refusal.kind() == ErrorKind::NoMajority
+            {
+                *error = refusal;
+            }
+        }
         let mut state = self.state();
         let founding = self.client.founding();
         let is_new_log = std::mem::replace(&mut state.founding, founding) != founding;
