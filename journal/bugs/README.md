@@ -189,6 +189,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [`recover` failed once the map had about 2,000 names](recovery/bug-27-recover-with-many-names.md)
 - [`recover` takes a run beyond its quota](recovery/bug-recover-passes-a-quota.md)
 - [`recover` waited while fewer than four servers had room for a voter](recovery/bug-full-disks-leave-too-few-voters.md)
+- [IDs that `recover` withholds count against a quota (open)](recovery/bug-withheld-ids-fill-a-quota.md)
 
 ## Security
 
