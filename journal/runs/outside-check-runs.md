@@ -431,3 +431,17 @@ Every scenario was staged, and all rules held but two.
 Before it, nine trials on other seeds and earlier builds broke only that rule of D30. Two of them, of `tiers`, were not staged, since the scenario misread `runs --json`.
 After them the cut was made longer, since no series' put had lain wholly within it, and the rule that D31 broke was added.
 `--spoil` showed that the judge let a group deal a chunk that nobody had offered. With that mended, each new rule catches its lie. No flaw was planted in the program.
+
+## After fewer statuses, on a9365289
+
+Runs with seeds 8505 and 8606 were begun before these, and their results were lost. All that is known of run 30 is [one bug](../bugs/interfaces/bug-replay-says-unavailable-in-a-minority.md).
+
+The latest changes to the protocol were first read, and no loss, wrong answer or hang was found:
+
+| Change | Why it is safe |
+|---|---|
+| 1e8ca5d5, fewer statuses | Verdicts and failures are still sent at once, and every poll is answered. A held status has a timer. A writer still asks when its window is overdue, and at least every 500 ms |
+| 5907ceb6, spares kept | It only chooses how wide a transfer goes |
+| a01b9f8c, the cap on a favoured beamline | The capacity is never under the plain share, so the cap cannot stop a writer |
+| d5e79c2c, fewer writes on few lanes | With no lanes, the usual number may still send |
+| 39027f9e, a pack's further 5 ms | The limit counts from the pack's first frame, so it cannot be put off again. Its entry stays in the queue that `flush` empties |
