@@ -445,3 +445,19 @@ The latest changes to the protocol were first read, and no loss, wrong answer or
 | a01b9f8c, the cap on a favoured beamline | The capacity is never under the plain share, so the cap cannot stop a writer |
 | d5e79c2c, fewer writes on few lanes | With no lanes, the usual number may still send |
 | 39027f9e, a pack's further 5 ms | The limit counts from the pack's first frame, so it cannot be put off again. Its entry stays in the queue that `flush` empties |
+
+Run 31 had all 75 scenarios, once each, with seed 8707, by someone who had written none of the code. The program was a release build, the package one without LTO, and upgrades were from f7c1d65.
+Each scenario had 8 cores of its own, but for two small builds and some tests. The last three shared 16.
+
+Every scenario was staged, and 69 passed. Of 4,398,717 puts, gets and locates, and 1,113,972 answers to the facility's users, none had wrong bytes, a second content, or not-found for a known chunk.
+All 1,472,468 chunks, and those users' 222,577 frames and chunks, were read back. No server crashed.
+
+| Promise | Breaches | Where, and why |
+|---|---|---|
+| D31 | **3** | `series` and `groups`: a replay in a minority [said `unavailable`](../bugs/interfaces/bug-replay-says-unavailable-in-a-minority.md). 45b8ab1e mends it |
+| D30 | **1,732** | `rights`: [withheld IDs counted against a quota](../bugs/recovery/bug-withheld-ids-fill-a-quota.md). New, and open |
+| D18, D8 | **2, 1** | `rights`, by a fault of the scenario, which does not expect `recover` to withhold those IDs |
+| D8 | **1** | `seven-voters`, by a fault of the scenario. It allows its probe 20 s, but tries once. The fourth voter with a log started last, and voters then [listen for 2 s](../decisions/three-bad-disks.md), so the probe was told `no-majority` after 1.4 s. Other writes were acknowledged within 2 s of that start |
+| B10 | **8** | `partitions` and `multicast-minority`: seven chunks that were committed at a cut and [never acknowledged](../bugs/consensus/bug-unacknowledged-chunk-in-a-minority.md). All 75,606 reads of acknowledged chunks held |
+
+Neither faulty scenario was changed or run again with that seed.
