@@ -168,7 +168,7 @@ fn a_browser_shows_the_chunks_the_racks_and_a_dead_server() {
     eventually("the server was missed", || get(&addr, "/status.json").contains("\"down\""));
     eventually("the page showed it all", || {
         let page = finish(&mut browser, &[]).ok().text();
-        let shown = [">degraded<", "1 chunks, 2.5 MB", "5 up, 1 down", ">rack 5<", "<td>server:5<"];
+        let shown = [">degraded<", "1 chunk, 2.5 MB", "5 up, 1 down", ">rack 5<", "<td>server:5<"];
         shown.iter().all(|words| page.contains(words))
     });
 }
