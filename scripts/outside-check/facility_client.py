@@ -348,7 +348,8 @@ class Worker(User):
 
 
 def main() -> int:
-    signal.signal(signal.SIGTERM, lambda *_: stopping.set())
+    # The handler may interrupt this thread while it holds the event's lock.
+    signal.signal(signal.SIGTERM, lambda *_: threading.Thread(target=stopping.set).start())
     spec = SimpleNamespace(**json.loads(sys.argv[2]))
     kind = Worker if spec.group else Frames if spec.series else Chunks
     try:
