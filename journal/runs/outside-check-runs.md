@@ -461,3 +461,21 @@ All 1,472,468 chunks, and those users' 222,577 frames and chunks, were read back
 | B10 | **8** | `partitions` and `multicast-minority`: seven chunks that were committed at a cut and [never acknowledged](../bugs/consensus/bug-unacknowledged-chunk-in-a-minority.md). All 75,606 reads of acknowledged chunks held |
 
 Neither faulty scenario was changed or run again with that seed.
+
+Run 32 had all 75 again, with seed 8808. The program was the same, and the package had 45b8ab1e, as it had from about the 23rd scenario of run 31. Two to four scenarios shared 16 cores, of which at least two were idle on average in each.
+
+Again 69 passed. Of 4,295,521 puts, gets and locates, and 1,277,676 answers to the facility's users, none had wrong bytes, a second content, or not-found for a known chunk.
+All 1,429,679 chunks were read back, and so were those users' 113,373 frames and chunks outside `series`. No server crashed.
+
+| Promise | Breaches | Where, and why |
+|---|---|---|
+| B10 | **19** | `partitions`, `one-old-voter`, `recover-beside-the-log` and `multicast-minority`: seven chunks that were committed at a cut and never acknowledged. All 66,234 reads of acknowledged chunks held |
+| D8 | **1** | `seven-voters`, as in run 31. Writes were acknowledged 1.9 s after the last start |
+| D15, B5, D31 | **3, 20,025, 239,890** | `series` was not staged to its end, by a fault of the check; see below |
+
+**A writer of `series` did not end on SIGTERM.** A debugger showed Python's signal handler waiting for a lock. The handler sets an event, and had interrupted the thread that waits on it.
+So the scenario never ended, read back or retired its series. Its three followers were killed by hand (D15), the last listing showed their 20,025 chunks (B5), and no frame was read back (D31).
+Both clients now set that event from another thread. That changes no rule, limit or load, and nobody else has checked it. `client.py` had it for most of this run.
+`series` then ran once more with that seed, and held: all 755 puts in a minority were rightly refused, and all 87,010 frames were read back.
+
+Neither run had `--spoil`, or a real file system.
