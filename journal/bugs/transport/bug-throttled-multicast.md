@@ -29,6 +29,21 @@ A path that loses over three quarters of all data, unicast too, gets three copie
 Only repairs to the whole group count toward those copies: with all of them, a path that lost 30% at random went to unicast and fell behind. Such a path still turns to it for a moment on 1 seed of 4.
 A sound spare that has just been made a keeper may be dropped for the repairs of the one before it, and is then avoided for 2 s.
 
+## It came back with the clocked window
+
+The one judge replaced those rules with a single test: a member has *stalled* if three windows in a row are lost. The tests' storm control passes a quota in each tenth of a second, and then nothing, so members stall and the tests passed.
+The kernel's is a token bucket. It passes a piece every few milliseconds, which ends the stall and opens a whole window, of which again one piece arrives. The script does not run in CI, so this showed only when all of `scripts/repro` was run.
+
+The judge now also calls a keeper deaf that lacks data after 250 ms, once repairs to the group have come to three times the pieces sent. A port with a crowd is excepted, as for stalls.
+
+| Build | Late, of the script's 80 frames | Sent for 320 MB |
+|---|---|---|
+| f7c1d65 | 0 | 2.4 GB |
+| 33c2cdb5, in two runs | 16; 11 | 9.0; 12.8 GB |
+| With the fix, in three runs | 0 | 2.1 to 2.2 GB |
+
+`a_writer_turns_to_unicast_while_multicast_only_trickles` models the bucket. It failed on all four seeds before the fix.
+
 ## Still open
 
 A writer uses groups or unicast, and does not split its load between them. If three copies fill three quarters of its link, about 1 seed in 40 has a write of just over 2 s. If they overfill it, writes fall behind.

@@ -20,6 +20,8 @@ use crate::CROWDED_LOAD;
 
 /// A member that gets nothing for this part of the time is better served by unicast.
 const MOST_STALLED: f64 = 0.4;
+/// Fewer pieces may be lost again and again by chance.
+const FEWEST_PIECES_JUDGED: u32 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -108,6 +110,7 @@ impl<'a> Judge<'a> {
         let is_suspect = self.shared.fallback.is_on();
         let falters = |it: &&Member| {
             self.has_stalled(outbound, it, MOST_STALLED / MARGIN)
+                || self.is_throttled(outbound, it)
                 || (is_suspect && it.step == Step::Receiving && it.flight.has_timed_out())
         };
         let faltering = outbound.paced().filter(falters).count();
@@ -151,6 +154,17 @@ impl<'a> Judge<'a> {
         (fallback.is_on() && self.has_faltered(outbound))
             || (stalled > peers[member.server].longest_wait_for_data()
                 && self.has_stalled(outbound, member, MOST_STALLED))
+            || (member.keep && self.is_throttled(outbound, member))
+    }
+
+    /// Whether the member still lacks data, though repairs to its group have cost more than unicast
+    /// would. A token bucket lets a piece through every few milliseconds, so the member never stalls.
+    fn is_throttled(&self, outbound: &Outbound, member: &Member) -> bool {
+        let peer = &self.shared.peers[member.server];
+        member.step == Step::Receiving
+            && outbound.group_repairs / REPLICAS as u32 > outbound.sent.max(FEWEST_PIECES_JUDGED)
+            && outbound.time_sending() > peer.longest_wait_for_data()
+            && !peer.may_overflow()
     }
 
     /// Whether the member has answered and yet got nothing for over `part` of the time, with no crowd to

@@ -48,6 +48,8 @@ pub struct Outbound {
     /// When the last new piece left.
     pub sent_all_at: Option<Time>,
     repairs: Repairs,
+    /// How many repairs have gone by multicast.
+    pub group_repairs: u32,
     /// All of it goes unasked, and members stay quiet unless something goes wrong.
     small: bool,
     serial: u32,
@@ -102,6 +104,7 @@ impl Outbound {
             pieces,
             sent_all_at: (pieces == 0).then_some(now),
             repairs: Repairs::default(),
+            group_repairs: 0,
             small,
             serial: 0,
             began_at: now,
@@ -308,6 +311,9 @@ impl Outbound {
         let payload = payload.bytes.slice(offset(run.start)..offset(run.end));
         if repair {
             shared.notices.counters.repair_bytes += payload.len() as u64;
+            if self.is_multicast() && only_to.is_none() {
+                self.group_repairs = self.group_repairs.saturating_add(run.end - run.start);
+            }
         } else {
             (self.sent, self.blocked_since) = (run.end, None);
             self.sent_all_at = (self.sent == self.pieces).then_some(now);

@@ -5,7 +5,7 @@ use chunkcast_transfer::{SenderCounters, Transport};
 use chunkcast_wire::ServerId;
 
 use crate::seeds::for_each_seed;
-use crate::setup::{Setup, ms};
+use crate::setup::{Setup, links, ms};
 use crate::world::{World, addr};
 
 /// What fits a packet of 1,500 bytes.
@@ -94,6 +94,27 @@ fn repairs_by_unicast_do_not_hide_that_multicast_is_throttled() {
     for seed in [28, 42, 75, 89, 92, 114] {
         throttle_multicast(Setup { seed, ..Setup::idle(8) });
     }
+}
+
+/// The data never stops for long, so no member stalls.
+#[test]
+fn a_writer_turns_to_unicast_while_multicast_only_trickles() {
+    for_each_seed(|| {
+        for gap_ms in [1, 3, 10] {
+            let fabric = links(10_000, 10_000, 4096, 100);
+            let mut world = World::new(Setup { fabric, chunks_per_s: 5.0, ..Setup::idle(8) });
+            world.run(ms(1000));
+            world.servers.iter_mut().for_each(|server| server.multicast_gap = ms(gap_ms));
+            for _ in 0..24 {
+                world.run(ms(250));
+                assert!(world.longest_open() < ms(2000), "a write is late at a gap of {gap_ms} ms");
+            }
+            world.servers.iter_mut().for_each(|server| server.multicast_gap = ms(0));
+            world.run(ms(10_000));
+            assert!(multicast_share(&mut world, 2000) > 0.99);
+            world.finish();
+        }
+    });
 }
 
 /// The first `ports` servers of eight get only `quota` pieces by multicast in each tenth of a second.

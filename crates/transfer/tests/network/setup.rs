@@ -43,7 +43,7 @@ pub struct Setup {
     pub warmup: Duration,
 }
 
-fn links(
+pub fn links(
     writer_link_mbit: u64,
     server_link_mbit: u64,
     buffer_kib: u64,

@@ -44,12 +44,19 @@ pub struct Server {
     pub multicast_quota: usize,
     /// The present tenth, and the pieces that have come in it.
     multicast_seen: (u64, usize),
+    /// Storm control by a token bucket: one multicast piece reaches it in each such time.
+    pub multicast_gap: Duration,
+    next_multicast_at: Time,
     life: u32,
     disk_free_at: Time,
 }
 
 impl Server {
     fn passes_storm_control(&mut self, now: Time) -> bool {
+        if now < self.next_multicast_at {
+            return false;
+        }
+        self.next_multicast_at = now + self.multicast_gap;
         let (tenth, (last, seen)) = (now.0 / 100_000_000, self.multicast_seen);
         self.multicast_seen = (tenth, if tenth == last { seen + 1 } else { 1 });
         self.multicast_seen.1 <= self.multicast_quota
@@ -202,6 +209,8 @@ impl World {
             data_loss: 0.0,
             multicast_quota: usize::MAX,
             multicast_seen: (0, 0),
+            multicast_gap: Duration::ZERO,
+            next_multicast_at: Time::ZERO,
             life: 0,
             disk_free_at,
         });
