@@ -150,6 +150,7 @@ Measurements and checks of past commits.
 - [Scale](runs/scale.md)
 - [The baseline](runs/baseline.md)
 - [The campus in the simulator, and the transport's evidence](runs/campus.md)
+- [The checks before release 0.2.0](runs/release-checks.md)
 - [The clocked window and the lanes, on separate machines](runs/window-on-separate-machines.md)
 - [The congestion matrix](runs/congestion-matrix.md)
 - [The data path, against f7c1d65 and Ceph](runs/data-path.md)
