@@ -42,7 +42,7 @@ The judge now also calls a keeper deaf that lacks data after 250 ms, once repair
 | 33c2cdb5, in two runs | 16; 11 | 9.0; 12.8 GB |
 | With the fix, in three runs | 0 | 2.1 to 2.2 GB |
 
-`a_writer_turns_to_unicast_while_multicast_only_trickles` models the bucket. It failed on all four seeds before the fix.
+`a_writer_turns_to_unicast_while_multicast_only_trickles` models the bucket. It failed on all four seeds before the fix. Every figure of the 16 cases of [the congestion matrix](../../runs/congestion-matrix.md) is the same with it.
 
 ## Still open
 
