@@ -33,3 +33,43 @@ The last column is how long the machine's cores waited for the host's in that tu
 | | | No | 1,373 | **1**, ended at 21.7 s | | | | |
 
 **The gain is 1.16 times, where the aim was two.** In each turn the rate with faults was one step below that without, which is 95%. Steps of 5% cannot place it more closely than 91 to 100%.
+
+## The data path, Ceph and SeaweedFS
+
+Zen 3. `scripts/data-path --binary BUILD CASE`. No run lost a frame or broke a promise. **The host was busy in f7c1d65's second turn and in 33c2cdb5's first.**
+The cores waited 63 / 580 / 8 s for it in the turns of f7c1d65, which Ceph shared, and 1,341 / 3 / 84 s in those of 33c2cdb5, which SeaweedFS shared.
+
+| Case | System | MB/s | CPU s/GB | Median wait, ms | p99, ms |
+|---|---|---|---|---|---|
+| `tmpfs` | 33c2cdb5 | 932 / 3,191 / 2,974 | 9.60 / 7.24 / 7.67 | 69.7 / 20.5 / 21.8 | 115 / 30 / 32 |
+| | f7c1d65 | 2,816 / 1,331 / 2,812 | 8.50 / 8.88 / 8.19 | 23.2 / 48.4 / 23.2 | 34 / 81 / 37 |
+| | Ceph | 1,189 / 1,004 / 1,253 | 10.35 / 11.63 / 9.68 | mean 56 / 67 / 53 | |
+| | SeaweedFS | 640 / 1,229 / 1,235 | 20.17 / 17.30 / 17.08 | 98.9 / 52.4 / 52.1 | 192 / 89 / 89 |
+| `disk-burst` | 33c2cdb5 | 511 / 964 / 863 | 9.18 / 6.97 / 7.23 | 123.1 / 66.2 / 77.0 | 296 / 92 / 97 |
+| | f7c1d65 | 990 / 626 / 912 | 7.43 / 9.30 / 7.19 | 65.6 / 103.0 / 72.0 | 127 / 194 / 123 |
+| | Ceph | 572 / 482 / 593 | 8.39 / 9.42 / 7.69 | mean 117 / 139 / 113 | |
+| | SeaweedFS | 478 / 1,044 / 1,060 | 22.14 / 17.06 / 17.67 | 122.7 / 56.0 / 56.7 | 501 / 250 / 260 |
+| `disk` | 33c2cdb5 | 666 / 615 / 492 | 8.30 / 7.15 / 7.16 | 98.8 / 68.9 / 70.6 | 150 / 473 / 447 |
+| | f7c1d65 | 466 / 487 / 489 | 8.63 / 8.19 / 7.20 | 85.2 / 83.6 / 72.1 | 685 / 647 / 578 |
+| `size-16k` | 33c2cdb5 | 411 / 1,854 / 1,396 | 21.99 / 13.45 / 15.67 | 307.2 / 65.0 / 87.5 | 449 / 93 / 121 |
+| | f7c1d65 | 569 / 174 / 578 | 22.35 / 35.36 / 21.63 | 223.8 / 723.3 / 219.9 | 259 / 892 / 250 |
+| `size-64k` | 33c2cdb5 | 295 / 2,891 / 2,525 | 21.94 / 8.50 / 9.32 | 395.4 / 43.1 / 49.3 | 701 / 61 / 69 |
+| | f7c1d65 | 746 / 191 / 665 | 15.01 / 27.28 / 14.80 | 168.0 / 844.1 / 188.7 | 196 / 964 / 229 |
+| `size-70k` | 33c2cdb5 | 487 / 2,942 / 2,607 | 17.31 / 8.59 / 9.22 | 249.5 / 42.3 / 47.6 | 514 / 60 / 67 |
+| | f7c1d65 | 295 / 225 / 366 | 29.96 / 40.39 / 25.77 | 414.2 / 537.0 / 323.5 | 494 / 683 / 451 |
+| `size-166k` | 33c2cdb5 | 1,113 / 3,172 / 3,114 | 11.32 / 7.79 / 8.05 | 108.2 / 39.3 / 39.9 | 243 / 55 / 56 |
+| | f7c1d65 | 561 / 181 / 614 | 20.92 / 37.55 / 19.78 | 221.4 / 689.5 / 204.8 | 260 / 788 / 248 |
+| `size-690k` | 33c2cdb5 | 440 / 3,456 / 3,242 | 15.95 / 7.53 / 7.86 | 276.8 / 35.9 / 38.2 | 475 / 51 / 53 |
+| | f7c1d65 | 1,568 / 495 / 1,820 | 12.55 / 17.79 / 11.77 | 82.0 / 253.5 / 69.9 | 94 / 325 / 82 |
+| `size-4000k` | 33c2cdb5 | 713 / 3,523 / 3,311 | 12.10 / 7.49 / 7.78 | 174.8 / 35.6 / 37.8 | 291 / 53 / 57 |
+| | f7c1d65 | 2,376 / 1,017 / 2,563 | 9.87 / 10.93 / 9.60 | 53.3 / 124.7 / 49.5 | 69 / 171 / 68 |
+| `size-32000k` | 33c2cdb5 | 683 / 2,379 / 2,293 | 10.16 / 7.33 / 7.49 | 180.4 / 53.6 / 54.5 | 282 / 72 / 71 |
+| | f7c1d65 | 1,739 / 1,035 / 1,771 | 8.10 / 9.33 / 7.97 | 72.0 / 121.1 / 70.5 | 100 / 154 / 103 |
+| `small` | 33c2cdb5 | 162 / 322 / 314 | 48.07 / 31.40 / 32.59 | 48.7 / 25.1 / 25.7 | 80 / 37 / 38 |
+| | f7c1d65 | 279 / 231 / 279 | 49.54 / 56.37 / 48.01 | 29.2 / 34.6 / 28.7 | 49 / 60 / 45 |
+| `lone` | 33c2cdb5 | | 1,115 / 622 / 659 | 4.2 / 2.2 / 2.3 | 9 / 3 / 3 |
+| | f7c1d65 | | 756 / 914 / 668 | 2.8 / 3.3 / 2.4 | 4 / 5 / 4 |
+
+Ceph 16.2.15 was [set up as before](data-path.md#099f4353-348c7fc1-and-ceph), and ran `rados bench` for 6 s on tmpfs.
+SeaweedFS 4.18 had six volume servers, and ran `weed benchmark -replication 002 -fsync -writeOnly -size 4194304 -c 16 -n 2500`.
+On the disk each wrote 525 objects, which is the 2.2 GB of `disk-burst`.
