@@ -154,6 +154,7 @@ Measurements and checks of past commits.
 - [The clocked window and the lanes, on separate machines](runs/window-on-separate-machines.md)
 - [The congestion matrix](runs/congestion-matrix.md)
 - [The data path, against f7c1d65 and Ceph](runs/data-path.md)
+- [The figures of 33c2cdb5](runs/final-figures.md)
 - [The new layout, names and seams changed no behaviour](runs/groundwork.md)
 - [The three failures that bite at scale](runs/three-failures.md)
 - [What bounds the gateway on small frames](runs/the-gateways-small-frames.md)

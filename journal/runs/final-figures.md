@@ -73,3 +73,71 @@ The cores waited 63 / 580 / 8 s for it in the turns of f7c1d65, which Ceph share
 Ceph 16.2.15 was [set up as before](data-path.md#099f4353-348c7fc1-and-ceph), and ran `rados bench` for 6 s on tmpfs.
 SeaweedFS 4.18 had six volume servers, and ran `weed benchmark -replication 002 -fsync -writeOnly -size 4194304 -c 16 -n 2500`.
 On the disk each wrote 525 objects, which is the 2.2 GB of `disk-burst`.
+
+## The shift on a disk, series, the log and the clients
+
+Zen 3. The cores waited under 1 s for the host in each turn of f7c1d65, and 30 / 16 / 37 s in those of 33c2cdb5. No run broke a promise.
+Our time limit cut the last turn after `series.toml`, so most figures of 33c2cdb5 have only one or two runs.
+
+The shift had its faults, `--dir /var/tmp`, and a `cluster.disk_gb` of an eightieth of the rate. Each rate ran once.
+
+| Chunks a second | Commit | Frames lost | MB/s | CPU s/GB | Median; p99; longest wait, ms |
+|---|---|---|---|---|---|
+| 64 | f7c1d65 | 0 | 214 | 9.70 | 13; 28; 49 |
+| | 33c2cdb5 | 0 | 214 | 10.92 | 16; 32; 85 |
+| 96 | f7c1d65 | 0 | 320 | 9.89 | 17; 36; 66 |
+| | 33c2cdb5 | 0 | 320 | 10.32 | 19; 243; 537 |
+| 144 | f7c1d65 | **124**, ended at 16.6 s | | | |
+
+**This shows no gain on the disk.** At both rates 33c2cdb5 took more CPU and waited longer. It did not run at 144.
+
+| `series.toml`, frames offered a second | Lost | Acknowledged a second, during the load | Records | CPU s/GB | Median; p99; longest wait, ms |
+|---|---|---|---|---|---|
+| 1,000,000 | 0 | 843,512 | 5,391 | 8.11 | 692; 1,492; 1,593 |
+| 1,000,000 | 0 | 831,208 | 5,407 | 8.23 | 800; 1,361; 1,899 |
+| 1,000,000 | **53,817** | 742,208 | 5,707 | 9.02 | 1,169; 2,011; 2,539 |
+| 850,000, straight after that | 0 | 708,339 | 4,763 | 9.02 | 767; 1,539; 1,759 |
+
+**A million a second is not sustained.** A backlog grew in every run, and 5 s were too short for it to cost frames in three of them.
+
+| | | f7c1d65 | 33c2cdb5 |
+|---|---|---|---|
+| `bench-log --servers 600 --seconds 5 --dir /var/tmp` | Decisions a second | 68,144 / 60,436 / 63,982 | 119,943 / 126,740 |
+| | Median wait, ms | 58 / 65 / 62 | 30 / 28 |
+| | p99, ms | 107 / 116 / 108 | 117 / 83 |
+| `heal-small.toml` | Copies a second | | 133,940 / 128,950 |
+
+| `scripts/archive-speed` | `archive`, GB/s, three times on one cluster | CPU s/GB | `evict`, GB/s |
+|---|---|---|---|
+| 3 GB in chunks of 4 MB | 3.05, 3.21, 3.15 | 3.9 | 10.68 |
+| 1 GB in chunks of 16 kB | 0.98, 1.00, 0.99 | 6.8 | 2.23 |
+
+| `scripts/series-speed` | |
+|---|---|
+| Writing from Rust; C++; Python, frames a second | 554,549 / 508,788; 517,113 / 536,210; 496,730 / 506,968 |
+| Following from Rust; reading an array from Python | 264,216 / 270,435; 70,930 / 75,227 |
+| One at a time, µs: a lone chunk; a frame; a frame whose index is known | 1,092 / 1,040; 1,499 / 1,467; 858 / 837 |
+| The same, 64 at once | 35.0 / 31.5; 73.5 / 58.2; 45.3 / 37.0 |
+| One at a time, µs for the first read: a chunk of 4 kB; 4 kB of 4 MB | 1,084 / 1,076; 1,113 / 936 |
+| The same, 32 at once | 69.8 / 76.8; 82.5 / 102.6 |
+
+We allowed that script 70 s, and it gave no figure for a follower's delay. The page has the one run of `scripts/interfaces`, in which the group on a series did not run.
+There `get_many` read 52% and 45% of Rust's rate, at 4 MB and 16 kB, and a group on plain chunks 27% and 50%. **`get -r` of small chunks had 16%**, where three cores once gave 40%.
+
+## On a Zen 5
+
+`scripts/data-path CASE` at 33c2cdb5 alone, in three rounds on 32 quiet cores. The first four cases discard their bytes.
+
+| Case | MB/s | CPU s/GB | Median wait, ms | p99, ms |
+|---|---|---|---|---|
+| `writer` | 7,855 / 8,498 / 8,669 | 2.97 / 2.79 / 2.72 | 15.8 / 14.7 / 14.5 | 24 / 22 / 20 |
+| `writer-bound` | 8,277 / 8,206 / 8,305 | 2.80 / 2.83 / 2.84 | 15.1 / 15.3 / 15.1 | 22 / 21 / 21 |
+| `server` | 8,971 / 7,199 / 9,153 | 2.44 / 2.53 / 2.42 | 14.0 / 17.2 / 13.7 | 19 / 27 / 19 |
+| `server-1500` | 8,260 / 6,862 / 8,254 | 2.71 / 2.91 / 2.72 | 15.2 / 18.1 / 15.3 | 21 / 28 / 21 |
+| `reader` | 12,380 / 12,284 / 12,336 | | | |
+| `reader-ingest` | 11,179 / 10,674 / 11,169 | | | |
+| `server-reads` | 11,982 / 11,936 / 12,581 | | | |
+| `tmpfs` | **2,076 / 1,817 / 2,059** | 10.76 / 11.92 / 10.78 | 33.3 / 38.8 / 33.6 | 56 / 60 / 51 |
+| `lone` | | 648 / 613 / 594 | 2.1 / 1.9 / 2.0 | 4 / 3 / 3 |
+
+`tmpfs` is slower here than on the Zen 3. This machine hands freed memory back to its host, so first touches are the likely cause. That was not verified.
