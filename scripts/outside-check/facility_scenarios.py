@@ -129,13 +129,31 @@ class Facility(Notebook):
         done = self.c.cli("keys", "issue", "writer", "--name", name, "--prefix", prefix, *more)
         return done.stdout.decode().strip()
 
-    def recover(self) -> None:
+    def lose_the_log(self) -> None:
         c = self.c
         c.lose_logs(c.fault("power_loss", c.leader() + c.followers(2)))
         c.start()
         c.wait(2)
         c.between_logs()
-        c.recover()
+
+    def recover(self) -> None:
+        self.lose_the_log()
+        self.c.recover()
+
+    def recover_and_adopt(self, run: str) -> None:
+        """As the runbook has it where a quota may leave no room. The judge checks each withheld ID."""
+        self.lose_the_log()
+        c, begin = self.c, now()
+        done = c.cli("recover", "--yes", "--json", "--host", OPERATOR, must=False)
+        c.event("recover", [OPERATOR], begin, options=())
+        report = json.loads(done.stdout or "{}")
+        lost = report.get("chunks_without_a_copy") or report.get("files_that_lost_a_part")
+        c.expect("D18", "recovers", done.returncode == 0 and not lost, done.stderr.decode()[-400:])
+        withheld = [id.rpartition("/") for id in report.get("withheld_chunks", [])]
+        self.note(*(Use("withheld", inner, item, begin, now()) for inner, _, item in withheld))
+        if withheld:
+            c.recover_with_faults("--adopt", f"{run}/")
+        c.healthy(promise="D18")
 
     @contextmanager
     def damaged(self, run: str, how: str) -> Iterator[None]:
@@ -250,7 +268,7 @@ def rights(c: Cluster) -> None:
     c.start()
     for turn in f.during_faults(2):
         f.quota("mx1", 1000 if turn % 4 == 3 else (turn + 2) * 1_000_000)
-    f.recover()
+    f.recover_and_adopt("mx1")
     use_doomed_keys()
     c.wait(4)
     f.end_loads()
