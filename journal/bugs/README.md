@@ -138,6 +138,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 ## Placement
 
 - [A server carried out a retirement before it saved the log's position](placement/bug-freed-before-the-position-is-saved.md)
+- [A write that was told `over-quota` can land as the quota rises (open)](placement/bug-refused-write-lands-as-a-quota-rises.md)
 - [`drain --wait` returned while a claim of the server could still commit](placement/bug-drain-ignores-pending-claims.md)
 - [`status` said `healthy` for a server that had just been emptied](placement/bug-06-healthy-after-emptying.md)
 - [A `put` that met a conflict ended after its timeout](placement/bug-late-conflict.md)

@@ -226,3 +226,26 @@ Both were judged by reading. 7037db76 has the only edit of the outside check's j
 | 9aabef30 lets `copies-stay-in-one-rack` try its put up to ten times | As strict for its bug. The faults, the 60 s and both verdicts are the same, and neither is tried twice. Only `busy` is retried, which is right when every voter's disk is full, and a failure to stage still fails the script. It no longer notices if such a put is refused most of the time. |
 | 7037db76 lets `facility_judge.py` excuse `Busy` while something is slow, full or overloaded | No promise is weaker. `series`, `groups`, `rights`, `archives` and `tiers` record no such event, so they are judged as before. Of the new scenarios only `shares` does, where B11 and D5 allow `busy`. D41 still demands each of the modest beamline's writes within 2 s, and `unavailable` and `no-majority` are still breaches. But D41 leaves out the flood's first 4 s, so there the excuse covers the modest beamline too. |
 | 7037db76's other edits | As strict. They add roles and parameters whose defaults are the old values. |
+
+## SIGTERM, and seven voters with many names
+
+Both were judged by reading.
+
+| Edit | Verdict |
+|---|---|
+| 41d5c8fa sets the clients' `stopping` from a new thread | As strict. Python runs a handler on the main thread, which may hold the event's lock, and that lock is not reentrant. A load now stops one thread's start later. No rule, limit, rate or seed changes, and a client that does not end still breaks D15. |
+| 20f6bfbd starts seven servers in `recover-fails-with-many-server-names`, and takes four logs | As strict. The old script started too few for [seven seats](../../docs/internals/consensus.md#seven-voters). Four of seven, like three of five, is the least loss that ends the majority, and the script still demands that it has ended. The 2,000 names, the three tries, their timeouts and the read-back are the same. Five seats with many names are no longer tried. |
+
+## Three faults of the outside check
+
+These are their author's accounts, and are no verdicts.
+
+| Edit | What was wrong, and what is demanded now |
+|---|---|
+| `seven-voters` begins its second probe 2 s after the last start | Voters beside empty ones [listen for 2 s](../../docs/internals/consensus.md#empty-and-damaged-disks), and a writer must say `no-majority` sooner. So the one try passed only if the voters happened to start early. There is still one try, which must succeed within 20 s of the last start. |
+| `rights` adopts what `recover` withholds, as the runbook says | Promise 20 allows withholding, and the scenario took it for a loss. The new rule *withholds-only-unseen-excess* demands that such an ID was never acknowledged or read, is under a quota that the adopted IDs overfill, and is found afterwards. The second `recover` must list nothing, and lead to health. Only those IDs may pass the quota, and they excuse no `over-quota` until `recover` has named them. So [that open bug](../bugs/recovery/bug-withheld-ids-fill-a-quota.md) still fails the scenario. |
+| `chunks_in` stops where a file ends within a header | It crashed there, at 46 of the 53 places where a small record can be cut. A record that it leaves out can only break a rule. |
+
+`seven-voters` and `rights` then held on seed 8707, on which both had failed. A try of the first on 8808 had stopped at a missing import, before its probe.
+That run of `rights` withheld nothing. So a shortened copy raised the quota just before the log was lost: nine IDs were withheld, D18 held, and the open bug broke D30 499 times.
+`--spoil` on that record shows that the new rule catches its lie. Two older lies about quotas were not caught there; the one for the edited rule is caught on the full run's record.

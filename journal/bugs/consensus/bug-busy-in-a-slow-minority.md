@@ -3,6 +3,9 @@
 **How it shows.** Three or five voters' links fall to 0.6 Mb/s under 24 writers, and a second or two later three voters are cut off. On real processes, 20 of 2,286 writes that began in the minority ended as `busy`, where `no-majority` is promised.
 It needs proofs that were already over half a second late. Writes that begin 1.7 s after the cut, retries too, say `no-majority`. No write is accepted. The fix for [bug 76](bug-76-no-majority-behind-slow-voters.md) brought this in.
 
+In run 33 of [the outside check](../../runs/outside-check-runs.md) the same answer came with no slow link, on full cores: 2 of 4,540 writes in a minority, each after 1.7 s. Two servers on their side were restarted 0.3 to 0.9 s after the cut.
+The times fit a ping that waited 0.6 s for one of them, and was taken for a growing queue. That was not confirmed.
+
 **Why no fix keeps both promises.** Take two runs in which the voters' answers take 2 s or more to reach a writer. In one, the voters are cut off from each other just before a write begins, and in the other they never are.
 For the next 2 s the writer gets only answers that left before that moment, so it sees the same in both, and answers the same. The first run must say `no-majority` by then, and the second must not.
 A writer can thus only choose which to get wrong, or answer late.

@@ -8,5 +8,4 @@ The readable chunks left 2,868 bytes, yet 1,732 puts that would have fitted were
 
 **Not fixed.** The bytes do take room, and the quota was all but used up. To leave them out would change what every voter computes from the log.
 
-**Test.** Only `rights`, on seeds that leave a quota nearly full. It then also reports D18 and D8, since it expects `recover` to withhold nothing.
-There the scenario is wrong: promise 20 says that such IDs wait for an admin. It should follow the runbook, and its judge then allow what the admin adopts. Neither was changed.
+**Test.** Only `rights`, on seeds that leave a quota nearly full. Its rule *over-quota-has-a-cause* then fails.

@@ -44,7 +44,20 @@ The judge now also calls a keeper deaf that lacks data after 250 ms, once repair
 
 `a_writer_turns_to_unicast_while_multicast_only_trickles` models the bucket. It failed on all four seeds before the fix. Every figure of the 16 cases of [the congestion matrix](../../runs/congestion-matrix.md) is the same with it.
 
+Someone who had not written the rule then ran the transfer's test network with and without it, in 85 settings on three seeds each:
+
+| Settings | Runs | With the rule |
+|---|---|---|
+| Random loss of 5 to 30%, congested ports with small buffers, reordering on long paths, stalling processes | 75 | The same waits, bytes and share of unicast in every run |
+| 50 to 90% of all data lost, on some ports or all | 96 | The same, but for one longest wait: 559 ms for 592 |
+| A piece by multicast every 3 ms, on some ports or all | 84 | No longest wait grew, but in two runs: by 2 ms, and from 2.0 to 3.2 s with 200 kB chunks on links of 100 Mb/s |
+
+The count of repairs is the group's, so a sound keeper that lacks a piece at that moment can be dropped for another's repairs. That costs a stand-in and 2 s of avoidance. It was not seen to do harm.
+
 ## Still open
+
+With or without that rule, a lone write of 4 MB does not end in 300 s if every port loses 70% of all data, or one of only three servers loses 90%. At 60% it takes 6.8 s. All end once the loss does.
+With four ports of eight throttled, one seed of three still had a write of 7.1 s, down from 10.8 s.
 
 A writer uses groups or unicast, and does not split its load between them. If three copies fill three quarters of its link, about 1 seed in 40 has a write of just over 2 s. If they overfill it, writes fall behind.
 On real processes, with three copies at nine tenths of the link, the longest write of a run took 1.7 to 2.8 s, against under 1 s with `fanout`.
