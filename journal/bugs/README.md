@@ -250,6 +250,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A greedy newcomer made steady beamlines lose frames](transport/bug-newcomer-shuts-out-steady-beamlines.md)
 - [A keeper that got nothing held its trio for five seconds](transport/bug-starved-keeper-holds-its-trio.md)
 - [A keeper whose port crawled was never replaced](transport/bug-crawling-keeper-paces-its-group.md)
+- [A read does not go back to a restarted holder while another hangs (open)](transport/bug-restarted-holder-is-not-asked-again.md)
 - [A read over a slow link failed, with time to spare](transport/bug-read-over-a-slow-link.md)
 - [A server that answered a survey late was flooded](transport/bug-late-answer-to-a-survey-floods-a-port.md)
 - [A small read stayed with a frozen holder for 6 s](transport/bug-small-read-stays-with-a-frozen-holder.md)

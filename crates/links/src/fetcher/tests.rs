@@ -149,6 +149,23 @@ fn holders_that_refused_are_asked_again_while_the_last_is_silent() {
     assert_eq!(fetcher.next_fetched().unwrap().bytes.unwrap(), "frame");
 }
 
+// Known issue: see journal/bugs/transport/bug-restarted-holder-is-not-asked-again.md.
+#[test]
+#[should_panic(expected = "never asked again")]
+fn holders_whose_streams_broke_are_asked_again_while_the_last_hangs() {
+    let (mut fetcher, net) = (started(), &mut NetOut::default());
+    for _ in 0..2 {
+        let (stream, _) = asked(&mut fetcher, ms(0), net).unwrap();
+        fetcher.on_stream(ms(0), stream, StreamEvent::Closed { denied: false });
+    }
+    let (hung, _) = asked(&mut fetcher, ms(0), net).unwrap();
+    fetcher.on_stream(ms(0), hung, StreamEvent::up_with_usual_key(Role::Server(ServerId(0))));
+    let goes_on = (0..5000)
+        .step_by(10)
+        .any(|now| asked(&mut fetcher, ms(now), net).is_some() || fetcher.next_fetched().is_some());
+    assert!(goes_on, "the other holders were never asked again");
+}
+
 #[test]
 fn a_fetch_fails_when_all_three_holders_have_refused() {
     let (mut fetcher, net) = (started(), &mut NetOut::default());
