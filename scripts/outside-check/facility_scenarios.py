@@ -141,7 +141,7 @@ class Facility(Notebook):
         self.c.recover()
 
     def recover_and_adopt(self, run: str) -> None:
-        """As the runbook has it where a quota may leave no room. The judge checks each withheld ID."""
+        """Follows the runbook where a quota leaves no room. The judge checks each withheld ID."""
         self.lose_the_log()
         c, begin = self.c, now()
         done = c.cli("recover", "--yes", "--json", "--host", OPERATOR, must=False)
