@@ -121,7 +121,7 @@ The shift had its faults, `--dir /var/tmp`, and a `cluster.disk_gb` of an eighti
 | One at a time, µs for the first read: a chunk of 4 kB; 4 kB of 4 MB | 1,084 / 1,076; 1,113 / 936 |
 | The same, 32 at once | 69.8 / 76.8; 82.5 / 102.6 |
 
-We allowed that script 70 s, and it gave no figure for a follower's delay. The page has the one run of `scripts/interfaces`, in which the group on a series did not run.
+We allowed that script 70 s, and it gave no figure for a follower's delay. It does not hang: on twelve Zen 5 cores it ends after 72 s, and gives 1.05 ms. The page has the one run of `scripts/interfaces`, in which the group on a series did not run.
 There `get_many` read 52% and 45% of Rust's rate, at 4 MB and 16 kB, and a group on plain chunks 27% and 50%. **`get -r` of small chunks had 16%**, where three cores once gave 40%.
 
 ## On a Zen 5

@@ -38,8 +38,10 @@ An earlier hour, at 18e66cc1, shared its cores with builds and CI, at a load of 
 | 25,000,000, cut short | heavy | near 5cf0f6d6 | All but three of about 2,000 |
 | 27,000,000 | heavy | 33c2cdb5 | 10,000 |
 | 8,200,000 | plain | 33c2cdb5 | 9,999 |
+| 8,300,000 | plain | 20f6bfbd, after the last fix | 10,000 |
+| 28,000,000 | heavy | The same | 9,998 |
 
-Each failure is a writer that had no write settled for over 4 s.
+In seed 28000295, [a read said `unavailable` with a holder in reach](../bugs/transport/bug-restarted-holder-is-not-asked-again.md). In each other failure, a writer had no write settled for over 4 s.
 
 | Seed | Wait, s | Cause |
 |---|---|---|
@@ -47,6 +49,7 @@ Each failure is a writer that had no write settled for over 4 s.
 | 25001600 | 14.7 | The same, after 6 s of burst loss. It fails on f7c1d65 too |
 | 25000672 | 25.2 | Three of seven servers are full and two are deaf, so [no write is possible](../bugs/laboratory/bug-checker-demands-impossible-writes.md) |
 | 8201834 | 5.3 | The same kind. Three of eight disks are full by a fault, and three more say that they are full. Writes go on 80 ms after a third has room |
+| 28009343 | 15.4 | 32 writers offer far more than lossy ports of 100 Mb/s carry, after a partition. Not traced. It fails on f7c1d65 too |
 
 ## The scripts of the known bugs
 
@@ -57,6 +60,8 @@ Each failure is a writer that had no write settled for over 4 s.
 | `multicast-throttled` | **A regression:** [storm control made frames late](../bugs/transport/bug-throttled-multicast.md#it-came-back-with-the-clocked-window) | Fixed; `ok:` three times |
 | `recover-fails-with-many-server-names` | It started five voters, and a cluster of its size now has seven | Ported; `ok:` |
 | `large-sectors-fail-the-disk` | The machine had no `mkfs.xfs` | `ok:` with it |
+
+After the last fix, at 20f6bfbd, all 127 passed.
 
 The 22 scripts that came with the faults of f7c1d65 all said `ok:` to the binary of 20f6bfbd, unchanged. Two of them look for the S3 guide at its old path, and were given a link to the new one.
 
