@@ -246,6 +246,6 @@ These are their author's accounts, and are no verdicts.
 | `rights` adopts what `recover` withholds, as the runbook says | Promise 20 allows withholding, and the scenario took it for a loss. The new rule *withholds-only-unseen-excess* demands that such an ID was never acknowledged or read, is under a quota that the adopted IDs overfill, and is found afterwards. The second `recover` must list nothing, and lead to health. Only those IDs may pass the quota, and they excuse no `over-quota` until `recover` has named them. So [that open bug](../bugs/recovery/bug-withheld-ids-fill-a-quota.md) still fails the scenario. |
 | `chunks_in` stops where a file ends within a header | It crashed there, at 46 of the 53 places where a small record can be cut. A record that it leaves out can only break a rule. |
 
-`seven-voters` and `rights` then held on seed 8707, on which both had failed. A try of the first on 8808 had stopped at a missing import, before its probe.
+`seven-voters` and `rights` then held on seed 8707, on which both had failed, and the first on 8909 and 9010 too. A try of the first on 8808 had stopped at a missing import, before its probe.
 That run of `rights` withheld nothing. So a shortened copy raised the quota just before the log was lost: nine IDs were withheld, D18 held, and the open bug broke D30 499 times.
 `--spoil` on that record shows that the new rule catches its lie. Two older lies about quotas were not caught there; the one for the edited rule is caught on the full run's record.

@@ -479,3 +479,34 @@ Both clients now set that event from another thread. That changes no rule, limit
 `series` then ran once more with that seed, and held: all 755 puts in a minority were rightly refused, and all 87,010 frames were read back.
 
 Neither run had `--spoil`, or a real file system.
+
+## After the rule for trickling multicast, on 20f6bfbd
+
+Runs 33 and 34 had all 75 scenarios, once each, with seeds 8909 and 9010, by someone who had written none of the code. The program was a release build, the package one without LTO, and upgrades were from f7c1d65.
+In each run two or three scenarios shared 10 cores, with a small build and some tests. On average 1.8 cores were idle, and under one in the heavy scenarios.
+
+| Run | Passed | Puts, gets and locates | Answers to the facility's users | Chunks, all read back | Those users' frames and chunks, all read back |
+|---|---|---|---|---|---|
+| 33 | 71 | 4,302,760 | 1,022,888 | 1,400,542 | 222,800 |
+| 34 | 69 | 4,276,088 | 1,062,281 | 1,373,585 | 230,016 |
+
+No call had wrong bytes, a second content, or not-found for a known chunk. No server crashed, though run 33's `series` did not reach that check.
+
+| Run | Promise | Breaches | Where, and why |
+|---|---|---|---|
+| 34 | D30 | **1** | `rights`: a write was told `over-quota` as the quota rose, and [was stored all the same](../bugs/placement/bug-refused-write-lands-as-a-quota-rises.md). New, and open |
+| 33 | B9 | **2** | `partitions`: [`busy` in a minority](../bugs/consensus/bug-busy-in-a-slow-minority.md), while two servers there restarted. New without slow links, and open |
+| 34 | B10 | **4** | `partitions`, `multicast-minority` and `new-keys`: four chunks that were committed at a cut and [not acknowledged](../bugs/consensus/bug-unacknowledged-chunk-in-a-minority.md). All 95,118 reads of acknowledged chunks held, in both runs |
+| 34 | D41 | **1** | `shares`: the modest beamline's p99 rose from 146 to 339 ms, where twice is allowed. Half a core was idle, which is the likely cause. One further run, alone on 20 cores, had 76 and 77 ms |
+| Both | D8 | **1, 1** | `seven-voters`, as in run 31. The probe was refused after 1.5 and 1.6 s, and writes were acknowledged after 1.9 and 2.0 s. [Its mended form](edited-fault-tests.md#three-faults-of-the-outside-check) then held once on each seed |
+| 33 | B1 | **15,417** | `series` was not staged to its end. The check's reader of segments crashed at a file that ended within a header, after the last power cut, and so left out all later files. The file was not kept. With [the reader mended](edited-fault-tests.md#three-faults-of-the-outside-check), one more run of that seed held |
+| 33 | D7 | **2** | `strangers`, by a fault of the judge, which was not mended. Two writers put a frame every 2 s, and one frame of each was rightly told `retired` within 70 ms. The judge counts only acknowledgements, so it saw a stall of 4.2 s. No write was open for over 0.2 s |
+
+Neither run had `--spoil`, or a real file system.
+
+The last two changes were also read and tried, and no loss, wrong answer or new hang was found:
+
+| Change | What was tried |
+|---|---|
+| e67b9820, trickling multicast | [85 settings, with and without it](../bugs/transport/bug-throttled-multicast.md#it-came-back-with-the-clocked-window) |
+| 45b8ab1e, a replay in a minority | Replays, rivals and new frames, with a timeout of 5 s, through cuts of 3, 6.5 and 12 s. Just those whose time ran out in the cut said `no-majority`. Of the others, rivals got `conflict` and the rest were acknowledged |
