@@ -141,3 +141,30 @@ There `get_many` read 52% and 45% of Rust's rate, at 4 MB and 16 kB, and a group
 | `lone` | | 648 / 613 / 594 | 2.1 / 1.9 / 2.0 | 4 / 3 / 3 |
 
 `tmpfs` is slower here than on the Zen 3. This machine hands freed memory back to its host, so first touches are the likely cause. That was not verified.
+
+## After the last fix
+
+83b05a0d took three turns with the baseline, 87caa5b5, on 32 Zen 3 cores. **The host was busy in the second and third.**
+
+| `scripts/data-path` | 87caa5b5 | 83b05a0d |
+|---|---|---|
+| `tmpfs`, MB/s | 2,312 / 766 / 1,347 | 3,133 / 1,684 / 1,845 |
+| Its CPU, s/GB | 7.8 / 11.7 / 9.4 | 7.7 / 7.9 / 7.7 |
+| `disk-burst`, MB/s | 583 / 394 / 453 | **494** / 756 / 849 |
+| Its CPU, s/GB | 8.9 / 11.0 / 10.3 | 7.2 / 7.5 / 7.2 |
+| `lone`, ms | 1.9 / 2.3 / 2.2 | **2.2 / 3.2 / 2.8** |
+
+Only 83b05a0d ran the rest. None had a violation.
+
+- **`flush.toml` on the relay** sent 1.10, **1.35** and 1.28 bytes a byte, where the aim is 1.3. All 1,255 writes were acknowledged each time, the slowest after 8.5 s.
+- **`rack-rebuild.toml`** on real multicast lost no frame, and no write waited over 71 ms. The ten survivors rebuilt 155, 479 and 507 MB/s together.
+- **`scripts/kernel-queues`** ran in the second turn, with no TCP. Its cases 01, 04, 07, 08 and 12 used 89, 67, 95, **81** and 96% of their links, with no wait over 2.0 s.
+
+| `campus.toml`, simulated on new seeds | GB/s | Frames lost | p99; longest wait, ms | Bytes a byte |
+|---|---|---|---|---|
+| Seed 4 | 199.0 | 0 | 255; 434 | 1.03 |
+| Seed 5 | 199.1 | 0 | 279; 384 | 1.03 |
+| Seed 6 | 200.7 | 0 | 285; 430 | 1.04 |
+| Seed 4, with no faults | 199.5 | 0 | 38; 81 | 1.01 |
+
+The four ran side by side, in 133 s.
