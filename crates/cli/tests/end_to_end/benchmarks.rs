@@ -238,8 +238,15 @@ fn a_bench_that_is_interrupted_or_killed_leaves_nothing() {
 fn a_server_that_ends_unasked_fails_the_run() {
     let room = room_with("");
     let bench = start_bench(&room, "--set duration_s=6");
-    let mut processes = processes_in(room.dir()).into_iter();
-    signal(processes.find(|(_, line)| line.ends_with("server 8 ")).unwrap().0, Signal::KILL);
+    // Reading a starved process's arguments can take seconds, and the run must not end meanwhile.
+    signal(bench.id(), Signal::STOP);
+    let processes = processes_in(room.dir());
+    let server = processes.iter().find(|(_, line)| line.ends_with("server 8 "));
+    if let Some(&(pid, _)) = server {
+        signal(pid, Signal::KILL);
+    }
+    signal(bench.id(), Signal::CONT);
+    assert!(server.is_some(), "server 8 is not among {processes:?}");
 
     let output = bench.wait_with_output().unwrap();
 
