@@ -238,7 +238,7 @@ Both were judged by reading.
 
 ## Three faults of the outside check
 
-These are their author's accounts, and are no verdicts.
+Someone who did not write these edits read them, and found each as strict. The probe's deadline is the same, and only IDs that the operator adopts may pass a quota.
 
 | Edit | What was wrong, and what is demanded now |
 |---|---|
@@ -249,3 +249,8 @@ These are their author's accounts, and are no verdicts.
 `seven-voters` and `rights` then held on seed 8707, on which both had failed, and the first on 8909 and 9010 too. A try of the first on 8808 had stopped at a missing import, before its probe.
 That run of `rights` withheld nothing. So a shortened copy raised the quota just before the log was lost: nine IDs were withheld, D18 held, and the open bug broke D30 499 times.
 `--spoil` on that record shows that the new rule catches its lie. Two older lies about quotas were not caught there; the one for the edited rule is caught on the full run's record.
+
+## A bench that ended before its server was killed
+
+`a_server_that_ends_unasked_fails_the_run` once found no server to kill. It failed after 11 s, where a whole run takes 9, so its search of `/proc` had probably stalled until the run was over.
+We did not see such a stall again in 478 searches. 8feb5b82 stops the bench during the search, and changes no assertion. With a delay of 10 s put in, the test fails without that and passes with it.
