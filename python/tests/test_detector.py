@@ -10,6 +10,7 @@ import subprocess
 import sys
 import time
 import urllib.request
+from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
@@ -88,14 +89,19 @@ def detector():
         yield push, push.bind_to_random_port("tcp://127.0.0.1")
 
 
-def free_ports(count):
+@pytest.fixture
+def ports() -> Iterator[list[str]]:
+    """The simulator's ports. They stay bound, so that the kernel gives them to no other test."""
     with ExitStack() as stack:
-        held = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
-        return [str(it.getsockname()[1]) for it in held]
+        held = [stack.enter_context(socket.socket()) for _ in range(3)]
+        for it in held:
+            it.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            it.bind(("127.0.0.1", 0))
+        yield [str(it.getsockname()[1]) for it in held]
 
 
-def test_the_simulators_series_becomes_valid_nxmx(cluster, client, run, tmp_path):
-    ports, path = free_ports(3), tmp_path / "series.nxs"
+def test_the_simulators_series_becomes_valid_nxmx(cluster, client, run, ports, tmp_path):
+    path = tmp_path / "series.nxs"
     with receiving(cluster, ports[0], run, tmp_path, "--series", "1") as receiver:
         subprocess.run([sys.executable, SIMULATOR, "--images", "3", "--ports", *ports], check=True)
         verdict = receiver.verdict()

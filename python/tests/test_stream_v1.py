@@ -14,7 +14,7 @@ import numpy as np
 import pytest
 import zmq
 from conftest import Cluster
-from test_detector import SHAPE, SIMULATOR, detector, free_ports, receiving  # noqa: F401
+from test_detector import SHAPE, SIMULATOR, detector, ports, receiving  # noqa: F401
 from test_hdf5 import compress
 from test_nxmx import BEAM_X, BEAM_Y, DETECTOR, DISTANCE, PIXEL, beam_pixel
 
@@ -235,9 +235,12 @@ def test_two_receivers_share_a_series(
 
 
 def test_the_simulators_series_is_complete(
-    cluster: Cluster, client: chunkcast.Client, run: str, tmp_path: Path
+    cluster: Cluster,
+    client: chunkcast.Client,
+    run: str,
+    tmp_path: Path,
+    ports: list[str],  # noqa: F811
 ) -> None:
-    ports = free_ports(3)
     with receiving(cluster, ports[2], run, tmp_path, "--series", "1") as receiver:
         options = ["--images", "3", "--format", "legacy", "--ports", *ports]
         subprocess.run([sys.executable, SIMULATOR, *options], check=True)
