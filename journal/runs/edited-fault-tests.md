@@ -254,3 +254,5 @@ That run of `rights` withheld nothing. So a shortened copy raised the quota just
 
 `a_server_that_ends_unasked_fails_the_run` once found no server to kill. It failed after 11 s, where a whole run takes 9, so its search of `/proc` had probably stalled until the run was over.
 We did not see such a stall again in 478 searches. 8feb5b82 stops the bench during the search, and changes no assertion. With a delay of 10 s put in, the test fails without that and passes with it.
+
+Reviewed independently: it is as strict. By reading, `bench` would miss a server that dies between the end of the load and `settle`, which restarts it. That is not mended.

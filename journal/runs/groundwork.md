@@ -32,3 +32,17 @@ Runs of `.ci/run` on bdf74079, in order, with none left out. Each that we ran ha
 
 At 961c9766 a run on two cores took 72 minutes, and 3 of its 2,096 checks failed. One was a test of the archive, which ec85ac3f mends. One was `no_writer_starves_behind_full_uplinks`,
 whose 96 simulations met the guard against hangs after 30 minutes, so the simulator's tests now get 80. The third was not identified.
+
+The runs before release 0.2.0, in order, had about 2,140 checks each. **They do not include five green ones in a row.**
+
+| Commit | Cores | Time | Result |
+|---|---|---|---|
+| 18e66cc1 | 32, shared with builds | 26 min 48 s | green |
+| 98741c2e | The same, at a load of 200 | stopped | A Python test's alarm raced with its exit (mended in 7b4b8a41), and a simulation timed out |
+| 33c2cdb5 | 32, cold | 10 min 44 s | green |
+| 33c2cdb5 | 2 | 64 min 12 s | green |
+| 83b05a0d | 32 | 8 min 18 s | [A test missed its server](edited-fault-tests.md#a-bench-that-ended-before-its-server-was-killed) |
+| 8feb5b82 | 32 | 7 min 59 s | Two Python tests got the same port (mended in c11481e3), and the outside check broke a rule |
+
+That rule was B8 *busy-has-cause*, in `crashes`. One new put of 884 bytes among 38,291 ended as `busy` after its whole 5 s. **The cause is unknown:** the next run overwrote the record,
+and eight more runs of the scenario did not show it. Neither the product nor the check was changed for it, so it can fail CI again.
