@@ -238,7 +238,8 @@ Both were judged by reading.
 
 ## Three faults of the outside check
 
-Someone who did not write these edits read them, and found each as strict. The probe's deadline is the same, and only IDs that the operator adopts may pass a quota.
+Someone who did not write these edits read them. The last two are as strict: only IDs that the operator adopts may pass a quota.
+**The first was undone.** It kept the deadline, but no longer demanded that a write of the first 2 s succeeds. So `seven-voters` fails as before.
 
 | Edit | What was wrong, and what is demanded now |
 |---|---|
