@@ -498,7 +498,7 @@ No call had wrong bytes, a second content, or not-found for a known chunk. No se
 | 33 | B9 | **2** | `partitions`: [`busy` in a minority](../bugs/consensus/bug-busy-in-a-slow-minority.md), while two servers there restarted. New without slow links, and open |
 | 34 | B10 | **4** | `partitions`, `multicast-minority` and `new-keys`: four chunks that were committed at a cut and [not acknowledged](../bugs/consensus/bug-unacknowledged-chunk-in-a-minority.md). All 95,118 reads of acknowledged chunks held, in both runs |
 | 34 | D41 | **1** | `shares`: the modest beamline's p99 rose from 146 to 339 ms, where twice is allowed. Half a core was idle, which is the likely cause. One further run, alone on 20 cores, had 76 and 77 ms |
-| Both | D8 | **1, 1** | `seven-voters`, as in run 31. The probe was refused after 1.5 and 1.6 s, and writes were acknowledged after 1.9 and 2.0 s. [Its mended form](edited-fault-tests.md#three-faults-of-the-outside-check) then held once on each seed |
+| Both | D8 | **1, 1** | `seven-voters`, as in run 31. The probe was refused after 1.5 and 1.6 s, and writes were acknowledged after 1.9 and 2.0 s. A form that waits 2 s first held once on each seed, but [was undone](edited-fault-tests.md#three-faults-of-the-outside-check) |
 | 33 | B1 | **15,417** | `series` was not staged to its end. The check's reader of segments crashed at a file that ended within a header, after the last power cut, and so left out all later files. The file was not kept. With [the reader mended](edited-fault-tests.md#three-faults-of-the-outside-check), one more run of that seed held |
 | 33 | D7 | **2** | `strangers`, by a fault of the judge, which was not mended. Two writers put a frame every 2 s, and one frame of each was rightly told `retired` within 70 ms. The judge counts only acknowledgements, so it saw a stall of 4.2 s. No write was open for over 0.2 s |
 
