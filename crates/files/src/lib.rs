@@ -23,6 +23,7 @@
 //! # Ok(()) }
 //! ```
 
+mod confirming;
 mod follower;
 mod format;
 mod listing;
@@ -82,6 +83,22 @@ impl FileInfo {
 
     pub fn has_parts(&self) -> bool {
         self.manifest.is_some()
+    }
+
+    /// Its record, with the size and digest of the file in place of a manifest's.
+    pub fn record_of_content(&self) -> Result<Record, BadChunk> {
+        let size = u32::try_from(self.size).ok().filter(|&it| it as usize <= MAX_CHUNK_BYTES);
+        let size = size.ok_or(BadChunk::TooLarge)?;
+        let chunk = Chunk { id: self.id().clone(), digest: self.digest, size };
+        Ok(Record { chunk, ..self.record.clone() })
+    }
+
+    /// The condition of the write that stored it.
+    pub fn written_with(&self) -> IfPresent {
+        match self.manifest.map_or(0, |it| it.nonce) {
+            0 => IfPresent::Succeed,
+            token => IfPresent::Conflict { token },
+        }
     }
 
     pub fn part_list_id(&self) -> Option<ChunkId> {
@@ -197,7 +214,8 @@ impl Files {
         Ok(PartWriter::new(self.client.clone(), id))
     }
 
-    /// Makes a file of parts that are all acknowledged.
+    /// Makes a file of parts that are all acknowledged, however long ago. `Ok` means that each has
+    /// three live holders.
     pub async fn commit(
         &self,
         id: ChunkId,
@@ -219,15 +237,17 @@ impl Files {
         };
         let list_id = manifest.naming.id(&id, manifest.part_list)?;
         self.client.put(list_id, list).await.map_err(|failed| failed.error)?;
+        let digests = content.parts.iter().map(|part| part.digest).chain([manifest.part_list]);
+        let parts = digests.map(|it| manifest.naming.id(&id, it)).collect::<Result<_, _>>()?;
         if manifest.naming == Naming::Own {
-            let digests = content.parts.iter().map(|part| part.digest).chain([manifest.part_list]);
-            let parts = digests.map(|it| manifest.naming.id(&id, it)).collect::<Result<_, _>>()?;
             self.pin(&id, &parts).await?;
         }
-        let began = Instant::now();
-        match self.client.put(id.clone(), manifest.encode(&id)).await.map_err(|it| it.error) {
+        let write = || async {
+            self.client.put(id.clone(), manifest.encode(&id)).await.map_err(|it| it.error)
+        };
+        match self.with_confirmed_parts(&parts, write).await {
             Err(Error::Conflict) if if_present == IfPresent::Succeed => {
-                let file = self.with_time_left(began).locate(id).await?;
+                let file = self.locate(id).await?;
                 self.restore_shared_parts(&file, &manifest, content).await?;
                 self.settle_conflict(&file, content.digest).await
             }
@@ -256,25 +276,18 @@ impl Files {
     }
 
     /// The ID holds another chunk, but that may stand for the same bytes, cut into other parts. If
-    /// so, each of its chunks is written again, since only a write has three holders confirm it.
+    /// so, that file is acknowledged like a new one.
     async fn settle_conflict(&self, file: &FileInfo, digest: Digest) -> Result<Placement, Error> {
         if file.digest != digest {
             return Err(Error::Conflict);
         }
-        for part in self.internal_ids(file).await? {
-            self.rewrite(part).await?;
-        }
-        self.rewrite(file.id().clone()).await
+        let parts = self.internal_ids(file).await?;
+        self.with_confirmed_parts(&parts, || self.rewrite(file.id().clone())).await
     }
 
     /// The calls about one chunk share one timeout.
     fn with_time_left(&self, began: Instant) -> Files {
         Files::new(self.client.with_time_left(began))
-    }
-
-    async fn rewrite(&self, id: ChunkId) -> Result<Placement, Error> {
-        let bytes = reader::get_existing(&self.client, id.clone()).await?;
-        self.client.put(id, bytes).await.map_err(|failed| failed.error)
     }
 
     pub async fn locate(&self, id: ChunkId) -> Result<FileInfo, Error> {

@@ -75,15 +75,7 @@ impl Turn {
 impl Files {
     /// Reads a whole file into memory.
     pub async fn get(&self, id: ChunkId) -> Result<Bytes, Error> {
-        let mut reader = self.open(id).await?;
-        if let Some(bytes) = reader.take_if_whole() {
-            return Ok(bytes);
-        }
-        let mut all = Vec::new();
-        while let Some(bytes) = reader.next().await? {
-            all.extend_from_slice(&bytes);
-        }
-        Ok(all.into())
+        self.open(id).await?.all().await
     }
 
     /// Begins to read a whole file. For a file of one chunk, this costs one `get` and no more.
@@ -212,6 +204,18 @@ impl Reader {
         self.ready.take()
     }
 
+    /// Reads the rest into memory.
+    pub async fn all(mut self) -> Result<Bytes, Error> {
+        if let Some(bytes) = self.take_if_whole() {
+            return Ok(bytes);
+        }
+        let mut all = Vec::new();
+        while let Some(bytes) = self.next().await? {
+            all.extend_from_slice(&bytes);
+        }
+        Ok(all.into())
+    }
+
     /// The next bytes, or `None` at the end. The last bytes of a whole file are given only if all
     /// of it matches the digest in its manifest. A call that is dropped loses nothing.
     pub async fn next(&mut self) -> Result<Option<Bytes>, Error> {
@@ -256,7 +260,7 @@ pub(crate) async fn get_existing(client: &Client, id: ChunkId) -> Result<Bytes, 
 }
 
 /// For a chunk of a file that is known to exist, `not-found` would be a false answer.
-fn of_existing(error: Error) -> Error {
+pub(crate) fn of_existing(error: Error) -> Error {
     if error == Error::NotFound { Error::Unavailable } else { error }
 }
 

@@ -16,6 +16,9 @@ use crate::Error;
 pub enum Call {
     /// Ends in [`Answer::Placed`].
     Put { chunk: Chunk, bytes: Bytes },
+    /// The last step of a put alone, for a stored chunk. Ends in [`Answer::Placed`], or as
+    /// `unavailable` where a put would send the bytes again.
+    Confirm(Box<Record>),
     /// Ends in [`Answer::Fetched`].
     Get(ChunkId),
     /// The same, with a say in what is fetched.

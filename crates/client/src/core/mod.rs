@@ -416,6 +416,7 @@ impl Core for ClientCore {
                 }
                 Task::Put(put)
             }
+            Call::Confirm(record) => Task::Put(Put::confirming(now, *record)),
             Call::Get(id) => Task::Read(Read::new(now, id, Some(Wanted::ALL))),
             Call::GetPart(id, wanted) => Task::Read(Read::new(now, id, Some(wanted))),
             Call::GetListed(record, wanted) => Task::Read(Read::of_listed(now, *record, wanted)),
