@@ -1,23 +1,18 @@
 //! What S3 tells of an object beyond its bytes: its checksum, and the parts of its upload.
 //!
-//! They are kept in a small chunk beside the object, named by the object's ID and digest. Whoever
-//! writes it has checked it against those very bytes, so it is true of the object whichever upload
-//! created that, and the two need not be written atomically. The first one stays.
-//!
 //! Most clients send a CRC-32 with every upload. That is not kept for an object of one chunk, as it
 //! would double the log's work for small objects. It is computed when it is asked for.
 
 use std::ops::Range;
 
-use chunkcast_client::{ChunkId, Error};
-use chunkcast_files::{FileInfo, Files, internal_id};
-use chunkcast_wire::{BadChunk, Digest, codec};
+use chunkcast_files::{FileInfo, Files};
+use chunkcast_wire::codec;
 use http::{HeaderMap, HeaderValue};
 use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::{Algorithm, ObjectChecksum};
-use crate::errors::to_s3;
+use crate::side_chunks::{self, Kind, SideChunk};
 
 /// The first byte of the chunk.
 const FORMAT_VERSION: u8 = 1;
@@ -37,10 +32,6 @@ pub struct UploadedPart {
     pub checksum: Option<String>,
 }
 
-fn chunk_for(id: &ChunkId, digest: Digest) -> Result<ChunkId, BadChunk> {
-    internal_id(id, Digest::of(format!("S3 attributes {digest} {id}").as_bytes()))
-}
-
 impl Attributes {
     /// Of an object that came in one request, with these verified checksums.
     pub fn of_single_upload(verified: &HeaderMap) -> Attributes {
@@ -57,30 +48,24 @@ impl Attributes {
         self.checksum.as_ref().is_none_or(|it| it.algorithm == Algorithm::Crc32)
     }
 
-    /// `digest` is that of the object's bytes, against which these have been checked.
-    pub async fn save(&self, files: &Files, id: &ChunkId, digest: Digest) -> S3Result<()> {
-        // A folder whose name is too long for parts can still hold small objects.
-        let Ok(chunk) = chunk_for(id, digest) else { return Ok(()) };
-        if *self == Attributes::default() {
-            return Ok(());
-        }
+    /// `None` if there is nothing to keep.
+    pub fn to_side_chunk(&self) -> Option<SideChunk> {
         let mut bytes = vec![FORMAT_VERSION];
         codec::encode_into(self, &mut bytes);
-        match files.client().put(chunk, bytes).await.map_err(|failed| failed.error) {
-            Ok(_) | Err(Error::Conflict) => Ok(()),
-            Err(error) => Err(to_s3(error)),
-        }
+        let side_chunk = SideChunk { kind: Kind::Attributes, bytes: bytes.into() };
+        (*self != Attributes::default()).then_some(side_chunk)
     }
 
     /// They are empty if none were kept.
     pub async fn load(files: &Files, file: &FileInfo) -> S3Result<Attributes> {
-        let Ok(chunk) = chunk_for(file.id(), file.digest) else { return Ok(Attributes::default()) };
-        match files.client().get(chunk).await {
-            Ok(bytes) => Attributes::decode(&bytes, file.size)
-                .ok_or_else(|| s3_error!(InternalError, "the object's attributes are malformed")),
-            Err(Error::NotFound) => Ok(Attributes::default()),
-            Err(error) => Err(to_s3(error)),
-        }
+        let Some(bytes) = side_chunks::load(files, file, Kind::Attributes).await? else {
+            return Ok(Attributes::default());
+        };
+        let attributes = Attributes::decode(&bytes, file.size)
+            .ok_or_else(|| s3_error!(InternalError, "the object's attributes are malformed"))?;
+        // A multipart upload never makes one chunk, so it only repeated the object's bytes.
+        let are_its_own = attributes.parts.is_empty() || file.has_parts();
+        Ok(if are_its_own { attributes } else { Attributes::default() })
     }
 
     /// Any writer can store any bytes under their name, so they are checked like other input.

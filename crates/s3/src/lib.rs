@@ -23,6 +23,7 @@ mod metrics;
 mod objects;
 mod operations;
 mod reads;
+mod side_chunks;
 mod signatures;
 mod tags;
 mod uploads;

@@ -1,14 +1,11 @@
 //! An object's `x-amz-meta-` headers, in which tools such as rclone keep a file's time and MD5.
-//!
-//! They lie in a small chunk beside the object, which is written just after it. The first one stays.
 
-use chunkcast_client::{ChunkId, Error};
-use chunkcast_files::{FileInfo, Files, internal_id};
-use chunkcast_wire::{Digest, codec};
+use chunkcast_files::{FileInfo, Files};
+use chunkcast_wire::codec;
 use http::{HeaderMap, HeaderName, HeaderValue};
 use s3s::{S3Result, s3_error};
 
-use crate::errors::to_s3;
+use crate::side_chunks::{self, Kind, SideChunk};
 
 const PREFIX: &str = "x-amz-meta-";
 /// Of all names and values. Amazon allows a quarter of it.
@@ -18,11 +15,6 @@ const FORMAT_VERSION: u8 = 1;
 
 /// As it is stored.
 pub struct Metadata(pub Vec<u8>);
-
-fn chunk_for(id: &ChunkId) -> Option<ChunkId> {
-    // A folder whose name is too long for parts can still hold small objects.
-    internal_id(id, Digest::of(format!("S3 metadata {id}").as_bytes())).ok()
-}
 
 impl Metadata {
     pub fn of_upload(headers: &HeaderMap) -> S3Result<Option<Metadata>> {
@@ -42,26 +34,17 @@ impl Metadata {
         Ok((!fields.is_empty()).then_some(Metadata(bytes)))
     }
 
-    pub async fn save(self, files: &Files, id: &ChunkId) -> S3Result<()> {
-        let Some(chunk) = chunk_for(id) else { return Ok(()) };
-        match files.client().put(chunk, self.0).await.map_err(|failed| failed.error) {
-            // The object is stored, so its upload has not failed.
-            Ok(_) | Err(Error::Conflict | Error::Sealed) => Ok(()),
-            Err(error) => Err(to_s3(error)),
-        }
+    pub fn into_side_chunk(self) -> SideChunk {
+        SideChunk { kind: Kind::Metadata, bytes: self.0.into() }
     }
 
-    /// An object that can be read, as in a minority, is never refused for the sake of these.
-    pub async fn headers_of(files: &Files, file: &FileInfo) -> HeaderMap {
-        let Some(chunk) = chunk_for(file.id()).filter(|_| file.confirmed) else {
-            return HeaderMap::new();
-        };
-        let stored = files.client().get(chunk).await.inspect_err(|error| {
-            if *error != Error::NotFound {
-                tracing::warn!(%error, id = %file.id(), "serving an object without its metadata");
-            }
-        });
-        stored.ok().and_then(|bytes| decode(&bytes)).unwrap_or_default()
+    /// A minority cannot know whether an object has any, and serves it without.
+    pub async fn headers_of(files: &Files, file: &FileInfo) -> S3Result<HeaderMap> {
+        if !file.confirmed {
+            return Ok(HeaderMap::new());
+        }
+        let stored = side_chunks::load(files, file, Kind::Metadata).await?;
+        Ok(stored.and_then(|bytes| decode(&bytes)).unwrap_or_default())
     }
 }
 

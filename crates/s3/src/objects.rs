@@ -15,6 +15,7 @@ use crate::attributes::Attributes;
 use crate::body::Body;
 use crate::errors::to_s3;
 use crate::gateway::Gateway;
+use crate::side_chunks::{self, SideChunk};
 
 /// A response's body, whose first chunk has been read.
 pub struct Download {
@@ -29,20 +30,22 @@ impl Download {
 }
 
 impl Gateway {
-    /// Stores the whole body as an object, or nothing. Returns its digest, and the checksums that
-    /// were verified.
+    /// Stores the whole body as an object with these side chunks, or no object. Returns its digest,
+    /// and the checksums that were verified.
     pub async fn store(
         &self,
         id: ChunkId,
         mut body: Body,
         if_present: IfPresent,
+        mut beside: Vec<SideChunk>,
     ) -> S3Result<(Digest, HeaderMap)> {
         let size = body.size();
         if size > MAX_CHUNK_BYTES as u64 || if_present != IfPresent::Succeed {
             let (content, checksums) = self.store_parts(id.clone(), body).await?;
-            let attributes = Attributes::of_single_upload(&checksums);
-            attributes.save(&self.files, &id, content.digest).await?;
-            self.files.commit(id, &content, if_present).await.map_err(to_s3)?;
+            beside.extend(Attributes::of_single_upload(&checksums).to_side_chunk());
+            let commit = self.files.commit(id.clone(), &content, if_present);
+            side_chunks::save_with(&self.files, (&id, content.digest, if_present), beside, commit)
+                .await?;
             return Ok((content.digest, checksums));
         }
         let _reservation = self.upload_memory.reserve(size).await?;
@@ -55,9 +58,10 @@ impl Gateway {
         let digest = hashed.digest();
         let attributes = Attributes::of_single_upload(&checksums);
         if !attributes.are_implied() {
-            attributes.save(&self.files, &id, digest).await?;
+            beside.extend(attributes.to_side_chunk());
         }
-        self.files.put_hashed(id, hashed).await.map_err(to_s3)?;
+        let commit = self.files.put_hashed(id.clone(), hashed);
+        side_chunks::save_with(&self.files, (&id, digest, if_present), beside, commit).await?;
         self.counters.stored_bytes.fetch_add(size, Relaxed);
         Ok((digest, checksums))
     }

@@ -20,6 +20,7 @@ use crate::gateway::Gateway;
 use crate::listing::{list, list_retired, url_encode};
 use crate::metadata::Metadata;
 use crate::reads::{Selection, list_parts};
+use crate::side_chunks;
 use crate::tags::Tags;
 use crate::uploads::{self, MAX_PARTS, NamedPart, Scheme, Upload};
 
@@ -48,6 +49,12 @@ fn tag(digest: Digest) -> Option<ETag> {
 /// Tools insist on a time, so what has none is dated 1970.
 fn date(time: Option<CommitTime>) -> Option<Timestamp> {
     Some(time.map_or(SystemTime::UNIX_EPOCH, SystemTime::from).into())
+}
+
+/// No type is kept, but s3fs-fuse takes a folder's marker for a file unless it has a folder's type.
+fn content_type(key: &str, size: u64) -> Option<ContentType> {
+    let is_marker = size == 0 && key.ends_with('/');
+    Some(if is_marker { "application/x-directory" } else { "binary/octet-stream" }.into())
 }
 
 fn owner() -> Option<Owner> {
@@ -135,6 +142,22 @@ impl Gateway {
         self.files.locate(id_of(bucket, key)?).await.map_err(to_s3)
     }
 
+    /// s3fs-fuse takes any failure to find a folder for its absence, and a mirror of the mount would
+    /// then delete its copy. So a retired run stays a folder there, and reading that fails.
+    async fn is_retired_folder_of_a_mount(
+        &self,
+        request: &S3Request<HeadObjectInput>,
+    ) -> S3Result<bool> {
+        let HeadObjectInput { bucket, key, .. } = &request.input;
+        if !(key.ends_with('/') && is_of_a_mount(&request.headers)) {
+            return Ok(false);
+        }
+        match self.files.client().locate(id_of(bucket, key)?).await {
+            Err(Error::Retired) => Ok(true),
+            located => located.map(|_| false).map_err(to_s3),
+        }
+    }
+
     /// Deleting what is not there succeeds, as everywhere. Zarr does so for each empty chunk.
     async fn delete(&self, bucket: &str, key: &str) -> S3Result<()> {
         match self.files.client().locate(id_of(bucket, key)?).await {
@@ -179,20 +202,19 @@ impl S3 for Gateway {
         let body = Body::new(&request, stream, input.content_length)?;
         let id = id_of(&input.bucket, &input.key)?;
         let if_present = if_present(&request.headers, rand::random())?;
-        let tags = fields.map_or(Ok(None), |fields| Tags::of_form(&fields, &id))?;
+        let tags = fields.map_or(Ok(None), |fields| Tags::of_form(&fields))?;
         let is_placeholder =
             body.size() == 0 && is_of_a_mount(&request.headers) && !input.key.ends_with('/');
         refuse_if(
             is_placeholder,
             "empty file from s3fs-fuse, which would hold its name for ever,",
         )?;
-        let metadata = Metadata::of_upload(&request.headers)?;
-        let (digest, checksums) = self.store(id.clone(), body, if_present).await?;
-        if let Some(metadata) = metadata {
-            metadata.save(&self.files, &id).await?;
-        }
+        let metadata = Metadata::of_upload(&request.headers)?.map(Metadata::into_side_chunk);
+        let beside = metadata.into_iter().chain(tags.as_ref().map(Tags::to_side_chunk)).collect();
+        let (digest, checksums) = self.store(id, body, if_present, beside).await?;
         if let Some(tags) = tags {
-            tags.save(&self.files).await?;
+            let file = self.locate(&input.bucket, &input.key).await?;
+            tags.check_are_kept(&self.files, &file).await?;
         }
         let output = PutObjectOutput { e_tag: tag(digest), ..Default::default() };
         Ok(S3Response::with_headers(output, checksums))
@@ -201,15 +223,15 @@ impl S3 for Gateway {
     async fn get_object(&self, request: S3Request<GetObjectInput>) -> Answer<GetObjectOutput> {
         let (file, Selection { range, content_range, parts_count, checksum }) =
             select_for!(self, request);
-        let (download, mut headers) = tokio::join!(
+        let (download, mut headers) = tokio::try_join!(
             self.fetch(&file, range.clone()),
             Metadata::headers_of(&self.files, &file)
-        );
-        let download = download?;
+        )?;
         headers.extend(checksum.into_headers(download.first_bytes()));
         let output = GetObjectOutput {
             content_length: Some((range.end - range.start) as i64),
             content_range,
+            content_type: content_type(file.id().as_str(), file.size),
             parts_count,
             body: Some(download.body),
             accept_ranges: Some("bytes".into()),
@@ -221,6 +243,14 @@ impl S3 for Gateway {
     }
 
     async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Answer<HeadObjectOutput> {
+        if self.is_retired_folder_of_a_mount(&request).await? {
+            return Ok(S3Response::new(HeadObjectOutput {
+                content_length: Some(0),
+                content_type: content_type(&request.input.key, 0),
+                last_modified: date(None),
+                ..Default::default()
+            }));
+        }
         let (file, Selection { range, content_range, parts_count, checksum }) =
             select_for!(self, request);
         let checksum = self.resolve(&file, checksum).await?;
@@ -228,12 +258,13 @@ impl S3 for Gateway {
             parts_count,
             content_length: Some((range.end - range.start) as i64),
             content_range,
+            content_type: content_type(file.id().as_str(), file.size),
             accept_ranges: Some("bytes".into()),
             e_tag: tag(file.digest),
             last_modified: date(file.record.committed_at),
             ..Default::default()
         };
-        let mut headers = Metadata::headers_of(&self.files, &file).await;
+        let mut headers = Metadata::headers_of(&self.files, &file).await?;
         headers.extend(checksum.map(|it| it.to_headers()).unwrap_or_default());
         Ok(S3Response::with_headers(output, headers))
     }
@@ -274,7 +305,7 @@ impl S3 for Gateway {
         let input = request.input;
         refuse_if(input.version_id.is_some(), "versions")?;
         let file = self.locate(&input.bucket, &input.key).await?;
-        let tag_set = Tags::load(&self.files, file.id()).await?;
+        let tag_set = Tags::load(&self.files, &file).await?;
         Ok(S3Response::new(GetObjectTaggingOutput { tag_set, ..Default::default() }))
     }
 
@@ -546,12 +577,11 @@ impl S3 for Gateway {
         let files = self.files.clone();
         let complete = async move {
             let (content, attributes) = upload.verify(parts, &headers).await?;
-            attributes.save(&files, &id, content.digest).await?;
-            let metadata = upload.metadata().await?;
-            files.commit(id.clone(), &content, if_present).await.map_err(to_s3)?;
-            if let Some(metadata) = metadata {
-                metadata.save(&files, &id).await?;
-            }
+            let metadata = upload.metadata().await?.map(Metadata::into_side_chunk);
+            let beside = metadata.into_iter().chain(attributes.to_side_chunk()).collect();
+            let commit = files.commit(id.clone(), &content, if_present);
+            side_chunks::save_with(&files, (&id, content.digest, if_present), beside, commit)
+                .await?;
             drop(reservation);
             let checksum = attributes.checksum.map(|it| it.to_fields()).unwrap_or_default();
             Ok(CompleteMultipartUploadOutput {

@@ -67,14 +67,10 @@ impl Gateway {
                 let count = Some(attributes.parts.len() as i32).filter(|&count| count > 0);
                 (Some(range), count, checksum.map_or(Checksum::None, Checksum::Kept))
             }
-            // Clients ask for a checksum by default, and can do without. So an object that can be
-            // read, as in a minority, is never refused for the sake of its attributes.
+            // Clients ask for a checksum by default. A minority cannot know whether one was kept.
             (None, None) if checksum_mode.is_some() && file.confirmed => {
-                let attributes = Attributes::load(&self.files, file).await.inspect_err(|error| {
-                    tracing::warn!(%error, id = %file.id(), "serving an object without its checksum");
-                });
-                let checksum = attributes.map(|it| Checksum::of_whole(it.checksum, file));
-                (None, None, checksum.unwrap_or(Checksum::None))
+                let attributes = Attributes::load(&self.files, file).await?;
+                (None, None, Checksum::of_whole(attributes.checksum, file))
             }
             (None, None) => (None, None, Checksum::None),
         };

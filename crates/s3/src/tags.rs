@@ -1,26 +1,17 @@
 //! The tags that a form gives its object.
-//!
-//! They are kept as XML in a small chunk beside the object. That is written last, so an upload that
-//! is refused tags nothing. Like the object, it never changes.
 
-use chunkcast_client::{ChunkId, Error};
-use chunkcast_files::{Files, internal_id};
-use chunkcast_wire::{BadChunk, Digest};
+use chunkcast_client::{Bytes, Error};
+use chunkcast_files::{FileInfo, Files};
 use s3s::dto::{Tag, Tagging};
 use s3s::xml::{Deserialize, Deserializer, Serialize, Serializer};
 use s3s::{S3Result, s3_error};
 
 use crate::errors::{refuse_if, to_s3};
 use crate::forms::Fields;
+use crate::side_chunks::{self, Kind, SideChunk};
 
-pub struct Tags {
-    chunk: ChunkId,
-    xml: Vec<u8>,
-}
-
-fn chunk_for(id: &ChunkId) -> Result<ChunkId, BadChunk> {
-    internal_id(id, Digest::of(format!("S3 tags {id}").as_bytes()))
-}
+/// As the XML that is stored.
+pub struct Tags(Bytes);
 
 fn parse(xml: &[u8]) -> Option<Tagging> {
     let mut reader = Deserializer::new(xml);
@@ -30,7 +21,7 @@ fn parse(xml: &[u8]) -> Option<Tagging> {
 
 impl Tags {
     /// Tags that could not be kept are refused here, before the object is stored.
-    pub fn of_form(fields: &Fields, id: &ChunkId) -> S3Result<Option<Tags>> {
+    pub fn of_form(fields: &Fields) -> S3Result<Option<Tags>> {
         let mut given = fields.0.iter().filter(|(name, xml)| name == "tagging" && !xml.is_empty());
         let Some((_, xml)) = given.next() else { return Ok(None) };
         // `s3s` would skip the text in it.
@@ -49,22 +40,25 @@ impl Tags {
         tagging.serialize(&mut Serializer::new(&mut xml)).map_err(|_| s3_error!(InvalidTag))?;
         // `s3s` does not escape it, so a client would read a line feed.
         refuse_if(xml.contains(&b'\r'), "carriage return in a tag")?;
-        Ok(Some(Tags { chunk: chunk_for(id).map_err(|why| to_s3(why.into()))?, xml }))
+        Ok(Some(Tags(xml.into())))
     }
 
-    /// If the object has other tags already, that is a conflict.
-    pub async fn save(self, files: &Files) -> S3Result<()> {
-        files.client().put(self.chunk, self.xml).await.map(drop).map_err(|it| to_s3(it.error))
+    pub fn to_side_chunk(&self) -> SideChunk {
+        SideChunk { kind: Kind::Tags, bytes: self.0.clone() }
     }
 
-    pub async fn load(files: &Files, id: &ChunkId) -> S3Result<Vec<Tag>> {
-        let Ok(chunk) = chunk_for(id) else { return Ok(Vec::new()) };
-        match files.client().get(chunk).await {
-            Ok(xml) => parse(&xml)
-                .map(|tagging| tagging.tag_set)
-                .ok_or_else(|| s3_error!(InternalError, "the object's tags are malformed")),
-            Err(Error::NotFound) => Ok(Vec::new()),
-            Err(error) => Err(to_s3(error)),
-        }
+    /// If the object had other tags before their upload, that is a conflict.
+    pub async fn check_are_kept(&self, files: &Files, file: &FileInfo) -> S3Result<()> {
+        let kept = side_chunks::load(files, file, Kind::Tags).await?;
+        if kept.as_ref() == Some(&self.0) { Ok(()) } else { Err(to_s3(Error::Conflict)) }
+    }
+
+    pub async fn load(files: &Files, file: &FileInfo) -> S3Result<Vec<Tag>> {
+        let Some(xml) = side_chunks::load(files, file, Kind::Tags).await? else {
+            return Ok(Vec::new());
+        };
+        parse(&xml)
+            .map(|tagging| tagging.tag_set)
+            .ok_or_else(|| s3_error!(InternalError, "the object's tags are malformed"))
     }
 }

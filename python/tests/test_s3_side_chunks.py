@@ -1,0 +1,99 @@
+"""An object's metadata is stored with it or not at all, and a mount sees its folders truly."""
+
+import itertools
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import urllib3
+from botocore.exceptions import ClientError
+from test_s3 import MIB, connect, gateway, refusal, upload_parts
+
+SAMPLE = {"sample": "lysozyme"}
+
+
+@pytest.fixture(scope="module")
+def s3(cluster):
+    with gateway(cluster) as url:
+        yield connect(url)
+
+
+def test_an_upload_that_meets_a_seal_has_its_metadata_or_is_absent(s3, cluster, run):
+    def upload_until_refused(writer):
+        for number in itertools.count():
+            try:
+                s3.put_object(Bucket=run, Key=f"{writer}-{number}", Body=b"x", Metadata=SAMPLE)
+            except ClientError as error:
+                return number, error.response["Error"]["Code"]
+
+    for writer in range(8):
+        s3.put_object(Bucket=run, Key=f"{writer}-0", Body=b"x", Metadata=SAMPLE)
+    with ThreadPoolExecutor(8) as pool:
+        ends = pool.map(upload_until_refused, range(8))
+        cluster.command("seal", run, "--timeout", 60)
+    for writer, (number, code) in enumerate(ends):
+        assert code == "Sealed"
+        assert s3.head_object(Bucket=run, Key=f"{writer}-{number - 1}")["Metadata"] == SAMPLE
+        assert refusal(s3.head_object, Bucket=run, Key=f"{writer}-{number}")[0] == 404
+
+
+@pytest.mark.parametrize("extra", [{"Metadata": SAMPLE}, {"ChecksumAlgorithm": "SHA256"}])
+def test_what_has_no_place_in_a_long_folder_is_refused(s3, run, extra):
+    at = {"Bucket": run, "Key": "folder/" * 30 + "frame"}
+    assert refusal(s3.put_object, **at, Body=b"x", **extra) == (400, "KeyTooLongError")
+    s3.put_object(**at, Body=b"other")
+    assert s3.get_object(**at)["Body"].read() == b"other"
+
+
+def test_an_upload_that_a_quota_refuses_leaves_its_key_to_the_next(s3, cluster, run):
+    at = {"Bucket": run, "Key": "0"}
+    cluster.command("quota", "set", run, "--bytes", 1000)
+    assert refusal(s3.put_object, **at, Body=bytes(1000), Metadata=SAMPLE)[1] == "QuotaExceeded"
+    assert refusal(s3.head_object, **at)[0] == 404
+    cluster.command("quota", "set", run, "--bytes", 2000)
+    s3.put_object(**at, Body=bytes(1000), Metadata={"sample": "thaumatin"})
+    assert s3.head_object(**at)["Metadata"] == {"sample": "thaumatin"}
+
+
+def test_an_upload_that_loses_its_key_changes_nothing_about_the_object(s3, run):
+    at, content = {"Bucket": run, "Key": "0"}, os.urandom(2 * MIB)
+    s3.put_object(**at, Body=content)
+    assert refusal(s3.put_object, **at, Body=b"other", Metadata=SAMPLE)[0] == 412
+    upload = upload_parts(s3, at, content[:MIB], content[MIB:], Metadata=SAMPLE)
+    assert refusal(s3.complete_multipart_upload, **upload, IfNoneMatch="*")[0] == 412
+    read = s3.get_object(**at, PartNumber=1)
+    assert (read["Metadata"], read["Body"].read()) == ({}, content)
+
+
+def test_metadata_that_cannot_be_read_is_an_error(cluster, run, tmp_path):
+    at = {"Bucket": run, "Key": "0"}
+    with gateway(cluster) as url:
+        connect(url).put_object(**at, Body=b"x", Metadata=SAMPLE)
+    cluster.command("archive", run, tmp_path)
+    cluster.command("evict", run, "--yes")
+    for path in tmp_path.rglob("*"):
+        if path.is_file() and b"lysozyme" in path.read_bytes():
+            path.unlink()
+    with gateway(cluster, timeout=3) as url:
+        assert refusal(connect(url).head_object, **at)[0] == 503
+
+
+def test_a_folders_marker_has_a_folders_type(s3, run):
+    for key, kind in [("scan/", "application/x-directory"), ("scan/0", "binary/octet-stream")]:
+        s3.put_object(Bucket=run, Key=key, Body=b"")
+        for read in (s3.head_object, s3.get_object):
+            assert read(Bucket=run, Key=key).get("ContentType") == kind
+
+
+def test_a_mount_finds_a_retired_run_as_a_folder_that_it_cannot_read(s3, cluster, run):
+    s3.put_object(Bucket=run, Key="scan/0", Body=b"x")
+    cluster.command("retire", f"{run}/scan", "--yes")
+
+    def ask(method, operation, **arguments):
+        link = s3.generate_presigned_url(operation, {"Bucket": run, **arguments})
+        return urllib3.request(method, link, headers={"User-Agent": "s3fs/1.90"})
+
+    folder = ask("HEAD", "head_object", Key="scan/")
+    assert (folder.status, folder.headers["Content-Type"]) == (200, "application/x-directory")
+    assert ask("GET", "get_object", Key="scan/0").status == 410
+    assert ask("HEAD", "head_object", Key="absent/").status == 404
