@@ -1,17 +1,20 @@
 //! `s3`: the gateway.
 
+mod key_list;
+
 use std::collections::BTreeMap;
 use std::mem::replace;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
+use std::thread;
 use std::time::Duration;
-use std::{env, fs, thread};
 
 use anyhow::Result;
 use chunkcast_client::{Client, Options};
 use chunkcast_console::TransportKind;
 use chunkcast_s3::{AccessKey, AccessKeys, Domain};
 
+use self::key_list::{KeyList, Listed};
 use crate::connection::{Connection, Patience, listen};
 use crate::exit::bad_input;
 use crate::output;
@@ -47,8 +50,11 @@ pub struct S3 {
 
 impl S3 {
     pub fn run(self, connection: &Connection) -> Result<()> {
-        let text = self.read_text()?;
-        let mut in_use = self.parse(&text)?;
+        let mut last_read = self.read_keys();
+        let KeyList { keys: mut in_use, mistake } = last_read.clone();
+        if let Some(mistake) = mistake {
+            return Err(bad_input(mistake));
+        }
         if in_use.is_empty() {
             return Err(bad_input(NEEDS_KEYS));
         }
@@ -63,30 +69,28 @@ impl S3 {
         let (shared, domains) = (keys.clone(), self.domain.clone());
         let gateway = thread::spawn(|| chunkcast_s3::serve(listener, metrics, shared, domains));
 
-        let mut last_read = Ok((text, Ok(in_use.clone())));
         let mut last_settled = last_read.clone();
         while !gateway.is_finished() {
             thread::sleep(READ_KEYS_EVERY);
-            let read = self.read_text().map_err(|error| error.to_string()).map(|text| {
-                let listed = self.parse(&text).map_err(|error| error.to_string());
-                (text, listed)
-            });
+            let read = self.read_keys();
             // A file that is being written counts only once it has stayed the same.
             if replace(&mut last_read, read.clone()) != read
                 || replace(&mut last_settled, read.clone()) == read
             {
                 continue;
             }
-            let taken = read.map_err(bad_input).and_then(|(text, listed)| {
-                // A mistake in one line must not keep the key of another alive.
-                let is_gone = |key: &mut Listed| !lines(&text).any(|words| words == key.words);
-                in_use.extract_if(.., is_gone).for_each(|key| keys.remove(&key.id));
-                let listed = listed.map_err(bad_input)?;
-                keys.replace(self.connect(connection, &listed, &mut clients)?);
-                Ok(listed)
-            });
-            match taken {
-                Ok(listed) => in_use = listed,
+            // No mistake may keep a key alive that is gone, or whose rights have changed.
+            let gone = in_use.extract_if(.., |key| !read.keys.contains(key));
+            gone.for_each(|key| keys.remove(&key.id));
+            let connected = match read.mistake {
+                Some(mistake) => Err(bad_input(mistake)),
+                None => self.connect(connection, &read.keys, &mut clients),
+            };
+            match connected {
+                Ok(connected) => {
+                    keys.replace(connected);
+                    in_use = read.keys;
+                }
                 Err(error) => {
                     output::note(format_args!("No access key is added or renewed: {error}"))
                 }
@@ -95,30 +99,8 @@ impl S3 {
         Ok(gateway.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?)
     }
 
-    fn read_text(&self) -> Result<String> {
-        let names = ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"];
-        let usual = || Ok(names.map(|name| env::var(name).unwrap_or_default()).join(" "));
-        self.access_keys.as_deref().map_or_else(usual, read)
-    }
-
-    /// Also reads the keys that it names.
-    fn parse(&self, text: &str) -> Result<Vec<Listed>> {
-        let folder = self.access_keys.as_deref().and_then(Path::parent).unwrap_or(Path::new(""));
-        let mut listed = Vec::<Listed>::new();
-        for words in lines(text) {
-            let (id, secret, path) = match words[..] {
-                [id, secret] => (id, secret, None),
-                [id, secret, key] => (id, secret, Some(folder.join(key))),
-                _ => return Err(bad_input(NEEDS_KEYS)),
-            };
-            if listed.iter().any(|it| it.id == id) {
-                return Err(bad_input(format_args!("the access key {id} is listed twice")));
-            }
-            let content = path.as_deref().map(read).transpose()?;
-            let words = words.into_iter().map(String::from).collect();
-            listed.push(Listed { words, id: id.into(), secret: secret.into(), path, content });
-        }
-        Ok(listed)
+    fn read_keys(&self) -> KeyList {
+        self.access_keys.as_deref().map_or_else(KeyList::of_environment, KeyList::of_file)
     }
 
     /// Keeps those of the `clients` that are still needed, and adds the others.
@@ -133,7 +115,7 @@ impl S3 {
             timeout: self.patience.timeout,
             ..connection.options(&file, self.transport)?
         };
-        for Listed { id, secret, path, content, .. } in listed.iter().cloned() {
+        for Listed { id, secret, path, content } in listed.iter().cloned() {
             let client = match needed.get(&content).or(clients.get(&content)) {
                 Some(client) => client.clone(),
                 None => {
@@ -149,27 +131,5 @@ impl S3 {
     }
 }
 
-fn read(path: &Path) -> Result<String> {
-    fs::read_to_string(path)
-        .map_err(|error| bad_input(format_args!("cannot read {}: {error}", path.display())))
-}
-
-/// The words of each line that is neither blank nor a comment.
-fn lines(text: &str) -> impl Iterator<Item = Vec<&str>> {
-    let lines = text.lines().map(|line| Vec::from_iter(line.split_whitespace()));
-    lines.filter(|words| words.first().is_some_and(|first| !first.starts_with('#')))
-}
-
-/// One line of the access keys.
-#[derive(Clone, PartialEq)]
-struct Listed {
-    words: Vec<String>,
-    id: String,
-    secret: String,
-    /// These two are of its chunkcast key, unless that is the gateway's own.
-    path: Option<PathBuf>,
-    content: Option<String>,
-}
-
 /// By [`Listed::content`].
-type Clients = BTreeMap<Option<String>, Client>;
+type Clients = BTreeMap<Option<Vec<u8>>, Client>;

@@ -1,0 +1,92 @@
+//! Reading the gateway's access keys.
+
+use std::path::{Path, PathBuf};
+use std::{env, fs};
+
+const BYTE_ORDER_MARK: char = '\u{feff}';
+
+/// One access key.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Listed {
+    pub id: String,
+    pub secret: String,
+    /// These two are of its chunkcast key, unless that is the gateway's own.
+    pub path: Option<PathBuf>,
+    pub content: Option<Vec<u8>>,
+}
+
+/// The keys of the lines that are sound, and what is wrong with the first other one.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct KeyList {
+    pub keys: Vec<Listed>,
+    pub mistake: Option<String>,
+}
+
+impl KeyList {
+    pub fn of_environment() -> KeyList {
+        let word = |name| Some(env::var(name).ok()?.trim().to_owned()).filter(|it| !it.is_empty());
+        let key = word("AWS_ACCESS_KEY_ID").zip(word("AWS_SECRET_ACCESS_KEY"));
+        let key = key.map(|(id, secret)| Listed { id, secret, path: None, content: None });
+        KeyList { keys: Vec::from_iter(key), mistake: None }
+    }
+
+    /// Also reads the chunkcast keys that the file names. A file that cannot be read lists no key.
+    pub fn of_file(path: &Path) -> KeyList {
+        let text = match read(path) {
+            Ok(bytes) if bytes.contains(&0) => {
+                Err(format!("{} is UTF-16 or no text at all; save it as UTF-8", path.display()))
+            }
+            // A comment may be in any encoding.
+            bytes => bytes.map(|it| String::from_utf8_lossy(&it).replace("\r\n", "\n")),
+        };
+        let mut list = KeyList { keys: Vec::new(), mistake: text.clone().err() };
+        let folder = path.parent().unwrap_or(Path::new(""));
+        for (line, number) in text.unwrap_or_default().split(['\n', '\r']).zip(1_u64..) {
+            // Files that were joined have a mark at the start of each.
+            let line = line.trim_start_matches(BYTE_ORDER_MARK).trim();
+            if line.is_empty() || line.starts_with('#') {
+                continue;
+            }
+            let mistake = match parse_line(line, folder) {
+                Ok(key) => {
+                    let is_repeat = list.keys.iter().any(|it| it.id == key.id);
+                    let mistake = format!("the access key {} is listed twice", key.id);
+                    list.keys.push(key);
+                    is_repeat.then_some(mistake)
+                }
+                Err(mistake) => Some(mistake),
+            };
+            if let Some(mistake) = mistake {
+                list.mistake.get_or_insert(format!("{}, line {number}: {mistake}", path.display()));
+            }
+        }
+        list
+    }
+}
+
+fn parse_line(line: &str, folder: &Path) -> Result<Listed, String> {
+    let (id, secret, path) = match Vec::from_iter(line.split_whitespace())[..] {
+        [id, secret] => (id, secret, None),
+        [id, secret, key] => (id, secret, Some(folder.join(key))),
+        _ => return Err("write an ID, a secret and optionally a key's path".into()),
+    };
+    if line.contains(char::REPLACEMENT_CHARACTER) {
+        return Err("it is not UTF-8".into());
+    }
+    if !id.starts_with(|first: char| first.is_alphanumeric() || first == '_') {
+        return Err("an ID starts with a letter, a digit or _, and a comment with #".into());
+    }
+    // Two words get the gateway's own rights, so they must not be what is left of something else.
+    let is_path = secret.to_lowercase().contains(".key") || folder.join(secret).exists();
+    if path.is_none() && (is_path || secret.starts_with('#')) {
+        return Err(
+            "the second word is a path or a comment, so the ID or the secret is missing".into()
+        );
+    }
+    let content = path.as_deref().map(read).transpose()?;
+    Ok(Listed { id: id.into(), secret: secret.into(), path, content })
+}
+
+fn read(path: &Path) -> Result<Vec<u8>, String> {
+    fs::read(path).map_err(|error| format!("cannot read {}: {error}", path.display()))
+}
