@@ -66,21 +66,40 @@ fn write_behind(file: &mut File, bytes: &[u8]) -> io::Result<()> {
     Ok(())
 }
 
+/// A descriptor's file is written where its holder would write next, as `>>` and a loop in a shell expect.
 fn save_in_place<S: Source>(source: &mut S, path: &Path) -> Result<(), SaveError<S::Error>> {
-    // `File::open` would go on waiting for a pipe's reader after a signal.
-    let flags = OFlags::WRONLY | OFlags::CLOEXEC | OFlags::NOCTTY;
-    let open = || Ok(rustix::fs::open(path, flags, Mode::empty())?);
-    let mut file = File::from(patiently(source, open)?);
+    let mut file = patiently(source, || open_in_place(path))?;
+    let old = file.metadata().map_err(SaveError::Output)?;
+    if !old.is_file() {
+        return pour(source, &mut file);
+    }
+    let appends = rustix::fs::fcntl_getfl(&file).is_ok_and(|it| it.contains(OFlags::APPEND));
+    let replaces = !appends && file.stream_position().map_err(SaveError::Output)? == 0;
     pour(source, &mut file)?;
     let mut finish = || {
-        if file.metadata()?.is_file() {
-            let length = file.stream_position()?;
-            file.set_len(length)?;
-            file.sync_all()?;
+        let end = file.stream_position()?;
+        if replaces && end < old.len() {
+            file.set_len(end)?;
         }
-        Ok(())
+        file.sync_all()
     };
     finish().map_err(SaveError::Output)
+}
+
+fn open_in_place(path: &Path) -> io::Result<File> {
+    let mut flags = OFlags::WRONLY | OFlags::CLOEXEC | OFlags::NOCTTY;
+    if let Resolved::Descriptor(link) = resolve(path)?
+        && fs::metadata(path)?.is_file()
+    {
+        let is_own = folder_of(&link).canonicalize()?.starts_with(fs::canonicalize("/proc/self")?);
+        match link.file_name().and_then(|it| it.to_str()?.parse().ok()) {
+            Some(number) if is_own => return chunkcast_sys::duplicate(number),
+            // Another process's position cannot be shared.
+            _ => flags |= OFlags::APPEND,
+        }
+    }
+    // `File::open` would go on waiting for a pipe's reader after a signal.
+    Ok(rustix::fs::open(path, flags, Mode::empty())?.into())
 }
 
 /// What has gone into a pipe cannot be taken back, so the bytes are gathered first: under `TMPDIR`,
@@ -129,16 +148,30 @@ pub fn target_of(path: &Path) -> io::Result<PathBuf> {
         Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
         _ => {}
     }
-    // A loop of links has failed above.
+    match resolve(path)? {
+        Resolved::Path(target) => Ok(target),
+        // Whoever holds that descriptor would never see a replacement.
+        Resolved::Descriptor(_) => Err(Errno::SPIPE.into()),
+    }
+}
+
+/// Where the links at a path end.
+enum Resolved {
+    Path(PathBuf),
+    /// A link under `/proc`, as `/dev/stdout` leads to.
+    Descriptor(PathBuf),
+}
+
+/// `fs::metadata` must have ruled out a loop of links.
+fn resolve(path: &Path) -> io::Result<Resolved> {
     let mut target = std::path::absolute(path)?;
     while let Ok(next) = fs::read_link(&target) {
-        // Such as /dev/stdout. Whoever holds that descriptor would never see a replacement.
         if rustix::fs::statfs(folder_of(&target))?.f_type == rustix::fs::PROC_SUPER_MAGIC {
-            return Err(Errno::SPIPE.into());
+            return Ok(Resolved::Descriptor(target));
         }
         target = folder_of(&target).join(next);
     }
-    Ok(target)
+    Ok(Resolved::Path(target))
 }
 
 /// Syncs `draft` and moves it to `target`, which is from [`target_of`]. If a file was there, the
@@ -223,9 +256,12 @@ mod tests {
         for mut file in [named, tempfile::tempfile_in(&dir).unwrap()] {
             let path = PathBuf::from(format!("/dev/fd/{}", file.as_raw_fd()));
             save(&mut Pieces(["a longer old content"].iter()), &path).unwrap();
+            file.rewind().unwrap();
             save(&mut Pieces(["n", "ew"].iter()), &path).unwrap();
             save(&mut Pieces(["half", ""].iter()), &path).unwrap_err();
-            assert_eq!(io::read_to_string(&mut file).unwrap(), "new");
+            save(&mut Pieces([", next"].iter()), &path).unwrap();
+            file.rewind().unwrap();
+            assert_eq!(io::read_to_string(&mut file).unwrap(), "new, next");
         }
         assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
     }
