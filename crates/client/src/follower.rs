@@ -1,13 +1,16 @@
 //! Following commits as they happen.
 
+mod quiet;
 mod unordered_runs;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use chunkcast_wire::{
     ChunkId, Commit, Cursor, FollowPage, GroupReply, GroupRequest, Reply, Request,
 };
 
+use self::quiet::Quiet;
 use self::unordered_runs::UnorderedRuns;
 use crate::core::Call;
 use crate::{Client, Error};
@@ -23,6 +26,7 @@ pub struct Follower {
     place: Place,
     ready: VecDeque<Commit>,
     caught_up: bool,
+    quiet: Quiet,
     first_asked: Option<u64>,
     unordered_runs: UnorderedRuns,
 }
@@ -38,6 +42,7 @@ impl Client {
             place,
             ready,
             caught_up: false,
+            quiet: Quiet::default(),
             first_asked: None,
             unordered_runs: UnorderedRuns::default(),
         }
@@ -82,7 +87,8 @@ impl Follower {
             Cursor::At(from) if self.caught_up => Request::FollowWhenNew { prefix, from },
             from => Request::Follow { prefix, from, after: self.place.after.clone() },
         };
-        match self.client.reply_to(Call::AskVoter(request)).await? {
+        let reply = self.client.reply_to(Call::AskVoter(request)).await;
+        match reply.inspect_err(|_| self.quiet = Quiet::default())? {
             Reply::Followed(mut page) => {
                 self.first_asked.get_or_insert(page.from);
                 if self.unordered_runs.come_before(&page) {
@@ -91,6 +97,7 @@ impl Follower {
                 }
                 self.place.advance(&mut page);
                 self.caught_up = !page.more;
+                self.quiet.on_answer(chunkcast_net::now(), !page.commits.is_empty());
                 Ok(page.commits)
             }
             Reply::Retired => Err(Error::Retired),
@@ -112,6 +119,12 @@ impl Follower {
     /// Whether the last batch reached the newest commit.
     pub fn is_caught_up(&self) -> bool {
         self.caught_up && self.ready.is_empty()
+    }
+
+    /// For how long the cluster has answered that nothing is new, since the last commit or error. An
+    /// outage does not count, nor does more than a second of any pause between calls.
+    pub fn quiet_for(&self) -> Duration {
+        self.quiet.total
     }
 
     /// The cursor at which it began, once the cluster has answered.

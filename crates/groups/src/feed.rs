@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 
 use chunkcast_client::{ChunkId, Client, Commit, Cursor, Follower};
 use chunkcast_series::Arrivals;
@@ -116,6 +117,10 @@ impl Feed {
 
     pub fn commits(&self) -> impl Iterator<Item = &(FeedPosition, ChunkId)> {
         self.commits.iter()
+    }
+
+    pub fn quiet_for(&self) -> Duration {
+        self.follower.quiet_for()
     }
 
     pub fn is_caught_up(&self) -> bool {

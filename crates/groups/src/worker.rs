@@ -64,7 +64,6 @@ pub struct Worker {
     feed: Feed,
     ready: VecDeque<Delivery>,
     frontier: FeedPosition,
-    last_news: Instant,
     /// Whether more can come, as last found out.
     end: End,
     has_ended: bool,
@@ -114,7 +113,6 @@ impl Worker {
             feed: Feed::new(&client, run.prefix(), series.as_ref().map(Series::arrivals)),
             ready: VecDeque::new(),
             frontier: 0,
-            last_news: now,
             end: End::Unknown,
             has_ended: false,
             last_batch: None,
@@ -260,10 +258,10 @@ impl Worker {
         }
         let was_caught_up = self.feed.is_caught_up();
         if self.feed.hear().await? {
-            (self.last_news, self.end) = (Instant::now(), End::Unknown);
+            self.end = End::Unknown;
             self.misses = self.misses.saturating_add((was_caught_up && rivals > 1).into());
             if self.misses > 1 {
-                self.take_at = self.last_news + rand::random_range(GIVING_WAY);
+                self.take_at = Instant::now() + rand::random_range(GIVING_WAY);
             }
             // Others may take all that comes, for ever.
             return Ok(self.misses > 2);
@@ -306,11 +304,13 @@ impl Worker {
         let has_end = self.feed.arrivals.as_ref().is_some_and(|it| it.has_end());
         let is_complete = match (self.end, &self.series) {
             (End::Committed, _) => return Ok(true),
-            (End::Unknown, Some(series)) if has_end => series.survey().await?.missing().is_empty(),
-            (End::NotAsOf(at), _) if at.elapsed() < HEARTBEAT => {
-                // Writers try a frame for as long as this.
-                return Ok(has_end && self.last_news.elapsed() >= self.client.timeout());
-            }
+            // Writers try a frame for as long as this.
+            _ if has_end && self.feed.quiet_for() >= self.client.timeout() => return Ok(true),
+            (End::Unknown, Some(series)) if has_end => match series.survey().await {
+                Err(Error::Malformed { .. }) => false,
+                survey => survey?.missing().is_empty(),
+            },
+            (End::NotAsOf(at), _) if at.elapsed() < HEARTBEAT => return Ok(false),
             (End::NotAsOf(_), _) => self.is_sealed().await?,
             (End::Unknown, _) => false,
         };

@@ -49,7 +49,6 @@ pub struct Follower {
     batches: VecDeque<(u64, Result<Batch, Error>)>,
     given: Given,
     end: End,
-    last_news: Instant,
     ready: VecDeque<Frame>,
 }
 
@@ -91,7 +90,6 @@ impl Series {
             batches: VecDeque::new(),
             given: Given::new(self.layout.clone(), from),
             end: End::Unknown,
-            last_news: Instant::now(),
             ready: VecDeque::new(),
         }
     }
@@ -135,7 +133,8 @@ impl Series {
 
 impl Follower {
     /// How long to wait for missing frames once the series has ended and nothing more is committed.
-    /// By default it is the client's timeout, for which writers try too.
+    /// By default it is the client's timeout, for which writers try too. It runs only while the cluster
+    /// answers.
     pub fn with_patience(self, patience: Duration) -> Follower {
         Follower { patience, ..self }
     }
@@ -171,7 +170,7 @@ impl Follower {
         }
         let Some((first, batch)) = self.batches.pop_front() else {
             let is_over = |end| {
-                self.given.complete_below() >= end || self.last_news.elapsed() >= self.patience
+                self.given.complete_below() >= end || self.commits.quiet_for() >= self.patience
             };
             let is_over = self.is_caught_up() && self.end().is_some_and(is_over);
             return Ok((!is_over).then(Vec::new));
@@ -209,7 +208,6 @@ impl Follower {
         let layout = &self.series.layout;
         let end = layout.end_id();
         for commit in self.commits.next_batch().await? {
-            self.last_news = Instant::now();
             if let Some((Block { first, module }, _)) = layout.parse(&commit.id)
                 && self.modules.contains(&module)
                 && !self.given.wanted(first).is_empty()
