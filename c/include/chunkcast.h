@@ -202,7 +202,8 @@ chunkcast_status chunkcast_writer_open(chunkcast_series *series, chunkcast_answe
 chunkcast_status chunkcast_writer_put(chunkcast_writer *writer, uint16_t module, uint64_t number,
                                       const void *data, size_t size, uint64_t tag);
 
-/* Waits until every frame is answered. Returns the first failure of any frame since the last flush. */
+/* Waits until every frame is answered. Returns the first failure of any frame since the last flush.
+ * A thread that has put frames gets that failure even if another thread's flush has had it. */
 chunkcast_status chunkcast_writer_flush(chunkcast_writer *writer);
 
 /* Flushes, and frees the writer even if a frame has failed. */

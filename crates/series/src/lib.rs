@@ -28,9 +28,11 @@
 mod arrivals;
 pub mod core;
 mod error;
+mod failures;
 mod follower;
 mod format;
 mod given;
+mod links;
 mod reader;
 mod survey;
 mod writer;
@@ -39,6 +41,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chunkcast_client::{Client, Error as ClusterError, Run};
+use chunkcast_files::Files;
 
 pub use self::arrivals::Arrivals;
 pub use self::core::{Answers, Ticket};
@@ -69,7 +72,7 @@ impl Series {
         let (id, bytes) = (Layout::description_id(&run)?, description.encode()?);
         let layout = Layout::decode(run.clone(), &bytes)
             .map_err(|_| Error::Invalid("the metadata is nested too deeply".into()))?;
-        match client.put(id, bytes).await.map_err(|failed| failed.error) {
+        match Files::new(client.clone()).put(id, bytes.into()).await {
             Ok(_) => return Ok(Series::new(client, layout)),
             Err(ClusterError::Conflict) => {}
             Err(error) => return Err(error.into()),
@@ -88,14 +91,15 @@ impl Series {
 
     pub async fn open(client: &Client, run: Run) -> Result<Series, Error> {
         let id = Layout::description_id(&run)?;
-        let mut read = client.get(id.clone()).await;
+        let files = Files::new(client.clone());
+        let mut read = files.get(id.clone()).await;
         if read == Err(ClusterError::NotFound) {
             let listed = client.list(&Layout::packs_prefix_of(&run), None).await?.records;
             if !listed.iter().any(|it| Layout::may_be_pack_of(&run, &it.chunk.id)) {
                 return Err(Error::NotFound(format!("{run} is no series")));
             }
             // Either it has just been created, or `recover` has lost the description and kept frames.
-            read = client.get(id).await;
+            read = files.get(id).await;
         }
         match read {
             Ok(bytes) => Ok(Series::new(client, Layout::decode(run, &bytes)?)),
@@ -106,6 +110,11 @@ impl Series {
 
     fn new(client: &Client, layout: Layout) -> Series {
         Series { client: client.clone(), layout: Arc::new(layout), views: Arc::new(Views::new()) }
+    }
+
+    /// A copy of a series that came by S3 may have any of its chunks as a file in parts.
+    fn files(&self) -> Files {
+        Files::new(self.client.clone())
     }
 
     /// The same series, with another timeout for its calls and its writers' frames.
@@ -129,8 +138,7 @@ impl Series {
     /// Says, once and for ever, that the detector made frames 0 to `frames - 1`. It refuses no frame,
     /// so other hosts and late retries can still fill gaps.
     pub async fn end(&self, frames: u64) -> Result<(), Error> {
-        let put = self.client.put(self.layout.end_id(), format::encode_end(frames)?).await;
-        match put.map_err(|failed| failed.error) {
+        match self.files().put(self.layout.end_id(), format::encode_end(frames)?.into()).await {
             Ok(_) => Ok(()),
             Err(ClusterError::Conflict) => match self.ended().await? {
                 Some(stored) if stored == frames => Ok(()),
@@ -146,7 +154,7 @@ impl Series {
     /// What [`Self::end`] was given, if it has been called.
     pub async fn ended(&self) -> Result<Option<u64>, Error> {
         let id = self.layout.end_id();
-        match self.client.get(id.clone()).await {
+        match self.files().get(id.clone()).await {
             Ok(bytes) => format::decode_end(&id, &bytes).map(Some),
             Err(ClusterError::NotFound) => Ok(None),
             Err(error) => Err(error.into()),

@@ -5,7 +5,8 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
-use chunkcast_client::{Error as ClusterError, Record};
+use chunkcast_client::{ChunkId, Error as ClusterError, Record};
+use chunkcast_files::FileInfo;
 use chunkcast_wire::timeouts::SLOW_LOCATE;
 use chunkcast_wire::{Founding, WITHHELD_DIGEST};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -14,7 +15,7 @@ use quick_cache::sync::Cache;
 
 use crate::core::{Block, ChainView, Extent, Index, Need, Slots};
 use crate::format::LINK_LIMIT;
-use crate::{Error, Series};
+use crate::{Error, Series, links};
 
 /// For records and indexes. That covers about 400 GB of frames of one size, or 30 GB of small
 /// compressed ones.
@@ -31,7 +32,12 @@ type ViewKey = (Option<Founding>, Block);
 pub(crate) struct Views(Cache<ViewKey, (SharedView, u64), ByMemory>);
 
 #[derive(Clone)]
-pub(crate) struct SharedView(Arc<Mutex<ChainView>>);
+pub(crate) struct SharedView(Arc<Mutex<View>>);
+
+struct View {
+    chain: ChainView,
+    in_parts: HashMap<ChunkId, FileInfo>,
+}
 
 #[derive(Clone)]
 struct ByMemory;
@@ -48,8 +54,14 @@ impl Views {
     }
 }
 
+impl View {
+    fn memory_bytes(&self) -> usize {
+        self.chain.memory_bytes() + self.in_parts.len() * size_of::<(ChunkId, FileInfo)>()
+    }
+}
+
 impl SharedView {
-    fn lock(&self) -> MutexGuard<'_, ChainView> {
+    fn lock(&self) -> MutexGuard<'_, View> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
@@ -59,6 +71,7 @@ pub(crate) struct Found {
     /// If not, all was known already, and nothing has shown that the run is not retired.
     asked_voter: bool,
     has_lost_link: bool,
+    view: SharedView,
 }
 
 fn exactly(length: usize, read: Result<Bytes, ClusterError>) -> Result<Bytes, Error> {
@@ -128,11 +141,11 @@ impl Series {
     }
 
     async fn read_found(&self, found: Found) -> Result<Vec<(u16, Bytes)>, Error> {
-        let Found { extents, asked_voter, .. } = found;
+        let Found { extents, asked_voter, view, .. } = found;
         let mut reads = Vec::new();
         for Extent { record, frames } in &extents {
             let neighbours = frames.chunk_by(|a, b| b.1.start - a.1.end <= MAX_GAP_BYTES);
-            reads.extend(neighbours.map(|it| self.read_neighbours(record, it, asked_voter)));
+            reads.extend(neighbours.map(|it| self.read_neighbours(&view, record, it, asked_voter)));
         }
         let mut frames = stream::iter(reads).buffer_unordered(RANGES_AT_ONCE).try_concat().await?;
         frames.sort_by_key(|&(slot, _)| slot);
@@ -141,26 +154,48 @@ impl Series {
 
     async fn read_neighbours(
         &self,
+        view: &SharedView,
         record: &Record,
         frames: &[(u16, Range<usize>)],
         asked_voter: bool,
     ) -> Result<Vec<(u16, Bytes)>, Error> {
         let (start, end) = (frames[0].1.start, frames[frames.len() - 1].1.end);
-        let range = start as u64..end as u64;
-        let read = match asked_voter {
-            true => self.client.get_located_range(record, range).await,
-            false => self.client.get_listed_range(record, range).await,
-        };
-        let bytes = exactly(end - start, read)?;
+        let bytes = self.read_range(view, record, start..end, asked_voter).await?;
         let cut = |at: &Range<usize>| bytes.slice(at.start - start..at.end - start);
         Ok(frames.iter().map(|(slot, at)| (*slot, cut(at))).collect())
     }
 
-    async fn read_tail(&self, record: &Record) -> Result<Bytes, Error> {
-        let read = async |Range { start, end }: Range<usize>| {
-            let range = start as u64..end as u64;
-            exactly(end - start, self.client.get_located_range(record, range).await)
+    async fn read_range(
+        &self,
+        view: &SharedView,
+        record: &Record,
+        range: Range<usize>,
+        asked_voter: bool,
+    ) -> Result<Bytes, Error> {
+        let (length, range) = (range.len(), range.start as u64..range.end as u64);
+        let in_parts = view.lock().in_parts.get(&record.chunk.id).cloned();
+        let read = match in_parts {
+            Some(file) => {
+                Box::pin(async { self.files().read(&file, range).await?.all().await }).await
+            }
+            None if asked_voter => self.client.get_located_range(record, range).await,
+            None => self.client.get_listed_range(record, range).await,
         };
+        exactly(length, read)
+    }
+
+    async fn add_records(&self, view: &SharedView, records: Vec<Record>) -> Result<(), Error> {
+        let links = links::describe(&self.files(), records).await?;
+        let mut view = view.lock();
+        for link in links {
+            view.in_parts.extend(link.in_parts.map(|file| (file.id().clone(), file)));
+            view.chain.add_records([link.record]);
+        }
+        Ok(())
+    }
+
+    async fn read_tail(&self, view: &SharedView, record: &Record) -> Result<Bytes, Error> {
+        let read = |range| self.read_range(view, record, range, true);
         let likely = read(Index::likely_tail(&self.layout, record.chunk.size)).await?;
         match Index::tail(&self.layout, record.chunk.size) {
             tail if tail.len() > likely.len() && !Index::is_within(&likely) => read(tail).await,
@@ -187,38 +222,43 @@ impl Series {
         wanted: Slots,
         listed: Option<Vec<Record>>,
     ) -> Result<Found, Error> {
-        let new = || SharedView(Arc::new(Mutex::new(ChainView::new(self.layout.clone(), block))));
+        let new = || {
+            let chain = ChainView::new(self.layout.clone(), block);
+            SharedView(Arc::new(Mutex::new(View { chain, in_parts: HashMap::new() })))
+        };
         let mut founding = self.client.founding();
         let mut view = self.views.0.get(&(founding, block)).map_or_else(new, |(view, _)| view);
         let mut has_seen_end = listed.as_ref().is_some_and(|it| !withholds(it));
-        view.lock().add_records(listed.into_iter().flatten());
+        if let Some(records) = listed {
+            self.add_records(&view, records).await?;
+        }
         let (mut has_learnt, mut asked_voter, mut may_list) = (false, false, true);
         loop {
             if founding != self.client.founding() {
                 (founding, view, has_seen_end) = (self.client.founding(), new(), false);
             }
-            let (extents, need) = view.lock().find(wanted);
+            let (extents, need) = view.lock().chain.find(wanted);
             match need {
                 Some(Need::Records(link)) if !has_seen_end => {
                     let (records, are_all) = self.records(block, link, &mut may_list).await?;
                     (has_seen_end, asked_voter) = (are_all, true);
-                    view.lock().add_records(records);
+                    self.add_records(&view, records).await?;
                 }
                 Some(Need::Indexes(links)) => {
                     let view = &view;
                     let reads = stream::iter(links).map(|(link, record)| async move {
-                        let tail = self.read_tail(&record).await?;
-                        view.lock().add_index(link, &tail)
+                        let tail = self.read_tail(view, &record).await?;
+                        view.lock().chain.add_index(link, &tail)
                     });
                     reads.buffered(RANGES_AT_ONCE).try_collect::<()>().await?;
                 }
                 _ => {
-                    let has_lost_link = view.lock().has_lost_link();
+                    let has_lost_link = view.lock().chain.has_lost_link();
                     if has_learnt {
                         let bytes = view.lock().memory_bytes() as u64;
-                        self.views.0.insert((founding, block), (view, bytes));
+                        self.views.0.insert((founding, block), (view.clone(), bytes));
                     }
-                    return Ok(Found { extents, asked_voter, has_lost_link });
+                    return Ok(Found { extents, asked_voter, has_lost_link, view });
                 }
             }
             has_learnt = true;

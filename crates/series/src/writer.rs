@@ -9,13 +9,15 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use chunkcast_client::{Client, Error as ClusterError, ErrorKind, Options};
+use chunkcast_files::Files;
 use chunkcast_wire::timeouts::CALL_RETRY;
 use chunkcast_wire::{Backoff, Founding, Time};
 use tokio::runtime::{Handle, Runtime};
 
 use crate::core::{Answers, Call, Effect, Layout, Reply, Ticket, WriterCore};
 use crate::error::require;
-use crate::{Error, Series};
+use crate::failures::Failures;
+use crate::{Error, Series, links};
 
 /// Each hashes about 4 GB/s.
 const MAX_THREADS: usize = 4;
@@ -72,7 +74,7 @@ struct State {
     given: u64,
     delivered: u64,
     is_stopped: bool,
-    first_error: Option<Error>,
+    failures: Failures,
 }
 
 impl Series {
@@ -111,7 +113,7 @@ impl Series {
                 given: 0,
                 delivered: 0,
                 is_stopped: false,
-                first_error: None,
+                failures: Failures::default(),
             }),
             progress: Condvar::new(),
             timer_set: Condvar::new(),
@@ -170,10 +172,12 @@ impl Writer {
     }
 
     /// Sends the open packs, and waits until every frame put so far is answered. Gives the first error
-    /// that any frame has had since the last flush.
+    /// that any frame has had since the last flush. A thread that has put frames gets that error even
+    /// if another thread's flush has had it.
     pub fn flush(&self) -> Result<(), Error> {
+        self.shared.state().failures.watch();
         self.wait_for_answers(Duration::MAX);
-        self.shared.state().first_error.take().map_or(Ok(()), Err)
+        self.shared.state().failures.take().map_or(Ok(()), Err)
     }
 
     /// Sends the open packs. Returns whether every frame put so far was answered within `patience`.
@@ -254,11 +258,12 @@ impl Shared {
 
     fn take<'a>(
         self: &Arc<Self>,
-        state: MutexGuard<'_, State>,
+        mut state: MutexGuard<'_, State>,
         module: u16,
         tag: u64,
         frames: impl IntoIterator<Item = (u64, &'a [u8])>,
     ) -> Result<(), Error> {
+        state.failures.watch();
         self.step(state, |core, now, out| {
             let put = |(number, bytes)| core.put(now, module, Ticket { number, tag }, bytes, out);
             frames.into_iter().try_for_each(put)
@@ -327,16 +332,7 @@ impl Shared {
             (self.client.with_timeout(timeout).having_waited(waited), Instant::now());
         let mut backoff = Backoff::new(CALL_RETRY);
         loop {
-            let client = client.with_time_left(began);
-            let reply = match call.clone() {
-                Call::Put(id, bytes) => {
-                    client.put(id, bytes).await.map(Reply::Placed).map_err(|it| it.error)
-                }
-                Call::Get(id) => client.get(id).await.map(Reply::Bytes),
-                Call::List { prefix, after } => {
-                    client.list(&prefix, after).await.map(|page| Reply::Listed(page.records))
-                }
-            };
+            let reply = perform(&Files::new(client.with_time_left(began)), call.clone()).await;
             let pause = backoff.next_pause(&mut rand::rng());
             if !self.options.outlast_refusals
                 || !reply.as_ref().is_err_and(ClusterError::is_transient)
@@ -377,8 +373,20 @@ impl Shared {
             let _ = catch_unwind(AssertUnwindSafe(|| (self.on_answers)(answers)));
             state = self.state();
             state.delivered += 1;
-            state.first_error = state.first_error.take().or(error);
+            error.inspect(|error| state.failures.note(error));
             self.progress.notify_all();
         }
     }
+}
+
+async fn perform(files: &Files, call: Call) -> Result<Reply, ClusterError> {
+    Ok(match call {
+        Call::Put(id, bytes) => Reply::Placed(files.put(id, bytes).await?),
+        Call::Get(id) => Reply::Bytes(links::get(files, id).await?),
+        Call::List { prefix, after } => {
+            let records = files.client().list(&prefix, after).await?.records;
+            let links = links::describe(files, records).await?;
+            Reply::Listed(links.into_iter().map(|link| link.record).collect())
+        }
+    })
 }

@@ -38,6 +38,10 @@ struct World {
     chunks: BTreeMap<ChunkId, Bytes>,
     /// After a `recover`, this chunk is listed with no size, and cannot be read or put.
     withheld: Option<ChunkId>,
+    /// Once the run would have more bytes than this, a new ID gets the error.
+    bar: Option<(usize, ClusterError)>,
+    /// Puts that were refused for good.
+    refused: Vec<(Frame, Bytes)>,
     calls: Vec<OpenCall>,
     /// Puts that nobody waits for, and that may yet take effect.
     strays: Vec<Call>,
@@ -63,6 +67,8 @@ impl World {
             layout,
             chunks: BTreeMap::new(),
             withheld: None,
+            bar: None,
+            refused: Vec::new(),
             calls: Vec::new(),
             strays: Vec::new(),
             puts: 0,
@@ -138,6 +144,9 @@ impl World {
                     assert_eq!(self.read(frame).as_ref(), Err(error));
                     self.note("malformed");
                 }
+                Err(error) if self.bar.as_ref().is_some_and(|it| *error == it.1.clone().into()) => {
+                    self.refused.push((frame, bytes));
+                }
                 Err(error) => {
                     assert!(error.is_transient(), "{error}");
                     self.note("failed");
@@ -200,6 +209,12 @@ impl World {
     }
 
     fn apply(&mut self, call: &Call) -> Result<Reply, ClusterError> {
+        if let (Call::Put(id, bytes), Some((limit, error))) = (call, &self.bar)
+            && (!self.chunks.contains_key(id) || *error == ClusterError::Denied)
+            && self.chunks.values().chain([bytes]).map(Bytes::len).sum::<usize>() > *limit
+        {
+            return Err(error.clone());
+        }
         match call {
             Call::Get(id) | Call::Put(id, _) if Some(id) == self.withheld.as_ref() => {
                 Err(ClusterError::Unavailable)
@@ -391,15 +406,87 @@ fn three_packs_under_way() -> World {
     world
 }
 
+fn three_stored_packs() -> World {
+    let mut world = World::new(0, Description::default(), 1);
+    for number in 0..3 {
+        world.put(0, (0, number), content((0, number), 1));
+        world.settle();
+    }
+    world
+}
+
 #[test]
-fn a_frame_leaves_within_20_ms_even_if_earlier_packs_have_no_answer() {
-    assert_eq!(three_packs_under_way().calls.len(), 3);
+fn the_packs_that_wait_behind_a_put_leave_as_one_when_it_ends() {
+    let mut world = three_packs_under_way();
+    assert_eq!(world.calls.len(), 1);
+    (0..4).for_each(|_| world.step_call(0));
+    assert_eq!((world.count("calls"), world.count("acknowledged")), (2, 3));
+}
+
+/// Puts the frames at a random pace, while calls end at another.
+fn put_unevenly(world: &mut World, numbers: std::ops::Range<u64>) {
+    for number in numbers {
+        world.put(0, (0, number), content((0, number), 0));
+        let (pause, steps) = (world.rng.random_range(0..15), world.rng.random_range(0..3));
+        world.pass(Duration::from_millis(pause));
+        (0..steps).for_each(|_| world.step_any_call());
+    }
+    world.settle();
+}
+
+#[test]
+fn a_frame_that_is_refused_for_good_is_never_stored() {
+    let bars = [ClusterError::Sealed, ClusterError::OverQuota, ClusterError::Denied];
+    for (seed, error) in (0..90).zip(bars.into_iter().cycle()) {
+        let mut world = World::new(seed, Description::default(), 1);
+        world.bar = Some((2000 + 50 * seed as usize, error));
+        put_unevenly(&mut world, 0..100);
+        assert!(!world.refused.is_empty());
+        world.bar = None;
+        put_unevenly(&mut world, 100..200);
+        for (frame, _) in world.refused.clone() {
+            assert_eq!(world.read(frame), Ok(None), "{frame:?} with seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_replay_is_acknowledged_in_every_stage_and_stores_nothing() {
+    let bars = [Some((0, ClusterError::Sealed)), Some((0, ClusterError::OverQuota)), None];
+    for (seed, bar) in (0..90).zip(bars.into_iter().cycle()) {
+        let mut world = World::new(seed, Description::default(), 1);
+        put_unevenly(&mut world, 0..30);
+        let stored = world.chunks.clone();
+        world.kill(0);
+        world.bar = bar;
+        put_unevenly(&mut world, 0..30);
+        assert_eq!((world.count("acknowledged"), &world.chunks), (60, &stored), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_backlog_is_answered_in_time_and_does_not_outlast_the_outage() {
+    let mut world = World::new(0, Description::default(), 1);
+    let step = Duration::from_millis(50);
+    let per_timeout = (TIMEOUT.as_millis() / step.as_millis()) as u64;
+    for number in 0..3 * per_timeout {
+        world.put(0, (0, number), vec![0; 1000].into());
+        world.event(0, WriterCore::flush);
+        world.pass(step);
+        if number + 1 == per_timeout {
+            world.fail_call(0, ClusterError::NoMajority);
+        } else if number >= per_timeout * 3 / 2 {
+            world.step_call(0);
+        }
+        assert!(world.unanswered.len() as u64 <= per_timeout, "one has outlasted its timeout");
+    }
+    world.settle();
+    assert!((per_timeout / 2..per_timeout / 2 + 5).contains(&world.count("failed")));
 }
 
 #[test]
 fn a_pack_that_times_out_does_not_take_later_ones_with_it() {
     let mut world = three_packs_under_way();
-    (0..4).for_each(|_| world.step_call(1));
     world.fail_call(0, ClusterError::Unavailable);
     world.settle();
     assert_eq!((world.count("failed"), world.count("acknowledged")), (1, 2));
@@ -408,7 +495,6 @@ fn a_pack_that_times_out_does_not_take_later_ones_with_it() {
 #[test]
 fn the_packs_that_wait_behind_a_refused_one_are_refused_with_it() {
     let mut world = three_packs_under_way();
-    (0..4).for_each(|_| world.step_call(1));
     world.fail_call(0, ClusterError::NoMajority);
     assert_eq!(world.count("failed"), 3);
 }
@@ -416,7 +502,6 @@ fn the_packs_that_wait_behind_a_refused_one_are_refused_with_it() {
 #[test]
 fn the_pack_behind_a_busy_one_asks_for_itself_at_once_and_its_wait_counts() {
     let mut world = three_packs_under_way();
-    (0..4).for_each(|_| world.step_call(1));
     world.pass(Duration::from_secs(1));
     for failed in 1..=3 {
         // The first call began as its pack was sealed.
@@ -428,8 +513,7 @@ fn the_pack_behind_a_busy_one_asks_for_itself_at_once_and_its_wait_counts() {
 
 #[test]
 fn a_retry_is_refused_without_waiting_for_its_read() {
-    let mut world = three_packs_under_way();
-    world.settle();
+    let mut world = three_stored_packs();
     world.put(0, (0, 1), content((0, 1), 1));
     (0..2).for_each(|_| world.pass(Duration::from_millis(500)));
     assert!(matches!(world.calls[0].call, Call::Get(_)));
@@ -440,8 +524,7 @@ fn a_retry_is_refused_without_waiting_for_its_read() {
 
 #[test]
 fn a_new_writer_joins_a_long_chain_without_reading_it() {
-    let mut world = three_packs_under_way();
-    world.settle();
+    let mut world = three_stored_packs();
     world.kill(0);
     world.put(0, (0, 3), content((0, 3), 0));
     world.settle();
@@ -450,8 +533,7 @@ fn a_new_writer_joins_a_long_chain_without_reading_it() {
 
 #[test]
 fn a_new_writer_joins_a_chain_while_a_recovery_refuses_listings() {
-    let mut world = three_packs_under_way();
-    world.settle();
+    let mut world = three_stored_packs();
     world.kill(0);
     world.put(0, (0, 3), content((0, 3), 0));
     world.pass(Duration::from_millis(20));
@@ -466,8 +548,7 @@ fn a_new_writer_joins_a_chain_while_a_recovery_refuses_listings() {
 
 #[test]
 fn a_replay_over_many_small_packs_does_not_time_out_while_it_advances() {
-    let mut world = three_packs_under_way();
-    world.settle();
+    let mut world = three_stored_packs();
     (0..3).for_each(|number| world.put(0, (0, number), content((0, number), 1)));
     world.event(0, WriterCore::flush);
     for _ in 0..10 {
@@ -479,8 +560,7 @@ fn a_replay_over_many_small_packs_does_not_time_out_while_it_advances() {
 
 #[test]
 fn a_withheld_pack_is_not_passed_over() {
-    let mut world = three_packs_under_way();
-    world.settle();
+    let mut world = three_stored_packs();
     world.kill(0);
     world.withheld = world.chunks.keys().nth(1).cloned();
     world.put(0, (0, 1), "other bytes".into());
@@ -494,8 +574,7 @@ fn a_withheld_pack_is_not_passed_over() {
 
 #[test]
 fn a_writer_that_outlives_the_end_of_its_chain_puts_nothing_behind_the_gap() {
-    let mut world = three_packs_under_way();
-    world.settle();
+    let mut world = three_stored_packs();
     world.put(0, (0, 3), content((0, 3), 0));
     world.pass(Duration::from_millis(20));
     world.chunks.pop_last();
@@ -506,8 +585,7 @@ fn a_writer_that_outlives_the_end_of_its_chain_puts_nothing_behind_the_gap() {
 
 #[test]
 fn bytes_that_lost_a_conflict_do_not_take_the_place_of_a_lost_pack() {
-    let mut world = three_packs_under_way();
-    world.settle();
+    let mut world = three_stored_packs();
     world.put(0, (0, 1), "other bytes".into());
     world.put(0, (0, 3), content((0, 3), 0));
     world.settle();
@@ -518,8 +596,7 @@ fn bytes_that_lost_a_conflict_do_not_take_the_place_of_a_lost_pack() {
 
 #[test]
 fn a_new_frame_does_not_wait_with_a_retry_for_a_pack_out_of_reach() {
-    let mut world = three_packs_under_way();
-    world.settle();
+    let mut world = three_stored_packs();
     (2..4).for_each(|number| world.put(0, (0, number), content((0, number), 1)));
     (0..2).for_each(|_| world.pass(Duration::from_millis(500)));
     while let Some(at) = world.calls.iter().position(|it| !matches!(it.call, Call::Get(_))) {
@@ -532,8 +609,7 @@ fn a_new_frame_does_not_wait_with_a_retry_for_a_pack_out_of_reach() {
 
 #[test]
 fn a_read_of_two_frames_needs_no_pack_between_them() {
-    let mut world = three_packs_under_way();
-    world.settle();
+    let world = three_stored_packs();
     let mut view = ChainView::new(world.layout.clone(), world.layout.place(0, 0).unwrap().0);
     view.add_records(world.list("", &None));
     let (_, Some(Need::Indexes(links))) = view.find([0, 2].into_iter().collect()) else { panic!() };

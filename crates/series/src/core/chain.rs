@@ -1,8 +1,10 @@
 //! A writer's packs on their way into one chain.
 //!
 //! Each walks the chain from link 0. It passes links that have none of its frames, gives up the
-//! frames that a link has, and takes the first free name. While it waits behind a put of its own
-//! writer's, it is sent ahead to the name that it will probably reach.
+//! frames that a link has, and takes the first free name. Packs that wait for one name are joined.
+//!
+//! Nothing is put beyond a name that may be free. Such a pack would take effect whenever that name is
+//! taken, so its frames could never be refused for good.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -16,9 +18,8 @@ use super::{Answers, Call, Effect, Reply, Ticket};
 use crate::Error;
 use crate::format::{Block, Index, LINK_LIMIT, Layout, Pack, Slots};
 
-/// An acknowledgement names holders that have just answered. A pack that has waited longer than this
-/// for earlier links is put again, which asks them anew.
-const PLACEMENT_STALE_AFTER: Duration = Duration::from_millis(500);
+/// A chain has one put under way, so this bounds the bytes that one block takes in a round trip.
+const MAX_JOINED_BYTES: usize = 16 << 20;
 /// During a recovery a new run takes writes, but nothing is listed. So after this long, in which a lost
 /// majority would have shown, the links are read instead.
 const LISTING_PATIENCE: Duration = Duration::from_secs(3);
@@ -100,8 +101,9 @@ pub(super) struct Parcel {
     life: Range<Time>,
     /// Every earlier link is committed, and has none of `frames`.
     reached: u32,
+    /// Its pack is the one that the link reached has, and only needs three live holders.
+    is_retry: bool,
     call: Option<OpenCall>,
-    placed: Option<(u32, Placement, Time)>,
 }
 
 #[derive(Clone, Copy)]
@@ -109,12 +111,14 @@ struct OpenCall {
     token: u64,
     link: u32,
     is_put: bool,
+    began_at: Time,
+    ends_at: Time,
 }
 
 impl Parcel {
     pub fn new(pack: Pack, frames: Vec<Frame>, memory_bytes: usize, life: Range<Time>) -> Parcel {
         let slots = frames.iter().map(|frame| frame.slot).collect();
-        Parcel { pack, frames, slots, memory_bytes, life, reached: 0, call: None, placed: None }
+        Parcel { pack, frames, slots, memory_bytes, life, reached: 0, is_retry: false, call: None }
     }
 
     fn take(&mut self, leaves: impl Fn(u16) -> bool) -> Vec<Frame> {
@@ -137,27 +141,25 @@ impl Parcel {
         cx.out.push(Effect::Answer(Answers { module, frames, result, failed_bytes }));
     }
 
-    /// Returns false, having failed, if its time is up.
-    fn start(&mut self, link: u32, call: Call, cx: &mut Context) -> bool {
-        let timeout = self.life.end - cx.now;
-        if timeout.is_zero() || link >= LINK_LIMIT {
-            self.finish(Err(ClusterError::Unavailable.into()), cx);
-            return false;
-        }
-        let is_listing = matches!(call, Call::List { .. });
-        let timeout = if is_listing { timeout.min(LISTING_PATIENCE) } else { timeout };
+    fn has_call(&self, token: u64) -> bool {
+        self.call.is_some_and(|call| call.token == token)
+    }
+
+    /// The call is about the link reached.
+    fn start(&mut self, call: Call, ends_at: Time, cx: &mut Context) {
         let token = cx.calls.new_token();
         if matches!(call, Call::Get(_)) {
             cx.calls.reads.insert(token, cx.now);
         }
         cx.calls.blocks.insert(token, cx.block);
-        self.call = Some(OpenCall { token, link, is_put: matches!(call, Call::Put(..)) });
-        cx.out.push(Effect::Call { token, call, waited: cx.now - self.life.start, timeout });
-        true
+        let is_put = matches!(call, Call::Put(..));
+        self.call = Some(OpenCall { token, link: self.reached, is_put, began_at: cx.now, ends_at });
+        let (waited, timeout) = (cx.now - self.life.start, ends_at - cx.now);
+        cx.out.push(Effect::Call { token, call, waited, timeout });
     }
 
     /// Gives up the frames that `theirs`, the link reached, has decided. Those with the same bytes
-    /// come back as a parcel that puts `theirs` again, since a retry too needs three live holders.
+    /// come back as a parcel that must put `theirs` again, since a retry too needs three live holders.
     fn yield_to(&mut self, theirs: &Pack, cx: &mut Context) -> Option<Parcel> {
         let decided = self.take(|slot| theirs.index.slots().contains(slot));
         if decided.is_empty() {
@@ -174,15 +176,18 @@ impl Parcel {
         if same.is_empty() {
             return None;
         }
-        let mut retry = Parcel::new(theirs.clone(), same, theirs.bytes.len(), self.life.clone());
-        retry.reached = self.reached;
-        retry.put(self.reached, cx);
-        Some(retry)
+        let retry = Parcel::new(theirs.clone(), same, 0, self.life.clone());
+        Some(Parcel { reached: self.reached, is_retry: true, ..retry })
     }
+}
 
-    fn put(&mut self, link: u32, cx: &mut Context) -> bool {
-        self.start(link, Call::Put(cx.layout.pack_id(cx.block, link), self.pack.bytes.clone()), cx)
-    }
+/// One put answers all these parcels, which have reached the same link. The oldest one's wait counts.
+fn put_for(parcels: &mut [&mut Parcel], pack: &Pack, ends_at: Time, cx: &mut Context) {
+    parcels.sort_by_key(|it| it.life.start);
+    let Some((first, others)) = parcels.split_first_mut() else { return };
+    let id = cx.layout.pack_id(cx.block, first.reached);
+    first.start(Call::Put(id, pack.bytes.clone()), ends_at, cx);
+    others.iter_mut().for_each(|other| other.call = first.call);
 }
 
 #[derive(Default)]
@@ -192,6 +197,13 @@ pub(super) struct Chain {
     parcels: VecDeque<Parcel>,
     /// Whether it learns of other packs by reading or by listing. When one fails, it tries the other.
     reads_links: bool,
+    /// The error of the last call, if it may pass. Parcels whose time runs out get it.
+    trouble: Option<ClusterError>,
+    /// How long the last put took that succeeded.
+    put_time: Duration,
+    /// How many parcels one put may join, once a put has failed. A large pack is slower than a rival's
+    /// small one, and more likely to be refused.
+    most_joined: Option<usize>,
 }
 
 impl Chain {
@@ -213,19 +225,35 @@ impl Chain {
     }
 
     pub fn on_reply(&mut self, token: u64, reply: Result<Reply, ClusterError>, cx: &mut Context) {
-        let has_call = |parcel: &&mut Parcel| parcel.call.is_some_and(|it| it.token == token);
-        let Some(parcel) = self.parcels.iter_mut().find(has_call) else { return };
-        let OpenCall { link, is_put, .. } = parcel.call.take().expect("it was found by its call");
-        if matches!(self.links.get(&link), Some(Link::Sending(_))) {
-            self.links.remove(&link);
+        let Some(parcel) = self.parcels.iter().find(|it| it.has_call(token)) else { return };
+        let OpenCall { link, is_put, began_at, ends_at, .. } =
+            parcel.call.expect("it has the call");
+        let may_ask_again = !is_put && cx.now < parcel.life.end;
+        let was_refused_early = may_ask_again || cx.now < ends_at;
+        if let Some(&Link::Sending(slots)) = self.links.get(&link) {
+            match reply {
+                Ok(_) => self.links.insert(link, Link::Has(slots)),
+                Err(_) => self.links.remove(&link),
+            };
+            let joined = self.parcels.iter().filter(|it| it.has_call(token)).count();
+            if reply.is_ok() {
+                self.most_joined = self.most_joined.and_then(|most| most.checked_mul(2));
+            } else if joined > 1 {
+                self.most_joined = Some(joined / 2);
+            }
         }
+        self.trouble = reply.as_ref().err().filter(|error| error.is_transient()).cloned();
+        let is_caller = |parcel: &Parcel| parcel.has_call(token);
         match reply {
             Ok(Reply::Placed(placement)) => {
-                parcel.placed = Some((link, placement, cx.now));
-                self.links.insert(link, Link::Has(*parcel.pack.index.slots()));
+                self.put_time = cx.now - began_at;
+                self.finish(is_caller, Ok(placement), cx);
             }
             Err(ClusterError::Conflict) => {
-                parcel.placed.take_if(|placed| placed.0 == link);
+                self.parcels
+                    .iter_mut()
+                    .filter(|it| is_caller(it))
+                    .for_each(|it| it.is_retry = false);
                 self.links.insert(link, Link::Taken);
             }
             Ok(Reply::Listed(records)) => {
@@ -251,44 +279,60 @@ impl Chain {
                 self.links.insert(link, known);
             }
             // A read does not tell whether the majority is lost, and a listing does.
-            Err(error) if is_timeout(&error) && !is_put && cx.now < parcel.life.end => {
+            Err(error) if is_timeout(&error) && may_ask_again => {
                 self.split_waiting();
                 self.reads_links = !self.reads_links;
                 self.links.insert(link, Link::Taken);
             }
-            // Younger packs have more time, and a slow majority may prove to be lost meanwhile.
-            Err(error)
-                if match error {
-                    ClusterError::NoMajority => cx.now >= parcel.life.end,
-                    _ => is_timeout(&error),
-                } =>
-            {
-                parcel.finish(Err(error.clone().into()), cx);
-                // Those that have waited for it until their own time was up had the same trouble.
-                let now = cx.now;
-                for late in self.parcels.iter_mut() {
-                    if late.call.is_none() && late.placed.is_none() && now >= late.life.end {
-                        late.finish(Err(error.clone().into()), cx);
-                    }
-                }
-            }
             // Only a `recover` that lost the pack can bring this about.
-            Err(ClusterError::NotFound) => parcel.finish(Err(ClusterError::Unavailable.into()), cx),
-            // The packs that wait would be refused too, but only one after another.
+            Err(ClusterError::NotFound) => {
+                self.finish(is_caller, Err(ClusterError::Unavailable), cx)
+            }
+            // Younger packs have more time, and a slow majority may prove to be lost meanwhile.
+            Err(error) if is_timeout(&error) => {
+                let oldest =
+                    self.parcels.iter().filter(|it| is_caller(it)).map(|it| it.life.start).min();
+                self.finish(|it| is_caller(it) && Some(it.life.start) == oldest, Err(error), cx);
+            }
             Err(error) => {
-                for waiting in self.parcels.iter_mut().filter(|it| it.call.is_none()) {
-                    waiting.finish(Err(error.clone().into()), cx);
-                }
+                let holds_for_all = match error {
+                    // Other packs may be retries, or small enough.
+                    ClusterError::Sealed | ClusterError::OverQuota => false,
+                    ClusterError::NoMajority => was_refused_early,
+                    _ => true,
+                };
+                let fails = |it: &Parcel| is_caller(it) || (holds_for_all && it.call.is_none());
+                self.finish(fails, Err(error), cx);
             }
         }
+        self.parcels.iter_mut().filter(|it| is_caller(it)).for_each(|it| it.call = None);
         self.advance(cx);
+    }
+
+    fn finish(
+        &mut self,
+        is_meant: impl Fn(&Parcel) -> bool,
+        result: Result<Placement, ClusterError>,
+        cx: &mut Context,
+    ) {
+        for parcel in self.parcels.iter_mut().filter(|it| is_meant(it)) {
+            parcel.finish(result.clone().map_err(Into::into), cx);
+        }
+    }
+
+    /// When to call [`Self::advance`], because a parcel's time runs out before any call ends.
+    pub fn wake_at(&self) -> Time {
+        let open = self.parcels.iter().filter(|it| !it.frames.is_empty());
+        let first_end = open.map(|it| it.life.end).min().unwrap_or(Time::NEVER);
+        let mut calls = self.parcels.iter().filter_map(|it| it.call);
+        if calls.any(|call| call.ends_at <= first_end) { Time::NEVER } else { first_end }
     }
 
     /// Every parcel begins again at link 0. Open calls are given up.
     pub fn start_over(&mut self, cx: &mut Context) {
         self.links.clear();
         for parcel in &mut self.parcels {
-            (parcel.reached, parcel.call, parcel.placed) = (0, None, None);
+            (parcel.reached, parcel.is_retry, parcel.call) = (0, false, None);
         }
         self.advance(cx);
     }
@@ -315,14 +359,22 @@ impl Chain {
     fn compare(&mut self, link: u32, theirs: &Pack, cx: &mut Context) -> Link {
         let there = self.parcels.iter_mut().filter(|parcel| {
             let is_that_pack = parcel.call.is_some_and(|call| call.is_put && call.link == link);
-            parcel.reached == link && !is_that_pack
+            parcel.reached == link && !is_that_pack && !parcel.is_retry
         });
-        let retries = Vec::from_iter(there.filter_map(|parcel| parcel.yield_to(theirs, cx)));
+        let mut retries = Vec::from_iter(there.filter_map(|parcel| parcel.yield_to(theirs, cx)));
+        if let Some(first) = retries.first_mut() {
+            first.memory_bytes = theirs.bytes.len();
+        }
         self.parcels.extend(retries);
         Link::Has(*theirs.index.slots())
     }
 
-    fn advance(&mut self, cx: &mut Context) {
+    pub fn advance(&mut self, cx: &mut Context) {
+        let now = cx.now;
+        // A call that is due to end has the better answer.
+        let is_late =
+            |it: &Parcel| it.life.end <= now && it.call.is_none_or(|call| now < call.ends_at);
+        self.finish(is_late, Err(self.trouble.clone().unwrap_or(ClusterError::Busy)), cx);
         for _ in 0..self.parcels.len() {
             let mut parcel = self.parcels.pop_front().expect("there are so many");
             self.walk(&mut parcel, cx);
@@ -330,20 +382,17 @@ impl Chain {
                 self.parcels.push_back(parcel);
             }
         }
+        while self.send_retries(cx) || self.send(cx) {}
     }
 
     fn walk(&mut self, parcel: &mut Parcel, cx: &mut Context) {
-        while !parcel.frames.is_empty() {
+        while !parcel.frames.is_empty() && !parcel.is_retry {
             let link = parcel.reached;
-            if let Some((_, placement, at)) = parcel.placed.filter(|placed| placed.0 == link) {
-                return match cx.now - at <= PLACEMENT_STALE_AFTER {
-                    true => parcel.finish(Ok(placement), cx),
-                    false => self.send(parcel, link, cx),
-                };
-            }
             match self.links.get(&link) {
-                None => return self.send(parcel, link, cx),
-                Some(Link::Sending(_)) => return self.send_ahead(parcel, cx),
+                None if link >= LINK_LIMIT => {
+                    parcel.finish(Err(ClusterError::Unavailable.into()), cx)
+                }
+                None | Some(Link::Sending(_)) => return,
                 Some(known) if !known.may_have_any(parcel.slots) => parcel.reached += 1,
                 Some(Link::Malformed { last, error }) => {
                     let blocked = parcel.take(|slot| slot <= *last);
@@ -360,37 +409,58 @@ impl Chain {
         }
     }
 
-    fn send(&mut self, parcel: &mut Parcel, link: u32, cx: &mut Context) {
-        if parcel.call.is_some() {
-            return;
-        }
-        // Bytes that were refused must not be stored: they would count if the winner's pack were lost.
-        if parcel.slots != *parcel.pack.index.slots() && !self.links.contains_key(&link) {
-            parcel.pack = parcel.pack.with_only(parcel.slots, cx.layout, cx.block);
-        }
-        if parcel.put(link, cx) {
-            self.links.entry(link).or_insert(Link::Sending(*parcel.pack.index.slots()));
-        }
+    /// Puts one stored pack again, for all the retries that wait for that, if there are any.
+    fn send_retries(&mut self, cx: &mut Context) -> bool {
+        let waiting = self.parcels.iter_mut().filter(|it| it.is_retry && it.call.is_none());
+        let mut retries = Vec::from_iter(waiting);
+        let Some(youngest) = retries.iter().max_by_key(|it| it.life.end) else { return false };
+        let (link, pack, ends_at) = (youngest.reached, youngest.pack.clone(), youngest.life.end);
+        retries.retain(|it| it.reached == link);
+        put_for(&mut retries, &pack, ends_at, cx);
+        true
     }
 
-    fn send_ahead(&mut self, parcel: &mut Parcel, cx: &mut Context) {
-        if parcel.call.is_some() || parcel.placed.is_some() {
-            return;
-        }
-        for link in parcel.reached.. {
-            match self.links.get(&link) {
-                None => return self.send(parcel, link, cx),
-                Some(known) if known.may_have_any(parcel.slots) => return,
-                Some(_) => {}
+    /// Puts as many of the parcels that have reached a free name as fit one pack, if there are any.
+    fn send(&mut self, cx: &mut Context) -> bool {
+        let links = &self.links;
+        let is_ready = |it: &&mut Parcel| it.call.is_none() && !links.contains_key(&it.reached);
+        let mut ready = Vec::from_iter(self.parcels.iter_mut().filter(is_ready));
+        // A put that gave up with the oldest of a backlog would never have the time to end.
+        let Some(ends_at) = ready.iter().map(|it| it.life.end).max() else { return false };
+        // Nor may a backlog be served only just too late, so those that can still make it go first.
+        let in_time = cx.now + (2 * self.put_time).min(cx.timeout / 2);
+        ready.sort_by_key(|it| it.life.end < in_time);
+
+        let (link, mut slots, mut bytes) = (ready[0].reached, Slots::default(), 0);
+        // One that stays behind keeps later puts of its frames behind too.
+        ready.retain(|it| {
+            let is_apart = it.reached == link && (slots & it.slots).is_empty();
+            let fits = bytes == 0 || (is_apart && bytes + it.pack.bytes.len() <= MAX_JOINED_BYTES);
+            it.slots.iter().for_each(|slot| slots.insert(slot));
+            bytes += if fits { it.pack.bytes.len() } else { 0 };
+            fits
+        });
+        ready.truncate(self.most_joined.unwrap_or(usize::MAX));
+        let pack = match &ready[..] {
+            [only] if only.slots == *only.pack.index.slots() => only.pack.clone(),
+            // Frames that have had their answer stay out: they would count if a winner's pack were lost.
+            joined => {
+                let packs = Vec::from_iter(joined.iter().map(|it| (&it.pack, it.slots)));
+                Pack::joining(&packs, cx.layout, cx.block)
             }
-        }
+        };
+        put_for(&mut ready, &pack, ends_at, cx);
+        self.links.insert(link, Link::Sending(*pack.index.slots()));
+        true
     }
 
     /// Asks about the link reached, unless another parcel is asking.
     fn inquire(&self, parcel: &mut Parcel, call: Call, cx: &mut Context) {
         let mut open = self.parcels.iter().filter_map(|other| other.call);
         if parcel.call.is_none() && !open.any(|it| !it.is_put && it.link == parcel.reached) {
-            parcel.start(parcel.reached, call, cx);
+            let is_listing = matches!(call, Call::List { .. });
+            let limit = if is_listing { cx.now + LISTING_PATIENCE } else { Time::NEVER };
+            parcel.start(call, parcel.life.end.min(limit), cx);
         }
     }
 }

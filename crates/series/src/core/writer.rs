@@ -36,6 +36,8 @@ pub struct WriterCore {
     /// When each open pack is due, the earliest first. Some may have gone already.
     due: VecDeque<(Time, Block)>,
     calls: Calls,
+    /// No chain needs the time before this.
+    chains_wake_at: Time,
     /// The token of the open probe, and when the last one ended.
     probe: Option<u64>,
     probed_at: Time,
@@ -74,6 +76,7 @@ impl WriterCore {
             blocks: BTreeMap::new(),
             due: VecDeque::new(),
             calls: Calls::default(),
+            chains_wake_at: Time::NEVER,
             probe: None,
             probed_at: Time::ZERO,
             memory_bytes: 0,
@@ -134,7 +137,8 @@ impl WriterCore {
     }
 
     pub fn wake_at(&self) -> Time {
-        self.due.front().map_or(Time::NEVER, |&(due, _)| due).min(self.probe_at())
+        let pack_due = self.due.front().map_or(Time::NEVER, |&(due, _)| due);
+        pack_due.min(self.probe_at()).min(self.chains_wake_at)
     }
 
     fn probe_at(&self) -> Time {
@@ -143,10 +147,18 @@ impl WriterCore {
     }
 
     pub fn on_time(&mut self, now: Time, out: &mut Vec<Effect>) {
+        if self.chains_wake_at <= now {
+            self.chains_wake_at = Time::NEVER;
+            for block in Vec::from_iter(self.calls.blocks.values().copied()) {
+                self.with_chain(now, block, out, Chain::advance);
+            }
+        }
         if self.probe_at() <= now {
             let token = *self.probe.insert(self.calls.new_token());
             let call = Call::List { prefix: self.layout.end_id().to_string(), after: None };
-            out.push(Effect::Call { token, call, waited: Duration::ZERO, timeout: self.timeout });
+            let waited =
+                self.calls.reads.values().next().map_or(Duration::ZERO, |&began| now - began);
+            out.push(Effect::Call { token, call, waited, timeout: self.timeout });
             let slow = self.calls.reads.iter().filter(|&(_, &began)| began + PROBE_EVERY <= now);
             for block in Vec::from_iter(slow.map(|(read, _)| self.calls.blocks[read])) {
                 self.with_chain(now, block, out, Chain::on_slow_read);
@@ -245,6 +257,10 @@ impl WriterCore {
         self.memory_bytes -= state.chain.memory_bytes();
         event(&mut state.chain, &mut cx);
         self.memory_bytes += state.chain.memory_bytes();
+        self.chains_wake_at = match self.calls.blocks.is_empty() {
+            true => Time::NEVER,
+            false => self.chains_wake_at.min(state.chain.wake_at()),
+        };
 
         let is_idle = |state: &BlockState| state.open.is_none() && state.chain.is_idle();
         if is_idle(state) && state.seen_count == self.layout.description().block_frames {

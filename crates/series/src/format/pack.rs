@@ -170,11 +170,15 @@ pub(crate) struct Pack {
 
 impl Pack {
     /// A pack of some of its frames.
-    pub fn with_only(&self, slots: Slots, layout: &Layout, block: Block) -> Pack {
-        let (mut bytes, mut index) = (Vec::new(), Index::default());
-        for (slot, range) in self.index.frames().filter(|(slot, _)| slots.contains(*slot)) {
-            index.push(slot, range.len() as u32);
-            bytes.extend_from_slice(&self.bytes[range]);
+    /// A pack with these frames of each of those. No slot may come twice.
+    pub fn joining(packs: &[(&Pack, Slots)], layout: &Layout, block: Block) -> Pack {
+        let room = packs.iter().map(|(pack, _)| pack.bytes.len()).sum();
+        let (mut bytes, mut index) = (Vec::with_capacity(room), Index::default());
+        for (pack, slots) in packs {
+            for (slot, range) in pack.index.frames().filter(|(slot, _)| slots.contains(*slot)) {
+                index.push(slot, range.len() as u32);
+                bytes.extend_from_slice(&pack.bytes[range]);
+            }
         }
         bytes.extend(index.trailer(layout, block));
         Pack { bytes: bytes.into(), index }
