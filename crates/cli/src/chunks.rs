@@ -233,7 +233,10 @@ impl Ls {
                 let (id, record, file) = (entry.id(), entry.record(), entry.file());
                 if let Entry::Unreadable(_) = entry {
                     output::note(format_args!("{}.", unreadable(id)));
-                    first_unreadable.get_or_insert_with(|| unreadable(id));
+                    // A list of IDs alone lacks nothing.
+                    if json || self.long {
+                        first_unreadable.get_or_insert_with(|| unreadable(id));
+                    }
                 }
                 let committed_at = record.committed_at.map(output::time);
                 if json {
@@ -253,11 +256,12 @@ impl Ls {
                     writeln!(text, "{id}")?;
                 }
             }
-            output::write(std::mem::take(&mut text))?;
+            if let Err(error) = output::stream(std::mem::take(&mut text)) {
+                return Err(first_unreadable.unwrap_or(error));
+            }
         }
         note_retired(files.client(), &self.prefix)?;
         output::write(if json { "]\n" } else { "" })?;
-        // A list of IDs alone lacks nothing.
-        first_unreadable.filter(|_| json || self.long).map_or(Ok(()), Err)
+        first_unreadable.map_or(Ok(()), Err)
     }
 }

@@ -3,9 +3,7 @@
 //! A file's path within the folder follows the run in its ID. The same command again resumes: `get`
 //! leaves the files that it has already, and `put` comes to those that the cluster has last.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::collections::{BTreeMap, VecDeque};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -27,6 +25,7 @@ use crate::exit::bad_input;
 use crate::listing::{no_such_run, note_retired, pages, unreadable};
 use crate::local_files::{self, Look, Stamp};
 use crate::output;
+use crate::output_folder::{Clash, OutputFolder};
 
 const BAR: &str =
     "{wide_bar} {decimal_bytes}/{decimal_total_bytes}, {decimal_bytes_per_sec}, {eta}";
@@ -240,24 +239,15 @@ pub fn get(store: &Files, run: &Run, folder: &Path, how: &Parallel, json: bool) 
         output::note(format_args!("Left out: {error}"));
         *lock(&unfit) = Some(error);
     };
-    let absolute = std::path::absolute(folder)?;
-    let top = absolute.ancestors().skip(1).find(|it| it.exists()).unwrap_or(&absolute);
-    let folders = Mutex::new(BTreeSet::new());
+    let output = OutputFolder::new(folder)?;
     let mut copying = Copying::new(total_bytes, how, USUAL_JOBS)?;
-    let read = |file: &FileInfo, fetched: Option<Reader>, path: &Path| -> Result<()> {
-        let is_saved = local_files::is_saved(file, path)?;
-        if !is_saved {
-            let mut reader =
-                fetched.map_or_else(|| run_tasks(store.open_listed(&file.record)), Ok)?;
-            let parent = path.parent().unwrap_or(top);
-            if !lock(&folders).contains(parent) {
-                fs::create_dir_all(parent)?;
-            }
-            local_files::download(&mut reader, path)?;
-        }
-        let above = path.ancestors().skip(1).take_while(|it| it.starts_with(top));
-        lock(&folders).extend(above.map(Path::to_owned));
-        copying.summary.count(file.size, !is_saved);
+    let read = |file: &FileInfo, fetched: Option<Reader>, name: &Path| -> Result<()> {
+        let download = |path: &Path| {
+            let reader = fetched.map_or_else(|| run_tasks(store.open_listed(&file.record)), Ok);
+            local_files::download(&mut reader?, path)
+        };
+        let was_copied = output.save(name, |path| local_files::is_saved(file, path), download)?;
+        copying.summary.count(file.size, was_copied);
         Ok(())
     };
     let copy = |entry: &Entry, fetched| -> Result<()> {
@@ -265,13 +255,12 @@ pub fn get(store: &Files, run: &Run, folder: &Path, how: &Parallel, json: bool) 
             leave_out(unreadable(entry.id()));
             return Ok(());
         };
-        match path_of(run, file.id()).map(|path| absolute.join(path)) {
-            Ok(path) => match read(file, fetched, &path) {
-                Err(error) if is_clash(&error) => leave_out(bad_input(format_args!(
-                    "{} needs one name to be both a file and a folder; get it by itself",
-                    file.id()
-                ))),
-                other => other.with_context(|| path.display().to_string())?,
+        match path_of(run, file.id()) {
+            Ok(name) => match read(file, fetched, &name) {
+                Err(clash) if clash.is::<Clash>() => {
+                    leave_out(bad_input(format_args!("{} {clash}; get it by itself", file.id())));
+                }
+                other => other.with_context(|| output.path_of(&name).display().to_string())?,
             },
             Err(_) if is_folder_marker(file) => {}
             Err(error) => leave_out(error),
@@ -281,7 +270,7 @@ pub fn get(store: &Files, run: &Run, folder: &Path, how: &Parallel, json: bool) 
     // A file that fails here is tried again by itself, like all after it.
     let is_crowded = AtomicBool::new(false);
     let fetch = async |entry: &Entry| {
-        path_of(run, entry.id()).ok().filter(|path| !absolute.join(path).exists())?;
+        path_of(run, entry.id()).ok().filter(|name| !output.path_of(name).exists())?;
         store
             .open_listed(&entry.file()?.record)
             .await
@@ -290,8 +279,7 @@ pub fn get(store: &Files, run: &Run, folder: &Path, how: &Parallel, json: bool) 
     };
     let most = if how.jobs.is_some() { 1 } else { MAX_GROUP_FILES.min(count / copying.jobs) };
     let size = |entry: &Result<Entry>| entry.iter().flat_map(Entry::file).map(|it| it.size).sum();
-    let groups = groups(listed(), most, size).map(Result::<VecDeque<_>>::from_iter);
-    let outcome = for_each(groups, &mut copying.jobs, |group| {
+    let copy_group = |group: &mut VecDeque<Entry>| {
         let together = group.iter().filter(|_| group.len() > 1 && !is_crowded.load(Relaxed));
         let mut fetched = run_tasks(join_all(together.map(&fetch))).into_iter();
         while let Some(entry) = group.front() {
@@ -299,31 +287,24 @@ pub fn get(store: &Files, run: &Run, folder: &Path, how: &Parallel, json: bool) 
             group.pop_front();
         }
         Ok(())
-    });
-    let outcome = outcome.and_then(|()| lock(&folders).iter().try_for_each(|it| sync(it, top)));
+    };
+    let has_links = AtomicBool::new(false);
+    let passes_a_link = |entry: &Entry| {
+        let passes = path_of(run, entry.id()).is_ok_and(|name| output.passes_a_link(&name));
+        has_links.fetch_or(passes, Relaxed);
+        passes
+    };
+    let mut copy_all = |linked: bool| {
+        let wanted = listed().filter(|it| it.iter().all(|entry| passes_a_link(entry) == linked));
+        let groups = groups(wanted, most, size).map(Result::<VecDeque<_>>::from_iter);
+        for_each(groups, &mut copying.jobs, copy_group)
+    };
+    let outcome = copy_all(false)
+        .and_then(|()| if has_links.load(Relaxed) { copy_all(true) } else { Ok(()) })
+        .and_then(|()| output.sync());
     copying.report(outcome, json)?;
     note_retired(store.client(), run.prefix())?;
     lock(&unfit).take().map_or(Ok(()), Err)
-}
-
-/// The run may be retired next, and a power cut can undo a folder until the one above it is synced.
-/// `top` was there before, and may belong to someone else.
-fn sync(folder: &Path, top: &Path) -> Result<()> {
-    match File::open(folder).and_then(|folder| folder.sync_all()).map_err(|it| (it.kind(), it)) {
-        Err((ErrorKind::PermissionDenied | ErrorKind::InvalidInput, _)) if folder == top => Ok(()),
-        other => {
-            other.map_err(|it| it.1).with_context(|| format!("cannot sync {}", folder.display()))
-        }
-    }
-}
-
-/// IDs may be `a` and `a/b`, but paths may not.
-fn is_clash(error: &anyhow::Error) -> bool {
-    let kinds = [ErrorKind::AlreadyExists, ErrorKind::IsADirectory, ErrorKind::NotADirectory];
-    error
-        .chain()
-        .filter_map(|it| it.downcast_ref::<io::Error>())
-        .any(|it| kinds.contains(&it.kind()))
 }
 
 /// S3 tools mark a folder with an empty object whose name ends with a slash.
@@ -331,7 +312,7 @@ fn is_folder_marker(file: &FileInfo) -> bool {
     file.size == 0 && file.id().as_str().ends_with('/')
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
@@ -454,6 +435,8 @@ fn path_of(run: &Run, id: &ChunkId) -> Result<PathBuf> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
 
     #[test]

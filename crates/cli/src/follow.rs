@@ -71,7 +71,7 @@ impl Follow {
                 true => format!("{}\n", json!({ "id": id.as_str(), "cursor": cursor })),
                 false => format!("{id}\n"),
             };
-            output::write(commits.iter().take(left).map(line).collect::<String>())?;
+            output::stream(commits.iter().take(left).map(line).collect::<String>())?;
             left = left.saturating_sub(commits.len());
         }
         Ok(())

@@ -54,10 +54,11 @@ impl Work {
             }
         };
         let Some((program, arguments)) = self.command.split_first() else {
-            return match self.json {
-                true => output::line(json!({ key: value, "redelivered": is_redelivery })),
-                false => output::line(name),
+            let line = match self.json {
+                true => json!({ key: value, "redelivered": is_redelivery }).to_string(),
+                false => name,
             };
+            return output::stream(format_args!("{line}\n"));
         };
         let mut child = Command::new(program)
             .args(arguments)

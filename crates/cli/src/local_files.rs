@@ -17,6 +17,8 @@ use crate::connection::run_tasks;
 use crate::exit::bad_input;
 
 const READ_BYTES: usize = 1 << 20;
+/// Some files have more bytes than their size says, as those under `/proc` do.
+const MAX_UNSTATED_BYTES: u64 = 64 << 20;
 
 /// `-` is standard input.
 pub fn open(path: &Path) -> Result<File> {
@@ -36,7 +38,6 @@ pub fn upload(files: &Files, id: ChunkId, input: File, seen: Option<Look>) -> Re
 
 /// All of [`upload`] but finishing the writer.
 pub fn read_in(files: &Files, id: ChunkId, mut input: File, seen: Option<Look>) -> Result<Writer> {
-    let unreadable = |error| bad_input(format_args!("cannot read the input: {error}"));
     let mut watch = Watch::begin(&mut input).map_err(unreadable)?;
     let mut writer = files.writer(id)?;
     writer.reserve(watch.as_ref().map_or(0, |it| it.stamp.size.saturating_sub(it.start)));
@@ -50,21 +51,52 @@ pub fn read_in(files: &Files, id: ChunkId, mut input: File, seen: Option<Look>) 
             bytes => run_tasks(writer.write(&bytes))?,
         }
     }
-    if let Some(watch) = watch {
-        let look = watch.look();
-        let first =
-            seen.filter(|it| (it.stamp, it.hash) == (look.stamp, look.hash)).unwrap_or(look);
-        // First, or a writer could add its end and close the file between the two checks.
-        let is_open = chunkcast_sys::is_still_written(&input, first.at);
-        let has_changed = watch.saw_change(&input).map_err(unreadable)?;
-        if has_changed || is_open {
-            let why = if has_changed { "changed while it was read" } else { "is open for writing" };
-            return Err(bad_input(format_args!(
-                "the file {why}, and was not stored; put it when it is finished and closed"
-            )));
+    watch.map_or(Ok(()), |watch| watch.check_is_finished(&input, seen))?;
+    Ok(writer)
+}
+
+pub fn unreadable(error: io::Error) -> anyhow::Error {
+    bad_input(format_args!("cannot read the input: {error}"))
+}
+
+/// A plain file that has passed the checks of [`upload`], for a caller that stores it bit by bit.
+pub struct FinishedFile {
+    file: File,
+    size: u64,
+    watch: Watch,
+    /// The hash of all that had been read, after each read of the check.
+    hashes: std::vec::IntoIter<u128>,
+}
+
+impl FinishedFile {
+    pub fn check(mut file: File) -> Result<FinishedFile> {
+        let watch = Watch::begin(&mut file).map_err(unreadable)?;
+        let mut watch = watch.ok_or_else(|| bad_input("the input is not a plain file"))?;
+        let (again, mut hashes) = (watch.restarted(), Vec::new());
+        // A file that grows may have no end.
+        while watch.position <= watch.stamp.size.max(MAX_UNSTATED_BYTES)
+            && !watch.read_next(&file).map_err(unreadable)?.is_empty()
+        {
+            hashes.push(watch.read.digest128());
+        }
+        let size = watch.position - watch.start;
+        watch.check_is_finished(&file, None)?;
+        Ok(FinishedFile { file, size, watch: again, hashes: hashes.into_iter() })
+    }
+
+    pub fn size(&self) -> u64 {
+        self.size
+    }
+
+    /// Gives only bytes that the check has seen, and none at their end.
+    pub fn read_next(&mut self) -> Result<Bytes> {
+        let Some(expected) = self.hashes.next() else { return Ok(Bytes::new()) };
+        let bytes = self.watch.read_next(&self.file).map_err(unreadable)?;
+        match self.watch.read.digest128() == expected {
+            true => Ok(bytes),
+            false => Err(bad_input("the file changed while it was read")),
         }
     }
-    Ok(writer)
 }
 
 fn read_stream(input: &File) -> io::Result<Bytes> {
@@ -142,9 +174,30 @@ impl Watch {
         Ok(())
     }
 
+    fn restarted(&self) -> Watch {
+        Watch { position: self.start, read: Xxh3Default::new(), ..*self }
+    }
+
+    /// Call at the file's end.
+    fn check_is_finished(self, file: &File, seen: Option<Look>) -> Result<()> {
+        let look = self.look();
+        let first =
+            seen.filter(|it| (it.stamp, it.hash) == (look.stamp, look.hash)).unwrap_or(look);
+        // First, or a writer could add its end and close the file between the two checks.
+        let is_open = chunkcast_sys::is_still_written(file, first.at);
+        let has_changed = self.saw_change(file).map_err(unreadable)?;
+        if has_changed || is_open {
+            let why = if has_changed { "changed while it was read" } else { "is open for writing" };
+            return Err(bad_input(format_args!(
+                "the file {why}, and was not stored; put it when it is finished and closed"
+            )));
+        }
+        Ok(())
+    }
+
     /// It reads the file again, because a write through a memory map need not change its time.
     fn saw_change(self, file: &File) -> io::Result<bool> {
-        let mut again = Watch { position: self.start, read: Xxh3Default::new(), ..self };
+        let mut again = self.restarted();
         again.read_past(file, self.position)?;
         Ok(again.read.digest128() != self.read.digest128()
             || Stamp::of(&file.metadata()?) != self.stamp)

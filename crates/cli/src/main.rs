@@ -18,6 +18,7 @@ mod listing;
 mod local_files;
 mod lost_files;
 mod nodes;
+mod output_folder;
 mod quota;
 mod recover;
 mod restrictions;

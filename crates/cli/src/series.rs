@@ -1,6 +1,7 @@
 //! `series`: numbered frames with a description.
 
-use std::io::{BufReader, Read};
+mod input;
+
 use std::ops::{Range, RangeInclusive};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -10,9 +11,10 @@ use anyhow::{Context, Result};
 use chunkcast_client::{Bytes, Run};
 use chunkcast_console::block_on;
 use chunkcast_files::saving::Source;
-use chunkcast_series::{Description, Error, MAX_FRAME_BYTES, Series, WriterOptions};
+use chunkcast_series::{Description, Error, Series, WriterOptions};
 use serde_json::{Map, Value, json};
 
+use self::input::Input;
 use crate::connection::{Connection, Patience};
 use crate::exit::bad_input;
 use crate::{local_files, output};
@@ -138,35 +140,42 @@ pub struct Put {
 
 impl Put {
     fn run(self, connection: &Connection, json: bool) -> Result<()> {
-        let mut input = BufReader::with_capacity(256 << 10, local_files::open(&self.file)?);
+        let file = local_files::open(&self.file)?;
         let series = self.target.open(connection)?;
         let size = series.description().frame_bytes();
+        let mut input = Input::new(file, size)?;
+        let number_of = |index: u64| self.number.saturating_add(self.step.saturating_mul(index));
+        let last = number_of(input.count().unwrap_or(0).saturating_sub(1));
+        series.check_frame(self.module, last, size.unwrap_or(0) as usize)?;
         let has_failed = Arc::new(AtomicBool::new(false));
         let failing = has_failed.clone();
         let options = WriterOptions { outlast_refusals: false, ..WriterOptions::default() };
         let writer = series.writer_with(options, move |it| {
             _ = failing.fetch_or(it.result.is_err(), Ordering::Relaxed)
         })?;
-        let (mut frame, mut frames) = (Vec::new(), 0);
-        while !has_failed.load(Ordering::Relaxed) && (size.is_some() || frames == 0) {
-            frame.clear();
-            let mut next = input.by_ref().take(size.unwrap_or(MAX_FRAME_BYTES as u64 + 1));
-            next.read_to_end(&mut frame)
-                .map_err(|why| bad_input(format_args!("{}: {why}", self.file.display())))?;
-            if frame.is_empty() && frames > 0 {
-                break;
-            }
-            let number = self.number.saturating_add(self.step.saturating_mul(frames));
-            writer
-                .put(self.module, number, &frame, 0)
-                .with_context(|| format!("frame {number}"))?;
-            frames += 1;
+        let (mut frames, mut has_more) = (0, Ok(true));
+        while matches!(has_more, Ok(true)) && !has_failed.load(Ordering::Relaxed) {
+            has_more = input.give(|frame| {
+                let number = number_of(frames);
+                writer
+                    .put(self.module, number, frame, 0)
+                    .with_context(|| format!("frame {number}"))?;
+                frames += 1;
+                Ok(())
+            });
         }
         writer.flush().inspect_err(|error| {
             if error.is_transient() {
                 output::note("The frames may still take effect. The same put again settles them.");
             }
         })?;
+        if has_more.is_err() && frames > 0 {
+            output::note(format_args!("Stopped after storing {}.", output::count(frames, "frame")));
+        }
+        has_more?;
+        if frames == 0 {
+            return Err(bad_input("the input is empty, so it has no frame"));
+        }
         match json {
             true => output::json(&json!({ "frames": frames })),
             false => output::line(format!("{}: {}", series.run(), output::count(frames, "frame"))),
@@ -330,7 +339,7 @@ impl Follow {
                 true => format!("{}\n", json!({ "number": number })),
                 false => format!("{number}\n"),
             };
-            output::write(frames.iter().map(|frame| line(frame.number)).collect::<String>())?;
+            output::stream(frames.iter().map(|frame| line(frame.number)).collect::<String>())?;
         }
     }
 }

@@ -20,7 +20,13 @@ impl Display for ReaderGone {
 
 impl std::error::Error for ReaderGone {}
 
+/// Writes a report. If nobody reads it any more, the command goes on, and its exit status stays true.
 pub fn write(text: impl Display) -> Result<()> {
+    stream(text).or_else(|error| if error.is::<ReaderGone>() { Ok(()) } else { Err(error) })
+}
+
+/// The same for a command that has no other work than its output. It ends with [`ReaderGone`].
+pub fn stream(text: impl Display) -> Result<()> {
     let mut stdout = io::stdout().lock();
     match stdout.write_all(text.to_string().as_bytes()).and_then(|()| stdout.flush()) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Err(ReaderGone.into()),

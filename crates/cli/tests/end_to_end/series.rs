@@ -310,7 +310,7 @@ fn the_command_line_writes_checks_and_reads_a_series_and_its_copy() {
     lab.feed("series put run 1 - --step 2", &turns(1)).ok();
     lab.feed("series put run 0 -", &frames).ok();
     lab.feed("series put run 1 -", &frames[..100]).fails(7, "other bytes");
-    lab.feed("series put run 10 -", &frames[..99]).fails(2, "frame 10: the frame has 99 bytes");
+    lab.feed("series put run 10 -", &frames[..99]).fails(2, "a frame that has 99 bytes");
     assert_eq!(lab.run("ls --missing run").exits(3).text(), "10-11\n");
     assert_eq!(lab.run("series get run 3").ok().stdout, frames[300..400]);
     assert_eq!(lab.run("series follow run --from 9 --timeout 3").ok().text(), "9\n");

@@ -1,0 +1,68 @@
+"""A series has the right frames by whichever route they came."""
+
+import os
+import subprocess
+
+import pytest
+from test_s3 import connect, gateway, upload_parts
+
+import chunkcast
+
+FRAMES = [os.urandom(1000) for _ in range(400)]
+
+
+def put(series, frames):
+    with series.writer() as writer:
+        for number, frame in frames:
+            writer.put(number, frame)
+
+
+@pytest.mark.parametrize("route", ["multipart", "conditional"])
+def test_a_copy_whose_chunks_are_files_in_parts_is_the_same_series(cluster, client, run, route):
+    original = chunkcast.Series.create(client, f"{run}/original")
+    put(original, list(enumerate(FRAMES))[:300])
+    put(original, list(enumerate(FRAMES))[300:])
+    original.end(len(FRAMES))
+    with gateway(cluster) as url:
+        s3 = connect(url)
+        for record in client.list(f"{run}/original/"):
+            at = {"Bucket": run, "Key": f"copy/{record.id.rsplit('/', 1)[1]}"}
+            content = bytes(client.get(record.id))
+            if route == "multipart":
+                s3.complete_multipart_upload(**upload_parts(s3, at, content[:9], content[9:]))
+            else:
+                s3.put_object(**at, Body=content, IfNoneMatch="*")
+
+    copy = chunkcast.Series.create(client, f"{run}/copy")
+    assert not copy.missing()
+    put(copy, [(299, FRAMES[299]), (399, FRAMES[399]), (400, b"new")])
+    with pytest.raises(chunkcast.WriteFailed, match="other bytes"):
+        put(copy, [(399, b"other")])
+    assert [bytes(it) for it in copy.read(range(401))] == [*FRAMES, b"new"]
+    assert len(cluster.command("follow", f"{run}/copy", "--group", "all").split()) == 401
+
+
+def series_put(cluster, run, path, piped=None):
+    line = [cluster.binary, "series", "put", run, "7", path, "--timeout", "60"]
+    return subprocess.run(line, env=cluster.env, input=piped, check=False).returncode
+
+
+@pytest.mark.parametrize("is_piped", [False, True])
+def test_an_input_that_is_no_whole_number_of_frames_binds_none(
+    cluster, client, run, tmp_path, is_piped
+):
+    series, path = chunkcast.Series.create(client, run, shape=(1000,)), tmp_path / "frames"
+    for header, status in [(b"header", 2), (b"", 0)]:
+        path.write_bytes(content := header + b"".join(FRAMES[:3]))
+        assert series_put(cluster, run, *(("-", content) if is_piped else (path,))) == status
+    assert [bytes(it) for it in series.read(range(7, 10))] == FRAMES[:3]
+
+
+def test_a_file_that_is_still_written_becomes_no_frame(cluster, client, run, tmp_path):
+    series, path = chunkcast.Series.create(client, run), tmp_path / "frame"
+    with path.open("wb", buffering=0) as file:
+        file.write(b"half ")
+        assert series_put(cluster, run, path) == 2
+        file.write(b"and half")
+    assert series_put(cluster, run, path) == 0
+    assert bytes(series.read([7])[0]) == b"half and half"
