@@ -5,7 +5,9 @@ use std::ffi::{OsStr, OsString};
 use std::mem::{ManuallyDrop, MaybeUninit};
 use std::ops::Deref;
 use std::os::unix::ffi::OsStrExt;
-use std::sync::Arc;
+use std::panic::resume_unwind;
+use std::pin::Pin;
+use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -90,6 +92,24 @@ impl Link {
         Ok(())
     }
 
+    /// The one way in which a call waits for a future. It runs on the client's own threads: the
+    /// caller's may have lost its thread-locals, as in `atexit`, and would pass its signal mask on
+    /// to any thread that the future starts.
+    pub fn wait<T: Send>(&self, future: impl Future<Output = T> + Send) -> T {
+        type Task<'a> = Pin<Box<dyn Future<Output = ()> + Send + 'a>>;
+        let (mut output, (ended, has_ended)) = (None, mpsc::channel());
+        let task: Task<'_> = Box::pin(async { output = Some(future.await) });
+        // SAFETY: what the task borrows outlasts it. Its handle is ready only once it has been
+        // dropped, and this call waits for that. The runtime cannot stop while `self` is borrowed.
+        let task =
+            self.runtime.spawn(unsafe { std::mem::transmute::<Task<'_>, Task<'static>>(task) });
+        self.runtime.spawn(async move { ended.send(task.await) });
+        if let Err(error) = has_ended.recv().expect("the runtime outlasts the call") {
+            resume_unwind(error.into_panic());
+        }
+        output.expect("the task has ended")
+    }
+
     pub fn of(client: Option<&Connection>) -> Outcome<&Arc<Link>> {
         let link = &given(client, "client")?.link;
         link.check_caller().map(|()| link)
@@ -97,7 +117,8 @@ impl Link {
 }
 
 fn or_variable(text: Text, variable: &str) -> Option<OsString> {
-    let given = text.bytes().map(|bytes| OsStr::from_bytes(bytes).into());
+    let given =
+        text.bytes().filter(|bytes| !bytes.is_empty()).map(|bytes| OsStr::from_bytes(bytes).into());
     given.or_else(|| std::env::var_os(variable)).filter(|value| !value.is_empty())
 }
 

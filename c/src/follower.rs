@@ -40,7 +40,7 @@ extern "C" fn chunkcast_follow(
             NEWEST => Cursor::Newest,
             cursor => Cursor::At(cursor),
         };
-        let files = link.runtime.block_on(link.files.follow(prefix, from))?;
+        let files = link.wait(link.files.follow(prefix, from))?;
         follower.write(Handle::new(link, files));
         Ok(())
     })
@@ -56,7 +56,7 @@ extern "C" fn chunkcast_follower_next(
         let (Handle { value: files, link }, commit) =
             (Handle::usable(follower, "follower")?, given(commit, "commit")?);
         let timeout = timeout_ms.try_into().ok().map(Duration::from_millis);
-        let Some(next) = link.runtime.block_on(files.next(timeout))? else {
+        let Some(next) = link.wait(files.next(timeout))? else {
             return Err(Failure { status: NOTHING_NEW, words: c"there is no new commit".into() });
         };
         let (mut id, text) = ([0; MAX_ID_BYTES + 1], next.id.as_str().as_bytes());

@@ -1,4 +1,4 @@
-//! Reading, on the caller's thread.
+//! Reading.
 
 use std::mem::MaybeUninit;
 
@@ -15,6 +15,9 @@ pub struct OwnedBytes {
     size: usize,
     owner: Option<Box<Bytes>>,
 }
+
+// SAFETY: `data` points into `owner`, which any thread may hold.
+unsafe impl Send for OwnedBytes {}
 
 impl From<Bytes> for OwnedBytes {
     fn from(bytes: Bytes) -> OwnedBytes {
@@ -37,7 +40,7 @@ extern "C" fn chunkcast_get(
 ) -> Status {
     guarded(|| {
         let (link, result) = (Link::of(client)?, given(bytes, "bytes")?);
-        result.write(link.runtime.block_on(link.files.get(id.id()?))?.into());
+        result.write(link.wait(link.files.get(id.id()?))?.into());
         Ok(())
     })
 }
@@ -62,18 +65,16 @@ unsafe extern "C" fn chunkcast_get_range(
     guarded(|| {
         let (link, size) = (Link::of(client)?, given(size, "size")?);
         check_buffer(buffer, length)?;
-        link.runtime.block_on(async {
-            let range = offset..offset.saturating_add(length as u64);
-            let (mut reader, mut filled) = (link.files.open_range(id.id()?, range).await?, 0);
-            while let Some(part) = reader.next().await?.filter(|part| !part.is_empty()) {
-                assert!(part.len() <= length - filled);
-                // SAFETY: the buffer has `length` bytes, and the part fits in what is left of them.
-                unsafe { buffer.add(filled).copy_from_nonoverlapping(part.as_ptr(), part.len()) };
-                filled += part.len();
-            }
-            size.write(filled);
-            Ok(())
-        })
+        let range = offset..offset.saturating_add(length as u64);
+        let (mut reader, mut filled) = (link.wait(link.files.open_range(id.id()?, range))?, 0);
+        while let Some(part) = link.wait(reader.next())?.filter(|part| !part.is_empty()) {
+            assert!(part.len() <= length - filled);
+            // SAFETY: the buffer has `length` bytes, and the part fits in what is left of them.
+            unsafe { buffer.add(filled).copy_from_nonoverlapping(part.as_ptr(), part.len()) };
+            filled += part.len();
+        }
+        size.write(filled);
+        Ok(())
     })
 }
 
@@ -85,7 +86,7 @@ extern "C" fn chunkcast_stat(
 ) -> Status {
     guarded(|| {
         let (link, info) = (Link::of(client)?, given(info, "info")?);
-        let file = link.runtime.block_on(link.files.locate(id.id()?))?;
+        let file = link.wait(link.files.locate(id.id()?))?;
         info.write(Info { size: file.size, digest: file.digest.0 });
         Ok(())
     })

@@ -50,7 +50,7 @@ extern "C" fn chunkcast_series_create(
         let description = Description::from_json(description.string("description")?)?;
         let series =
             chunkcast_series::Series::create(link.files.client(), run_named(run)?, description);
-        result.write(Handle::new(link, Described::new(link.runtime.block_on(series)?)));
+        result.write(Handle::new(link, Described::new(link.wait(series)?)));
         Ok(())
     })
 }
@@ -64,7 +64,7 @@ extern "C" fn chunkcast_series_open(
     guarded(|| {
         let (link, result) = (Link::of(client)?, given(series, "series")?);
         let series = chunkcast_series::Series::open(link.files.client(), run_named(run)?);
-        result.write(Handle::new(link, Described::new(link.runtime.block_on(series)?)));
+        result.write(Handle::new(link, Described::new(link.wait(series)?)));
         Ok(())
     })
 }
@@ -84,7 +84,7 @@ extern "C" fn chunkcast_series_get(
     guarded(|| {
         let (Handle { value, link }, bytes) =
             (Handle::usable(series, "series")?, given(bytes, "bytes")?);
-        bytes.write(link.runtime.block_on(value.series.get(module, number))?.into());
+        bytes.write(link.wait(value.series.get(module, number))?.into());
         Ok(())
     })
 }
@@ -99,7 +99,7 @@ extern "C" fn chunkcast_series_newest(
             (Handle::usable(series, "series")?, given(number, "number")?);
         let none =
             || Failure::new(ErrorKind::NotFound, "not-found: no frame has all its modules yet");
-        number.write(link.runtime.block_on(value.series.newest())?.ok_or_else(none)?);
+        number.write(link.wait(value.series.newest())?.ok_or_else(none)?);
         Ok(())
     })
 }
@@ -108,7 +108,7 @@ extern "C" fn chunkcast_series_newest(
 extern "C" fn chunkcast_series_end(series: Option<&Series>, frames: u64) -> Status {
     guarded(|| {
         let Handle { value, link } = Handle::usable(series, "series")?;
-        Ok(link.runtime.block_on(value.series.end(frames))?)
+        Ok(link.wait(value.series.end(frames))?)
     })
 }
 

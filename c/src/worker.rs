@@ -61,12 +61,8 @@ extern "C" fn chunkcast_group_join(
         if patience_ms > 0 {
             options.patience = Duration::from_millis(patience_ms.into());
         }
-        // Its thread starts with the first poll, and inherits the signals that ours block.
-        let (client, group) = (link.files.client().clone(), group.to_owned());
-        let join = link.runtime.spawn(async move {
-            chunkcast_groups::Worker::join(&client, &run, &group, options).await
-        });
-        let worker = link.runtime.block_on(join).expect("joining does not panic")?;
+        let worker =
+            link.wait(chunkcast_groups::Worker::join(link.files.client(), &run, group, options))?;
         let acks = worker.acks().clone();
         let receiver = Receiver { worker, id: None, modules: Vec::new() };
         result.write(Handle::new(link, (receiver.into(), acks)));
@@ -86,8 +82,7 @@ extern "C" fn chunkcast_worker_next(
         let Receiver { worker, id, modules } =
             &mut *value.0.lock().unwrap_or_else(PoisonError::into_inner);
         let timeout = timeout_ms.try_into().ok().map(Duration::from_millis);
-        let Some(Delivery { item, ticket, is_redelivery }) =
-            link.runtime.block_on(worker.next(timeout))?
+        let Some(Delivery { item, ticket, is_redelivery }) = link.wait(worker.next(timeout))?
         else {
             return Err(match worker.has_ended() {
                 true => Failure { status: ENDED, words: c"the group's work has ended".into() },
@@ -120,7 +115,7 @@ extern "C" fn chunkcast_worker_ack(worker: Option<&Worker>, ticket: u64) -> Stat
 extern "C" fn chunkcast_worker_flush(worker: Option<&Worker>) -> Status {
     guarded(|| {
         let Handle { value, link } = Handle::usable(worker, "worker")?;
-        Ok(link.runtime.block_on(value.1.flush())?)
+        Ok(link.wait(value.1.flush())?)
     })
 }
 
@@ -129,7 +124,7 @@ extern "C" fn chunkcast_worker_close(worker: Option<Box<Worker>>) -> Status {
     let Some(worker) = worker else { return OK };
     let status = guarded(|| {
         let Handle { value, link } = Handle::usable(Some(&*worker), "worker")?;
-        Ok(link.runtime.block_on(value.1.close())?)
+        Ok(link.wait(value.1.close())?)
     });
     Handle::free(Some(worker));
     status

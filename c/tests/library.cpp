@@ -270,6 +270,23 @@ static void a_series_refuses_other_frames_and_descriptions() {
     assert(ends == std::vector<chunkcast_status>{CHUNKCAST_CONFLICT});
 }
 
+static void assert_only_this_thread_takes_signals() {
+    DIR *threads = opendir("/proc/self/task");
+    int blocking = 0;
+    while (dirent *thread = readdir(threads)) {
+        if (thread->d_name[0] == '.') continue;
+        std::ifstream status(std::string("/proc/self/task/") + thread->d_name + "/status");
+        for (std::string line; getline(status, line);) {
+            if (line.rfind("SigBlk:", 0) != 0) continue;
+            bool blocks = stoull(line.substr(7), nullptr, 16) >> (SIGPIPE - 1) & 1;
+            assert(blocks == (atoi(thread->d_name) != getpid()));
+            blocking += blocks;
+        }
+    }
+    closedir(threads);
+    assert(blocking >= 3);
+}
+
 static void an_evicted_run_is_sealed_and_reads_from_its_archive() {
     Client client = connect();
     assert(put_guarded(connect(), "old/", 3, 4000)[CHUNKCAST_OK] == 3);
@@ -281,6 +298,7 @@ static void an_evicted_run_is_sealed_and_reads_from_its_archive() {
         assert(status_of([&] { client.get("old/3"); }) == CHUNKCAST_NOT_FOUND);
         assert_holds(client, "old/", 3, 4000);
     }
+    assert_only_this_thread_takes_signals();
     assert(truncate("tape/old/1", 3999) == 0);
     assert(status_of([&] { client.get("old/1"); }) == CHUNKCAST_UNAVAILABLE);
 }
@@ -304,20 +322,7 @@ static void its_threads_block_signals_and_the_callers_does_not() {
     Client client = connect();
     client.put("signals/0", "", 0);
     chunkcast::Writer writer = client.create_series("signals", "{}").writer([](const chunkcast_answers &) {});
-    DIR *threads = opendir("/proc/self/task");
-    int blocking = 0;
-    while (dirent *thread = readdir(threads)) {
-        if (thread->d_name[0] == '.') continue;
-        std::ifstream status(std::string("/proc/self/task/") + thread->d_name + "/status");
-        for (std::string line; getline(status, line);) {
-            if (line.rfind("SigBlk:", 0) != 0) continue;
-            bool blocks = stoull(line.substr(7), nullptr, 16) >> (SIGPIPE - 1) & 1;
-            assert(blocks == (atoi(thread->d_name) != getpid()));
-            blocking += blocks;
-        }
-    }
-    closedir(threads);
-    assert(blocking >= 3);
+    assert_only_this_thread_takes_signals();
 }
 
 static void writes_ride_out_the_loss_of_the_majority() {
@@ -330,6 +335,24 @@ static void writes_ride_out_the_loss_of_the_majority() {
     mender.join();
     Client client = connect();
     assert_holds(client, "cut/", 20, 300000);
+}
+
+static void an_empty_key_stands_for_the_variable() {
+    setenv("CHUNKCAST_KEY", "cluster/keys/reader.key", 1);
+    chunkcast::Options options;
+    options.key = "";
+    options.timeout_ms = 60000;
+    assert(status_of([&] { Client(options).put("empty-key/0", "x", 1); }) == CHUNKCAST_DENIED);
+    unsetenv("CHUNKCAST_KEY");
+}
+
+static void calls_work_in_an_exit_handler() {
+    static Client client = connect();
+    client.put("exit/0", "x", 1);
+    atexit([] {
+        assert(status_of([] { client.get("exit/0"); }) == CHUNKCAST_OK);
+        assert(status_of([] { client.create_series("exit/series", "{}").end(0); }) == CHUNKCAST_OK);
+    });
 }
 
 #define RUN(test) (puts(#test), fflush(stdout), test(), passed++)
@@ -351,5 +374,7 @@ int main() {
     RUN(a_forked_child_is_refused_and_harms_nothing);
     RUN(its_threads_block_signals_and_the_callers_does_not);
     RUN(writes_ride_out_the_loss_of_the_majority);
+    RUN(an_empty_key_stands_for_the_variable);
+    RUN(calls_work_in_an_exit_handler);
     printf("%d passed, 0 failed\n", passed);
 }

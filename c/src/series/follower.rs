@@ -87,7 +87,7 @@ extern "C" fn chunkcast_frames_next(
         let (Handle { value, link }, frame) =
             (Handle::usable(frames, "frames")?, given(frame, "frame")?);
         let timeout = timeout_ms.try_into().map_or(Duration::MAX, Duration::from_millis);
-        let Frame { number, modules } = link.runtime.block_on(value.next(timeout))?;
+        let Frame { number, modules } = link.wait(value.next(timeout))?;
         value.lent = modules.into_iter().map(OwnedBytes::from).collect();
         frame.write(LentFrame { number, modules: value.lent.as_ptr(), count: value.lent.len() });
         Ok(())
