@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import bisect
+import itertools
 import math
 import operator
 from abc import ABC, abstractmethod
@@ -212,6 +213,10 @@ class RunArray(FrameArray):
             words = f"{self._run} may be a mixture of two series"
             raise Conflict(f"{words}; see {self._run}/{conflict}")
         names = sorted((name for name in names if name.isascii() and name.isdigit()), key=int)
+        for name, other in itertools.pairwise(names):
+            if int(name) == int(other) and (self._frames is None or int(name) in self._frames):
+                both = f"{self._run}/{name} and {self._run}/{other}"
+                raise BadInput(f"{both} are both frame {int(name)}; get them by ID")
         self._widths = sorted({*self._widths, *map(len, names)}, reverse=True)
         listed: list[range] = []
         for number in map(int, names):

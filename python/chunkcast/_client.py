@@ -11,6 +11,7 @@ from typing import Any, BinaryIO, Literal, overload
 
 from . import _connections, _native
 from ._errors import BadInput, Closed, NotFound
+from ._handover import Handover
 from ._sources import read_steadily
 from ._values import Commit, Data, Group, Placement, Record, Run, Status, check_sizes, snapshot
 from ._worker import Worker
@@ -195,7 +196,8 @@ class Client:
         """Gives the verified bytes from `start` to `stop` in order. Only they are read."""
         if start < 0 or (stop is not None and stop < 0):
             raise BadInput("count start and stop from the beginning; locate() gives the size")
-        return iter(self._open().open(id, start, stop, timeout).next, None)
+        reader, pieces = self._open().open(id, start, stop, timeout), Handover()
+        return iter(lambda: pieces.take(reader.next, b"".join), None)
 
     def locate(self, id: str, *, timeout: float | None = None) -> Record:
         """Says what a chunk is and who holds it."""
@@ -327,11 +329,14 @@ class Follower:
 
     def __init__(self, native: _native.Follower) -> None:
         self._native = native
-        self._has_warned = False
+        self._has_warned, self._commits = False, Handover()
 
     @property
     def cursor(self) -> int:
         """Where another follower would go on from."""
+        if self._commits.kept:
+            _, _, before = self._commits.kept[0]
+            return int(before)
         return self._native.cursor
 
     def poll(self, timeout: float | None = 0.0) -> Commit | None:
@@ -340,14 +345,15 @@ class Follower:
         If the cluster cannot be reached by then, it raises a `Transient` error. It may be called
         again, with nothing lost.
         """
-        fields = self._native.next(timeout)
-        if fields is None:
-            return None
+        return self._commits.take(lambda taken: self._native.next(taken, timeout), self._commit)
+
+    def _commit(self, taken: list[tuple[str, int, int]]) -> Commit:
+        ((id, cursor, _),) = taken
         if self._native.may_repeat and not self._has_warned:
             self._has_warned = True
             words = "the cursor's exact place is lost, so earlier chunks may come again"
-            warnings.warn(words, RuntimeWarning, stacklevel=2)
-        return Commit(*fields)
+            warnings.warn(words, RuntimeWarning, stacklevel=4)
+        return Commit(id, cursor)
 
     def __iter__(self) -> Follower:
         return self

@@ -18,7 +18,10 @@ from ._errors import Closed
 _GRACE_SECONDS = 1.0
 _DROPPED_STATUS = 120
 
-has_begun = False
+# An exit handler that imports the package is too late to add another.
+has_begun = threading.current_thread() is threading.main_thread() and (
+    not threading.main_thread().is_alive()
+)
 # A writer that was dropped with frames stays here, so that they are still sent.
 _writers: dict[_native.Writer, weakref.ref[Any]] = {}
 _watched_child: int | None = None
@@ -27,29 +30,37 @@ _has_dropped = False
 
 def watch(owner: object, writer: _native.Writer) -> None:
     """Has the exit wait for `writer`, whose Python face is `owner`."""
-    global _watched_child
+    global _watched_child, has_begun
     for other, its_owner in _writers.copy().items():
         if its_owner() is None:
             _, pending, failed, _ = other.progress()
             if not pending and _writers.pop(other, None) is not None:
                 _report(other, failed)
     _writers[writer] = weakref.ref(owner)
-    # A child of multiprocessing may end without `atexit`.
-    if "multiprocessing" in sys.modules and _watched_child != os.getpid():
-        from multiprocessing import parent_process, util
+    if "multiprocessing" not in sys.modules:
+        return
+    from multiprocessing import parent_process, util
 
+    # A child of multiprocessing may end without `atexit`.
+    if _watched_child != os.getpid():
         _watched_child = os.getpid()
         if parent_process():
             _watch_child()
         else:
             # This may be a child that still imports the program, and then drops its finalizers.
             util.register_after_fork(_finish, _watch_child)
+    if parent_process():
+        writer.outlast_sigterm()
+        # It runs its finalizers before it waits for its threads.
+        has_begun |= util.is_exiting()
 
 
 def _watch_child(_: object = None) -> None:
     from multiprocessing import util
 
     util.Finalize(None, _finish, exitpriority=0)
+    for writer in _writers.copy():
+        writer.outlast_sigterm()
 
 
 def forget(writer: _native.Writer) -> None:
@@ -75,8 +86,7 @@ def _finish() -> None:
             writer.abandon()
         _report(writer, writer.failures()[0] - handed_back)
         forget(writer)
-    if _has_dropped and not isinstance(sys.stderr, _Unflushable):
-        sys.stderr = _Unflushable(sys.stderr)
+    if _set_status():
         # A forked child of multiprocessing leaves by this, and ignores a failed flush.
         leave = os._exit
         os._exit = lambda status: leave(status or _DROPPED_STATUS)
@@ -85,6 +95,20 @@ def _finish() -> None:
             # Some cannot be joined, such as this one.
             with contextlib.suppress(RuntimeError, AssertionError):
                 thread.join(max(0, deadline - time.monotonic()))
+
+
+def _set_status() -> bool:
+    """Returns whether the exit status had yet to be set for dropped frames."""
+    if is_due := _has_dropped and not isinstance(sys.stderr, _Unflushable):
+        sys.stderr = _Unflushable(sys.stderr)
+    return is_due
+
+
+class _AfterAllHandlers:
+    """`atexit` frees its handlers' arguments after the last one, which may replace `sys.stderr`."""
+
+    def __del__(self) -> None:
+        _set_status()
 
 
 def _report(writer: _native.Writer, lost: int) -> None:
@@ -125,5 +149,5 @@ def _start_afresh() -> None:
     _writers.clear()
 
 
-atexit.register(_finish)
+atexit.register(lambda _: _finish(), _AfterAllHandlers())
 os.register_at_fork(after_in_child=_start_afresh)

@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 from . import _exit, _native
 from ._client import Client
 from ._errors import BadInput, Malformed, NotFound
+from ._handover import Handover
 from ._values import Data, check_sizes, snapshot
 from ._writer import BufferedWriter
 
@@ -108,7 +109,7 @@ class Series:
     def writer(
         self, *, buffer_bytes: int = 256 << 20, timeout: float | None = None
     ) -> SeriesWriter:
-        """Like `Client.writer`. Use it in a `with` block."""
+        """Like `Client.writer`, but a frame takes twice its size in the buffer, for its pack."""
         if buffer_bytes <= 0:
             raise BadInput("set buffer_bytes above 0")
         return SeriesWriter(self, *self._open().writer(buffer_bytes, timeout))
@@ -224,20 +225,24 @@ class SeriesFollower:
     """Gives each frame once. It rides out elections, and can go on after an exception."""
 
     def __init__(self, native: _native.SeriesFollower) -> None:
-        self._native = native
+        self._native, self._frames = native, Handover()
 
     def __iter__(self) -> SeriesFollower:
         return self
 
     def __next__(self) -> Frame:
-        if frame := self._native.next(None):
-            return Frame(*frame)
+        if frame := self._next(None):
+            return frame
         raise StopIteration
 
     def poll(self, timeout: float = 0) -> Frame | None:
         """The next frame, or None if the series has ended or none comes within `timeout`."""
-        frame = self._native.next(timeout)
-        return Frame(*frame) if frame else None
+        return self._next(timeout)
+
+    def _next(self, timeout: float | None) -> Frame | None:
+        return self._frames.take(
+            lambda taken: self._native.next(taken, timeout), lambda taken: Frame(*taken[0])
+        )
 
 
 def find_series(client: Client, run: str) -> Series | None:

@@ -2,16 +2,14 @@
 
 from __future__ import annotations
 
+import bisect
 import json
 from pathlib import Path
 
-import h5py
-
 from ._arrays import batch_frames, pixel_form
-from ._drafts import draft_of
-from ._errors import NotFound
+from ._errors import MissingFrames, NotFound
 from ._series import Series
-from .hdf5 import Exported, _check_gaps, _check_request, _count, _Form, _group, _lay_out
+from .hdf5 import Exported, _check_gaps, _check_request, _count, _Form, _group, _lay_out, _new_file
 
 
 def export_series(
@@ -36,7 +34,7 @@ def export_series(
 
     modules = (series.modules,) if series.modules > 1 else ()
     corner, batch_size = (0,) * len(form.shape), batch_frames(series)
-    with draft_of(path) as draft, h5py.File(draft, "x") as file:
+    with _new_file(path) as file:
         data = _lay_out(file, series.run, form, numbers, gaps, modules)
         note = _group(file["entry"], "metadata", "NXnote")
         note["type"], note["data"] = "application/json", json.dumps(series.metadata)
@@ -49,4 +47,14 @@ def export_series(
                     if frame is not None:
                         form.check(f"frame {number} of {series.run}", frame)
                         write((number - numbers.start, *place), frame)
+                    elif not _is_in(gaps, number):
+                        words = f"frame {number} of {series.run} was lost during the export"
+                        raise MissingFrames(
+                            f"{words}; export it again", [range(number, number + 1)]
+                        )
     return Exported(frames, gaps, whole - frames)
+
+
+def _is_in(gaps: list[range], number: int) -> bool:
+    place = bisect.bisect_right(gaps, number, key=lambda gap: gap.start)
+    return place > 0 and number in gaps[place - 1]

@@ -1,6 +1,7 @@
 """What calls take and give."""
 
 import ctypes
+import sys
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any, Protocol
@@ -25,12 +26,16 @@ def snapshot(data: Any) -> bytes:
     """
     if isinstance(data, bytes):
         return data
+    numpy = sys.modules.get("numpy")
+    # Another thread may be half way through importing it.
+    is_array = isinstance(data, getattr(numpy, "ndarray", ()))
+    if numpy and is_array and data.itemsize and not data.dtype.hasobject:
+        # NumPy gathers a strided array much faster than a memoryview does. As a plain array of
+        # opaque items it has no mask to fill in, and no padding to skip.
+        return bytes(numpy.asarray(data).view(f"V{data.itemsize}").tobytes())
     with memoryview(data) as view:
         _refuse_objects(view)
-        if view.c_contiguous or not hasattr(data, "tobytes"):
-            return view.tobytes()
-    # NumPy gathers a strided array much faster than a memoryview does.
-    return bytes(data.tobytes())
+        return view.tobytes()
 
 
 def export(buffer: Any) -> tuple[object, int, int]:

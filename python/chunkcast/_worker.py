@@ -12,6 +12,9 @@ from dataclasses import dataclass, field
 
 from . import _native
 from ._errors import BadInput, Conflict, Error
+from ._handover import Handover
+
+_Fields = tuple[str | None, int | None, list[bytes], bool, int]
 
 _workers = weakref.WeakSet[_native.Worker]()
 
@@ -56,7 +59,7 @@ class Worker:
     """
 
     def __init__(self, native: _native.Worker) -> None:
-        self._native = native
+        self._native, self._deliveries = native, Handover()
         self.has_ended = False
         _workers.add(native)
 
@@ -70,18 +73,23 @@ class Worker:
 
     def poll(self, timeout: float | None = 0.0) -> Delivery | None:
         """The next delivery, or None if the cluster has none after `timeout` seconds."""
-        batch, self.has_ended = self._native.next(1, timeout)
-        return Delivery(*batch[0], self._native) if batch else None
+        batch = self._take(1, timeout)
+        return batch[0] if batch else None
 
     def batches(self, most: int = sys.maxsize) -> Iterator[list[Delivery]]:
         """Iterates over all that the worker has taken at once, such as for `get_many`."""
         if most < 1:
             raise BadInput("a batch has one frame or more")
-        while True:
-            batch, self.has_ended = self._native.next(most, None)
-            if not batch:
-                return
-            yield [Delivery(*fields, self._native) for fields in batch]
+        return iter(lambda: self._take(most, None), None)
+
+    def _take(self, most: int, timeout: float | None) -> list[Delivery] | None:
+        def fill(taken: list[object]) -> None:
+            self.has_ended = self._native.next(taken, most, timeout)
+
+        return self._deliveries.take(fill, self._dress, most)
+
+    def _dress(self, taken: list[_Fields]) -> list[Delivery]:
+        return [Delivery(*fields, self._native) for fields in taken]
 
     def flush(self) -> None:
         """Waits until the cluster has every acknowledgement, so none of those is dealt again.
@@ -94,11 +102,15 @@ class Worker:
 
     def close(self) -> None:
         """Flushes and leaves. What is not acknowledged goes to other workers at once."""
-        _workers.discard(self._native)
         try:
             self._native.close()
         except Conflict as error:
             warnings.warn(str(error), RuntimeWarning, stacklevel=2)
+        except Error:
+            _workers.discard(self._native)
+            raise
+        # After Ctrl-C, the exit closes it.
+        _workers.discard(self._native)
 
     def __enter__(self) -> Worker:
         return self

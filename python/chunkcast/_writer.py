@@ -80,8 +80,8 @@ class BufferedWriter:
         self.close()
 
     def __del__(self) -> None:
-        # In a forked child, the frames are still the parent's business.
-        with contextlib.suppress(Closed):
+        # In a forked child, the frames are still the parent's business. Ctrl-C may end `__init__`.
+        with contextlib.suppress(Closed, AttributeError):
             _, pending, failed, _ = self._native.progress()
             if not (pending or failed):
                 _exit.forget(self._native)

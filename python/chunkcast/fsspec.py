@@ -7,37 +7,32 @@ from __future__ import annotations
 
 import copy
 import errno
-import io
 import os
-import sys
-import tempfile
-import warnings
-import weakref
+import shutil
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, suppress
 from datetime import datetime, timezone
 from pathlib import Path
 from typing import Any
 
+from fsspec.callbacks import DEFAULT_CALLBACK
+from fsspec.compression import compr
+from fsspec.core import get_compression
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
+from fsspec.utils import isfilelike
 
-from . import BadInput, Client, Conflict, NotFound, Record
-from ._connections import Settings
+from . import Client, Denied, NotFound, Record
+from ._drafts import draft_of
+from ._new_files import NewFile, NewTextFile, wrap_codecs
+from ._sources import read_steadily
+from ._transactions import Member, absent
 
 __all__ = ["ChunkcastFileSystem"]
 
 # Smaller reads go through a cache of such blocks. HDF5 makes many for each that brings pixels.
 _BLOCK_BYTES = 64 << 10
 _CACHED_BLOCKS = 256
-_WRITE_BLOCK_BYTES = 4 << 20
-_UPLOAD_THREADS = 32
-_ZARR_METADATA = ("zarr.json", ".zarray", ".zgroup", ".zmetadata")
-
-# The folder and drafts of each. They are no instance's, since Zarr makes instances of its own.
-_transactions: dict[Settings, tuple[str, dict[str, Path]]] = {}
-_draft_writers: weakref.WeakSet[_DraftWriter] = weakref.WeakSet()
-os.register_at_fork(after_in_child=_transactions.clear)
+_COPY_BYTES = 4 << 20
 
 
 class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
@@ -64,14 +59,13 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
         # A copy's connection outlasts it, so the next file that is opened by its URL finds it.
         self.client = client or copy.copy(original)
         self.client._open()
+        self._member = Member(self.client)
 
-    @property
-    def _draft_folder(self) -> str | None:
-        return _transactions.get(self.client._settings, (None, {}))[0]
+    def __reduce__(self) -> tuple[Any, ...]:
+        return *super().__reduce__(), self._member.home_of_drafts()
 
-    @property
-    def _drafts(self) -> dict[str, Path]:
-        return _transactions.get(self.client._settings, (None, {}))[1]
+    def __setstate__(self, home_of_drafts: bytes) -> None:
+        self._member.leave(home_of_drafts)
 
     def ls(self, path: str, detail: bool = True, **_: Any) -> list[Any]:
         path = self._strip_protocol(path)
@@ -82,13 +76,19 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     def info(self, path: str, **_: Any) -> dict[str, Any]:
         path = self._strip_protocol(path)
-        if draft := self._drafts.get(path):
-            return {"name": path, "type": "file", "size": draft.stat().st_size}
-        with suppress(NotFound):
-            return _file(self.client.locate(path)) if path else _folder(path)
-        if next(self._within(path), None):
+        if not path:
             return _folder(path)
-        raise _absent(path)
+        try:
+            if draft := self._member.open_draft(path):
+                with draft:
+                    return _draft(path, draft.seek(0, os.SEEK_END))
+            return _file(self.client.locate(path))
+        except (NotFound, FileNotFoundError, Denied):
+            # A key for the prefix `path/` may list it, though not locate `path` itself. Any other
+            # that was denied is denied the listing too.
+            if next(self._within(path), None):
+                return _folder(path)
+        raise absent(path)
 
     # fsspec's own take any error for absence, and a reader would then fill in for real data.
     def exists(self, path: str, **_: Any) -> bool:
@@ -110,14 +110,13 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
     ) -> bytes:
         path = self._strip_protocol(path)
         offset, length = self._range(path, start, end)
-        if draft := self._drafts.get(path):
-            with draft.open("rb") as file:
-                file.seek(offset)
-                return file.read(length)
+        if (drafted := self._read_draft(path, offset, length)) is not None:
+            return drafted
         try:
             return self.client.get(path, offset, length)
         except NotFound:
-            raise _absent(path) from None
+            self._member.check_knows_drafts()
+            raise absent(path) from None
 
     def cat_ranges(
         self,
@@ -129,17 +128,26 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
         **_: Any,
     ) -> list[Any]:
         """All at once. Only an absent file's error is ever returned rather than raised."""
-        if self._drafts:
-            return list(super().cat_ranges(paths, starts, ends, on_error=on_error))
         paths = self._strip_protocol(paths)
         starts, ends = (
             it if hasattr(it, "__len__") else [it] * len(paths) for it in (starts, ends)
         )
-        ranges = [self._range(*it) for it in zip(paths, starts, ends, strict=True)]
-        read = self.client.get_many(paths, ranges)
-        if on_error == "raise" and None in read:
-            raise _absent(paths[read.index(None)])
-        return [_absent(path) if it is None else it for path, it in zip(paths, read, strict=True)]
+        read: list[Any] = [None] * len(paths)
+        stored: dict[int, tuple[int, int | None]] = {}
+        for place, (path, start, end) in enumerate(zip(paths, starts, ends, strict=True)):
+            with suppress(FileNotFoundError):
+                wanted = self._range(path, start, end)
+                read[place] = self._read_draft(path, *wanted)
+                if read[place] is None:
+                    stored[place] = wanted
+        fetched = self.client.get_many([paths[place] for place in stored], stored.values())
+        for place, data in zip(stored, fetched, strict=True):
+            read[place] = data
+        if None in read:
+            self._member.check_knows_drafts()
+            if on_error == "raise":
+                raise absent(paths[read.index(None)])
+        return [absent(path) if it is None else it for path, it in zip(paths, read, strict=True)]
 
     def cat(self, path: Any, recursive: bool = False, on_error: str = "raise", **kw: Any) -> Any:
         paths = self.expand_path(path, recursive=recursive)
@@ -154,77 +162,130 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
                 raise files[name]
         return files
 
+    def open(
+        self,
+        path: str,
+        mode: str = "rb",
+        block_size: int | None = None,
+        cache_options: Any = None,
+        compression: str | None = None,
+        **options: Any,
+    ) -> Any:
+        """A file for writing is ours from the outside in, so that it sees how it is closed."""
+        if mode[0] == "r" and "+" not in mode:
+            return super().open(path, mode, block_size, cache_options, compression, **options)
+        path = self._strip_protocol(path)
+        text = {name: options[name] for name in ("encoding", "errors", "newline") & options.keys()}
+        codec = get_compression(path, compression)
+        file = self._open(path, mode, **options)
+        try:
+            if codec:
+                file = compr[codec](file, mode=mode[0])
+            return file if "b" in mode else NewTextFile(file, **text)
+        except BaseException:
+            file.discard()
+            raise
+
     def _open(
         self, path: str, mode: str = "rb", block_size: int | None = None, **options: Any
     ) -> Any:
-        if mode not in ("rb", "wb", "xb") and self._draft_folder is None:
-            raise NotImplementedError(f"the mode {mode} needs a block `with fs.transaction:`")
-        if path not in self._drafts and mode[0] != "w" and mode != "rb" and self.isfile(path):
-            raise FileExistsError(errno.EEXIST, "a stored file never changes", path)
-        if path in self._drafts:
-            return self._open_draft(path, self._drafts[path], mode)
-        if mode != "rb" and self._draft_folder:
-            if mode[0] == "r":
-                raise _absent(path)
-            draft = Path(self._draft_folder, os.urandom(16).hex())
-            file = self._open_draft(path, draft, mode)
-            self._drafts[path] = draft
-            return file
         if mode != "rb":
-            return _File(self, path, mode, block_size or _WRITE_BLOCK_BYTES)
+            if not options.get("autocommit", True):
+                raise NotImplementedError("to store files later, use `with fs.transaction:`")
+            mode = mode.replace("t", "").replace("b", "") + "b"
+            if mode[0] != "w" and path not in self._member.changes(path) and self.isfile(path):
+                raise FileExistsError(errno.EEXIST, "a stored file never changes", path)
+            wrap_codecs()
+            return NewFile(path, mode, self._member.create(path, mode))
+        if draft := self._member.open_draft(path):
+            return draft
         if "cache_type" not in options:
             options |= {"cache_type": "blockcache", "cache_options": {"maxblocks": _CACHED_BLOCKS}}
-        return _File(self, path, mode, block_size or _BLOCK_BYTES, **options)
+        return _StoredFile(self, path, mode, block_size or _BLOCK_BYTES, **options)
 
-    def _open_draft(self, path: str, draft: Path, mode: str) -> io.BufferedIOBase:
-        if mode == "rb":
-            return draft.open("rb")
-        raw = _DraftWriter(draft, mode, path, self._drafts)
-        return io.BufferedRandom(raw) if raw.readable() else io.BufferedWriter(raw)
+    def put_file(
+        self,
+        lpath: str,
+        rpath: str,
+        callback: Any = DEFAULT_CALLBACK,
+        mode: str = "overwrite",
+        **options: Any,
+    ) -> None:
+        """Like `Client.upload`, it refuses a file that is still being written."""
+        if os.path.isdir(lpath):
+            return
+        mode = "xb" if mode == "create" else "wb"
+        with open(lpath, "rb") as source, self.open(rpath, mode, **options) as target:
+            callback.set_size(os.fstat(source.fileno()).st_size)
+            for data in read_steadily(source):
+                callback.relative_update(target.write(data))
+
+    def get_file(
+        self,
+        rpath: str,
+        lpath: Any = None,
+        callback: Any = DEFAULT_CALLBACK,
+        outfile: Any = None,
+        **options: Any,
+    ) -> None:
+        """Like `Client.download`, it gives a path all of the file, or leaves it alone."""
+        if outfile is not None or isfilelike(lpath):
+            super().get_file(rpath, lpath, callback, outfile, **options)
+            return
+        info, local = self.info(rpath), Path(lpath)
+        if info["type"] == "directory":
+            return local.mkdir(parents=True, exist_ok=True)
+        local.parent.mkdir(parents=True, exist_ok=True)
+        callback.set_size(info["size"])
+        is_stored = "blake3" in info
+        if is_stored and not options.get("compression"):
+            self.client.download(info["name"], local)
+        else:
+            with (
+                self.open(rpath, **options) as source,
+                draft_of(local) as draft,
+                draft.open("xb") as target,
+            ):
+                shutil.copyfileobj(source, target, _COPY_BYTES)
+        callback.relative_update(info["size"])
 
     def cp_file(self, path1: str, path2: str, **_: Any) -> None:
         if not self.isdir(path1):
             with self.open(path1, "rb") as source, self.open(path2, "wb") as target:
-                while block := source.read(_WRITE_BLOCK_BYTES):
-                    target.write(block)
+                shutil.copyfileobj(source, target, _COPY_BYTES)
 
     def rm_file(self, path: str) -> None:
         path = self._strip_protocol(path)
-        if draft := self._drafts.pop(path, None):
-            draft.unlink()
-        elif self.info(path)["type"] == "file":
-            raise PermissionError(errno.EPERM, "a file goes only when its run is retired", path)
+        if not self._member.remove_draft(path) and self.info(path)["type"] == "file":
+            self._member.remove_stored(path, may_come_again=False)
+
+    def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
+        """A transaction may remove a stored folder, if it then writes the same files again."""
+        if isinstance(path, list):
+            for one in path:
+                self.rm(one, recursive, maxdepth)
+        elif not recursive:
+            super().rm(path, maxdepth=maxdepth)
+        else:
+            # A folder goes with its last file. Zarr takes `FileNotFoundError` for success.
+            for name in self.find(path, maxdepth) or self.expand_path(path, True, maxdepth):
+                self._member.remove_draft(name)
+                if self.isfile(name):
+                    self._member.remove_stored(name, may_come_again=True)
 
     @property
-    @contextmanager
-    def transaction(self) -> Iterator[None]:
-        if self._draft_folder:
-            raise RuntimeError("this file system is in a transaction already")
-        with tempfile.TemporaryDirectory(prefix="chunkcast-") as folder:
-            _transactions[self.client._settings] = folder, {}
-            try:
-                yield
-                self._store_drafts()
-            finally:
-                del _transactions[self.client._settings]
+    def transaction(self) -> AbstractContextManager[None]:
+        return self._member.transaction()
 
-    def _store_drafts(self) -> None:
-        """Zarr takes an absent chunk for one of fill values, so what names chunks goes last."""
-        for writer in list(_draft_writers):
-            if not writer.closed and self._drafts.get(writer.path) == writer.name:
-                raise BadInput(f"{writer.path} is still open, so no file of the block is stored")
-        turns: dict[float, list[str]] = {}
-        for path in self._drafts:
-            is_metadata = path.rpartition("/")[2] in _ZARR_METADATA
-            turns.setdefault(path.count("/") if is_metadata else float("inf"), []).append(path)
-        with ThreadPoolExecutor(_UPLOAD_THREADS) as pool:
-            for _, paths in sorted(turns.items(), reverse=True):
-                list(pool.map(self._store_draft, paths))
+    def start_transaction(self) -> None:
+        raise NotImplementedError("use a block `with fs.transaction:`")
 
-    def _store_draft(self, path: str) -> None:
-        with self._drafts[path].open("rb") as draft, _File(self, path, "wb", 1) as file:
-            while block := draft.read(_WRITE_BLOCK_BYTES):
-                file.write(block)
+    def _read_draft(self, path: str, offset: int, length: int | None) -> bytes | None:
+        if not (draft := self._member.open_draft(path)):
+            return None
+        with draft:
+            draft.seek(offset)
+            return draft.read(-1 if length is None else length)
 
     def _type(self, path: str) -> str | None:
         try:
@@ -241,46 +302,29 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def _within(self, path: str) -> Iterator[dict[str, Any]]:
         """The files and folders directly in a folder. A folder may come more than once."""
         prefix = f"{path}/" if path else ""
-        for name in [name for name in list(self._drafts) if name.startswith(prefix)]:
+        self._member.check_knows_drafts()
+        changes = self._member.changes(prefix)
+        for name, size in changes.items():
             inner, slash, _ = name[len(prefix) :].partition("/")
-            yield _folder(prefix + inner) if slash else self.info(name)
+            if size is not None:
+                yield _folder(prefix + inner) if slash else _draft(name, size)
         after = None
         while True:
             page, after = self.client._open().page(prefix, after)
             for fields, _listed in page:
                 inner, slash, _ = fields[0][len(prefix) :].partition("/")
-                if inner:
+                if inner and fields[0] not in changes:
                     yield _folder(prefix + inner) if slash else _file(Record(*fields))
             if after is None:
                 return
             # An inner folder may hold millions.
             inner, slash, _ = after[len(prefix) :].partition("/")
-            if slash and len((past := f"{prefix}{inner}/\U0010ffff").encode()) <= 256:
+            past = f"{prefix}{inner}/\U0010ffff"
+            if slash and after not in changes and len(past.encode()) <= 256:
                 after = max(after, past)
 
 
-class _DraftWriter(io.FileIO):
-    """It lies beneath any buffers, which are empty once it is closed."""
-
-    def __init__(self, draft: Path, mode: str, path: str, drafts: dict[str, Path]) -> None:
-        self.path, self._drafts, self._error_at_opening = path, drafts, sys.exc_info()[1]
-        super().__init__(draft, mode)
-        _draft_writers.add(self)
-
-    def close(self) -> None:
-        is_broken_off = not self.closed and sys.exc_info()[1] not in (None, self._error_at_opening)
-        super().close()
-        if is_broken_off and self._drafts.pop(self.path, None) is not None:
-            _warn_not_stored(self.path, "was closed during an exception")
-
-
-class _File(AbstractBufferedFile):  # type: ignore[misc]
-    closed: bool
-
-    def __init__(self, *arguments: Any, **options: Any) -> None:
-        self._error_at_opening = sys.exc_info()[1]
-        super().__init__(*arguments, **options)
-
+class _StoredFile(AbstractBufferedFile):  # type: ignore[misc]
     def readinto(self, buffer: Any) -> int:
         if memoryview(buffer).nbytes < self.blocksize or not self.readable():
             return int(super().readinto(buffer))
@@ -299,36 +343,6 @@ class _File(AbstractBufferedFile):  # type: ignore[misc]
     def _fetch_range(self, start: int, end: int) -> bytes:
         return bytes(self.fs.cat_file(self.path, start, end))
 
-    def _initiate_upload(self) -> None:
-        self._writer = self.fs.client._open().create(self.path, None)
-
-    def _upload_chunk(self, final: bool = False) -> None:
-        self._writer.write(self.buffer.getvalue())
-        try:
-            if final:
-                self._writer.finish()
-        except Conflict as error:
-            words = "it holds other bytes; what rewrites files needs `with fs.transaction:`"
-            raise FileExistsError(errno.EEXIST, words, self.path) from error
-
-    def close(self) -> None:
-        """Half a file would hold its name for ever, and wrappers do not pass their errors on."""
-        if sys.exc_info()[1] not in (None, self._error_at_opening):
-            self._give_up("was closed during an exception")
-        super().close()
-
-    def __del__(self) -> None:
-        self._give_up("was not closed")
-
-    def _give_up(self, why: str) -> None:
-        if not self.closed and self.writable():
-            _warn_not_stored(self.path, why)
-        self.closed = True
-
-
-def _warn_not_stored(path: str, why: str) -> None:
-    warnings.warn(f"{path} {why}, and so is NOT stored", RuntimeWarning, stacklevel=3)
-
 
 def _file(record: Record) -> dict[str, Any]:
     details = {"size": record.size, "blake3": record.digest, "mtime": record.committed_at}
@@ -339,5 +353,5 @@ def _folder(path: str) -> dict[str, Any]:
     return {"name": path, "type": "directory", "size": 0}
 
 
-def _absent(path: str) -> FileNotFoundError:
-    return FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
+def _draft(path: str, size: int) -> dict[str, Any]:
+    return {"name": path, "type": "file", "size": size}

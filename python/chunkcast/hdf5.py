@@ -182,11 +182,27 @@ def _check_gaps(run: str, gaps: list[range], missing: str, advice: str) -> None:
 
 
 @contextmanager
+def _new_file(path: Path) -> Iterator[h5py.File]:
+    """An HDF5 file that appears whole, and whose datasets hold no bytes back.
+
+    HDF5 would write those as h5py collects a dataset. On a full disk that error is only printed,
+    and closing the file then crashes the interpreter.
+    """
+    access = h5py.h5p.create(h5py.h5p.FILE_ACCESS)
+    access.set_libver_bounds(h5py.h5f.LIBVER_EARLIEST, h5py.h5f.LIBVER_LATEST)
+    access.set_sieve_buf_size(0)
+    access.set_cache(0, 0, 0, 0)
+    with draft_of(path) as draft:
+        with h5py.File(h5py.h5f.create(bytes(draft), h5py.h5f.ACC_EXCL, fapl=access)) as file:
+            yield file
+
+
+@contextmanager
 def _write(
     client: Client, plan: _Plan, form: _Form, unwrap: Callable[[str, bytes], bytes]
 ) -> Iterator[h5py.Group]:
     """Copies the frames, and then gives the entry for the caller to add to."""
-    with draft_of(plan.path) as draft, h5py.File(draft, "x") as file:
+    with _new_file(plan.path) as file:
         data = _lay_out(file, plan.run, form, plan.indices, plan.gaps)
         stored = _read(client, plan.records.values())
         for (index, record), chunk in zip(plan.records.items(), stored, strict=True):

@@ -5,19 +5,19 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use chunkcast_client::{
-    Bytes, ChunkId, Client, ClusterFile, CommitTime, Cursor, Error, Options, Placement, Record,
-    Run, Transport,
+    ChunkId, Client, ClusterFile, CommitTime, Cursor, Error, Options, Placement, Record, Run,
+    Transport,
 };
 use chunkcast_files::{Entry, Files, Reader};
 use chunkcast_net::Fabric;
 use pyo3::prelude::*;
-use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::PyBytes;
 
 use crate::errors::{self, bad_input};
 use crate::files::{FileReader, FileWriter};
 use crate::follower::Follower;
 use crate::link::{Link, duration};
+use crate::loans::borrow;
 use crate::reads::{self, Batch, Wanted};
 use crate::writer::Writer;
 
@@ -342,11 +342,6 @@ fn seconds(time: CommitTime) -> f64 {
 
 pub fn chunk_id(id: &str) -> PyResult<ChunkId> {
     ChunkId::new(id).map_err(bad_input)
-}
-
-/// The object's own memory, kept alive for as long as the client needs it.
-pub fn borrow(data: Bound<'_, PyBytes>) -> Bytes {
-    Bytes::from_owner(PyBackedBytes::from(data))
 }
 
 fn checked_prefix(prefix: &str) -> PyResult<&str> {

@@ -6,10 +6,19 @@ use chunkcast_series::Error as SeriesError;
 use pyo3::prelude::*;
 
 macro_rules! exceptions {
-    ($($name:ident),*) => { $(pyo3::import_exception!(chunkcast._errors, $name);)* };
+    ($($name:ident),*) => {
+        $(pyo3::import_exception!(chunkcast._errors, $name);)*
+
+        /// PyO3 would import each at its first use, and abort if the interpreter is ending by then.
+        pub fn import_all(py: Python<'_>) {
+            $(py.get_type::<$name>();)*
+        }
+    };
 }
-exceptions!(BadInput, BufferFull, Busy, Closed, Conflict, Denied, OverQuota);
-exceptions!(Malformed, NoMajority, NoSpace, NotFound, Retired, Sealed, Unavailable);
+exceptions! {
+    BadInput, BufferFull, Busy, Closed, Conflict, Denied, OverQuota,
+    Malformed, NoMajority, NoSpace, NotFound, Retired, Sealed, Unavailable
+}
 
 pub fn of_call(error: Error) -> PyErr {
     let words = error.to_string();

@@ -13,11 +13,11 @@ use chunkcast_files::saving::{self, SaveError};
 use chunkcast_files::{Reader, Writer};
 use pyo3::exceptions::PyOSError;
 use pyo3::prelude::*;
-use pyo3::types::PyBytes;
+use pyo3::types::{PyBytes, PyList};
 
 use crate::connection::{PlacementFields, placement_fields};
 use crate::errors::{self, Closed};
-use crate::link::Link;
+use crate::link::{Link, OfProcess};
 
 #[pyfunction]
 pub fn is_still_written(py: Python<'_>, descriptor: i32) -> bool {
@@ -52,61 +52,65 @@ fn os_error(error: io::Error, path: Option<&Path>) -> PyErr {
     PyOSError::new_err((number, words, path.map(|it| it.as_os_str().to_owned())))
 }
 
-fn take<T>(slot: &mut Option<T>) -> PyResult<T> {
+fn take<T>(link: &Link, slot: &mut Option<T>) -> PyResult<T> {
+    link.threads()?;
     slot.take().ok_or_else(|| Closed::new_err("this transfer has ended or failed; begin it again"))
 }
 
 #[pyclass(module = "chunkcast._native")]
 pub struct FileWriter {
     // Before `link`, which must hold the last clone of the client.
-    writer: Option<Box<Writer>>,
+    writer: OfProcess<Option<Box<Writer>>>,
     link: Link,
 }
 
 impl FileWriter {
     pub fn new(link: Link, writer: Writer) -> FileWriter {
-        FileWriter { writer: Some(Box::new(writer)), link }
+        FileWriter { writer: OfProcess::new(Some(Box::new(writer))), link }
     }
 }
 
 #[pymethods]
 impl FileWriter {
     fn write(&mut self, py: Python<'_>, data: &[u8]) -> PyResult<()> {
-        let mut writer = take(&mut self.writer)?;
+        let mut writer = take(&self.link, &mut self.writer)?;
         self.link.wait(py, writer.write(data))?.map_err(errors::of_call)?;
-        self.writer = Some(writer);
+        *self.writer = Some(writer);
         Ok(())
     }
 
     fn finish(&mut self, py: Python<'_>) -> PyResult<PlacementFields> {
-        let written = self.link.wait(py, take(&mut self.writer)?.finish())?;
+        let written = self.link.wait(py, take(&self.link, &mut self.writer)?.finish())?;
         Ok(placement_fields(written.map_err(errors::of_call)?.placement))
     }
 }
 
 #[pyclass(module = "chunkcast._native")]
 pub struct FileReader {
-    reader: Option<Box<Reader>>,
+    reader: OfProcess<Option<Box<Reader>>>,
     link: Link,
 }
 
 impl FileReader {
     pub fn new(link: Link, reader: Reader) -> FileReader {
-        FileReader { reader: Some(Box::new(reader)), link }
+        FileReader { reader: OfProcess::new(Some(Box::new(reader))), link }
     }
 }
 
 #[pymethods]
 impl FileReader {
-    fn next<'py>(&mut self, py: Python<'py>) -> PyResult<Option<Bound<'py, PyBytes>>> {
-        let mut reader = take(&mut self.reader)?;
+    /// Adds the next piece to `taken`, unless the file has ended.
+    fn next(&mut self, py: Python<'_>, taken: &Bound<'_, PyList>) -> PyResult<()> {
+        let mut reader = take(&self.link, &mut self.reader)?;
         let bytes = self.link.wait(py, reader.next())?.map_err(errors::of_call)?;
-        self.reader = Some(reader);
-        Ok(bytes.map(|bytes| PyBytes::new(py, &bytes)))
+        bytes.map_or(Ok(()), |bytes| taken.append(PyBytes::new(py, &bytes)))?;
+        *self.reader = Some(reader);
+        Ok(())
     }
 
     fn save(&mut self, py: Python<'_>, path: PathBuf) -> PyResult<()> {
-        let mut download = Download { reader: take(&mut self.reader)?, link: &self.link };
+        let mut download =
+            Download { reader: take(&self.link, &mut self.reader)?, link: &self.link };
         py.detach(|| saving::save(&mut download, &path)).map_err(|error| match error {
             SaveError::Source(error) => error,
             SaveError::Gathering(error) => os_error(error, Some(&std::env::temp_dir())),
@@ -125,7 +129,6 @@ impl saving::Source for Download<'_> {
     type Error = PyErr;
 
     fn next(&mut self) -> PyResult<Option<Bytes>> {
-        self.check_signals()?;
         Python::attach(|py| self.link.wait(py, self.reader.next()))?.map_err(errors::of_call)
     }
 

@@ -4,14 +4,15 @@
 use chunkcast_client::Cursor;
 use chunkcast_files::Files;
 use pyo3::prelude::*;
+use pyo3::types::PyList;
 
 use crate::errors;
-use crate::link::{Link, duration};
+use crate::link::{Link, OfProcess, duration};
 
 #[pyclass(module = "chunkcast._native")]
 pub struct Follower {
     // Before `link`, which must hold the last clone of the client.
-    files: chunkcast_files::Follower,
+    files: OfProcess<chunkcast_files::Follower>,
     link: Link,
 }
 
@@ -19,7 +20,7 @@ impl Follower {
     pub fn begin(py: Python<'_>, link: Link, prefix: &str, from: Cursor) -> PyResult<Follower> {
         let files = Files::new(link.threads()?.client.clone());
         let files = link.wait(py, files.follow(prefix, from))?.map_err(errors::of_call)?;
-        Ok(Follower { files, link })
+        Ok(Follower { files: OfProcess::new(files), link })
     }
 }
 
@@ -35,9 +36,11 @@ impl Follower {
         self.files.may_repeat()
     }
 
-    fn next(&mut self, py: Python<'_>, timeout: Option<f64>) -> PyResult<Option<(String, u64)>> {
+    /// Adds the next commit to `taken`, if there is one: its ID, and the cursors after and before it.
+    fn next(&mut self, taken: &Bound<'_, PyList>, timeout: Option<f64>) -> PyResult<()> {
+        let before = self.files.cursor();
         let next = self.files.next(timeout.map(duration).transpose()?);
-        let commit = self.link.wait(py, next)?.map_err(errors::of_call)?;
-        Ok(commit.map(|commit| (commit.id.to_string(), commit.cursor)))
+        let commit = self.link.wait(taken.py(), next)?.map_err(errors::of_call)?;
+        commit.map_or(Ok(()), |commit| taken.append((commit.id.as_str(), commit.cursor, before)))
     }
 }

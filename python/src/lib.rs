@@ -8,8 +8,10 @@ mod errors;
 mod files;
 mod follower;
 mod link;
+mod loans;
 mod reads;
 mod series;
+mod spoiling;
 mod worker;
 mod writer;
 
@@ -17,6 +19,7 @@ use pyo3::prelude::*;
 
 #[pymodule(name = "_native")]
 fn native(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    errors::import_all(module.py());
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
     module.add_function(wrap_pyfunction!(connection::digest_of_files, module)?)?;
     module.add_function(wrap_pyfunction!(files::is_still_written, module)?)?;
@@ -32,6 +35,7 @@ fn native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<series::Packer>()?;
     module.add_class::<series::Series>()?;
     module.add_class::<series::SeriesFollower>()?;
+    module.add_class::<spoiling::Spoiling>()?;
     module.add_class::<worker::Worker>()?;
     module.add_class::<writer::Failures>()?;
     module.add_class::<writer::Writer>()

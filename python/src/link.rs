@@ -1,7 +1,7 @@
 //! A client with threads to run its futures, and the one way in which Python waits for them.
 
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use chunkcast_client::Client;
@@ -9,6 +9,7 @@ use pyo3::prelude::*;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::errors::{Closed, bad_input};
+use crate::loans::free_returned;
 
 /// Python runs signal handlers only when it is given the chance. This bounds the wait for Ctrl-C.
 const CHECK_SIGNALS_EVERY: Duration = Duration::from_millis(50);
@@ -47,6 +48,9 @@ impl Link {
     }
 
     /// Runs `future` on this thread without the GIL. If a signal's handler raises, it is dropped.
+    ///
+    /// A result is never lost to a signal here, but Python may raise in place of returning it. So a
+    /// call that consumes something adds it to a list of its caller's: see `chunkcast/_handover.py`.
     pub fn wait<T: Send>(
         &self,
         py: Python<'_>,
@@ -54,10 +58,13 @@ impl Link {
     ) -> PyResult<T> {
         let (runtime, mut future) = (&self.threads()?.runtime, pin!(future));
         loop {
+            // Also before the first spell, since a call may consist of many short waits.
+            py.check_signals()?;
             let spell = async { tokio::time::timeout(CHECK_SIGNALS_EVERY, &mut future).await };
-            match py.detach(|| runtime.block_on(spell)) {
-                Ok(output) => return Ok(output),
-                Err(_) => py.check_signals()?,
+            let outcome = py.detach(|| runtime.block_on(spell));
+            free_returned(py);
+            if let Ok(output) = outcome {
+                return Ok(output);
             }
         }
     }
@@ -89,10 +96,36 @@ impl<T> std::ops::Deref for OfProcess<T> {
     }
 }
 
+impl<T> std::ops::DerefMut for OfProcess<T> {
+    fn deref_mut(&mut self) -> &mut T {
+        self.0.as_mut().expect("it goes only in the drop")
+    }
+}
+
 impl<T> Drop for OfProcess<T> {
     fn drop(&mut self) {
         std::mem::forget(self.0.take_if(|_| self.1 != std::process::id()));
     }
+}
+
+/// A global that a forked child makes anew.
+pub struct PerProcess<T>(Mutex<Option<OfProcess<Arc<T>>>>);
+
+impl<T: Default> PerProcess<T> {
+    pub const fn new() -> PerProcess<T> {
+        PerProcess(Mutex::new(None))
+    }
+
+    /// Only the holder of the GIL can fork or take this lock, so no child inherits it locked.
+    pub fn get(&self, _: Python<'_>) -> Arc<T> {
+        let mut value = lock(&self.0);
+        value.take_if(|value| value.1 != std::process::id());
+        Arc::clone(value.get_or_insert_with(|| OfProcess::new(Arc::default())))
+    }
+}
+
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 pub fn duration(seconds: f64) -> PyResult<Duration> {

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use chunkcast_client::{Bytes, Run};
@@ -10,13 +10,14 @@ use chunkcast_series::{self as series, Answers, Description, Error, WriterOption
 use chunkcast_wire::Backoff;
 use chunkcast_wire::timeouts::CALL_RETRY;
 use pyo3::prelude::*;
-use pyo3::types::PyBytes;
+use pyo3::types::{PyBytes, PyList};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
-use crate::connection::{Connection, borrow};
+use crate::connection::Connection;
 use crate::errors::{bad_input, of_series};
-use crate::link::{Link, duration};
+use crate::link::{Link, OfProcess, duration, lock};
+use crate::loans::borrow;
 use crate::reads;
 use crate::writer::Writer;
 
@@ -30,7 +31,7 @@ type Gaps = Vec<(u64, u64)>;
 #[pyclass(frozen, module = "chunkcast._native")]
 pub struct Series {
     // Before `link`, which must hold the last clone of the client.
-    series: series::Series,
+    series: OfProcess<series::Series>,
     link: Link,
     timeout: Duration,
 }
@@ -62,7 +63,7 @@ impl Series {
             Some(description) => link.wait(py, series::Series::create(&client, run, description)),
             None => link.wait(py, series::Series::open(&client, run)),
         };
-        Ok(Series { series: series?.map_err(of_series)?, link, timeout })
+        Ok(Series { series: OfProcess::new(series?.map_err(of_series)?), link, timeout })
     }
 
     fn description(&self) -> String {
@@ -155,7 +156,7 @@ impl Series {
             None => self.series.follow(start),
         };
         Ok(SeriesFollower {
-            frames: frames.into(),
+            frames: OfProcess::new(frames.into()),
             link: self.link.clone(),
             ready: VecDeque::new(),
         })
@@ -171,12 +172,10 @@ impl Series {
         let series = self.series.with_timeout(timeout);
         let writer = series.writer_with(options, move |answers| note(&answered, answers))?;
         let packing = Packing { writer: Some(writer), open, process: std::process::id() };
-        Ok((Writer::new(self.link.clone(), buffer_bytes, timeout), Packer(series, packing.into())))
+        // A frame on its way is in memory twice: as it was put, and in its pack.
+        let writer = Writer::new(self.link.clone(), buffer_bytes / 2, timeout);
+        Ok((writer, Packer(OfProcess::new(series), packing.into())))
     }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// Frames of one size that were put together.
@@ -201,14 +200,18 @@ pub struct Unacknowledged {
 }
 
 impl Block {
-    /// The bytes are copies, so that a few failed frames do not keep the whole block in memory.
+    /// If they are only some of the block, they are copied, so as not to keep all of it in memory.
     pub fn unacknowledged(&self) -> Vec<Unacknowledged> {
         let (answers, size) = (lock(&self.answers), self.bytes.len() / self.count);
         let open = answers.0.iter().enumerate().filter(|(_, it)| !matches!(it, Some(Ok(()))));
+        let is_all = open.clone().count() == self.count;
+        let keep = |frame| {
+            if is_all { self.bytes.slice_ref(frame) } else { Bytes::copy_from_slice(frame) }
+        };
         Vec::from_iter(open.map(|(at, answer)| Unacknowledged {
             place: at as u64,
             number: self.first + at as u64 * self.step,
-            bytes: Bytes::copy_from_slice(&self.bytes[at * size..][..size]),
+            bytes: keep(&self.bytes[at * size..][..size]),
             error: answer.clone().and_then(Result::err).map(Arc::unwrap_or_clone),
         }))
     }
@@ -268,7 +271,7 @@ impl Drop for Packing {
 
 /// Puts frames of one series through a [`Writer`].
 #[pyclass(frozen, module = "chunkcast._native")]
-pub struct Packer(series::Series, Arc<Packing>);
+pub struct Packer(OfProcess<series::Series>, Arc<Packing>);
 
 #[pymethods]
 impl Packer {
@@ -300,19 +303,22 @@ impl Packer {
 #[pyclass(module = "chunkcast._native")]
 pub struct SeriesFollower {
     // Before `link`, which must hold the last clone of the client. The mutex only makes it `Sync`.
-    frames: Mutex<series::Follower>,
+    frames: OfProcess<Mutex<series::Follower>>,
     link: Link,
     ready: VecDeque<series::Frame>,
 }
 
 #[pymethods]
 impl SeriesFollower {
-    /// `None` at the end of the series, or if the cluster answered and had nothing after `timeout`.
-    fn next<'py>(
+    /// Adds the next frame to `taken`. There is none at the end of the series, or if the cluster
+    /// answered and had nothing after `timeout`.
+    fn next(
         &mut self,
-        py: Python<'py>,
+        py: Python<'_>,
+        taken: &Bound<'_, PyList>,
         timeout: Option<f64>,
-    ) -> PyResult<Option<(u64, Vec<Bound<'py, PyBytes>>)>> {
+    ) -> PyResult<()> {
+        self.link.threads()?;
         let (began, timeout) = (Instant::now(), timeout.map(duration).transpose()?);
         let is_late = || timeout.is_some_and(|timeout| began.elapsed() >= timeout);
         let SeriesFollower { frames, link, ready } = self;
@@ -337,8 +343,8 @@ impl SeriesFollower {
             };
             link.wait(py, fill)?.map_err(of_series)?;
         }
-        Ok(ready.pop_front().map(|frame| {
-            (frame.number, frame.modules.iter().map(|it| PyBytes::new(py, it)).collect())
-        }))
+        let Some(frame) = ready.pop_front() else { return Ok(()) };
+        let modules = Vec::from_iter(frame.modules.iter().map(|it| PyBytes::new(py, it)));
+        taken.append((frame.number, modules))
     }
 }

@@ -3,20 +3,18 @@
 use chunkcast_client::Run;
 use chunkcast_groups::{Acks, Delivery, Item, Options};
 use pyo3::prelude::*;
-use pyo3::types::PyBytes;
+use pyo3::types::{PyBytes, PyList};
 use tokio::sync::Mutex;
 
 use crate::connection::Connection;
 use crate::errors::{bad_input, of_series};
 use crate::link::{Link, OfProcess, duration};
 
-type DeliveryFields<'py> = (Option<String>, Option<u64>, Vec<Bound<'py, PyBytes>>, bool, u64);
-
 #[pyclass(frozen, weakref, module = "chunkcast._native")]
 pub struct Worker {
     // Before `link`, which must hold the last clone of the client.
     worker: OfProcess<Box<Mutex<chunkcast_groups::Worker>>>,
-    acks: Acks,
+    acks: OfProcess<Acks>,
     link: Link,
 }
 
@@ -40,19 +38,20 @@ impl Worker {
             link.wait(py, chunkcast_groups::Worker::join(&client, &run, group, options))?;
         let worker = worker.map_err(of_series)?;
         Ok(Worker {
-            acks: worker.acks().clone(),
+            acks: OfProcess::new(worker.acks().clone()),
             worker: OfProcess::new(Box::new(worker.into())),
             link,
         })
     }
 
-    /// At most so many deliveries, and whether the work has ended.
-    fn next<'py>(
+    /// Adds at most so many deliveries to `taken`, and says whether the work has ended.
+    fn next(
         &self,
-        py: Python<'py>,
+        py: Python<'_>,
+        taken: &Bound<'_, PyList>,
         most: usize,
         timeout: Option<f64>,
-    ) -> PyResult<(Vec<DeliveryFields<'py>>, bool)> {
+    ) -> PyResult<bool> {
         self.link.threads()?;
         let ready = |worker: &mut chunkcast_groups::Worker, first: Option<Delivery>| {
             Vec::from_iter(
@@ -76,7 +75,8 @@ impl Worker {
                 (None, Some(frame.number), modules, is_redelivery, ticket)
             }
         };
-        Ok((batch.into_iter().map(fields).collect(), has_ended))
+        batch.into_iter().try_for_each(|delivery| taken.append(fields(delivery)))?;
+        Ok(has_ended)
     }
 
     fn ack(&self, ticket: u64) -> PyResult<()> {

@@ -1,9 +1,11 @@
 //! The pipelined writer. A frame that it has taken stays in its buffer until it is acknowledged or
 //! handed back. The books are kept here, where no `KeyboardInterrupt` can fall between two entries.
 
+mod sigterm;
+
 use std::collections::{BTreeMap, HashMap};
 use std::mem::take;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
 
@@ -15,9 +17,10 @@ use pyo3::types::PyBytes;
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 
-use crate::connection::{borrow, chunk_id};
+use crate::connection::chunk_id;
 use crate::errors::{self, BufferFull, Closed};
-use crate::link::{Link, duration};
+use crate::link::{Link, OfProcess, duration, lock};
+use crate::loans::{Loan, borrow, free_returned};
 use crate::series::Block;
 
 /// Bounds the bookkeeping when frames are tiny.
@@ -33,7 +36,7 @@ thread_local! {
 #[pyclass(frozen, module = "chunkcast._native")]
 pub struct Writer {
     link: Link,
-    shared: Arc<Shared>,
+    shared: OfProcess<Arc<Shared>>,
     capacity: usize,
     timeout: Duration,
 }
@@ -57,6 +60,8 @@ struct Buffer {
     taken: u64,
     acknowledged: u64,
     is_closed: bool,
+    /// The process dies as soon as the frames on their way have settled.
+    is_terminating: bool,
     /// The threads that have put or flushed. Those that have ended go when another comes.
     callers: HashMap<ThreadId, Caller>,
 }
@@ -89,7 +94,7 @@ struct Frame {
 }
 
 enum Data {
-    OfChunk(Py<PyBytes>),
+    OfChunk(Loan<Py<PyBytes>>),
     OfSeries { number: u64, module: u16, bytes: Bytes },
 }
 
@@ -143,6 +148,11 @@ impl Buffer {
         self.failed.extend(failed.into_iter().map(|(place, failure)| (number + place, failure)));
     }
 
+    /// How many frames have failed, handed back or not.
+    fn failures(&self) -> u64 {
+        self.taken - self.acknowledged - self.pending
+    }
+
     /// The calling thread.
     fn caller(&mut self) -> &mut Caller {
         let id = thread::current().id();
@@ -173,7 +183,7 @@ impl Buffer {
 
 impl Shared {
     fn lock(&self) -> MutexGuard<'_, Buffer> {
-        self.buffer.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.buffer)
     }
 
     async fn until(&self, condition: impl Fn(&Buffer) -> bool) {
@@ -196,7 +206,7 @@ impl Shared {
 
 impl Writer {
     pub fn new(link: Link, capacity: usize, timeout: Duration) -> Writer {
-        Writer { link, shared: Arc::default(), capacity, timeout }
+        Writer { link, shared: OfProcess::new(Arc::default()), capacity, timeout }
     }
 
     fn buffer(&self) -> PyResult<MutexGuard<'_, Buffer>> {
@@ -255,7 +265,10 @@ impl Writer {
         // Another thread may get the room first.
         loop {
             let buffer = self.shared.lock();
-            if buffer.is_closed {
+            if buffer.is_terminating {
+                drop(buffer);
+                return self.link.wait(py, std::future::pending()).and_then(Err);
+            } else if buffer.is_closed {
                 return Err(Closed::new_err("this writer is closed; make another"));
             } else if buffer.has_room(size, self.capacity) {
                 return Ok(buffer);
@@ -282,7 +295,7 @@ impl Writer {
     fn put(&self, id: &str, data: Bound<'_, PyBytes>, wait: Option<f64>) -> PyResult<()> {
         let (py, name, bytes) = (data.py(), chunk_id(id)?, borrow(data.clone()));
         let files = Files::new(self.link.threads()?.client.clone());
-        let (data, put_by) = (Data::OfChunk(data.unbind()), thread::current().id());
+        let (data, put_by) = (Data::OfChunk(Loan::new(py, data.unbind())), thread::current().id());
         let frame = Frame { id: id.into(), data, size: bytes.len(), put_by };
         self.take(py, Write::Chunk(frame), wait, |_| {
             let deadline = Instant::now() + self.timeout;
@@ -310,6 +323,10 @@ impl Writer {
         failures.elsewhere += take(&mut buffer.caller().elsewhere);
         buffer.hand_back(failures);
         Ok(())
+    }
+
+    fn outlast_sigterm(&self, py: Python<'_>) -> PyResult<()> {
+        Ok(sigterm::watch(py, &self.shared)?)
     }
 
     /// Takes no more frames.
@@ -342,7 +359,7 @@ impl Writer {
     /// How many frames have failed, handed back or not, and how many of them are still here.
     fn failures(&self) -> PyResult<(u64, usize)> {
         let buffer = self.buffer()?;
-        Ok((buffer.taken - buffer.acknowledged - buffer.pending, buffer.failed.len()))
+        Ok((buffer.failures(), buffer.failed.len()))
     }
 
     /// The ID of the first frame that is neither acknowledged nor handed back.
@@ -357,7 +374,8 @@ impl Writer {
     }
 
     /// Frames acknowledged, on their way and failed, and the bytes of the last two.
-    fn progress(&self) -> PyResult<(u64, u64, usize, usize)> {
+    fn progress(&self, py: Python<'_>) -> PyResult<(u64, u64, usize, usize)> {
+        free_returned(py);
         let buffer = self.buffer()?;
         Ok((buffer.acknowledged, buffer.pending, buffer.failed.len(), buffer.bytes))
     }
@@ -368,7 +386,7 @@ impl Failures {
     fn frames(&self, py: Python<'_>) -> Vec<FailedFields> {
         let fields = |(frame, error): &(Frame, PyErr)| {
             let (data, number, module) = match &frame.data {
-                Data::OfChunk(data) => (data.clone_ref(py), None, 0),
+                Data::OfChunk(data) => (data.object().clone_ref(py), None, 0),
                 Data::OfSeries { number, module, bytes } => {
                     (PyBytes::new(py, bytes).unbind(), Some(*number), *module)
                 }

@@ -1,0 +1,265 @@
+"""The files that fsspec opens for writing.
+
+Half a file would hold its name for ever. So a file is committed only by a deliberate `close`, after
+writes that all returned. Any other `close` raises, unless an exception is already leaving a block.
+"""
+
+from __future__ import annotations
+
+import dis
+import io
+import os
+import sys
+import traceback
+import warnings
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any, Protocol
+
+from fsspec.compression import compr
+
+from ._errors import BadInput, Closed
+from ._native import Spoiling
+from ._values import snapshot
+
+_BUFFER_BYTES = 64 << 10
+
+
+class Target(Protocol):
+    """Where a new file's bytes go. Closing `raw` commits nothing."""
+
+    @property
+    def raw(self) -> io.RawIOBase: ...
+
+    def commit(self) -> None: ...
+
+    def discard(self, *, is_known: bool) -> None:
+        """The loss `is_known` if an exception tells the program of it."""
+
+
+class NewFile(io.BufferedIOBase):
+    """A binary file that commits its target if it is closed whole."""
+
+    # For `__del__`, if Ctrl-C ends `__init__`.
+    _has_ended, _is_spoiled, _owes_an_error = True, False, False
+
+    def __init__(self, path: str, mode: str, target: Target) -> None:
+        self.path, self.mode, self._target, self._raw = path, mode, target, target.raw
+        # Python's own buffers would be flushed a second time, by a forked child's exit.
+        self._buffer = bytearray()
+        self._errno: int | None = None
+        self._process, self._error_at_opening = os.getpid(), sys.exc_info()[1]
+        self._has_ended = False
+
+    @property
+    def closed(self) -> bool:
+        # A wrapper does not close a file that says it is closed, and would hide the error.
+        return self._has_ended and not self._owes_an_error
+
+    def readable(self) -> bool:
+        return self._raw.readable()
+
+    def writable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return self._raw.seekable()
+
+    def tell(self) -> int:
+        return self._raw.tell() + len(self._buffer)
+
+    @Spoiling
+    def write(self, data: Any) -> int:
+        if self._has_ended:
+            raise ValueError("write to closed file")
+        data = snapshot(data)
+        if len(self._buffer) + len(data) < _BUFFER_BYTES:
+            self._buffer += data
+        else:
+            self.flush()
+            self._write_all(data)
+        return len(data)
+
+    @Spoiling
+    def flush(self) -> None:
+        if self._process != os.getpid():
+            raise Closed("open files do not survive fork; open them in each process")
+        data, self._buffer = bytes(self._buffer), bytearray()
+        self._write_all(data)
+
+    @Spoiling
+    def truncate(self, size: int | None = None) -> int:
+        self.flush()
+        return self._raw.truncate(size)
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        self.flush()
+        return self._raw.seek(offset, whence)
+
+    def read(self, size: int | None = -1) -> bytes:
+        self.flush()
+        if size is None or size < 0:
+            return self._raw.readall()
+        data = b""
+        while len(data) < size and (more := self._raw.read(size - len(data))):
+            data += more
+        return data
+
+    read1 = read
+
+    def close(self) -> None:
+        # Wrappers close their file without saying whether their own block has failed.
+        error = sys.exc_info()[1]
+        if error is None or error is self._error_at_opening:
+            self._commit()
+        elif _is_leaving_a_block():
+            self._end_block(error)
+        else:
+            self._refuse("was closed while an exception was being handled")
+
+    def discard(self) -> None:
+        """Closes the file without storing it."""
+        self._give_up(is_known=True)
+        self._owes_an_error = False
+
+    def __exit__(self, kind: object, error: BaseException | None, trace: object) -> None:
+        self._end_block(error)
+
+    def __del__(self) -> None:
+        self._owes_an_error = False
+        if self._give_up(is_known=self._is_spoiled):
+            self._warn("was not closed")
+
+    def _dealloc_warn(self, wrapper: object) -> None:
+        """A wrapper from `io` calls this when it is collected, just before it closes its file."""
+        self.__del__()
+
+    def _write_all(self, data: bytes) -> None:
+        try:
+            while data:
+                data = data[self._raw.write(data) :]
+        except OSError as error:
+            self._errno = error.errno
+            raise
+
+    def _end_block(self, error: BaseException | None) -> None:
+        if error is None:
+            self._commit()
+        elif isinstance(error, GeneratorExit):
+            # Python swallows this exception, so it tells nobody.
+            self._refuse("was open in a generator that was closed")
+        else:
+            self._owes_an_error = False
+            if self._give_up(is_known=True):
+                self._warn("was closed by an exception")
+
+    def _commit(self) -> None:
+        if self._is_spoiled or self._has_ended:
+            return self._refuse("had a call that failed or was interrupted")
+        try:
+            self.flush()
+            self._target.commit()
+            self._has_ended = True
+        except BaseException:
+            self._owes_an_error = True
+            self._give_up(is_known=True)
+            raise
+
+    def _refuse(self, why: str) -> None:
+        self._owes_an_error |= not self._has_ended
+        self._give_up(is_known=True)
+        if self._owes_an_error and self._errno:
+            raise OSError(self._errno, f"{os.strerror(self._errno)}, so {self.path} is NOT stored")
+        if self._owes_an_error:
+            raise BadInput(f"{self.path} {why}, and so is NOT stored; write it again")
+
+    def _give_up(self, *, is_known: bool) -> bool:
+        """Returns whether the file was open in this process."""
+        had_ended, self._has_ended = self._has_ended, True
+        if had_ended:
+            return False
+        self._raw.close()
+        if is_ours := self._process == os.getpid():
+            self._target.discard(is_known=is_known)
+        return is_ours
+
+    def _warn(self, why: str) -> None:
+        warnings.warn(f"{self.path} {why}, and so is NOT stored", RuntimeWarning, stacklevel=4)
+
+
+class NewTextFile(io.TextIOWrapper):
+    """Holds no bytes of its own, and leaves every decision to the binary file."""
+
+    def __init__(self, file: NewFile, **options: Any) -> None:
+        self._file = file
+        super().__init__(file, write_through=True, **options)  # type: ignore[arg-type]
+
+    def close(self) -> None:
+        self._file.close()
+
+    def __exit__(self, kind: object, error: BaseException | None, trace: object) -> None:
+        self._file.__exit__(kind, error, trace)
+
+    def __del__(self) -> None:
+        """Unlike its base, it does not close the file."""
+
+
+def wrap_codecs() -> None:
+    """Has fsspec's codecs give a new file of ours when they are given one.
+
+    `fsspec.open` adds the codec itself, past the driver. A bare one would not close the file
+    beneath it, nor tell it of a write that was interrupted.
+    """
+    for name, codec in compr.copy().items():
+        if name and not isinstance(codec, _Codec):
+            compr[name] = _Codec(name, codec)
+
+
+class _Codec:
+    def __init__(self, name: str, codec: Callable[..., Any]) -> None:
+        self._name, self._codec = name, codec
+
+    def __call__(self, file: Any, *arguments: Any, **options: Any) -> Any:
+        if not isinstance(file, NewFile):
+            return self._codec(file, *arguments, **options)
+        if self._name == "gzip":
+            # With no time in it, the same file is the same bytes at each retry.
+            options.setdefault("mtime", 0)
+        return NewFile(file.path, "wb", _Compressed(file, self._codec(file, *arguments, **options)))
+
+
+class _Compressed(io.RawIOBase):
+    """A target that passes its bytes through a codec into a new file."""
+
+    def __init__(self, file: NewFile, codec: Any) -> None:
+        self._file, self._size, self._codec = file, 0, codec
+
+    @property
+    def raw(self) -> io.RawIOBase:
+        return self
+
+    def write(self, data: Any) -> int:
+        self._codec.write(data)
+        self._size += len(data)
+        return len(data)
+
+    def tell(self) -> int:
+        return self._size
+
+    def commit(self) -> None:
+        self._codec.close()
+        self._file._commit()
+
+    def discard(self, *, is_known: bool) -> None:
+        self._file._give_up(is_known=is_known)
+        # A zip closes its member and then itself, and each fails to write its trailer.
+        for _ in range(2):
+            with suppress(ValueError, OSError):
+                self._codec.close()
+
+
+def _is_leaving_a_block() -> bool:
+    """Whether this thread is in the `__exit__` of a `with` block that an exception has ended."""
+    calls_exit = dis.opmap["WITH_EXCEPT_START"]
+    frames = traceback.walk_stack(sys._getframe())
+    return any(frame.f_code.co_code[frame.f_lasti] == calls_exit for frame, _ in frames)

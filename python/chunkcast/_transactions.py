@@ -1,0 +1,399 @@
+"""fsspec's transactions, whose files are local drafts until the block ends, and direct uploads."""
+
+from __future__ import annotations
+
+import copy
+import errno
+import io
+import os
+import shutil
+import tempfile
+import threading
+import weakref
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
+from contextvars import ContextVar
+from pathlib import Path
+from typing import Any, BinaryIO, Literal
+
+from ._client import Client
+from ._errors import BadInput, Closed, Conflict, NotFound
+from ._new_files import Target
+
+_READ_BYTES = 4 << 20
+_UPLOAD_THREADS = 32
+# The end of a block waits so long for other threads to close their files, and then fails.
+_CLOSING_SECONDS = 10.0
+_ZARR_METADATA = ("zarr.json", ".zarray", ".zgroup", ".zmetadata")
+
+
+class _Process:
+    """Transactions are the process's and no file system's, since Zarr makes its own of those."""
+
+    def __init__(self, clusters_of_parent: Iterable[str] = ()) -> None:
+        self.name = os.urandom(16)
+        # Guards every transaction. It is reentrant, since a file may be collected at any moment.
+        self.changed = threading.Condition()
+        # The latest for each cluster and key.
+        self.transactions: dict[tuple[str, str | None], Transaction] = {}
+        # Those that had a transaction when this process was forked.
+        self.clusters_of_parent = set(clusters_of_parent)
+
+
+def _start_afresh() -> None:
+    global _process
+    busy = {cluster for (cluster, _), it in _process.transactions.items() if it.is_running}
+    _process = _Process(busy | _process.clusters_of_parent)
+
+
+_process = _Process()
+os.register_at_fork(after_in_child=_start_afresh)
+
+# The blocks that a call comes from. Zarr and Dask pass it to their threads; a plain one has None.
+_blocks: ContextVar[tuple[Transaction, ...] | None] = ContextVar("blocks", default=None)
+
+
+class Member:
+    """One file system's part in the transactions of its process."""
+
+    def __init__(self, client: Client) -> None:
+        self.client = client
+        self._cluster, self._key = os.path.realpath(client._settings.cluster), client._settings.key
+        self._home, self._maker = _process.name, threading.current_thread()
+        self._was_pickled_in_a_block = False
+        self.made_in = self._running()
+
+    @property
+    def is_far_from_drafts(self) -> bool:
+        """Whether it came from another process, during a transaction there."""
+        had_drafts = self._was_pickled_in_a_block or self._cluster in _process.clusters_of_parent
+        return had_drafts and self._home != _process.name
+
+    def home_of_drafts(self) -> bytes | None:
+        """What a pickled copy passes to `leave`."""
+        if self.is_far_from_drafts:
+            return self._home
+        return _process.name if self._running() else None
+
+    def leave(self, home_of_drafts: bytes) -> None:
+        self._home, self._was_pickled_in_a_block = home_of_drafts, True
+
+    def check_knows_drafts(self) -> None:
+        if self.is_far_from_drafts:
+            raise Closed(
+                "this file system came from a transaction of another process, whose drafts it "
+                "cannot reach; within `fs.transaction`, use threads"
+            )
+
+    def open_draft(self, path: str) -> BinaryIO | None:
+        """None if the cluster has the answer."""
+        with _process.changed:
+            if transaction := self._running():
+                if draft := transaction.drafts.get(path):
+                    return draft.local.open("rb")
+                if path in transaction.removed:
+                    raise absent(path)
+        return None
+
+    def changes(self, prefix: str) -> dict[str, int | None]:
+        """The sizes of the drafts under a prefix, and None for stored files that were removed."""
+        with _process.changed:
+            if not (transaction := self._running()):
+                return {}
+            removed = dict.fromkeys(path for path in transaction.removed if path.startswith(prefix))
+            drafts = transaction.drafts.copy().items()
+            return removed | {path: it.size for path, it in drafts if path.startswith(prefix)}
+
+    def create(self, path: str, mode: str) -> Target:
+        upload = Upload(self.client, path)  # It refuses a bad name.
+        with _process.changed:
+            if transaction := self._join():
+                return Draft(transaction, self.client, path, mode)
+        if mode not in ("wb", "xb"):
+            raise NotImplementedError(f"the mode {mode} needs a block `with fs.transaction:`")
+        return upload
+
+    def remove_draft(self, path: str) -> bool:
+        with _process.changed:
+            transaction = self._join()
+            return transaction is not None and transaction.forget(path)
+
+    def remove_stored(self, path: str, *, may_come_again: bool) -> None:
+        with _process.changed:
+            transaction = self._join()
+            if not (transaction and may_come_again):
+                raise _undeletable(path)
+            transaction.removed.add(path)
+
+    @contextmanager
+    def transaction(self) -> Iterator[None]:
+        process, outer, transaction = _process, _blocks.get() or (), Transaction(self)
+        outcome: Literal["stored", "failed"] = "failed"
+        try:
+            with process.changed:
+                last = process.transactions.get((self._cluster, self._key))
+                if last and last.is_running:
+                    raise RuntimeError("this file system is in a transaction already")
+                process.transactions[self._cluster, self._key] = transaction
+            self._home = process.name
+            _blocks.set((*outer, transaction))
+            yield
+            if process is not _process:
+                raise Closed("a transaction does not survive fork; its drafts are the parent's")
+            transaction.store()
+            outcome = "stored"
+        finally:
+            # First, so that a second Ctrl-C cannot leave the process in the transaction.
+            transaction.state = outcome
+            if process is _process:
+                transaction.clean_up()
+            _blocks.set(outer)
+
+    def _running(self) -> Transaction | None:
+        """That of its own key, or else any on its cluster."""
+        running = [it for it in self._latest() if it.is_running]
+        return max(running, key=lambda it: it.key == self._key, default=None)
+
+    def _latest(self) -> list[Transaction]:
+        latest = _process.transactions.copy().items()
+        return [it for (cluster, _), it in latest if cluster == self._cluster]
+
+    def _join(self) -> Transaction | None:
+        """The transaction that this thread's write belongs to. The caller holds the lock."""
+        self.check_knows_drafts()
+        thread, blocks = threading.current_thread(), _blocks.get()
+        while (transaction := self._running()) and not self._stays_out_of(transaction):
+            if transaction.state == "open":
+                break
+            if thread is transaction.owner:
+                raise Closed("the transaction is being stored, and takes no more files")
+            _process.changed.wait(1)
+        else:
+            transaction = None
+        # Threads go on with the work of a block that has failed, and must store none of it.
+        if blocks is not None:
+            is_stray = any(it.state == "failed" for it in blocks)
+        else:
+            is_stray = not transaction and any(it.left_behind(self) for it in self._latest())
+        if is_stray:
+            raise Closed(
+                "this write belongs to a transaction that failed, and none of its files is stored; "
+                "write them again in a new one"
+            )
+        if transaction:
+            transaction.members.add(self)
+            if blocks is None:
+                transaction.plain_threads.add(thread)
+        return transaction
+
+    def _stays_out_of(self, transaction: Transaction) -> bool:
+        """Whether another thread made it for itself before the block, and now writes through it."""
+        is_private = threading.current_thread() is self._maker is not transaction.owner
+        is_part = self.made_in is transaction or self in transaction.members
+        return is_private and not is_part and transaction not in (_blocks.get() or ())
+
+
+class Transaction:
+    """The drafts of one block."""
+
+    def __init__(self, founder: Member) -> None:
+        self.state: Literal["open", "storing", "stored", "failed"] = "open"
+        self.client: Client | None = founder.client
+        self.key, self.owner = founder.client._settings.key, threading.current_thread()
+        # Those that were closed whole, and those that are being written.
+        self.drafts: dict[str, Draft] = {}
+        self.open: set[Draft] = set()
+        # Files that the program may count on, though they are lost. Each fails the block.
+        self.lost: set[str] = set()
+        # Stored files that count as deleted. Each must be written again, with the same bytes.
+        self.removed: set[str] = set()
+        self.members = weakref.WeakSet([founder])
+        self.plain_threads = weakref.WeakSet[threading.Thread]()
+        self._threads_at_end: weakref.WeakSet[threading.Thread] | None = None
+        # A `TemporaryDirectory` would be deleted by the exit of a forked child.
+        self.folder = Path(tempfile.mkdtemp(prefix="chunkcast-"))
+
+    @property
+    def is_running(self) -> bool:
+        return self.state in ("open", "storing")
+
+    def left_behind(self, member: Member) -> bool:
+        """Whether it has failed, and this plain thread may still be at its work."""
+        thread = threading.current_thread()
+        was_there = self._threads_at_end is None or thread in self._threads_at_end
+        took_part = thread in self.plain_threads or (was_there and member in self.members)
+        return self.state == "failed" and (took_part or member.made_in is self)
+
+    def forget(self, path: str) -> bool:
+        """Deletes a draft, and says whether there was one."""
+        was_lost = path in self.lost
+        self.lost.discard(path)
+        if draft := self.drafts.pop(path, None):
+            draft.local.unlink()
+        return was_lost or draft is not None
+
+    def store(self) -> None:
+        with _process.changed:
+            self.state = "storing"
+            _process.changed.wait_for(
+                lambda: all(it.opener is self.owner for it in self.open.copy()), _CLOSING_SECONDS
+            )
+            if still_open := sorted(self.open, key=lambda it: it.path):
+                for draft in still_open:
+                    draft.is_reported = draft.opener is self.owner
+                path = still_open[0].path
+                raise BadInput(f"{path} is still open, so no file of the block is stored")
+        if self.lost:
+            path = min(self.lost)
+            raise BadInput(f"{path} was not closed whole, so no file of the block is stored")
+        if gone := self.removed - self.drafts.keys():
+            raise _undeletable(min(gone))
+        # Zarr takes an absent chunk for one of fill values. So even a new chunk changes a stored
+        # array, and what names chunks must go last.
+        _in_threads(Draft.check, self.drafts.values())
+        turns: dict[float, list[Draft]] = {}
+        for path, draft in self.drafts.items():
+            is_metadata = path.rpartition("/")[2] in _ZARR_METADATA
+            turns.setdefault(path.count("/") if is_metadata else float("inf"), []).append(draft)
+        for turn in sorted(turns, reverse=True):
+            _in_threads(Draft.store, turns[turn])
+
+    def clean_up(self) -> None:
+        with _process.changed:
+            self._threads_at_end = weakref.WeakSet(threading.enumerate())
+            self.drafts, self.removed, self.client = {}, set(), None
+            _process.changed.notify_all()
+        shutil.rmtree(self.folder, ignore_errors=True)
+
+
+class Draft:
+    """A target in a transaction's folder. An earlier draft stays until its rewrite is whole."""
+
+    def __init__(self, transaction: Transaction, client: Client, path: str, mode: str) -> None:
+        self._transaction, self.path, self.size = transaction, path, 0
+        self.opener, self.is_reported = threading.current_thread(), False
+        # The block's timeout and rate limit count, but no key lends its rights to another.
+        of_block = transaction.client if client._settings.key == transaction.key else None
+        self._client = of_block or copy.copy(client)
+        if mode[0] != "w" and path in transaction.lost:
+            raise BadInput(f"{path} was not closed whole; write it from its beginning")
+        if mode[0] != "w" and any(it.path == path for it in transaction.open.copy()):
+            raise BadInput(f"{path} is open for writing already; close it first")
+        earlier = None if mode[0] == "w" else transaction.drafts.get(path)
+        self._is_in_place = earlier is not None
+        self.local: Path = earlier.local if earlier else transaction.folder / os.urandom(16).hex()
+        self.raw = io.FileIO(self.local, mode)
+        transaction.open.add(self)
+
+    def commit(self) -> None:
+        self.raw.close()
+        transaction = self._transaction
+        with _process.changed:
+            if not transaction.is_running:
+                if self.is_reported:
+                    return
+                raise Closed(f"{self.path} is NOT stored, since its transaction has failed")
+            self.size = self.local.stat().st_size
+            if not self._is_in_place:
+                transaction.forget(self.path)
+            transaction.drafts[self.path] = self
+            transaction.open.discard(self)
+            _process.changed.notify_all()
+
+    def discard(self, *, is_known: bool) -> None:
+        transaction = self._transaction
+        with _process.changed:
+            current = transaction.drafts.get(self.path)
+            if current and current.local == self.local:
+                del transaction.drafts[self.path]
+                is_known = False
+            if not is_known:
+                transaction.lost.add(self.path)
+            self.local.unlink(missing_ok=True)
+            transaction.open.discard(self)
+            _process.changed.notify_all()
+
+    def check(self) -> None:
+        """Raises if its name holds other bytes."""
+        with suppress(NotFound), self.local.open("rb") as file:
+            pieces = self._client.stream(self.path)
+            if any(piece != file.read(len(piece)) for piece in pieces) or file.read(1):
+                raise _taken(self.path)
+
+    def store(self) -> None:
+        upload = Upload(self._client, self.path)
+        with self.local.open("rb") as file:
+            shutil.copyfileobj(file, upload, _READ_BYTES)
+        upload.commit()
+
+
+class Upload(io.RawIOBase):
+    """A target in the cluster, where the file has no name until it is committed."""
+
+    def __init__(self, client: Client, path: str) -> None:
+        self._path, self._size, self._writer = path, 0, client._open().create(path, None)
+
+    @property
+    def raw(self) -> io.RawIOBase:
+        return self
+
+    def write(self, data: Any) -> int:
+        self._writer.write(data)
+        self._size += len(data)
+        return len(data)
+
+    def tell(self) -> int:
+        return self._size
+
+    def commit(self) -> None:
+        try:
+            self._writer.finish()
+        except Conflict as error:
+            raise _taken(self._path) from error
+
+    def discard(self, *, is_known: bool) -> None:
+        del self._writer
+
+
+def absent(path: str) -> FileNotFoundError:
+    return FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
+
+
+def _taken(path: str) -> FileExistsError:
+    words = "it holds other bytes; only a draft of `with fs.transaction:` can be rewritten"
+    return FileExistsError(errno.EEXIST, words, path)
+
+
+def _undeletable(path: str) -> PermissionError:
+    return PermissionError(errno.EPERM, "a file goes only when its run is retired", path)
+
+
+def _in_threads(work: Callable[[Draft], None], drafts: Iterable[Draft]) -> None:
+    """Stops at the first error. A `ThreadPoolExecutor` takes no work once the exit has begun."""
+    waiting, errors, helpers = list(drafts)[::-1], list[BaseException](), []
+
+    def work_off() -> None:
+        try:
+            while not errors:
+                try:
+                    draft = waiting.pop()
+                except IndexError:
+                    return
+                work(draft)
+        except BaseException as error:
+            errors.append(error)
+
+    try:
+        # An exit handler may be unable to start threads.
+        with suppress(RuntimeError):
+            for _ in waiting[1:_UPLOAD_THREADS]:
+                (helper := threading.Thread(target=work_off)).start()
+                helpers.append(helper)
+        work_off()
+    finally:
+        waiting.clear()
+        for helper in helpers:
+            helper.join()
+    if errors:
+        # Ctrl-C goes before any failure.
+        raise min(errors, key=lambda error: isinstance(error, Exception))

@@ -1,0 +1,196 @@
+"""Transactions beside threads and processes, and copies to and from local files."""
+
+import contextvars
+import multiprocessing
+import threading
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+
+import fsspec
+import numpy as np
+import pytest
+import xarray
+import zarr
+
+import chunkcast
+
+
+@pytest.fixture
+def fs(cluster, monkeypatch):
+    monkeypatch.setenv("CHUNKCAST_CLUSTER", str(cluster.file))
+    monkeypatch.setitem(fsspec.config.conf, "chunkcast", {"timeout": 60})
+    return fsspec.filesystem("chunkcast")
+
+
+@pytest.fixture
+def url(run):
+    return f"chunkcast://{run}/a.zarr"
+
+
+def test_files_written_while_a_block_is_stored_are_stored(fs, run):
+    has_begun, has_ended = threading.Event(), threading.Event()
+
+    def monitor():
+        own, saved = fsspec.filesystem("chunkcast"), []
+        while not has_ended.wait(0.002):
+            saved.append(f"{run}/monitor/{len(saved):06}")
+            own.pipe(saved[-1], b"ring current")
+            has_begun.set()
+        return saved
+
+    with ThreadPoolExecutor() as pool:
+        try:
+            with fs.transaction:
+                fs.pipe(f"{run}/large", bytes(20 << 20))
+                saved = pool.submit(monitor)
+                assert has_begun.wait(60)
+        finally:
+            has_ended.set()
+        assert saved.result() == fs.find(f"{run}/monitor")
+
+
+def test_a_failed_block_spares_a_thread_that_had_its_own_file_system(fs, run):
+    with ThreadPoolExecutor(1) as monitor:
+        own = monitor.submit(fsspec.filesystem, "chunkcast").result()
+        with pytest.raises(EOFError), fs.transaction:
+            monitor.submit(own.pipe, f"{run}/during", b"x").result()
+            raise EOFError
+        monitor.submit(own.pipe, f"{run}/later", b"x").result()
+    assert fs.find(run) == [f"{run}/during", f"{run}/later"]
+
+
+def test_threads_of_a_failed_block_store_nothing(fs, run, url):
+    with ThreadPoolExecutor(1) as pool:
+        with pytest.raises(EOFError), fs.transaction:
+            pool.submit(fs.pipe, f"{run}/0", b"x").result()
+            # As Zarr and Dask give it to their threads.
+            context = contextvars.copy_context()
+            raise EOFError
+        with pytest.raises(chunkcast.Closed):
+            pool.submit(fs.pipe, f"{run}/1", b"x").result()
+        with pytest.raises(chunkcast.Closed):
+            context.run(fs.pipe, f"{run}/2", b"x")
+        with fs.transaction, pytest.raises(chunkcast.Closed):
+            context.run(fs.pipe, f"{run}/3", b"x")
+    assert fs.find(run) == []
+
+
+def test_the_program_writes_on_after_a_failed_block(fs, run, url):
+    with pytest.raises(EOFError), fs.transaction:
+        zarr.create_array(url, data=np.array([9, 9]), chunks=(1,))
+        raise EOFError
+    zarr.create_array(url, data=np.array([1, 0]), chunks=(1,))
+    with ThreadPoolExecutor() as pool:
+        pool.submit(fs.pipe, f"{run}/0", b"x").result()
+    assert zarr.open_array(url)[:].tolist() == [1, 0] and fs.cat(f"{run}/0") == b"x"
+
+
+def test_a_file_system_with_other_options_is_in_the_block_too(fs, cluster, run):
+    with pytest.raises(EOFError), fs.transaction:
+        for options in [{"rate_limit_mbit": 100}, {"key": cluster.folder / "keys/writer.key"}]:
+            fsspec.filesystem("chunkcast", **options).pipe(f"{run}/0", b"x")
+        raise EOFError
+    assert fs.find(run) == []
+
+
+def test_another_process_never_takes_a_draft_for_absent(fs, run, url):
+    fs.pipe(f"{run}/stored", b"x")
+    pool = ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))
+    with pool, fs.transaction:
+        array = zarr.create_array(url, data=np.array([100]))
+        assert pool.submit(fs.cat_file, f"{run}/stored").result() == b"x"
+        for call in [(np.array, array), (fs.ls, run), (fs.pipe, f"{run}/new", b"x")]:
+            with pytest.raises(chunkcast.Closed):
+                pool.submit(*call).result()
+
+
+def test_an_array_that_is_made_again_has_no_old_chunk(fs, url):
+    with fs.transaction:
+        zarr.create_array(url, data=np.full((6, 1), 9), chunks=(1, 1))
+        zarr.create_array(url, shape=(6, 1), chunks=(1, 1), dtype=int, overwrite=True)[0] = 1
+    assert zarr.open_array(url)[:, 0].tolist() == [1, 0, 0, 0, 0, 0]
+
+
+def test_a_refused_block_leaves_a_stored_array_as_it_was(fs, url):
+    with fs.transaction:
+        zarr.create_array(url, data=np.array([1, 0, 0, 4]), chunks=(1,))
+    with pytest.raises(FileExistsError), fs.transaction:
+        zarr.open_array(url)[:] = 7
+    with pytest.raises(PermissionError), fs.transaction:
+        zarr.create_array(url, data=np.array([1, 2, 0, 0]), chunks=(1,), overwrite=True)
+    assert zarr.open_array(url)[:].tolist() == [1, 0, 0, 4]
+
+
+def test_a_block_that_was_stored_in_part_can_be_repeated(fs, run, url):
+    scan = xarray.Dataset({"counts": ("frame", np.arange(1, 9))}).chunk(frame=1)
+    with pytest.raises(EOFError), fs.transaction:
+        scan.to_zarr(url, consolidated=False)
+        some = fs.cat(fs.find(f"{url}/counts/c")[:3])
+        raise EOFError
+    fs.pipe(some)
+    with fs.transaction:
+        scan.to_zarr(url, mode="w", consolidated=False)
+    assert xarray.open_zarr(url, consolidated=False).identical(scan)
+
+
+@pytest.mark.filterwarnings("ignore:.*NOT stored")
+def test_a_failed_rewrite_keeps_the_draft_and_a_failed_append_fails_the_block(fs, run):
+    def fail_in(mode):
+        with fs.transaction:
+            fs.pipe(f"{run}/{mode}", b"whole")
+            with pytest.raises(EOFError), fs.open(f"{run}/{mode}", mode) as file:
+                file.write(b"half")
+                raise EOFError
+
+    fail_in("wb")
+    with pytest.raises(chunkcast.BadInput):
+        fail_in("ab")
+    assert fs.cat(run, recursive=True) == {f"{run}/wb": b"whole"}
+
+
+def test_put_refuses_a_file_that_is_being_written(fs, run, tmp_path):
+    class Grows(fsspec.Callback):
+        def set_size(self, size):
+            self.is_due = True
+
+        def relative_update(self, inc=1):
+            if self.is_due:
+                self.is_due = not detector.write(b", and the rest")
+
+    with open(tmp_path / "movie", "wb", buffering=0) as detector:
+        detector.write(b"half")
+        with pytest.raises(chunkcast.BadInput):
+            fs.put_file(tmp_path / "movie", f"{run}/movie", callback=Grows())
+    fs.put(str(tmp_path / "movie"), f"{run}/movie")
+    assert fs.cat(f"{run}/movie") == b"half, and the rest"
+
+
+def test_a_failed_get_leaves_the_old_file(fs, run, tmp_path):
+    class Retires(fsspec.Callback):
+        def set_size(self, size):
+            fs.client.retire(run)
+
+    fs.pipe(f"{run}/movie", b"new")
+    (tmp_path / "movie").write_bytes(b"old")
+    with pytest.raises(chunkcast.Retired):
+        fs.get_file(f"{run}/movie", str(tmp_path / "movie"), callback=Retires())
+    assert [it.read_bytes() for it in tmp_path.iterdir()] == [b"old"]
+
+
+def test_a_failure_beside_drafts_is_not_taken_for_absence(fs, run):
+    fs.pipe(f"{run}/old/0", b"x")
+    fs.client.retire(f"{run}/old")
+    with fs.transaction:
+        fs.pipe(f"{run}/draft", b"y")
+        assert fs.cat([f"{run}/draft", f"{run}/no"], on_error="omit") == {f"{run}/draft": b"y"}
+        with pytest.raises(chunkcast.Retired):
+            fs.cat([f"{run}/old/0"], on_error="omit")
+
+
+def test_a_limited_key_sees_its_own_folder_and_no_other(fs, cluster, run):
+    fs.pipe({f"{run}/own/0": b"x", f"{run}/other/0": b"x"})
+    key = cluster.command("keys", "issue", "reader", "--name", run, "--prefix", f"{run}/own")
+    limited = fsspec.filesystem("chunkcast", key=key.decode().strip())
+    assert limited.isdir(f"{run}/own") and limited.glob(f"{run}/own/*") == [f"{run}/own/0"]
+    for path in [f"{run}/other", f"{run}/other/0"]:
+        with pytest.raises(chunkcast.Denied):
+            limited.exists(path)
