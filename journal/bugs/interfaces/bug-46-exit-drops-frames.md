@@ -16,7 +16,13 @@ standard error, which is how the handler sets it; `os._exit` would skip other ha
 
 The first version of this fix left the status at 0 for a writer that was garbage-collected, and in a forked child. It also missed a writer that a child of the fork server made while it imported
 the program, because `multiprocessing` then drops the finalizers that it has: all four frames were lost, with no word and status 0. The finalizer is now registered again after that.
-An exit handler that runs later and replaces `sys.stderr` still undoes the status, but not the report.
+An exit handler that ran later and replaced `sys.stderr` undid the status. It is now set again when `atexit` frees its handlers' arguments, after the last handler
+(`test_a_later_exit_handler_does_not_undo_the_status`).
+
+## What stays open
+
+SIGKILL and `os._exit` run no code of ours, and the buffer is in memory, so frames that were not yet acknowledged die with the process. Only a `put` that waits for a disk could keep them, which is `Client.put`.
+`test_frames_outlast_os_exit` is expected to fail. SIGTERM is [handled in children of `multiprocessing`](../python/bug-pool-block-drops-frames.md) alone.
 
 ## Cost
 
