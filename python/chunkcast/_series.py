@@ -85,7 +85,8 @@ class Series:
         return series
 
     def _attach(self, client: Client, run: str, description: str | None) -> None:
-        self._client, self.run = client, run.removesuffix("/")
+        self._client = client
+        self.run = run if run.endswith("//") else run.removesuffix("/")
         self._series = _native.Series(client._open(), run, description)
         self._process = os.getpid()
         stored = json.loads(self._series.description())

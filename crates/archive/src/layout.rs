@@ -28,9 +28,9 @@ pub struct Layout {
 
 impl Layout {
     pub fn of(run: &Run) -> Layout {
-        let name = run.to_string();
+        let name = run.stem();
         Layout {
-            folder: match is_plain(&name) {
+            folder: match is_plain(name) {
                 true => format!("{name}/{OWN_FOLDER}"),
                 false => format!("{OWN_FOLDER}/run-{}", Digest::of(name.as_bytes())),
             },

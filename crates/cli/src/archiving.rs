@@ -205,7 +205,7 @@ impl Stage {
         let RunState { summary, archive } = block_on(client.run_state(run.clone()))?;
         let stage = summary.stage;
         if (stage, summary.chunks, summary.evicted_chunks) == (RunStage::Open, 0, 0) {
-            return Err(Error::NotFound).context(format!("no ID starts with {run}/"));
+            return Err(Error::NotFound).context(format!("no ID starts with {}", run.prefix()));
         }
         match archive {
             _ if json => output::json(&json!({

@@ -187,7 +187,8 @@ fn describe(client: &Client, target: &Retirable) -> Result<String> {
     }
     let (chunks, fate) =
         (output::count(summary.chunks, "chunk"), fate_of_archive(run, archive.as_ref()));
-    Ok(format!("This deletes {chunks} under {run}/, and refuses those IDs for ever. {fate}"))
+    let prefix = run.prefix();
+    Ok(format!("This deletes {chunks} under {prefix}, and refuses those IDs for ever. {fate}"))
 }
 
 fn fate_of_archive(run: &Run, archive: Option<&Archived>) -> String {

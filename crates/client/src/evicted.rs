@@ -23,11 +23,6 @@ fn unavailable(error: chunkcast_archive::Error) -> Error {
     Error::Waiting(Wait::Archive)
 }
 
-/// Sorts just after every ID of the run.
-fn past(run: &Run) -> String {
-    format!("{run}0")
-}
-
 fn empty_summary(run: Run) -> RunSummary {
     RunSummary {
         run,
@@ -157,7 +152,7 @@ impl Client {
             let is_listed = |id: &str| id < end.as_str() && around(id).is_none();
             let listed = entries.iter().filter(|it| is_listed(it.chunk.id.as_str()));
             records.extend(listed.map(|it| it.record()));
-            from = around(&end).map_or(end, past);
+            from = around(&end).map_or(end, Run::past);
         }
         Ok(())
     }

@@ -420,7 +420,7 @@ impl S3 for Gateway {
         let is_cut_short = runs.len() > limit;
         refuse_if(is_cut_short && max_buckets.is_none(), "listing of so many buckets at once")?;
         let bucket = |(run, first_commit): (Run, _)| Bucket {
-            name: Some(run.to_string()),
+            name: Some(run.stem().into()),
             creation_date: date(first_commit),
             ..Default::default()
         };

@@ -25,6 +25,17 @@ impl Run {
         &self.0
     }
 
+    /// The prefix less its closing slash, for making IDs and keys. Given to [`Run::new`] it may name
+    /// the run around this one, so users are shown the run itself.
+    pub fn stem(&self) -> &str {
+        &self.0[..self.0.len() - 1]
+    }
+
+    /// Sorts just after every ID of the run, since the digit 0 is the character after the slash.
+    pub fn past(&self) -> String {
+        format!("{}0", self.stem())
+    }
+
     /// Sorts before every other ID of the run.
     pub fn first_id(&self) -> ChunkId {
         ChunkId::new(&self.0).expect("checked when it was made")
@@ -91,9 +102,12 @@ impl Borrow<str> for Run {
     }
 }
 
+/// A name that reads back as this run. So the closing slash stays after another slash, and after white
+/// space, which a table or a shell would lose.
 impl fmt::Display for Run {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0[..self.0.len() - 1].fmt(f)
+        let needs_slash = self.stem().ends_with(|it: char| it == '/' || it.is_whitespace());
+        if needs_slash { self.prefix() } else { self.stem() }.fmt(f)
     }
 }
 
@@ -105,5 +119,13 @@ mod tests {
     fn a_run_has_a_name() {
         assert_eq!(Run::new("beam/7/"), Run::new("beam/7"));
         assert!(Run::new("").is_err() && Run::new("/").is_err());
+    }
+
+    #[test]
+    fn every_name_reads_back_as_its_run() {
+        for prefix in ["a/", "a//", "a///", "//", "/a/", "a/ /", "a//b/"] {
+            let name = Run::new(prefix).unwrap().to_string();
+            assert_eq!(Run::new(name.trim()).unwrap().prefix(), prefix);
+        }
     }
 }

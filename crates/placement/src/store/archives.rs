@@ -51,8 +51,7 @@ impl RecordStore {
 
     /// The next run that is [marked unordered](Records::mark_unordered), within or around `prefix`.
     pub fn unordered_run(&self, prefix: &str, after: Option<&Run>) -> io::Result<Option<Run>> {
-        // The digit 0 is the character after the slash.
-        let least = after.map_or(String::new(), |run| format!("{run}0"));
+        let least = after.map_or(String::new(), Run::past);
         let around = runs_of(prefix).take_while(|it| it.len() <= MAX_ID_BYTES);
         for from in around.filter(|it| **it >= *least).chain([prefix.max(&least)]) {
             let found = self.retirements.unordered_from(&*self.rows, from)?;
