@@ -325,6 +325,7 @@ impl StateMachine {
             Command::Retire(it) if is_pinned(records, &it.target)? => {}
             Command::Retire(it) if outgrew_archive(records, &it.target)? => {}
             Command::Retire(it) if is_superseded(records, &it)? => {}
+            Command::Retire(it) if self.has_changed_since(records, &it.target)? => {}
             Command::Retire(retirement) => self.retire(&retirement, records, notices)?,
             Command::RetireUnsigned(run) => self.retire_unsigned(run, records, notices)?,
             Command::Recover(RecoveryStep::AdoptWithheld(ids)) => {

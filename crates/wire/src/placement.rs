@@ -199,4 +199,7 @@ pub enum Outcome {
     Withheld,
     /// Released: the ID has no record, and may not get one.
     Barred(Bar),
+    /// A successor log's word for `Retired` if the run is evicted. Its archive may lack a chunk that
+    /// a lost log had committed, so this releases only a copy that has just been brought.
+    Evicted,
 }

@@ -11,8 +11,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Archived, ChunkId, ClusterId, Founding, Grant, KeyFingerprint, MAX_PLACE_BYTES, Role, Run,
-    RunStage, RunStep, ServerId, VoterCertificate,
+    Archived, ChunkId, ClusterId, Comparison, Founding, Grant, KeyFingerprint, MAX_PLACE_BYTES,
+    Role, Run, RunStage, RunStep, ServerId, VoterCertificate,
 };
 
 /// The most retirements in one message. With their certificates and places they fit in a client's 64 KiB.
@@ -51,6 +51,13 @@ impl Retirable {
 
     pub fn archive(&self) -> Option<&Archived> {
         if let Retirable::Step(step) = self { step.archive() } else { None }
+    }
+
+    pub fn comparison(&self) -> Option<Comparison> {
+        match self {
+            Retirable::Step(step) if let RunStep::EvictAsCompared(_, it) = **step => Some(it),
+            _ => None,
+        }
     }
 
     /// The names under which `id` may have been retired, outermost first: each run that it belongs
@@ -115,6 +122,9 @@ impl Retirable {
         let mut text = format!("chunkcast 1 {order}\ncluster {cluster}\n{}", self.name());
         if let Some(Archived { run: _, place, manifest, chunks, bytes, serial }) = self.archive() {
             text += &format!("\n{serial} {chunks} {bytes} {manifest} {place}");
+        }
+        if let Some(Comparison { log, retirements, chunks, bytes }) = self.comparison() {
+            text += &format!("\n{log} {retirements} {chunks} {bytes}");
         }
         text.into_bytes()
     }

@@ -7,7 +7,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Run, RunSummary};
+use crate::{Digest, Founding, Run, RunSummary};
 
 /// The longest path or URL of an archive.
 pub const MAX_PLACE_BYTES: usize = 512;
@@ -60,26 +60,43 @@ pub struct Archived {
     pub serial: u32,
 }
 
+/// The log as it was when each ID of a run was found in its archive.
+///
+/// After `recover`, a sealed run gains the chunks of servers that return. It loses chunks only by a
+/// retirement, so while these figures all stay the same, its IDs do too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Comparison {
+    pub log: Founding,
+    /// Of the whole log.
+    pub retirements: u64,
+    /// These two count what the cluster had of the run.
+    pub chunks: u64,
+    pub bytes: u64,
+}
+
 /// An order that moves a run on.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum RunStep {
     Seal(Run),
     Archive(Archived),
+    /// For a run that is evicted already, and is moved or signed for again.
     Evict(Archived),
+    /// It is void if the run has changed since the comparison.
+    EvictAsCompared(Archived, Comparison),
 }
 
 impl RunStep {
     pub fn run(&self) -> &Run {
         match self {
             RunStep::Seal(run) => run,
-            RunStep::Archive(it) | RunStep::Evict(it) => &it.run,
+            RunStep::Archive(it) | RunStep::Evict(it) | RunStep::EvictAsCompared(it, _) => &it.run,
         }
     }
 
     pub fn archive(&self) -> Option<&Archived> {
         match self {
             RunStep::Seal(_) => None,
-            RunStep::Archive(it) | RunStep::Evict(it) => Some(it),
+            RunStep::Archive(it) | RunStep::Evict(it) | RunStep::EvictAsCompared(it, _) => Some(it),
         }
     }
 
@@ -87,7 +104,7 @@ impl RunStep {
         match self {
             RunStep::Seal(_) => RunStage::Sealed,
             RunStep::Archive(_) => RunStage::Archived,
-            RunStep::Evict(_) => RunStage::Evicted,
+            RunStep::Evict(_) | RunStep::EvictAsCompared(..) => RunStage::Evicted,
         }
     }
 }

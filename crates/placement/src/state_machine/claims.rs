@@ -51,7 +51,7 @@ impl StateMachine {
             let contested = self.pending.has(&id);
             let stage = if contested { RunStage::Open } else { records.stage(id.as_str())? };
             if stage.is_freed() {
-                notices.push(tell(&claim, Outcome::Retired));
+                notices.push(tell(&claim, self.outcome_in_freed_run(stage)));
                 continue;
             }
             let committed = if contested { None } else { records.get(&id)? };
@@ -154,6 +154,7 @@ impl StateMachine {
             | Outcome::Conflict
             | Outcome::Expired
             | Outcome::Retired
+            | Outcome::Evicted
             | Outcome::Barred(_)
             | Outcome::Withheld => {}
         }

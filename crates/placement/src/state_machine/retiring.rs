@@ -35,6 +35,25 @@ impl StateMachine {
         self.custody.retirements
     }
 
+    /// Whether this is an eviction whose run may have other IDs than were compared with its archive.
+    pub fn has_changed_since(
+        &self,
+        records: &impl Records,
+        target: &Retirable,
+    ) -> io::Result<bool> {
+        let Some(then) = target.comparison() else { return Ok(false) };
+        let now = records.totals(target)?;
+        let is_same = (self.retirements(), now.chunks, now.bytes)
+            == (then.retirements, then.chunks, then.bytes);
+        // In a log that `init` made, a sealed run gains nothing.
+        Ok(self.founding() != Some(then.log) || then.log.recoveries > 0 && !is_same)
+    }
+
+    pub(super) fn outcome_in_freed_run(&self, stage: RunStage) -> Outcome {
+        let is_successor = self.founding().is_some_and(|it| it.recoveries > 0);
+        if is_successor && stage == RunStage::Evicted { Outcome::Evicted } else { Outcome::Retired }
+    }
+
     /// Whether the log would make nothing of this retirement, because it has the same already or
     /// has one that goes further. Another admin's signature for the same order does count:
     /// servers that could not verify the first one are still keeping their copies.

@@ -115,6 +115,8 @@ struct Copy {
     was_refused: bool,
     /// Whether a report has found its note on the disk.
     is_noted: bool,
+    /// Whether it was on the disk already, and so may be from before a recovery.
+    is_found: bool,
     /// An admin has retired it, so its mark no longer protects it.
     is_discarded: bool,
     /// Came while a job was open. Each source of wants but the writers bounds its own.
@@ -143,6 +145,8 @@ enum Phase {
     /// The log has released it.
     Releasing {
         retired: bool,
+        /// It stays even if it has no mark.
+        is_spared: bool,
         /// The generation in which others hold these bytes, if the log named any.
         held_in: Option<u32>,
     },
@@ -311,6 +315,7 @@ impl Copies {
         let suspects = if let Want::Keep { suspects, .. } = want { suspects } else { None };
         let inherited = self.inheritance(&chunk, &want);
         let is_noted = matches!(want, Want::Report { is_noted: true, .. });
+        let is_found = matches!(want, Want::Reclaim);
         let is_discarded = match want {
             Want::Report { .. } => self.table.get(&chunk).is_some_and(|copy| copy.is_discarded),
             _ => matches!(want, Want::Discard),
@@ -340,6 +345,7 @@ impl Copies {
             inherited,
             was_refused: false,
             is_noted,
+            is_found,
             is_discarded,
             deferred: VecDeque::new(),
         }));
@@ -355,7 +361,7 @@ impl Copies {
         let Some(mut copy) = self.table.remove(&chunk) else { return };
         let mut deferred = std::mem::take(&mut copy.deferred);
         let next = match (&copy.phase, result) {
-            (&Phase::Releasing { retired, held_in }, Ok(Done::Listed(listed))) => {
+            (&Phase::Releasing { retired, is_spared, held_in }, Ok(Done::Listed(listed))) => {
                 // The mark names this server, and a generation has one set of holders.
                 let noted = listed.iter().find(|it| it.chunk == chunk).and_then(|it| it.noted);
                 if !copy.is_discarded
@@ -367,6 +373,10 @@ impl Copies {
                         tracing::error!(id = %chunk.id, "keeping a copy that the log does not know");
                         self.unexplained += 1;
                     }
+                    None
+                } else if is_spared && listed.iter().any(|it| it.chunk == chunk) {
+                    tracing::error!(id = %chunk.id, "keeping a copy that its archive may lack");
+                    self.unexplained += u64::from(!copy.is_discarded);
                     None
                 } else {
                     jobs.submit(Job::Free(chunk.clone()), Purpose::Copy(chunk.clone()));
@@ -479,7 +489,7 @@ impl Copies {
             }
             Outcome::Surplus { placement } => Stage::Decided(Verdict::Found(placement)),
             Outcome::Conflict => Stage::Decided(Verdict::Conflict),
-            Outcome::Retired => Stage::Decided(Verdict::Retired),
+            Outcome::Retired | Outcome::Evicted => Stage::Decided(Verdict::Retired),
             Outcome::Barred(_) => Stage::Decided(Verdict::Barred),
             Outcome::Expired => Stage::Failed(Refusal::Unavailable),
         };
@@ -490,7 +500,9 @@ impl Copies {
             Outcome::Surplus { placement } => Some(placement.generation),
             _ => None,
         };
-        copy.phase = Phase::Releasing { retired: outcome == Outcome::Retired, held_in };
+        let retired = matches!(outcome, Outcome::Retired | Outcome::Evicted);
+        let is_spared = outcome == Outcome::Evicted && (copy.is_found || copy.inherited.is_some());
+        copy.phase = Phase::Releasing { retired, is_spared, held_in };
         let mut tickets = std::mem::take(&mut copy.tickets);
         self.tell_last(&mut tickets, stage);
         jobs.submit(Job::List { after: Some(just_before(&chunk)), limit: 1 }, Purpose::Copy(chunk));

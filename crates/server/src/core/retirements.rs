@@ -6,7 +6,8 @@
 //!
 //! 1. saves the log's position, and archives the page on every disk, where `recover` can find it;
 //! 2. looks in its index for a copy under each retirement, which most servers do not have;
-//! 3. if there is one, verifies the signature, and only then deletes.
+//! 3. if there is one, verifies the signature, and only then deletes. After `recover`, an eviction
+//!    deletes only what [`Sifting`] allows.
 //!
 //! One retirement is handled at a time and each waits for a disk job, so a long backlog of
 //! signatures never holds up the server's thread. A copy that is stored after its run was swept is
@@ -15,14 +16,18 @@
 //! The archive of a disk that is new, or was full, lacks retirements that are carried out already.
 //! Those are fetched apart, a page at a time, while the log has no new ones.
 
+mod sifting;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use chunkcast_store::{Copy, Job};
 use chunkcast_wire::timeouts::{NO_NEW_RETIREMENTS, REPEAT_RETIREMENTS_REQUEST};
 use chunkcast_wire::{
-    Chunk, ChunkId, Digest, Message, Request, Retirable, Retirement, RetirementVerifier, Time,
+    Chunk, ChunkId, Digest, Founding, Message, Request, Retirable, Retirement, RetirementVerifier,
+    Time,
 };
 
+use self::sifting::{Sifted, Sifting};
 use super::copies::{Copies, Want};
 use super::jobs::{Jobs, Purpose};
 use super::log_binding::LogBindings;
@@ -44,7 +49,11 @@ pub struct Retirements {
     asked_by: Option<u64>,
     /// When old retirements may be asked for, if no new ones have come.
     backfill_at: Time,
-    /// Retirements with no valid signature under which there are copies: their number, and how
+    /// The log that the disks are bound to.
+    log: Founding,
+    /// Of the first retirement of the page, whose signature is verified.
+    sifting: Option<Sifting>,
+    /// Retirements under which copies are kept, as for want of a valid signature: their number, and how
     /// many copies were seen. The saved cursor stays below them, so that a restart finds them again.
     unverified: BTreeMap<Retirable, (u64, u64)>,
     /// The first that a full disk may not have taken on yet. The saved cursor stays there too.
@@ -71,6 +80,8 @@ impl Retirements {
             repeat_at: Time::ZERO,
             asked_by: None,
             backfill_at: Time::NEVER,
+            log: Founding::LEGACY,
+            sifting: None,
             unverified: BTreeMap::new(),
             refused_from: None,
         }
@@ -88,7 +99,7 @@ impl Retirements {
         self.page.is_empty() && self.refused_from.is_none()
     }
 
-    /// At least so many copies are kept because their retirement has no valid signature.
+    /// At least so many copies are kept although their run is retired or evicted.
     pub fn copies_kept(&self) -> u64 {
         self.unverified.values().map(|(_, copies)| copies).sum()
     }
@@ -150,7 +161,10 @@ impl Retirements {
             && !chunks.iter().any(|chunk| copies.in_progress(chunk))
         {
             self.refused_from.get_or_insert(self.next);
-            self.advance();
+            match self.sifting {
+                Some(_) => self.step = Step::New,
+                None => self.advance(),
+            }
         }
         self.refused_from.take_if(|_| purge.is_idle());
         if let (Step::New, Some(retirement)) = (&self.step, self.page.front())
@@ -160,7 +174,9 @@ impl Retirements {
             let id = ChunkId::new(retirement.target.name()).expect("a target's name is an ID");
             // No bytes have this digest, so it sorts before every copy with the ID.
             let after = Some(Chunk { id, digest: Digest([0; 32]), size: 0 });
-            jobs.submit(Job::List { after, limit: COPIES_LOOKED_AT }, Purpose::Retirement);
+            let first = Job::List { after, limit: COPIES_LOOKED_AT };
+            jobs.submit(self.sifting.as_ref().map_or(first, Sifting::job), Purpose::Retirement);
+            self.log = log_bindings.founding().unwrap_or(Founding::LEGACY);
             self.step = Step::Looking;
         }
     }
@@ -181,6 +197,10 @@ impl Retirements {
             return;
         };
         let target = retirement.target.clone();
+        if let Some(sifting) = &mut self.sifting {
+            let sifted = sifting.on_listed(listed, copies);
+            return self.on_sifted(target, sifted, purge, copies, jobs);
+        }
         let chunks = listed.into_iter().map(|copy| copy.chunk);
         let held: Vec<Chunk> = chunks.filter(|chunk| target.covers(chunk.id.as_str())).collect();
         if held.is_empty() || !target.stage().is_freed() {
@@ -188,9 +208,7 @@ impl Retirements {
         }
         if !self.verifier.verify(retirement) {
             tracing::error!(%target, "keeping copies whose retirement has no valid signature");
-            if self.unverified.len() < MAX_UNVERIFIED {
-                self.unverified.entry(target).or_insert((self.next, held.len() as u64));
-            }
+            self.count_kept(target, held.len() as u64);
             return self.advance();
         }
         self.unverified.retain(|earlier, _| !target.covers(earlier.name()));
@@ -198,6 +216,11 @@ impl Retirements {
             Retirable::Run(run) => {
                 purge.start(run);
                 Step::Deleting(Vec::new())
+            }
+            Retirable::Step(ref eviction) if self.log.recoveries > 0 => {
+                let log = target.comparison().map_or(self.log, |it| it.log);
+                self.sifting = Some(Sifting::new(eviction.run().clone(), log));
+                Step::New
             }
             Retirable::Step(eviction) => {
                 purge.start(eviction.run().clone());
@@ -210,9 +233,39 @@ impl Retirements {
         };
     }
 
+    fn on_sifted(
+        &mut self,
+        target: Retirable,
+        sifted: Sifted,
+        purge: &mut Purge,
+        copies: &mut Copies,
+        jobs: &mut Jobs,
+    ) {
+        match sifted {
+            Sifted::Page(freed) => {
+                freed.iter().for_each(|chunk| copies.want(chunk.clone(), Want::Discard, jobs));
+                self.step = Step::Deleting(freed);
+                return;
+            }
+            Sifted::AllKnown(run) => purge.start(run),
+            Sifted::Kept(0) => {}
+            Sifted::Kept(count) => self.count_kept(target, count),
+        }
+        (self.sifting, self.step) = (None, Step::Deleting(Vec::new()));
+    }
+
+    fn count_kept(&mut self, target: Retirable, copies: u64) {
+        if self.unverified.len() < MAX_UNVERIFIED {
+            self.unverified.entry(target).or_insert((self.next, copies));
+        }
+    }
+
     fn advance(&mut self) {
         self.page.pop_front();
         self.next += 1;
         self.step = Step::New;
     }
 }
+
+#[cfg(test)]
+mod tests;

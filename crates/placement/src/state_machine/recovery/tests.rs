@@ -1,3 +1,4 @@
+mod evictions;
 mod refused;
 
 use chunkcast_wire::*;

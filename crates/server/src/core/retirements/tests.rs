@@ -1,0 +1,81 @@
+use chunkcast_store::Done;
+use chunkcast_wire::{
+    Archived, ClusterId, Comparison, Outcome, Placement, RunStep, SimulatedAdmin,
+};
+
+use super::*;
+use crate::core::tests::{chunk, placement};
+
+const FIRST: Founding = Founding { lineage: 1, recoveries: 0, nonce: 0 };
+const SECOND: Founding = Founding { recoveries: 1, nonce: 900, ..FIRST };
+
+/// A server of the second log has a copy with each of these marks, and carries out an eviction that was
+/// compared in `log`. Gives the copies that are left, and how many it counts.
+fn evict(marks: &[Founding], log: Founding) -> (Vec<Chunk>, u64) {
+    let mark = |it: &Founding| Placement { generation: it.first_generation() + 1, ..placement() };
+    let mut disk =
+        BTreeMap::from_iter(marks.iter().enumerate().map(|(n, it)| (chunk(n), mark(it))));
+    let (run, place) = ("run".parse().unwrap(), "/tape".into());
+    let archived =
+        Archived { run, place, manifest: Digest([7; 32]), chunks: 1, bytes: 0, serial: 1 };
+    let comparison = Comparison { log, retirements: 0, chunks: 1, bytes: 0 };
+    let target = Retirable::Step(RunStep::EvictAsCompared(archived, comparison).into());
+
+    let (copies, jobs, purge) =
+        (&mut Copies::default(), &mut Jobs::default(), &mut Purge::default());
+    let mut bindings = LogBindings::new(&[]);
+    bindings.bind(SECOND);
+    let mut retirements = Retirements::new(SimulatedAdmin.verifier(ClusterId(1)), 0);
+    retirements.page.push_back(SimulatedAdmin.retire(ClusterId(1), target));
+    while !retirements.is_idle() {
+        purge.poll(copies, jobs);
+        retirements.poll(Time::ZERO, &bindings, purge, copies, jobs);
+        for (_, _, job) in Vec::from_iter(jobs.drain_new()) {
+            match job {
+                Job::List { after, limit } => {
+                    let rest = disk.iter().filter(|(it, _)| Some(*it) > after.as_ref()).take(limit);
+                    let page =
+                        rest.map(|(it, &mark)| Copy { chunk: it.clone(), noted: Some(mark) });
+                    retirements.on_listed(Time::ZERO, Some(page.collect()), purge, copies, jobs);
+                }
+                Job::Free(chunk) => {
+                    disk.remove(&chunk);
+                    copies.on_done(chunk, 0, Ok(Done::Saved), jobs);
+                }
+                Job::Retire(run) => {
+                    disk.clear();
+                    purge.on_done(run, true);
+                }
+                other => panic!("{other:?}"),
+            }
+        }
+    }
+    (disk.into_keys().collect(), retirements.copies_kept())
+}
+
+#[test]
+fn an_eviction_frees_only_the_copies_that_its_own_log_has_marked() {
+    let sibling = Founding { nonce: 100, ..SECOND };
+    assert_eq!(evict(&[SECOND; 3000], SECOND), (vec![], 0));
+    assert_eq!(evict(&[FIRST; 3], FIRST), (vec![], 0), "the server had missed it");
+    assert_eq!(evict(&[FIRST, SECOND], FIRST), (vec![chunk(1)], 1));
+    assert_eq!(evict(&[sibling, SECOND], SECOND), (vec![chunk(0)], 1));
+    let mut with_late_disk = [SECOND; 3000];
+    with_late_disk[999] = FIRST;
+    assert_eq!(evict(&with_late_disk, SECOND), (vec![chunk(999)], 1));
+}
+
+#[test]
+fn an_unmarked_copy_that_was_on_the_disk_outlasts_an_eviction() {
+    for (outcome, is_kept) in [(Outcome::Evicted, true), (Outcome::Retired, false)] {
+        let (copies, jobs) = (&mut Copies::default(), &mut Jobs::default());
+        copies.want(chunk(0), Want::Reclaim, jobs);
+        copies.on_done(chunk(0), 0, Ok(Done::Saved), jobs);
+        let number = copies.claims.take_batch(Time::ZERO).unwrap().1[0].number;
+        copies.on_outcome(Time::ZERO, number, outcome, jobs);
+        let listed = vec![Copy { chunk: chunk(0), noted: None }];
+        copies.on_done(chunk(0), 0, Ok(Done::Listed(listed)), jobs);
+        assert_eq!(jobs.drain_new().all(|(_, _, job)| job != Job::Free(chunk(0))), is_kept);
+        assert_eq!(copies.unexplained, u64::from(is_kept));
+    }
+}
