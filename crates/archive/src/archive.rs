@@ -1,6 +1,7 @@
 //! One run's archive, and checking that it is whole.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_wire::{Archived, Chunk, Digest, Run};
@@ -13,6 +14,7 @@ const MAX_MANIFEST_BYTES: u64 = 256 << 20;
 /// Neighbours in an object are verified with one read, of about this size.
 const SPAN_BYTES: u64 = 4 << 20;
 const SPANS_IN_FLIGHT: usize = 8;
+const USUAL_PATIENCE: Duration = Duration::from_secs(60);
 
 /// What some bytes must be.
 #[derive(Clone, Copy, Debug)]
@@ -98,6 +100,18 @@ pub async fn inspect(store: &Store, key: &str, contents: &[Content]) -> Result<F
     }
 }
 
+async fn read_digest(store: &Store, key: &str, source: Source) -> Result<Digest, Error> {
+    let (digits, _) = store.read(key, 0..64, source).await?;
+    hex::FromHex::from_hex(digits).map(Digest).map_err(|_| store.damaged(key))
+}
+
+async fn read_manifest(store: &Store, layout: &Layout, digest: Digest) -> Result<Manifest, Error> {
+    let key = layout.manifest(digest);
+    let (bytes, _) = store.read(&key, 0..MAX_MANIFEST_BYTES, Source::Any).await?;
+    let manifest = (Digest::of(&bytes) == digest).then(|| Manifest::decode(&bytes)).flatten();
+    manifest.ok_or_else(|| store.damaged(&key))
+}
+
 pub struct Archive {
     store: Store,
     layout: Layout,
@@ -109,25 +123,51 @@ pub struct Archive {
 impl Archive {
     /// The one that the log has recorded.
     pub async fn recorded(archived: &Archived) -> Result<Archive, Error> {
-        let store = Store::open(Place::parse(&archived.place)?)?;
+        Archive::recorded_within(archived, USUAL_PATIENCE).await
+    }
+
+    pub async fn recorded_within(
+        archived: &Archived,
+        patience: Duration,
+    ) -> Result<Archive, Error> {
+        let store = Store::open(Place::parse(&archived.place)?, patience)?;
         Archive::open(store, &archived.run, archived.manifest).await
     }
 
     /// The run's newest in this store, for a reader with no cluster.
     pub async fn latest(store: Store, run: &Run) -> Result<Archive, Error> {
-        let key = Layout::of(run).latest();
-        let (digits, _) = store.read(&key, 0..64, Source::Any).await?;
-        let digest = hex::FromHex::from_hex(digits).map_err(|_| store.damaged(&key))?;
-        Archive::open(store, run, Digest(digest)).await
+        let (_, digest) = Archive::find_latest(&store, run).await;
+        Archive::open(store, run, digest?).await
+    }
+
+    /// The key of the object that names the run's newest manifest, and what it names.
+    pub async fn find_latest(store: &Store, run: &Run) -> (String, Result<Digest, Error>) {
+        let layout = Layout::of(run);
+        let digest = read_digest(store, &layout.latest(), Source::Any).await;
+        if let Ok(digest) = digest {
+            match read_manifest(store, &layout, digest).await {
+                Ok(other) if other.run != *run => {
+                    let digest = read_digest(store, &layout.second_latest(), Source::Any).await;
+                    return (layout.second_latest(), digest);
+                }
+                Err(error @ Error::Store { .. }) => return (layout.latest(), Err(error)),
+                _ => {}
+            }
+        }
+        (layout.latest(), digest)
     }
 
     pub async fn open(store: Store, run: &Run, digest: Digest) -> Result<Archive, Error> {
         let layout = Layout::of(run);
-        let key = layout.manifest(digest);
-        let (bytes, _) = store.read(&key, 0..MAX_MANIFEST_BYTES, Source::Any).await?;
-        let manifest = (Digest::of(&bytes) == digest).then(|| Manifest::decode(&bytes)).flatten();
-        let manifest = manifest.filter(|it| it.run == *run).ok_or_else(|| store.damaged(&key))?;
+        let manifest = read_manifest(&store, &layout, digest).await?;
+        if manifest.run != *run {
+            return Err(store.damaged(&layout.manifest(digest)));
+        }
         Ok(Archive { store, layout, manifest, digest })
+    }
+
+    pub fn place(&self) -> &Place {
+        self.store.place()
     }
 
     /// The pages of the index, from the one that would have this ID.
@@ -169,7 +209,12 @@ impl Archive {
     }
 
     /// Reads every byte from the medium, and fails at the first that is not as the manifest says.
+    /// It must be the run's latest, or no reader without a cluster would find it.
     pub async fn verify(&self) -> Result<(), Error> {
+        let (latest, _) = Archive::find_latest(&self.store, &self.manifest.run).await;
+        if read_digest(&self.store, &latest, Source::Medium).await? != self.digest {
+            return Err(self.store.damaged(&latest));
+        }
         let content = Content { size: self.manifest.encode().len() as u32, digest: self.digest };
         self.read_object(&self.layout.manifest(self.digest), content, Source::Medium).await?;
         // For each object that takes several reads, whether one has reached its end.

@@ -7,25 +7,26 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
-use chunkcast_wire::{Archived, ChunkId, Digest};
+use chunkcast_wire::{Archived, ChunkId, Digest, MAX_CHUNK_BYTES};
 use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, Weighter};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Archive, Entry, Error, PageRef, Place, Source, Store};
+use crate::{Archive, BLOCKING_THREADS, Entry, Error, PageRef, Place, Source, Store};
 
 const MAX_STORES: usize = 64;
 const MAX_MANIFESTS: usize = 1024;
 const MAX_INDEX_BYTES: u64 = 128 << 20;
 /// A range is verified with its whole chunk, which is kept for the next ranges.
 const MAX_CHUNK_CACHE_BYTES: u64 = 256 << 20;
-/// Further calls wait.
+/// These two hold for each place. Further calls wait.
 const MAX_OPEN_CALLS: usize = 256;
+const MAX_BYTES_IN_READS: usize = 2 * MAX_CHUNK_BYTES;
+/// Each call has a timeout of its own, which usually comes first.
+const PATIENCE: Duration = Duration::from_secs(86_400);
 const HASHING_THREADS: usize = 4;
-/// A file system that hangs takes no more than these.
-const MAX_READING_THREADS: usize = 32;
 
 type Page = Arc<[Entry]>;
 
@@ -56,32 +57,64 @@ where
 }
 
 struct Caches {
-    turns: Semaphore,
-    stores: Cache<String, Store>,
-    archives: Cache<Archived, Arc<Archive>>,
+    lanes: Cache<String, Arc<Lane>>,
     pages: Cache<Digest, Page, BySize>,
     chunks: Cache<Digest, Bytes, BySize>,
 }
 
+/// All that calls to one place wait for, so that a place which hangs holds up no other.
+struct Lane {
+    store: Store,
+    turns: Semaphore,
+    memory: Semaphore,
+    archives: Cache<Digest, Arc<Archive>>,
+}
+
+impl Caches {
+    fn lane(&self, place: &str) -> Result<Arc<Lane>, Error> {
+        self.lanes.get_or_insert_with(place, || {
+            Ok(Arc::new(Lane {
+                store: Store::open(Place::parse(place)?, PATIENCE)?,
+                turns: Semaphore::new(MAX_OPEN_CALLS),
+                memory: Semaphore::new(MAX_BYTES_IN_READS),
+                archives: Cache::new(MAX_MANIFESTS),
+            }))
+        })
+    }
+}
+
 struct Opened {
     caches: Arc<Caches>,
+    lane: Arc<Lane>,
     archive: Arc<Archive>,
 }
 
 impl Opened {
-    async fn new(caches: Arc<Caches>, archived: &Archived) -> Result<Opened, Error> {
+    async fn new(
+        caches: Arc<Caches>,
+        lane: Arc<Lane>,
+        archived: &Archived,
+    ) -> Result<Opened, Error> {
         let open = async {
-            let connect = || Store::open(Place::parse(&archived.place)?);
-            let store = caches.stores.get_or_insert_with(&archived.place, connect)?;
-            Archive::open(store, &archived.run, archived.manifest).await.map(Arc::new)
+            Archive::open(lane.store.clone(), &archived.run, archived.manifest).await.map(Arc::new)
         };
-        let archive = caches.archives.get_or_insert_async(archived, open).await?;
-        Ok(Opened { caches, archive })
+        let archive = lane.archives.get_or_insert_async(&archived.manifest, open).await?;
+        Ok(Opened { caches, lane, archive })
+    }
+
+    /// Calls wait for whoever is reading the same key, and two places may have the same bytes.
+    fn key(&self, digest: Digest) -> Digest {
+        Digest::of(format!("{digest}{}", self.archive.place()).as_bytes())
     }
 
     async fn page(&self, page: &PageRef) -> Result<Page, Error> {
         let read = async { self.archive.page(page, Source::Any).await.map(Page::from) };
-        self.caches.pages.get_or_insert_async(&page.digest, read).await
+        self.caches.pages.get_or_insert_async(&self.key(page.digest), read).await
+    }
+
+    async fn read(&self, entry: &Entry) -> Result<Bytes, Error> {
+        let _room = self.lane.memory.acquire_many(entry.chunk.size).await;
+        self.archive.read(entry).await
     }
 
     async fn list(&self, from: &str, limit: usize) -> Result<Vec<Entry>, Error> {
@@ -133,11 +166,11 @@ impl Archives {
             let Some(entry) = opened.find(&id).await? else { return Ok(None) };
             let end = range.end.min(entry.chunk.size.into());
             let range = range.start.min(end) as usize..end as usize;
-            let read = opened.archive.read(&entry);
+            let (read, key) = (opened.read(&entry), opened.key(entry.chunk.digest));
             if range.len() == entry.chunk.size as usize {
                 return read.await.map(Some);
             }
-            let whole = opened.caches.chunks.get_or_insert_async(&entry.chunk.digest, read).await?;
+            let whole = opened.caches.chunks.get_or_insert_async(&key, read).await?;
             // A slice would keep the whole chunk in memory.
             Ok(Some(Bytes::copy_from_slice(&whole[range])))
         };
@@ -148,14 +181,21 @@ impl Archives {
         &self,
         archived: &Archived,
         timeout: Duration,
-        work: impl FnOnce(Opened) -> F + Send + 'static,
+        work: impl FnOnce(Opened) -> F + Clone + Send + 'static,
     ) -> Result<T, Error> {
         let failure = |why: String| Error::Store { object: archived.place.clone(), why };
         let (runtime, caches) = self.start().map_err(|error| failure(error.to_string()))?;
         let archived = archived.clone();
         let work = async move {
-            let _turn = caches.turns.acquire().await;
-            work(Opened::new(caches.clone(), &archived).await?).await
+            loop {
+                let (lane, work) = (caches.lane(&archived.place)?, work.clone());
+                let _turn = lane.turns.acquire().await;
+                let opened = Opened::new(caches.clone(), lane.clone(), &archived);
+                match async { work(opened.await?).await }.await {
+                    Err(_) if lane.store.has_old_keys() => caches.lanes.remove(&archived.place),
+                    ended => return ended,
+                };
+            }
         };
         let task = runtime.spawn(async move { tokio::time::timeout(timeout, work).await });
         let ended = AbortOnDropHandle::new(task).await.map_err(|it| failure(it.to_string()))?;
@@ -168,11 +208,9 @@ impl Archives {
             Some(started) => started,
             None => {
                 let mut builder = Builder::new_multi_thread();
-                builder.worker_threads(HASHING_THREADS).max_blocking_threads(MAX_READING_THREADS);
+                builder.worker_threads(HASHING_THREADS).max_blocking_threads(BLOCKING_THREADS);
                 let caches = Caches {
-                    turns: Semaphore::new(MAX_OPEN_CALLS),
-                    stores: Cache::new(MAX_STORES),
-                    archives: Cache::new(MAX_MANIFESTS),
+                    lanes: Cache::new(MAX_STORES),
                     pages: cache_of(MAX_INDEX_BYTES),
                     chunks: cache_of(MAX_CHUNK_CACHE_BYTES),
                 };

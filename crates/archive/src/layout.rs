@@ -4,7 +4,7 @@ use chunkcast_wire::{Digest, Run};
 
 /// No plain name has a component that starts with this.
 const RESERVED: &str = ".chunkcast-";
-const OWN_FOLDER: &str = ".chunkcast-archive";
+pub const OWN_FOLDER: &str = ".chunkcast-archive";
 const MAX_COMPONENT_BYTES: usize = 255;
 
 /// Whether every store takes this name as a key, and as one of its own. Chunks with other IDs are packed,
@@ -44,6 +44,11 @@ impl Layout {
     /// It has the digest of the newest manifest, for readers with no cluster.
     pub fn latest(&self) -> String {
         format!("{}/latest", self.folder)
+    }
+
+    /// For a run whose `latest` is another's, as `b` in `DEST/a` has the folder of `a/b` in `DEST`.
+    pub(crate) fn second_latest(&self) -> String {
+        self.named("latest", Digest::of(self.folder.as_bytes()))
     }
 
     /// An empty object, which is written twice to see whether a bucket refuses that.

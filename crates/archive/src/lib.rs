@@ -17,9 +17,12 @@ use tokio_util::task::AbortOnDropHandle;
 pub use self::archive::{Archive, Content, Finding, inspect};
 pub use self::cache::Archives;
 pub use self::format::{Entry, Manifest, PAGE_CHUNKS, PageRef};
-pub use self::layout::{Layout, is_plain};
+pub use self::layout::{Layout, OWN_FOLDER, is_plain};
 pub use self::place::Place;
-pub use self::store::{Draft, Source, Store};
+pub use self::store::{Draft, Presence, Source, Store};
+
+/// What a runtime should allow, so that many folders can hang and leave threads for the others.
+pub const BLOCKING_THREADS: usize = 8192;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {

@@ -3,6 +3,9 @@
 mod bucket;
 mod connector;
 mod folder;
+mod medium;
+mod patience;
+mod threads;
 
 use std::fmt::Display;
 use std::io;
@@ -11,10 +14,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::sync::Notify;
 
 use self::bucket::{Bucket, Upload};
 use self::folder::{DraftFile, Folder};
+use self::patience::{Load, Patience};
 use crate::{Error, Layout, Place};
 
 /// Cheap to clone.
@@ -22,8 +25,7 @@ use crate::{Error, Layout, Place};
 pub struct Store {
     place: Arc<Place>,
     backend: Backend,
-    patience: Option<Duration>,
-    read_ended: Arc<Notify>,
+    patience: Arc<Patience>,
 }
 
 #[derive(Clone)]
@@ -36,19 +38,25 @@ enum Backend {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Source {
     Any,
-    /// The object is synced, and dropped from this machine's page cache first.
+    /// The object is synced, and read past this machine's page cache.
     Medium,
 }
 
-async fn blocking<T: Send + 'static>(
-    work: impl FnOnce() -> io::Result<T> + Send + 'static,
-) -> io::Result<T> {
-    tokio::task::spawn_blocking(work).await?
+/// What is at a place, before anything is written there.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Presence {
+    /// A bucket, or a folder that was [prepared](Store::prepare).
+    Prepared,
+    /// Any other folder. It may be a mount point whose file system is away.
+    Unprepared,
+    Absent,
+    /// It lies beneath this folder, which seems to be such a mount point.
+    Unmounted(std::path::PathBuf),
 }
 
 impl Store {
-    /// It touches nothing yet.
-    pub fn open(place: Place) -> Result<Store, Error> {
+    /// It touches nothing yet. Its calls fail once none of them has ended for `patience`.
+    pub fn open(place: Place, patience: Duration) -> Result<Store, Error> {
         let backend = match &place {
             Place::Folder(root) => Backend::Folder(Arc::new(Folder::new(root.clone()))),
             Place::Bucket { bucket, prefix, endpoint, region } => {
@@ -57,22 +65,24 @@ impl Store {
                 Backend::Bucket(Arc::new(bucket.map_err(bad)?))
             }
         };
-        Ok(Store { place: Arc::new(place), backend, patience: None, read_ended: Arc::default() })
-    }
-
-    /// Reads fail once none has ended for so long. Many that share a slow link may each take longer.
-    pub fn with_patience(self, patience: Duration) -> Store {
-        Store { patience: Some(patience), ..self }
-    }
-
-    async fn hangs(&self) -> io::Error {
-        let Some(patience) = self.patience else { return std::future::pending().await };
-        while tokio::time::timeout(patience, self.read_ended.notified()).await.is_ok() {}
-        io::Error::new(io::ErrorKind::TimedOut, format!("no answer for {patience:?}"))
+        Ok(Store { place: Arc::new(place), backend, patience: Arc::new(Patience::new(patience)) })
     }
 
     pub fn place(&self) -> &Place {
         &self.place
+    }
+
+    /// Whether the environment has other keys by now than those with which it was opened.
+    pub(crate) fn has_old_keys(&self) -> bool {
+        matches!(&self.backend, Backend::Bucket(it) if it.has_old_keys())
+    }
+
+    async fn call<T>(
+        &self,
+        key: &str,
+        work: impl Future<Output = io::Result<T>>,
+    ) -> Result<T, Error> {
+        self.patience.wait_for(work).await.map_err(|error| self.failure(key, error))
     }
 
     /// As much of `range` as the object has, and its whole length.
@@ -82,29 +92,40 @@ impl Store {
         range: Range<u64>,
         source: Source,
     ) -> Result<(Bytes, u64), Error> {
+        let _load = (source == Source::Medium).then(|| self.patience.load(range.end - range.start));
         let read = async {
-            match (self.backend.clone(), key.to_owned()) {
-                (Backend::Folder(it), key) => blocking(move || it.read(&key, range, source)).await,
+            match (&self.backend, key.to_owned()) {
+                (Backend::Folder(it), key) => it.run(move |it| it.read(&key, range, source)).await,
                 (Backend::Bucket(it), key) => it.read(&key, range).await.map_err(io::Error::from),
             }
         };
-        let read = tokio::select! {
-            biased;
-            read = read => read,
-            error = self.hangs() => return Err(self.failure(key, error)),
-        };
-        self.read_ended.notify_waiters();
-        read.map_err(|error| match error.kind() {
+        self.patience.wait_for(read).await.map_err(|error| match error.kind() {
             io::ErrorKind::NotFound => Error::Missing(self.place.name_of(key)),
             _ => self.failure(key, error),
         })
     }
 
+    pub async fn presence(&self) -> Result<Presence, Error> {
+        let Backend::Folder(folder) = &self.backend else { return Ok(Presence::Prepared) };
+        self.call("", folder.run(|it| it.presence())).await
+    }
+
+    /// Makes the folder, and marks it as an archive's. Without that mark it takes no object.
+    pub async fn prepare(&self) -> Result<(), Error> {
+        let Backend::Folder(folder) = &self.backend else { return Ok(()) };
+        self.call("", folder.run(|it| it.prepare())).await
+    }
+
     /// Whether [`Self::create`] can keep its word. If not, only a name that follows from the content
     /// is safe from a slow upload of other bytes.
     pub async fn has_conditional_writes(&self, layout: &Layout) -> Result<bool, Error> {
-        let (Backend::Bucket(it), key) = (&self.backend, layout.probe()) else { return Ok(true) };
-        it.has_conditional_writes(&key).await.map_err(|error| self.failure(&key, error))
+        let (key, drafts) = (layout.probe(), layout.folder().to_owned());
+        match &self.backend {
+            Backend::Folder(it) => self.call(&key, it.run(move |it| it.probe(&drafts))).await,
+            Backend::Bucket(it) => {
+                self.call(&key, async { Ok(it.has_conditional_writes(&key).await?) }).await
+            }
+        }
     }
 
     /// Begins an object of the run that has this `layout`. Without `replace`, one that appears
@@ -116,27 +137,30 @@ impl Store {
         size: u64,
         replace: bool,
     ) -> Result<Draft, Error> {
-        let state = match (self.backend.clone(), layout.clone()) {
-            (Backend::Folder(it), layout) => {
-                blocking(move || it.create(layout.folder())).await.map(DraftState::File)
+        let create = async {
+            match (&self.backend, layout.clone()) {
+                (Backend::Folder(it), layout) => {
+                    it.run(move |it| it.create(layout.folder())).await.map(DraftState::File)
+                }
+                (Backend::Bucket(it), _) => it.create(key, size, replace).map(DraftState::Upload),
             }
-            (Backend::Bucket(it), _) => it.create(key, size, replace).map(DraftState::Upload),
         };
-        let state = state.map_err(|error| self.failure(key, error))?;
-        Ok(Draft { store: self.clone(), key: key.into(), replace, state })
+        let (state, load) = (self.call(key, create).await?, self.patience.load(size));
+        Ok(Draft { store: self.clone(), key: key.into(), replace, state, load })
     }
 
     /// Makes durable the names of all objects that were read from the [medium](Source::Medium).
     pub async fn sync_names(&self) -> Result<(), Error> {
-        let Backend::Folder(folder) = self.backend.clone() else { return Ok(()) };
-        blocking(move || folder.sync_names()).await.map_err(|error| self.failure("", error))
+        let Backend::Folder(folder) = &self.backend else { return Ok(()) };
+        while self.call("", folder.run(|it| it.sync_next_folder())).await? {}
+        Ok(())
     }
 
-    /// Removes what archivers that were killed have left. Call it once every object is there.
+    /// Removes what archivers that were killed have left.
     pub async fn remove_drafts(&self, layout: Layout) {
-        if let Backend::Folder(folder) = self.backend.clone() {
+        if let Backend::Folder(folder) = &self.backend {
             // They only take space.
-            let _ = blocking(move || folder.remove_drafts(layout.folder())).await;
+            let _ = self.call("", folder.run(move |it| it.remove_drafts(layout.folder()))).await;
         }
     }
 
@@ -155,6 +179,7 @@ pub struct Draft {
     key: String,
     replace: bool,
     state: DraftState,
+    load: Load,
 }
 
 enum DraftState {
@@ -164,23 +189,32 @@ enum DraftState {
 
 impl Draft {
     pub async fn append(self, pieces: Vec<Bytes>) -> Result<Draft, Error> {
-        let Draft { store, key, replace, state } = self;
-        let state = match state {
-            DraftState::File(it) => {
-                blocking(move || it.append(&pieces)).await.map(DraftState::File)
+        let Draft { store, key, replace, state, load } = self;
+        let append = async {
+            match state {
+                DraftState::File(it) => {
+                    it.folder().run(move |_| it.append(&pieces)).await.map(DraftState::File)
+                }
+                DraftState::Upload(it) => it.append(pieces).await.map(DraftState::Upload),
             }
-            DraftState::Upload(it) => it.append(pieces).await.map(DraftState::Upload),
         };
-        let state = state.map_err(|error| store.failure(&key, error))?;
-        Ok(Draft { store, key, replace, state })
+        let state = store.call(&key, append).await?;
+        Ok(Draft { store, key, replace, state, load })
     }
 
     pub async fn commit(self) -> Result<(), Error> {
-        let replace = self.replace;
-        let committed = match (self.state, self.key.clone()) {
-            (DraftState::File(it), key) => blocking(move || it.commit(&key, replace)).await,
-            (DraftState::Upload(it), _) => it.commit().await,
+        let Draft { store, key, replace, state, load: _load } = self;
+        let commit = async {
+            match (state, key.clone()) {
+                (DraftState::File(it), key) => {
+                    it.folder().run(move |_| it.commit(&key, replace)).await
+                }
+                (DraftState::Upload(it), _) => it.commit().await,
+            }
         };
-        committed.map_err(|error| self.store.failure(&self.key, error))
+        store.call(&key, commit).await
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use chunkcast_client::{Archived, Error, Run, RunStage, RunState};
 use chunkcast_console::block_on;
 use chunkcast_console::node::stop_on_signal;
-use chunkcast_tier::{Metrics, Place, Policy, Progress};
+use chunkcast_tier::{Metrics, Place, Policy, Progress, Unreadable};
 use indicatif::{DecimalBytes, HumanCount, ProgressBar, ProgressStyle};
 use serde_json::{Value, json};
 use tokio::runtime::Builder;
@@ -29,7 +29,9 @@ const SHOW_PROGRESS_EVERY: Duration = Duration::from_millis(200);
 /// It does not wait for threads that hang in a file system.
 fn on_every_core<T>(work: impl Future<Output = T>) -> Result<T> {
     let threads = std::thread::available_parallelism()?.get().min(MAX_HASHING_THREADS);
-    let runtime = Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(threads).max_blocking_threads(chunkcast_archive::BLOCKING_THREADS);
+    let runtime = builder.enable_all().build()?;
     let outcome = runtime.block_on(work);
     runtime.shutdown_background();
     Ok(outcome)
@@ -83,7 +85,10 @@ pub struct Archive {
     run: Run,
     /// A folder, or s3://BUCKET/PREFIX. Readers need it at this same place once the run is evicted
     dest: String,
-    /// How long to keep trying for each chunk
+    /// Go on although the run's earlier archive cannot be read, and may have chunks that `recover` lost
+    #[arg(long)]
+    give_up_old: bool,
+    /// How long to keep trying for each chunk, and to wait for an archive that does not answer
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
     timeout: Duration,
 }
@@ -95,9 +100,15 @@ impl Archive {
         let style =
             ProgressStyle::with_template("{decimal_bytes} verified, {decimal_bytes_per_sec}");
         let bar = ProgressBar::no_length().with_style(style?);
+        let unreadable = if self.give_up_old { Unreadable::GiveUp } else { Unreadable::Refuse };
         let archived = on_every_core(async {
-            let mut work =
-                std::pin::pin!(chunkcast_tier::archive(&client, run, &place, progress.clone()));
+            let mut work = std::pin::pin!(chunkcast_tier::archive(
+                &client,
+                run,
+                &place,
+                unreadable,
+                progress.clone()
+            ));
             loop {
                 match tokio::time::timeout(SHOW_PROGRESS_EVERY, &mut work).await {
                     Ok(outcome) => break outcome,
@@ -136,13 +147,13 @@ impl Evict {
     pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
         let (client, run) = (connection.connect(self.patience.timeout)?, &self.run);
         let failure = || format!("cannot evict {run}");
-        let place =
-            block_on(chunkcast_tier::own_archive(&client, run)).with_context(failure)?.place;
+        let archived = block_on(chunkcast_tier::own_archive(&client, run)).with_context(failure)?;
         if !self.yes {
-            let words = format!("This leaves the only copy of {run} at {place}.");
+            let words = format!("This leaves the only copy of {run} at {}.", archived.place);
             confirm(&run.to_string(), || Ok(words))?;
         }
-        let archived = on_every_core(chunkcast_tier::evict(&client, run))?.with_context(failure)?;
+        let archived =
+            on_every_core(chunkcast_tier::evict(&client, archived))?.with_context(failure)?;
         if json {
             return output::json(&to_json(&archived));
         }

@@ -5,6 +5,7 @@
 //! wrong there is `unavailable`.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_wire::{
@@ -17,6 +18,8 @@ use crate::{Client, Error, Located, Page};
 
 const PAGE_RECORDS: usize = MAX_PAGE_RECORDS as usize;
 const PAGE_RUNS: usize = 128;
+/// For a question that a call can do without.
+const ASK_IN_PASSING: Duration = Duration::from_secs(1);
 
 fn unavailable(error: chunkcast_archive::Error) -> Error {
     tracing::error!("the archive of an evicted run cannot be read: {error}");
@@ -61,10 +64,49 @@ impl Client {
         after: Option<ChunkId>,
     ) -> Result<Page, Error> {
         let (page, evicted) = self.list_beside_archives(prefix, after.clone()).await?;
-        match evicted.is_empty() {
-            true => Ok(page),
-            false => Box::pin(self.add_evicted(prefix, after, (page, evicted))).await,
+        if evicted.is_empty() {
+            return Ok(page);
         }
+        let is_first = after.is_none();
+        let page = Box::pin(self.add_evicted(prefix, after, (page, evicted))).await?;
+        // A voter cannot tell whether other IDs of the archive start with a retired run's name.
+        if is_first && page.records.is_empty() && Box::pin(self.is_retired(prefix)).await? {
+            return Err(Error::Retired);
+        }
+        Ok(page)
+    }
+
+    async fn is_retired(&self, name: &str) -> Result<bool, Error> {
+        let Ok(run) = Run::new(name) else { return Ok(false) };
+        match self.run_state(run).await {
+            Err(Error::Denied) => Ok(false),
+            state => Ok(state?.summary.stage == RunStage::Retired),
+        }
+    }
+
+    /// Whether a listing is known to answer [`Error::Retired`] where a voter would not.
+    pub(crate) async fn is_retired_within_archive(&self, prefix: &str) -> bool {
+        let brief = self.with_timeout(self.timeout().min(ASK_IN_PASSING));
+        prefix.trim_start_matches('/').contains('/')
+            && !prefix.ends_with('/')
+            && brief.is_retired(prefix).await == Ok(true)
+            && self.list(prefix, None).await.err() == Some(Error::Retired)
+    }
+
+    /// Voters take every name within an evicted run for a run. This fails if its index knows better.
+    /// An order must go through without the archive too, so nothing else fails it.
+    pub(crate) async fn check_name_in_archive(&self, run: &Run) -> Result<(), Error> {
+        let brief = self.with_timeout((self.timeout() / 4).min(ASK_IN_PASSING));
+        if run.stem().contains('/')
+            && let Ok(state) = brief.run_state(run.clone()).await
+            && state.summary.stage == RunStage::Evicted
+            && state.archive.is_some_and(|it| it.run != *run)
+            && let Ok(page) = self.with_timeout(self.timeout() / 2).list(run.prefix(), None).await
+            && page.records.is_empty()
+        {
+            return Err(Error::NotFound);
+        }
+        Ok(())
     }
 
     /// The same without evicted runs, so it needs no archive.

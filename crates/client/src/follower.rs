@@ -84,6 +84,12 @@ impl Follower {
         };
         match self.client.reply_to(Call::AskVoter(request)).await? {
             Reply::Followed(mut page) => {
+                if self.first_asked.is_none()
+                    && page.commits.is_empty()
+                    && Box::pin(self.client.is_retired_within_archive(&self.prefix)).await
+                {
+                    return Err(Error::Retired);
+                }
                 self.first_asked.get_or_insert(page.from);
                 if self.unordered_runs.come_before(&page) {
                     self.caught_up = false;

@@ -1,5 +1,7 @@
 //! Moving a run through its life, and asking how far it has come.
 
+use std::time::Instant;
+
 use chunkcast_wire::{Reply, Request, Retirable, Run, RunState, RunStep};
 
 use crate::core::Call;
@@ -11,7 +13,9 @@ impl Client {
     ///
     /// If the run has no chunk, the answer is [`Error::NotFound`] and it stays open.
     pub async fn seal(&self, run: Run) -> Result<(), Error> {
-        self.take_step(RunStep::Seal(run)).await
+        let began = Instant::now();
+        self.take_step(RunStep::Seal(run.clone())).await?;
+        Box::pin(self.with_time_left(began).check_name_in_archive(&run)).await
     }
 
     /// With a majority's word. A run that has no chunks is open.
@@ -30,10 +34,10 @@ impl Client {
         }
     }
 
-    /// Returns when the run has come at least this far, or was archived anew so that the step is void.
+    /// Returns when the run has come at least this far, or has changed so that the step is void.
     /// Needs an admin's key.
     ///
-    /// The log cannot see an archive, so the caller vouches for it. [`RunStep::Evict`] deletes every copy.
+    /// The log cannot see an archive, so the caller vouches for it. An eviction deletes every copy.
     pub async fn take_step(&self, step: RunStep) -> Result<(), Error> {
         self.sign_and_retire(Retirable::Step(Box::new(step)), Request::Retire).await
     }

@@ -1,4 +1,4 @@
-//! Sealing a run, copying it, reading it back, and recording that.
+//! Copying a sealed run, and reading it back.
 //!
 //! No state is kept but the archive itself. An object that is there already is verified and left
 //! alone, which is all that resuming takes.
@@ -7,18 +7,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use chunkcast_archive::{
-    Archive, Content, Entry, Finding, Layout, Manifest, PAGE_CHUNKS, PageRef, Place, Store,
-    in_task, inspect,
+    Archive, Content, Entry, Finding, Layout, Manifest, PAGE_CHUNKS, PageRef, Store, in_task,
+    inspect,
 };
-use chunkcast_client::{Archived, Bytes, Client, Record, Run, RunStage, RunStep};
+use chunkcast_client::{Bytes, Client, Record, Run};
 use chunkcast_wire::Digest;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
-use crate::losses::Salvage;
-use crate::plan::{self, Object, Plan};
-use crate::{Error, losses};
+use crate::Error;
+use crate::only_copies::OnlyCopies;
+use crate::plan::{Object, Plan};
 
 /// For the chunks that are on their way.
 const MEMORY_BYTES: u64 = 256 << 20;
@@ -36,93 +36,24 @@ pub struct Progress {
     pub found: AtomicU64,
 }
 
-/// Seals a run, and returns once the log has recorded an archive of it at `place`.
-///
-/// If that is its archive already, damaged objects are written again. Otherwise no file with other
-/// bytes is replaced. An evicted run is copied from its old archive, and then reads from the new one.
-pub async fn archive(
-    client: &Client,
-    run: &Run,
-    place: &Place,
-    progress: Arc<Progress>,
-) -> Result<Archived, Error> {
-    // The log would let an admin of some runs seal this one, for ever, and refuse only the record.
-    if client.grant().is_some_and(|grant| !grant.covers("")) {
-        return Err(chunkcast_client::Error::Denied.into());
-    }
-    let (store, place) = (Store::open(place.clone())?, place.to_string());
-    client.seal(run.clone()).await?;
-    let state = client.run_state(run.clone()).await?;
-    if let Some(outer) = state.archive.as_ref().filter(|it| it.run != *run)
-        && state.summary.stage == RunStage::Evicted
-    {
-        return Err(Error::EvictedWithin { run: run.clone(), outer: outer.run.clone() });
-    }
-    let salvage = losses::check(client, run).await?.map(Arc::new);
-    let mut mended = None;
-    if let Some(earlier) = state.archive.filter(|it| it.place == place) {
-        // The place may have been emptied since, and filled by another cluster.
-        let latest = Archive::latest(store.clone(), &earlier.run).await;
-        mended = latest.ok().filter(|it| it.digest == earlier.manifest);
-    }
-    let copier = Arc::new(Copier {
-        client: client.clone(),
-        store,
-        layout: Layout::of(run),
-        mended,
-        salvage,
-        progress,
-    });
-    let manifest = copier.copy_run(run).await?;
-    let (text, Manifest { chunks, bytes, .. }) = (manifest.encode(), manifest);
-    let (Copier { store, layout, .. }, manifest) = (&*copier, Digest::of(&text));
-    copier.keep_text(&layout.manifest(manifest), text).await?;
-    store.sync_names().await?;
-    copier.keep_text(&layout.latest(), format!("{manifest}\n").into()).await?;
-    store.sync_names().await?;
-    store.remove_drafts(layout.clone()).await;
-    record(client, Archived { run: run.clone(), place, manifest, chunks, bytes, serial: 0 }).await
-}
-
-async fn record(client: &Client, mut new: Archived) -> Result<Archived, Error> {
-    for is_sent in [false, true] {
-        let state = client.run_state(new.run.clone()).await?;
-        new.serial = match state.archive {
-            Some(old) if (&old.place, old.manifest) == (&new.place, new.manifest) => {
-                return Ok(old);
-            }
-            Some(old) if is_sent => return Err(Error::Overtaken(old.place)),
-            None if is_sent => break,
-            old => old.map_or(0, |it| it.serial).saturating_add(1),
-        };
-        let is_evicted = state.summary.stage == RunStage::Evicted;
-        let step = if is_evicted { RunStep::Evict } else { RunStep::Archive };
-        client.take_step(step(new.clone())).await?;
-    }
-    Err(chunkcast_client::Error::Retired.into())
-}
-
-struct Copier {
-    client: Client,
-    store: Store,
-    layout: Layout,
+pub struct Copier {
+    pub client: Client,
+    pub store: Store,
+    pub layout: Layout,
     /// The recorded archive, if it is here. Only its own objects are written over.
-    mended: Option<Archive>,
-    salvage: Option<Arc<Salvage>>,
-    progress: Arc<Progress>,
+    pub mended: Option<Archive>,
+    pub only_copies: Arc<OnlyCopies>,
+    pub progress: Arc<Progress>,
 }
 
 impl Copier {
-    async fn copy_run(self: &Arc<Self>, run: &Run) -> Result<Manifest, Error> {
-        let (mut plan, records) = match &self.salvage {
-            Some(it) => {
-                (Plan::packed(), stream::iter(it.records(&self.client).await?).map(Ok).boxed())
-            }
-            None => (Plan::of(&self.client, run).await?, plan::records(&self.client, run)),
+    pub async fn copy_run(self: &Arc<Self>, run: &Run) -> Result<Manifest, Error> {
+        let has_safe_names = self.store.has_conditional_writes(&self.layout).await?;
+        let mut plan = match has_safe_names && !self.only_copies.has_lost_chunks {
+            true => Plan::of(&self.client, run, &self.only_copies).await?,
+            false => Plan::packed(),
         };
-        if !self.store.has_conditional_writes(&self.layout).await? {
-            plan = Plan::packed();
-        }
+        let records = self.only_copies.records(&self.client, run);
         let mut manifest = Manifest { run: run.clone(), chunks: 0, bytes: 0, pages: Vec::new() };
         let (memory, mut copies) =
             (Arc::new(Semaphore::new(MEMORY_BYTES as usize)), JoinSet::new());
@@ -134,7 +65,7 @@ impl Copier {
             let (objects, entries) = plan.lay_out(&self.layout, page);
             let text = Entry::encode_page(&entries);
             let (size, digest) = (text.len() as u32, Digest::of(&text));
-            self.keep_text(&self.layout.index(digest), text).await?;
+            self.keep_text(&self.layout.index(digest), text, async { true }).await?;
             manifest.pages.push(PageRef { last_id, size, digest });
             for object in objects {
                 let need = size_of_all(&object.records)
@@ -162,13 +93,11 @@ impl Copier {
         let largest = contents.iter().map(|it| u64::from(it.size)).fold(1, u64::max);
         let reads = (OBJECT_MEMORY_BYTES.1 / largest).clamp(1, MAX_READS_PER_OBJECT) as usize;
         let (client, first) = (self.client.clone(), records[0].chunk.clone());
-        let salvage = self.salvage.clone();
+        let only_copies = self.only_copies.clone();
         let pieces = stream::iter(records).map(move |record| {
-            let (client, salvage) = (client.clone(), salvage.clone());
+            let (client, only_copies) = (client.clone(), only_copies.clone());
             in_task(async move {
-                if let Some(salvage) = salvage
-                    && let Some(read) = salvage.read(&record.chunk.id).await
-                {
+                if let Some(read) = only_copies.read(&record.chunk.id).await {
                     return read;
                 }
                 Ok(client.get_located_range(&record, 0..u64::MAX).await?)
@@ -189,9 +118,14 @@ impl Copier {
         Ok(())
     }
 
-    async fn keep_text(&self, key: &str, text: Vec<u8>) -> Result<(), Error> {
+    pub async fn keep_text(
+        &self,
+        key: &str,
+        text: Vec<u8>,
+        may_replace: impl Future<Output = bool>,
+    ) -> Result<(), Error> {
         let content = Content { size: text.len() as u32, digest: Digest::of(&text) };
-        self.keep(key, &[content], stream::iter([Ok(text.into())]), async { true }).await.map(drop)
+        self.keep(key, &[content], stream::iter([Ok(text.into())]), may_replace).await.map(drop)
     }
 
     /// Returns, once the object has been read back, what was there before.

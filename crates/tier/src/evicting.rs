@@ -1,9 +1,14 @@
 //! Freeing a run whose archive has just been found whole.
 
-use chunkcast_archive::{Archive, Entry, Place, Source, Store};
-use chunkcast_client::{Archived, Client, Run, RunStage, RunStep};
+use std::time::Instant;
+
+use chunkcast_archive::{Archive, Entry, Source};
+use chunkcast_client::{Archived, Client, Run, RunStage, RunStep, RunSummary};
+use chunkcast_wire::{Chunk, Comparison, Founding};
 use futures_util::TryStreamExt;
 
+use crate::archiving::archives_within;
+use crate::only_copies::{Retired, Surplus};
 use crate::{Error, plan};
 
 /// The archive from which the run would be read once it is evicted.
@@ -22,35 +27,125 @@ pub async fn own_archive(client: &Client, run: &Run) -> Result<Archived, Error> 
 }
 
 /// Reads the run's whole archive, and only if it has every chunk lets the servers delete theirs.
-pub async fn evict(client: &Client, run: &Run) -> Result<Archived, Error> {
-    let archived = own_archive(client, run).await?;
-    let store = Store::open(Place::parse(&archived.place)?)?.with_patience(client.timeout());
-    let archive = Archive::open(store, run, archived.manifest).await?;
+pub async fn evict(client: &Client, archived: Archived) -> Result<Archived, Error> {
+    let (run, archive) =
+        (&archived.run, Archive::recorded_within(&archived, client.timeout()).await?);
     archive.verify().await?;
+    let compared = Standing::of(client, run).await?.0;
     has_every_chunk(&archive, client).await?;
-    client.take_step(RunStep::Evict(archived.clone())).await?;
-    let state = client.run_state(run.clone()).await?;
-    match state.archive {
-        Some(archived) if state.summary.stage == RunStage::Evicted => Ok(archived),
-        Some(newer) => Err(Error::Overtaken(newer.place)),
-        None => Err(chunkcast_client::Error::Retired.into()),
+    if compared.log.recoveries > 0 {
+        has_what_inner_archives_have(&archive, client).await?;
+    }
+    let order = less_retired(&archived, &archive, &compared.retired).await?;
+    let (began, mut is_sent) = (Instant::now(), false);
+    loop {
+        let (now, recorded, retirements) = Standing::of(client, run).await?;
+        let RunSummary { chunks, bytes, stage, .. } = now.summary;
+        let is_ours = (&recorded.place, recorded.manifest) == (&archived.place, archived.manifest);
+        let step = match stage {
+            RunStage::Evicted if is_sent || !is_ours => return Ok(recorded),
+            // Servers that could not verify the first signature still keep their copies.
+            RunStage::Evicted => RunStep::Evict(recorded),
+            _ if recorded != archived => return Err(Error::Overtaken(recorded.place)),
+            _ if now != compared || began.elapsed() > client.timeout() => {
+                return Err(Error::Changed);
+            }
+            // An order for any other run may void it, and then it is sent again.
+            _ => {
+                let comparison = Comparison { log: now.log, retirements, chunks, bytes };
+                RunStep::EvictAsCompared(order.clone(), comparison)
+            }
+        };
+        client.take_step(step).await?;
+        is_sent = true;
     }
 }
 
-/// After `recover`, a sealed run may have gained a chunk. It may also have a record with no bytes in
-/// place of one, which is withheld or stands for a lost pack. The archive knows better then.
-pub async fn has_every_chunk(archive: &Archive, client: &Client) -> Result<(), Error> {
-    let (mut records, mut page) = (plan::records(client, &archive.manifest.run), Vec::new());
-    while let Some(record) = records.try_next().await? {
-        let (chunk, id) = (&record.chunk, &record.chunk.id);
-        if page.last().is_none_or(|last: &Entry| last.chunk.id < *id)
-            && let Some(next) = archive.pages_from(id.as_str()).first()
+/// While this stays the same, so do the IDs of a sealed run.
+#[derive(PartialEq)]
+struct Standing {
+    log: Founding,
+    summary: RunSummary,
+    retired: Retired,
+}
+
+impl Standing {
+    /// With the run's archive, and the number of retirements that the log had just before.
+    async fn of(client: &Client, run: &Run) -> Result<(Standing, Archived, u64), Error> {
+        let custody = client.status().await?.custody;
+        let log = custody.founding.ok_or(chunkcast_client::Error::Unavailable)?;
+        let retired = Retired::within(client, run).await?;
+        let state = client.run_state(run.clone()).await?;
+        let archived = state.archive.ok_or(chunkcast_client::Error::Retired)?;
+        Ok((Standing { log, summary: state.summary, retired }, archived, custody.retirements))
+    }
+}
+
+/// The log counts an evicted run by its order, so that leaves out the retired runs in the archive.
+async fn less_retired(
+    archived: &Archived,
+    archive: &Archive,
+    retired: &Retired,
+) -> Result<Archived, Error> {
+    if retired.runs().is_empty() {
+        return Ok(archived.clone());
+    }
+    let (mut chunks, mut bytes) = (0, 0);
+    for page in &archive.manifest.pages {
+        let mut entries = archive.page(page, Source::Any).await?;
+        entries.dedup_by(|one, other| one.chunk.id == other.chunk.id);
+        entries.retain(|it| !retired.covers(&it.chunk.id));
+        chunks += entries.len() as u64;
+        bytes += entries.iter().map(|it| u64::from(it.chunk.size)).sum::<u64>();
+    }
+    Ok(Archived { chunks, bytes, serial: archived.serial.saturating_add(1), ..archived.clone() })
+}
+
+/// Looks chunks up in an archive, in order of ID.
+struct Search<'a> {
+    archive: &'a Archive,
+    page: Vec<Entry>,
+}
+
+impl Search<'_> {
+    /// The log may have a record with no bytes in place of a chunk, which is withheld or stands for a
+    /// lost pack. The archive knows better then.
+    async fn demand(&mut self, chunk: &Chunk) -> Result<(), Error> {
+        if self.page.last().is_none_or(|last| last.chunk.id < chunk.id)
+            && let Some(next) = self.archive.pages_from(chunk.id.as_str()).first()
         {
-            page = archive.page(next, Source::Any).await?;
+            self.page = self.archive.page(next, Source::Any).await?;
         }
-        let found = page.binary_search_by_key(&id, |it| &it.chunk.id);
-        if !found.is_ok_and(|at| page[at].chunk == *chunk || chunk.size == 0) {
-            return Err(Error::Incomplete(id.clone()));
+        match self.page.binary_search_by_key(&&chunk.id, |it| &it.chunk.id) {
+            Ok(at) if self.page[at].chunk == *chunk || chunk.size == 0 => Ok(()),
+            _ => Err(Error::Incomplete(chunk.id.clone())),
+        }
+    }
+}
+
+/// After `recover`, a sealed run may have gained a chunk.
+pub async fn has_every_chunk(archive: &Archive, client: &Client) -> Result<(), Error> {
+    let mut records = plan::records(client, &archive.manifest.run);
+    let mut search = Search { archive, page: Vec::new() };
+    while let Some(record) = records.try_next().await? {
+        search.demand(&record.chunk).await?;
+    }
+    Ok(())
+}
+
+/// The log forgets those archives when the run around them is evicted.
+async fn has_what_inner_archives_have(archive: &Archive, client: &Client) -> Result<(), Error> {
+    for (stage, inner) in archives_within(client, &archive.manifest.run).await? {
+        if stage == RunStage::Archived {
+            let unchecked = |why| Error::Unchecked { run: inner.run.clone(), why };
+            let other =
+                Archive::recorded_within(&inner, client.timeout()).await.map_err(unchecked)?;
+            let surplus = Surplus::of(client, &inner.run, &other).await?;
+            surplus.unread.map_or(Ok(()), |why| Err(unchecked(why)))?;
+            let mut search = Search { archive, page: Vec::new() };
+            for entry in surplus.lost {
+                search.demand(&entry.chunk).await?;
+            }
         }
     }
     Ok(())

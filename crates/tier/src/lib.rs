@@ -5,10 +5,12 @@
 //!
 //! Every call must run inside a Tokio runtime, and needs an admin's key.
 
+mod archiving;
 mod copying;
 mod evicting;
-mod losses;
 mod metrics;
+mod mounts;
+mod only_copies;
 mod plan;
 mod policy;
 mod tier;
@@ -17,7 +19,8 @@ use chunkcast_client::{ErrorKind, Run};
 
 pub use chunkcast_archive::Place;
 
-pub use self::copying::{Progress, archive};
+pub use self::archiving::{Unreadable, archive};
+pub use self::copying::Progress;
 pub use self::evicting::{evict, own_archive};
 pub use self::metrics::Metrics;
 pub use self::policy::Policy;
@@ -51,6 +54,24 @@ pub enum Error {
         "the cluster has lost chunks that the archive at {place} has; evict {run} to read them"
     )]
     Shrunk { run: Run, place: String },
+    #[error(
+        "{place} has an archive of this name with {id}, which this cluster lacks or has other bytes \
+         for. If it is another cluster's, choose another place. If `recover` has lost the chunk, put it \
+         back from `chunkcast archived unpack`"
+    )]
+    Occupied { place: String, id: chunkcast_client::ChunkId },
+    #[error(
+        "the earlier archive of {run} may have chunks that `recover` has lost, and cannot be read: \
+         {why}. If it is gone for good, archive {run} with --give-up-old"
+    )]
+    Unchecked { run: Run, why: chunkcast_archive::Error },
+    #[error(
+        "a file system seems not to be mounted, since {why}. Mount it, or if this is the right \
+         place, run `mkdir -p -m 700 {mark}`"
+    )]
+    Unmounted { why: String, mark: String },
+    #[error("the run has changed while it was compared with its archive; try again")]
+    Changed,
 }
 
 impl Error {
@@ -61,10 +82,16 @@ impl Error {
             | Error::NotArchived(_)
             | Error::EvictedWithin { .. }
             | Error::ArchivedWithin { .. } => ErrorKind::BadInput,
-            Error::Archive(_) | Error::Incomplete(_) => ErrorKind::Unavailable,
-            Error::InTheWay(_) | Error::Rivals(_) | Error::Overtaken(_) | Error::Shrunk { .. } => {
-                ErrorKind::Conflict
-            }
+            Error::Archive(_)
+            | Error::Incomplete(_)
+            | Error::Unchecked { .. }
+            | Error::Unmounted { .. }
+            | Error::Changed => ErrorKind::Unavailable,
+            Error::InTheWay(_)
+            | Error::Rivals(_)
+            | Error::Overtaken(_)
+            | Error::Shrunk { .. }
+            | Error::Occupied { .. } => ErrorKind::Conflict,
         }
     }
 }

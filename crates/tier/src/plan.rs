@@ -12,6 +12,8 @@ use chunkcast_wire::Retirable;
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
+use crate::only_copies::{OnlyCopies, Retired};
+
 /// Smaller chunks are packed, in a run that has many of them.
 const SMALL_BYTES: u32 = 1 << 20;
 const MAX_LOOSE_SMALL_CHUNKS: u64 = 4096;
@@ -64,7 +66,7 @@ impl Plan {
         Plan { packs_all: true, ..Plan::default() }
     }
 
-    pub async fn of(client: &Client, run: &Run) -> Result<Plan, Error> {
+    pub async fn of(client: &Client, run: &Run, retired: &OnlyCopies) -> Result<Plan, Error> {
         let (mut plan, files) = (Plan::default(), Files::new(client.clone()));
         // The IDs with which the last one starts.
         let (mut records, mut stems) = (records(client, run), Vec::<ChunkId>::new());
@@ -86,13 +88,11 @@ impl Plan {
             }
         }
         // An earlier archive may have made folders for runs that are retired now.
-        let mut from = Some(String::new());
-        while let Some(start) = from {
-            let page = client.retired_runs(run.prefix(), &start).await?;
-            let folders = page.runs.iter().flat_map(|it| Retirable::names_covering(it.prefix()));
+        for run in Retired::within(client, run).await?.runs() {
+            let folders = Retirable::names_covering(run.prefix());
             plan.unfit.extend(folders.flat_map(|it| ChunkId::new(&it[..it.len() - 1])));
-            from = page.next;
         }
+        plan.keep_layout_of(retired);
         plan.files.retain(|id, _| !plan.unfit.contains(id));
         for (file, parts) in &plan.files {
             for (part, offset) in with_offsets(parts) {
@@ -103,6 +103,27 @@ impl Plan {
             }
         }
         Ok(plan)
+    }
+
+    /// The chunks of retired runs lie as they did in the archive that they come from.
+    fn keep_layout_of(&mut self, retired: &OnlyCopies) {
+        let (mut files, mut enclosed) = (BTreeMap::<_, BTreeMap<_, _>>::new(), BTreeSet::new());
+        for entry in retired.entries() {
+            let is_new = entry.within.is_none() || enclosed.insert(&entry.chunk.id);
+            self.small_chunks += u64::from(is_new && entry.chunk.size < SMALL_BYTES);
+            if let Some((key, offset)) = &entry.within
+                && is_plain(key)
+                && !retired.broken.contains(key)
+            {
+                files.entry(key.as_str()).or_default().insert(offset, entry.record());
+            }
+        }
+        for id in enclosed {
+            match files.remove(id.as_str()) {
+                Some(parts) => _ = self.files.insert(id.clone(), parts.into_values().collect()),
+                None => _ = self.unfit.insert(id.clone()),
+            }
+        }
     }
 
     /// The objects for one page of records, and that page of the index.

@@ -8,14 +8,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
-use chunkcast_archive::Place;
+use chunkcast_archive::{Place, Presence, Store};
 use chunkcast_client::{Archived, Client, ClusterStatus, Run, RunStage, RunSummary};
-use chunkcast_wire::{REPLICAS, Space};
+use chunkcast_wire::{REPLICAS, ServerStatus, Space};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use crate::policy::Rule;
-use crate::{Error, Metrics, Policy};
+use crate::{Error, Metrics, Policy, Unreadable};
 
 /// For each rule and kind of step, so that an archive that hangs holds up no other.
 const MAX_STEPS_AT_ONCE: usize = 4;
@@ -24,6 +24,8 @@ const MAX_PAUSE_FACTOR: u32 = 16;
 
 /// After an outage, writers get one over this of `archive_after` to show that their runs go on.
 const RETURN_SHARE: u32 = 10;
+/// A survey that begins later than this may have missed an outage.
+const MAX_LATENESS: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Step {
@@ -51,6 +53,17 @@ struct Failure {
     retry_at: Instant,
 }
 
+/// A time in which every survey has found the cluster taking writes, or refusing them only for room.
+#[derive(Clone, Copy)]
+struct Service {
+    since: Instant,
+    /// The start of the last survey.
+    until: Instant,
+    is_full: bool,
+    /// The log's. An outage between two surveys shows as an election.
+    term: u64,
+}
+
 pub struct Tier {
     client: Client,
     policy: Policy,
@@ -61,10 +74,10 @@ pub struct Tier {
     excess_bytes: u64,
     /// The cluster has passed the upper mark, and not yet the lower.
     is_freeing: bool,
-    /// Since when every survey has found the cluster able to take writes.
-    writable_since: Option<Instant>,
-    /// How long that was at the last survey. `None` if the cluster was full.
-    writable_for: Option<Duration>,
+    /// `None` during an outage.
+    service: Option<Service>,
+    /// When each run that has no time of commit was first seen so.
+    undated: BTreeMap<Run, Instant>,
     jobs: BTreeMap<Run, Job>,
     running: JoinSet<(Run, Result<Archived, Error>)>,
     failures: BTreeMap<Run, Failure>,
@@ -79,8 +92,8 @@ impl Tier {
             candidates: Vec::new(),
             excess_bytes: 0,
             is_freeing: false,
-            writable_since: None,
-            writable_for: None,
+            service: None,
+            undated: BTreeMap::new(),
             jobs: BTreeMap::new(),
             running: JoinSet::new(),
             failures: BTreeMap::new(),
@@ -90,17 +103,18 @@ impl Tier {
     /// Returns only if the key is refused. It may be dropped at any moment.
     pub async fn run(mut self) -> chunkcast_client::Error {
         use chunkcast_client::Error::{Denied, Stopped};
+        let mut survey_at = Instant::now();
         loop {
-            match self.survey().await {
+            match self.survey(survey_at).await {
                 Ok(()) => _ = self.metrics.surveys.fetch_add(1, Relaxed),
                 Err(error @ (Denied | Stopped)) => return error,
                 Err(error) => {
                     tracing::warn!("the runs cannot be listed: {error}");
                     self.candidates.clear();
-                    self.writable_since = None;
+                    self.service = None;
                 }
             }
-            let survey_at = Instant::now() + self.policy.every;
+            survey_at = Instant::now() + self.policy.every;
             loop {
                 self.start_steps();
                 let ended = tokio::select! {
@@ -115,13 +129,15 @@ impl Tier {
         }
     }
 
-    async fn survey(&mut self) -> Result<(), chunkcast_client::Error> {
+    async fn survey(&mut self, due_at: Instant) -> Result<(), chunkcast_client::Error> {
         // Read first, so that a slow survey makes no run look idle.
         let (now, began_at, mut found) = (SystemTime::now(), Instant::now(), BTreeMap::new());
         for (number, rule) in self.policy.rules.iter().enumerate() {
             for summary in runs_of(&self.client, rule).await? {
-                let last = summary.last_commit.map_or(SystemTime::UNIX_EPOCH, SystemTime::from);
-                let age = now.duration_since(last).unwrap_or_default();
+                let age = match summary.last_commit {
+                    Some(last) => now.duration_since(last.into()).unwrap_or_default(),
+                    None => began_at - *self.undated.entry(summary.run.clone()).or_insert(began_at),
+                };
                 found.entry(summary.run.clone()).or_insert(Candidate {
                     summary,
                     rule: number,
@@ -130,13 +146,19 @@ impl Tier {
             }
         }
         self.failures.retain(|run, _| found.contains_key(run));
+        self.undated
+            .retain(|run, _| found.get(run).is_some_and(|it| it.summary.last_commit.is_none()));
         self.candidates = found.into_values().collect();
         self.candidates.sort_by_key(|it| std::cmp::Reverse(it.age));
 
         let status = self.client.status().await?;
-        self.writable_since =
-            takes_writes(&status).then(|| self.writable_since.unwrap_or_else(Instant::now));
-        self.writable_for = self.writable_since.map(|since| began_at - since);
+        // Nor is anything known of a time in which this process was paused.
+        let unbroken = self.service.filter(|it| {
+            it.term == status.term && began_at.saturating_duration_since(due_at) <= MAX_LATENESS
+        });
+        let (since, term) = (unbroken.map_or_else(Instant::now, |it| it.since), status.term);
+        self.service =
+            is_full(&status).map(|is_full| Service { since, until: began_at, is_full, term });
         let mark =
             if self.is_freeing { self.policy.evict_down_to } else { self.policy.evict_above };
         self.is_freeing = bytes_above(&status, mark) > 0;
@@ -160,8 +182,10 @@ impl Tier {
         let [youngest, oldest] = [self.candidates.last(), self.candidates.first()]
             .map(|it| it.map_or(*age, |it| it.age));
         match summary.stage {
-            RunStage::Open if has_ended(rule, *age, youngest..oldest, self.writable_for) => {
-                Some(Step::Archive)
+            RunStage::Open => {
+                let Service { since, until, is_full, .. } = self.service?;
+                has_ended(rule, *age, until - since, is_full.then_some(youngest..oldest))
+                    .then_some(Step::Archive)
             }
             RunStage::Sealed => Some(Step::Archive),
             RunStage::Archived if *age >= rule.evict_after || self.excess_bytes > 0 => {
@@ -234,27 +258,40 @@ impl Tier {
 }
 
 /// A run also has no commits while the cluster is down or full, and its writers then hold frames for it.
-/// But a full cluster must give up some run, so the oldest goes by the clock alone.
+/// But a full cluster must give up some run, so of the ages of all its runs, the oldest goes.
 fn has_ended(
     rule: &Rule,
     age: Duration,
-    all_ages: Range<Duration>,
-    writable_for: Option<Duration>,
+    in_service_for: Duration,
+    if_full: Option<Range<Duration>>,
 ) -> bool {
     age >= rule.archive_after
-        && match writable_for {
-            Some(span) => span >= rule.archive_after / RETURN_SHARE,
-            None => age - all_ages.start >= rule.archive_after || age == all_ages.end,
-        }
+        && in_service_for >= rule.archive_after / RETURN_SHARE
+        && if_full.is_none_or(|all| age - all.start >= rule.archive_after || age == all.end)
 }
 
-fn spaces(status: &ClusterStatus) -> impl Iterator<Item = Space> {
-    let serving = status.servers.iter().filter(|it| it.up && it.member.takes_writes());
-    serving.filter_map(|it| it.space)
+fn members(status: &ClusterStatus) -> impl Iterator<Item = &ServerStatus> {
+    status.servers.iter().filter(|it| !it.member.draining)
 }
 
-fn takes_writes(status: &ClusterStatus) -> bool {
-    !status.log_is_full && spaces(status).filter(|it| !it.is_full()).count() >= REPLICAS
+fn space_of(server: &ServerStatus) -> Option<Space> {
+    server.space.filter(|_| server.up && !server.member.fenced)
+}
+
+/// `None` in an outage: the cluster takes no writes, and may only be short of servers.
+fn is_full(status: &ClusterStatus) -> Option<bool> {
+    let is_open = status.leader.is_some() && status.custody.history.awaited.is_empty();
+    let are_full = are_full(&Vec::from_iter(members(status).map(space_of)));
+    are_full.filter(|_| is_open).map(|it| it || status.log_is_full)
+}
+
+fn are_full(servers: &[Option<Space>]) -> Option<bool> {
+    let heard = servers.iter().flatten().count();
+    let full = servers.iter().flatten().filter(|it| it.is_full()).count();
+    if heard - full >= REPLICAS {
+        return Some(false);
+    }
+    (heard >= REPLICAS && servers.len() - full < REPLICAS).then_some(true)
 }
 
 async fn take_step(
@@ -271,16 +308,16 @@ async fn take_step(
     if !has_own {
         let place = Place::parse(place)?;
         // It would be made on whatever disk lies beneath a file system that is not mounted.
-        if let Place::Folder(root) = place.clone()
-            && !tokio::task::spawn_blocking(move || root.is_dir()).await.unwrap_or(false)
-        {
+        let presence = Store::open(place.clone(), client.timeout())?.presence().await?;
+        if presence == Presence::Absent {
             return Err(chunkcast_archive::Error::Missing(place.to_string()).into());
         }
-        crate::archive(client, run, &place, metrics.progress.clone()).await?;
+        crate::archive(client, run, &place, Unreadable::Refuse, metrics.progress.clone()).await?;
     }
+    let archived = crate::own_archive(client, run).await?;
     match step {
-        Step::Archive => crate::own_archive(client, run).await,
-        Step::Evict => crate::evict(client, run).await,
+        Step::Archive => Ok(archived),
+        Step::Evict => crate::evict(client, archived).await,
     }
 }
 
@@ -316,9 +353,16 @@ async fn runs_of(client: &Client, rule: &Rule) -> Result<Vec<RunSummary>, chunkc
     Ok(found)
 }
 
-/// How many bytes of chunks must go for the cluster to be no fuller than `share`.
+/// How many bytes of chunks must go for the cluster to be no fuller than `share`. A server that is
+/// away may be an empty one, and counts so until the cluster gives it up.
 fn bytes_above(status: &ClusterStatus, share: f64) -> u64 {
-    excess(spaces(status), share).max(status.log_is_full.into())
+    let heard = Vec::from_iter(members(status).filter_map(space_of));
+    if heard.len() < REPLICAS {
+        return 0;
+    }
+    let empty = Space { free_bytes: heard[0].capacity_bytes, ..heard[0] };
+    let counted = members(status).filter(|it| !it.member.fenced);
+    excess(counted.map(|it| space_of(it).unwrap_or(empty)), share).max(status.log_is_full.into())
 }
 
 /// A write needs room on three servers, so two empty ones among full ones do not help.
@@ -341,17 +385,26 @@ mod tests {
         let rule = &Policy::parse(policy, "/".as_ref()).unwrap().rules[0];
         let has_ended = |age, youngest, writable_for: Option<u64>| {
             let seconds = Duration::from_secs;
-            has_ended(
-                rule,
-                seconds(age),
-                seconds(youngest)..seconds(950),
-                writable_for.map(seconds),
-            )
+            let if_full = writable_for.is_none().then(|| seconds(youngest)..seconds(950));
+            has_ended(rule, seconds(age), seconds(writable_for.unwrap_or(10)), if_full)
         };
         assert!(has_ended(100, 100, Some(10)) && !has_ended(99, 0, Some(900)));
         assert!(!has_ended(900, 900, Some(9)), "the cluster is only just back");
         assert!(!has_ended(900, 890, None) && has_ended(900, 800, None), "it is full");
         assert!(has_ended(950, 890, None), "it is full of runs that were open");
+    }
+
+    #[test]
+    fn servers_that_are_away_do_not_make_a_cluster_full() {
+        let space = |free_bytes| {
+            Some(Space { capacity_bytes: 1 << 40, free_bytes, filling_bytes_per_s: 0 })
+        };
+        let (free, full) = (space(1 << 40), space(0));
+        assert_eq!(are_full(&[free, free, None]), None);
+        assert_eq!(are_full(&[None; 7]), None);
+        assert_eq!(are_full(&[free, free, full, None]), None);
+        assert_eq!(are_full(&[free, free, free, None]), Some(false));
+        assert_eq!(are_full(&[free, full, full, None]), Some(true));
     }
 
     #[test]

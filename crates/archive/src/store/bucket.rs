@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use object_store::aws::{AmazonS3Builder, AwsCredential};
+use object_store::aws::{AmazonS3Builder, AwsCredential, Checksum};
 use object_store::buffered::BufWriter;
 use object_store::path::Path;
 use object_store::{
@@ -27,6 +27,7 @@ pub struct Bucket {
     /// The same, but its uploads replace what is there.
     replacing: Arc<dyn ObjectStore>,
     prefix: String,
+    keys: Option<AwsCredential>,
 }
 
 /// A program that also uses another S3 service, such as the cluster's gateway, needs the first kind.
@@ -62,24 +63,33 @@ impl Bucket {
         let mut builder = AmazonS3Builder::new()
             .with_bucket_name(bucket)
             .with_retry(retry)
-            // Every byte is read back and verified, which a second hash would only slow.
-            .with_unsigned_payload(true)
             .with_disable_bulk_delete(true)
             .with_skip_signature(keys.is_none())
             // With no provider, the library would ask a cloud's metadata address for keys.
-            .with_credentials(Arc::new(StaticCredentialProvider::new(keys.unwrap_or(none))));
+            .with_credentials(Arc::new(StaticCredentialProvider::new(
+                keys_from_environment().unwrap_or(none),
+            )));
+        // The bucket must refuse an upload that was damaged on its way, since that may replace an only
+        // copy. A signature covers the bytes too.
+        if keys.is_none() {
+            builder = builder.with_checksum_algorithm(Checksum::SHA256);
+        }
         if let Some(endpoint) = endpoint {
             builder = builder.with_endpoint(endpoint);
         }
         if let Some(region) = region {
             builder = builder.with_region(region);
         }
-        let client = connector::client().map_err(io::Error::other)?;
+        let client = connector::client(endpoint.is_some_and(|it| it.starts_with("http://")))?;
         let build = |may_replace| {
             let connector = Connector { client: client.clone(), may_replace };
             builder.clone().with_http_connector(connector).build().map(Arc::new)
         };
-        Ok(Bucket { store: build(false)?, replacing: build(true)?, prefix: prefix.into() })
+        Ok(Bucket { store: build(false)?, replacing: build(true)?, prefix: prefix.into(), keys })
+    }
+
+    pub fn has_old_keys(&self) -> bool {
+        self.keys != keys_from_environment()
     }
 
     fn path(&self, key: &str) -> Result<Path> {

@@ -1,44 +1,50 @@
-//! Objects as files. Every call blocks.
+//! Objects as files. Every call but [`Folder::run`] blocks.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File, Permissions};
+use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io::{self, IoSlice, Write};
 use std::ops::Range;
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
-use rustix::buffer::spare_capacity;
-use rustix::fs::{Advice, Mode, OFlags};
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
 use tempfile::NamedTempFile;
 
-use super::Source;
+use super::threads::Threads;
+use super::{Presence, Source, medium};
+use crate::layout::OWN_FOLDER;
 
 const DRAFT_PREFIX: &str = "draft-";
 const MAX_UNSYNCED_FOLDERS: usize = 4096;
+/// So that no one sync of a large file takes long enough to look like a hang.
+const MAX_UNSYNCED_BYTES: usize = 256 << 20;
+const PRIVATE_FOLDER: u32 = 0o700;
 
 pub struct Folder {
     root: PathBuf,
+    threads: Threads,
     /// With each, all the folders around it, on its file system. An archiver may have made any of them.
     unsynced: Mutex<BTreeSet<PathBuf>>,
-}
-
-fn sync_each(folders: &mut BTreeSet<PathBuf>) -> io::Result<()> {
-    for folder in &*folders {
-        match File::open(folder) {
-            // Then it is not one that an archiver has made.
-            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {}
-            opened => opened?.sync_all()?,
-        }
-    }
-    folders.clear();
-    Ok(())
+    /// Its file system has neither hard links nor a rename that spares its target.
+    always_replaces: AtomicBool,
 }
 
 impl Folder {
     pub fn new(root: PathBuf) -> Folder {
-        Folder { root, unsynced: Mutex::default() }
+        let (threads, always_replaces) = (Threads::of(&root), AtomicBool::new(false));
+        Folder { root, threads, unsynced: Mutex::default(), always_replaces }
+    }
+
+    pub async fn run<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(Arc<Folder>) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let folder = self.clone();
+        self.threads.clone().run(move || work(folder)).await
     }
 
     pub fn read(&self, key: &str, range: Range<u64>, source: Source) -> io::Result<(Bytes, u64)> {
@@ -50,35 +56,21 @@ impl Folder {
         rustix::fs::fcntl_setfl(&file, OFlags::empty())?;
         let length = file.metadata()?.len();
         let wanted = range.end.min(length).saturating_sub(range.start) as usize;
-        if source == Source::Medium {
-            self.settle(&file, &path)?;
-            // Not every file system has a cache to drop.
-            let _ = rustix::fs::fadvise(
-                &file,
-                range.start,
-                (wanted as u64).try_into().ok(),
-                Advice::DontNeed,
-            );
+        if source == Source::Any {
+            return Ok((medium::read_cached(&file, range.start, wanted)?, length));
         }
-        let mut bytes = Vec::with_capacity(wanted);
-        while bytes.len() < wanted {
-            let offset = range.start + bytes.len() as u64;
-            let read = || rustix::io::pread(&file, spare_capacity(&mut bytes), offset);
-            if rustix::io::retry_on_intr(read)? == 0 {
-                break;
-            }
-        }
-        bytes.truncate(wanted);
-        Ok((bytes.into(), length))
+        self.settle(&file, &path)?;
+        Ok((medium::read_uncached(&file, range.start, wanted)?, length))
+    }
+
+    pub(super) fn unsynced(&self) -> MutexGuard<'_, BTreeSet<PathBuf>> {
+        self.unsynced.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Whoever wrote the file may not have synced it, or its name.
     fn settle(&self, file: &File, path: &Path) -> io::Result<()> {
-        match file.sync_all() {
-            Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => return Ok(()),
-            synced => synced?,
-        }
-        let mut unsynced = self.unsynced.lock().unwrap_or_else(PoisonError::into_inner);
+        medium::sync(file)?;
+        let mut unsynced = self.unsynced();
         for folder in path.ancestors().skip(1) {
             if unsynced.contains(folder)
                 || !folder.starts_with(&self.root)
@@ -88,24 +80,104 @@ impl Folder {
             }
             unsynced.insert(folder.into());
         }
-        if unsynced.len() < MAX_UNSYNCED_FOLDERS { Ok(()) } else { sync_each(&mut unsynced) }
+        drop(unsynced);
+        while self.unsynced().len() > MAX_UNSYNCED_FOLDERS {
+            self.sync_next_folder()?;
+        }
+        Ok(())
     }
 
-    pub fn sync_names(&self) -> io::Result<()> {
-        sync_each(&mut self.unsynced.lock().unwrap_or_else(PoisonError::into_inner))
+    /// False if none was left.
+    pub fn sync_next_folder(&self) -> io::Result<bool> {
+        let mut unsynced = self.unsynced();
+        let Some(folder) = unsynced.last() else { return Ok(false) };
+        match File::open(folder) {
+            // Then it is not one that an archiver has made.
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {}
+            opened => medium::sync(&opened?)?,
+        }
+        Ok(unsynced.pop_last().is_some())
+    }
+
+    pub fn presence(&self) -> io::Result<Presence> {
+        if self.root.join(OWN_FOLDER).try_exists()? {
+            return Ok(Presence::Prepared);
+        }
+        if self.root.try_exists()? {
+            return Ok(Presence::Unprepared);
+        }
+        let nearest = self.root.ancestors().find(|it| it.exists()).unwrap_or(Path::new("/"));
+        let is_mounted = nearest.metadata()?.dev() != nearest.join("..").metadata()?.dev();
+        let is_empty = fs::read_dir(nearest).is_ok_and(|mut it| it.next().is_none());
+        // As `mktemp` makes them.
+        let is_scratch = nearest.metadata()?.mode() & 0o777 == PRIVATE_FOLDER;
+        Ok(match is_empty && !is_mounted && !is_scratch {
+            true => Presence::Unmounted(nearest.into()),
+            false => Presence::Absent,
+        })
+    }
+
+    pub fn prepare(&self) -> io::Result<()> {
+        fs::create_dir_all(self.root.parent().unwrap_or(&self.root))?;
+        DirBuilder::new().recursive(true).mode(PRIVATE_FOLDER).create(self.root.join(OWN_FOLDER))
+    }
+
+    /// What is new is as open as the mark. That is missing if the file system has gone meanwhile.
+    fn mode(&self) -> io::Result<u32> {
+        let mark = self.root.join(OWN_FOLDER);
+        let lost = |error| io::Error::other(format!("{}: {error}", mark.display()));
+        Ok(mark.metadata().map_err(lost)?.mode() & 0o777 | PRIVATE_FOLDER)
+    }
+
+    /// Looking first takes no lock on the folder around it.
+    fn make_folder(&self, path: &Path) -> io::Result<()> {
+        if path.is_dir() {
+            return Ok(());
+        }
+        DirBuilder::new().recursive(true).mode(self.mode()?).create(path)
+    }
+
+    /// It is locked for as long as it is in use, if the file system has locks.
+    fn new_draft(&self, drafts: &str) -> io::Result<NamedTempFile> {
+        let (drafts, mode) = (self.root.join(drafts), self.mode()? & 0o666);
+        self.make_folder(&drafts)?;
+        let mut builder = tempfile::Builder::new();
+        builder.prefix(DRAFT_PREFIX).rand_bytes(16).permissions(Permissions::from_mode(mode));
+        loop {
+            let draft = builder.tempfile_in(&drafts)?;
+            // Another archiver may take it for a dead one's before it is locked.
+            if !is_locked(draft.as_file()) && draft.path().try_exists()? {
+                return Ok(draft);
+            }
+        }
     }
 
     pub fn create(self: Arc<Self>, drafts: &str) -> io::Result<DraftFile> {
-        let drafts = self.root.join(drafts);
-        make_folder(&drafts)?;
-        let mut builder = tempfile::Builder::new();
-        builder.prefix(DRAFT_PREFIX).rand_bytes(16).permissions(Permissions::from_mode(0o666));
-        Ok(DraftFile { file: builder.tempfile_in(drafts)?, folder: self })
+        Ok(DraftFile { file: Some(self.new_draft(drafts)?), folder: self, unsynced_bytes: 0 })
+    }
+
+    /// Whether a file can be given its name without replacing another.
+    pub fn probe(&self, drafts: &str) -> io::Result<bool> {
+        let draft = self.new_draft(drafts)?;
+        let target = draft.path().with_extension("probe");
+        match draft.persist_noclobber(&target).map_err(|it| it.error) {
+            Ok(_locked) => fs::remove_file(target)?,
+            Err(error) => match Errno::from_io_error(&error) {
+                Some(Errno::PERM | Errno::NOSYS | Errno::OPNOTSUPP) => {
+                    self.always_replaces.store(true, Relaxed)
+                }
+                _ => return Err(error),
+            },
+        }
+        Ok(!self.always_replaces.load(Relaxed))
     }
 
     pub fn remove_drafts(&self, drafts: &str) -> io::Result<()> {
         for entry in fs::read_dir(self.root.join(drafts))?.flatten() {
-            if entry.file_name().to_string_lossy().starts_with(DRAFT_PREFIX) {
+            if entry.file_name().to_string_lossy().starts_with(DRAFT_PREFIX)
+                && let Ok(file) = File::options().read(true).write(true).open(entry.path())
+                && !is_locked(&file)
+            {
                 let _ = fs::remove_file(entry.path());
             }
         }
@@ -113,55 +185,65 @@ impl Folder {
     }
 }
 
-/// Looking first takes no lock on the folder around it.
-fn make_folder(path: &Path) -> io::Result<()> {
-    if path.is_dir() { Ok(()) } else { fs::create_dir_all(path) }
+/// Takes the lock, unless another has it.
+fn is_locked(file: &File) -> bool {
+    matches!(file.try_lock(), Err(TryLockError::WouldBlock))
 }
 
 /// It is removed if it is dropped.
 pub struct DraftFile {
     folder: Arc<Folder>,
-    file: NamedTempFile,
+    /// Taken when it ends.
+    file: Option<NamedTempFile>,
+    unsynced_bytes: usize,
 }
 
 impl DraftFile {
+    pub fn folder(&self) -> Arc<Folder> {
+        self.folder.clone()
+    }
+
     pub fn append(mut self, pieces: &[Bytes]) -> io::Result<DraftFile> {
+        let file = self.file.as_mut().expect("it has not ended").as_file_mut();
         let filled = pieces.iter().filter(|it| !it.is_empty());
         let mut slices = Vec::from_iter(filled.map(|it| IoSlice::new(it)));
         let mut rest = &mut slices[..];
         while !rest.is_empty() {
-            match self.file.as_file_mut().write_vectored(rest) {
+            match file.write_vectored(rest) {
                 Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 written => IoSlice::advance_slices(&mut rest, written?),
             }
         }
+        self.unsynced_bytes += pieces.iter().map(Bytes::len).sum::<usize>();
+        if self.unsynced_bytes >= MAX_UNSYNCED_BYTES {
+            file.sync_data()?;
+            self.unsynced_bytes = 0;
+        }
         Ok(self)
     }
 
-    pub fn commit(self, key: &str, replace: bool) -> io::Result<()> {
-        let path = self.folder.root.join(key);
-        self.file.as_file().sync_all()?;
-        make_folder(path.parent().unwrap_or(&path))?;
-        if replace {
-            self.file.persist(path)?
+    pub fn commit(mut self, key: &str, replace: bool) -> io::Result<()> {
+        let (path, file) =
+            (self.folder.root.join(key), self.file.take().expect("it has not ended"));
+        file.as_file().sync_all()?;
+        self.folder.make_folder(path.parent().unwrap_or(&path))?;
+        if replace || self.folder.always_replaces.load(Relaxed) {
+            file.persist(path)?
         } else {
-            self.file.persist_noclobber(path)?
+            file.persist_noclobber(path)?
         };
         Ok(())
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_names_of_new_folders_around_an_archive_are_synced_too() {
-        let old = tempfile::tempdir().unwrap();
-        let folder = Arc::new(Folder::new(old.path().join("all/of/these")));
-        folder.clone().create("run").unwrap().commit("run/0", false).unwrap();
-        folder.read("run/0", 0..0, Source::Medium).unwrap();
-        assert!(folder.unsynced.lock().unwrap().contains(old.path()));
+/// Removing the file may hang, so that too is left to the folder's own threads.
+impl Drop for DraftFile {
+    fn drop(&mut self) {
+        if let Some((file, runtime)) =
+            self.file.take().zip(tokio::runtime::Handle::try_current().ok())
+        {
+            runtime.spawn(self.folder.threads.clone().run(move || file.close()));
+        }
     }
 }

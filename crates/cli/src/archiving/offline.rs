@@ -1,7 +1,11 @@
 //! `archived`: reading an archive with no cluster.
 
-use std::io::Write;
-use std::path::PathBuf;
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use chunkcast_archive::{Archive, Entry, Place, Source, Store, is_plain};
@@ -10,7 +14,7 @@ use chunkcast_files::{Part, is_internal, list_of_manifest};
 use serde_json::json;
 
 use super::size_in_words;
-use crate::connection::run_tasks;
+use crate::connection::{run_tasks, seconds};
 use crate::exit::bad_input;
 use crate::output;
 
@@ -20,6 +24,9 @@ pub struct Which {
     run: Run,
     /// The folder or s3:// URL that it was archived to
     dest: String,
+    /// How long to wait for an archive that does not answer
+    #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
+    timeout: Duration,
 }
 
 #[derive(clap::Subcommand)]
@@ -53,7 +60,9 @@ impl Command {
             Command::Get { which, id } => {
                 let mut reader = which.open()?;
                 let entry = reader.find(&id)?.ok_or(Error::NotFound)?;
-                reader.copy_file(&entry, &mut std::io::stdout().lock())
+                // A pipe cannot take back the first parts of a file whose last is damaged.
+                reader.copy_file(&entry, &mut io::sink())?;
+                reader.copy_file(&entry, &mut io::stdout().lock())
             }
             Command::Unpack { which, folder } => unpack(which, folder),
         }
@@ -75,6 +84,7 @@ fn verify(archive: &Archive, json: bool) -> Result<()> {
 
 fn unpack(which: Which, folder: PathBuf) -> Result<()> {
     let (start, mut left_out) = (which.run.prefix().len(), 0_u64);
+    let (folder, mut outer_folders) = (std::path::absolute(folder)?, BTreeSet::new());
     which.open()?.for_each_file(|reader, entry| {
         let id = &entry.chunk.id;
         let name = id.as_str().get(start..).unwrap_or_default();
@@ -88,13 +98,26 @@ fn unpack(which: Which, folder: PathBuf) -> Result<()> {
         }
         let path = folder.join(name);
         let mut write = || {
-            std::fs::create_dir_all(path.parent().unwrap_or(&folder))?;
+            if entry.within.is_none() && reader.is_own_file(id, &path) {
+                return reader.copy_file(entry, &mut io::sink());
+            }
+            let parent = path.parent().unwrap_or(&folder);
+            let new = parent.ancestors().take_while(|it| it.starts_with(&folder) || !it.exists());
+            outer_folders.extend(new.filter_map(Path::parent).map(Path::to_owned));
+            fs::create_dir_all(parent)?;
             let mut draft = chunkcast_sys::Draft::new(&path, 0o666)?;
             reader.copy_file(entry, draft.file())?;
-            anyhow::Ok(draft.publish()?)
+            anyhow::Ok(draft.commit()?)
         };
         write().with_context(|| path.display().to_string())
     })?;
+    for outer in outer_folders {
+        match File::open(&outer).and_then(|it| it.sync_all()) {
+            // Then it is not one that this command has made.
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {}
+            synced => synced.with_context(|| outer.display().to_string())?,
+        }
+    }
     match left_out {
         0 => Ok(()),
         _ => {
@@ -105,7 +128,7 @@ fn unpack(which: Which, folder: PathBuf) -> Result<()> {
 
 impl Which {
     fn open(self) -> Result<Reader> {
-        let store = Store::open(Place::from_user(&self.dest)?)?;
+        let store = Store::open(Place::from_user(&self.dest)?, self.timeout)?;
         Ok(Reader { archive: run_tasks(Archive::latest(store, &self.run))?, page: Vec::new() })
     }
 }
@@ -127,6 +150,13 @@ impl Reader {
             files.try_for_each(|entry| visit(&mut self, entry))?;
         }
         Ok(())
+    }
+
+    /// Unpacking in place must not write over an only copy.
+    fn is_own_file(&self, id: &ChunkId, path: &Path) -> bool {
+        let Place::Folder(root) = self.archive.place() else { return false };
+        let inode = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
+        inode(path).is_some_and(|it| inode(&root.join(id.as_str())) == Some(it))
     }
 
     fn first_from(&mut self, id: &str) -> Result<Option<&Entry>> {

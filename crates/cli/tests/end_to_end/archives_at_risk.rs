@@ -16,10 +16,10 @@ use crate::archives::{MINIO_KEYS, start_minio, store};
 use crate::lab::{Lab, eventually, finish, frame, has_program};
 use crate::series::{connect, create, put};
 
-const NINE_SERVERS: &str = "--servers 9 --repair-after 600";
+pub const NINE_SERVERS: &str = "--servers 9 --repair-after 600";
 
 /// Wipes the voters and these servers, and returns the command that recovers from that.
-fn wipe_voters_and(lab: &Lab, others: Vec<String>) -> String {
+pub fn wipe_voters_and(lab: &Lab, others: Vec<String>) -> String {
     let lost = BTreeSet::from_iter((0..5).map(|n| format!("server:{n}")).chain(others));
     let lost = Vec::from_iter(lost).join(",");
     lab.run(&format!("dev fault . wipe {lost}")).ok();
@@ -28,7 +28,7 @@ fn wipe_voters_and(lab: &Lab, others: Vec<String>) -> String {
 }
 
 /// Afterwards the cluster has neither a copy nor a record of the chunk.
-fn lose(lab: &Lab, id: &str) {
+pub fn lose(lab: &Lab, id: &str) {
     lab.run(&wipe_voters_and(lab, lab.holders(id))).ok();
 }
 

@@ -1,7 +1,10 @@
 //! The real binary, run as a user would run it.
 
+mod archive_model;
+mod archive_places;
 mod archives;
 mod archives_at_risk;
+mod archives_replaced;
 mod authority;
 mod bad_input;
 mod batches;

@@ -75,3 +75,20 @@ fn two_tiers_that_are_killed_in_turn_keep_a_small_cluster_writing() {
         assert!(block_on(client.get(id(n))).unwrap() == frame(n, SIZE), "frame {n} differs");
     }
 }
+
+#[test]
+fn no_run_is_sealed_while_too_few_servers_are_up() {
+    let lab = &Lab::up("--servers 3");
+    lab.put("run/0", b"frame");
+    lab.kill("server:2");
+    lab.feed("put run/1 - --timeout 3", b"frame");
+    let policy = "every_s = 0.1\n[[rule]]\nruns = '*'\narchive = '.'\narchive_after_s = 1";
+    fs::write(lab.dir().join("policy.toml"), policy).unwrap();
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let _tier =
+        Background::start(&mut lab.command(&format!("tier policy.toml --metrics {address}")));
+    eventually("it had looked often", || metric(address, "surveys_total") > Some(10));
+    assert_eq!(stage(lab, "run"), "open");
+    lab.run("dev start . server:2").ok();
+    eventually("it went on", || stage(lab, "run") == "archived");
+}

@@ -23,6 +23,17 @@ fn ask(dir: &Path, line: &str) -> Ran {
     run(dir, &format!("--cluster cluster.toml {line}"))
 }
 
+/// It runs for longer than the tenth of `archive_after_s` in which it would seal nothing anyway.
+fn tier_leaves_a_run_with_no_times_open(dir: &Path) {
+    let policy = "every_s = 0.1\n[[rule]]\nruns = 'kept'\narchive = '.'\narchive_after_s = 20";
+    std::fs::write(dir.join("tier.toml"), policy).unwrap();
+    let mut tier = command(dir, "--cluster cluster.toml tier tier.toml");
+    let tier = crate::archives::Background::start(&mut tier);
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    drop(tier);
+    assert_eq!(ask(dir, "stage kept --json").ok().json()["stage"], "open");
+}
+
 struct Servers(Vec<Child>);
 
 impl Servers {
@@ -74,6 +85,7 @@ fn a_cluster_from_before_foundings_and_signatures_carries_on() {
         assert_eq!(ask("ls").ok().text(), "kept/1\nkept/2\n");
         assert_eq!(ask("follow --count 2").ok().text(), "kept/1\nkept/2\n");
         assert_eq!(ask("get kept/2").ok().text(), "kept/2\n");
+        tier_leaves_a_run_with_no_times_open(dir);
         ask("get old/1").fails(8, "retired");
         ask("put late/2 -").fails(8, "retired");
         ask(&format!("put new{start}/1 - --timeout 60")).ok();

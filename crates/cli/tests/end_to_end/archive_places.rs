@@ -1,0 +1,54 @@
+//! Folders that are not mounted or not private, and buckets that hang.
+
+use std::fs;
+use std::net::TcpListener;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+
+use crate::archives::Background;
+use crate::archives_replaced::{run_all, with_chunks};
+use crate::lab::eventually;
+
+#[test]
+fn no_archive_is_made_beneath_a_missing_mount() {
+    let lab = &with_chunks(&["mx/old/0", "mx/new/0"]);
+    let (point, away) = (lab.dir().join("mnt"), lab.dir().join("away"));
+    lab.run("archive mx/old mnt").ok();
+    fs::rename(&point, &away).unwrap();
+    fs::create_dir(&point).unwrap();
+    fs::set_permissions(&point, fs::Permissions::from_mode(0o755)).unwrap();
+    for dest in ["mnt", "mnt/never/used"] {
+        lab.run(&format!("archive mx/new {dest}")).fails(4, "mounted");
+    }
+    assert_eq!(lab.run("stage mx/new --json").ok().json()["stage"], "open");
+    // An earlier release has left no mark.
+    fs::remove_dir(away.join(".chunkcast-archive")).unwrap();
+    fs::rename(&away, &point).unwrap();
+    lab.run("archive mx/new mnt").ok();
+}
+
+#[test]
+fn an_archive_is_private_until_its_mark_is_opened() {
+    let lab = &with_chunks(&["a/deep/0", "b/0"]);
+    let tape = lab.dir().join("tape");
+    lab.run("archive a tape").ok();
+    for entry in walkdir::WalkDir::new(&tape).into_iter().flatten() {
+        assert_eq!(entry.metadata().unwrap().mode() & 0o077, 0, "{entry:?}");
+    }
+    fs::set_permissions(tape.join(".chunkcast-archive"), fs::Permissions::from_mode(0o750))
+        .unwrap();
+    run_all(lab, &["archive b tape"]);
+    let by_umask = fs::File::create(lab.dir().join("any")).unwrap().metadata().unwrap().mode();
+    assert_eq!(tape.join("b/0").metadata().unwrap().mode() & 0o777, by_umask & 0o640);
+}
+
+#[test]
+fn archive_gives_up_on_a_place_that_hangs() {
+    let (lab, silent) = (&with_chunks(&["run/0"]), TcpListener::bind("127.0.0.1:0").unwrap());
+    let dest = format!("s3://tape?endpoint=http://{}", silent.local_addr().unwrap());
+    for command in ["archive", "archived verify"] {
+        let mut command = lab.command(&format!("{command} run {dest} --timeout 2"));
+        let mut waiting = Background::start(command.env("NO_PROXY", "127.0.0.1"));
+        eventually("it gave up", || waiting.0.try_wait().unwrap().is_some());
+        assert!(matches!(waiting.0.wait().unwrap().code(), Some(4..=6)));
+    }
+}
