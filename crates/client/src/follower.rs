@@ -90,6 +90,12 @@ impl Follower {
         let reply = self.client.reply_to(Call::AskVoter(request)).await;
         match reply.inspect_err(|_| self.quiet = Quiet::default())? {
             Reply::Followed(mut page) => {
+                if self.first_asked.is_none()
+                    && page.commits.is_empty()
+                    && Box::pin(self.client.is_retired_within_archive(&self.prefix)).await
+                {
+                    return Err(Error::Retired);
+                }
                 self.first_asked.get_or_insert(page.from);
                 if self.unordered_runs.come_before(&page) {
                     self.caught_up = false;
