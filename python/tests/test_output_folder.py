@@ -63,11 +63,19 @@ def caseless(tmp_path):
             disk.terminate()
 
 
-def test_names_that_a_disk_takes_for_one_are_not_merged(cluster, client, run, caseless):
+@pytest.mark.parametrize("is_archived", [False, True])
+def test_names_that_a_disk_takes_for_one_are_not_merged(
+    cluster, client, run, caseless, is_archived
+):
     names = [f"{name}{n}" for name in ("Dark", "dark", "Lyso/", "lyso/") for n in range(5)]
     put_own_names(client, run, *names)
+    line = "get", "-r", run, "-o", caseless
+    if is_archived:
+        (tape := caseless.parent / "tape").mkdir()
+        cluster.command("archive", run, tape)
+        line = "archived", "unpack", run, tape, caseless
     for _ in range(2):
-        assert status_of(cluster, "get", "-r", run, "-o", caseless) == 2
+        assert status_of(cluster, *line) == 2
         files = [it for it in caseless.rglob("*") if it.is_file()]
         assert len(files) == 10
         assert all(it.read_text() == str(it.relative_to(caseless)) for it in files)

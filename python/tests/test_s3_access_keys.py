@@ -5,6 +5,7 @@ import subprocess
 import time
 
 import pytest
+import urllib3
 from botocore.exceptions import ClientError
 from conftest import PATIENCE
 from test_s3 import KEY, SECRET, connect, gateway
@@ -69,3 +70,11 @@ def test_no_fault_of_the_file_keeps_old_rights_alive(cluster, run, tmp_path, edi
         with pytest.raises(ClientError) as raised:
             write_for(PATIENCE // 3)
         assert raised.value.response["ResponseMetadata"]["HTTPStatusCode"] == 403
+
+
+def test_a_form_lasts_seven_days_at_most(cluster, run):
+    with gateway(cluster) as url:
+        for days, status in [(8, 403), (7, 204)]:
+            form = connect(url).generate_presigned_post(run, "0", ExpiresIn=days * 86_400)
+            fields = {**form["fields"], "file": ("frame", b"bytes")}
+            assert urllib3.request("POST", form["url"], fields=fields).status == status

@@ -246,7 +246,11 @@ pub fn get(store: &Files, run: &Run, folder: &Path, how: &Parallel, json: bool) 
             let reader = fetched.map_or_else(|| run_tasks(store.open_listed(&file.record)), Ok);
             local_files::download(&mut reader?, path)
         };
-        let was_copied = output.save(name, |path| local_files::is_saved(file, path), download)?;
+        let was_copied = output.save(
+            name,
+            |path| local_files::is_saved((file.size, file.digest), path),
+            download,
+        )?;
         copying.summary.count(file.size, was_copied);
         Ok(())
     };

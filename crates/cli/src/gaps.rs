@@ -391,9 +391,13 @@ impl Name<'_> {
         replaced + &self.text[copied..]
     }
 
-    /// Whether the number is like the 5 of `.h5` or the 2 of `.bz2`.
+    /// Whether the number is like the 5 of `.h5` or the 2 of `.bz2`, and not like that of `.img0001`.
     fn is_in_extension(&self, position: usize) -> bool {
-        let before = &self.text[..self.numbers[position].start];
+        let Number { start, end, .. } = self.numbers[position];
+        let (before, digits) = (&self.text[..start], &self.text[start..end]);
+        if digits.len() > 2 || digits.starts_with('0') {
+            return false;
+        }
         let letters = before.rsplit_once('.').map_or("", |(_, letters)| letters);
         !letters.is_empty() && letters.chars().all(|it| it.is_ascii_alphabetic())
     }

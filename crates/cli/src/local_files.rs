@@ -10,7 +10,8 @@ use std::time::Instant;
 use anyhow::Result;
 use chunkcast_client::{Bytes, ChunkId, Error};
 use chunkcast_files::saving::{self, SaveError, Source};
-use chunkcast_files::{FileInfo, Files, Reader, Writer, Written};
+use chunkcast_files::{Files, Reader, Writer, Written};
+use chunkcast_wire::Digest;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::connection::run_tasks;
@@ -246,13 +247,13 @@ fn explain(error: SaveError<impl Into<anyhow::Error>>, output_failed: String) ->
     }
 }
 
-/// Whether `path` holds this file already. If so, it is synced like one that was just written.
-pub fn is_saved(file: &FileInfo, path: &Path) -> io::Result<bool> {
-    if !fs::metadata(path).is_ok_and(|it| it.is_file() && it.len() == file.size) {
+/// Whether `path` has this content already. If so, it is synced like one that was just written.
+pub fn is_saved((size, digest): (u64, Digest), path: &Path) -> io::Result<bool> {
+    if !fs::metadata(path).is_ok_and(|it| it.is_file() && it.len() == size) {
         return Ok(false);
     }
     let local = File::open(path)?;
-    if blake3::Hasher::new().update_reader(&local)?.finalize() != file.digest.0 {
+    if blake3::Hasher::new().update_reader(&local)?.finalize() != digest.0 {
         return Ok(false);
     }
     local.sync_all().map(|()| true)

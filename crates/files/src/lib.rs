@@ -116,6 +116,8 @@ impl FileInfo {
 pub struct Content {
     pub parts: Vec<Part>,
     pub digest: Digest,
+    /// Some parts [are not stored](Files::put_for), so the bytes can only be compared with the file's.
+    pub is_barred: bool,
 }
 
 impl Content {
@@ -211,7 +213,7 @@ impl Files {
     /// Stores bytes as parts for the file `id`, however few they are. [`Files::commit`] follows.
     pub fn part_writer(&self, id: ChunkId) -> Result<PartWriter, Error> {
         check_name(&id)?;
-        Ok(PartWriter::new(self.client.clone(), id))
+        Ok(PartWriter::new(self.clone(), id))
     }
 
     /// Makes a file of parts that are all acknowledged, however long ago. `Ok` means that each has
@@ -236,7 +238,13 @@ impl Files {
             },
         };
         let list_id = manifest.naming.id(&id, manifest.part_list)?;
-        self.client.put(list_id, list).await.map_err(|failed| failed.error)?;
+        if content.is_barred || !self.put_for(&id, list_id, Hashed::new(list)).await? {
+            let file = self.locate(id).await?;
+            return match if_present == IfPresent::Succeed || if_present == file.written_with() {
+                true => self.settle_conflict(&file, content.digest).await,
+                false => Err(Error::Conflict),
+            };
+        }
         let digests = content.parts.iter().map(|part| part.digest).chain([manifest.part_list]);
         let parts = digests.map(|it| manifest.naming.id(&id, it)).collect::<Result<_, _>>()?;
         if manifest.naming == Naming::Own {
@@ -252,6 +260,20 @@ impl Files {
                 self.settle_conflict(&file, content.digest).await
             }
             outcome => outcome,
+        }
+    }
+
+    /// Writes a hidden chunk for an upload of `file`, and returns whether it is stored. A seal or a
+    /// quota refuses no retry, so if the file exists, its bytes must decide the upload's answer.
+    pub async fn put_for(&self, file: &ChunkId, id: ChunkId, bytes: Hashed) -> Result<bool, Error> {
+        match self.client.put_hashed(id, bytes).await.map_err(|failed| failed.error) {
+            Err(bar @ (Error::Sealed | Error::OverQuota)) => {
+                match self.client.locate(file.clone()).await {
+                    Err(Error::NotFound) => Err(bar),
+                    located => located.map(|_| false),
+                }
+            }
+            placed => placed.map(|_| true),
         }
     }
 

@@ -71,11 +71,14 @@ impl Files {
         Ok(Page { files: page.records, next })
     }
 
-    /// Says which files a listing's records stand for, in order of ID.
+    /// Says which files a listing's records stand for, in order of ID. Those that have been retired since
+    /// are left out, as a later listing would leave them.
     pub async fn entries(&self, records: Vec<Record>) -> Result<Vec<Entry>, Error> {
         let entries = stream::iter(records).map(|record| self.entry(record));
-        let mut entries: Vec<_> =
-            entries.buffer_unordered(MAX_MANIFESTS_IN_FLIGHT).try_collect().await?;
+        let entries = entries.buffer_unordered(MAX_MANIFESTS_IN_FLIGHT);
+        let live =
+            entries.filter(|entry| std::future::ready(!matches!(entry, Err(Error::Retired))));
+        let mut entries: Vec<_> = live.try_collect().await?;
         entries.sort_by(|one, other| one.id().cmp(other.id()));
         Ok(entries)
     }

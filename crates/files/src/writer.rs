@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use chunkcast_client::{ChunkId, Client, Error, Hashed, Placement};
+use chunkcast_client::{ChunkId, Error, Hashed, Placement};
 use chunkcast_wire::{Digest, MAX_CHUNK_BYTES};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -76,22 +76,29 @@ pub struct Written {
 
 /// Cuts bytes into parts, and stores several at once.
 pub struct PartWriter {
-    client: Client,
+    files: Files,
     file: ChunkId,
     filling: Vec<u8>,
-    in_flight: VecDeque<AbortOnDropHandle<Result<Part, Error>>>,
+    in_flight: VecDeque<AbortOnDropHandle<Result<Sent, Error>>>,
     stored: Vec<Part>,
+    is_barred: bool,
     hasher: blake3::Hasher,
 }
 
+struct Sent {
+    part: Part,
+    is_stored: bool,
+}
+
 impl PartWriter {
-    pub(crate) fn new(client: Client, file: ChunkId) -> PartWriter {
+    pub(crate) fn new(files: Files, file: ChunkId) -> PartWriter {
         PartWriter {
-            client,
+            files,
             file,
             filling: Vec::new(),
             in_flight: VecDeque::new(),
             stored: Vec::new(),
+            is_barred: false,
             hasher: blake3::Hasher::new(),
         }
     }
@@ -115,7 +122,11 @@ impl PartWriter {
             self.send().await?;
         }
         self.wait_until_in_flight(0).await?;
-        let content = Content { parts: self.stored, digest: Digest(self.hasher.finalize().into()) };
+        let content = Content {
+            parts: self.stored,
+            digest: Digest(self.hasher.finalize().into()),
+            is_barred: self.is_barred,
+        };
         // They differ after a `write` that failed or was dropped, and a file can't be written again.
         if content.size() != self.hasher.count() {
             return Err(Error::Unavailable);
@@ -126,13 +137,13 @@ impl PartWriter {
     async fn send(&mut self) -> Result<(), Error> {
         self.hasher.update(&self.filling);
         self.wait_until_in_flight(MAX_PARTS_IN_FLIGHT - 1).await?;
-        let (client, file) = (self.client.clone(), self.file.clone());
+        let (files, file) = (self.files.clone(), self.file.clone());
         let bytes = std::mem::take(&mut self.filling);
         self.in_flight.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
             let (size, hashed) = (bytes.len() as u32, Hashed::new(bytes));
             let part = Part { digest: hashed.digest(), size };
             let id = Naming::for_new(&file).id(&file, part.digest)?;
-            client.put_hashed(id, hashed).await.map(|_| part).map_err(|failed| failed.error)
+            Ok(Sent { part, is_stored: files.put_for(&file, id, hashed).await? })
         })));
         Ok(())
     }
@@ -141,7 +152,9 @@ impl PartWriter {
         while self.in_flight.len() > most
             && let Some(oldest) = self.in_flight.pop_front()
         {
-            self.stored.push(oldest.await.map_err(|_| Error::Stopped)??);
+            let Sent { part, is_stored } = oldest.await.map_err(|_| Error::Stopped)??;
+            self.stored.push(part);
+            self.is_barred |= !is_stored;
         }
         Ok(())
     }

@@ -1,9 +1,13 @@
 //! A browser's form upload, which has in its fields what other uploads have in headers.
 
+use std::time::SystemTime;
+
 use futures_util::{StreamExt, TryStreamExt, stream};
 use http::{HeaderValue, Method, Request};
 use s3s::dto::StreamingBlob;
 use s3s::{Body, S3Result, s3_error};
+
+use crate::signatures::check_policy;
 
 /// For all that comes before the file.
 pub const MAX_FIELD_BYTES: usize = 64 << 10;
@@ -43,6 +47,13 @@ pub async fn read_fields(request: &mut Request<Body>) -> S3Result<()> {
 }
 
 impl Fields {
+    /// `s3s` has found a signed policy by now, so a form in which none is found here hides it.
+    pub fn check_life(&self, now: SystemTime) -> S3Result<()> {
+        let mut policies = self.0.iter().filter(|(name, _)| name == "policy").peekable();
+        policies.peek().ok_or_else(|| s3_error!(MalformedPOSTRequest, "the form has no policy"))?;
+        policies.try_for_each(|(_, policy)| check_policy(policy, now))
+    }
+
     /// `s3s` refuses a form that is malformed, so this need not.
     fn parse(start: &str) -> Fields {
         let (boundary, rest) = start.trim_start().split_once("\r\n").unwrap_or_default();

@@ -22,7 +22,7 @@ use crate::metadata::Metadata;
 use crate::reads::{Selection, list_parts};
 use crate::side_chunks;
 use crate::tags::Tags;
-use crate::uploads::{self, MAX_PARTS, NamedPart, Scheme, Upload};
+use crate::uploads::{self, MAX_PARTS, Scheme, Upload};
 
 const MAX_KEYS: i32 = 1000;
 const MAX_BUCKETS: i32 = 10_000;
@@ -177,6 +177,7 @@ impl Gateway {
 impl S3 for Gateway {
     async fn put_object(&self, mut request: S3Request<PutObjectInput>) -> Answer<PutObjectOutput> {
         let fields = request.extensions.get::<Fields>().cloned();
+        fields.iter().try_for_each(|fields| fields.check_life(SystemTime::now()))?;
         asked::gather(&mut request)?;
         refuse_unsupported(&request.headers)?;
         let is_template =
@@ -550,8 +551,8 @@ impl S3 for Gateway {
         let id = id_of(&input.bucket, &input.key)?;
         let upload = Upload::open(&self.files, id.clone(), &input.upload_id).await?;
         let (content, checksums) = self.store_parts(id, body).await?;
-        upload.add(input.part_number, &content).await?;
-        let output = UploadPartOutput { e_tag: tag(content.digest), ..Default::default() };
+        let e_tag = Some(ETag::Strong(upload.add(input.part_number, &content).await?));
+        let output = UploadPartOutput { e_tag, ..Default::default() };
         Ok(S3Response::with_headers(output, checksums))
     }
 
@@ -567,7 +568,7 @@ impl S3 for Gateway {
         let if_present = if_present(&headers, upload.token())?;
         let named = input.multipart_upload.and_then(|it| it.parts).unwrap_or_default();
         let parts = upload.gather(&named).await?;
-        let size: u64 = parts.iter().map(NamedPart::size).sum();
+        let size: u64 = parts.iter().map(|part| part.size).sum();
         if headers.get("x-amz-mp-object-size").is_some_and(|stated| *stated != size.to_string()) {
             return Err(s3_error!(InvalidRequest, "the parts have {size} bytes in all"));
         }
@@ -579,6 +580,7 @@ impl S3 for Gateway {
             let (content, attributes) = upload.verify(parts, &headers).await?;
             let metadata = upload.metadata().await?.map(Metadata::into_side_chunk);
             let beside = metadata.into_iter().chain(attributes.to_side_chunk()).collect();
+            upload.begin_completion().await?;
             let commit = files.commit(id.clone(), &content, if_present);
             side_chunks::save_with(&files, (&id, content.digest, if_present), beside, commit)
                 .await?;

@@ -1,12 +1,13 @@
 //! The limits on a signature's life that `s3s` does not enforce.
 //!
 //! It checks the age of a Version 4 request, but not of a Version 2 request, which anyone who had
-//! seen it could repeat for ever. And it lets a presigned URL of either version last for decades.
+//! seen it could repeat for ever. And it lets a presigned URL or form last for decades.
 
 use std::time::{Duration, SystemTime};
 
 use http::{HeaderMap, Uri};
 use s3s::dto::{Timestamp, TimestampFormat};
+use s3s::post_policy::PostPolicy;
 use s3s::{S3Result, s3_error};
 
 /// Both limits are Amazon's.
@@ -33,6 +34,16 @@ pub fn check_expiry(uri: &Uri, headers: &HeaderMap, now: SystemTime) -> S3Result
     };
     if headers.get_all("authorization").iter().any(is_version_2) {
         check_date(headers, now)?;
+    }
+    Ok(())
+}
+
+/// `policy` is a form's field of that name.
+pub fn check_policy(policy: &str, now: SystemTime) -> S3Result<()> {
+    let policy =
+        PostPolicy::from_base64(policy).map_err(|why| s3_error!(InvalidPolicyDocument, "{why}"))?;
+    if policy.expiration > Timestamp::from(now + MAX_URL_LIFE + MAX_CLOCK_SKEW) {
+        return Err(s3_error!(AccessDenied, "a presigned form may last for seven days at most"));
     }
     Ok(())
 }

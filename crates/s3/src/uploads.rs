@@ -4,9 +4,12 @@
 //! lists where its bytes are, named by a hash of the upload, the part's number and its ETag. The
 //! request to complete an upload names exactly those, so any gateway can complete it, at any time
 //! and any number of times.
+//!
+//! A sealed run or a full quota takes no receipt, yet must take a retry. There a part's ETag holds its
+//! size too, and the completion compares the parts with the stored object.
 
-use chunkcast_client::{Bytes, ChunkId, Error};
-use chunkcast_files::{Content, Files, Part, internal_id};
+use chunkcast_client::{Bytes, ChunkId, Error, Hashed};
+use chunkcast_files::{Content, Files, Part, Reader, internal_id};
 use chunkcast_wire::Digest;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use http::HeaderMap;
@@ -20,6 +23,8 @@ use crate::metadata::Metadata;
 
 pub const MAX_PARTS: i32 = 10_000;
 const RECEIPTS_IN_FLIGHT: usize = 32;
+/// The fact that an abort records with no bytes, and a completion with one, so that the log picks one.
+const OUTCOME: &str = "aborted";
 
 pub struct Upload {
     files: Files,
@@ -41,13 +46,10 @@ pub struct NamedPart {
     number: i32,
     /// What the request says of its bytes.
     stated: Vec<(Algorithm, String)>,
-    chunks: Vec<Part>,
-}
-
-impl NamedPart {
-    pub fn size(&self) -> u64 {
-        self.chunks.iter().map(|chunk| u64::from(chunk.size)).sum()
-    }
+    digest: String,
+    pub size: u64,
+    /// `None` if it has no receipt.
+    chunks: Option<Vec<Part>>,
 }
 
 impl Scheme {
@@ -87,10 +89,10 @@ impl Upload {
         let token = token.filter(|token| name_of(&id, (token >> 64) as u64, scheme) == name);
         let token = token.ok_or_else(|| s3_error!(NoSuchUpload))?;
         let upload = Upload { files: files.clone(), id, name: name.into(), token, scheme };
-        match files.client().locate(upload.chunk_for("aborted")?).await {
-            Err(Error::NotFound) => Ok(upload),
+        match files.client().locate(upload.chunk_for(OUTCOME)?).await {
+            Ok(outcome) if outcome.record.chunk.size == 0 => Err(s3_error!(NoSuchUpload)),
+            Ok(_) | Err(Error::NotFound) => Ok(upload),
             Err(error) => Err(to_s3(error)),
-            Ok(_) => Err(s3_error!(NoSuchUpload)),
         }
     }
 
@@ -101,17 +103,25 @@ impl Upload {
 
     /// The parts that were uploaded keep their space until their run is retired.
     pub async fn abort(&self) -> S3Result<()> {
-        self.record("aborted", Vec::new()).await
+        self.record(OUTCOME, Vec::new()).await.map(drop)
     }
 
-    pub async fn add(&self, number: i32, content: &Content) -> S3Result<()> {
-        let receipt = format!("{number} {}", content.digest);
-        self.record(&receipt, Part::encode_list(&content.parts)).await
+    /// After `Ok`, the upload can no longer be aborted.
+    pub async fn begin_completion(&self) -> S3Result<()> {
+        self.record(OUTCOME, vec![1]).await.map(drop)
+    }
+
+    /// Returns the part's ETag.
+    pub async fn add(&self, number: i32, content: &Content) -> S3Result<String> {
+        let (digest, receipt) = (content.digest, Part::encode_list(&content.parts));
+        let has_receipt =
+            !content.is_barred && self.record(&format!("{number} {digest}"), receipt).await?;
+        Ok(if has_receipt { digest.to_string() } else { format!("{digest}-{}", content.size()) })
     }
 
     /// Until the upload is completed.
     pub async fn keep(&self, metadata: Metadata) -> S3Result<()> {
-        self.record("metadata", metadata.0).await
+        self.record("metadata", metadata.0).await.map(drop)
     }
 
     pub async fn metadata(&self) -> S3Result<Option<Metadata>> {
@@ -136,11 +146,20 @@ impl Upload {
     async fn receipt(&self, named: &CompletedPart) -> S3Result<NamedPart> {
         let invalid = || s3_error!(InvalidPart);
         let (number, e_tag) = named.part_number.zip(named.e_tag.as_ref()).ok_or_else(invalid)?;
-        let id = self.chunk_for(&format!("{number} {}", e_tag.value()))?;
-        let chunks = match self.files.client().get(id).await {
-            Ok(bytes) => Part::decode_list(&bytes).ok_or_else(invalid)?,
-            Err(Error::NotFound) => return Err(invalid()),
-            Err(error) => return Err(to_s3(error)),
+        let (digest, size, chunks) = match e_tag.value().split_once('-') {
+            Some((digest, size)) => {
+                let size = size.parse().ok().filter(|&it| it <= u64::MAX / MAX_PARTS as u64);
+                (digest, size.ok_or_else(invalid)?, None)
+            }
+            None => {
+                let id = self.chunk_for(&format!("{number} {}", e_tag.value()))?;
+                let chunks = match self.files.client().get(id).await {
+                    Ok(bytes) => Part::decode_list(&bytes).ok_or_else(invalid)?,
+                    Err(Error::NotFound) => return Err(invalid()),
+                    Err(error) => return Err(to_s3(error)),
+                };
+                (e_tag.value(), chunks.iter().map(|it| u64::from(it.size)).sum(), Some(chunks))
+            }
         };
         let values = [
             &named.checksum_crc32,
@@ -151,7 +170,7 @@ impl Upload {
         ];
         let stated = Algorithm::ALL.into_iter().zip(values);
         let stated = stated.filter_map(|(algorithm, value)| Some((algorithm, value.clone()?)));
-        Ok(NamedPart { number, stated: stated.collect(), chunks })
+        Ok(NamedPart { number, stated: stated.collect(), digest: digest.into(), size, chunks })
     }
 
     /// Reads the parts back, for the digest of the whole and for the checksums. It checks every
@@ -164,8 +183,12 @@ impl Upload {
         let stated = self.stated_checksums(headers)?;
         let scheme = self.scheme.or(stated.last().map(|(scheme, _)| *scheme));
         let schemes = Vec::from_iter(stated.iter().map(|(scheme, _)| *scheme).chain(scheme));
-        let chunks = Vec::from_iter(parts.iter().flat_map(|part| &part.chunks).copied());
-        let mut reader = self.files.read_parts(self.id.clone(), &chunks, 0..u64::MAX);
+        let chunks = Vec::from_iter(parts.iter().flat_map(|part| &part.chunks).flatten().copied());
+        let is_barred = parts.iter().any(|part| part.chunks.is_none());
+        let mut reader = match is_barred {
+            true => self.read_object(parts.iter().map(|part| part.size).sum()).await?,
+            false => self.files.read_parts(self.id.clone(), &chunks, 0..u64::MAX),
+        };
 
         let mut digest = blake3::Hasher::new();
         let mut whole =
@@ -176,7 +199,7 @@ impl Upload {
                 schemes.iter().any(|it| it.algorithm == algorithm)
                     || value_of(&part.stated, algorithm).is_some()
             });
-            let mut left = part.size();
+            let (mut left, mut of_object) = (part.size, is_barred.then(blake3::Hasher::new));
             while left > 0 {
                 if unread.is_empty() {
                     let next = reader.next().await.map_err(to_s3)?;
@@ -187,6 +210,10 @@ impl Upload {
                 digest.update(&bytes);
                 whole.update(&bytes);
                 hasher.update(&bytes);
+                of_object.iter_mut().for_each(|it| _ = it.update(&bytes));
+            }
+            if of_object.is_some_and(|it| it.finalize().to_hex().as_str() != part.digest) {
+                return Err(to_s3(Error::Conflict));
             }
             let sums = hasher.finish();
             if !part.stated.iter().all(|stated| sums.contains(stated)) {
@@ -213,12 +240,23 @@ impl Upload {
         }
         let uploaded = parts.iter().zip(&of_parts).map(|(part, sums)| UploadedPart {
             number: part.number,
-            size: part.size(),
+            size: part.size,
             checksum: scheme.and_then(|it| value_of(sums, it.algorithm)).map(String::from),
         });
         let attributes =
             Attributes { checksum: scheme.map(checksum_by), parts: uploaded.collect() };
-        Ok((Content { parts: chunks, digest: Digest(digest.finalize().into()) }, attributes))
+        Ok((
+            Content { parts: chunks, digest: Digest(digest.finalize().into()), is_barred },
+            attributes,
+        ))
+    }
+
+    async fn read_object(&self, size: u64) -> S3Result<Reader> {
+        match self.files.open(self.id.clone()).await {
+            Ok(reader) if reader.size() != size => Err(to_s3(Error::Conflict)),
+            Err(Error::NotFound) => Err(s3_error!(InvalidPart)),
+            opened => opened.map_err(to_s3),
+        }
     }
 
     /// The checksums of the whole object that a request to complete the upload states.
@@ -237,9 +275,12 @@ impl Upload {
         Ok(stated)
     }
 
-    async fn record(&self, fact: &str, bytes: Vec<u8>) -> S3Result<()> {
-        let written = self.files.client().put(self.chunk_for(fact)?, bytes).await;
-        written.map(drop).map_err(|failed| to_s3(failed.error))
+    /// Returns whether the fact is stored. It need not be if the object is.
+    async fn record(&self, fact: &str, bytes: Vec<u8>) -> S3Result<bool> {
+        match self.files.put_for(&self.id, self.chunk_for(fact)?, Hashed::new(bytes)).await {
+            Err(Error::Conflict) if fact == OUTCOME => Err(s3_error!(NoSuchUpload)),
+            written => written.map_err(to_s3),
+        }
     }
 
     fn chunk_for(&self, fact: &str) -> S3Result<ChunkId> {

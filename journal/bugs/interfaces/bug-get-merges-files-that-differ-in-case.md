@@ -12,7 +12,7 @@ A file was renamed over one that had just been written under another spelling.
 
 ## Fix
 
-A name that exists is used only if its folder lists it just so. Comparing inode numbers was argued down: a FUSE file system may give each spelling its own.
+A name that exists is used only if its folder lists it just so, by `archived unpack` too. Comparing inode numbers was argued down: a FUSE file system may give each spelling its own.
 
 The first version exited 1 when `a` and `a/b` were written at once, which a test of a closed pipe showed.
 

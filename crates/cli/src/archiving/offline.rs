@@ -1,7 +1,5 @@
 //! `archived`: reading an archive with no cluster.
 
-use std::collections::BTreeSet;
-use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -11,12 +9,14 @@ use anyhow::{Context, Result};
 use chunkcast_archive::{Archive, Entry, Place, Source, Store, is_plain};
 use chunkcast_client::{ChunkId, Error, Run};
 use chunkcast_files::{Part, is_internal, list_of_manifest};
+use chunkcast_wire::Digest;
 use serde_json::json;
 
 use super::size_in_words;
 use crate::connection::{run_tasks, seconds};
 use crate::exit::bad_input;
-use crate::output;
+use crate::output_folder::{Clash, OutputFolder};
+use crate::{local_files, output};
 
 #[derive(clap::Args)]
 pub struct Which {
@@ -84,40 +84,35 @@ fn verify(archive: &Archive, json: bool) -> Result<()> {
 
 fn unpack(which: Which, folder: PathBuf) -> Result<()> {
     let (start, mut left_out) = (which.run.prefix().len(), 0_u64);
-    let (folder, mut outer_folders) = (std::path::absolute(folder)?, BTreeSet::new());
-    which.open()?.for_each_file(|reader, entry| {
-        let id = &entry.chunk.id;
-        let name = id.as_str().get(start..).unwrap_or_default();
-        let is_folder = reader
-            .first_from(&format!("{id}/"))?
-            .is_some_and(|it| it.chunk.id.as_str().starts_with(&format!("{id}/")));
-        if is_folder || !is_plain(name) {
-            output::note(format_args!("{id:?} cannot be a file's name."));
-            left_out += 1;
-            return Ok(());
-        }
-        let path = folder.join(name);
-        let mut write = || {
-            if entry.within.is_none() && reader.is_own_file(id, &path) {
-                return reader.copy_file(entry, &mut io::sink());
+    let (output, mut has_links) = (OutputFolder::new(&folder)?, false);
+    let mut reader = which.open()?;
+    for linked in [false, true] {
+        reader.for_each_file(|reader, entry| {
+            let id = &entry.chunk.id;
+            let name = id.as_str().get(start..).unwrap_or_default();
+            if linked != (is_plain(name) && output.passes_a_link(Path::new(name))) {
+                has_links = true;
+                return Ok(());
             }
-            let parent = path.parent().unwrap_or(&folder);
-            let new = parent.ancestors().take_while(|it| it.starts_with(&folder) || !it.exists());
-            outer_folders.extend(new.filter_map(Path::parent).map(Path::to_owned));
-            fs::create_dir_all(parent)?;
-            let mut draft = chunkcast_sys::Draft::new(&path, 0o666)?;
-            reader.copy_file(entry, draft.file())?;
-            anyhow::Ok(draft.commit()?)
-        };
-        write().with_context(|| path.display().to_string())
-    })?;
-    for outer in outer_folders {
-        match File::open(&outer).and_then(|it| it.sync_all()) {
-            // Then it is not one that this command has made.
-            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {}
-            synced => synced.with_context(|| outer.display().to_string())?,
+            let is_folder = reader
+                .first_from(&format!("{id}/"))?
+                .is_some_and(|it| it.chunk.id.as_str().starts_with(&format!("{id}/")));
+            let why = match is_folder || !is_plain(name) {
+                true => "cannot be a file's name".to_owned(),
+                false => match reader.unpack_file(entry, Path::new(name), &output) {
+                    Err(clash) if clash.is::<Clash>() => clash.to_string(),
+                    other => return other.with_context(|| folder.join(name).display().to_string()),
+                },
+            };
+            output::note(format_args!("{id:?} {why}."));
+            left_out += 1;
+            Ok(())
+        })?;
+        if !has_links {
+            break;
         }
     }
+    output.sync()?;
     match left_out {
         0 => Ok(()),
         _ => {
@@ -141,15 +136,33 @@ struct Reader {
 
 impl Reader {
     fn for_each_file(
-        mut self,
+        &mut self,
         mut visit: impl FnMut(&mut Reader, &Entry) -> Result<()>,
     ) -> Result<()> {
         for page in self.archive.manifest.pages.clone() {
             let entries = run_tasks(self.archive.page(&page, Source::Any))?;
             let mut files = entries.iter().filter(|it| !is_internal(&it.chunk.id));
-            files.try_for_each(|entry| visit(&mut self, entry))?;
+            files.try_for_each(|entry| visit(self, entry))?;
         }
         Ok(())
+    }
+
+    fn unpack_file(&mut self, file: &Entry, name: &Path, output: &OutputFolder) -> Result<()> {
+        if file.within.is_none() && self.is_own_file(&file.chunk.id, &output.path_of(name)) {
+            return self.copy_file(file, &mut io::sink());
+        }
+        // Any other file is simply replaced.
+        let mut hasher = output.passes_a_link(name).then(blake3::Hasher::new);
+        hasher.iter_mut().try_for_each(|hasher| self.copy_file(file, hasher))?;
+        let content = hasher.map(|it| (it.count(), Digest(it.finalize().into())));
+        let is_saved =
+            |path: &Path| content.map_or(Ok(false), |it| local_files::is_saved(it, path));
+        let write = |path: &Path| {
+            let mut draft = chunkcast_sys::Draft::new(path, 0o666)?;
+            self.copy_file(file, draft.file())?;
+            Ok(draft.commit()?)
+        };
+        output.save(name, is_saved, write).map(drop)
     }
 
     /// Unpacking in place must not write over an only copy.
