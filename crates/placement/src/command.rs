@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use chunkcast_wire::codec::{self, DecodeError};
 use chunkcast_wire::{
-    Admission, Chunk, ChunkId, Claims, Founding, GroupRequest, LogPosition, Outcome, Quota,
-    RecoveryStep, Registration, Retirable, Retirement, Run, ServerId, Session, Site,
-    VoterCertificate,
+    Addr, Admission, Chunk, ChunkId, Claims, Founding, GroupRequest, Location, LogPosition,
+    Outcome, Quota, RecoveryStep, Registration, Retirable, Retirement, Run, ServerId, Session,
+    Site, VoterCertificate,
 };
 use serde::{Deserialize, Serialize};
 
@@ -139,6 +139,12 @@ pub enum Command {
     },
     /// A writer's lookup there has been refused, so a shut successor asks whether the run is new.
     AskAbout(Run),
+    /// What the leader's cluster file said at `init`. It comes just before the founding, so that every
+    /// voter starts from the same table, whatever its own file said.
+    Seed {
+        multicast: Addr,
+        servers: Vec<Location>,
+    },
 }
 
 /// What a roll call awaits, besides the log's own servers, if the voters have too many bad disks.
@@ -179,6 +185,7 @@ impl Command {
             | Command::Found(_)
             | Command::FoundAnew(_)
             | Command::FoundWithAll(_)
+            | Command::Seed { .. }
             | Command::Foreign(_)
             | Command::Unexplained { .. }
             | Command::Silent { .. }

@@ -317,6 +317,7 @@ impl StateMachine {
                 let expired = self.pending.take(|claim| claim.index <= through);
                 notices.extend(expired.iter().map(|claim| tell(claim, Outcome::Expired)));
             }
+            Command::Seed { multicast, servers } => self.reseed(multicast, &servers),
             Command::Found(founding) => self.set_founding(founding, records),
             Command::FoundAnew(founding) => self.found_anew(founding, Edition::First, records),
             Command::FoundWithAll(it) => self.found_anew(it, Edition::PresumesNothing, records),

@@ -8,11 +8,13 @@
 
 use std::collections::BTreeSet;
 
-use chunkcast_wire::{DiskNumber, Founding, REPLICAS, RecoveryStage, ServerId, Wait};
+use chunkcast_wire::{
+    Addr, ClusterMap, DiskNumber, Founding, Location, REPLICAS, RecoveryStage, ServerId, Wait,
+};
 use serde::{Deserialize, Serialize};
 
 use super::StateMachine;
-use crate::Records;
+use crate::{Command, MapHistory, Records};
 
 /// The rules under which a log was founded. It keeps them, so that its entries replay as they ran.
 /// The first two are stored as `false` and `true` were.
@@ -87,17 +89,70 @@ impl StateMachine {
         opening.flat_map(|it| it.unheard.difference(&self.custody.foreign)).copied().collect()
     }
 
+    /// What a leader proposes, as one entry, to found the log.
+    pub fn commands_to_found(&self, founding: Founding) -> [Command; 2] {
+        let servers = self.map().members.values().map(|member| member.location).collect();
+        [
+            Command::Seed { multicast: self.map().multicast, servers },
+            Command::FoundWithAll(founding),
+        ]
+    }
+
+    fn is_unused(&self) -> bool {
+        self.founding().is_none() && self.accounts.is_empty()
+    }
+
+    pub(super) fn reseed(&mut self, multicast: Addr, servers: &[Location]) {
+        if self.is_unused() {
+            let seats = self.map().seats.clone();
+            self.map_history = MapHistory::found(ClusterMap {
+                seats,
+                ..ClusterMap::seed(multicast, servers, &[])
+            });
+        }
+    }
+
     pub(super) fn found_anew(
         &mut self,
         founding: Founding,
         edition: Edition,
         records: &mut impl Records,
     ) {
-        if self.founding().is_none() && self.accounts.is_empty() {
+        if self.is_unused() {
             let unheard = self.map().members.keys().copied().collect();
             self.opening = Some(Opening { unheard, ..Opening::default() });
             self.edition = edition;
         }
         self.set_founding(founding, records);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryRecords;
+
+    #[test]
+    fn founders_whose_files_differed_keep_one_table() {
+        let addr = "10.0.0.1:7000".parse().unwrap();
+        let founder = |count| {
+            let servers = (0..count).map(|it| Location { server: ServerId(it), rack: it, addr });
+            let voters = [0, 1, 2].map(ServerId);
+            StateMachine::found(ClusterMap::seed(addr, &Vec::from_iter(servers), &voters))
+        };
+        // A second leader's proposal may be committed too.
+        let commands = [7, 6].map(|count| founder(count).commands_to_found(Founding::first(1)));
+        let [one, other] = [6, 7].map(|count| {
+            let (mut voter, mut records) = (founder(count), MemoryRecords::default());
+            for (index, entry) in (1..).zip(commands.clone()) {
+                voter.begin_entry(index, 1);
+                for command in entry {
+                    voter.apply(command, &mut records, &mut Vec::new()).unwrap();
+                }
+            }
+            voter
+        });
+        assert_eq!(one.awaited_at_founding().len(), 7);
+        assert_eq!(one, other);
     }
 }

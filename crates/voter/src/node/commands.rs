@@ -107,7 +107,9 @@ impl VoterCore {
     /// Returns whether it proposed anything. The seed is random, and only the first proposal counts.
     pub(super) fn propose_founding(&mut self) -> bool {
         let (term, mut batch) = (Some(self.replica.term()), Vec::new());
-        Command::FoundWithAll(Founding::first(self.config.seed)).append_to(&mut batch);
+        let commands =
+            self.applier.state_machine.commands_to_found(Founding::first(self.config.seed));
+        commands.iter().for_each(|command| command.append_to(&mut batch));
         let proposed = self.proposer.founding_proposed_in != term
             && self.replica.propose(batch_entry(&batch)).is_ok();
         if proposed {
