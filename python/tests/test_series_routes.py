@@ -66,3 +66,20 @@ def test_a_file_that_is_still_written_becomes_no_frame(cluster, client, run, tmp
         file.write(b"and half")
     assert series_put(cluster, run, path) == 0
     assert bytes(series.read([7])[0]) == b"half and half"
+
+
+def test_a_command_that_outlives_its_worker_gets_the_whole_frame(cluster, client, run):
+    put(chunkcast.Series.create(client, run), [(0, bytes(1_000_000))])
+    line = [
+        cluster.binary,
+        "follow",
+        run,
+        "--group",
+        "all",
+        "--",
+        "sh",
+        "-c",
+        "kill -9 $PPID; wc -c",
+    ]
+    done = subprocess.run(line, env=cluster.env, stdout=subprocess.PIPE, check=False)
+    assert int(done.stdout) == 1_000_000

@@ -1,13 +1,15 @@
 //! `follow --group` and `groups`: sharing a run among workers.
 
 use std::ffi::OsString;
-use std::io::{ErrorKind, Write};
-use std::process::{Command, Stdio};
+use std::fs::File;
+use std::io::{self, Seek, Write};
+use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use chunkcast_client::{Client, Run};
+use chunkcast_client::{Bytes, Client, Run};
 use chunkcast_console::block_on;
 use chunkcast_groups::{Delivery, Error, GroupSummary, Item, Options, Worker};
+use rustix::fs::{MemfdFlags, memfd_create};
 use serde_json::json;
 
 use crate::connection::{Connection, Patience};
@@ -60,27 +62,27 @@ impl Work {
             };
             return output::stream(format_args!("{line}\n"));
         };
-        let mut child = Command::new(program)
+        let status = Command::new(program)
             .args(arguments)
             .arg(&name)
             .env("CHUNKCAST_REDELIVERED", u8::from(*is_redelivery).to_string())
-            .stdin(Stdio::piped())
-            .spawn()
+            .stdin(file_with(input).context("cannot hold the frame for the command")?)
+            .status()
             .with_context(|| format!("cannot run {}", program.display()))?;
-        let mut stdin = child.stdin.take().expect("it is piped");
-        let fed = input.iter().try_for_each(|part| stdin.write_all(part));
-        drop(stdin);
-        let status = child.wait()?;
         ensure!(
             status.success(),
             "{} failed on {name} ({status}), which goes to the next worker",
             program.display()
         );
-        // A command may need only the frame's number.
-        fed.or_else(
-            |error| if error.kind() == ErrorKind::BrokenPipe { Ok(()) } else { Err(error.into()) },
-        )
+        Ok(())
     }
+}
+
+/// A pipe would give a command that outlives its worker a part of the frame, and then a clean end.
+fn file_with(parts: &[Bytes]) -> io::Result<File> {
+    let mut file = File::from(memfd_create("frame", MemfdFlags::CLOEXEC)?);
+    parts.iter().try_for_each(|part| file.write_all(part))?;
+    file.rewind().map(|()| file)
 }
 
 #[derive(clap::Args)]
