@@ -298,6 +298,9 @@ static void an_evicted_run_is_sealed_and_reads_from_its_archive() {
         assert(status_of([&] { client.get("old/3"); }) == CHUNKCAST_NOT_FOUND);
         assert_holds(client, "old/", 3, 4000);
     }
+    // The first read of an archive starts threads.
+    Client reader = connect();
+    assert_holds(reader, "old/", 3, 4000);
     assert_only_this_thread_takes_signals();
     assert(truncate("tape/old/1", 3999) == 0);
     assert(status_of([&] { client.get("old/1"); }) == CHUNKCAST_UNAVAILABLE);

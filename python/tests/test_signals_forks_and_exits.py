@@ -184,8 +184,8 @@ def forks():
         assert os.waitpid(child, 0)[1] == 0
 
 def until_the_exit(call):
-    # The exit closes every worker.
-    with contextlib.suppress(*[chunkcast.Closed, StopIteration] * (call is work)):
+    # The exit closes every worker, which then says that it has left its group.
+    with contextlib.suppress(*[chunkcast.BadInput, StopIteration] * (call is work)):
         repeat(call, threading.Event())
 
 def exits():
