@@ -230,3 +230,41 @@ impl Drop for Archives {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use chunkcast_wire::Chunk;
+
+    use super::*;
+    use crate::{Layout, Manifest};
+
+    #[tokio::test]
+    async fn a_range_waits_for_the_memory_of_its_whole_chunk() {
+        let (root, run) = (tempfile::tempdir().unwrap(), "run".parse().unwrap());
+        let (layout, id) = (Layout::of(&run), ChunkId::new("run/0").unwrap());
+        let chunk = Chunk::of(id.clone(), b"frame").unwrap();
+        let page = Entry::encode_page(&[Entry { chunk, committed_at: None, within: None }]);
+        let pages = vec![PageRef {
+            last_id: id.clone(),
+            size: page.len() as u32,
+            digest: Digest::of(&page),
+        }];
+        let text = Manifest { run: run.clone(), chunks: 1, bytes: 5, pages }.encode();
+        let (place, manifest) = (root.path().display().to_string(), Digest::of(&text));
+        std::fs::create_dir_all(root.path().join(layout.folder())).unwrap();
+        let keys = [layout.index(Digest::of(&page)), layout.manifest(manifest), id.to_string()];
+        for (key, bytes) in keys.iter().zip([page, text, b"frame".into()]) {
+            std::fs::write(root.path().join(key), bytes).unwrap();
+        }
+
+        let archives = Archives::default();
+        let lane = archives.start().unwrap().1.lane(&place).unwrap();
+        let archived = Archived { run, place, manifest, chunks: 1, bytes: 5, serial: 1 };
+        let read =
+            |millis| archives.read(&archived, (id.clone(), 0..1), Duration::from_millis(millis));
+        let others = lane.memory.acquire_many(MAX_BYTES_IN_READS as u32 - 4).await;
+        read(300).await.unwrap_err();
+        drop(others);
+        assert_eq!(read(60_000).await, Ok(Some("f".into())));
+    }
+}

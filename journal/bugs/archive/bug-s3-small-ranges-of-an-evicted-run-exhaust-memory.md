@@ -8,4 +8,4 @@ Found by an independent test of the gateway.
 
 **Fix.** Each place has 128 MiB for the reads under way.
 
-**Test.** None in CI, since it takes 2 GB of chunks to show.
+**Test.** `a_range_waits_for_the_memory_of_its_whole_chunk`

@@ -167,6 +167,37 @@ fn a_server_that_returns_after_an_eviction_keeps_what_the_archive_may_lack() {
     });
 }
 
+// Known issue: the copy is kept, but nothing adds it to the archive.
+#[test]
+#[should_panic(expected = "a chunk with a copy is not found")]
+fn a_chunk_that_returns_after_its_runs_eviction_is_read() {
+    let lab = &Lab::up(NINE_SERVERS);
+    store(lab, (0..200).map(|n| format!("run/{n}")), 100);
+    let away = lab.holders("run/0");
+    lab.run("dev fault . kill all").ok();
+    for server in (0..9).map(|n| format!("server:{n}")) {
+        let _only_voters_have_it = fs::remove_dir_all(lab.data(&server).join("voter"));
+        if !away.contains(&server) {
+            lab.run(&format!("dev start . {server}")).ok();
+        }
+    }
+    lab.run(&format!("recover --yes --servers 9 --lost {} --adopt run/", away.join(","))).ok();
+    run_all(lab, &["archive run tape", "evict run --yes --timeout 60"]);
+    lab.run(&format!("dev start . {}", away[0])).ok();
+    eventually("it had reported", || lab.run(&format!("scrub {}", away[0])).code == 0);
+    assert_eq!(lab.run("get run/0").code, 0, "a chunk with a copy is not found");
+}
+
+// Known issue: the log does not know the size of a run within an evicted one.
+#[test]
+#[should_panic(expected = "a retired run is counted")]
+fn a_run_that_is_retired_within_an_evicted_one_is_no_longer_counted() {
+    let lab = &with_chunks(&["p/a/0", "p/b/0"]);
+    run_all(lab, &["archive p tape", "evict p --yes", "retire p/a --yes"]);
+    let counted = lab.run("runs --json").ok().json()[0]["evicted_chunks"].take();
+    assert_eq!(counted, 1, "a retired run is counted");
+}
+
 #[test]
 fn the_runs_within_an_evicted_one_answer_as_before() {
     let lab = &with_chunks(&["p/run1/0", "p/run2/0", "p/run3/0", "p/run30/0"]);
