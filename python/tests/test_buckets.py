@@ -56,9 +56,13 @@ class Request(http.server.BaseHTTPRequestHandler):
 
 @pytest.fixture
 def bucket(own_cluster, monkeypatch):
-    monkeypatch.setenv("CHUNKCAST_ARCHIVE_ACCESS_KEY_ID", "first")
-    monkeypatch.setenv("CHUNKCAST_ARCHIVE_SECRET_ACCESS_KEY", "only-for-this-test")
-    monkeypatch.setenv("NO_PROXY", "127.0.0.1")
+    for name, value in [
+        ("CHUNKCAST_ARCHIVE_ACCESS_KEY_ID", "first"),
+        ("CHUNKCAST_ARCHIVE_SECRET_ACCESS_KEY", "only-for-this-test"),
+        ("NO_PROXY", "127.0.0.1"),
+    ]:
+        monkeypatch.setenv(name, value)
+        monkeypatch.setitem(own_cluster.env, name, value)
     with own_cluster.connect() as client:
         client.put("run/0", b"frame")
     with Bucket() as server:
@@ -86,8 +90,8 @@ def test_a_bucket_that_throttles_is_waited_for(own_cluster, bucket):
 
 
 def test_plain_http_needs_no_certificates(own_cluster, bucket, monkeypatch):
-    monkeypatch.setenv("SSL_CERT_FILE", os.devnull)
-    monkeypatch.delenv("SSL_CERT_DIR", raising=False)
+    monkeypatch.setitem(own_cluster.env, "SSL_CERT_FILE", os.devnull)
+    monkeypatch.delitem(own_cluster.env, "SSL_CERT_DIR", raising=False)
     evict(own_cluster, bucket)
     assert b"frame" in bucket.objects.values()
 
