@@ -18,6 +18,7 @@ tests:
       - { series: 'chunkcast_ingest_denied_total', values: 0x120 }
       - { series: 'chunkcast_ingest_stalls_total', values: 0x120 }
       - { series: 'chunkcast_ingest_dropped_total', values: 0x120 }
+      - { series: 'chunkcast_ingest_foreign_total', values: 0x120 }
       - { series: 'chunkcast_ingest_set_aside_total', values: 0x120 }
       - { series: 'chunkcast_ingest_incomplete_series_total', values: 0x120 }
       - { series: 'chunkcast_ingest_spool_errors_total', values: 0x120 }
@@ -46,6 +47,7 @@ tests:
       - { series: 'chunkcast_ingest_denied_total', values: 0+1x120 }
       - { series: 'chunkcast_ingest_stalls_total', values: 0+1x120 }
       - { series: 'chunkcast_ingest_dropped_total', values: 0+1x120 }
+      - { series: 'chunkcast_ingest_foreign_total', values: 0+1x120 }
       - { series: 'chunkcast_ingest_set_aside_total', values: 0+1x120 }
       - { series: 'chunkcast_ingest_incomplete_series_total', values: 0+1x120 }
       - { series: 'chunkcast_ingest_spool_errors_total', values: 0+1x120 }
@@ -55,4 +57,16 @@ tests:
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 30m
-        exp_samples: [{ labels: "{}", value: 13 }]
+        exp_samples: [{ labels: "{}", value: 14 }]
+
+  - name: a loss or a stall from before the first scrape fires, although no counter rises
+    interval: 15s
+    input_series:
+      - { series: 'chunkcast_ingest_incomplete_series_total', values: 1x120 }
+      - { series: 'chunkcast_ingest_lost_recently', values: 1x120 }
+      - { series: 'chunkcast_ingest_stalls_total', values: 1x120 }
+      - { series: 'chunkcast_ingest_stalled', values: 1x120 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing",alertname=~"ChunkcastReceiver(LostFrames|Stalled)"})
+        eval_time: 30m
+        exp_samples: [{ labels: "{}", value: 2 }]

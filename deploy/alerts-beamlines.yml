@@ -54,16 +54,22 @@ groups:
           summary: "A quota or its key keeps the frames of {{ $labels.instance }} in its spool."
           runbook: A receiver is spooling
       - alert: ChunkcastReceiverStalled
-        expr: increase(chunkcast_ingest_stalls_total[10m]) > 0
+        expr: increase(chunkcast_ingest_stalls_total[10m]) > 0 or chunkcast_ingest_stalled == 1
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} has made its detector wait, which may drop frames."
           runbook: A receiver is spooling
       - alert: ChunkcastReceiverLostFrames
-        expr: increase(chunkcast_ingest_dropped_total[1h]) + increase(chunkcast_ingest_set_aside_total[1h]) + increase(chunkcast_ingest_incomplete_series_total[1h]) > 0
+        expr: increase(chunkcast_ingest_dropped_total[1h]) + increase(chunkcast_ingest_set_aside_total[1h]) + increase(chunkcast_ingest_incomplete_series_total[1h]) > 0 or chunkcast_ingest_lost_recently == 1
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} has an incomplete series, or frames that it cannot store. Its log says which."
+          runbook: A receiver is spooling
+      - alert: ChunkcastReceiverHoldsAnotherRun
+        expr: chunkcast_ingest_foreign_total > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "The spool of {{ $labels.instance }} has frames of another run that it cannot store."
           runbook: A receiver is spooling
       - alert: ChunkcastReceiverSpoolFailing
         expr: increase(chunkcast_ingest_spool_errors_total[10m]) > 0

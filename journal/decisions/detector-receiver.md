@@ -52,6 +52,9 @@ innermost axis as the scan's.
 
 A receiver that stays silent for ever after its detector restarts is the worst failure that it could have, so we took libzmq.
 
+That build turned out to have [no keepalive](../bugs/interfaces/bug-receiver-is-deaf-after-a-detectors-power-cut.md) and no monotonic clock. libzmq also cannot leave a peer without dropping what is on the way,
+nor say between which two messages a connection broke. So the receiver now reads ZMTP 3 itself, in the hundred lines of `crates/ingest/src/zmtp.rs`. The tests' detectors are libzmq.
+
 ## When to spool
 
 | Option | Against |

@@ -642,7 +642,7 @@ def test_no_thread_that_a_hung_disk_can_keep_alive_holds_the_connection(
                         with suppress(FileNotFoundError):
                             if os.readlink(descriptor) == link:
                                 holders[int(thread.name)] = (thread / "comm").read_text().strip()
-    # ZeroMQ's two threads, and the one that takes signals.
+    # The socket's thread, and the one that takes signals.
     assert 1 <= len(holders) <= 3, holders
     assert receiver.process.pid not in holders and "log" not in holders.values()
 
@@ -715,10 +715,11 @@ def test_a_retired_series_leaves_memory_and_the_spool_to_the_next(
         client.retire("run/1-X")
     with receiving(own_cluster, port, "run", tmp_path / "spool", *options) as receiver:
         send(push, unwanted)
-        receiver.await_metric("retired_total", len(unwanted))
-        kept = receiver.metric("spool_messages")
-        assert kept > 0
-        assert kept + receiver.metric("dropped_total") == len(unwanted)
+        await_acknowledged(receiver, len(unwanted), seconds=120)
+        assert receiver.metric("retired_total") >= len(unwanted)
+        with own_cluster.connect() as client:
+            assert {client.get(it.id) for it in client.list("run/late-")} == set(unwanted)
+        receiver.await_metric("spool_messages", 0)
         assert not receiver.verdict()["complete"]
 
         spooled = receiver.metric("spooled_total")
@@ -728,7 +729,7 @@ def test_a_retired_series_leaves_memory_and_the_spool_to_the_next(
         own_cluster.dev("heal")
         verdict = receiver.verdict()
         assert (verdict["series"], verdict["complete"]) == ("run/2-X", True)
-        assert receiver.stop() == 4
+        assert receiver.stop() == 3
 
 
 def test_it_leaves_the_detector_when_its_whole_run_is_retired(

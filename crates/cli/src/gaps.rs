@@ -54,12 +54,17 @@ pub fn report(files: &Files, run: &Run, expectation: &Expectation, json: bool) -
         Err(chunkcast_series::Error::Cluster(error)) => return Err(error.into()),
         Err(_) => {}
     }
+    let conflict = std::cell::OnceCell::new();
     let for_each_name = |visit: &mut dyn FnMut(&str)| {
         let mut is_empty = true;
         for page in pages(|after| files.list_records(run.prefix(), after)) {
             for record in page? {
                 is_empty = false;
-                visit(&record.chunk.id.as_str()[run.prefix().len()..]);
+                let name = &record.chunk.id.as_str()[run.prefix().len()..];
+                match is_conflict(name) {
+                    true => drop(conflict.set(record.chunk.id.clone())),
+                    false => visit(name),
+                }
             }
         }
         if is_empty { Err(no_such_run(files, run)) } else { Ok(()) }
@@ -69,6 +74,9 @@ pub fn report(files: &Files, run: &Run, expectation: &Expectation, json: bool) -
     let lost_files::Found { lost, unchecked } = lost_files::find(files.client(), run.prefix())?;
     note_retired(files.client(), run.prefix())?;
     unchecked.iter().for_each(|id| output::note(format_args!("{}.", unreadable(id))));
+    if let Some(id) = conflict.get() {
+        output::note(format_args!("{run} may be a mixture of two series; see {id}."));
+    }
     if gaps.is_empty() && lost.is_empty() {
         if let Some(id) = unchecked.first() {
             return Err(Error::Unavailable).context(format!("the parts of {id} were not checked"));
@@ -244,7 +252,17 @@ fn find_series(
             place(&mut gap_scan, &name, grid, expect.as_ref());
         }
     })?;
+    if let Some(expected) = expect.clone().filter(|_| gap_scan.series.is_empty()) {
+        let series = Series { indices: Indices::default(), expected };
+        gap_scan.series.insert((IRREGULAR.into(), String::new()), series);
+    }
     Ok(gap_scan)
+}
+
+/// A detector's receiver gives such a name to a second message for one ID. Its hash is no index.
+fn is_conflict(name: &str) -> bool {
+    name.rsplit_once(".conflict-")
+        .is_some_and(|(_, hash)| hash.len() == 32 && hash.bytes().all(|it| it.is_ascii_hexdigit()))
 }
 
 /// Adds a name to one series for each side of its grid.

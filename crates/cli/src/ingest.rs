@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use chunkcast_client::{Client, Error, Options, Run, RunStage};
-use chunkcast_console::node::stop_on_signal;
+use chunkcast_console::node::stop_on_signals;
 use chunkcast_console::{TransportKind, block_on};
 use chunkcast_ingest::{CLIENT_MEMORY_BYTES, Config, Progress, Receiver, Stream, Verdict};
 use chunkcast_net::{ClusterFile, Credential};
@@ -23,6 +23,10 @@ const LOOK_AT_QUOTAS_EVERY: Duration = Duration::from_secs(5);
 const SHOW_PROGRESS_EVERY: Duration = Duration::from_secs(2);
 /// The detector may be sending already, so the check at the start must not take long.
 const FIRST_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a stop waits for the stream to pause. The systemd unit allows a minute more.
+const READ_ON_FOR: Duration = Duration::from_secs(240);
+/// The same for a receiver whose run takes no more, since all that it reads stays in the spool.
+const READ_ON_IN_VAIN_FOR: Duration = Duration::from_secs(5);
 
 #[derive(clap::Subcommand)]
 pub enum Ingest {
@@ -32,8 +36,9 @@ pub enum Ingest {
 
 #[derive(clap::Args)]
 #[command(after_help = "\
-It runs until SIGTERM or Ctrl-C. It exits with 4 if messages remain in the spool, which the next
-receiver sends, and with 3 if a series is incomplete. Several receivers can share one detector.")]
+It runs until SIGTERM or Ctrl-C, and then until the stream pauses or a second signal comes. It exits
+with 4 if messages remain in the spool, which the next receiver sends, and with 3 if a series is
+incomplete. Several receivers can share one detector.")]
 pub struct Dectris {
     /// Such as tcp://eiger:31001 for Stream V2, or tcp://eiger:9999 for Stream V1
     address: String,
@@ -67,7 +72,7 @@ pub struct Dectris {
 impl Ingest {
     pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
         let Ingest::Dectris(arguments) = self;
-        let stop = stop_on_signal()?;
+        let stop = stop_on_signals(2)?;
         let (mut receiver, client) = arguments.start(connection)?;
         let (mut look_at_quotas, mut warned) = (Instant::now(), 0);
         let mut report = Report::new(json);
@@ -96,7 +101,8 @@ impl Ingest {
                 break;
             }
         }
-        receiver.stop()?;
+        let patience = if is_retired || is_sealed { READ_ON_IN_VAIN_FOR } else { READ_ON_FOR };
+        receiver.stop(patience, || stop.try_recv().is_ok());
         let (checked, closed, progress) = loop {
             let was_in_spool = receiver.progress().in_spool;
             let checked = receiver.verdicts(|verdict| report.add(verdict));
@@ -141,8 +147,10 @@ impl Ingest {
             )));
         }
         if progress.retired > 0 {
-            return Err(Error::Retired)
-                .context(format!("{} messages were refused", progress.retired));
+            return Err(Error::Retired).context(format!(
+                "{} messages are kept under {}/late-*",
+                progress.retired, arguments.run
+            ));
         }
         Ok(())
     }
@@ -154,15 +162,12 @@ impl Dectris {
             return Err(bad_input("set --spool-gb to 0 or more"));
         }
         let file = connection.file()?;
-        chunkcast_sys::keep_freed_c_memory();
         // Both come before connecting, which may move this thread into a local cluster's network.
         let metrics = self.metrics.map(listen).transpose()?;
-        let stream = Stream::new(&self.address)?;
-        // A thread that waits for a hung disk outlasts SIGKILL. If it kept ZeroMQ's connection open,
+        let mut stream = Stream::new(&self.address).map_err(bad_input)?;
+        // A thread that waits for a hung disk outlasts SIGKILL. If it kept the connection open,
         // the detector would go on giving this receiver its share. So all such threads start later.
-        if let Err(error) = chunkcast_sys::copy_descriptor_table() {
-            output::note(format_args!("If a disk hangs, end this with SIGTERM only: {error}"));
-        }
+        stream.shares_descriptors = chunkcast_sys::copy_descriptor_table().is_err();
         log::write_in_background()?;
         let options = Options {
             timeout: self.patience.timeout,
@@ -179,8 +184,17 @@ impl Dectris {
             output::note(format_args!("Metrics are at http://{}/metrics", metrics.local_addr()?));
         }
         let spool_bytes = (self.spool_gb * 1e9) as u64;
-        let config =
-            Config { run: self.run.clone(), is_shared: self.shared, spool, spool_bytes, metrics };
+        // systemd gives a service a folder for its state, and may hide its home.
+        let given = std::env::var_os("STATE_DIRECTORY").unwrap_or_default();
+        let state = std::env::split_paths(&given).find(|it| it.is_absolute()).or_else(state_folder);
+        let config = Config {
+            run: self.run.clone(),
+            is_shared: self.shared,
+            spool,
+            spool_bytes,
+            state,
+            metrics,
+        };
         Ok((Receiver::start(stream, client.clone(), config).map_err(bad_input)?, client))
     }
 
@@ -195,26 +209,26 @@ impl Dectris {
             return Err(Error::Denied.into());
         }
         let client = client.with_timeout(FIRST_CHECK_TIMEOUT);
-        match block_on(client.locate(self.run.first_id())) {
-            Err(error @ (Error::Retired | Error::Denied)) => Err(error.into()),
-            Ok(_) | Err(Error::NotFound) => match block_on(client.run_state(self.run.clone())) {
-                Ok(it) if it.summary.stage != RunStage::Open => Err(Error::Sealed.into()),
-                _ => Ok(()),
-            },
-            _ => Ok(()),
+        match block_on(client.run_state(self.run.clone())).map(|it| it.summary.stage) {
+            Ok(RunStage::Retired) | Err(Error::Retired) => Err(Error::Retired.into()),
+            Err(Error::Denied) => Err(Error::Denied.into()),
+            Ok(RunStage::Open) | Err(_) => Ok(()),
+            Ok(_) => Err(Error::Sealed.into()),
         }
     }
 
     /// Each cluster has a folder of its own, so that no message is ever sent to another.
     fn spool_folder(&self, file: &ClusterFile) -> Result<PathBuf> {
-        let state =
-            std::env::var_os("XDG_STATE_HOME").filter(|it| !it.is_empty()).map(PathBuf::from);
-        let state = state.or_else(|| Some(std::env::home_dir()?.join(".local/state")));
-        let root = self.spool.clone().or_else(|| Some(state?.join("chunkcast/spool")));
+        let root = self.spool.clone().or_else(|| Some(state_folder()?.join("spool")));
         Ok(root
             .ok_or_else(|| bad_input("say where to spool, with --spool"))?
             .join(file.id.to_string()))
     }
+}
+
+fn state_folder() -> Option<PathBuf> {
+    let state = std::env::var_os("XDG_STATE_HOME").filter(|it| !it.is_empty()).map(PathBuf::from);
+    Some(state.or_else(|| Some(std::env::home_dir()?.join(".local/state")))?.join("chunkcast"))
 }
 
 /// Verdicts go to standard output, and progress to standard error.
@@ -286,7 +300,7 @@ fn describe(progress: Progress) -> String {
     let bytes = DecimalBytes(progress.acknowledged_bytes);
     let dropped = match dropped {
         0 => String::new(),
-        _ => format!(", {dropped} of retired runs DROPPED"),
+        _ => format!(", {dropped} CUT SHORT"),
     };
     format!(
         "{received} messages received, {acknowledged} acknowledged ({bytes}), {in_spool} in the \

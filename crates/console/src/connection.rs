@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use anyhow::Result;
-use chunkcast_client::{Client, ClusterFile, Options, Transport};
+use chunkcast_client::{Client, ClusterFile, Error, Options, Transport};
 use chunkcast_net::Fabric;
 use chunkcast_wire::relay::Place;
 use serde::{Deserialize, Serialize};
@@ -134,7 +134,10 @@ pub fn run_tasks<T>(call: impl Future<Output = T>) -> T {
 
 /// Call this before connecting, which on a local cluster may move the thread into another network.
 pub fn listen(address: SocketAddr) -> Result<TcpListener> {
-    TcpListener::bind(address).map_err(|error| {
-        bad_input(format_args!("cannot listen on {address}: {error}; choose another address"))
+    TcpListener::bind(address).map_err(|error| match error.kind() {
+        // A machine may boot before it has its address, and no service is restarted after bad input.
+        std::io::ErrorKind::AddrNotAvailable => anyhow::Error::new(Error::Unavailable)
+            .context(format!("cannot listen on {address} until this machine has that address")),
+        _ => bad_input(format_args!("cannot listen on {address}: {error}; choose another address")),
     })
 }

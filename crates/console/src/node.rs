@@ -25,11 +25,18 @@ impl Config {
 
 /// A channel that speaks at the first SIGTERM or Ctrl-C. A second one ends the process at once.
 pub fn stop_on_signal() -> Result<mpsc::Receiver<()>> {
+    stop_on_signals(1)
+}
+
+/// The same for a program that heeds `count` signals before the next one ends it.
+pub fn stop_on_signals(count: usize) -> Result<mpsc::Receiver<()>> {
     let mut signals = Signals::new([SIGTERM, SIGINT])?;
     let (stop, stopped) = mpsc::channel();
     std::thread::spawn(move || {
         let mut signals = signals.forever();
-        let _ = signals.next().map(|_| stop.send(()));
+        for _ in signals.by_ref().take(count) {
+            let _ = stop.send(());
+        }
         let _ = signals.next().map(signal_hook::low_level::emulate_default_handler);
     });
     Ok(stopped)

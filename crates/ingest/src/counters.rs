@@ -1,8 +1,14 @@
 //! What a receiver counts, and the log lines that follow from a count.
 
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use chunkcast_client::Error;
+
+use crate::lock;
+
+const LOSS_IS_RECENT_FOR: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
 pub struct Counters {
@@ -23,7 +29,9 @@ pub struct Counters {
     pub acknowledged_bytes: AtomicU64,
     pub dropped: AtomicU64,
     pub stalls: AtomicU64,
-    is_stalled: AtomicBool,
+    pub foreign: AtomicU64,
+    pub is_stalled: AtomicBool,
+    last_loss_at: Mutex<Option<Instant>>,
     is_failing: AtomicBool,
 }
 
@@ -43,11 +51,14 @@ impl Counters {
         }
     }
 
-    pub fn count_dropped(&self) {
-        let dropped = self.dropped.fetch_add(1, Relaxed) + 1;
-        if dropped.is_power_of_two() {
-            tracing::error!(dropped, "the spool is full, so messages of retired runs are dropped");
-        }
+    pub fn count_loss(&self, counter: &AtomicU64) {
+        *lock(&self.last_loss_at) = Some(Instant::now());
+        counter.fetch_add(1, Relaxed);
+    }
+
+    /// A counter does not show a loss that came before its first scrape.
+    pub fn has_lost_recently(&self) -> bool {
+        lock(&self.last_loss_at).is_some_and(|it| it.elapsed() < LOSS_IS_RECENT_FOR)
     }
 
     pub fn set_stalled(&self, is_stalled: bool) {

@@ -2,35 +2,40 @@
 //!
 //! A message gives up its place in memory only when it is acknowledged or synced in the spool, and
 //! leaves the spool only when it is acknowledged. If both are full the receiver stops reading, which
-//! leaves the detector's own buffer as the last reserve. The one exception is a message whose run was
-//! retired. It can never be stored, so it is kept only while the spool has room that no other needs.
+//! leaves the detector's own buffer as the last reserve.
 //!
 //! Nothing that a message needs on its way from the detector to the cluster waits for the disk.
+
+mod upkeep;
 
 use std::future::ready;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use chunkcast_client::{Bytes, ChunkId, Error};
+use chunkcast_client::{Bytes, ChunkId, Error, RunStage};
 use chunkcast_files::Files;
 use chunkcast_wire::BackoffPolicy;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::counters::Counters;
 use crate::disk::{Disk, Job};
 use crate::message::short_hash;
-use crate::note::Note;
-use crate::series::{CONFLICT_MARK, Pending, Source, Tracker};
+use crate::naming::{late, parent};
+use crate::note::{Mark, Note, is_closed};
+use crate::series::{Pending, Tracker, Unread};
 use crate::spool::{Entry, Spool};
+use crate::verdict::CONFLICT_MARK;
 
 /// For messages on their way from the detector, and for those on their way from the spool.
 pub const LIVE_MEMORY_BYTES: u32 = 512 << 20;
 pub const RESEND_MEMORY_BYTES: u32 = 128 << 20;
+/// For messages that found the first of those full, from their writing to the spool until its sync.
+const OVERFLOW_MEMORY_BYTES: u32 = 256 << 20;
 /// Each message counts as this much at least, which bounds how many are under way.
 const LEAST_MESSAGE_BYTES: u64 = 128 << 10;
 /// A message that is not acknowledged after this long is spooled as well, while its write goes on.
@@ -39,11 +44,10 @@ const SPOOL_AFTER: Duration = Duration::from_millis(50);
 /// A busy cluster takes longer than that too. Only a message that waits this long, or whose write
 /// fails, counts as having needed the spool.
 const LATE_AFTER: Duration = Duration::from_secs(1);
-/// A disk that takes longer than this to answer is not relied on.
-const DISK_PATIENCE: Duration = Duration::from_secs(1);
 const RETRY: BackoffPolicy = BackoffPolicy::new(Duration::from_millis(100), Duration::from_secs(2));
 /// How often a receiver that has no room at all looks whether the spool has some again.
 const FULL_POLL: Duration = Duration::from_millis(20);
+const STALLED_AFTER: Duration = Duration::from_millis(20);
 const FAILED_POLL: Duration = Duration::from_secs(1);
 const SYNC_EVERY: Duration = Duration::from_millis(10);
 
@@ -56,6 +60,14 @@ pub struct Delivery {
     /// would be late behind that work.
     writers: Handle,
     live_memory: Arc<Semaphore>,
+    overflow_memory: Arc<Semaphore>,
+    /// The bound of the spool.
+    pub spool_bytes: AtomicU64,
+    started_at: Instant,
+    has_spools_notes: AtomicBool,
+    has_clusters_notes: AtomicBool,
+    /// The cluster has answered since the start.
+    has_met_cluster: AtomicBool,
     /// A message was spooled, and none has been acknowledged since. New ones are then spooled at
     /// once, which leaves all of the 100 ms to a host that is busy.
     is_cluster_silent: AtomicBool,
@@ -67,6 +79,8 @@ pub struct Delivery {
     unreadable: Arc<()>,
     /// Each task that has yet to remove or rename a file holds a clone. Files bound these too.
     tidying: Arc<()>,
+    /// The task that sends the messages of other runs holds a clone.
+    forwarding: Arc<()>,
 }
 
 /// A message in the spool that the cluster may still lack.
@@ -80,7 +94,15 @@ struct Spooled {
     file: Unsent,
     /// Unknown for a message that an earlier receiver left, until it has been read.
     pending: Option<Pending>,
+    /// Held until the first attempt to read such a message.
+    unread: Option<Unread>,
     failures: u32,
+}
+
+impl Spooled {
+    fn new(file: Unsent, pending: Option<Pending>, failures: u32) -> Spooled {
+        Spooled { file, pending, unread: None, failures }
+    }
 }
 
 /// A message that is in memory.
@@ -96,7 +118,13 @@ struct Live {
 
 impl Delivery {
     /// Must be called inside a runtime other than that of the `writers`.
-    pub fn start(files: Files, disk: Disk, tracker: Tracker, writers: Handle) -> Arc<Delivery> {
+    pub fn start(
+        files: Files,
+        disk: Disk,
+        spool_bytes: u64,
+        tracker: Tracker,
+        writers: Handle,
+    ) -> Arc<Delivery> {
         let (resend, queue) = mpsc::unbounded_channel();
         let delivery = Arc::new(Delivery {
             files,
@@ -105,91 +133,102 @@ impl Delivery {
             tracker,
             writers,
             live_memory: Arc::new(Semaphore::new(LIVE_MEMORY_BYTES as usize)),
+            overflow_memory: Arc::new(Semaphore::new(OVERFLOW_MEMORY_BYTES as usize)),
+            spool_bytes: spool_bytes.into(),
+            started_at: Instant::now(),
+            has_spools_notes: AtomicBool::new(false),
+            has_clusters_notes: AtomicBool::new(false),
+            has_met_cluster: AtomicBool::new(false),
             is_cluster_silent: AtomicBool::new(false),
             resend,
             unsent: Arc::default(),
             unreadable: Arc::default(),
             tidying: Arc::default(),
+            forwarding: Arc::default(),
         });
         delivery.writers.spawn(delivery.clone().resend_all(queue));
-        tokio::spawn(delivery.clone().keep_spool_synced());
-        tokio::spawn(delivery.clone().keep_notes());
-        tokio::spawn(delivery.clone().watch_disk());
-        tokio::spawn(delivery.clone().inherit_from_cluster());
+        delivery.start_upkeep();
         delivery
     }
 
-    /// Opens the spool, and starts to send what was left in it. It tries for as long as the disk
-    /// fails, and gives up only if the folder is a wrong choice.
-    pub async fn open_spool(self: Arc<Self>, capacity_bytes: u64) -> io::Result<()> {
-        loop {
-            let delivery = self.clone();
-            let open = move || {
-                let (spool, left) = Spool::open(&delivery.disk.root, capacity_bytes)?;
-                delivery.tracker.inherit_from_spool(&spool);
-                io::Result::Ok((spool, left))
-            };
-            match spawn_blocking(open).await? {
-                Ok((spool, left)) => {
-                    if !left.is_empty() {
-                        let count = left.len();
-                        tracing::info!("sending {count} messages that were left in the spool");
-                    }
-                    // Counted first, so that the spool never looks open and empty.
-                    let left = Vec::from_iter(left.into_iter().map(|entry| self.unsent(entry)));
-                    self.disk.spool.get_or_init(|| Arc::new(spool));
-                    self.tracker.notes_changed.notify_one();
-                    for file in left {
-                        self.enqueue(Spooled { file, pending: None, failures: 0 });
-                    }
-                    return Ok(());
-                }
-                Err(error) if is_wrong_folder(&error) => return Err(error),
-                Err(error) => self.report_spool_error("open the spool", &error),
-            }
-            sleep(FAILED_POLL).await;
-        }
-    }
-
-    /// Takes charge of a message. It waits only until memory or the spool takes it.
-    pub async fn accept(self: &Arc<Self>, id: ChunkId, message: Bytes) {
-        let now = Instant::now();
-        let pending = self.tracker.begin(&id, Source::Detector);
-        let need = weight(message.len() as u64, LIVE_MEMORY_BYTES);
+    /// Takes charge of a message. It waits until there is a place for it in memory.
+    pub async fn accept(self: &Arc<Self>, id: ChunkId, message: Bytes, pending: Pending) {
+        let (now, bytes) = (Instant::now(), message.len() as u64);
         let mut live = Live { id, message, pending, spool_at: now, adding: None };
-        let room = async {
-            let mut room = std::pin::pin!(self.live_memory.clone().acquire_many_owned(need));
-            if let Ok(room) = timeout(FULL_POLL, &mut room).await {
-                return room;
+        let (room, file) = {
+            let mut place = std::pin::pin!(async {
+                let file = tokio::select! {
+                    biased;
+                    room = self.live_room(bytes) => return (room, None),
+                    file = self.spool(&mut live, FULL_POLL) => file,
+                };
+                (take(&self.overflow_memory, bytes, OVERFLOW_MEMORY_BYTES).await, Some(file))
+            });
+            match timeout(STALLED_AFTER, &mut place).await {
+                Ok(place) => place,
+                Err(_) => {
+                    self.counters.set_stalled(true);
+                    place.await
+                }
             }
-            self.counters.set_stalled(true);
-            room.await
-        };
-        let taken = match self.live_memory.clone().try_acquire_many_owned(need) {
-            Ok(room) => Ok(Some(room)),
-            Err(_) => tokio::select! {
-                room = room => Ok(room.ok()),
-                file = self.spool(&mut live, FULL_POLL) => Err(file),
-            },
         };
         self.counters.set_stalled(false);
-        match taken {
-            Ok(room) => {
-                if !self.is_cluster_silent.load(Relaxed) {
-                    live.spool_at = now + SPOOL_AFTER;
+        if !self.is_cluster_silent.load(Relaxed) {
+            live.spool_at = now + SPOOL_AFTER;
+        }
+        match file {
+            None => tokio::spawn(self.clone().send_live(room, live, None)),
+            Some(file) => tokio::spawn(self.clone().hold_until_synced(room, live, file)),
+        };
+    }
+
+    async fn live_room(&self, bytes: u64) -> OwnedSemaphorePermit {
+        take(&self.live_memory, bytes, LIVE_MEMORY_BYTES).await
+    }
+
+    /// For a message that went straight to the spool. If its sync fails or hangs, it goes the usual way
+    /// as soon as there is room.
+    async fn hold_until_synced(
+        self: Arc<Self>,
+        _room: OwnedSemaphorePermit,
+        mut live: Live,
+        mut file: Unsent,
+    ) {
+        let bytes = live.message.len() as u64;
+        let synced = async {
+            loop {
+                match file.entry.sync_outcome() {
+                    Some(true) => return,
+                    Some(false) => {
+                        live.spool_at = Instant::now() + FAILED_POLL;
+                        let new = self.spool(&mut live, FAILED_POLL).await;
+                        self.remove(ready(Some(std::mem::replace(&mut file, new).entry)));
+                    }
+                    None => sleep(SYNC_EVERY).await,
                 }
-                tokio::spawn(self.clone().send_live(live, room));
             }
-            Err(file) => {
+        };
+        tokio::select! {
+            biased;
+            () = synced => {
                 self.counters.spooled.fetch_add(1, Relaxed);
-                self.enqueue(Spooled { file, pending: Some(live.pending), failures: 0 });
+                self.enqueue(Spooled::new(file, Some(live.pending), 0));
+            }
+            room = self.live_room(bytes) => {
+                tokio::spawn(self.clone().send_live(room, live, Some(file)));
             }
         }
     }
 
     /// The bytes of messages that are in memory and not yet acknowledged.
     pub fn live_bytes(&self) -> u64 {
-        (LIVE_MEMORY_BYTES as usize - self.live_memory.available_permits()) as u64
+        // A message moves only from the overflow to the other pool, so this order misses none.
+        let overflow = OVERFLOW_MEMORY_BYTES as usize - self.overflow_memory.available_permits();
+        (overflow + LIVE_MEMORY_BYTES as usize - self.live_memory.available_permits()) as u64
+    }
+
+    pub fn is_forwarding(&self) -> bool {
+        Arc::strong_count(&self.forwarding) > 1
     }
 
     /// Whether some message in the spool has yet to be sent. Those that were set aside have not, and
@@ -201,21 +240,18 @@ impl Delivery {
     /// How many messages the spool holds, apart from those that were acknowledged.
     pub fn only_in_spool(&self) -> u64 {
         let unsent = Arc::strong_count(&self.unsent) as u64 - 1;
-        let retired = self.disk.spool.get().map_or(0, |spool| spool.retired_count());
-        unsent + retired + self.counters.set_aside.load(Relaxed)
+        unsent + self.counters.set_aside.load(Relaxed)
     }
 
-    /// Returns when the spool holds nothing that the next receiver would only do again.
-    pub async fn tidy(self: &Arc<Self>) {
-        self.update_notes().await;
-        while Arc::strong_count(&self.tidying) > 1 {
-            sleep(SYNC_EVERY).await;
-        }
-    }
-
-    async fn send_live(self: Arc<Self>, mut live: Live, _room: Option<OwnedSemaphorePermit>) {
+    /// `_room` is dropped after `live`, so a receiver whose memory is empty has nothing pending there.
+    async fn send_live(
+        self: Arc<Self>,
+        _room: OwnedSemaphorePermit,
+        mut live: Live,
+        mut unsynced: Option<Unsent>,
+    ) {
         let late_at = Instant::now() + LATE_AFTER;
-        let (mut unsynced, mut is_counted) = (None, false);
+        let mut is_counted = false;
         // A file whose sync failed may still outlast a kill, so it stays until it is replaced.
         let mut doubtful: Option<Entry> = None;
         let forget = |entry: Option<Entry>| {
@@ -239,7 +275,7 @@ impl Delivery {
                     forget(doubtful.take());
                     self.is_cluster_silent.store(true, Relaxed);
                     let early = timeout_at(late_at, &mut write).await.ok();
-                    if !matches!(early, Some(Ok(Ok(()) | Err(Error::Retired)))) {
+                    if !matches!(early, Some(Ok(Ok(())))) {
                         let is_new = !std::mem::replace(&mut is_counted, true);
                         self.counters.spooled.fetch_add(is_new.into(), Relaxed);
                     }
@@ -247,25 +283,14 @@ impl Delivery {
                 }
             };
             match (outcome.unwrap_or(Err(Error::Stopped)), file) {
-                (Ok(()), Some(file)) => return self.remove(ready(Some(file.entry))),
-                (Ok(()), None) => {
-                    forget(doubtful);
-                    return self.call_off(live);
-                }
-                (Err(Error::Retired), Some(file)) => {
-                    return self.keep_retired(&live.id, Some(file));
-                }
-                (Err(Error::Retired), None) => {
-                    let file = timeout(DISK_PATIENCE, self.offer(&mut live, false)).await;
-                    let file = file.ok().flatten().or_else(|| Some(self.unsent(doubtful.take()?)));
-                    self.keep_retired(&live.id, file);
+                (Ok(()), file) => {
+                    forget(file.map(|it| it.entry));
                     forget(doubtful);
                     return self.call_off(live);
                 }
                 (Err(_), Some(file)) => match file.entry.sync_outcome() {
                     Some(true) => {
-                        let pending = Some(live.pending);
-                        return self.enqueue(Spooled { file, pending, failures });
+                        return self.enqueue(Spooled::new(file, Some(live.pending), failures));
                     }
                     // The kernel never writes those pages again, so it takes a new file.
                     Some(false) => doubtful = Some(file.entry),
@@ -282,7 +307,7 @@ impl Delivery {
             if live.adding.is_none() && Instant::now() < live.spool_at {
                 sleep_until(live.spool_at).await;
             }
-            if let Some(file) = self.offer(live, true).await {
+            if let Some(file) = self.offer(live).await {
                 return file;
             }
             // A disk that fails is not asked as often, since each try hashes the message.
@@ -291,14 +316,18 @@ impl Delivery {
     }
 
     fn fits(&self, live: &Live) -> bool {
-        self.disk.spool.get().is_some_and(|spool| spool.could_take(&live.id, &live.message))
+        let bound = self.spool_bytes.load(Relaxed);
+        self.disk.spool.get().is_some_and(|spool| spool.could_take(&live.id, &live.message, bound))
     }
 
-    async fn offer(self: &Arc<Self>, live: &mut Live, may_evict: bool) -> Option<Unsent> {
+    async fn offer(self: &Arc<Self>, live: &mut Live) -> Option<Unsent> {
         // Thousands of messages may poll a full spool, so that answer costs no thread.
         if live.adding.is_none() && self.fits(live) {
             let (delivery, id, message) = (self.clone(), live.id.clone(), live.message.clone());
-            let add = move |spool: &Spool| delivery.add(spool, &id, &message, may_evict);
+            let add = move |spool: &Spool| {
+                let added = spool.add(&id, &message, delivery.spool_bytes.load(Relaxed));
+                added.inspect_err(|it| delivery.report_spool_error("write a message", it)).ok()?
+            };
             live.adding = self.disk.begin(Job::Add, add).await;
         }
         let added = live.adding.as_mut()?.await;
@@ -316,8 +345,7 @@ impl Delivery {
     async fn resend_all(self: Arc<Self>, mut queue: mpsc::UnboundedReceiver<Spooled>) {
         let memory = Arc::new(Semaphore::new(RESEND_MEMORY_BYTES as usize));
         while let Some(spooled) = queue.recv().await {
-            let need = weight(spooled.file.entry.bytes, RESEND_MEMORY_BYTES);
-            let room = memory.clone().acquire_many_owned(need).await;
+            let room = take(&memory, spooled.file.entry.bytes, RESEND_MEMORY_BYTES).await;
             let delivery = self.clone();
             tokio::spawn(async move {
                 delivery.resend_one(spooled).await;
@@ -326,37 +354,46 @@ impl Delivery {
         }
     }
 
-    async fn resend_one(self: &Arc<Self>, Spooled { mut file, pending, failures }: Spooled) {
+    async fn resend_one(self: &Arc<Self>, spooled: Spooled) {
+        let Spooled { mut file, pending, unread, failures } = spooled;
         let entry = file.entry.clone();
         let (id, message) = match self.disk.run(Job::Read, move |spool| spool.read(&entry)).await {
             Ok(read) => read,
+            Err(_) if file.entry.bytes == 0 => {
+                tracing::error!("{} is empty, as after a power cut", self.path_of(&file.entry));
+                self.counters.count_loss(&self.counters.dropped);
+                return self.remove(ready(Some(file.entry)));
+            }
             Err(error) if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::NotFound) => {
-                return self.set_aside(&file.entry, &error);
+                self.set_aside(&file.entry, &error);
+                // If this fails, the next receiver reports the file again.
+                let entry = file.entry.clone();
+                return drop(self.disk.run(Job::Remove, move |it| it.mark_damaged(&entry)).await);
             }
             Err(error) => {
                 self.report_spool_error("read a message", &error);
                 if file.unreadable.replace(self.unreadable.clone()).is_none() {
-                    let path = file.entry.path.display();
+                    let path = self.path_of(&file.entry);
                     tracing::error!("{path} cannot be read, and will be tried again: {error}");
                 }
                 // The disk may never give it back, so its series' verdict does not wait for it.
-                drop(pending);
+                drop((pending, unread));
                 sleep(FAILED_POLL).await;
-                return self.enqueue(Spooled { file, pending: None, failures });
+                return self.enqueue(Spooled::new(file, None, failures));
             }
         };
         file.unreadable = None;
-        let pending = pending.unwrap_or_else(|| self.tracker.begin(&id, Source::Spool));
+        let pending = pending.unwrap_or_else(|| self.tracker.resume(&id));
+        drop(unread);
         match self.write(&id, &message, pending.note.as_deref()).await {
             Ok(()) => self.remove(ready(Some(file.entry))),
-            Err(Error::Retired) => self.keep_retired(&id, Some(file)),
             // An admin can raise a quota, and the next receiver may have a better key.
             Err(error)
                 if error.is_transient() || matches!(error, Error::OverQuota | Error::Denied) =>
             {
                 // It keeps its room while it pauses, so a failing cluster gets few attempts.
                 pause(failures).await;
-                self.enqueue(Spooled { file, pending: Some(pending), failures: failures + 1 });
+                self.enqueue(Spooled::new(file, Some(pending), failures + 1));
             }
             Err(error) => self.set_aside(&file.entry, &format_args!("{id}: {error}")),
         }
@@ -368,10 +405,10 @@ impl Delivery {
             let kept = note.keep(self.files.client()).await;
             kept.inspect_err(|error| self.counters.count_write(Some(error), 0))?;
         }
-        let mut outcome = self.files.put(id.clone(), message.clone()).await;
+        let mut outcome = self.files.put(id.clone(), message.clone()).await.map(drop);
         if outcome == Err(Error::Conflict) {
             let beside = ChunkId::new(&format!("{id}{CONFLICT_MARK}{}", short_hash(message)))?;
-            outcome = self.files.put(beside.clone(), message.clone()).await;
+            outcome = self.files.put(beside.clone(), message.clone()).await.map(drop);
             if outcome.is_ok() {
                 tracing::warn!(
                     "{id} holds other bytes already, so this message is kept as {beside}"
@@ -379,71 +416,59 @@ impl Delivery {
                 self.counters.conflicts.fetch_add(1, Relaxed);
             }
         }
-        if outcome == Err(Error::Sealed) {
-            let count = self.counters.sealed.fetch_add(1, Relaxed) + 1;
-            let late = crate::naming::late(&self.tracker.run, id, message);
-            outcome = self.files.put(late.clone(), message.clone()).await;
-            if outcome.is_ok() && count.is_power_of_two() {
-                tracing::error!(count, "{id} came after its run was sealed, and is kept as {late}");
-            }
+        if let Some(refusal) = outcome.clone().err().filter(is_closed) {
+            outcome = self.divert(id, message, note, refusal).await;
         }
-        // A retired run says nothing about the cluster.
-        if outcome != Err(Error::Retired) {
-            self.counters.count_write(outcome.as_ref().err(), message.len());
-        }
+        self.counters.count_write(outcome.as_ref().err(), message.len());
         self.is_cluster_silent.fetch_and(outcome.is_err(), Relaxed);
-        outcome.map(drop)
+        outcome
     }
 
-    /// This waits for the disk. If there is no room, it may take that of messages whose runs were
-    /// retired.
-    fn add(&self, spool: &Spool, id: &ChunkId, message: &[u8], may_evict: bool) -> Option<Entry> {
-        while spool.could_take(id, message) {
-            let added = spool.add(id, message).map_err(|error| {
-                self.report_spool_error("write a message", &error);
-                error.kind()
-            });
-            match added {
-                Ok(Some(entry)) => return Some(entry),
-                Ok(None) | Err(ErrorKind::StorageFull | ErrorKind::QuotaExceeded) if may_evict => {}
-                _ => return None,
-            }
-            match spool.drop_retired() {
-                Ok(true) => self.counters.count_dropped(),
-                Ok(false) => return None,
-                Err(error) => self.report_spool_error("remove a message", &error),
+    /// Keeps a message whose series takes no more under `late-`. The series is marked first, so that
+    /// no receiver calls it complete. It fails for good only if the whole run takes no more.
+    async fn divert(
+        &self,
+        id: &ChunkId,
+        message: &Bytes,
+        note: Option<&Note>,
+        refusal: Error,
+    ) -> Result<(), Error> {
+        let (counter, stage) = match refusal {
+            Error::Retired => (&self.counters.retired, "retired"),
+            _ => (&self.counters.sealed, "sealed"),
+        };
+        let count = counter.fetch_add(1, Relaxed) + 1;
+        let (client, run, series) = (self.files.client(), &self.tracker.run, parent(id.as_str()));
+        let late = late(run, id, message).ok_or(Error::Sealed)?;
+        if id.as_str().ends_with("/end") {
+            Mark::Ended.set(client, series).await?;
+        } else if let Some(note) = note {
+            note.is_diverted.store(true, Relaxed);
+            // They do not wait for each other's attempts, each of which may take a whole timeout.
+            if !note.is_marked.load(Relaxed) {
+                Mark::Diverted.set(client, series).await?;
+                note.is_marked.store(true, Relaxed);
             }
         }
-        None
+        match self.files.put(late.clone(), message.clone()).await {
+            Ok(_) if count.is_power_of_two() => {
+                tracing::error!(
+                    count,
+                    "{id} came after its run was {stage}, and is kept as {late}"
+                );
+                Ok(())
+            }
+            Err(error) if is_closed(&error) => {
+                let is_open = client.run_state(run.clone()).await?.summary.stage == RunStage::Open;
+                // If only this minute's run is closed, the next minute's will take the message.
+                Err(if is_open { Error::Busy } else { Error::Sealed })
+            }
+            outcome => outcome.map(drop),
+        }
     }
 
     fn unsent(&self, entry: Entry) -> Unsent {
         Unsent { entry, _count: self.unsent.clone(), unreadable: None }
-    }
-
-    /// With no `file`, the spool did not take the message.
-    fn keep_retired(self: &Arc<Self>, id: &ChunkId, file: Option<Unsent>) {
-        match file {
-            Some(file) => {
-                let (delivery, tidying) = (self.clone(), self.tidying.clone());
-                tokio::spawn(async move {
-                    let mark = move |spool: &Spool| {
-                        let (Unsent { entry, _count, .. }, _tidying) = (file, tidying);
-                        spool.keep_retired(entry);
-                    };
-                    delivery.disk.begin(Job::Remove, mark).await;
-                });
-            }
-            None => self.counters.count_dropped(),
-        }
-        let count = self.counters.retired.fetch_add(1, Relaxed) + 1;
-        if count.is_power_of_two() {
-            tracing::error!(
-                count,
-                "{id} cannot be stored, because its run was retired; such messages stay in the \
-                 spool while it has room"
-            );
-        }
     }
 
     fn enqueue(&self, spooled: Spooled) {
@@ -466,95 +491,36 @@ impl Delivery {
 
     /// Trying again cannot help, so the file stays for a person to look at.
     fn set_aside(&self, entry: &Entry, why: &dyn std::fmt::Display) {
-        tracing::error!("{} cannot be sent, and stays in the spool: {why}", entry.path.display());
-        self.counters.set_aside.fetch_add(1, Relaxed);
+        tracing::error!("{} cannot be sent, and stays in the spool: {why}", self.path_of(entry));
+        self.counters.count_loss(&self.counters.set_aside);
     }
 
-    async fn keep_spool_synced(self: Arc<Self>) {
-        loop {
-            sleep(SYNC_EVERY).await;
-            if self.disk.spool.get().is_some_and(|spool| !spool.is_synced())
-                && let Err(error) = self.disk.run(Job::Sync, Spool::sync).await
-            {
-                self.report_spool_error("sync", &error);
-            }
-        }
-    }
-
-    async fn keep_notes(self: Arc<Self>) {
-        loop {
-            // Without a change it tries again what has failed.
-            let _ = timeout(FAILED_POLL, self.tracker.notes_changed.notified()).await;
-            self.update_notes().await;
-        }
-    }
-
-    async fn update_notes(self: &Arc<Self>) {
-        let delivery = self.clone();
-        let update = move |spool: &Spool| delivery.tracker.update_notes(spool);
-        if let Some(begun) = self.disk.begin(Job::Note, update).await
-            && let Ok(Err(error)) = begun.await
-        {
-            self.report_spool_error("write or remove a note", &error);
-        }
-    }
-
-    /// A disk that has taken a note may never give it back. So once it fails or stops answering, the
-    /// cluster gets the notes too.
-    async fn watch_disk(self: Arc<Self>) {
-        let mut errors = 0;
-        loop {
-            sleep(DISK_PATIENCE).await;
-            if self.tracker.is_empty() {
-                continue;
-            }
-            let probe = self.disk.run(Job::Sync, |spool| spool.sync().and(spool.probe()));
-            let probed = timeout(DISK_PATIENCE, probe).await;
-            if let Err(error) = probed.unwrap_or(Err(ErrorKind::TimedOut.into())) {
-                self.report_spool_error("sync", &error);
-            }
-            if std::mem::replace(&mut errors, self.counters.spool_errors.load(Relaxed)) < errors {
-                for note in self.tracker.notes() {
-                    if note.keep_in_cluster(self.files.client()).await.is_err() {
-                        errors = 0;
-                        break;
-                    }
-                }
-            }
-        }
-    }
-
-    async fn inherit_from_cluster(self: Arc<Self>) {
-        for failures in 0.. {
-            match self.tracker.inherit_from_cluster(self.files.client()).await {
-                Err(error) if error.is_transient() => pause(failures).await,
-                _ => return,
-            }
-        }
+    fn path_of(&self, entry: &Entry) -> String {
+        self.disk.spool.get().map(|it| it.path_of(entry)).unwrap_or_default().display().to_string()
     }
 
     /// A full disk fails every message, so the log gets the 1st, 2nd, 4th, 8th error and so on.
     pub fn report_spool_error(&self, action: &str, error: &io::Error) {
         let count = self.counters.spool_errors.fetch_add(1, Relaxed) + 1;
         if count.is_power_of_two() {
-            tracing::error!(count, "cannot {action} in {}: {error}", self.disk.root.display());
+            tracing::error!(
+                count,
+                "cannot {action} in {}: {error}",
+                self.disk.place.root.display()
+            );
         }
     }
 }
 
-/// Whether the error comes from the choice of the folder, and not from the state of its disk.
-fn is_wrong_folder(error: &io::Error) -> bool {
-    use ErrorKind::{AlreadyExists, InvalidFilename, NotADirectory, NotFound, PermissionDenied};
-    [AlreadyExists, InvalidFilename, NotADirectory, NotFound, PermissionDenied]
-        .contains(&error.kind())
-}
-
 /// A message that is larger than a whole pool takes all of it.
-fn weight(bytes: u64, pool_bytes: u32) -> u32 {
-    bytes.clamp(LEAST_MESSAGE_BYTES, pool_bytes.into()) as u32
+async fn take(pool: &Arc<Semaphore>, bytes: u64, pool_bytes: u32) -> OwnedSemaphorePermit {
+    let weight = bytes.clamp(LEAST_MESSAGE_BYTES, pool_bytes.into()) as u32;
+    // Tokio would now and then make a task yield here, which would look like a pool that is full.
+    let taken = tokio::task::unconstrained(pool.clone().acquire_many_owned(weight)).await;
+    taken.expect("no pool is ever closed")
 }
 
-async fn pause(failures: u32) {
+pub async fn pause(failures: u32) {
     let pause = RETRY.pause(failures, &mut rand::rng());
     sleep(pause).await;
 }

@@ -4,13 +4,12 @@
 //! that is given up before its turn is never begun.
 
 use std::io;
-use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
 use tokio::sync::Semaphore;
 use tokio::task::{JoinHandle, spawn_blocking};
 
-use crate::spool::Spool;
+use crate::spool::{Place, Spool};
 
 #[derive(Clone, Copy)]
 pub enum Job {
@@ -20,22 +19,24 @@ pub enum Job {
     Remove,
     Note,
     Sync,
+    /// A sync that no new message may have to wait for.
+    Probe,
 }
 
 /// How many threads each [`Job`] may hold.
-const MAX_THREADS: [usize; 5] = [16, 16, 4, 1, 1];
+const MAX_THREADS: [usize; 6] = [16, 16, 4, 1, 1, 2];
 
 pub struct Disk {
-    pub root: PathBuf,
+    pub place: Place,
     /// Empty until the disk has let the spool be opened.
     pub spool: OnceLock<Arc<Spool>>,
-    turns: [Arc<Semaphore>; 5],
+    turns: [Arc<Semaphore>; 6],
 }
 
 impl Disk {
-    pub fn new(root: PathBuf) -> Disk {
+    pub fn new(place: Place) -> Disk {
         let turns = MAX_THREADS.map(|count| Arc::new(Semaphore::new(count)));
-        Disk { root, spool: OnceLock::new(), turns }
+        Disk { place, spool: OnceLock::new(), turns }
     }
 
     /// Waits for a turn, and begins the work. `None` if the spool is not open.

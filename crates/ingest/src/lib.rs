@@ -6,21 +6,28 @@
 mod counters;
 mod delivery;
 mod disk;
+mod folder;
+mod foreign;
 mod header;
+mod link;
 mod message;
 mod metrics;
+mod mounts;
 mod naming;
 mod note;
+mod reading;
 mod series;
 mod spool;
 mod stream;
 mod stream_v1;
+mod verdict;
+mod zmtp;
 
 use std::net::TcpListener;
 use std::ops::Deref;
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -32,15 +39,14 @@ use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
 use self::delivery::{Delivery, LIVE_MEMORY_BYTES, RESEND_MEMORY_BYTES};
-use self::disk::{Disk, Job};
+use self::disk::Disk;
+use self::link::Departure;
 use self::message::MAX_SERIES_NAME_BYTES;
 pub use self::metrics::Progress;
-use self::naming::Naming;
 use self::series::Tracker;
-pub use self::series::Verdict;
-use self::spool::Spool;
-use self::stream::Arrival;
+use self::spool::Place;
 pub use self::stream::Stream;
+pub use self::verdict::Verdict;
 
 /// What the client must be allowed to hold, so that no message waits inside it for memory.
 pub const CLIENT_MEMORY_BYTES: usize = (LIVE_MEMORY_BYTES + RESEND_MEMORY_BYTES) as usize;
@@ -49,8 +55,11 @@ const MAX_RUN_BYTES: usize = MAX_ID_BYTES - MAX_SERIES_NAME_BYTES - 65;
 /// They hash messages. The client and ZeroMQ each have a thread of their own.
 const WORKER_THREADS: usize = 4;
 const POLL_EVERY: Duration = Duration::from_millis(50);
-/// A receiver that is stopped goes on reading until the stream pauses, but for no longer than this.
-const READ_ON_FOR: Duration = Duration::from_secs(1);
+/// A receiver that is stopping waits for no pause of the stream once its spool is this far past its bound.
+const MAX_SPOOL_EXCESS_BYTES: u64 = 2 << 30;
+/// A stop that takes longer than this says what it waits for.
+const EXPLAIN_LEAVING_AFTER: Duration = Duration::from_secs(1);
+const EXPLAIN_WAITING_AFTER: Duration = Duration::from_secs(30);
 /// The detector may be sending already, so a receiver waits only this long for its spool to open.
 const OPEN_PATIENCE: Duration = Duration::from_secs(1);
 /// How long a receiver that is stopping waits for the disk when no message depends on it.
@@ -64,8 +73,8 @@ pub enum IngestError {
     LongRun,
     #[error("cannot use the spool {}: {error}; choose another with --spool", .folder.display())]
     Spool { folder: PathBuf, error: io::Error },
-    #[error("cannot read from the detector: {0}; give its address like tcp://HOST:31001")]
-    Stream(#[from] zmq::Error),
+    #[error("cannot read from the detector at {0}; give its address like tcp://HOST:31001")]
+    Address(String),
     #[error("cannot start a thread: {0}")]
     Thread(#[from] io::Error),
 }
@@ -76,6 +85,8 @@ pub struct Config {
     pub is_shared: bool,
     pub spool: PathBuf,
     pub spool_bytes: u64,
+    /// A folder on the system's disk, in which the spool's mount point is recorded.
+    pub state: Option<PathBuf>,
     pub metrics: Option<TcpListener>,
 }
 
@@ -87,8 +98,8 @@ pub struct Receiver {
     files: Files,
     run: Run,
     delivery: Arc<Delivery>,
-    is_stopping: Arc<AtomicBool>,
-    reader: Option<thread::JoinHandle<zmq::Result<()>>>,
+    departure: Departure,
+    reader: Option<thread::JoinHandle<()>>,
 }
 
 /// A runtime that is dropped without waiting for its threads, which a hung disk may hold for ever.
@@ -117,32 +128,31 @@ impl Drop for Threads {
 
 impl Receiver {
     pub fn start(stream: Stream, client: Client, config: Config) -> Result<Receiver, IngestError> {
-        let Config { run, is_shared, spool: folder, spool_bytes, metrics } = config;
+        let Config { run, is_shared, spool: folder, spool_bytes, state, metrics } = config;
         if run.prefix().len() > MAX_RUN_BYTES + 1 {
             return Err(IngestError::LongRun);
         }
         let runtime = Threads::start("spool", 1)?;
         let writers = Threads::start("hash", WORKER_THREADS)?;
-        let (files, disk) = (Files::new(client), Disk::new(folder.clone()));
+        let unusable = |error| IngestError::Spool { folder: folder.clone(), error };
+        let root = std::path::absolute(&folder).map_err(unusable)?;
+        let (files, disk) =
+            (Files::new(client), Disk::new(Place { root, state, run: run.clone() }));
         let delivery = runtime.block_on(async {
             let (tracker, writers) = (Tracker::new(run.clone()), writers.handle().clone());
-            Delivery::start(files.clone(), disk, tracker, writers)
+            Delivery::start(files.clone(), disk, spool_bytes, tracker, writers)
         });
-        let opening = runtime.spawn(delivery.clone().open_spool(spool_bytes));
-        runtime
-            .block_on(await_spool(opening, delivery.clone()))
-            .map_err(|error| IngestError::Spool { folder, error })?;
+        let opening = runtime.spawn(delivery.clone().open_spool());
+        runtime.block_on(await_spool(opening, delivery.clone())).map_err(unusable)?;
         if let Some(listener) = metrics {
             let delivery = delivery.clone();
             let serve = move || chunkcast_watch::serve(listener, |path| delivery.respond(path));
             thread::Builder::new().name("metrics".into()).spawn(serve)?;
         }
-        stream.connect()?;
-        let is_stopping = Arc::new(AtomicBool::new(false));
+        let departure = stream.departure.clone();
         let reader = thread::Builder::new().name("detector".into()).spawn({
             let (handle, delivery) = (runtime.handle().clone(), delivery.clone());
-            let (naming, is_stopping) = (Naming::new(run.clone(), is_shared), is_stopping.clone());
-            move || handle.block_on(read(stream, naming, &delivery, &is_stopping))
+            move || handle.block_on(reading::read(stream, is_shared, &delivery))
         })?;
         let (reader, started_at) = (Some(reader), Instant::now());
         Ok(Receiver {
@@ -152,7 +162,7 @@ impl Receiver {
             files,
             run,
             delivery,
-            is_stopping,
+            departure,
             reader,
         })
     }
@@ -181,7 +191,9 @@ impl Receiver {
     /// Whether some message in the spool has yet to be sent, or may be in one that is slow to open.
     pub fn is_resending(&self) -> bool {
         let is_opening = self.delivery.disk.spool.get().is_none();
-        (is_opening && self.started_at.elapsed() < TIDY_PATIENCE) || self.delivery.is_resending()
+        (is_opening && self.started_at.elapsed() < TIDY_PATIENCE)
+            || self.delivery.is_resending()
+            || self.delivery.is_forwarding()
     }
 
     /// Reports the verdicts that are new. A series that was incomplete gets another when it has
@@ -191,12 +203,10 @@ impl Receiver {
         let (tracker, counters) = (&self.delivery.tracker, &self.delivery.counters);
         let is_stopping = self.reader.is_none();
         let mut report = |verdict: Verdict| {
-            let counter = if verdict.complete {
-                &counters.complete_series
-            } else {
-                &counters.incomplete_series
-            };
-            counter.fetch_add(1, Relaxed);
+            match verdict.complete {
+                true => drop(counters.complete_series.fetch_add(1, Relaxed)),
+                false => counters.count_loss(&counters.incomplete_series),
+            }
             report(verdict);
         };
         loop {
@@ -207,14 +217,39 @@ impl Receiver {
         }
     }
 
-    /// Leaves the detector, and returns when every message is acknowledged or in the spool.
-    pub fn stop(&mut self) -> Result<(), IngestError> {
-        self.is_stopping.store(true, Relaxed);
-        let read = self.reader.take().map(|reader| reader.join().expect("the reader never panics"));
-        while self.delivery.live_bytes() > 0 {
+    /// Leaves the detector, and returns when every message is acknowledged or synced in the spool,
+    /// whose bound no longer holds.
+    ///
+    /// A detector drops what it has queued for a receiver that leaves. So this reads on until the stream
+    /// pauses, unless its `patience` runs out or it `is_hurried`.
+    pub fn stop(&mut self, patience: Duration, is_hurried: impl Fn() -> bool) {
+        let (delivery, began) = (&self.delivery, Instant::now());
+        let most_bytes =
+            delivery.spool_bytes.swap(u64::MAX, Relaxed).saturating_add(MAX_SPOOL_EXCESS_BYTES);
+        self.departure.within(patience);
+        let mut explain_after = Some(EXPLAIN_LEAVING_AFTER);
+        while !self.has_stopped() {
+            if is_hurried()
+                || delivery.disk.spool.get().is_some_and(|it| it.usage().bytes > most_bytes)
+            {
+                self.departure.within(Duration::ZERO);
+            }
+            if explain_after.take_if(|it| began.elapsed() > *it).is_some() {
+                tracing::info!(
+                    "reading on until the stream pauses, for {patience:?} at most; another signal \
+                     makes it leave now, which may lose images"
+                );
+            }
             thread::sleep(POLL_EVERY);
         }
-        Ok(read.unwrap_or(Ok(()))?)
+        self.reader.take().into_iter().for_each(|it| it.join().expect("the reader never panics"));
+        let (left_at, mut explain_after) = (Instant::now(), Some(EXPLAIN_WAITING_AFTER));
+        while delivery.live_bytes() > 0 {
+            if explain_after.take_if(|it| left_at.elapsed() > *it).is_some() {
+                tracing::error!("waiting for the cluster or the spool to take what is in memory");
+            }
+            thread::sleep(POLL_EVERY);
+        }
     }
 
     /// Follows the last verdicts. It fails if the spool may hold messages that are not synced, or
@@ -228,9 +263,9 @@ impl Receiver {
             if disk.spool.get().is_some() && delivery.only_in_spool() == 0 {
                 return Ok(());
             }
-            timeout(SYNC_PATIENCE, disk.run(Job::Sync, Spool::sync)).await?
+            delivery.secure_spool(SYNC_PATIENCE).await
         });
-        closed.map_err(|error| IngestError::Spool { folder: disk.root.clone(), error })
+        closed.map_err(|error| IngestError::Spool { folder: disk.place.root.clone(), error })
     }
 }
 
@@ -251,48 +286,6 @@ async fn await_spool(
     Ok(())
 }
 
-async fn read(
-    mut stream: Stream,
-    mut naming: Naming,
-    delivery: &Arc<Delivery>,
-    is_stopping: &AtomicBool,
-) -> zmq::Result<()> {
-    let counters = &delivery.counters;
-    let (mut stop_at, mut protocol_errors) = (None, 0_u64);
-    while stop_at.is_none_or(|stop_at| Instant::now() < stop_at) {
-        if is_stopping.load(Relaxed) {
-            stop_at.get_or_insert_with(|| Instant::now() + READ_ON_FOR);
-        }
-        match stream.next(POLL_EVERY)? {
-            Arrival::Parts(parts) => {
-                for message in message::split(&parts) {
-                    counters.received.fetch_add(1, Relaxed);
-                    let id =
-                        naming.id_of(&message, &delivery.tracker, &delivery.counters.malformed);
-                    delivery.accept(id, message).await;
-                }
-            }
-            Arrival::Connected(true) => {
-                counters.is_connected.store(true, Relaxed);
-                tracing::info!("connected to the detector");
-            }
-            Arrival::Connected(false) if counters.is_connected.swap(false, Relaxed) => {
-                tracing::warn!("lost the detector, and will connect again");
-            }
-            Arrival::ProtocolError => {
-                protocol_errors += 1;
-                if protocol_errors.is_power_of_two() {
-                    tracing::error!(
-                        protocol_errors,
-                        "the detector sent a message over 1 GiB, or is no ZeroMQ PUSH socket; \
-                         connecting again"
-                    );
-                }
-            }
-            Arrival::Nothing if stop_at.is_some() => return Ok(()),
-            Arrival::Connected(false) | Arrival::Nothing => {}
-        }
-    }
-    tracing::warn!("stopped in mid-stream, so messages that were on their way here are lost");
-    Ok(())
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

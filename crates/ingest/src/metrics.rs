@@ -16,11 +16,11 @@ pub struct Progress {
     pub acknowledged_bytes: u64,
     pub in_spool: u64,
     pub malformed: u64,
-    /// Refused because their runs were retired.
+    /// Writes that were refused because their runs were retired.
     pub retired: u64,
     /// Writes that were refused because their runs were sealed.
     pub sealed: u64,
-    /// Messages of retired runs for which the spool had no room.
+    /// Messages in the middle of which the connection ended, or the power was cut.
     pub dropped: u64,
 }
 
@@ -59,8 +59,9 @@ impl Delivery {
             ("ingest_spooled", "Messages that had to wait in the spool", &all.spooled),
             ("ingest_spool_errors", "Failures of the spool's disk", &all.spool_errors),
             ("ingest_set_aside", "Spooled messages that can never be sent", &all.set_aside),
-            ("ingest_retired", "Messages whose runs were retired", &all.retired),
-            ("ingest_dropped", "Such messages that the spool had no room for", &all.dropped),
+            ("ingest_retired", "Writes that came after their runs were retired", &all.retired),
+            ("ingest_dropped", "Messages cut short, on the way or in the spool", &all.dropped),
+            ("ingest_foreign", "Spooled messages of other runs that were refused", &all.foreign),
             ("ingest_sealed", "Writes that came after their runs were sealed", &all.sealed),
             ("ingest_over_quota", "Writes that a quota has refused", &all.over_quota),
             ("ingest_denied", "Writes that the key did not allow", &all.denied),
@@ -85,6 +86,9 @@ impl Delivery {
         sheet.gauge("ingest_spool_bytes", "Space that they take", spool.bytes);
         sheet.gauge("ingest_memory_bytes", "Memory of unacknowledged messages", self.live_bytes());
         sheet.gauge("ingest_connected", "1 if the detector is", all.is_connected.load(Relaxed));
+        sheet.gauge("ingest_stalled", "1 while no message is taken", all.is_stalled.load(Relaxed));
+        let help = "1 for an hour after an incomplete series or a lost message";
+        sheet.gauge("ingest_lost_recently", help, all.has_lost_recently());
         sheet
     }
 }

@@ -2,19 +2,88 @@
 //!
 //! A note belongs in the spool. If the spool's disk is late or fails, it goes to the cluster too, as
 //! a hidden chunk in the receiver's run. A chunk cannot be removed, so a second one withdraws it.
+//!
+//! A series that is sealed cannot record that more messages came for it. So that is a [`Mark`], which
+//! is a hidden chunk in the receiver's run too.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use chunkcast_client::{ChunkId, Client, Error, Run};
+use chunkcast_client::{ChunkId, Client, Error, Run, Wait};
 use chunkcast_files::INTERNAL_PREFIX;
 use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep_until};
 
+use crate::message::short_hash;
+use crate::naming::parent;
+
 /// How long the first messages of a series wait for the spool to take its note.
 const SPOOL_PATIENCE: Duration = Duration::from_millis(50);
 const WITHDRAWN_MARK: &str = ".withdrawn";
+
+/// How far the detector has come with a series.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// Its `start` has come, and no image.
+    Armed,
+    Going,
+    /// Its `end` has come. For a made-up ID, a later series or a broken connection will do too.
+    Ended,
+}
+
+impl Stage {
+    pub fn word(self) -> &'static str {
+        match self {
+            Stage::Armed => "armed",
+            Stage::Going => "going",
+            Stage::Ended => "ended",
+        }
+    }
+
+    pub fn of_word(word: &str) -> Stage {
+        [Stage::Armed, Stage::Ended]
+            .into_iter()
+            .find(|it| it.word() == word)
+            .unwrap_or(Stage::Going)
+    }
+}
+
+/// Says that a message came for a series that took no more.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Mark {
+    /// A `start` or an image, so what the series holds is not all of it, or is of another series.
+    Diverted,
+    Ended,
+}
+
+impl Mark {
+    pub async fn set(self, client: &Client, series: &str) -> Result<(), Error> {
+        put(client, self.id(series)?, series).await
+    }
+
+    pub async fn is_set(self, client: &Client, series: &str) -> Result<bool, Error> {
+        exists(client, self.id(series)?).await
+    }
+
+    fn id(self, series: &str) -> Result<ChunkId, Error> {
+        let word = if self == Mark::Diverted { "diverted" } else { "ended" };
+        let (run, hash) = (parent(series), short_hash(series.as_bytes()));
+        Ok(ChunkId::new(&format!("{run}/{INTERNAL_PREFIX}{word}-{hash}"))?)
+    }
+}
+
+pub async fn exists(client: &Client, id: ChunkId) -> Result<bool, Error> {
+    match client.locate(id).await {
+        Err(Error::NotFound) => Ok(false),
+        located => located.map(|_| true),
+    }
+}
+
+/// Whether the error shows that the run takes no new ID. Only an evicted run needs its archive.
+pub fn is_closed(error: &Error) -> bool {
+    matches!(error, Error::Sealed | Error::Retired | Error::Waiting(Wait::Archive))
+}
 
 pub struct Note {
     pub series: String,
@@ -24,6 +93,10 @@ pub struct Note {
     is_in_spool: watch::Sender<bool>,
     was_sent: AtomicBool,
     in_cluster: OnceCell<()>,
+    /// A message cannot be stored under the series' name. This is known even if no mark can be set.
+    pub is_diverted: AtomicBool,
+    /// The cluster has the [`Mark::Diverted`].
+    pub is_marked: AtomicBool,
 }
 
 impl Note {
@@ -36,6 +109,8 @@ impl Note {
             is_in_spool: watch::Sender::new(false),
             was_sent: AtomicBool::new(false),
             in_cluster: OnceCell::new(),
+            is_diverted: AtomicBool::new(false),
+            is_marked: AtomicBool::new(false),
         }
     }
 
@@ -112,7 +187,7 @@ fn prefix_in(run: &Run) -> String {
 async fn put(client: &Client, id: ChunkId, series: &str) -> Result<(), Error> {
     match client.put(id, series.as_bytes().to_vec()).await.map_err(|failed| failed.error) {
         // No receiver starts on a sealed or retired run, so none would look for the note.
-        Ok(_) | Err(Error::Sealed | Error::Retired) => Ok(()),
-        Err(error) => Err(error),
+        Err(error) if is_closed(&error) => Ok(()),
+        outcome => outcome.map(drop),
     }
 }

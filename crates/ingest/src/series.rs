@@ -1,92 +1,82 @@
-//! Saying of each series whether it is complete.
-//!
-//! The answer comes from the cluster's listing and never from this receiver's counts. Other
-//! receivers may have got the rest of the series, and a spooled message must not count as stored.
+//! Following each series from its first message to its last verdict.
 //!
 //! A series is noted before its first message goes to the cluster, and until its last verdict has
 //! been given. So the next receiver inherits those that this one leaves without a verdict.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
-use std::{fmt, io};
 
-use chunkcast_client::{ChunkId, Client, Error, Record, Run};
-use chunkcast_files::{Files, is_undecided};
-use serde::Serialize;
+use chunkcast_client::{ChunkId, Client, Error, Run};
+use chunkcast_files::Files;
 use tokio::sync::Notify;
 
-use crate::header::{Header, Kind};
-use crate::note::{self, Note};
+use crate::folder::Left;
+use crate::header::Kind;
+use crate::lock;
+use crate::naming::parent;
+use crate::note::{self, Note, Stage};
 use crate::spool::Spool;
 use crate::stream_v1::has_made_up_id;
+use crate::verdict::{Announced, Found, Verdict, look};
 
-/// Follows the name of a message whose own ID held other bytes.
-pub const CONFLICT_MARK: &str = ".conflict-";
 /// The folder, beside the series, for messages that could not be understood.
 pub const MALFORMED_FOLDER: &str = "malformed";
 /// When there are more, the oldest gets its last verdict.
 const MAX_WATCHED_SERIES: usize = 256;
+/// How many series are remembered after their `end`, in case a message of theirs strays in.
+const MAX_ENDED_SERIES: usize = 16;
 /// Other receivers may still be writing when the `end` is stored. A series is called incomplete
 /// only once it has not grown for this long, and is watched even after that.
 const GRACE: Duration = Duration::from_secs(5);
 const FIRST_CHECK_AFTER: Duration = Duration::from_millis(200);
 const LONGEST_BETWEEN_CHECKS: Duration = Duration::from_secs(60);
 
-/// What the cluster holds of a series.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
-pub struct Verdict {
-    /// The run that holds the series.
-    pub series: String,
-    pub complete: bool,
-    /// Acknowledged images, of those that the `start` announced.
-    pub images: u64,
-    /// Unknown if the `start` is missing, or announces no number.
-    pub expected: Option<u64>,
-    /// Acknowledged images beyond those. A gap among them makes the series incomplete.
-    pub extra: u64,
-    /// Messages whose IDs held other bytes, so that the series may be a mixture of two.
-    pub conflicts: u64,
-    /// It is given on behalf of an earlier receiver: no message of the series has come to this one
-    /// from the detector, nor has this one finished the series from the spool.
-    #[serde(skip)]
-    pub is_inherited: bool,
-}
-
-impl fmt::Display for Verdict {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Verdict { series, images, extra, conflicts, .. } = self;
-        match self.expected {
-            _ if self.complete => write!(f, "{series} is complete: {images} images")?,
-            Some(expected) => write!(f, "{series} is INCOMPLETE: {images} of {expected} images")?,
-            None => write!(f, "{series} is INCOMPLETE: {images} images, and no start to count by")?,
-        }
-        if *extra > 0 {
-            write!(f, "; {extra} more came than were announced")?;
-        }
-        match conflicts {
-            0 => Ok(()),
-            _ => write!(f, "; {conflicts} messages conflict with what it held before"),
-        }
-    }
-}
-
 /// The series of which this receiver has seen a message, and those that it has inherited.
 pub struct Tracker {
     pub run: Run,
     all: Mutex<BTreeMap<String, Watched>>,
-    /// When the detector last sent a message of any series, even one that is no longer watched. It is
-    /// locked only while `all` is.
-    last_heard_at: Mutex<Option<Instant>>,
-    /// The notes in the spool. Only the threads that wait for its disk lock this.
-    spooled_notes: Mutex<BTreeMap<String, Weak<Note>>>,
+    /// Whoever needs both locks `all` first.
+    heard: Mutex<Heard>,
+    /// Only the threads that wait for the spool's disk lock this.
+    spooled: Mutex<Spooled>,
+    /// Each [`Unread`] holds a clone.
+    unread: Arc<()>,
     /// Says that [`Tracker::update_notes`] has work.
     pub notes_changed: Notify,
 }
 
+/// What is known of the stream as a whole.
+#[derive(Default)]
+struct Heard {
+    /// When the detector last began a series, even one that is no longer watched.
+    last_begun_at: Option<Instant>,
+    /// The series whose `end` came, the latest last.
+    ended: VecDeque<String>,
+    /// The detector has gone past whatever series an earlier receiver left.
+    has_moved_on: bool,
+    /// This receiver has left the detector, and has named every message that it took.
+    has_handed_over: bool,
+}
+
+/// What the spool has been told.
+#[derive(Default)]
+struct Spooled {
+    notes: BTreeMap<String, (Weak<Note>, Stage)>,
+    last_ended: Option<String>,
+}
+
+/// Lives as long as the spool may hold a message whose series is not known yet.
+#[derive(Clone)]
+pub struct Unread {
+    _count: Arc<()>,
+}
+
 /// How a receiver knows of a series, from the least direct way to the most.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Source {
+enum Source {
     Note,
     Spool,
     Detector,
@@ -96,13 +86,9 @@ pub enum Source {
 #[derive(Default)]
 pub struct Pending {
     _count: Arc<()>,
-    /// A malformed message has no series.
+    /// No verdict waits for a malformed message, or for an `end` that has come before.
     pub note: Option<Arc<Note>>,
 }
-
-/// The number of images in a series' `start`, once that has been read. It cannot change, and a
-/// `start` may have hundreds of megabytes.
-type Announced = Arc<OnceLock<Option<u64>>>;
 
 struct Watched {
     note: Arc<Note>,
@@ -116,10 +102,13 @@ struct Watched {
     /// When a message last came, or the stored series was last seen to have grown.
     changed_at: Instant,
     check_at: Instant,
-    announced: Announced,
+    announced: Arc<Announced>,
     last_found: Option<Verdict>,
     last_reported: Option<Verdict>,
     source: Source,
+    stage: Stage,
+    /// An earlier receiver knew of it, and may have left messages of it in the spool.
+    is_handed_down: bool,
     /// Looks in a row that failed. Such a series waits behind the others, and holds none up.
     failures: u64,
     /// It has had this receiver's last verdict, and keeps its note because more of it may come.
@@ -137,17 +126,34 @@ impl Watched {
             heard_at: None,
             changed_at: now,
             check_at: now,
-            announced: Announced::default(),
+            announced: Arc::default(),
             last_found: None,
             last_reported: None,
             source: Source::Note,
+            stage: Stage::Going,
+            is_handed_down: false,
             failures: 0,
             is_left: false,
         }
     }
 
-    fn has_pending(&self) -> bool {
-        Arc::strong_count(&self.pending) > 1
+    fn begin(&mut self, source: Source, now: Instant) -> Pending {
+        self.source = self.source.max(source);
+        self.last_message_at = now;
+        self.changed_at = now;
+        self.check_at = now + FIRST_CHECK_AFTER;
+        Pending { _count: self.pending.clone(), note: Some(self.note.clone()) }
+    }
+
+    /// Adds what only this receiver knows to what the cluster holds.
+    fn verdict_on(&self, Found { mut verdict, has_ended }: Found) -> Verdict {
+        verdict.diverted |= self.note.is_diverted.load(Relaxed);
+        verdict.complete &= !verdict.diverted;
+        verdict.is_inherited =
+            self.source == Source::Note || (self.source == Source::Spool && !has_ended);
+        // Evicting or retiring an incomplete series is no news about it.
+        let stands = |it: &Verdict| !it.complete && verdict.unchecked && !verdict.diverted;
+        self.last_reported.clone().filter(stands).unwrap_or(verdict)
     }
 }
 
@@ -155,46 +161,106 @@ impl Watched {
 struct Due {
     series: String,
     source: Source,
-    announced: Announced,
+    announced: Arc<Announced>,
     last_message_at: Instant,
     has_pending: bool,
     /// A series whose `end` was lost is over when the detector sends another.
-    is_followed: bool,
+    is_over: bool,
     is_last_look: bool,
-}
-
-struct Found {
-    verdict: Verdict,
-    has_ended: bool,
 }
 
 impl Tracker {
     pub fn new(run: Run) -> Tracker {
-        let (all, last_heard_at, spooled_notes, notes_changed) = Default::default();
-        Tracker { run, all, last_heard_at, spooled_notes, notes_changed }
+        let (all, heard, spooled, unread, notes_changed) = Default::default();
+        Tracker { run, all, heard, spooled, unread, notes_changed }
     }
 
-    pub fn begin(&self, id: &ChunkId, source: Source) -> Pending {
-        let series = id.as_str().rsplit_once('/').map_or("", |(series, _)| series);
-        if series.rsplit('/').next() == Some(MALFORMED_FOLDER) {
+    /// For a message from the detector.
+    pub fn hear(&self, series: &str, kind: &Kind) -> Pending {
+        let has_ended = lock(&self.heard).ended.iter().any(|it| it == series);
+        if has_ended && *kind == Kind::End {
             return Pending::default();
         }
         self.watch(series, |watched| {
-            let now = Instant::now();
-            watched.source = watched.source.max(source);
-            watched.last_message_at = now;
-            if source == Source::Detector {
-                watched.heard_at = Some(now);
-                *lock(&self.last_heard_at) = Some(now);
+            let (now, mut heard) = (Instant::now(), lock(&self.heard));
+            let stage = match kind {
+                Kind::Start { .. } => {
+                    heard.ended.retain(|it| it != series);
+                    Stage::Armed
+                }
+                Kind::Image { .. } if has_ended => Stage::Ended,
+                Kind::Image { .. } => Stage::Going,
+                Kind::End => {
+                    if heard.ended.len() >= MAX_ENDED_SERIES {
+                        heard.ended.pop_front();
+                    }
+                    heard.ended.push_back(series.into());
+                    Stage::Ended
+                }
+            };
+            let is_first = watched.heard_at.replace(now).is_none() && !has_ended;
+            if is_first || stage == Stage::Armed {
+                heard.last_begun_at = Some(now);
             }
-            watched.changed_at = now;
-            watched.check_at = now + FIRST_CHECK_AFTER;
-            Pending { _count: watched.pending.clone(), note: Some(watched.note.clone()) }
+            self.set_stage(watched, stage);
+            watched.begin(Source::Detector, now)
         })
     }
 
-    pub fn last_with_prefix(&self, prefix: &str) -> Option<String> {
-        self.lock().keys().rfind(|series| series.starts_with(prefix)).cloned()
+    /// For a message that has been read from the spool.
+    pub fn resume(&self, id: &ChunkId) -> Pending {
+        let series = parent(id.as_str());
+        if series.rsplit('/').next() == Some(MALFORMED_FOLDER) {
+            return Pending::default();
+        }
+        self.inherit(series, None, |watched| watched.begin(Source::Spool, Instant::now()))
+            .unwrap_or_default()
+    }
+
+    /// No series of an earlier receiver is judged while this lives.
+    pub fn unread(&self) -> Unread {
+        Unread { _count: self.unread.clone() }
+    }
+
+    /// The series with a made-up ID that a message with no header continues, unless that is in doubt.
+    pub fn open_with_prefix(&self, prefix: &str, kind: &Kind) -> Option<String> {
+        let all = self.lock();
+        let named = all.range(prefix.to_owned()..).take_while(|(it, _)| it.starts_with(prefix));
+        let mut open = named.filter(|(_, it)| it.stage != Stage::Ended);
+        let (series, watched) = open.next().filter(|_| open.next().is_none())?;
+        // A receiver that was killed may have taken the header of the series that this image begins.
+        let may_begin = watched.heard_at.is_some() || watched.stage == Stage::Armed;
+        (may_begin || *kind != Kind::Image { index: 0 }).then(|| series.clone())
+    }
+
+    pub fn ended_with_prefix(&self, prefix: &str) -> Option<String> {
+        lock(&self.heard).ended.iter().rfind(|it| it.starts_with(prefix)).cloned()
+    }
+
+    /// No later message gets the made-up ID of these series.
+    pub fn close_made_up(&self, is_over: impl Fn(&str) -> bool) {
+        let mut all = self.lock();
+        lock(&self.heard).has_moved_on = true;
+        for (_, watched) in all.iter_mut().filter(|(it, _)| has_made_up_id(it) && is_over(it)) {
+            self.set_stage(watched, Stage::Ended);
+        }
+    }
+
+    pub fn has_moved_on(&self) -> bool {
+        lock(&self.heard).has_moved_on
+    }
+
+    /// Follows the last message that this receiver takes.
+    pub fn hand_over(&self) {
+        lock(&self.heard).has_handed_over = true;
+        self.notes_changed.notify_one();
+    }
+
+    fn set_stage(&self, watched: &mut Watched, stage: Stage) {
+        if std::mem::replace(&mut watched.stage, stage) != stage {
+            watched.check_at = watched.check_at.min(Instant::now() + FIRST_CHECK_AFTER);
+            self.notes_changed.notify_one();
+        }
     }
 
     fn watch<T>(&self, series: &str, change: impl FnOnce(&mut Watched) -> T) -> T {
@@ -204,12 +270,39 @@ impl Tracker {
         }))
     }
 
+    /// Watches a series that an earlier receiver knew, if it is of this run.
+    fn inherit<T>(
+        &self,
+        series: &str,
+        stage: Option<Stage>,
+        change: impl FnOnce(&mut Watched) -> T,
+    ) -> Option<T> {
+        let inherit = |watched: &mut Watched| {
+            watched.is_handed_down = true;
+            if watched.heard_at.is_none() {
+                let is_past = has_made_up_id(series) && self.has_moved_on();
+                watched.stage = if is_past { Stage::Ended } else { stage.unwrap_or(watched.stage) };
+            }
+            change(watched)
+        };
+        series.starts_with(self.run.prefix()).then(|| self.watch(series, inherit))
+    }
+
     /// This waits for the disk.
-    pub fn inherit_from_spool(&self, spool: &Spool) {
-        for series in spool.noted_series() {
-            let note = self.watch(&series, |watched| Arc::downgrade(&watched.note));
-            lock(&self.spooled_notes).insert(series, note);
+    pub fn inherit_from_spool(&self, spool: &Spool, left: &Left) {
+        let mut spooled = lock(&self.spooled);
+        for (series, stage) in spool.noted_series(left) {
+            if let Some(note) = self.inherit(&series, Some(stage), |it| Arc::downgrade(&it.note)) {
+                spooled.notes.insert(series, (note, stage));
+            }
         }
+        let is_a_series = |it: &String| ChunkId::new(&format!("{it}/end")).is_ok();
+        spooled.last_ended = spool.last_ended().filter(is_a_series);
+        let mut heard = lock(&self.heard);
+        if heard.last_begun_at.is_none() {
+            heard.ended = spooled.last_ended.iter().cloned().collect();
+        }
+        self.notes_changed.notify_one();
     }
 
     /// A note that cannot be read holds up no other.
@@ -217,11 +310,13 @@ impl Tracker {
         let mut outcome = Ok(());
         for id in note::list(client, &self.run).await? {
             match note::read(client, id.clone()).await {
-                Ok(Some(series)) => self.watch(&series, |watched| {
-                    if !watched.inherited_notes.contains(&id) {
-                        watched.inherited_notes.push(id);
-                    }
-                }),
+                Ok(Some(series)) => {
+                    self.inherit(&series, None, |watched| {
+                        if !watched.inherited_notes.contains(&id) {
+                            watched.inherited_notes.push(id);
+                        }
+                    });
+                }
                 Ok(None) => tracing::warn!("{id} names no series"),
                 Err(error) => outcome = Err(error),
             }
@@ -236,16 +331,29 @@ impl Tracker {
     /// Writes the notes that the spool lacks, and removes those that nothing holds any more. This
     /// waits for the disk.
     pub fn update_notes(&self, spool: &Spool) -> io::Result<()> {
-        let mut spooled = lock(&self.spooled_notes);
-        for note in self.notes() {
-            if !spooled.contains_key(&note.series) {
-                spool.note_series(&note.series)?;
+        let mut spooled = lock(&self.spooled);
+        let (has_handed_over, last_ended) = {
+            let heard = lock(&self.heard);
+            (heard.has_handed_over, heard.ended.back().cloned())
+        };
+        let notes = Vec::from_iter(self.lock().values().map(|it| (it.note.clone(), it.stage)));
+        for (note, stage) in notes {
+            // Only a made-up ID depends on its stage. That it is armed holds only after a clean stop.
+            let is_told =
+                has_made_up_id(&note.series) && (stage != Stage::Armed || has_handed_over);
+            let stage = if is_told { stage } else { Stage::Going };
+            if spooled.notes.get(&note.series).is_none_or(|(_, noted)| *noted != stage) {
+                spool.note_series(&note.series, stage)?;
             }
-            spooled.insert(note.series.clone(), Arc::downgrade(&note));
+            spooled.notes.insert(note.series.clone(), (Arc::downgrade(&note), stage));
             note.set_in_spool();
         }
         let mut outcome = Ok(());
-        spooled.retain(|series, note| {
+        if spooled.last_ended != last_ended {
+            outcome = spool.set_last_ended(last_ended.as_deref());
+            spooled.last_ended = last_ended;
+        }
+        spooled.notes.retain(|series, (note, _)| {
             note.strong_count() > 0
                 || spool.forget_series(series).map_err(|error| outcome = Err(error)).is_err()
         });
@@ -261,15 +369,11 @@ impl Tracker {
         report: &mut impl FnMut(Verdict),
     ) -> Result<(), Error> {
         for due in self.due(stopping) {
-            let (series, source) = (due.series.clone(), due.source);
-            let found = match look(files, &due).await {
+            let series = due.series.clone();
+            // The `end` may have died with an earlier receiver, so an inherited series is not waited for.
+            let awaits_end = due.source == Source::Detector && !due.is_over && !due.is_last_look;
+            let found = match look(files, &series, &due.announced, awaits_end).await {
                 Ok(found) => found,
-                Err(Error::Retired) => {
-                    let is_inherited = source == Source::Note;
-                    let verdict =
-                        Verdict { series: series.clone(), is_inherited, ..Verdict::default() };
-                    Some(Found { verdict, has_ended: true })
-                }
                 Err(error) => {
                     self.lock().entry(series).and_modify(|watched| watched.failures += 1);
                     return Err(error);
@@ -303,19 +407,22 @@ impl Tracker {
     fn due(&self, stopping: bool) -> Vec<Due> {
         let (now, all) = (Instant::now(), self.lock());
         let surplus = all.len().saturating_sub(MAX_WATCHED_SERIES);
-        let newest = *lock(&self.last_heard_at);
+        let newest = lock(&self.heard).last_begun_at;
+        let has_unread = Arc::strong_count(&self.unread) > 1;
+        let has_pending =
+            |it: &Watched| Arc::strong_count(&it.pending) > 1 || (it.is_handed_down && has_unread);
         let mut by_age = Vec::from_iter(all.iter());
         by_age.sort_by_key(|(_, it)| (it.heard_at, it.last_message_at));
         let mut due = Vec::from_iter(by_age.into_iter().enumerate());
-        due.retain(|(_, (_, it))| stopping || (!it.has_pending() && now >= it.check_at));
+        due.retain(|(_, (_, it))| stopping || (!has_pending(it) && now >= it.check_at));
         due.sort_by_key(|(_, (_, it))| it.failures);
         Vec::from_iter(due.into_iter().map(|(rank, (series, it))| Due {
             series: series.clone(),
             source: it.source,
             announced: it.announced.clone(),
             last_message_at: it.last_message_at,
-            has_pending: it.has_pending(),
-            is_followed: newest > it.heard_at,
+            has_pending: has_pending(it),
+            is_over: it.stage == Stage::Ended || (!has_made_up_id(series) && newest > it.heard_at),
             is_last_look: stopping || rank < surplus,
         }))
     }
@@ -327,8 +434,12 @@ impl Tracker {
         // A message that came during the look makes it out of date.
         let watched = all.get_mut(series).filter(|it| it.last_message_at == due.last_message_at)?;
         watched.failures = 0;
-        let is_over = due.is_followed || found.as_ref().is_some_and(|it| it.has_ended);
-        let found = found.map(|it| it.verdict);
+        let is_over = due.is_over || found.as_ref().is_some_and(|it| it.has_ended);
+        if is_over && has_made_up_id(series) {
+            self.set_stage(watched, Stage::Ended);
+        }
+        let is_freed = found.as_ref().is_some_and(|it| it.verdict.unchecked);
+        let found = found.map(|it| watched.verdict_on(it));
         if watched.last_found != found {
             watched.changed_at = now;
             watched.last_found = found.clone();
@@ -337,6 +448,11 @@ impl Tracker {
         watched.check_at =
             now + (unchanged_for / 4).clamp(FIRST_CHECK_AFTER, LONGEST_BETWEEN_CHECKS);
         let found = found?;
+        if found.complete && due.has_pending {
+            // What is still in the spool may conflict with it, so the next receiver must say.
+            watched.is_left = true;
+            return None;
+        }
         let is_final = found.complete || due.is_last_look;
         if !is_final && unchanged_for < GRACE {
             return None;
@@ -344,7 +460,7 @@ impl Tracker {
         let is_new = watched.last_reported.replace(found.clone()).as_ref() != Some(&found);
         // A made-up ID is kept until its series is over, and no longer, or it would take the images of
         // a later series with the same number.
-        let is_final = is_final || (has_made_up_id(series) && is_over);
+        let is_final = is_final || is_freed || (has_made_up_id(series) && is_over);
         let is_resumable = is_final && has_made_up_id(series) && !is_over;
         watched.is_left = is_resumable || (due.has_pending && !found.complete);
         let is_done = is_final && !watched.is_left;
@@ -356,92 +472,16 @@ impl Tracker {
     }
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
-/// `None` if the series is still going on, in which case it is not listed.
-async fn look(files: &Files, due: &Due) -> Result<Option<Found>, Error> {
-    let (series, source, is_over) = (&due.series, due.source, due.is_last_look || due.is_followed);
-    let id = |name: &str| ChunkId::new(&format!("{series}/{name}"));
-    let has_ended = match files.client().locate(id("end")?).await {
-        // The `end` may have died with an earlier receiver, so an inherited series is not waited for.
-        Err(Error::NotFound) if !is_over && source == Source::Detector => return Ok(None),
-        Err(Error::NotFound) => false,
-        Ok(_) => true,
-        Err(error) => return Err(error),
-    };
-    let is_inherited = source == Source::Note || (source == Source::Spool && !has_ended);
-    let expected = match due.announced.get() {
-        Some(&announced) => announced,
-        None => match files.get(id("start")?).await {
-            Ok(start) => *due.announced.get_or_init(|| match Header::parse(&start) {
-                Ok(Header { kind: Kind::Start { images }, .. }) => images,
-                _ => None,
-            }),
-            Err(Error::NotFound) => None,
-            Err(error) => return Err(error),
-        },
-    };
-    let mut verdict =
-        Verdict { series: series.into(), expected, is_inherited, ..Verdict::default() };
-    let (prefix, mut after, mut last) = (format!("{series}/"), None, None);
-    loop {
-        let page = files.list_records(&prefix, after).await?;
-        last = last.max(count_images(&page.files, &mut verdict));
-        after = page.next;
-        if after.is_none() {
-            let has_gap = last.is_some_and(|it| it >= verdict.images + verdict.extra);
-            verdict.complete =
-                expected == Some(verdict.images) && !has_gap && verdict.conflicts == 0;
-            return Ok(Some(Found { verdict, has_ended }));
-        }
-    }
-}
-
-/// Adds a page of the series' listing to its verdict, and returns the highest index in that page.
-fn count_images(records: &[Record], verdict: &mut Verdict) -> Option<u64> {
-    let mut last = None;
-    for record in records.iter().filter(|it| !is_undecided(it)) {
-        let name = &record.chunk.id.as_str()[verdict.series.len() + 1..];
-        // Only one spelling of an index counts, so that no image is counted twice.
-        let index = name.parse::<u64>().ok().filter(|index| format!("{index:06}") == name);
-        match index {
-            Some(index) if verdict.expected.is_some_and(|it| index >= it) => verdict.extra += 1,
-            Some(_) => verdict.images += 1,
-            None => {}
-        }
-        last = last.max(index);
-        verdict.conflicts += u64::from(name.contains(CONFLICT_MARK));
-    }
-    last
-}
-
 #[cfg(test)]
 mod tests {
-    use chunkcast_wire::{Chunk, Digest, Holder, Placement, ServerId, WITHHELD_DIGEST};
-
     use super::*;
-
-    #[test]
-    fn an_id_that_recover_withholds_is_no_image() {
-        let record = |id: &str, digest| {
-            let holders = [Holder { server: ServerId(0), incarnation: 0 }; 3];
-            let chunk = Chunk { id: id.parse().unwrap(), digest, size: 0 };
-            Record::new(chunk, Placement { generation: 1, holders })
-        };
-        let page = [record("run/000000", Digest::of(b"")), record("run/000001", WITHHELD_DIGEST)];
-        let mut verdict = Verdict { series: "run".into(), ..Verdict::default() };
-        count_images(&page, &mut verdict);
-        assert_eq!(verdict.images, 1);
-    }
 
     #[test]
     fn only_the_oldest_of_too_many_series_is_given_up_even_if_it_is_not_the_one_that_is_due() {
         let tracker = Tracker::new("run".parse().unwrap());
         let name = |number| format!("run/{number:03}");
         for number in 0..=MAX_WATCHED_SERIES {
-            tracker.begin(&format!("{}/start", name(number)).parse().unwrap(), Source::Detector);
+            tracker.hear(&name(number), &Kind::Start { images: None });
         }
         for (number, is_given_up) in [(MAX_WATCHED_SERIES, false), (0, true)] {
             for (series, watched) in tracker.lock().iter_mut() {

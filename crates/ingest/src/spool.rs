@@ -1,53 +1,63 @@
 //! A bounded folder of messages that the cluster has not acknowledged yet.
 //!
 //! Each message is one file: its ID, a newline, and its bytes. The file's name is the time of its
-//! writing and a hash of its content. Receivers may share a spool's root. Each locks a numbered
-//! folder in it, and when it starts, takes over the messages in every folder that is not locked.
+//! writing and a hash of its content.
 //!
-//! Beside the messages is a note for each series that has had no last verdict, with its name.
+//! Beside the messages is a note for each series that has had no last verdict: a line with its name,
+//! and one with its [`Stage`]. The root has a file for each run, which names the series that ended last.
 
-use std::collections::VecDeque;
-use std::fs::{self, DirBuilder, File, OpenOptions, Permissions, TryLockError};
-use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::thread;
 use std::time::SystemTime;
 
-use chunkcast_client::{Bytes, ChunkId};
+use chunkcast_client::{Bytes, ChunkId, Run};
 use chunkcast_wire::Digest;
 
+use crate::folder::{
+    DRAFT, Folder, Left, MESSAGE, NOTE, first_line, has_extension, open_for_writing, remove_file,
+    write_whole,
+};
 use crate::message::short_hash;
+use crate::note::Stage;
+use crate::{lock, mounts};
 
-const EXTENSION: &str = "message";
-/// A message has this extension until all of it is written.
-const DRAFT_EXTENSION: &str = "draft";
-const NOTE_EXTENSION: &str = "series";
-/// Begins the name of a message whose run was retired.
-const RETIRED_MARK: &str = "retired-";
-/// Frames need a key in the cluster, so here they are for the receiver's user alone.
-const FOLDER_MODE: u32 = 0o700;
-const FILE_MODE: u32 = 0o600;
+/// A message that has failed its checksum, and has been reported.
+const DAMAGED: &str = "damaged";
 /// A file takes whole blocks. Counting them also bounds the number of tiny messages.
 const BLOCK_BYTES: u64 = 4096;
+/// Syncs that wait at the same time share one commit of the file system, and one flush of the disk.
+const MAX_SYNC_THREADS: usize = 128;
+
+#[derive(Clone)]
+pub struct Place {
+    /// An absolute path.
+    pub root: PathBuf,
+    /// Where the root's mount point is recorded.
+    pub state: Option<PathBuf>,
+    pub run: Run,
+}
+
+impl Place {
+    fn claim(&self) -> io::Result<(Folder, Left)> {
+        mounts::check(&self.root, self.state.as_deref())?;
+        Folder::claim(&self.root, &self.run)
+    }
+}
 
 pub struct Spool {
-    folder: PathBuf,
-    /// The open folder, which holds the lock.
-    handle: File,
-    capacity_bytes: u64,
-    /// Those that earlier receivers left.
-    notes: Vec<PathBuf>,
+    place: Place,
     state: Mutex<State>,
 }
 
-#[derive(Default)]
 struct State {
     usage: Usage,
-    unsynced: Vec<Entry>,
-    /// Messages that can never be sent, oldest first. They count in `usage`.
-    retired: VecDeque<Entry>,
-    retired_bytes: u64,
+    unsynced: Vec<(Entry, Arc<Folder>)>,
+    folder: Arc<Folder>,
+    /// Earlier folders, one for each mount that has come since the start. Files only move onwards.
+    covered: Vec<Arc<Folder>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -59,14 +69,14 @@ pub struct Usage {
 /// A message in the spool. It stays there until it is given to [`Spool::remove`].
 #[derive(Clone, Debug)]
 pub struct Entry {
-    pub path: PathBuf,
+    name: PathBuf,
     pub bytes: u64,
     is_synced: Arc<OnceLock<bool>>,
 }
 
 impl Entry {
-    fn new(path: PathBuf, bytes: u64) -> Entry {
-        Entry { path, bytes, is_synced: Arc::default() }
+    fn new(name: PathBuf, bytes: u64) -> Entry {
+        Entry { name, bytes, is_synced: Arc::default() }
     }
 
     /// Whether its first sync succeeded, if that has ended. A later one would not repeat an error.
@@ -76,159 +86,128 @@ impl Entry {
 }
 
 impl Spool {
-    /// Also returns the messages that earlier receivers left to be sent, oldest first.
-    pub fn open(root: &Path, capacity_bytes: u64) -> io::Result<(Spool, Vec<Entry>)> {
-        let mut number = 0;
-        let (folder, handle) = loop {
-            let folder = root.join(number.to_string());
-            create_folder(&folder)?;
-            match try_lock(&folder)? {
-                Some(handle) => break (folder, handle),
-                None => number += 1,
-            }
-        };
-        // An older version may have made the folder.
-        if let Err(error) = handle.set_permissions(Permissions::from_mode(FOLDER_MODE)) {
-            tracing::warn!("cannot keep other users out of {}: {error}", folder.display());
-        }
-        // A file that cannot be moved holds up no other.
-        let mut unmoved = Vec::new();
-        for other in fs::read_dir(root)? {
-            let other = other?.path();
-            if other.is_dir()
-                && let Some(_lock) = try_lock(&other)?
-            {
-                for path in files_in(&other, &[EXTENSION, DRAFT_EXTENSION, NOTE_EXTENSION])? {
-                    let moved =
-                        fs::rename(&path, folder.join(path.file_name().unwrap_or_default()));
-                    unmoved.extend(moved.err().map(|error| (path, error)));
-                }
-            }
-        }
-        for draft in files_in(&folder, &[DRAFT_EXTENSION])? {
-            unmoved.extend(settle_draft(&draft).err().map(|error| (draft, error)));
-        }
-        let mut files = files_in(&folder, &[EXTENSION, NOTE_EXTENSION])?;
-        for (path, error) in unmoved {
-            tracing::error!("cannot move {}, so it is read where it is: {error}", path.display());
-            files.push(path);
-        }
-        // A receiver that was killed may not have synced them.
-        let unsynced = files.iter().map(|path| Entry::new(path.clone(), 0)).collect();
-        let (notes, messages): (Vec<_>, _) =
-            files.into_iter().partition(|it| it.extension() == Some(NOTE_EXTENSION.as_ref()));
-        let mut state = State { unsynced, ..State::default() };
-        let mut entries = Vec::new();
-        for path in messages {
-            // If this fails, so does reading it, and that is reported.
-            let bytes = fs::metadata(&path).map_or(1, |it| it.len()).next_multiple_of(BLOCK_BYTES);
-            state.usage.messages += 1;
-            state.usage.bytes += bytes;
-            if name_of(&path).starts_with(RETIRED_MARK) {
-                state.retired_bytes += bytes;
-                state.retired.push_back(Entry::new(path, bytes));
-            } else {
-                entries.push(Entry::new(path, bytes));
-            }
-        }
-        Ok((Spool { folder, handle, capacity_bytes, notes, state: Mutex::new(state) }, entries))
+    pub fn open(place: &Place) -> io::Result<(Spool, Left)> {
+        let (folder, left) = place.claim()?;
+        let (usage, unsynced, covered) = Default::default();
+        let state = Mutex::new(State { usage, unsynced, folder: Arc::new(folder), covered });
+        Ok((Spool { place: place.clone(), state }, left))
     }
 
-    /// `None` if the spool is full. The message outlasts this process at once, and outlasts a power
-    /// cut after the next [`Spool::sync`], which the detector therefore does not wait for.
-    pub fn add(&self, id: &ChunkId, message: &[u8]) -> io::Result<Option<Entry>> {
-        let line = format!("{id}\n");
+    /// If the spool's path leads elsewhere by now, as after a mount, the spool goes on there. Returns
+    /// what was left in that place.
+    pub fn follow_path(&self) -> io::Result<Option<Left>> {
+        if self.folder().is_at_its_path() {
+            return Ok(None);
+        }
+        let (folder, left) = self.place.claim()?;
+        tracing::warn!("the spool's folder is hidden, so it moves to {}", folder.path.display());
+        let mut state = self.state();
+        let covered = std::mem::replace(&mut state.folder, Arc::new(folder));
+        state.covered.push(covered);
+        Ok(Some(left))
+    }
+
+    pub fn was_covered(&self) -> bool {
+        !self.state().covered.is_empty()
+    }
+
+    /// Moves what a mount has covered to where the next receiver will look.
+    pub fn uncover(&self) -> io::Result<()> {
+        let covered = self.state().covered.clone();
+        covered.iter().try_for_each(|it| it.move_files_to(&self.folder()))
+    }
+
+    /// Counts the messages that were left, and returns them to be sent.
+    pub fn adopt(&self, left: &Left) -> Vec<Entry> {
+        let names = left.own.iter().filter(|it| !has_extension(it, NOTE));
+        let adopt = |name: PathBuf| {
+            // If this fails, so does reading it, and that is reported.
+            let length = self.at(&name, |it| fs::metadata(it)).map_or(1, |it| it.len());
+            let entry = Entry::new(name, length.next_multiple_of(BLOCK_BYTES));
+            self.reserve(entry.bytes, u64::MAX);
+            entry
+        };
+        names.filter_map(|name| self.settle(name)).map(adopt).collect()
+    }
+
+    /// `None` if the spool would exceed `capacity_bytes`. The message outlasts this process at once,
+    /// and outlasts a power cut after the next [`Spool::sync`].
+    pub fn add(
+        &self,
+        id: &ChunkId,
+        message: &[u8],
+        capacity_bytes: u64,
+    ) -> io::Result<Option<Entry>> {
         let bytes = room_for(id, message);
-        {
-            let usage = &mut self.state().usage;
-            if usage.bytes + bytes > self.capacity_bytes {
-                return Ok(None);
-            }
-            usage.messages += 1;
-            usage.bytes += bytes;
+        if !self.reserve(bytes, capacity_bytes) {
+            return Ok(None);
         }
         let now = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        let name = format!("{:020}-{}.{EXTENSION}", now.as_nanos(), checksum(id, message));
-        let entry = Entry::new(self.folder.join(name), bytes);
-        let draft = entry.path.with_extension(DRAFT_EXTENSION);
-        let written = create_file(&draft).and_then(|mut file| {
-            let written = file.write_all(line.as_bytes()).and_then(|()| file.write_all(message));
-            let written = written.and_then(|()| fs::rename(&draft, &entry.path));
-            // If half a file cannot be removed either, its checksum gives it away at the next start.
-            written.inspect_err(|_| drop(fs::remove_file(&draft)))
-        });
-        written.inspect_err(|_| self.release(&entry))?;
-        self.state().unsynced.push(entry.clone());
+        let name = format!("{:020}-{}.{MESSAGE}", now.as_nanos(), checksum(id, message));
+        let (entry, line) = (Entry::new(name.into(), bytes), format!("{id}\n"));
+        let write = |it: &Path| write_whole(&it.join(&entry.name), &[line.as_bytes(), message]);
+        let folder = self.folder();
+        folder.within(write).inspect_err(|_| self.release(&entry))?;
+        self.state().unsynced.push((entry.clone(), folder));
         Ok(Some(entry))
     }
 
-    /// Whether the message fits, or would without those of retired runs.
-    pub fn could_take(&self, id: &ChunkId, message: &[u8]) -> bool {
-        let state = self.state();
-        state.usage.bytes - state.retired_bytes + room_for(id, message) <= self.capacity_bytes
+    pub fn could_take(&self, id: &ChunkId, message: &[u8], capacity_bytes: u64) -> bool {
+        self.usage().bytes + room_for(id, message) <= capacity_bytes
     }
 
     /// Fails with `InvalidData` if the file is not what was written, as after a power cut.
     pub fn read(&self, entry: &Entry) -> io::Result<(ChunkId, Bytes)> {
-        read_message(&entry.path)
+        self.at(&entry.name, read_message)
+    }
+
+    pub fn path_of(&self, entry: &Entry) -> PathBuf {
+        self.folder().path.join(&entry.name)
     }
 
     /// For a message that the cluster has acknowledged.
     pub fn remove(&self, entry: Entry) -> io::Result<()> {
-        remove_file(&entry.path)?;
+        self.remove_named(&entry.name)?;
         self.release(&entry);
         Ok(())
     }
 
-    /// Keeps a message whose run was retired, until [`Spool::drop_retired`] takes its room.
-    pub fn keep_retired(&self, mut entry: Entry) {
-        let marked = self.folder.join(format!("{RETIRED_MARK}{}", name_of(&entry.path)));
-        // Without the mark, the next receiver learns it from the cluster.
-        if fs::rename(&entry.path, &marked).is_ok() {
-            entry.path = marked;
-        }
-        let mut state = self.state();
-        state.unsynced.push(entry.clone());
-        state.retired_bytes += entry.bytes;
-        state.retired.push_back(entry);
-    }
-
-    /// Deletes the oldest message whose run was retired, and says whether there was one.
-    pub fn drop_retired(&self) -> io::Result<bool> {
-        let entry = {
-            let mut state = self.state();
-            let Some(entry) = state.retired.pop_front() else { return Ok(false) };
-            // In one step, so that the spool never looks as if it had more to send, or less room.
-            state.retired_bytes -= entry.bytes;
-            state.usage.messages -= 1;
-            state.usage.bytes -= entry.bytes;
-            entry
-        };
-        remove_file(&entry.path).map(|()| true)
+    /// Keeps a damaged message for a person to look at, where no later receiver tries it again.
+    pub fn mark_damaged(&self, entry: &Entry) -> io::Result<()> {
+        self.at(&entry.name, |path| fs::rename(path, path.with_extension(DAMAGED)))?;
+        self.release(entry);
+        Ok(())
     }
 
     /// Notes that a series needs a verdict, for the next receiver if this one gives none.
-    pub fn note_series(&self, series: &str) -> io::Result<()> {
-        let mut file = create_file(&self.note_of(series))?;
-        file.write_all(format!("{series}\n").as_bytes())?;
+    pub fn note_series(&self, series: &str, stage: Stage) -> io::Result<()> {
+        let folder = self.folder();
+        let mut file = folder.within(|it| open_for_writing(&it.join(note_of(series))))?;
+        // Each stage's word is as long as the others, so no power cut can take the note's first line.
+        file.write_all(format!("{series}\n{}\n", stage.word()).as_bytes())?;
         // Only a sync shows that the disk works.
-        file.sync_data().and_then(|()| self.handle.sync_all())
+        file.sync_data().and_then(|()| folder.handle.sync_all())
     }
 
     pub fn forget_series(&self, series: &str) -> io::Result<()> {
-        remove_file(&self.note_of(series))
+        self.remove_named(&note_of(series))
     }
 
     /// A note that cannot be read stays for the next receiver, and holds nothing up.
-    pub fn noted_series(&self) -> Vec<String> {
+    pub fn noted_series(&self, left: &Left) -> Vec<(String, Stage)> {
         let mut all = Vec::new();
-        for path in &self.notes {
-            let shown = path.display();
-            match fs::read(path).map(|it| String::from_utf8_lossy(&it).trim_end().to_owned()) {
-                Ok(series) if name_of(&self.note_of(&series)) == name_of(path) => all.push(series),
-                Ok(_) => {
-                    tracing::warn!("{shown} is torn, so a series may get no verdict");
-                    drop(remove_file(path));
+        for name in left.own.iter().filter(|it| has_extension(it, NOTE)) {
+            let shown = self.folder().path.join(name).display().to_string();
+            match self.at(name, |it| fs::read(it)) {
+                Ok(text) => {
+                    let text = String::from_utf8_lossy(&text);
+                    let (series, stage) = text.split_once('\n').unwrap_or((&text, ""));
+                    if name.ends_with(note_of(series)) {
+                        all.push((series.into(), Stage::of_word(stage.trim_end())));
+                    } else {
+                        tracing::warn!("{shown} is torn, so a series may get no verdict");
+                        drop(self.remove_named(name));
+                    }
                 }
                 Err(error) => {
                     tracing::error!("cannot read {shown}, so a series may get no verdict: {error}");
@@ -238,23 +217,53 @@ impl Spool {
         all
     }
 
+    /// The series of this run whose `end` came last.
+    pub fn last_ended(&self) -> Option<String> {
+        first_line(&self.last_ended_file()).filter(|it| !it.is_empty())
+    }
+
+    pub fn set_last_ended(&self, series: Option<&str>) -> io::Result<()> {
+        let line = format!("{}\n", series.unwrap_or_default());
+        open_for_writing(&self.last_ended_file())?.write_all(line.as_bytes())
+    }
+
     /// Makes every message that was added before this call durable.
     pub fn sync(&self) -> io::Result<()> {
         let unsynced = std::mem::take(&mut self.state().unsynced);
-        let mut outcome = Ok(());
-        for entry in &unsynced {
-            match File::open(&entry.path).and_then(|file| file.sync_data()) {
-                Err(error) if error.kind() != io::ErrorKind::NotFound => outcome = Err(error),
-                _ => {}
+        if unsynced.is_empty() {
+            return Ok(());
+        }
+        let (queue, failure) = (Mutex::new(unsynced.iter()), OnceLock::new());
+        let sync_files = || {
+            for (entry, _) in std::iter::from_fn(|| lock(&queue).next()) {
+                match self.at(&entry.name, |it| File::open(it)).and_then(|file| file.sync_data()) {
+                    Ok(()) => continue,
+                    // It was acknowledged, or else it has to be written again.
+                    Err(error) if error.kind() == ErrorKind::NotFound => {}
+                    Err(error) => drop(failure.set(error)),
+                }
+                entry.is_synced.get_or_init(|| false);
             }
-        }
-        if !unsynced.is_empty() {
-            outcome = self.handle.sync_all().and(outcome);
-        }
-        for entry in unsynced {
+        };
+        thread::scope(|scope| {
+            for _ in 1..unsynced.len().min(MAX_SYNC_THREADS) {
+                // If the system has no thread to spare, the others do its share.
+                drop(thread::Builder::new().name("sync".into()).spawn_scoped(scope, sync_files));
+            }
+            sync_files();
+        });
+        let mut by_folder = unsynced.chunk_by(|one, next| Arc::ptr_eq(&one.1, &next.1));
+        let named = by_folder.try_for_each(|it| it[0].1.handle.sync_all());
+        let outcome = failure.into_inner().map_or(named, Err);
+        for (entry, _) in &unsynced {
             entry.is_synced.get_or_init(|| outcome.is_ok());
         }
         outcome
+    }
+
+    /// For the files of a receiver that was killed, which may be millions, of which any may be unsynced.
+    pub fn sync_adopted(&self) -> io::Result<()> {
+        Ok(rustix::fs::syncfs(&self.folder().handle)?)
     }
 
     pub fn is_synced(&self) -> bool {
@@ -265,17 +274,52 @@ impl Spool {
         self.state().usage
     }
 
-    pub fn retired_count(&self) -> u64 {
-        self.state().retired.len() as u64
-    }
-
     /// Asks the disk for something, to learn whether it still answers.
     pub fn probe(&self) -> io::Result<()> {
-        File::open(&self.folder)?.sync_all()
+        self.folder().within(|it| File::open(it))?.sync_all()
     }
 
-    fn note_of(&self, series: &str) -> PathBuf {
-        self.folder.join(format!("{}.{NOTE_EXTENSION}", short_hash(series.as_bytes())))
+    /// Does something to a file, in whichever folder has it.
+    fn at<T>(&self, name: &Path, work: impl Fn(&Path) -> io::Result<T>) -> io::Result<T> {
+        let mut outcome = Err(ErrorKind::NotFound.into());
+        for folder in self.folders() {
+            outcome = folder.within(|it| work(&it.join(name)));
+            if !outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound) {
+                break;
+            }
+        }
+        outcome
+    }
+
+    fn remove_named(&self, name: &Path) -> io::Result<()> {
+        self.folders().iter().try_for_each(|folder| folder.within(|it| remove_file(&it.join(name))))
+    }
+
+    /// The name that a message has from now on. A draft's receiver was killed while it wrote it.
+    fn settle(&self, name: &Path) -> Option<PathBuf> {
+        if !has_extension(name, DRAFT) {
+            return Some(name.into());
+        }
+        if self.at(name, read_message).is_err_and(|it| it.kind() == ErrorKind::InvalidData) {
+            tracing::warn!("a receiver ended with half a message spooled; see its series' verdict");
+            return self.remove_named(name).err().map(|_| name.into());
+        }
+        let renamed = self.at(name, |draft| fs::rename(draft, draft.with_extension(MESSAGE)));
+        Some(renamed.map_or(name.into(), |()| name.with_extension(MESSAGE)))
+    }
+
+    fn last_ended_file(&self) -> PathBuf {
+        self.place.root.join(format!("{}.ended", short_hash(self.place.run.prefix().as_bytes())))
+    }
+
+    fn reserve(&self, bytes: u64, capacity_bytes: u64) -> bool {
+        let usage = &mut self.state().usage;
+        let fits = usage.bytes + bytes <= capacity_bytes;
+        if fits {
+            usage.messages += 1;
+            usage.bytes += bytes;
+        }
+        fits
     }
 
     fn release(&self, entry: &Entry) {
@@ -284,9 +328,22 @@ impl Spool {
         usage.bytes -= entry.bytes;
     }
 
-    fn state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    fn folder(&self) -> Arc<Folder> {
+        self.state().folder.clone()
     }
+
+    fn folders(&self) -> Vec<Arc<Folder>> {
+        let state = self.state();
+        state.covered.iter().chain([&state.folder]).cloned().collect()
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        lock(&self.state)
+    }
+}
+
+fn note_of(series: &str) -> PathBuf {
+    format!("{}.{NOTE}", short_hash(series.as_bytes())).into()
 }
 
 fn room_for(id: &ChunkId, message: &[u8]) -> u64 {
@@ -297,7 +354,7 @@ fn checksum(id: &ChunkId, message: &[u8]) -> String {
     short_hash(&[id.as_str().as_bytes(), &Digest::of(message).0].concat())
 }
 
-fn read_message(path: &Path) -> io::Result<(ChunkId, Bytes)> {
+pub fn read_message(path: &Path) -> io::Result<(ChunkId, Bytes)> {
     let content = Bytes::from(fs::read(path)?);
     let parse = || {
         let end = content.iter().position(|&byte| byte == b'\n')?;
@@ -306,75 +363,32 @@ fn read_message(path: &Path) -> io::Result<(ChunkId, Bytes)> {
         let is_intact = path.file_stem()?.to_str()?.ends_with(&checksum(&id, &message));
         is_intact.then_some((id, message))
     };
-    parse().ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "it fails its checksum"))
-}
-
-/// A receiver was killed while it wrote this message.
-fn settle_draft(draft: &Path) -> io::Result<()> {
-    match read_message(draft) {
-        Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-            tracing::warn!("a receiver ended with half a message spooled; see its series' verdict");
-            remove_file(draft)
-        }
-        _ => fs::rename(draft, draft.with_extension(EXTENSION)),
-    }
-}
-
-/// Makes the folder and those above it, so that they outlast a power cut.
-fn create_folder(folder: &Path) -> io::Result<()> {
-    let folder = std::path::absolute(folder)?;
-    let missing = folder.ancestors().take_while(|it| !it.exists()).count();
-    DirBuilder::new().recursive(true).mode(FOLDER_MODE).create(&folder)?;
-    folder.ancestors().skip(1).take(missing).try_for_each(|it| File::open(it)?.sync_all())
-}
-
-fn create_file(path: &Path) -> io::Result<File> {
-    OpenOptions::new().write(true).create(true).truncate(true).mode(FILE_MODE).open(path)
-}
-
-/// A person may have removed it already.
-fn remove_file(path: &Path) -> io::Result<()> {
-    match fs::remove_file(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        outcome => outcome,
-    }
-}
-
-fn name_of(path: &Path) -> &str {
-    path.file_name().and_then(|it| it.to_str()).unwrap_or_default()
-}
-
-fn try_lock(folder: &Path) -> io::Result<Option<File>> {
-    let handle = File::open(folder)?;
-    match handle.try_lock() {
-        Ok(()) => Ok(Some(handle)),
-        Err(TryLockError::WouldBlock) => Ok(None),
-        Err(TryLockError::Error(error)) => Err(error),
-    }
-}
-
-fn files_in(folder: &Path, extensions: &[&str]) -> io::Result<Vec<PathBuf>> {
-    let paths = fs::read_dir(folder)?.map(|entry| Ok(entry?.path()));
-    let mut paths = paths.collect::<io::Result<Vec<_>>>()?;
-    paths.retain(|path| path.extension().is_some_and(|it| extensions.iter().any(|one| it == *one)));
-    paths.sort();
-    Ok(paths)
+    parse().ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "it fails its checksum"))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn id(text: &str) -> ChunkId {
-        text.parse().unwrap()
+    fn open(root: &Path, run: &str) -> (Spool, Vec<String>) {
+        let place = Place { root: root.into(), state: None, run: run.parse().unwrap() };
+        let (spool, left) = Spool::open(&place).unwrap();
+        let id_of = |entry: &Entry| spool.read(entry).unwrap().0.to_string();
+        let ids = spool.adopt(&left).iter().map(id_of).collect();
+        (spool, ids)
+    }
+
+    fn add(spool: &Spool, id: &str) -> Entry {
+        spool.add(&id.parse().unwrap(), b"frame", u64::MAX).unwrap().unwrap()
     }
 
     #[test]
     fn it_is_bounded_and_room_comes_back() {
         let root = tempfile::tempdir().unwrap();
-        let (spool, _) = Spool::open(root.path(), BLOCK_BYTES).unwrap();
-        let entry = spool.add(&id("run/0"), b"frame").unwrap().unwrap();
-        assert!(spool.add(&id("run/1"), b"frame").unwrap().is_none());
+        let (spool, _) = open(root.path(), "run");
+        let add = |id: &str| spool.add(&id.parse().unwrap(), b"frame", BLOCK_BYTES).unwrap();
+        let entry = add("run/s/0").unwrap();
+        assert!(add("run/s/1").is_none());
         spool.remove(entry).unwrap();
         spool.sync().unwrap();
         assert_eq!(spool.usage(), Usage::default());
@@ -383,55 +397,66 @@ mod tests {
     #[test]
     fn a_receiver_takes_over_from_all_that_have_ended_and_from_none_that_runs() {
         let root = tempfile::tempdir().unwrap();
-        let [first, running, third] = [0, 1, 2].map(|n| {
-            let (spool, left) = Spool::open(root.path(), u64::MAX).unwrap();
-            assert!(left.is_empty());
-            spool.add(&id(&format!("run/{n}")), b"frame").unwrap();
-            spool
-        });
+        let [first, running, third] = [(); 3].map(|()| open(root.path(), "run").0);
+        add(&first, "run/s/0");
+        let kept = add(&running, "run/s/1");
+        add(&third, "run/s/2");
         drop((first, third));
-        let (spool, left) = Spool::open(root.path(), 0).unwrap();
-        let ids: Vec<_> = left.iter().map(|entry| spool.read(entry).unwrap().0).collect();
-        assert_eq!(ids, [id("run/0"), id("run/2")]);
-        assert_eq!(files_in(&running.folder, &[EXTENSION]).unwrap().len(), 1);
+        assert_eq!(open(root.path(), "run").1, ["run/s/0", "run/s/2"]);
+        assert!(running.read(&kept).is_ok());
+    }
+
+    #[test]
+    fn each_run_gets_its_own_files_from_a_folder_that_an_earlier_release_has_mixed() {
+        let root = tempfile::tempdir().unwrap();
+        let (mixed, _) = open(root.path(), "a");
+        add(&mixed, "a/s/0");
+        add(&mixed, "a/inner/s/0");
+        drop(mixed);
+        fs::remove_file(root.path().join("0/run")).unwrap();
+        let (_running, ids) = open(root.path(), "a");
+        assert_eq!(ids, ["a/s/0"]);
+        assert_eq!(open(root.path(), "a/inner").1, ["a/inner/s/0"]);
     }
 
     #[test]
     fn a_kill_in_mid_write_leaves_a_whole_message_or_none() {
         let root = tempfile::tempdir().unwrap();
-        let (spool, _) = Spool::open(root.path(), u64::MAX).unwrap();
-        for (name, written) in [("run/0", &b"run/0\nfra"[..]), ("run/1", b"run/1\nframe")] {
-            let entry = spool.add(&id(name), b"frame").unwrap().unwrap();
-            fs::write(entry.path.with_extension(DRAFT_EXTENSION), written).unwrap();
-            fs::remove_file(entry.path).unwrap();
-        }
+        let (spool, _) = open(root.path(), "run");
+        let contents = [("run/s/0", &b"run/s/0\nfra"[..]), ("run/s/1", b"run/s/1\nframe")];
+        let drafts = contents.map(|(id, written)| {
+            let path = spool.path_of(&add(&spool, id));
+            fs::write(path.with_extension(DRAFT), written).unwrap();
+            fs::remove_file(&path).unwrap();
+            path.with_extension(DRAFT)
+        });
         drop(spool);
-        let (spool, left) = Spool::open(root.path(), u64::MAX).unwrap();
-        let ids: Vec<_> = left.iter().map(|entry| spool.read(entry).unwrap().0).collect();
-        assert_eq!(ids, [id("run/1")]);
-        assert_eq!(fs::read_dir(&spool.folder).unwrap().count(), 1);
+        assert_eq!(open(root.path(), "run").1, ["run/s/1"]);
+        assert!(!drafts.iter().any(|it| it.exists()));
     }
 
     #[test]
-    fn the_next_receiver_knows_which_messages_were_retired() {
+    fn a_message_that_an_earlier_release_has_marked_as_retired_is_sent() {
         let root = tempfile::tempdir().unwrap();
-        let (spool, _) = Spool::open(root.path(), BLOCK_BYTES).unwrap();
-        spool.keep_retired(spool.add(&id("run/0"), b"frame").unwrap().unwrap());
+        let (spool, _) = open(root.path(), "run");
+        let entry = add(&spool, "run/s/0");
+        let path = spool.path_of(&entry);
+        fs::rename(&path, path.with_file_name(format!("retired-{}", entry.name.display())))
+            .unwrap();
         drop(spool);
-        let (spool, left) = Spool::open(root.path(), BLOCK_BYTES).unwrap();
-        assert!(left.is_empty() && spool.usage().messages == 1 && spool.retired_count() == 1);
-        assert!(spool.add(&id("next/0"), b"frame").unwrap().is_none());
-        assert!(spool.drop_retired().unwrap());
-        assert!(spool.add(&id("next/0"), b"frame").unwrap().is_some());
-        assert!(!spool.drop_retired().unwrap());
+        assert_eq!(open(root.path(), "run").1, ["run/s/0"]);
     }
 
     #[test]
-    fn a_torn_message_is_never_sent() {
+    fn a_torn_message_is_never_sent_and_troubles_one_receiver_only() {
         let root = tempfile::tempdir().unwrap();
-        let (spool, _) = Spool::open(root.path(), u64::MAX).unwrap();
-        let entry = spool.add(&id("run/0"), b"frame").unwrap().unwrap();
-        fs::write(&entry.path, b"run/0\nfra").unwrap();
-        assert_eq!(spool.read(&entry).unwrap_err().kind(), io::ErrorKind::InvalidData);
+        let (spool, _) = open(root.path(), "run");
+        let entry = add(&spool, "run/s/0");
+        let path = spool.path_of(&entry);
+        fs::write(&path, b"run/s/0\nfra").unwrap();
+        assert_eq!(spool.read(&entry).unwrap_err().kind(), ErrorKind::InvalidData);
+        spool.mark_damaged(&entry).unwrap();
+        drop(spool);
+        assert!(open(root.path(), "run").1.is_empty() && path.with_extension(DAMAGED).exists());
     }
 }

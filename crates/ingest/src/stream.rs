@@ -1,127 +1,167 @@
-//! The ZeroMQ socket on which a detector's messages arrive.
+//! The thread on which a detector's messages arrive, in order with the news of its connection.
 
-use std::mem::ManuallyDrop;
-use std::time::{Duration, Instant};
+use std::io::{self, BufRead, BufReader, ErrorKind, Read};
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::thread;
+use std::time::Duration;
 
 use chunkcast_client::Bytes;
-use zmq::{Context, SocketEvent};
 
-/// Messages that ZeroMQ may hold for us. They are lost if this process is killed, so they are few.
-const MAX_QUEUED_MESSAGES: i32 = 16;
-/// ZeroMQ closes the connection of a peer that announces more. The largest real message, a `start`
-/// with the masks and flat fields of four thresholds, has under 600 MB.
-const MAX_MESSAGE_BYTES: i64 = 1 << 30;
-/// A receiver never sends, so only TCP's probes show that a detector has lost power.
-const KEEPALIVE_SECONDS: i32 = 2;
-const KEEPALIVE_PROBES: i32 = 10;
-const EVENTS_ADDRESS: &str = "inproc://events";
-/// After a broken connection ZeroMQ says at once that it will try again. After a protocol error it
-/// gives up for good and says nothing, so only this much silence shows it.
-const GIVEN_UP_AFTER: Duration = Duration::from_secs(1);
+use crate::IngestError;
+use crate::link::{Awaited, Departure, Event, Link};
+use crate::zmtp::{self, Frame};
+
+/// Messages that wait between the two threads. They are lost if this process is killed, so they are few.
+const MAX_QUEUED_MESSAGES: usize = 16;
+/// The largest real message, a `start` with the masks and flat fields of four thresholds, has under
+/// 600 MB. One with a part over this is handed on in pieces, so that it need not fit in memory.
+const MAX_PART_BYTES: u64 = 1 << 30;
+const PIECE_BYTES: u64 = 16 << 20;
+const READ_BUFFER_BYTES: usize = 64 << 10;
+const RECONNECT_AFTER: Duration = Duration::from_millis(100);
+const RECONNECT_AFTER_VIOLATION: Duration = Duration::from_secs(1);
 
 /// A connection to a detector, which is made again whenever it breaks.
 ///
-/// Only [`Stream::new`] makes ZeroMQ sockets. After it, ZeroMQ's threads may have a table of
-/// descriptors to themselves.
+/// Only the thread that [`Stream::new`] starts has sockets, so it may have a table of descriptors to
+/// itself.
 pub struct Stream {
-    messages: zmq::Socket,
-    /// Never closed, or ZeroMQ's thread would wait for ever to send one that nobody can receive.
-    events: ManuallyDrop<zmq::Socket>,
-    address: String,
-    /// When the connection broke, unless ZeroMQ has shown since that it is making another.
-    broken_at: Option<Instant>,
+    /// Set this if it has no such table. A child process then ends each connection after a kill.
+    pub shares_descriptors: bool,
+    go: SyncSender<bool>,
+    arrivals: Receiver<Arrival>,
+    pub(crate) departure: Departure,
 }
 
-pub enum Arrival {
+pub(crate) enum Arrival {
     /// The parts of one ZeroMQ message.
     Parts(Vec<Bytes>),
-    Connected(bool),
-    /// The peer broke ZeroMQ's protocol, and a new connection has been begun.
-    ProtocolError,
-    Nothing,
-}
-
-struct Owned(zmq::Message);
-
-impl AsRef<[u8]> for Owned {
-    fn as_ref(&self) -> &[u8] {
-        &self.0
-    }
+    /// Some bytes of an oversized message. The names of its pieces sort in their order.
+    Piece {
+        name: String,
+        bytes: Bytes,
+    },
+    Event(Event),
 }
 
 impl Stream {
-    /// Starts ZeroMQ's thread, in the network of the calling thread, but takes no message yet.
-    pub fn new(address: &str) -> zmq::Result<Stream> {
-        let context = Context::new();
-        let messages = context.socket(zmq::PULL)?;
-        messages.set_rcvhwm(MAX_QUEUED_MESSAGES)?;
-        messages.set_maxmsgsize(MAX_MESSAGE_BYTES)?;
-        messages.set_linger(0)?;
-        messages.set_tcp_keepalive(1)?;
-        messages.set_tcp_keepalive_idle(KEEPALIVE_SECONDS)?;
-        messages.set_tcp_keepalive_intvl(KEEPALIVE_SECONDS)?;
-        messages.set_tcp_keepalive_cnt(KEEPALIVE_PROBES)?;
-        let wanted = SocketEvent::HANDSHAKE_SUCCEEDED.to_raw()
-            | SocketEvent::DISCONNECTED.to_raw()
-            | SocketEvent::CONNECT_RETRIED.to_raw();
-        messages.monitor(EVENTS_ADDRESS, wanted.into())?;
-        let events = ManuallyDrop::new(context.socket(zmq::PAIR)?);
-        events.connect(EVENTS_ADDRESS)?;
-        Ok(Stream { messages, events, address: address.into(), broken_at: None })
+    /// Starts the thread, in the network of the calling thread, but takes no message yet.
+    pub fn new(address: &str) -> Result<Stream, IngestError> {
+        let address = host_and_port(address).ok_or_else(|| IngestError::Address(address.into()))?;
+        let (go, may_go) = sync_channel(1);
+        let (queue, arrivals) = sync_channel(MAX_QUEUED_MESSAGES);
+        let departure = Departure::default();
+        let reader = Reader { address: address.into(), departure: departure.clone(), queue };
+        let run = move || may_go.recv().map(|needs_guard| reader.run(needs_guard));
+        thread::Builder::new().name("socket".into()).spawn(run)?;
+        Ok(Stream { shares_descriptors: false, go, arrivals, departure })
     }
 
-    /// From now on the detector gives this receiver its share of the messages.
-    pub(crate) fn connect(&self) -> zmq::Result<()> {
-        self.messages.connect(&self.address)
+    /// From now on the detector gives this receiver its share of the messages. They end after the
+    /// departure, with the last that the detector has sent.
+    pub(crate) fn connect(self) -> impl Iterator<Item = Arrival> {
+        self.go.send(self.shares_descriptors).expect("the thread waits for this");
+        self.arrivals.into_iter()
     }
+}
 
-    pub(crate) fn next(&mut self, timeout: Duration) -> zmq::Result<Arrival> {
-        let mut ready = [&*self.events, &self.messages].map(|it| it.as_poll_item(zmq::POLLIN));
-        let polled = zmq::poll(&mut ready, timeout.as_millis() as i64);
-        let [has_event, has_message] = ready.map(|it| it.is_readable());
-        let arrival = polled.and_then(|_| {
-            if has_event {
-                let event = self.events.recv_multipart(0)?;
-                let is = |kind: SocketEvent| {
-                    event.first().is_some_and(|it| it.starts_with(&kind.to_raw().to_ne_bytes()))
-                };
-                self.broken_at = is(SocketEvent::DISCONNECTED).then(Instant::now);
-                Ok(Arrival::Connected(is(SocketEvent::HANDSHAKE_SUCCEEDED)))
-            } else if has_message {
-                self.receive_parts().map(Arrival::Parts)
-            } else if self.broken_at.is_some_and(|it| it.elapsed() >= GIVEN_UP_AFTER) {
-                // There is no `disconnect` first. If ZeroMQ was only slow, that could throw
-                // messages away, whereas a second connection does no harm.
-                self.connect()?;
-                self.broken_at = None;
-                Ok(Arrival::ProtocolError)
-            } else {
-                Ok(Arrival::Nothing)
-            }
-        });
-        if matches!(arrival, Err(zmq::Error::EINTR)) { Ok(Arrival::Nothing) } else { arrival }
-    }
+fn host_and_port(address: &str) -> Option<&str> {
+    let rest = address.strip_prefix("tcp://")?;
+    let (host, port) = rest.rsplit_once(':')?;
+    let is_host = host.bytes().all(|it| it.is_ascii_alphanumeric() || b".-_:[]%".contains(&it));
+    (is_host && !host.is_empty() && port.parse::<u16>().ok()? > 0).then_some(rest)
+}
 
-    /// ZeroMQ shows a message only when it has all of its parts, so this does not wait.
-    fn receive_parts(&self) -> zmq::Result<Vec<Bytes>> {
-        let mut parts = Vec::new();
-        loop {
-            let part = match self.messages.recv_msg(0) {
-                Err(zmq::Error::EINTR) => continue,
-                part => part?,
+struct Reader {
+    address: String,
+    departure: Departure,
+    queue: SyncSender<Arrival>,
+}
+
+impl Reader {
+    fn run(&self, needs_guard: bool) {
+        let report = |event| self.hand_on(Arrival::Event(event));
+        while !self.departure.is_wanted() {
+            let error = match Link::connect(&self.address, needs_guard, &self.departure, &report) {
+                Ok(link) => {
+                    let mut link = BufReader::with_capacity(READ_BUFFER_BYTES, link);
+                    let Err(error) = self.read_all(&mut link);
+                    if link.get_ref().has_left {
+                        return;
+                    }
+                    Some(error)
+                }
+                Err(error) => Some(error).filter(|it| it.kind() == ErrorKind::ConnectionRefused),
             };
-            let is_last = !part.get_more();
-            parts.push(Bytes::from_owner(Owned(part)));
-            if is_last {
-                return Ok(parts);
+            let is_violation = error.as_ref().is_some_and(|it| it.kind() == ErrorKind::InvalidData);
+            error.into_iter().map(Event::Broken).for_each(report);
+            thread::sleep(if is_violation { RECONNECT_AFTER_VIOLATION } else { RECONNECT_AFTER });
+        }
+    }
+
+    fn read_all(&self, link: &mut BufReader<Link>) -> io::Result<std::convert::Infallible> {
+        zmtp::shake_hands(link.get_mut())?;
+        self.hand_on(Arrival::Event(Event::Connected));
+        loop {
+            link.get_mut().awaited = Awaited::NextMessage;
+            if link.fill_buf()?.is_empty() {
+                return Err(io::Error::other("it closed the connection"));
             }
+            link.get_mut().awaited = Awaited::RestOfMessage;
+            self.read_message(link)
+                .inspect_err(|_| self.hand_on(Arrival::Event(Event::CutShort)))?;
+            let is_drained = link.buffer().is_empty();
+            link.get_mut().after_message(is_drained);
+        }
+    }
+
+    /// Reads a whole message, or a command between two.
+    fn read_message(&self, link: &mut BufReader<Link>) -> io::Result<()> {
+        let (mut parts, mut count, mut oversized) = (Vec::new(), 0, None);
+        loop {
+            let (bytes, is_last) = match zmtp::read_frame(link)? {
+                Frame::Part { bytes, is_last } => (bytes, is_last),
+                Frame::Command(command) => {
+                    // Messages may still wait to be read on a connection that takes no answer.
+                    drop(zmtp::answer(&command, link.get_mut()));
+                    if count == 0 {
+                        return Ok(());
+                    }
+                    continue;
+                }
+            };
+            if bytes > MAX_PART_BYTES || oversized.is_some() {
+                link.get_mut().awaited = Awaited::RestOfOversizedMessage;
+                let id: u64 = *oversized.get_or_insert_with(rand::random);
+                let hand_on = |part: usize, offset: u64, bytes| {
+                    let name = format!("oversized-{id:016x}-{part:03}-{offset:015}");
+                    self.hand_on(Arrival::Piece { name, bytes });
+                };
+                parts.drain(..).enumerate().for_each(|(part, bytes)| hand_on(part, 0, bytes));
+                for offset in (0..bytes.max(1)).step_by(PIECE_BYTES as usize) {
+                    hand_on(count, offset, read_bytes(link, PIECE_BYTES.min(bytes - offset))?);
+                }
+            } else {
+                parts.push(read_bytes(link, bytes)?);
+            }
+            count += 1;
+            if is_last {
+                if oversized.is_none() {
+                    self.hand_on(Arrival::Parts(parts));
+                }
+                return Ok(());
+            }
+        }
+    }
+
+    fn hand_on(&self, arrival: Arrival) {
+        if self.queue.send(arrival).is_err() {
+            self.departure.within(Duration::ZERO);
         }
     }
 }
 
-impl Drop for Stream {
-    /// Makes room for the last events.
-    fn drop(&mut self) {
-        while self.events.recv_multipart(zmq::DONTWAIT).is_ok() {}
-    }
+fn read_bytes(link: &mut impl Read, count: u64) -> io::Result<Bytes> {
+    let mut bytes = vec![0; count as usize];
+    link.read_exact(&mut bytes).map(|()| bytes.into())
 }

@@ -21,3 +21,8 @@ The message that was too long is lost, and shows as a gap.
 ## Test
 
 `test_it_connects_again_after_each_protocol_error` in python/tests/test_receiver_faults.py.
+
+## Messages over 1 GiB
+
+An independent audit listed that lost message as a bug. The receiver now [reads the socket itself](bug-receiver-is-deaf-after-a-detectors-power-cut.md), and keeps such a message in pieces under `malformed/`.
+The length is more likely garbage than true, so if the bytes stop for 3.5 s it connects again. See `test_a_message_over_1_gib_is_kept_in_pieces_as_far_as_it_comes` in python/tests/test_receiver_losses.py.

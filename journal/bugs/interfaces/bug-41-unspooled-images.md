@@ -28,6 +28,11 @@ On three cores, with a development build and everything in memory, goodput with 
 ## Test
 
 `test_a_message_is_spooled_long_before_a_second_and_only_for_its_owner` in python/tests/test_receiver_faults.py, whose limit is 0.4 s so that it holds on a loaded machine, and
-`a_kill_in_mid_write_leaves_a_whole_message_or_none`. `test_a_spool_that_is_behind_does_not_keep_messages_from_the_cluster` fails with the first version. No test cuts the power.
+`a_kill_in_mid_write_leaves_a_whole_message_or_none`. `test_a_spool_that_is_behind_does_not_keep_messages_from_the_cluster` fails with the first version. `python/bench/spool_power_cut.py` [cuts the power](bug-power-cut-loses-seconds-of-the-spool.md).
 
 Reviewed independently: `test_two_receivers_share_a_series_and_keep_what_is_malformed` only waits for the detector's two handshakes before it sends, and asserts all that it did.
+
+## Why a window stays
+
+A PUSH socket forgets a message once TCP has it, and the kernel acknowledges it before the receiver has read it. So a kill loses what is in the socket, whatever the receiver does.
+Spooling each message at once would shorten the window by 50 ms, and would not close it.

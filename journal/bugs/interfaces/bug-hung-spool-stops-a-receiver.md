@@ -24,7 +24,7 @@ What is already only on a hung disk waits for that disk: spooled messages, and t
 
 The first messages of a series wait for two fsyncs, or for 50 ms and one small write. An open series costs an fsync each second. A note in the cluster is two small chunks, which stay until the run is retired.
 A receiver that starts beside a running one may repeat its verdicts. Up to 16 acknowledged messages stay in memory, beyond its bound, while their writes hang.
-A message of a retired run is dropped if the spool does not take it in a second. A receiver whose spool never opened exits with 4. Goodput was not measured.
+A receiver whose spool never opened exits with 4. Goodput was not measured.
 
 ## Test
 

@@ -10,11 +10,12 @@ SIGKILL does not end a thread that waits in a frozen file system or a drive's dr
 
 ## Fix
 
-Once ZeroMQ's threads have started, the receiver goes on with a copy of the table. The connection is made later, so only they hold it, and they never touch the disk.
+Once the socket's thread has started, the receiver goes on with a copy of the table. The connection is made later, so only that thread holds it, and it never touches the disk.
 
 ## Cost
 
-It needs `close_range` of Linux 5.9, or else `unshare`, which containers forbid. At first only the former was tried, so the bug stayed on every older kernel. With neither, the receiver warns, and must be ended with SIGTERM.
+It needs `close_range` of Linux 5.9, or else `unshare`, which containers forbid. At first only the former was tried, so the bug stayed on every older kernel. With neither, the receiver only warned, which an independent audit listed as a loss.
+Now it forks a child for each connection, which shuts the socket down when the socket's thread dies. The last test of python/tests/test_receiver_host.py shows it.
 The killed receiver's `--metrics` port stays taken until the disk answers, so give the next one another.
 
 ## Test

@@ -15,7 +15,8 @@ Each file remembers how its first sync ended. A message leaves memory only if th
 
 At first the old file was removed at once. If no new one could be made, a kill then lost a message that had been in the spool. Now it stays until it is replaced, or the message is acknowledged.
 
-A message that finds memory full has no other place, and still goes to the spool without waiting for a sync.
+An independent audit pointed out that a message which found memory full still went to the spool with no wait for a sync. It now stays in a second pool, of 256 MiB, until it is synced.
+When that is full too, the receiver stops reading. `test_a_message_that_finds_memory_full_is_held_until_it_is_synced` in python/tests/test_receiver_losses.py shows it.
 
 ## Cost
 

@@ -9,10 +9,18 @@ Also, a series was split in two if a receiver started and stopped while the dete
 
 **Test.** `test_images_never_join_a_series_that_has_ended` and `test_a_series_outlasts_a_receiver_that_got_none_of_it`, in `python/tests/test_stream_v1.py`.
 
+## Two series with one number, and an `end` that comes again
+
+A header with no `end`, and then the images of another series of that number with no header, were still joined. An independent audit pointed out that a detector which restarts breaks the connection.
+
+Now a connection that breaks or is refused ends every made-up ID, and the note records that, as it does an `end`. Image 0 continues an earlier receiver's series only if that receiver stopped cleanly before any image.
+The spool also names the series that ended last, so an `end` that comes again to the next receiver is no new series.
+
+**Cost.** A series is stored in two incomplete parts if its connection breaks, or if its receiver is killed while it is armed. Its note is synced once more.
+
+**Test.** `test_images_join_no_series_from_before_the_detectors_restart` and the three tests after it, in `python/tests/test_receiver_verdicts.py`.
+
 ## Still open
 
-- **Two series with one number.** Send a header of series 1 and no `end`, and then the images of another series 1 with no header. They join the first.
-  The messages are the same as those of one series that paused, so no receiver can tell. Images that both series have become conflicts.
-  The same follows if the first series did end, and its receiver was killed before the verdict, and the images reach the next one before its own.
-- **An `end` that comes again, to the next receiver.** Run `--series 1` through a whole series, start it again, and send that `end` once more.
-  It is stored as a series with no images, so this receiver leaves after 5 s and exits 3. It looks the same as a series that lost all else.
+The detector restarts while no receiver runs, and the new series has the same number, and loses its header and exactly the images that the old one has. The next receiver then sees what it would see of one series that paused.
+Never carrying a series on would close this, but would split a series at every restart of a receiver. Its test is expected to fail.

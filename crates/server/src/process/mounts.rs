@@ -29,6 +29,7 @@ use std::time::Duration;
 
 use chunkcast_store::Pulse;
 use chunkcast_sys::Draft;
+use chunkcast_sys::mount_table::{resolve, rows};
 use chunkcast_wire::{ClusterId, Digest, Site};
 
 use self::list::{drafts, own_file, parse_site, read_list, site_in, site_text, stamped};
@@ -374,25 +375,8 @@ fn write_marker(store: &Path, text: &str) -> Result<(), ServerError> {
     write().map_err(|error| ServerError::Folder { path: store.into(), error })
 }
 
-/// The fields of each line, which are escaped as in fstab(5).
-fn rows(table: &Path) -> Vec<Vec<PathBuf>> {
-    let text = String::from_utf8_lossy(&fs::read(table).unwrap_or_default()).into_owned();
-    let lines = text.lines().filter(|line| !line.trim_start().starts_with('#'));
-    let escapes = [("\\040", " "), ("\\011", "\t"), ("\\012", "\n"), ("\\134", "\\")];
-    let unescape =
-        |field: &str| escapes.iter().fold(field.to_owned(), |it, (a, b)| it.replace(a, b));
-    lines.map(|it| it.split_ascii_whitespace().map(|it| unescape(it).into()).collect()).collect()
-}
-
 fn depth(path: &Path) -> u8 {
     path.components().count().try_into().unwrap_or(u8::MAX)
-}
-
-/// Follows the links in as much of the path as exists.
-fn resolve(path: &Path) -> PathBuf {
-    let path = std::path::absolute(path).unwrap_or_else(|_| path.into());
-    let through = |part: &Path| Some(part.canonicalize().ok()?.join(path.strip_prefix(part).ok()?));
-    path.ancestors().find_map(through).map_or(path.clone(), |real| real.components().collect())
 }
 
 /// A `TMPDIR` that is empty or `/` would take in every folder.
