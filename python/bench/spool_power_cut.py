@@ -1,8 +1,8 @@
 """Cuts the power of a spool's file system in mid-stream, and says how much is lost.
 
-    CHUNKCAST_CLUSTER=cluster.toml python python/bench/spool_power_cut.py target/release/chunkcast
+    python python/bench/spool_power_cut.py target/release/chunkcast
 
-The cluster must be down. This needs root, a loop device, mkfs.ext4, and TMPDIR on a disk.
+This needs root, a loop device, mkfs.ext4, and TMPDIR on a disk.
 """
 
 import argparse
@@ -36,17 +36,22 @@ def mounted(image: Path, point: Path) -> Iterator[int]:
 def cut(binary: str, folder: Path, messages: list[bytes], rate: int) -> tuple[int, float]:
     """How many messages were lost, and how many seconds before the cut the first was sent."""
     image, disk, sent_at = folder / "image", folder / "disk", []
+    # These servers are never started, so every message is spooled.
+    servers = [f"127.0.0.{host}:1" for host in (1, 2, 3)]
+    configure = [binary, "configure", str(folder / "cluster"), *servers, "--unicast"]
+    subprocess.run([*configure, "--mtu", "9000"], check=True, capture_output=True)
     eager = "lazy_itable_init=0,lazy_journal_init=0"
     subprocess.run(["mkfs.ext4", "-q", "-E", eager, image, "1G"], check=True, capture_output=True)
     with mounted(image, disk) as handle, zmq.Context() as context, context.socket(zmq.PUSH) as push:
         push.linger = 0
         address = f"tcp://127.0.0.1:{push.bind_to_random_port('tcp://127.0.0.1')}"
         line = [binary, "ingest", "dectris", address, "--run", "run", "--spool", str(disk)]
+        line += ["--cluster", str(folder / "cluster/cluster.toml")]
         env = os.environ | {"XDG_STATE_HOME": str(folder)}
         with subprocess.Popen(line, env=env, stderr=subprocess.DEVNULL) as receiver:
             try:
                 if not push.poll(20_000, zmq.POLLOUT):
-                    raise SystemExit("the receiver did not connect; is CHUNKCAST_CLUSTER set?")
+                    raise SystemExit("the receiver did not connect")
                 began = time.monotonic()
                 for index, message in enumerate(messages):
                     time.sleep(max(0, began + index / rate - time.monotonic()))

@@ -16,7 +16,7 @@ Up to 128 threads sync a batch at once, so they share commits and flushes. A dam
 
 `syncfs` would also wait for other programs' writes, and does nothing on FUSE. Segments would change the format. Neither was tried.
 
-FIGURES
+`python/bench/spool_power_cut.py` cut ext4 on a loop device, on four cores of a busy virtual machine, with a development build. In five cuts the oldest lost image was 5 to 15 ms old. Before the fix it was 3.7 s, in each of two.
 
 ## Cost
 
