@@ -1,7 +1,10 @@
 //! The real binary, run as a user would run it.
 
+mod archive_model;
+mod archive_places;
 mod archives;
 mod archives_at_risk;
+mod archives_replaced;
 mod authority;
 mod bad_input;
 mod batches;
@@ -14,6 +17,7 @@ mod history;
 mod honest_answers;
 mod huge_pages;
 mod lab;
+mod long_uploads;
 mod old_disks;
 mod operators;
 mod quotas;
@@ -25,6 +29,7 @@ mod runs;
 mod saved;
 mod sealing;
 mod series;
+mod shared_writer;
 mod space;
 mod tiering;
 mod upgrade;
