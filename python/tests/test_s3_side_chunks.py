@@ -96,4 +96,15 @@ def test_a_mount_finds_a_retired_run_as_a_folder_that_it_cannot_read(s3, cluster
     folder = ask("HEAD", "head_object", Key="scan/")
     assert (folder.status, folder.headers["Content-Type"]) == (200, "application/x-directory")
     assert ask("GET", "get_object", Key="scan/0").status == 410
+    assert ask("HEAD", "head_object", Key="scan/0/").status == 410
     assert ask("HEAD", "head_object", Key="absent/").status == 404
+
+
+def test_metadata_stays_once_any_upload_is_acknowledged(s3, run):
+    def upload_and_read(at, sample):
+        s3.put_object(**at, Body=bytes(MIB), Metadata={"sample": sample})
+        return s3.head_object(**at)["Metadata"]["sample"]
+
+    with ThreadPoolExecutor() as pool:
+        for at in ({"Bucket": run, "Key": str(number)} for number in range(30)):
+            assert len(set(pool.map(upload_and_read, [at, at], "ab"))) == 1

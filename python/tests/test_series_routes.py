@@ -83,3 +83,13 @@ def test_a_command_that_outlives_its_worker_gets_the_whole_frame(cluster, client
     ]
     done = subprocess.run(line, env=cluster.env, stdout=subprocess.PIPE, check=False)
     assert int(done.stdout) == 1_000_000
+
+
+def test_a_live_pipe_that_breaks_off_keeps_its_whole_frames(cluster, client, run):
+    series = chunkcast.Series.create(client, run, shape=(1000,))
+    line = [cluster.binary, "series", "put", run, "0", "-", "--timeout", "60"]
+    with subprocess.Popen(line, env=cluster.env, stdin=subprocess.PIPE, bufsize=0) as command:
+        command.stdin.write(FRAMES[0])
+        next(series.follow())
+        command.stdin.write(b"".join(FRAMES[1:5]) + b"half")
+    assert (command.returncode, series.newest()) == (2, 4)

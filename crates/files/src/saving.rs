@@ -66,40 +66,52 @@ fn write_behind(file: &mut File, bytes: &[u8]) -> io::Result<()> {
     Ok(())
 }
 
-/// A descriptor's file is written where its holder would write next, as `>>` and a loop in a shell expect.
 fn save_in_place<S: Source>(source: &mut S, path: &Path) -> Result<(), SaveError<S::Error>> {
-    let mut file = patiently(source, || open_in_place(path))?;
-    let old = file.metadata().map_err(SaveError::Output)?;
-    if !old.is_file() {
-        return pour(source, &mut file);
-    }
-    let appends = rustix::fs::fcntl_getfl(&file).is_ok_and(|it| it.contains(OFlags::APPEND));
-    let replaces = !appends && file.stream_position().map_err(SaveError::Output)? == 0;
+    let output = continued_output(path).map_err(SaveError::Output)?;
+    let replaces = output.is_none();
+    let mut file = output.map_or_else(|| patiently(source, || open(path, OFlags::empty())), Ok)?;
     pour(source, &mut file)?;
     let mut finish = || {
-        let end = file.stream_position()?;
-        if replaces && end < old.len() {
-            file.set_len(end)?;
+        if !file.metadata()?.is_file() {
+            return Ok(());
+        }
+        if replaces {
+            let length = file.stream_position()?;
+            file.set_len(length)?;
         }
         file.sync_all()
     };
     finish().map_err(SaveError::Output)
 }
 
-fn open_in_place(path: &Path) -> io::Result<File> {
-    let mut flags = OFlags::WRONLY | OFlags::CLOEXEC | OFlags::NOCTTY;
-    if let Resolved::Descriptor(link) = resolve(path)?
-        && fs::metadata(path)?.is_file()
-    {
-        let is_own = folder_of(&link).canonicalize()?.starts_with(fs::canonicalize("/proc/self")?);
-        match link.file_name().and_then(|it| it.to_str()?.parse().ok()) {
-            Some(number) if is_own => return chunkcast_sys::duplicate(number),
-            // Another process's position cannot be shared.
-            _ => flags |= OFlags::APPEND,
-        }
-    }
-    // `File::open` would go on waiting for a pipe's reader after a signal.
+/// `File::open` would go on waiting for a pipe's reader after a signal.
+fn open(path: &Path, flags: OFlags) -> io::Result<File> {
+    let flags = flags | OFlags::WRONLY | OFlags::CLOEXEC | OFlags::NOCTTY;
     Ok(rustix::fs::open(path, flags, Mode::empty())?.into())
+}
+
+/// Where to go on, if `path` names the descriptor of a plain file that collects output, as after `>>`
+/// or around a shell's loop. One that its holder can read back is a scratch file, and is replaced.
+fn continued_output(path: &Path) -> io::Result<Option<File>> {
+    let (true, Resolved::Descriptor(link)) = (fs::metadata(path)?.is_file(), resolve(path)?) else {
+        return Ok(None);
+    };
+    let Some(number) = link.file_name().and_then(|it| it.to_str()?.parse().ok()) else {
+        return Ok(None);
+    };
+    let descriptors = folder_of(&link).canonicalize()?;
+    let info = fs::read_to_string(descriptors.with_file_name(format!("fdinfo/{number}")))?;
+    let flags =
+        info.lines().find_map(|it| u32::from_str_radix(it.strip_prefix("flags:")?.trim(), 8).ok());
+    let flags = OFlags::from_bits_retain(flags.ok_or(ErrorKind::InvalidData)?);
+    if !flags.intersects(OFlags::APPEND | OFlags::WRONLY) && !matches!(number, 1 | 2) {
+        return Ok(None);
+    }
+    match descriptors.starts_with(fs::canonicalize("/proc/self")?) {
+        true => chunkcast_sys::duplicate(number).map(Some),
+        // Another process's position cannot be shared.
+        false => open(path, OFlags::APPEND).map(Some),
+    }
 }
 
 /// What has gone into a pipe cannot be taken back, so the bytes are gathered first: under `TMPDIR`,
@@ -256,12 +268,9 @@ mod tests {
         for mut file in [named, tempfile::tempfile_in(&dir).unwrap()] {
             let path = PathBuf::from(format!("/dev/fd/{}", file.as_raw_fd()));
             save(&mut Pieces(["a longer old content"].iter()), &path).unwrap();
-            file.rewind().unwrap();
             save(&mut Pieces(["n", "ew"].iter()), &path).unwrap();
             save(&mut Pieces(["half", ""].iter()), &path).unwrap_err();
-            save(&mut Pieces([", next"].iter()), &path).unwrap();
-            file.rewind().unwrap();
-            assert_eq!(io::read_to_string(&mut file).unwrap(), "new, next");
+            assert_eq!(io::read_to_string(&mut file).unwrap(), "new");
         }
         assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
     }

@@ -144,6 +144,7 @@ impl Gateway {
 
     /// s3fs-fuse takes any failure to find a folder for its absence, and a mirror of the mount would
     /// then delete its copy. So a retired run stays a folder there, and reading that fails.
+    /// A name within it may have been a file's, and must not turn into a folder.
     async fn is_retired_folder_of_a_mount(
         &self,
         request: &S3Request<HeadObjectInput>,
@@ -152,9 +153,11 @@ impl Gateway {
         if !(key.ends_with('/') && is_of_a_mount(&request.headers)) {
             return Ok(false);
         }
-        match self.files.client().locate(id_of(bucket, key)?).await {
-            Err(Error::Retired) => Ok(true),
-            located => located.map(|_| false).map_err(to_s3),
+        let folder = id_of(bucket, key)?.to_string();
+        match self.files.client().retired_runs(&folder[..folder.len() - 1], &folder).await {
+            Ok(page) => Ok(page.runs.iter().any(|run| run.prefix() == folder)),
+            Err(Error::Retired) => Ok(false),
+            Err(error) => Err(to_s3(error)),
         }
     }
 

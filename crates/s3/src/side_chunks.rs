@@ -4,11 +4,11 @@
 //! side chunk is refused stores no object. Their names hold the object's digest, and the token of a
 //! conditional write, so an upload that loses its key to another tells nothing about the winner.
 //!
-//! The first chunk under such a name stays. If an upload finds one there and no object, that is left
-//! from an upload which may never end. So it writes an *override* once the object is stored, under a
-//! name that holds only the object's ID. Earlier releases kept all metadata and tags under that name.
+//! Such a *draft* may be left from an upload of the same bytes that failed, or is still under way. So
+//! once the object is stored, each upload also writes a *final* chunk, whose name holds only the object's
+//! ID. The first of those stays, and readers prefer it. Earlier releases kept metadata and tags only there.
 
-use chunkcast_client::{Bytes, ChunkId, Error};
+use chunkcast_client::{Bytes, ChunkId, Error, Hashed};
 use chunkcast_files::{FileInfo, Files, IfPresent, internal_id};
 use chunkcast_wire::{BadChunk, Digest};
 use futures_util::future::join_all;
@@ -28,6 +28,13 @@ pub struct SideChunk {
     pub bytes: Bytes,
 }
 
+struct Final {
+    name: ChunkId,
+    bytes: Bytes,
+    /// Whether the draft has the same bytes.
+    is_drafted: bool,
+}
+
 impl Kind {
     fn name(self) -> &'static str {
         match self {
@@ -37,7 +44,12 @@ impl Kind {
         }
     }
 
-    fn id(self, object: &ChunkId, digest: Digest, write: IfPresent) -> Result<ChunkId, BadChunk> {
+    fn draft_id(
+        self,
+        object: &ChunkId,
+        digest: Digest,
+        write: IfPresent,
+    ) -> Result<ChunkId, BadChunk> {
         let name = match write {
             IfPresent::Succeed => format!("S3 {} {digest} {object}", self.name()),
             IfPresent::Conflict { token } => {
@@ -47,7 +59,7 @@ impl Kind {
         internal_id(object, Digest::of(name.as_bytes()))
     }
 
-    fn override_id(self, object: &ChunkId) -> Result<ChunkId, BadChunk> {
+    fn final_id(self, object: &ChunkId) -> Result<ChunkId, BadChunk> {
         internal_id(object, Digest::of(format!("S3 {} {object}", self.name()).as_bytes()))
     }
 }
@@ -59,9 +71,9 @@ pub async fn save_with<T>(
     side_chunks: Vec<SideChunk>,
     commit: impl Future<Output = Result<T, Error>>,
 ) -> S3Result<()> {
-    let (client, mut overrides) = (files.client(), Vec::new());
+    let (client, mut finals) = (files.client(), Vec::new());
     for SideChunk { kind, bytes } in side_chunks {
-        let (Ok(name), Ok(override_name)) = (kind.id(id, digest, write), kind.override_id(id))
+        let (Ok(name), Ok(final_name)) = (kind.draft_id(id, digest, write), kind.final_id(id))
         else {
             return Err(s3_error!(
                 KeyTooLongError,
@@ -69,25 +81,27 @@ pub async fn save_with<T>(
                  folder of at most 207 bytes together"
             ));
         };
-        let refusal = match client.put(name, bytes.clone()).await.map_err(|it| it.error) {
-            Ok(_) => continue,
-            Err(refusal @ (Error::Conflict | Error::Sealed | Error::OverQuota)) => refusal,
-            Err(error) => return Err(to_s3(error)),
-        };
-        match client.locate(id.clone()).await {
+        match files.put_for(id, name.clone(), Hashed::new(bytes.clone())).await {
+            Ok(true) => finals.push(Final { name: final_name, bytes, is_drafted: true }),
             // The object keeps what it has, and its bytes alone decide the answer.
-            Ok(_) => {}
-            Err(Error::NotFound) if refusal == Error::Conflict => {
-                overrides.push((override_name, bytes));
-            }
-            Err(Error::NotFound) => return Err(to_s3(refusal)),
+            Ok(false) => {}
+            Err(Error::Conflict) => finals.push(match client.locate(id.clone()).await {
+                Ok(_) => Final {
+                    name: final_name,
+                    bytes: client.get(name).await.map_err(to_s3)?,
+                    is_drafted: true,
+                },
+                Err(Error::NotFound) => Final { name: final_name, bytes, is_drafted: false },
+                Err(error) => return Err(to_s3(error)),
+            }),
             Err(error) => return Err(to_s3(error)),
         }
     }
     commit.await.map_err(to_s3)?;
-    for (name, bytes) in overrides {
+    for Final { name, bytes, is_drafted } in finals {
         match client.put(name, bytes).await.map_err(|it| it.error) {
             Ok(_) | Err(Error::Conflict) => {}
+            Err(Error::Sealed | Error::OverQuota) if is_drafted => {}
             // These would say that nothing was stored.
             Err(refusal @ (Error::Sealed | Error::OverQuota)) => {
                 return Err(s3_error!(
@@ -104,9 +118,9 @@ pub async fn save_with<T>(
 
 /// `None` only if a majority says that the object has none.
 pub async fn load(files: &Files, file: &FileInfo, kind: Kind) -> S3Result<Option<Bytes>> {
-    let of_write = |write| kind.id(file.id(), file.digest, write);
+    let of_write = |write| kind.draft_id(file.id(), file.digest, write);
     let names =
-        [kind.override_id(file.id()), of_write(file.written_with()), of_write(IfPresent::Succeed)];
+        [kind.final_id(file.id()), of_write(file.written_with()), of_write(IfPresent::Succeed)];
     // A folder whose name is too long for side chunks can still hold objects.
     let mut names = Vec::from_iter(names.into_iter().flatten());
     names.dedup();

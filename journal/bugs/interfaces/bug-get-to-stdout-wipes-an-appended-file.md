@@ -12,8 +12,8 @@ The path was opened anew, at position 0, and the file was cut at the end.
 
 ## Fix
 
-The process's own descriptor is duplicated. The file is cut only if that was at its start and does not append.
+A descriptor [that collects output](bug-download-to-a-descriptor-appends.md) is duplicated, and its file is never cut.
 
 ## Test
 
-`test_a_descriptor_is_written_where_its_holder_would_write` in `python/tests/test_output_folder.py`. The unit test of descriptors had relied on the position not moving, and now rewinds.
+`test_a_descriptor_is_written_where_its_holder_would_write` in `python/tests/test_output_folder.py`.

@@ -14,7 +14,7 @@ Metadata was written after the object, and a refusal of it counted as success. M
 
 `side_chunks.rs` has one rule for all three. They are written first, named by the object's digest and a conditional write's token. What has no room for its name is refused.
 
-A name with the digest alone would give a lock the metadata of a writer that lost it, and give an upload that of an earlier refused one. The token and the override prevent those. An upload with no metadata can still get that of a failed upload of the same bytes; ruling that out takes a lookup before every put.
+A name with the digest alone would give a lock the metadata of a writer that lost it, and give an upload that of an earlier refused one. The token and a final chunk after the object prevent those. An upload with no metadata can still get that of a failed upload of the same bytes; ruling that out takes a lookup before every put.
 
 ## Cost
 

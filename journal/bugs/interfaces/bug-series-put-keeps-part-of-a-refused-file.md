@@ -12,11 +12,11 @@ Frames were put before the size of the last was known.
 
 ## Fix
 
-A file's size is checked first. A pipe's frames are held for up to 1 s or 64 MiB, and a frame before an unfinished one until that is whole. Holding all of a pipe would leave a live detector's frames in memory, so a long pipe with a header still binds its early frames.
+A file's size is checked first. A pipe's first frames are held for up to 1 s or 64 MiB. Holding all of a pipe would leave a live detector's frames in memory, so a long pipe with a header still binds its early frames.
 
 ## Cost
 
-A piped frame may wait 1 s.
+A pipe's first frames may wait 1 s.
 
 ## Test
 

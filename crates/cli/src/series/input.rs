@@ -1,7 +1,7 @@
 //! Cutting the input of `series put` into frames.
 //!
 //! A frame keeps its bytes for ever. So a plain file is checked whole before its first frame is given,
-//! and a pipe's frames are held back for a moment, in case its end shows that they are none.
+//! and a pipe's first frames are held back for a moment, in case its end shows that they are none.
 
 use std::fs::File;
 use std::io::{ErrorKind, Read};
@@ -24,6 +24,7 @@ pub struct Input {
     /// With `None`, all of the input is one frame.
     frame_bytes: Option<usize>,
     held: Vec<u8>,
+    has_given: bool,
     has_ended: bool,
 }
 
@@ -39,7 +40,8 @@ impl Input {
             false => Source::Pipe(file),
         };
         let frame_bytes = frame_bytes.filter(|&it| it > 0).map(|it| it as usize);
-        let input = Input { source, frame_bytes, held: Vec::new(), has_ended: false };
+        let input =
+            Input { source, frame_bytes, held: Vec::new(), has_given: false, has_ended: false };
         if let Source::File(file) = &input.source {
             input.check_size(file.size())?;
         }
@@ -62,17 +64,21 @@ impl Input {
         };
         self.read()?;
         let until = Instant::now() + HOLD_FOR;
-        while !self.has_ended && self.held.len() < MAX_HELD_BYTES && self.pipe_has_more(until)? {
+        while !self.has_given
+            && !self.has_ended
+            && self.held.len() < MAX_HELD_BYTES
+            && self.pipe_has_more(until)?
+        {
             self.read()?;
         }
-        if self.has_ended {
-            self.check_size(self.held.len() as u64)?;
+        let ending = if self.has_ended { self.check_size(self.held.len() as u64) } else { Ok(()) };
+        if self.has_given || ending.is_ok() {
+            let ready = self.held.len() / each * each;
+            self.held[..ready].chunks_exact(each).try_for_each(put)?;
+            self.held.drain(..ready);
+            self.has_given |= ready > 0;
         }
-        // The frame before an unfinished one stays, since the two may be one image with a header.
-        let is_unfinished = !self.held.len().is_multiple_of(each);
-        let ready = (self.held.len() / each).saturating_sub(is_unfinished.into()) * each;
-        self.held[..ready].chunks_exact(each).try_for_each(put)?;
-        self.held.drain(..ready);
+        ending?;
         Ok(!self.has_ended)
     }
 
