@@ -43,9 +43,9 @@ class Cluster:
 
 
 @contextmanager
-def running(folder: Path):
+def running(folder: Path, servers: int = 8):
     cluster = Cluster(folder)
-    cluster.dev("up", "--servers", 8)
+    cluster.dev("up", "--servers", servers)
     try:
         yield cluster
     finally:

@@ -1,9 +1,11 @@
 """Followers and workers wait for missing frames only while they could hear of them."""
 
+import subprocess
 import threading
 import time
 
 import pytest
+from conftest import running
 
 import chunkcast
 
@@ -53,3 +55,15 @@ def test_a_group_ends_beside_a_malformed_pack(cluster, client, run):
         with pytest.raises(chunkcast.Malformed):
             list(worker)
         assert list(worker) == []
+
+
+def test_the_wait_does_not_run_while_too_few_servers_are_up_for_a_write(tmp_path):
+    with running(tmp_path / "cluster", servers=3) as cluster:
+        for line in ("create run", "end run 2", "put run 0 -"):
+            cluster.command("series", *line.split(), "--timeout", 60)
+        line = [cluster.binary, "series", "follow", "run", "--timeout", str(TIMEOUT)]
+        with subprocess.Popen(line, env=cluster.env, stdout=subprocess.PIPE) as follower:
+            assert follower.stdout.readline() == b"0\n"
+            cluster.dev("fault", "kill", "non_leaders:1", "--for", TIMEOUT + 3)
+            cluster.command("series", "put", "run", 1, "-", "--timeout", 60)
+            assert follower.stdout.read() == b"1\n"

@@ -4,7 +4,6 @@ mod quiet;
 mod unordered_runs;
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use chunkcast_wire::{
     ChunkId, Commit, Cursor, FollowPage, GroupReply, GroupRequest, Reply, Request,
@@ -125,12 +124,6 @@ impl Follower {
     /// Whether the last batch reached the newest commit.
     pub fn is_caught_up(&self) -> bool {
         self.caught_up && self.ready.is_empty()
-    }
-
-    /// For how long the cluster has answered that nothing is new, since the last commit or error. An
-    /// outage does not count, nor does more than a second of any pause between calls.
-    pub fn quiet_for(&self) -> Duration {
-        self.quiet.total
     }
 
     /// The cursor at which it began, once the cluster has answered.

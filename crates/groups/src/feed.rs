@@ -119,8 +119,8 @@ impl Feed {
         self.commits.iter()
     }
 
-    pub fn quiet_for(&self) -> Duration {
-        self.follower.quiet_for()
+    pub async fn has_been_quiet_for(&mut self, patience: Duration) -> Result<bool, Error> {
+        Ok(self.follower.has_been_quiet_for(patience).await?)
     }
 
     pub fn is_caught_up(&self) -> bool {

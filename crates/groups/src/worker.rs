@@ -302,10 +302,12 @@ impl Worker {
     /// Whether it was known before the last page of the feed that nothing more is to be waited for.
     async fn is_over(&mut self) -> Result<bool, Error> {
         let has_end = self.feed.arrivals.as_ref().is_some_and(|it| it.has_end());
+        // Writers try a frame for as long as this.
+        if has_end && self.feed.has_been_quiet_for(self.client.timeout()).await? {
+            return Ok(true);
+        }
         let is_complete = match (self.end, &self.series) {
             (End::Committed, _) => return Ok(true),
-            // Writers try a frame for as long as this.
-            _ if has_end && self.feed.quiet_for() >= self.client.timeout() => return Ok(true),
             (End::Unknown, Some(series)) if has_end => match series.survey().await {
                 Err(Error::Malformed { .. }) => false,
                 survey => survey?.missing().is_empty(),

@@ -169,10 +169,11 @@ impl Follower {
             self.read_changed().await;
         }
         let Some((first, batch)) = self.batches.pop_front() else {
-            let is_over = |end| {
-                self.given.complete_below() >= end || self.commits.quiet_for() >= self.patience
+            let is_over = match self.end().filter(|_| self.is_caught_up()) {
+                Some(end) if self.given.complete_below() >= end => true,
+                Some(_) => self.commits.has_been_quiet_for(self.patience).await?,
+                None => false,
             };
-            let is_over = self.is_caught_up() && self.end().is_some_and(is_over);
             return Ok((!is_over).then(Vec::new));
         };
         match &batch {

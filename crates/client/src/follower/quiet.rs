@@ -2,20 +2,47 @@
 
 use std::time::Duration;
 
-use chunkcast_wire::Time;
+use chunkcast_wire::{REPLICAS, Time};
+
+use super::Follower;
+use crate::Error;
 
 /// A longer gap between two answers may have been an outage, in which nothing could be committed.
 const MAX_COUNTED_GAP: Duration = Duration::from_secs(1);
+/// After each so much quiet, the cluster is asked whether it could take a write.
+const CHECK_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Quiet {
-    pub total: Duration,
+    total: Duration,
+    /// What `total` was when the cluster last could take writes.
+    checked: Duration,
     answered_at: Option<Time>,
 }
 
 impl Quiet {
     pub fn on_answer(&mut self, now: Time, has_news: bool) {
         let gap = self.answered_at.replace(now).map_or(Duration::ZERO, |before| now - before);
-        self.total = if has_news { Duration::ZERO } else { self.total + gap.min(MAX_COUNTED_GAP) };
+        self.total += gap.min(MAX_COUNTED_GAP);
+        if has_news {
+            (self.total, self.checked) = (Duration::ZERO, Duration::ZERO);
+        }
+    }
+}
+
+impl Follower {
+    /// Whether the cluster has had nothing new for so long, while it answered and had the servers to
+    /// take a write. Call it after each empty batch. A pause between batches counts for a second at most.
+    pub async fn has_been_quiet_for(&mut self, patience: Duration) -> Result<bool, Error> {
+        if self.quiet.total >= patience.min(self.quiet.checked + CHECK_EVERY) {
+            let status =
+                self.client.status().await.inspect_err(|_| self.quiet = Quiet::default())?;
+            let takers = status.servers.iter().filter(|it| it.up && !it.member.draining).count();
+            if takers < REPLICAS || status.leader.is_none() {
+                self.quiet = Quiet::default();
+            }
+            self.quiet.checked = self.quiet.total;
+        }
+        Ok(self.quiet.checked >= patience)
     }
 }
