@@ -10,7 +10,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 use std::{error::Error, fs, hint, thread};
 
-use aegis::aegis128x4::Aegis128X4Mac;
+use aegis::aegis128x4::Aegis128X4;
 use bytes::Bytes;
 use chunkcast_net::{ClusterFile, Driver, Endpoint, EndpointConfig, Fabric, Handle, keys, now};
 use chunkcast_wire::*;
@@ -43,12 +43,11 @@ fn main() -> Result<()> {
 }
 
 fn seal_alone(mtu: usize) {
-    let (datagram, start) =
+    let (mut datagram, start) =
         (vec![0; mtu - frame::IP_UDP_BYTES - frame::SEAL_BYTES], Instant::now());
     for _ in 0..200_000 {
-        let mut mac = Aegis128X4Mac::<{ frame::SEAL_BYTES }>::new_with_nonce(&[1; 16], &[0; 16]);
-        mac.update(&datagram);
-        hint::black_box(mac.finalize());
+        let cipher = Aegis128X4::<{ frame::SEAL_BYTES }>::new(&[1; 16], &[0; 16]);
+        hint::black_box(cipher.encrypt_in_place(&mut datagram, &[]));
     }
     let each = start.elapsed() / 200_000;
     let per_gb = each.as_secs_f64() * 1e9 / (mtu - DATA_OVERHEAD_BYTES) as f64;

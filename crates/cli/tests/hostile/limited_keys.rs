@@ -35,7 +35,7 @@ impl Cluster {
         Peer::start(&self.file, key, EndpointConfig { datagrams: true, ..Default::default() })
     }
 
-    fn code(&self, line: &str) -> i32 {
+    pub(super) fn code(&self, line: &str) -> i32 {
         self.run(line).status.code().unwrap()
     }
 
@@ -445,9 +445,9 @@ fn a_writer_that_ignores_the_refusal_cannot_exceed_a_quota() {
 
 /// A plain socket stands for a host that has joined a group.
 #[test]
-fn a_host_that_overhears_a_limited_key_sees_neither_its_ids_nor_its_bytes() {
+fn a_host_that_overhears_any_key_sees_neither_its_ids_nor_its_bytes() {
     let cluster = Cluster::configure(3);
-    for (name, limits, is_seen) in [("open", "", true), ("mx", "--prefix mx", false)] {
+    for (name, limits) in [("open", ""), ("mx", "--prefix mx")] {
         let peer = cluster.peer(&cluster.issue("writer", name, limits));
         let burst = |pieces: usize| {
             let payload = b"mx/secret.".repeat(100 * pieces).into();
@@ -468,7 +468,7 @@ fn a_host_that_overhears_a_limited_key_sees_neither_its_ids_nor_its_bytes() {
             peer.order(move |net| net.transmits.push(Transmit { to, key: KeyId::default(), body }));
             let mut heard = [0; 2000];
             listener.recv(&mut heard).unwrap();
-            assert_eq!(heard.windows(9).any(|it| it == b"mx/secret"), is_seen);
+            assert!(!heard.windows(9).any(|it| it == b"mx/secret"), "{name}");
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Sealed datagrams on their way to the kernel, in as few system calls as it allows.
 
-use std::io::{self, IoSlice};
+use std::io;
 use std::net::UdpSocket;
 use std::time::Duration;
 
@@ -76,38 +76,6 @@ impl Outflow {
     /// Starts on datagrams that have waited for `waited` already.
     pub fn start_turn_late(&mut self, waited: Duration) {
         self.patience = PATIENCE.saturating_sub(waited);
-    }
-
-    /// Sends what is queued, and then the bytes of `parts` as bulk datagrams of `segment` bytes. They
-    /// are copied only if the kernel does not take them at once as one run.
-    pub fn send_gathered(
-        &mut self,
-        to: Addr,
-        segment: usize,
-        parts: &[IoSlice<'_>],
-        socket: &UdpSocket,
-        counters: &mut NetCounters,
-    ) {
-        self.send(socket, counters);
-        let bytes: usize = parts.iter().map(|part| part.len()).sum();
-        let datagrams = bytes.div_ceil(segment);
-        let is_one_run = (2..=RUN_DATAGRAMS_MAX).contains(&datagrams) && bytes <= RUN_BYTES_MAX;
-        if self.offload
-            && is_one_run
-            && sys::send_gathered(socket, to, segment as u16, parts).is_ok()
-        {
-            counters.datagrams_sent += datagrams as u64;
-            counters.datagram_bytes_sent += (bytes + datagrams * IP_UDP_BYTES) as u64;
-            return;
-        }
-        parts.iter().for_each(|part| self.buffer.extend_from_slice(part));
-        let datagrams_per_run = (RUN_BYTES_MAX / segment).clamp(1, RUN_DATAGRAMS_MAX);
-        let run_bytes = if self.offload { datagrams_per_run * segment } else { segment };
-        for start in (0..bytes).step_by(run_bytes) {
-            let bytes = start..bytes.min(start + run_bytes);
-            self.runs.push(Outgoing { to, bytes, segment, tos: 0 });
-        }
-        self.send(socket, counters);
     }
 
     pub fn send(&mut self, socket: &UdpSocket, counters: &mut NetCounters) {
@@ -190,14 +158,6 @@ mod tests {
                 outflow.push(to, 0, true, |out| out.extend_from_slice(datagram));
             }
             outflow.send(socket, counters);
-        });
-    }
-
-    #[test]
-    fn gathered_datagrams_go_singly_when_the_kernel_refuses_runs() {
-        let parts = [&b"o"[..], b"netw", b"o3"].map(IoSlice::new);
-        check_refused_run(|outflow, to, socket, counters| {
-            outflow.send_gathered(to, 3, &parts, socket, counters);
         });
     }
 

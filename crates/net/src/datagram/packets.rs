@@ -1,6 +1,5 @@
-//! The datagrams of one [`Transmit`], numbered and ready for any thread to authenticate and send.
+//! The datagrams of one [`Transmit`], numbered and ready for any thread to seal and send.
 
-use std::io::IoSlice;
 use std::net::UdpSocket;
 use std::ops::Range;
 
@@ -12,11 +11,10 @@ use super::outflow::Outflow;
 use super::seal::{Sealer, Subkey};
 use crate::{NetCounters, clock, sys};
 
-/// A burst of this size is worth a system call of its own, which reads the payload from the chunk.
-/// Smaller ones are copied into a buffer, so that many can share a call.
-const MIN_GATHERED_BYTES: usize = 32 << 10;
+/// A burst of this size is worth a system call of its own. Smaller ones share a call.
+const MIN_OWN_CALL_BYTES: usize = 32 << 10;
 /// A chunk is seldom in the cache when it is sent, and the processor's own prefetching stops at
-/// each page's end. So the MAC is computed in steps, each of which asks for the bytes this far ahead.
+/// each page's end. So it is copied in steps, each of which asks for the bytes this far ahead.
 const PREFETCH_DISTANCE: usize = 4096;
 const PREFETCH_STEP: usize = 1536;
 
@@ -82,24 +80,11 @@ impl Packets {
                 let write = |out: &mut _| self.subkey.append(&self.header, &payload, out);
                 outflow.push(self.hop, CONTROL_TOS, false, write);
             }
-            Body::Burst(burst) if self.header.key.is_limited() => {
-                self.send_encrypted(kind, burst, outflow, socket, counters);
-            }
-            Body::Burst(burst) if burst.payload.len() >= MIN_GATHERED_BYTES => {
-                self.send_gathered(kind, burst, outflow, socket, counters);
-            }
-            Body::Burst(burst) => {
-                for (header, piece) in self.headers(kind, burst).zip(burst.pieces()) {
-                    let payload = piece.payload;
-                    outflow.make_room(HEADER_BYTES + payload.len() + SEAL_BYTES, socket, counters);
-                    let write = |out: &mut _| self.subkey.append(&header, payload, out);
-                    outflow.push(self.hop, 0, header.index != burst.first_index, write);
-                }
-            }
+            Body::Burst(burst) => self.send_burst(kind, burst, outflow, socket, counters),
         }
     }
 
-    fn send_encrypted(
+    fn send_burst(
         &self,
         kind: Kind,
         burst: &Burst,
@@ -122,42 +107,9 @@ impl Packets {
                 self.subkey.finish(&header, out, start);
             });
         }
-        if burst.payload.len() >= MIN_GATHERED_BYTES {
+        if burst.payload.len() >= MIN_OWN_CALL_BYTES {
             outflow.send(socket, counters);
         }
-    }
-
-    fn send_gathered(
-        &self,
-        kind: Kind,
-        burst: &Burst,
-        outflow: &mut Outflow,
-        socket: &UdpSocket,
-        counters: &mut NetCounters,
-    ) {
-        // One datagram's MAC and the next one's header are neighbours on the wire. Keeping them
-        // so here saves the kernel a third of its separate copies.
-        let mut frames = Vec::with_capacity(piece_count(burst) * (HEADER_BYTES + SEAL_BYTES));
-        let steps = |range| burst.payload.parts(range).flat_map(|it| it.chunks(PREFETCH_STEP));
-        let mut not_prefetched = steps(PREFETCH_DISTANCE..burst.payload.len());
-        for (header, piece) in self.headers(kind, burst).zip(piece_ranges(burst)) {
-            let encoded = header.encode();
-            let mut mac = self.subkey.mac(&header, &encoded);
-            for step in steps(piece) {
-                sys::prefetch(not_prefetched.next().unwrap_or_default());
-                mac.update(step);
-            }
-            frames.extend_from_slice(&encoded);
-            frames.extend_from_slice(&mac.finalize());
-        }
-        let (first_header, joints) = frames.split_at(HEADER_BYTES);
-        let mut parts = Vec::with_capacity(1 + 2 * piece_count(burst));
-        parts.push(IoSlice::new(first_header));
-        for (piece, joint) in piece_ranges(burst).zip(joints.chunks(SEAL_BYTES + HEADER_BYTES)) {
-            parts.extend(burst.payload.parts(piece).chain([joint]).map(IoSlice::new));
-        }
-        let segment = HEADER_BYTES + usize::from(burst.piece_bytes) + SEAL_BYTES;
-        outflow.send_gathered(self.hop, segment, &parts, socket, counters);
     }
 
     /// Each piece's header. It says how long after its stamp the piece is leaving, so

@@ -1,11 +1,10 @@
 //! The seal on a datagram: AEGIS-128X4 over its header and payload.
 //!
-//! A limited key's payloads are encrypted too, since any host that joins a group hears them. For other
-//! keys, and for all headers, it is only a MAC.
+//! Every payload is encrypted, since any host that joins a group hears it. Headers are only authenticated.
 
 use std::collections::HashMap;
 
-use aegis::aegis128x4::{Aegis128X4, Aegis128X4Mac, Key, Nonce};
+use aegis::aegis128x4::{Aegis128X4, Key, Nonce};
 use chunkcast_wire::frame::{self, HEADER_BYTES, Header, SEAL_BYTES, SealerId};
 use chunkcast_wire::{Addr, KeyId};
 
@@ -33,13 +32,9 @@ impl Subkey {
     /// gives its payload.
     fn open<'a>(&self, header: &Header, datagram: &'a mut [u8]) -> Option<&'a [u8]> {
         let (covered, seal) = datagram.split_last_chunk_mut::<SEAL_BYTES>()?;
-        if header.key.is_limited() {
-            let (encoded, payload) = covered.split_at_mut_checked(HEADER_BYTES)?;
-            self.cipher(header).decrypt_in_place(payload, seal, encoded).ok()?;
-        } else {
-            self.mac(header, covered).verify(seal).ok()?;
-        }
-        covered.get(HEADER_BYTES..)
+        let (encoded, payload) = covered.split_at_mut_checked(HEADER_BYTES)?;
+        self.cipher(header).decrypt_in_place(payload, seal, encoded).ok()?;
+        Some(payload)
     }
 
     /// Appends a whole datagram to `out`.
@@ -52,24 +47,13 @@ impl Subkey {
 
     /// Seals the datagram whose header and payload lie in `out` from `start` on.
     pub fn finish(&self, header: &Header, out: &mut Vec<u8>, start: usize) {
-        let seal = if header.key.is_limited() {
-            let (encoded, payload) = out[start..].split_at_mut(HEADER_BYTES);
-            self.cipher(header).encrypt_in_place(payload, encoded)
-        } else {
-            self.mac(header, &out[start..]).finalize()
-        };
+        let (encoded, payload) = out[start..].split_at_mut(HEADER_BYTES);
+        let seal = self.cipher(header).encrypt_in_place(payload, encoded);
         out.extend_from_slice(&seal);
     }
 
     fn cipher(&self, header: &Header) -> Aegis128X4<SEAL_BYTES> {
         Aegis128X4::new(&self.0, &nonce(header))
-    }
-
-    /// Starts the MAC of the datagram with this header, whose first bytes are `covered`.
-    pub fn mac(&self, header: &Header, covered: &[u8]) -> Aegis128X4Mac<SEAL_BYTES> {
-        let mut mac = Aegis128X4Mac::new_with_nonce(&self.0, &nonce(header));
-        mac.update(covered);
-        mac
     }
 }
 
@@ -146,7 +130,7 @@ impl Sealer {
     }
 
     /// Fills in `header` as [`Sealer::seal`] does, for the first of `datagrams` that have consecutive
-    /// counts. Returns the key for their MACs.
+    /// counts. Returns the key for their seals.
     pub fn number(&mut self, header: &mut Header, datagrams: u64) -> &Subkey {
         if self.total + datagrams > BULK_COUNTS {
             *self = Sealer::new(self.keys.clone());
@@ -184,6 +168,22 @@ mod tests {
         let (to, mut datagram) = (Addr::new([10, 0, 0, 1].into(), port), Vec::new());
         sealer.seal(Header::new(kind, to, to), b"", &mut datagram);
         Header::decode(&datagram).unwrap().0
+    }
+
+    #[test]
+    fn no_key_sends_a_payload_in_the_clear() {
+        let (keys, to) =
+            (DatagramKeys::Master(Secret([1; 32])), Addr::new([10, 0, 0, 1].into(), 1));
+        let payload = b"a frame, or its name";
+        for key in [KeyId::default(), KeyId::new(1, true), KeyId::limited("mx", 1, true)] {
+            for kind in [Kind::Data, Kind::Control] {
+                let (header, mut datagram) =
+                    (Header { key, ..Header::new(kind, to, to) }, Vec::new());
+                Sealer::new(keys.clone()).seal(header, payload, &mut datagram);
+                assert!(!datagram.windows(payload.len()).any(|it| it == payload), "{key:?}");
+                assert_eq!(Verifier::new(keys.clone()).open(&mut datagram).unwrap().1, payload);
+            }
+        }
     }
 
     #[test]
