@@ -4,10 +4,12 @@ use std::path::Path;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
-use chunkcast_net::ClusterFile;
 use chunkcast_net::keys::{self, Authority, IssuedKey, Limits};
+use chunkcast_net::{ClusterFile, Credential};
 use chunkcast_wire::{Role, Run};
 use serde_json::json;
+use time::OffsetDateTime;
+use time::format_description::well_known::Rfc3339;
 
 use crate::connection::{Connection, Patience, seconds};
 use crate::exit::bad_input;
@@ -50,7 +52,7 @@ pub struct Issue {
     #[arg(long, requires = "name")]
     prefix: Vec<Run>,
     /// When the key stops working: 2027-06-30 (at the end of that day, in UTC),
-    /// 2027-06-30T08:00:00Z, or a span from now such as 90d or 12h
+    /// 2027-06-30T08:00:00Z, 2027-06-30T08:00:00+02:00, or a span from now such as 90d or 12h
     #[arg(long, requires = "name", value_name = "WHEN", value_parser = expiry)]
     expires: Option<u64>,
     /// Keys of one beamline get one share of the cluster and one line in its metrics [default: the
@@ -95,11 +97,15 @@ fn list(connection: &Connection, file: &ClusterFile, timeout: Duration, json: bo
     if let Err(error) = &imposed {
         output::note(format_args!("No server has said which keys are revoked: {error}"));
     }
+    let credential = Credential::load(connection.key(file)).ok();
     let calendar = UNIX_EPOCH.elapsed().unwrap_or_default();
     let (mut objects, mut rows) = (Vec::new(), Vec::new());
     for key in issued {
         let grant = key.grant.as_ref();
-        let revoked = imposed.as_ref().ok().map(|all| all.contains(&key.revocation()));
+        // These servers know nothing of another cluster's key.
+        let is_ours = credential.as_ref().is_some_and(|it| key.has_authority_of(it));
+        let revoked =
+            imposed.as_ref().ok().filter(|_| is_ours).map(|all| all.contains(&key.revocation()));
         let state = match revoked {
             Some(true) => "revoked",
             _ if grant.is_some_and(|it| it.has_expired(calendar)) => "expired",
@@ -145,6 +151,19 @@ fn revoke(
         )));
     }
     let client = connection.connect(timeout)?;
+    let credential = Credential::load(connection.key(file))?;
+    let (named, foreign): (Vec<_>, Vec<_>) =
+        named.into_iter().partition(|key| key.has_authority_of(&credential));
+    if named.is_empty() {
+        return Err(bad_input(format_args!(
+            "{name} is not revoked: it is a key of another cluster, or from before this cluster's new \
+             keys. Pass its own cluster's file as --cluster"
+        )));
+    } else if !foreign.is_empty() {
+        output::note(format_args!(
+            "Another authority's key is also named {name}. It is left alone."
+        ));
+    }
     let own = IssuedKey::load(&connection.key(file))?;
     if own.role == Role::Admin && named.iter().any(|key| key.revocation() == own.revocation()) {
         return Err(bad_input(
@@ -182,7 +201,9 @@ fn date(seconds: u64) -> String {
 
 /// In seconds since 1970.
 fn expiry(text: &str) -> Result<u64, &'static str> {
-    let (now, parse) = (SystemTime::now(), |text: &str| humantime::parse_rfc3339_weak(text).ok());
+    let now = SystemTime::now();
+    let with_offset = |text: &str| OffsetDateTime::parse(text, &Rfc3339).ok().map(SystemTime::from);
+    let parse = |text: &str| with_offset(text).or_else(|| with_offset(&format!("{text}Z")));
     let end_of_day = || Some(parse(&format!("{text}T23:59:59"))? + Duration::from_secs(1));
     let after_span = || now.checked_add(humantime::parse_duration(text).ok()?);
     let time = parse(text).or_else(end_of_day).or_else(after_span);
@@ -198,6 +219,21 @@ fn expiry(text: &str) -> Result<u64, &'static str> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_time_is_in_its_own_zone_or_else_in_utc() {
+        for (text, meant) in [
+            ("2999-06-30T08:00:00.123456+09:00", "2999-06-29T23:00:01Z"),
+            ("2999-06-30T08:00:00+05:30", "2999-06-30T02:30:00Z"),
+            ("2999-06-30 08:00:00-07:00", "2999-06-30T15:00:00Z"),
+            ("2999-06-30 08:00:00", "2999-06-30T08:00:00Z"),
+        ] {
+            assert_eq!(expiry(text).map(date).as_deref(), Ok(meant), "{text}");
+        }
+        for bad in ["2999-06-30T08:00:00.5+0900", "2999-06-30T08:00:00.5+JST", "1900-01-01"] {
+            assert!(expiry(bad).is_err(), "{bad}");
+        }
+    }
 
     #[test]
     fn a_key_lasts_through_the_day_that_is_named() {

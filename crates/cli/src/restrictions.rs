@@ -1,19 +1,23 @@
 //! Telling every server of an admin's standing order, which needs no log.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use chunkcast_client::{Client, ClusterFile, Error, ServerId};
 use chunkcast_console::block_on;
 use chunkcast_net::keys::Authority;
-use chunkcast_wire::{Dismissal, KeyFingerprint, MAX_RESTRICTIONS, REPLICAS, Restriction};
+use chunkcast_wire::{
+    Dismissal, KeyFingerprint, Location, MAX_RESTRICTIONS, REPLICAS, RecoveryReply, Reply,
+    Restriction,
+};
 use futures_util::future::join_all;
 
 use crate::output;
 
 /// Once enough servers have answered, a silent one is not waited for beyond this.
 const PATIENCE_WITH_ONE: Duration = Duration::from_secs(2);
+const ASK_FOR_A_LEADER_EVERY: Duration = Duration::from_millis(50);
 
 /// The answers of all servers in reach. Those that the cluster file does not list are asked last,
 /// since only a voter knows of them.
@@ -40,13 +44,47 @@ fn ask_all<T, F: Future<Output = Result<T, Error>>>(
 }
 
 /// Fails unless these are the servers of most voters. Otherwise the others could go on without them.
+///
+/// Seats move, so neither the cluster file nor a lone voter knows who has them. Without a majority's
+/// word, any server may have one.
 fn check_majority(client: &Client, file: &ClusterFile, servers: &[ServerId]) -> Result<(), Error> {
-    let hasty = client.with_timeout(client.timeout().min(PATIENCE_WITH_ONE));
-    let seats = block_on(hasty.status()).unwrap_or_default().seats;
-    let seated = Vec::from_iter(seats.iter().filter(|it| it.joining.is_none()).map(|it| it.server));
-    let voters = if seated.is_empty() { &file.voters } else { &seated };
+    let voters = match present_voters(client) {
+        Err(Error::NoMajority) if are_all(client, file, servers) => return Ok(()),
+        voters => voters?,
+    };
     let among = voters.iter().filter(|it| servers.contains(it)).count();
     if 2 * among > voters.len() { Ok(()) } else { Err(Error::NoMajority) }
+}
+
+/// Whether neither the cluster file nor the map of any server in it names a further server.
+fn are_all(client: &Client, file: &ClusterFile, servers: &[ServerId]) -> bool {
+    let names_no_other = async |at: &Location| match client.describe(at.server, at.addr).await {
+        Ok(Reply::Recovery(RecoveryReply::Server { map, .. })) => {
+            map.members.iter().all(|it| servers.contains(&it.location.server))
+        }
+        _ => false,
+    };
+    file.servers.iter().all(|at| servers.contains(&at.server))
+        && !block_on(join_all(file.servers.iter().map(names_no_other))).contains(&false)
+}
+
+/// By the word of a leader that a majority has just confirmed.
+fn present_voters(client: &Client) -> Result<Vec<ServerId>, Error> {
+    let deadline = Instant::now() + client.timeout();
+    loop {
+        // Unlike `status`, this is answered only with a majority's word. No ID has a zero byte.
+        block_on(client.quotas("\0")).map_err(|error| match error {
+            Error::Denied => error,
+            _ => Error::NoMajority,
+        })?;
+        let status = block_on(client.status())?;
+        let seats = status.seats.iter().filter(|it| it.joining.is_none());
+        match status.leader {
+            Some(_) => return Ok(seats.map(|it| it.server).collect()),
+            None if Instant::now() >= deadline => return Err(Error::NoMajority),
+            None => std::thread::sleep(ASK_FOR_A_LEADER_EVERY),
+        }
+    }
 }
 
 /// Succeeds if the order is on so many disks that any two may be lost, and most voters have it.
@@ -91,7 +129,8 @@ fn tell_all<F: Future<Output = Result<(), Error>>>(
     if count >= REPLICAS {
         let told = Vec::from_iter(told.iter().map(|(server, _)| *server));
         check_majority(client, file, &told).with_context(|| {
-            format!("{count} servers have saved this, but most voters are among {silent}")
+            let silent = if failed.is_empty() { "some server" } else { &silent };
+            format!("{count} servers have saved this, but most voters may lack it: no answer from {silent}")
         })?;
         if !failed.is_empty() {
             output::note(format_args!(

@@ -17,9 +17,7 @@ A server's record counts if a voter or a second server names the same chunk, or,
 - The holder writes the receipt with its note, in the same sync. A holder that missed the verdict has no note, and was never believed alone.
 - A receipt carries the voter's certificate and its chain of warrants, which a disk keeps once. So a reader with only the cluster file can check it, also after `recover`.
 
-Old copies have no receipts, and new keys void them. Whether there can be such copies is not the server's to say: keys that `configure`, `dev` or `demo` made with a new cluster name its founders, and a
-reader whose key and cluster file agree on those demands a receipt. Any other reader still takes one server's bare word in a minority, but only after the others in reach have answered
-or half of its time is gone, and never against another server's.
+Old copies have no receipts, and new keys void them. At first, a reader that might meet such copies took one server's bare word in a minority.
 
 ### Old copies
 
@@ -29,25 +27,19 @@ At first that state lasted for ever in a cluster that was upgraded, had had `key
    and waits while the log is behind. If a later note is refused, or comes with a receipt that does not count, the server owes another walk. This alone spares old last copies their [wait in `recover`](bug-lies-to-a-successor.md#cost).
 2. `status` asks each server whether it has finished, for the `voters` of the asker's own file. It does so only while no chunk is short of copies or left to move, so a fenced or drained server holds nothing up.
    The log keeps no count.
-3. When all have, `status` gives a stamp of the authority and the founders. A reader with that stamp as `receipts` in its cluster file demands receipts. New keys or other `voters` void the stamp,
-   so a line that was left behind hides no copy. It needs neither the authority's key nor new keys for readers.
+3. When all have, `status` gives a stamp of the authority and the founders. With that as `receipts` in its cluster file, it asks no more.
+
+### Every reader demands a receipt
+
+Until the operator added that line, a thief that was the only server to speak of an ID was still believed. We had argued that no rule closes this: a true holder that could earn no receipt looks just like a thief,
+and a minority must serve its chunks. A review of the known issues pointed out that the reader can wait in both cases. So it now never takes one server's bare word.
+
+After an upgrade or new keys, a minority with no voter and one holder therefore says `unavailable` until the copy has earned its receipt. That takes 16 to 64 hours for a server with 5.8 TB, and waits while it is cut off or full.
+Linking new keys to the old authority would avoid it, but new keys are made because an old one may be stolen, and that one can sign receipts.
 
 ## What stays open
 
-From an upgrade, new keys or a change to `voters` until a reader has the stamp, a thief that is the only server in its reach to speak of an ID is still believed. `status` says so all that time.
-
-**No rule closes that window.** Take a new reader in a minority, which reaches only server S. S shows a record with no valid receipt, and bytes that match it.
-
-1. S is a true holder of an acknowledged chunk, and has been cut off since before the change, so it could earn no receipt.
-2. A thief has S's key, and has made the record up.
-
-The reader's key, its cluster file and every message that it gets are the same in both, since the thief can sign all that S can. In the first the minority must serve the chunk (B10), so the reader takes the bytes in the second.
-Only a change to the reader's own files can tell it that no such true holder is left, and the `receipts` line is that change.
-
-Having every reader demand a receipt was weighed. It needs no operator. But a minority would then refuse acknowledged chunks whose holder it reaches, with no thief at all,
-for the 16 to 64 hours that a server with 5.8 TB takes, and for as long as a holder is cut off or full.
-
-A receipt also shows only that the ID *once* had these bytes. In a minority, a thief can serve a chunk that has since been retired, as an honest holder that is cut off does. It can serve the former bytes of an ID that was
+A receipt shows only that the ID *once* had these bytes. In a minority, a thief can serve a chunk that has since been retired, as an honest holder that is cut off does. It can serve the former bytes of an ID that was
 written again after `recover --lost`, or after a second `init` with the same keys. The key of a former voter can sign for any bytes until new keys are made.
 
 ## Cost
@@ -59,7 +51,7 @@ Datagrams have version 6, streams `chunkcast/5` and a store's label 4. New key f
 | `bench-log`, five voters on four busy cores, two runs of 5 s | 71,100 and 74,800 a second | 71,000 and 64,000 |
 | The simulator's large backlog clears, median and worst of 12 seeds | 5.4 s, 7.5 s | 5.7 s, 8.2 s |
 
-A lone holder's copy with no receipt is read after 2.8 s, and one with a receipt as soon as the reader knows that it has no majority. Each copy takes about 110 bytes, its ID, and 20 for each level of the tree more in the journal and the index, by arithmetic.
+A lone holder's copy is read as soon as the reader knows that it has no majority. Each copy takes about 110 bytes, its ID, and 20 for each level of the tree more in the journal and the index, by arithmetic.
 Goodput on real disks was not measured.
 
 After an upgrade or new keys, each server reads and claims every old copy once: at most 100 MB or 95 copies a second by default, and a quarter of that beside ingest. At each later start it looks up 3,000 receipts a second.
@@ -67,8 +59,8 @@ The routine scrub waits for both. Until its cluster file has the stamp, `status`
 
 ## Test
 
-`a_lone_server_serves_its_true_copies_to_a_minority_and_no_others` and `every_holder_alone_serves_its_copies_after_healing_new_seats_and_new_keys`
+`a_lone_server_serves_its_true_copies_to_a_minority_and_no_others` and `every_holder_alone_serves_its_copies_after_healing_and_new_seats`
 in `crates/cli/tests/hostile`, on real processes. `one_server_cannot_give_a_reader_in_a_minority_other_bytes` and those around it in `crates/client`.
 For old copies, `an_upgraded_cluster_earns_receipts_and_then_a_lone_server_serves_only_true_copies` starts on folders that fcad07b wrote. It and the two after it are in `crates/cli/tests/hostile`,
 and the rate and the end of the walk are in `crates/server/src/core/tests_of_renewal.rs`.
-The simulator's readers demand receipts. Expected to fail: `one_server_cannot_pass_other_bytes_off_as_a_copy_from_before_receipts`.
+For a copy with no receipt, `one_server_cannot_pass_other_bytes_off_as_a_copy_from_before_receipts`.

@@ -34,7 +34,7 @@ Once an admin has declared every true holder lost, and no voter's table has the 
 The ledger has format 6, so that a successor from before this rule replays as it ran. A chunk with one copy left is `unavailable` until the servers in touch have reported.
 **If it has no receipt that the voters can check, it is neither read through the log nor healed until the others have reported or are declared lost.** That is a copy from before an upgrade, new keys or a change to `voters`,
 until its holder [has earned one](bug-false-record-for-a-reader.md#old-copies).
-While the successor is in a minority, readers still get it from its holder, [as in any minority](bug-false-record-for-a-reader.md#what-stays-open). If only one server knows of another that is off,
+While the successor is in a minority, readers need a second holder's word for it, [as in any minority](bug-false-record-for-a-reader.md#every-reader-demands-a-receipt). If only one server knows of another that is off,
 nothing is healed until that starts, or the operator lists it or declares it lost. A drain that only one server has heard of is forgotten. After `recover`, servers join new multicast groups. Speed was not measured.
 
 ## Test

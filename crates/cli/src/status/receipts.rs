@@ -1,4 +1,4 @@
-//! The part of `status` that says when readers can demand a receipt of a lone server.
+//! The part of `status` that says whether every copy has a receipt, with which a lone server can serve it.
 
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ const MAX_STREAMS: usize = 32;
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 
 pub enum Receipts {
-    /// This key and cluster file demand them already.
+    /// This key or cluster file shows that every copy has one, so no server is asked.
     Demanded,
     /// A copy that the log still counts may be on a disk that is away.
     Unknown,
@@ -57,19 +57,15 @@ impl Receipts {
 
     pub fn line(&self) -> String {
         let next = match self {
-            Receipts::Demanded => return String::new(),
+            Receipts::Demanded | Receipts::Complete(_) => return String::new(),
             Receipts::Unknown => "Ask again when the cluster is healthy".into(),
             Receipts::Awaited(servers) => format!(
                 "Still to earn them for older copies: at least {}. They need room on their disks, and \
                  `voters` as in this cluster file",
                 names(servers)
             ),
-            Receipts::Complete(stamp) => format!(
-                "Every copy has one now, so put `receipts = \"{stamp}\"` at the top of every \
-                 client's cluster file"
-            ),
         };
-        format!("Receipts are not demanded, so a stolen key can deceive a minority. {next}\n")
+        format!("A minority cannot read a copy with no receipt from one holder alone. {next}\n")
     }
 
     pub fn to_json(&self) -> serde_json::Value {

@@ -20,6 +20,7 @@ mod quotas;
 mod real_machines;
 mod recovery;
 mod revoked_admins;
+mod revoking;
 mod runs;
 #[path = "../saved/mod.rs"]
 mod saved;

@@ -23,7 +23,7 @@ fn a_lone_server_serves_its_true_copies_to_a_minority_and_no_others() {
 }
 
 impl Cluster {
-    fn make_new_keys(&mut self) {
+    pub(super) fn make_new_keys(&mut self) {
         self.stop(0);
         fs::remove_dir_all(self.room.path().join("keys")).unwrap();
         outcome(self.run("keys create")).unwrap();
@@ -54,7 +54,7 @@ impl Cluster {
         cluster
     }
 
-    fn save_file(&self) {
+    pub(super) fn save_file(&self) {
         let path = self.room.path().join("cluster.toml");
         fs::remove_file(&path).unwrap();
         self.file.save(path).unwrap();
@@ -84,7 +84,7 @@ impl Cluster {
         self.start_one(server);
     }
 
-    fn reads(&self, id: &str, bytes: &str) -> bool {
+    pub(super) fn reads(&self, id: &str, bytes: &str) -> bool {
         within(60, || outcome(self.run(&format!("get {id}"))) == Ok(bytes.into()))
     }
 }
@@ -137,7 +137,8 @@ fn after_new_keys_status_waits_for_every_holder_and_its_stamp_is_void_with_the_n
 
     cluster.make_new_keys();
     cluster.start_alone(THIEF);
-    assert!(cluster.reads(&old, &old));
+    let read = outcome(cluster.run(&format!("get {forged} --timeout 10")));
+    assert!(read.is_err(), "the reader took made-up bytes");
 }
 
 /// Nothing asks the servers to earn receipts, and the readers demand none.
@@ -166,7 +167,7 @@ fn a_last_copy_from_before_the_keys_does_not_wait_for_the_servers_that_are_off()
 /// Two of the drained founders' seats and all their copies go to others, so some receipts are for rebuilt copies, and
 /// some by voters that the reader's cluster file does not name.
 #[test]
-fn every_holder_alone_serves_its_copies_after_healing_new_seats_and_new_keys() {
+fn every_holder_alone_serves_its_copies_after_healing_and_new_seats() {
     let mut cluster = Cluster::found(7);
     let mut ids = Vec::from_iter((0..6).map(|n| cluster.chunk_held_by(&format!("old{n}"), &[n])));
     (0..4)
@@ -180,13 +181,9 @@ fn every_holder_alone_serves_its_copies_after_healing_new_seats_and_new_keys() {
     // Only an acknowledgement shows that all three holders have noted their copies.
     ids.iter().for_each(|id| assert!(within(60, || cluster.put(id, id.as_bytes()).is_ok())));
 
-    for (server, has_new_keys) in [(4, false), (5, false), (6, false), (6, true)] {
+    for server in 4..7 {
         cluster.stop(0);
         let _ = fs::remove_dir_all(cluster.room.path().join(format!("data/server-{server}/voter")));
-        if has_new_keys {
-            fs::remove_dir_all(cluster.room.path().join("keys")).unwrap();
-            outcome(cluster.run("keys create")).unwrap();
-        }
         cluster.start_one(server);
         for id in &ids {
             let is_read = || outcome(cluster.run(&format!("get {id}"))) == Ok(id.clone().into());

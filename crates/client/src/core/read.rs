@@ -6,8 +6,8 @@
 //!
 //! Each of those can say that a chunk is committed, but none that there is no such chunk. One server
 //! may have a stolen key and make up both a record and its bytes, so its word needs a second. In a
-//! minority a voter's receipt will do. Only a copy that is older than receipts or than the keys can lack
-//! one. If the cluster may have such copies, a reader there takes one server's word as a last resort.
+//! minority a voter's receipt will do. A copy that is older than receipts or than the keys lacks one
+//! until its holder has earned it, and meanwhile cannot be read from that holder alone.
 
 #[cfg(test)]
 mod tests;
@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use chunkcast_links::Fetched;
 use chunkcast_wire::{
     Archived, Chunk, ChunkId, Message, Placement, REPLICAS, Record, Refusal, Reply, Request,
-    ServerId, Slice, StreamId, Time, Trust, timeouts,
+    ServerId, Slice, StreamId, Time, timeouts,
 };
 
 use super::fallback::SearchId;
@@ -168,14 +168,8 @@ impl Read {
         self.found.insert(server, record);
     }
 
-    fn review_found(&mut self, turn: &Turn, has_majority: bool, context: &Context<'_>) {
+    fn review_found(&mut self, has_majority: bool, context: &Context<'_>) {
         let (trust, map) = (context.attachment.trust(), context.attachment.map());
-        // An honest holder in reach must have had its say, unless that would use up the read's time.
-        let has_heard_all = self.search().is_some_and(|it| context.fallback.is_exhausted(it))
-            || matches!(self.fallback, Fallback::AskingServers { since, .. }
-                if turn.now - since >= turn.deadline.max(turn.now) - turn.now);
-        let one_will_do =
-            !has_majority && has_heard_all && !trust.is_some_and(Trust::expects_receipts);
         for server in Vec::from_iter(self.found.keys().copied()) {
             // A receipt shows only that the ID once had these bytes, so a majority's word comes first.
             let counts = !has_majority && self.located.is_none();
@@ -184,8 +178,7 @@ impl Read {
             let others = self.found.iter().filter(|(other, _)| **other != server).map(|it| it.1);
             let believed = self.unconfirmed.values().map(|(record, _)| record);
             let mut others = others.chain(believed).map(|it| &it.chunk).chain(&self.located);
-            if one_will_do && others.clone().next().is_none()
-                || others.any(|it| it == chunk)
+            if others.any(|it| it == chunk)
                 || trust.zip(receipt).is_some_and(|(trust, it)| trust.is_committed(map, chunk, &it))
             {
                 let record = self.found.remove(&server).expect("it was just seen");
@@ -227,7 +220,7 @@ impl Read {
         let has_majority = has_leader || context.attachment.awaits_election(turn.now);
         let is_cut_off =
             context.attachment.majority_lost(turn.now) || context.attachment.status().in_minority;
-        self.review_found(turn, has_majority && !is_cut_off, context);
+        self.review_found(has_majority && !is_cut_off, context);
         if context.attachment.majority_lost(turn.now) {
             self.ask_every_voters_table(turn, context);
         }

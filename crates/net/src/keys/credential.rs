@@ -20,7 +20,7 @@ use super::{KeyError, Secret};
 use crate::ClusterFile;
 
 /// The version of all that a stream carries, agreed in the handshake.
-const PROTOCOL: &[u8] = b"chunkcast/8";
+const PROTOCOL: &[u8] = b"chunkcast/9";
 
 /// One node's proof of its role. Cheap to clone.
 #[derive(Clone)]
@@ -32,6 +32,7 @@ pub struct Credential {
     pub(crate) opening: Arc<ClientConfig>,
     pub(crate) accepting: Arc<ServerConfig>,
     pub(super) signer: Arc<Signer>,
+    pub(super) admin_check: Arc<AdminCheck>,
     verifier: RetirementVerifier,
     /// Of its certificate.
     authority: Digest,
@@ -95,7 +96,8 @@ impl Credential {
         let (opening, accepting) = (Arc::new(opening), Arc::new(accepting));
         let (cluster, signer) =
             (file.cluster, Arc::new(Signer::new(&file.private_key, &file.certificate)?));
-        let mut verifier = RetirementVerifier::new(cluster, AdminCheck::new(&file.authority)?);
+        let admin_check = AdminCheck::new(&file.authority)?;
+        let mut verifier = RetirementVerifier::new(cluster, admin_check.clone());
         if let Some(founders) = &file.founders {
             verifier = verifier.with_first_founders(founders);
         }
@@ -108,6 +110,7 @@ impl Credential {
             opening,
             accepting,
             signer,
+            admin_check: Arc::new(admin_check),
             verifier,
             authority,
         })
@@ -122,8 +125,8 @@ impl Credential {
         self.verifier.clone()
     }
 
-    /// The same for a reader, which demands receipts if its cluster file has the stamp for that.
-    pub fn readers_verifier(&self, file: &ClusterFile) -> RetirementVerifier {
+    /// The same, which knows that every copy has a receipt if the cluster file has the stamp for that.
+    pub fn stamped_verifier(&self, file: &ClusterFile) -> RetirementVerifier {
         match file.receipts == Some(self.receipts_stamp(file)) {
             true => self.verifier().with_first_founders(&file.voters),
             false => self.verifier(),

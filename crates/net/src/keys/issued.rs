@@ -21,12 +21,20 @@ pub struct IssuedKey {
     pub grant: Option<Grant>,
     id: KeyId,
     pub fingerprint: KeyFingerprint,
+    certificate: Vec<u8>,
 }
 
 impl IssuedKey {
     fn new(name: &str, id: KeyId, certificate: &[u8]) -> Option<IssuedKey> {
         let (role, fingerprint, grant) = super::holder_of(&certificate.into())?;
-        Some(IssuedKey { name: name.into(), role, grant, id, fingerprint })
+        Some(IssuedKey {
+            name: name.into(),
+            role,
+            grant,
+            id,
+            fingerprint,
+            certificate: certificate.into(),
+        })
     }
 
     pub fn load(path: &Path) -> Result<IssuedKey, KeyError> {
@@ -39,6 +47,11 @@ impl IssuedKey {
         let [name, id, certificate] = Vec::from_iter(line.split(' '))[..] else { return None };
         let id = KeyId(u64::from_str_radix(id, 16).ok()?);
         IssuedKey::new(name, id, &hex::decode(certificate).ok()?)
+    }
+
+    /// Whether one authority has issued this key and `other`, so that they work in the same cluster.
+    pub fn has_authority_of(&self, other: &Credential) -> bool {
+        other.admin_check.has_issued(&self.certificate)
     }
 
     pub fn revocation(&self) -> Restriction {

@@ -44,6 +44,10 @@ impl AdminCheck {
         Ok(AdminCheck(anchor.to_owned(), authority.clone().into_owned()))
     }
 
+    pub fn has_issued(&self, certificate: &[u8]) -> bool {
+        self.issued(&certificate.into()).is_ok()
+    }
+
     /// Fails unless the cluster's authority has issued the certificate.
     fn issued<'a>(
         &self,

@@ -489,9 +489,10 @@ fn a_true_chunk_with_false_holders_does_not_hide_the_holder_in_reach() {
 }
 
 #[test]
-fn a_copy_from_before_receipts_is_read_from_one_holder_unless_another_server_contradicts_it() {
+fn a_copy_from_before_receipts_needs_a_second_holders_word() {
     let old = Some(record(1, [2, 3, 4]));
-    assert_eq!(read_in_minority(true, None, old.clone()), Some("frame".into()));
+    assert_eq!(read_in_minority(true, old.clone(), old.clone()), Some("frame".into()));
+    assert_eq!(read_in_minority(true, None, old.clone()), None);
     assert_eq!(read_in_minority(true, Some(forged()), old), None);
 }
 
@@ -502,7 +503,7 @@ fn a_successor_in_a_minority_does_not_hide_a_copy_from_before_receipts() {
             LeaderStatus { leader_term: Some(1), shut: true, in_minority, ..Default::default() };
         let answer = |request, server| match (request, server) {
             (Request::Locate(_), _) => Some(Reply::Refused(Refusal::Unavailable)),
-            (Request::Lookup(_), 2) => Some(Reply::Unconfirmed(vec![record(1, [2, 3, 4])])),
+            (Request::Lookup(_), 2 | 3) => Some(Reply::Unconfirmed(vec![record(1, [2, 3, 4])])),
             (Request::Read(_), 2) => Some(Reply::Bytes("frame".into())),
             _ => None,
         };
@@ -516,7 +517,7 @@ fn a_successor_in_a_minority_does_not_hide_a_copy_from_before_receipts() {
 fn a_successors_generation_is_given_only_if_it_is_confirmed() {
     let high = Founding::LEGACY.successor(9).unwrap().first_generation();
     let locate = |generation, leader_term: Option<u64>, shut, teller| {
-        let told = record(generation, [2, 3, 4]);
+        let told = signed_by(VOTER, record(generation, [2, 3, 4]));
         let answer = |request, server| match request {
             Request::Locate(_) => leader_term.and(Some(Reply::Located(Some(told.clone())))),
             _ => Some(Reply::Unconfirmed(Vec::from_iter((server == teller).then(|| told.clone())))),
@@ -537,10 +538,7 @@ fn a_successors_generation_is_given_only_if_it_is_confirmed() {
     assert_eq!(locate(7, None, false, 2), (7, false));
 }
 
-// Known issue: until a reader is told that every copy has a receipt, a lie looks like an old copy.
-// See journal/bugs/security/bug-false-record-for-a-reader.md.
 #[test]
-#[should_panic(expected = "the reader took made-up bytes")]
 fn one_server_cannot_pass_other_bytes_off_as_a_copy_from_before_receipts() {
     let read = read_in_minority(true, Some(forged()), None);
     assert_eq!(read, None, "the reader took made-up bytes");

@@ -1,0 +1,46 @@
+//! `keys revoke` succeeds only when the key is revoked in its own cluster.
+
+use std::fs;
+
+use crate::lab::{Lab, eventually};
+
+/// Restarts every server without its voter's folder.
+pub fn lose_every_table(lab: &Lab) {
+    let names = Vec::from_iter((0..lab.servers().len()).map(|server| format!("server:{server}")));
+    names.iter().for_each(|name| lab.kill(name));
+    for name in &names {
+        let folder = lab.data(name).join("voter");
+        if folder.exists() {
+            fs::remove_dir_all(folder).unwrap();
+        }
+        lab.run(&format!("dev start . {name}"));
+    }
+}
+
+#[test]
+fn a_revocation_among_founders_that_have_lost_their_seats_is_no_success() {
+    let lab = Lab::up("--servers 8 --repair-after 600");
+    for option in ["--wait", "--undo"] {
+        (0..3).for_each(|server| drop(lab.run(&format!("drain server:{server} {option}")).ok()));
+    }
+    lab.run("dev fault . partition server:0,server:1,server:2,writer:1").ok();
+    lab.run("keys revoke writer --host writer:1 --timeout 3").fails(5, "most voters");
+}
+
+#[test]
+fn a_revocation_that_every_server_has_needs_no_log() {
+    let lab = Lab::up("--servers 6");
+    lose_every_table(&lab);
+    eventually("it was revoked", || lab.run("keys revoke writer --timeout 2").code == 0);
+}
+
+#[test]
+fn another_clusters_key_is_not_called_revoked() {
+    let lab = Lab::up("--servers 3");
+    lab.run("configure other 127.0.0.1:27000 127.0.0.2:27000 127.0.0.3:27000 --unicast").ok();
+    fs::copy(lab.dir().join("other/keys/writer.key"), lab.dir().join("keys/stray.key")).unwrap();
+    for name in ["other/keys/writer.key", "stray"] {
+        lab.run(&format!("keys revoke {name}")).fails(2, "another cluster");
+    }
+    lab.run("keys revoke keys/writer.key").ok();
+}
