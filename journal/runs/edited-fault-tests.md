@@ -8,7 +8,7 @@ Every change to an existing fault test or script from f7c1d65 to 84a6740f was re
 |---|---|---|
 | 8f84d49b | The checker passed over generation 0 in any answer, and the outside check's judge passed over such answers whole | Only an unconfirmed answer may have it. The judge also demands three holders and an earlier `recover`, and met 233 such answers in four scenarios |
 | 584a0b20 | `of_two_successors_one_yields` repeated `recover` after the two had met, which could end a stand-off | It tells both beforehand, and runs no command afterwards |
-| 584a0b20 | The rival's test lost three servers, where it had lost none | [The case that is left](../bugs/recovery/bug-recover-adopts-a-rival.md#what-cannot-be-fixed) has a test again |
+| 584a0b20 | The rival's test lost three servers, where it had lost none | [The case that is left](../bugs/recovery/bug-recover-adopts-a-rival.md#with-fewer-than-three-losses) has a test again |
 | d4764dc8 | A unit test of the client replaced two tests of foreign servers on real processes | `a_second_init_of_f7c1d65_refuses_only_the_ids_that_a_foreign_server_may_hold` has both, on a saved cluster. It has one foreign server, where the first also tried two |
 | 1c0bc242 | A wrong piece panicked the lane that met it, which is now only replaced | Wrong pieces are counted, and there must be none |
 | 94c7b1e7 | The turn that must start no sending lane fell from a byte under the threshold to half of it | It is a byte under again, and the threshold itself must start one |

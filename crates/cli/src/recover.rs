@@ -10,6 +10,7 @@ mod fitness;
 mod loss;
 mod report;
 mod sites;
+mod standing_orders;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -97,7 +98,9 @@ impl Recover {
         let earlier = status.as_ref().and_then(|it| it.custody.recovery.as_ref());
         let lost = Losses::check(&self.lost, &census, earlier.map_or(&[], |it| &it.lost_disks))?;
         let live = status.filter(|it| it.leader.is_some());
-        let live = live.filter(|it| !self.force && !it.custody.history.needs_recovery());
+        let is_usurped = census.servers.values().any(|it| it.is_usurped);
+        let live =
+            live.filter(|it| !self.force && !is_usurped && !it.custody.history.needs_recovery());
         let seats = census.map.seats.iter().filter(|seat| live.is_none() && seat.joining.is_none());
         let former_voters = Vec::from_iter(seats.map(|seat| seat.server));
         let (founding, heard) = match live {
@@ -119,6 +122,14 @@ impl Recover {
         // This client has never had the map of an older log.
         let client = connection.connect(self.timeout)?;
         let status = await_status(&client, founding, |_| Ok(()))?;
+        // A server that returns late needs this to leave its old log.
+        if let Some(leader) = status.leader
+            && founding == census.founding
+            && census.lacks_a_signature()
+        {
+            let signed = client.voter_certificate(founding, leader);
+            block_on(client.recovery(None, RecoveryRequest::Certify(signed)))?;
+        }
         let take = |step| block_on(client.recovery(None, RecoveryRequest::Step(step))).map(drop);
         in_steps(&former_voters, RecoveryStep::FormerVoters).try_for_each(take)?;
         let outlived = status.custody.recovery.as_ref().map_or(&[][..], |it| &it.outlived);
@@ -173,7 +184,7 @@ impl Recover {
             Err(format!("Waiting for {}", output::list(awaited)))
         })?;
         report::adopt(&client, &status, &self.adopt)?;
-        report::print(&client, &status, &inherited, json)
+        report::print(&client, &status, &inherited, &census.orders.lost_quotas(&client)?, json)
     }
 
     fn check_count(&self, census: &Census) -> Result<()> {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use chunkcast_wire::{
-    Location, QuotaUse, Reply, Request, Restriction, ServerId, SignedRestriction,
+    Location, Quota, QuotaUse, Reply, Request, Restriction, Run, ServerId, SignedRestriction,
 };
 
 use crate::core::Call;
@@ -43,17 +43,19 @@ impl Client {
 
     /// The restrictions that one server has. Needs an admin's key.
     pub async fn restrictions(&self, server: ServerId) -> Result<Vec<Restriction>, Error> {
-        self.list_restrictions(Call::AskServer(server, Request::Restrictions)).await
-    }
-
-    /// The same of a server that no map need list.
-    pub async fn restrictions_at(&self, at: Location) -> Result<Vec<Restriction>, Error> {
-        self.list_restrictions(Call::AskServerAt(at.server, at.addr, Request::Restrictions)).await
-    }
-
-    async fn list_restrictions(&self, call: Call) -> Result<Vec<Restriction>, Error> {
-        match self.reply_to(call).await? {
+        match self.reply_to(Call::AskServer(server, Request::Restrictions)).await? {
             Reply::Restrictions(all) => Ok(all),
+            _ => Err(Error::Unavailable),
+        }
+    }
+
+    /// The dismissals of a server that no map need list, and its quotas that new keys have voided.
+    pub async fn standing_orders_at(
+        &self,
+        at: Location,
+    ) -> Result<(Vec<SignedRestriction>, Vec<(Run, Quota)>), Error> {
+        match self.reply_to(Call::AskServerAt(at.server, at.addr, Request::StandingOrders)).await? {
+            Reply::StandingOrders { dismissals, void_quotas } => Ok((dismissals, void_quotas)),
             _ => Err(Error::Unavailable),
         }
     }

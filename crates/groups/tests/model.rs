@@ -131,7 +131,7 @@ fn run(seed: u64, trouble: Trouble) -> u32 {
         rng: SmallRng::seed_from_u64(seed),
         now: Time::ZERO,
         log: FollowerGroups::default(),
-        at: LogMoment { founding: None, index: 0, newest: 0 },
+        at: LogMoment { founding: None, index: 0, newest: 0, newest_inherited: None },
         log_is_back_at: Time::ZERO,
         strays: Vec::new(),
         frames: BTreeMap::new(),

@@ -139,6 +139,13 @@ pub enum Command {
     },
     /// A writer's lookup there has been refused, so a shut successor asks whether the run is new.
     AskAbout(Run),
+    /// A writer is about to be told `over-quota`, so no claim may commit this chunk.
+    Withdraw(Chunk),
+    /// A writer offers the chunk again. It undoes only the `Withdraw` at this index.
+    Readmit {
+        chunk: Chunk,
+        withdrawn_at: u64,
+    },
 }
 
 /// What a roll call awaits, besides the log's own servers, if the voters have too many bad disks.
@@ -200,6 +207,8 @@ impl Command {
             | Command::ShownWithoutSession { .. }
             | Command::ForgetCopysets { .. }
             | Command::Quota(..)
+            | Command::Withdraw(_)
+            | Command::Readmit { .. }
             | Command::Reserved => {}
         }
     }

@@ -38,6 +38,8 @@ pub struct LogMoment {
     pub index: u64,
     /// The cursor of the newest commit.
     pub newest: u64,
+    /// That of the newest one which an earlier log may have dealt.
+    pub newest_inherited: Option<u64>,
 }
 
 #[derive(Clone, Default)]
@@ -137,15 +139,13 @@ impl FollowerGroups {
         GroupReply::Groups { more: groups.len() == MAX_PAGE_GROUPS, groups }
     }
 
-    /// A successor log may have unordered chunks that this one had not, so their positions are dealt again.
+    /// Every group starts over. The table may be from before a group was forgotten and founded again,
+    /// and the new one must not get the old one's progress.
     pub(crate) fn end_log(&mut self) {
         for name in Vec::from_iter(self.groups.keys().cloned()) {
-            let mut group = Arc::unwrap_or_clone(self.remove(&name).expect("it was just listed"));
-            group.dismiss(|_, _| true);
-            let unordered = Spans::from_iter(Some(0..group.frontier.min(positions_of(0).start)));
-            let anew = group.returned.iter().fold(unordered, |left, it| left.without(it));
-            group.returned.extend(Some(anew).filter(|it| !it.is_empty()));
-            self.insert(name, Arc::new(group));
+            let Group { founder, born, .. } = *self.remove(&name).expect("it was just listed");
+            let (frontier, workers, returned) = Default::default();
+            self.insert(name, Arc::new(Group { founder, born, frontier, workers, returned }));
         }
     }
 
@@ -306,12 +306,17 @@ impl Group {
         let done = Spans::from_iter(turn.done.iter().cloned());
         let fits = done.iter().filter(|span| !held.surrounds(span) || splits.next().is_some());
         let held = held.without(&fits.collect());
-        let is_redelivery = turn.takes_back && !self.returned.is_empty();
-        let granted = match is_redelivery {
+        let takes_back = turn.takes_back && !self.returned.is_empty();
+        let inherited_end = at.newest_inherited.map(|it| positions_of(it).end);
+        let inherited_end = inherited_end.filter(|&end| self.frontier < end);
+        let granted = match takes_back {
             _ if held.len() >= max_spans => Spans::default(),
             true => self.take_returned(),
-            false => self.take_new(&turn.cuts, positions_of(at.newest).end),
+            false => {
+                self.take_new(&turn.cuts, inherited_end.unwrap_or(positions_of(at.newest).end))
+            }
         };
+        let is_redelivery = takes_back || inherited_end.is_some();
         Worker { held: held.with(&granted), granted, is_redelivery, ..Worker::default() }
     }
 
@@ -339,7 +344,8 @@ impl Group {
 mod tests {
     use super::*;
 
-    const AT: LogMoment = LogMoment { founding: None, index: 5, newest: 1000 };
+    const AT: LogMoment =
+        LogMoment { founding: None, index: 5, newest: 1000, newest_inherited: None };
 
     fn name(name: impl ToString) -> GroupName {
         GroupName { run: "run".parse().unwrap(), name: name.to_string(), of_series: false }
@@ -383,7 +389,7 @@ mod tests {
     }
 
     #[test]
-    fn a_successor_deals_what_was_held_and_the_unordered_positions_once_each() {
+    fn a_successor_deals_everything_again_and_marks_what_it_has_inherited() {
         let (groups, first) = (&mut FollowerGroups::default(), positions_of(0).start);
         turn(groups, by(1, 0));
         turn(groups, WorkerTurn { cuts: vec![first + 30], ..by(1, 1) });
@@ -391,13 +397,17 @@ mod tests {
         // A founding that is interrupted does it again.
         (0..2).for_each(|_| groups.end_log());
         assert_eq!(turn(groups, by(1, 3)), None);
-        turn(groups, by(2, 0));
-        let take = |number| {
-            turn(groups, WorkerTurn { takes_back: true, ..by(2, number) })?.granted.iter().next()
-        };
-        let mut dealt = Vec::from_iter((1..10).map_while(take));
-        dealt.sort_by_key(|it| it.start);
-        assert_eq!(dealt, [0..5, 5..9, 9..first, first + 20..first + 30]);
+        turn(groups, WorkerTurn { only_new: true, ..by(2, 0) });
+        let at = LogMoment { newest_inherited: Some(7), ..AT };
+        let dealt = [1, 2].map(|number| {
+            let turn = WorkerTurn { takes_back: true, cuts: vec![u128::MAX], ..by(2, number) };
+            match groups.apply(KeyFingerprint(1), &GroupRequest::Turn(name("g"), turn.into()), at) {
+                GroupReply::Lease(it) => (it.granted.iter().next(), it.is_redelivery),
+                other => panic!("{other:?}"),
+            }
+        });
+        let [inherited, all] = [7, AT.newest].map(|it| positions_of(it).end);
+        assert_eq!(dealt, [(Some(0..inherited), true), (Some(inherited..all), false)]);
     }
 
     #[test]

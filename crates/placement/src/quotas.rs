@@ -66,6 +66,11 @@ impl Quotas {
         self.around(prefix).chain(within).map(with_use).collect()
     }
 
+    /// Whether a run around this ID has a quota, or has had one.
+    pub(crate) fn have_ever_bound(&self, id: &ChunkId) -> bool {
+        self.around(id.as_str()).next().is_some()
+    }
+
     pub(crate) fn limits_on(&self, id: &ChunkId) -> impl Iterator<Item = (&Run, u64)> {
         self.around(id.as_str()).filter_map(|(run, quota)| Some((run, quota.bytes?)))
     }

@@ -15,6 +15,7 @@ mod refused;
 mod retiring;
 mod sites;
 mod suspected;
+mod withdrawals;
 mod withheld;
 mod witnesses;
 
@@ -40,6 +41,8 @@ pub use self::recovery::VOTERS_TO_OPEN;
 pub(crate) use self::refused::UnmarkedBytes;
 pub use self::retiring::{is_pinned, is_superseded, outgrew_archive};
 use self::suspected::Suspected;
+pub(crate) use self::withdrawals::Withdrawals;
+pub(crate) use self::withheld::Adoptions;
 use crate::account::Account;
 use crate::pending::{Pending, PendingClaim};
 use crate::{Command, Confirmed, Knowledge, MapHistory, Notice, Quotas, Records, Totals};
@@ -98,6 +101,9 @@ pub struct StateMachine {
     quotas: Quotas,
     /// Format 12 ends before this field.
     unmarked_bytes: UnmarkedBytes,
+    /// Format 13 ends before this field.
+    withdrawals: Withdrawals,
+    adoptions: Adoptions,
 }
 
 impl StateMachine {
@@ -132,6 +138,8 @@ impl StateMachine {
             new_runs: NewRuns::default(),
             quotas: Quotas::default(),
             unmarked_bytes: UnmarkedBytes::default(),
+            withdrawals: Withdrawals::default(),
+            adoptions: Adoptions::default(),
         }
     }
 
@@ -275,6 +283,8 @@ impl StateMachine {
             Command::Suspect(id, server) => self.suspected.add(&id, server, self.index),
             Command::Move(id, planned) => self.moves.add(id, planned, self.index),
             Command::Quota(run, quota) => self.quotas.set(run, quota),
+            Command::Withdraw(chunk) => self.withdraw(&chunk),
+            Command::Readmit { chunk, withdrawn_at } => self.readmit(&chunk, withdrawn_at),
             Command::Spread { as_of } => self.on_spread(as_of),
             Command::Proven(chunk) => self.on_proven(chunk, records, notices)?,
             Command::Claims(claims) => self.claims(claims, records, notices)?,

@@ -37,14 +37,18 @@ use crate::fingerprint::fingerprint;
 use crate::follower_groups::{FollowerGroups, GroupChanges};
 use crate::retirements::{RetirementChanges, RetirementRows};
 use crate::rows::{FIRST_RECORD_KEY, TableEdit, damaged, record_row, saved_entry, scan_records};
-use crate::state_machine::{Copysets, NewRuns, UnmarkedBytes, format3, format4};
+use crate::state_machine::{
+    Adoptions, Copysets, NewRuns, UnmarkedBytes, Withdrawals, format3, format4,
+};
 use crate::totals::{self, Totals};
 use crate::vacancies::{Gap, Vacancies};
 use crate::{Confirmed, Entry, Milestone, Quotas, Records, StateMachine};
 
 const STATE_MACHINE_KEY: &[u8] = &[0];
 /// Of the state machine and of every entry in its table.
-const FORMAT_VERSION: u8 = 13;
+const FORMAT_VERSION: u8 = 14;
+/// Its state machine ends before the withdrawals.
+const FORMAT_13: u8 = 13;
 /// Its state machine ends before the unmarked bytes.
 const FORMAT_12: u8 = 12;
 /// Its state machine ends before the quotas.
@@ -127,23 +131,18 @@ impl RecordStore {
     pub fn saved_state_machine(&self) -> io::Result<Option<StateMachine>> {
         let Some(row) = self.table.get(STATE_MACHINE_KEY)? else { return Ok(None) };
         match row.split_first() {
-            Some((format @ &(FORMAT_10 | FORMAT_9 | FORMAT_8), old)) => {
-                let moves = if *format == FORMAT_10 { &[] } else { NO_MOVES };
-                let rest = codec::encode(&(
-                    Copysets::default(),
-                    NewRuns::default(),
-                    Quotas::default(),
-                    UnmarkedBytes::default(),
-                ));
-                codec::decode(&[old, moves, &rest].concat()).map(Some).map_err(damaged)
-            }
-            Some((&FORMAT_11, old)) => {
-                let rest = codec::encode(&(Quotas::default(), UnmarkedBytes::default()));
-                codec::decode(&[old, &rest].concat()).map(Some).map_err(damaged)
-            }
-            Some((&FORMAT_12, old)) => {
-                let rest = codec::encode(&UnmarkedBytes::default());
-                codec::decode(&[old, &rest].concat()).map(Some).map_err(damaged)
+            Some((&format, old)) if (FORMAT_8..FORMAT_VERSION).contains(&format) => {
+                // Each with the last format that lacks these fields.
+                let added = [
+                    (FORMAT_9, NO_MOVES.to_vec()),
+                    (FORMAT_10, codec::encode(&(Copysets::default(), NewRuns::default()))),
+                    (FORMAT_11, codec::encode(&Quotas::default())),
+                    (FORMAT_12, codec::encode(&UnmarkedBytes::default())),
+                    (FORMAT_13, codec::encode(&(Withdrawals::default(), Adoptions::default()))),
+                ];
+                let mut whole = old.to_vec();
+                whole.extend(added.into_iter().filter(|it| format <= it.0).flat_map(|it| it.1));
+                codec::decode(&whole).map(Some).map_err(damaged)
             }
             Some((&FORMAT_VERSION, state_machine)) => {
                 codec::decode(state_machine).map(Some).map_err(damaged)

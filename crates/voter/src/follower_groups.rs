@@ -79,7 +79,12 @@ impl Applier {
             Some(run) if records.is_retired(run.prefix())? => Reply::Retired,
             _ => {
                 let (founding, index) = (state_machine.founding(), state_machine.index());
-                let at = LogMoment { founding, index, newest: state_machine.commit_numbers().end };
+                let at = LogMoment {
+                    founding,
+                    index,
+                    newest: state_machine.commit_numbers().end,
+                    newest_inherited: state_machine.newest_inherited_commit(),
+                };
                 Reply::FollowerGroup(records.groups.apply(KeyFingerprint(key), &request, at))
             }
         };

@@ -127,7 +127,7 @@ pub struct Lease {
     pub held: Spans,
     /// What this turn has added.
     pub granted: Spans,
-    /// Whether another worker has held that before.
+    /// Whether another worker has held that before, or may have in an earlier log.
     pub is_redelivery: bool,
     pub progress: GroupProgress,
 }

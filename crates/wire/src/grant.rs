@@ -54,6 +54,7 @@ impl Grant {
             Request::Read(chunk)
             | Request::ReadCommitted(chunk)
             | Request::WhyBarred(chunk)
+            | Request::Readmit { chunk, .. }
             | Request::ReadSlice { chunk, .. } => self.covers(chunk.id.as_str()),
             Request::Lookup(ids) => ids.iter().all(|id| self.covers(id.as_str())),
             Request::List { prefix, .. }
@@ -80,6 +81,7 @@ impl Grant {
             | Request::Discard
             | Request::Recovery(_)
             | Request::Restrict(_)
+            | Request::StandingOrders
             | Request::Restrictions => false,
         }
     }

@@ -8,10 +8,10 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Admission, Advance, Archived, Bar, BeamlineVitals, Branch, Chunk, ChunkId, Claims, Cursor,
     CustodyStatus, FollowPage, Founding, GroupReply, GroupRequest, Lapse, Location, LogPosition,
-    MapUpdate, Member, Outcome, QuotaUse, Receipt, Record, RecoveryReply, RecoveryRequest, Refusal,
-    Registration, Restriction, RestrictionGossip, Retirable, RetiredPage, Retirement, Run, RunPage,
-    RunState, Seat, ServerId, ServerProgress, ServerSites, Session, SignedRestriction, Site, Space,
-    Suspects, Vitals,
+    MapUpdate, Member, Outcome, Quota, QuotaUse, Receipt, Record, RecoveryReply, RecoveryRequest,
+    Refusal, Registration, Restriction, RestrictionGossip, Retirable, RetiredPage, Retirement, Run,
+    RunPage, RunState, Seat, ServerId, ServerProgress, ServerSites, Session, SignedRestriction,
+    Site, Space, Suspects, Vitals,
 };
 
 /// The most records in one [`Reply::Listed`].
@@ -352,6 +352,14 @@ pub enum Request {
         within: Run,
         after: Run,
     },
+    /// To a voter, from a writer that was told [`Reply::Withdrawn`] and still wants the chunk stored.
+    /// The answer is `Located(None)` once claims for it count again.
+    Readmit {
+        chunk: Chunk,
+        withdrawn_at: u64,
+    },
+    /// To a server, from an admin.
+    StandingOrders,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -410,6 +418,16 @@ pub enum Reply {
     },
     FollowerGroup(GroupReply),
     ArchivedRun(Option<Run>),
+    /// Answers `WhyBarred`: the chunk fits its quotas now, but the entry at this index has refused it.
+    Withdrawn {
+        at: u64,
+    },
+    /// What `recover` must know of a server's restrictions.
+    StandingOrders {
+        dismissals: Vec<SignedRestriction>,
+        /// Those that new keys have voided, and that no admin has set again.
+        void_quotas: Vec<(Run, Quota)>,
+    },
 }
 
 /// The cluster's health, as the leader sees it, or as one voter does when there is no leader.

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ChunkId, ClusterMap, Digest, DiskNumber, Founding, Incarnations, Location, MapUpdate,
-    Retirable, Retirement, Seat, SeatId, ServerId, ServerSites, Site,
+    Retirable, Retirement, Seat, SeatId, ServerId, ServerSites, Site, VoterCertificate,
 };
 
 /// Generations, sessions and incarnations are 32 bits wide, and the count of recoveries takes the
@@ -107,6 +107,8 @@ pub enum RecoveryRequest {
     Step(RecoveryStep),
     /// To a voter that has restarted and waits for these: no running voter's disk is an old copy.
     ExcuseVoters(Vec<ServerId>),
+    /// To a voter of a successor: the admin's signature for this log, in place of one that is void.
+    Certify(VoterCertificate),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -134,6 +134,21 @@ impl Restrictions {
         of_signer.any(|it| !it.upheld.contains(&signed.restriction.hash()))
     }
 
+    /// Whether the authority has dismissed the key of this certificate.
+    pub fn dismisses(&self, certificate: &[u8], verifier: &RetirementVerifier) -> bool {
+        !self.dismissals.is_empty()
+            && self.dismissals_of(verifier.fingerprint_in(certificate)).next().is_some()
+    }
+
+    /// Whether the key of this certificate is revoked.
+    pub fn revokes(&self, certificate: &[u8], verifier: &RetirementVerifier) -> bool {
+        verifier.fingerprint_in(certificate).is_some_and(|key| self.revokes_fingerprint(key))
+    }
+
+    pub fn dismissals(&self) -> impl Iterator<Item = &SignedRestriction> {
+        self.dismissals.keys().map(|hash| &self.by_hash[hash])
+    }
+
     /// Call after adding a dismissal.
     pub fn drop_void(&mut self, verifier: &RetirementVerifier) {
         let all = std::mem::take(self);

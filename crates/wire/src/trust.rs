@@ -4,13 +4,16 @@
 //! So a voter shows a chain of voter certificates. The chain starts at a founding voter of the cluster file,
 //! or at an admin, who signs for the first voter of a successor log. Each further link is a voter's
 //! signature for a server that the log has seated. A voter certificate lasts as long as its log.
+//!
+//! New keys void the admin's signature, and voters then sign for each other again. The cluster file that
+//! comes with those keys names the present voters, so the word of most of them stands in for the admin's.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::{
-    Chunk, ClusterMap, Founding, Receipt, Restrictions, RetirementVerifier, Role, ServerId,
-    VoterCertificate, Voucher,
+    Chunk, ClusterMap, Founding, Receipt, Restrictions, Retirement, RetirementVerifier, Role,
+    ServerId, VoterCertificate, Voucher,
 };
 
 /// So many bad signatures end the search for a chain. An honest list has some after new keys are made.
@@ -53,6 +56,15 @@ impl Trust {
             && self.restrictions.dismissals_of(key()).any(|it| !it.log.continues(Some(founding)))
     }
 
+    /// Whether the authority has dismissed the admin who signed this. It may have done so later.
+    pub fn is_by_a_dismissed_admin(&self, order: &Retirement) -> bool {
+        self.restrictions.dismisses(&order.certificate, &self.verifier)
+    }
+
+    pub fn verifier(&self) -> &RetirementVerifier {
+        &self.verifier
+    }
+
     pub fn founders(&self) -> BTreeSet<ServerId> {
         self.founders.iter().copied().collect()
     }
@@ -65,15 +77,17 @@ impl Trust {
     /// Whom a node that has `map` takes for voters of the log `founding`, once it is shown `voter_certificates`.
     ///
     /// The voters of one log have no say in another. So if `founding` would replace the node's log,
-    /// there are none unless an admin has signed for that.
+    /// there are none unless it [is ordered](Self::is_ordered).
     pub fn voters(
         &self,
         map: &ClusterMap,
         founding: Option<Founding>,
         voter_certificates: &[VoterCertificate],
     ) -> BTreeSet<ServerId> {
-        let is_own_log = map.founding.is_none() || map.founding == founding;
-        let known = self.known_voters(map).filter(|_| is_own_log).collect();
+        let known = match map.founding.is_none() || map.founding == founding {
+            true => self.known_voters(map).collect(),
+            false => self.founders_who_vouch(founding, voter_certificates),
+        };
         self.follow_chain(known, founding, voter_certificates)
     }
 
@@ -87,13 +101,43 @@ impl Trust {
         self.follow_chain(founders, map.founding, &map.voter_certificates)
     }
 
-    /// Whether an admin has ordered the log that these voter certificates are of.
+    /// Whether an admin, or most founders, have signed for the log that these voter certificates are of.
     pub fn is_ordered(
         &self,
         founding: Option<Founding>,
         voter_certificates: &[VoterCertificate],
     ) -> bool {
+        self.is_signed_by_an_admin(founding, voter_certificates)
+            || !self.founders_who_vouch(founding, voter_certificates).is_empty()
+    }
+
+    pub fn is_signed_by_an_admin(
+        &self,
+        founding: Option<Founding>,
+        voter_certificates: &[VoterCertificate],
+    ) -> bool {
         !self.follow_chain(BTreeSet::new(), founding, voter_certificates).is_empty()
+    }
+
+    /// The founders that have signed in this successor, if that is most of them and no dismissed
+    /// admin has founded it.
+    fn founders_who_vouch(
+        &self,
+        founding: Option<Founding>,
+        voter_certificates: &[VoterCertificate],
+    ) -> BTreeSet<ServerId> {
+        let Some(founding) = founding.filter(|it| it.recoveries > 0) else {
+            return BTreeSet::new();
+        };
+        let has_signed = |founder: &ServerId| {
+            let newest = voter_certificates.iter().rfind(|it| it.by == Role::Server(*founder));
+            newest.is_some_and(|it| self.verifier.verify_voter_certificate(founding, it))
+        };
+        let signers = BTreeSet::from_iter(self.founders.iter().copied().filter(has_signed));
+        // One stolen key must not do, however few voters the cluster file names.
+        let count = signers.len() > (self.founders.len() / 2).max(1)
+            && !voter_certificates.iter().any(|it| self.is_void(founding, it));
+        if count { signers } else { BTreeSet::new() }
     }
 
     /// Whether every copy was noted with a receipt that this node can check. That is so if the cluster
@@ -218,6 +262,26 @@ mod tests {
             voters(Some(first), Founding { recoveries: 4095, ..next }, &voter_certificates)
                 .is_empty()
         );
+    }
+
+    #[test]
+    fn most_founders_stand_in_for_an_admins_signature_that_new_keys_have_voided() {
+        let (first, founders) = (Founding::first(1), [0, 1, 2, 3, 4].map(ServerId));
+        let next = first.successor(1).unwrap();
+        let seed = ClusterMap::seed("239.1.0.0:7000".parse().unwrap(), &[], &founders);
+        let trust = Trust::new(SimulatedAdmin.verifier(CLUSTER), &seed);
+        let map = ClusterMap { founding: Some(first), ..seed };
+        let void = |role| SimulatedKey(ClusterId(2), role).voter_certificate(next, ServerId(0));
+        let mut shown = vec![void(Role::Admin), void(Role::Server(ServerId(2)))];
+        shown.extend(
+            [(0, 1), (0, 2), (1, 7), (7, 0)].map(|(by, it)| voter_certificate(next, by, it)),
+        );
+        shown.push(voter_certificate(first, 3, 0));
+        assert!(trust.voters(&map, Some(next), &shown).is_empty());
+        assert!(!trust.is_ordered(Some(next), &shown));
+        shown.push(voter_certificate(next, 2, 0));
+        assert!(trust.voters(&map, Some(next), &shown).contains(&ServerId(7)));
+        assert!(trust.is_ordered(Some(next), &shown));
     }
 
     #[test]

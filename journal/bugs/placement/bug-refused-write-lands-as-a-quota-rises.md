@@ -1,13 +1,27 @@
-# A write that was told `over-quota` can land as the quota rises (open)
+# A write that was told `over-quota` could land as the quota rose
 
 **How it shows.** In run 34 of [the outside check](../../runs/outside-check-runs.md), three writers put one ID within 2 ms, two of them with the same bytes. An admin was raising the quota, and the leader was losing power.
 All three were told `over-quota`, the last 2 ms before the first later write was acknowledged. Nobody put the ID again, yet it was read 5 s later, with those two writers' bytes. That was 1 of 8,067 refused IDs.
 
 Nothing is lost, the ID has one content, and no quota is exceeded. But Python's `OverQuota` says "Nothing was stored", and promise 3 lets only transient errors take effect later.
 
-**Likely cause,** by reading. The log bars each claim by itself (`state_machine/claims.rs`), and keeps no note of it. A put ends at the first barred verdict that a voter confirms (`core/put.rs`), while its other holders' claims may be on their way.
-If the quota rises before three of those arrive, they commit. Two writers of the same bytes have enough holders for that. Freeing a run under the quota should do the same.
+An independent test then showed it at will, by stalling three servers' streams to the voters.
 
-**Not fixed.** The log would have to remember refusals, or a put wait for every holder, dead ones too.
+**Cause.** The log barred each claim by itself, and kept no note of it. A put ended at the first barred verdict that a voter confirmed, while other holders' claims were on their way.
+If the quota rose before three of those arrived, they committed.
 
-**Test.** Only the rule *refused-is-absent* of `rights`, which has met it once.
+**Fix.** A voter says `over-quota` only once the log has *withdrawn* the chunk, which bars every later claim for those bytes (`state_machine/withdrawals.rs`). A writer that offers them again and finds room
+has that very withdrawal undone. After `recover`, no unmarked copy under a quota is adopted unasked.
+
+| Other option | Against it |
+|---|---|
+| Forget a refusal when claims expire | A server that restarts claims its unmarked copies, however old |
+| Let the voter readmit a chunk whenever it is asked about it | A question can be as late as a claim |
+| Date each offer and claim | A copy on disk has no date, and every offer would grow |
+
+**Cost.** A first refusal takes one more entry of the log, and the first put of a refused chunk after room is made sends it twice. The table has format 14, and its state grows by up to 1 MB.
+
+**What is left.** The log remembers 57,344 to 65,536 withdrawals. It forgets none while three servers are silent, and writers are then told `busy`. But three servers that each hold a refused copy, are fenced,
+and return together after that many further refusals, can still commit it.
+
+**Test.** `late_claims_store_no_refused_chunk_until_a_writer_offers_it_again` and `the_oldest_withdrawals_give_way_unless_three_servers_are_silent`.

@@ -18,7 +18,12 @@ without which an earlier log opened, which the map says, so that it is known eve
 
 Each server sends each of its distinct archives once, 48 retirements to a round trip, before it reads its chunks. That was not measured with a large archive.
 A retirement that only a server declared lost knew of can be void. The map has one more field.
-If the new log and all its tables are lost in the quarter of a second before any server has saved that map, the retirement is still obeyed.
+
+## The map was saved too late
+
+By reading: if the new log and all its tables were lost in the quarter of a second before any server had saved that map, the retirement was still obeyed. Now a voter sends such a map before any outcome,
+and a holder marks no new copy until its disk has that map. So every holder of an acknowledged chunk knows. The first writes after the log opens wait for one more sync.
+The test is `no_new_copy_is_marked_until_the_disk_knows_who_is_outlived`.
 
 ## Test
 

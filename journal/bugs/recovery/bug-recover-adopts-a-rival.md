@@ -35,7 +35,9 @@ An ID of which no copy and no record is left can take other bytes.
 
 Let the same servers be lost in both. The disks that are left are then the same. In the first a write of the ID must be taken (B8), so it is in the second, be it a new one or the retry of one that was refused.
 
-A rival's stored copy is adopted if this recovery counts fewer than three lost servers. Let an acknowledged chunk lie on A, B and D, and let D's disk be replaced.
+## With fewer than three losses
+
+At first a rival's stored copy was adopted if the recovery counted fewer than three lost servers. Let an acknowledged chunk lie on A, B and D, and let D's disk be replaced.
 
 1. Before the chunk is healed, a rival's bytes reach C, which stores them.
 2. The chunk has those very bytes. C stores them to heal it, and the log commits C as the third holder.
@@ -43,10 +45,10 @@ A rival's stored copy is adopted if this recovery counts fewer than three lost s
 In both, the power fails before C hears the outcome. A and B are lost with the voters' folders, and the operator truly declares those two.
 The disks that are left are the same. In the second the chunk had three holders and has lost two, so it must be read with no further word (B2, D18). So the rival is read in the first.
 
-The earlier losses may also have been declared to a successor that was lost in turn. Servers could save that they were, and the next successor could then withhold too. That was not done, since it changes a stored format and keeps no promise:
-the rival's writer may send its bytes again once the log is open, and by the first proof they are taken.
+A review of the known issues found the flaw in that: the log can wait in both. So a successor now withholds such an ID once any disk is lost. It does so too if two unmarked copies differ,
+where it used to adopt the first and free the other. A server's report waits until the log has heard of its unmarked copies, so that rivals meet. This costs an `--adopt` after most recoveries under load.
 
 ## Test
 
-`a_rival_never_takes_the_id_of_a_chunk_that_lost_every_copy_and_record`, `an_unmarked_last_copy_is_adopted_after_two_losses_or_on_the_admins_word`, and on real processes `a_rivals_copy_is_kept_and_unavailable_until_the_operator_adopts_it`.
-`a_rival_never_takes_the_id_of_a_chunk_whose_third_copy_was_lost_earlier` shows what is left, and is expected to fail.
+`a_rival_never_takes_the_id_of_a_chunk_that_lost_every_copy_and_record`, `an_unmarked_last_copy_is_adopted_if_no_disk_is_lost_or_on_the_admins_word`, and on real processes `a_rivals_copy_is_kept_and_unavailable_until_the_operator_adopts_it`.
+`a_rival_never_takes_the_id_of_a_chunk_whose_third_copy_was_lost_earlier`, `one_lost_disk_is_enough_to_withhold_an_unmarked_copy` and `of_two_unmarked_rivals_neither_is_adopted_or_freed` have fewer losses.

@@ -38,6 +38,12 @@ A successor has every marked copy before it adopts an unmarked one, and an ackno
 
 Withholding them all needs no count, but would leave each refused ID `unavailable` to its writer's retry, and stop `archive`, until an admin adopted the very writes that were refused.
 
-## What stays open
+## That fix freed chunks that had been read
 
-A commit that none of its three holders has noted by the time that its run is sealed, or its quota lowered, looks like a refused write once no table has it. It is released. Its writer still has it, but a listing may have shown it.
+An independent test cut three holders off as their claims committed, read the chunks, sealed the run and lost the voters' folders. After `recover`, 10 of 10 were `not-found`, with no storage disk lost.
+A commit that no holder has noted looks like a refused write.
+
+So a successor now frees no such copy. It withholds every ID with only unmarked copies in a run that is sealed or has had a quota (`state_machine/withheld.rs`), at the cost named above.
+The table above holds only for successors that earlier releases founded, so that their logs replay.
+
+The test is `an_unmarked_copy_under_a_seal_or_a_quota_is_kept_for_the_admin_to_adopt`.

@@ -42,8 +42,22 @@ so sets still merge to one result. The revoked key cannot answer in kind. The li
 
 `dev up` now tries the next key when one is denied. The tests are in `end_to_end/revoked_admins.rs`, and all four failed before.
 
+## Retirements
+
+A dismissal does not list retirements, of which there can be millions. An independent test had the revoked key retire a run in its false log. The true admin's `recover` reached both sides of the cut,
+started from the false log's table, and deleted the run everywhere. The command [asked each server only for its own dismissals](bug-void-orders-still-acted.md).
+
+| Path | What closes it |
+|---|---|
+| A server of the false log answers `recover` | The command heeds a dismissal from any server, after checking the authority's signature. It never starts from a false log's table. |
+| It starts later, and hands over its archive | A voter takes no dismissed key's retirement on one server's word. |
+| It has joined the successor, and `recover` is repeated | The command inherits such a retirement only if most servers have it, and otherwise names it. |
+| A voter that missed the revocation passes a retirement on | The leader refuses a revoked key's. No test covers this. |
+
+So a retirement from before the dismissal is lost if no table and only a minority of the servers have it.
+The tests are `recover_heeds_a_dismissal_that_the_false_logs_server_lacks` and `a_server_of_the_false_log_that_starts_in_mid_recovery_hands_over_no_retirement`.
+
 ## What stays open
 
-A dismissal does not list retirements, of which there can be millions. A server of the false log archives those that the key signs there, and a later `recover` which includes that server inherits them.
-It [refuses to](bug-void-orders-still-acted.md) once that server has heard of the dismissal.
+A `recover` that reaches no server with the dismissal takes the false log for the cluster's.
 A client or a server that meets the false log before either has heard of the dismissal follows it. That was not staged.

@@ -1,6 +1,7 @@
 //! Carrying the retirements that the servers have archived over to the successor log.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use anyhow::{Context, Result, bail};
 use chunkcast_archive::Place;
@@ -83,9 +84,49 @@ impl Archive {
     }
 }
 
+/// An order has no date, so a dismissed admin's may be from a false log, which only some servers that
+/// were cut off have followed. One from before the dismissal has reached nearly all. So it counts if most
+/// have it, and is otherwise taken to have no signature.
+pub fn inherit(client: &Client, census: &Census, outlived: &[ServerId]) -> Result<Inherited> {
+    let servers = census.servers.iter().filter(|(server, _)| !outlived.contains(server));
+    let witnesses = servers.filter(|(_, it)| !it.is_empty() && !it.is_usurped);
+    let witnesses = BTreeSet::from_iter(witnesses.map(|(&server, _)| server));
+    let mut doubtful = BTreeMap::<Retirable, Vec<Rc<BTreeSet<ServerId>>>>::new();
+    if census.orders.dismissals.dismissals().next().is_some() {
+        read_all(client, census, outlived, |page, holders| {
+            for order in page.iter().filter(|it| census.trust.is_by_a_dismissed_admin(it)) {
+                doubtful.entry(order.target.clone()).or_default().push(holders.clone());
+            }
+            Ok(())
+        })?;
+    }
+    doubtful.retain(|_, holders| {
+        let has_it = |server: &&ServerId| holders.iter().any(|it| it.contains(server));
+        2 * witnesses.iter().filter(has_it).count() <= witnesses.len()
+    });
+    let mut inherited = Inherited::default();
+    inherited.unreadable = read_all(client, census, outlived, |page, _| {
+        let mut page = page.to_vec();
+        for order in page.iter_mut().filter(|it| doubtful.contains_key(&it.target)) {
+            if census.trust.is_by_a_dismissed_admin(order) {
+                order.signature.clear();
+            }
+        }
+        submit(client, page, &mut inherited)
+    })?;
+    Ok(inherited)
+}
+
+/// Shows `visit` each page of retirements, and the servers that have it. Returns those that cannot be read.
+///
 /// Nearly all disks have the same archive, so only one of each length and checksum is read. If it
 /// is damaged, the reading goes on from the same byte of an equal one.
-pub fn inherit(client: &Client, census: &Census, outlived: &[ServerId]) -> Result<Inherited> {
+fn read_all(
+    client: &Client,
+    census: &Census,
+    outlived: &[ServerId],
+    mut visit: impl FnMut(&[Retirement], &Rc<BTreeSet<ServerId>>) -> Result<()>,
+) -> Result<Vec<ServerId>> {
     let servers = census.servers.iter().filter(|(server, _)| !outlived.contains(server));
     let archives = servers.flat_map(|(&server, described)| {
         described.disks.iter().map(move |disk| Archive {
@@ -98,20 +139,21 @@ pub fn inherit(client: &Client, census: &Census, outlived: &[ServerId]) -> Resul
         let end = archive.read(client.clone(), u64::MAX);
         async move { (archive, end.await) }
     });
-    let (mut inherited, mut equal) = (Inherited::default(), BTreeMap::<_, Vec<Archive>>::new());
+    let (mut unreadable, mut equal) = (Vec::new(), BTreeMap::<_, Vec<Archive>>::new());
     for (archive, end) in measured {
         match end {
             Some(page) => equal.entry(page.whole).or_default().push(archive),
-            None => inherited.unreadable.push(archive.server),
+            None => unreadable.push(archive.server),
         }
     }
     for ((length, _), archives) in equal.into_iter().rev() {
+        let holders = Rc::new(archives.iter().map(|archive| archive.server).collect());
         let (mut offset, mut certificate) = (0, Bytes::new());
         while offset < length {
             let read = |archive: &Archive| block_on(archive.read(client.clone(), offset));
             let Some(page) = archives.iter().filter_map(read).find(|page| page.next > offset)
             else {
-                inherited.unreadable.extend(archives.iter().map(|archive| archive.server));
+                unreadable.extend(archives.iter().map(|archive| archive.server));
                 break;
             };
             offset = page.next;
@@ -125,11 +167,11 @@ pub fn inherit(client: &Client, census: &Census, outlived: &[ServerId]) -> Resul
                 });
             }
             for page in retirements.chunks(MAX_PAGE_RETIREMENTS) {
-                submit(client, page.to_vec(), &mut inherited)?;
+                visit(page, &holders)?;
             }
         }
     }
-    Ok(inherited)
+    Ok(unreadable)
 }
 
 fn submit(client: &Client, mut page: Vec<Retirement>, inherited: &mut Inherited) -> Result<()> {

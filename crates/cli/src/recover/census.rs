@@ -7,12 +7,13 @@ use anyhow::{Context, Result};
 use chunkcast_client::{Client, ClusterStatus, Error, ServerId};
 use chunkcast_wire::{
     Addr, ClusterMap, DescribedDisk, DiskNumber, Founding, Location, MapUpdate, Member,
-    RecoveryReply, Reply, Restrictions, ServerSites, SignedRestriction, Trust,
+    RecoveryReply, Reply, ServerSites, Trust,
 };
 use tokio::task::JoinSet;
 
 use super::accounts::{self, Account, age};
 use super::fitness::{self, Fitness};
+use super::standing_orders::StandingOrders;
 use crate::connection::run_tasks;
 use crate::examiner::{Examiner, Persistence, Target};
 use crate::exit::bad_input;
@@ -33,11 +34,16 @@ pub struct Census {
     pub servers: BTreeMap<ServerId, Server>,
     /// Where they say that the stores of all servers last lay.
     pub sites: Vec<ServerSites>,
+    pub orders: StandingOrders,
+    /// It heeds the dismissals among those.
+    pub trust: Trust,
 }
 
 pub struct Server {
     pub location: Location,
     pub disks: Vec<DescribedDisk>,
+    /// A dismissed admin has founded its log.
+    pub is_usurped: bool,
     map: Box<MapUpdate>,
     /// The log of its voter, if it runs one, and how far that has applied it.
     voter: Option<(Option<Founding>, u64)>,
@@ -99,7 +105,15 @@ async fn describe_server(client: Client, at: Location) -> Result<Option<(ServerI
     let voter = describe_voter(&client, at.server, at.voter_addr()).await?;
     Ok(Some((
         at.server,
-        Server { location: at, disks, map, voter, fitness: Fitness::Unknown, known_sites },
+        Server {
+            location: at,
+            disks,
+            is_usurped: false,
+            map,
+            voter,
+            fitness: Fitness::Unknown,
+            known_sites,
+        },
     )))
 }
 
@@ -127,8 +141,21 @@ impl Census {
         for (&id, server) in &servers {
             known.members.insert_if_absent(id, Member::unregistered(server.location));
         }
-        discount_lone_claims(&mut servers, &client.trust(&seed), &seed);
-        check_for_usurped(client, &servers, &client.trust(&seed))?;
+        let unwarned = client.trust(&seed);
+        discount_lone_claims(&mut servers, &unwarned, &seed);
+        let has_successor =
+            servers.values().filter_map(|it| it.map.founding).any(|it| it.recoveries > 0);
+        let locations = servers.values().map(|it| it.location);
+        let orders = StandingOrders::gather(client, locations, &unwarned, has_successor)?;
+        let mut trust = unwarned.clone();
+        trust.heed(orders.dismissals.clone());
+        for server in servers.values_mut() {
+            let is_ordered =
+                |by: &Trust| by.is_ordered(server.map.founding, &server.map.voter_certificates);
+            server.is_usurped = !is_ordered(&trust) && is_ordered(&unwarned);
+            server.voter.take_if(|_| server.is_usurped);
+        }
+        check_for_usurped(&servers)?;
 
         let Some(founding) = servers.values().filter_map(|it| it.map.founding).max() else {
             return Err(Error::Unavailable)
@@ -159,7 +186,7 @@ impl Census {
         let mut sites = super::sites::merge(servers.values().map(|it| &it.known_sites[..]));
         sites
             .retain(|it| map.members.contains_key(&it.server) || rumoured.contains_key(&it.server));
-        Ok(Census { founding, map, rumoured, servers, sites })
+        Ok(Census { founding, map, rumoured, servers, sites, orders, trust })
     }
 
     /// Whether this server, which has answered, seems to run without one of its disks mounted.
@@ -189,6 +216,15 @@ impl Census {
         let mut recalled = self.servers.get(&witness).into_iter().flat_map(|it| &it.known_sites);
         !self.servers.contains_key(&server)
             && recalled.any(|it| it.server == server && it.session <= founding.counter_base())
+    }
+
+    /// Whether the newest log is a successor with no valid signature of an admin, as after new keys.
+    pub fn lacks_a_signature(&self) -> bool {
+        let is_signed = |it: &Server| {
+            self.trust.is_signed_by_an_admin(Some(self.founding), &it.map.voter_certificates)
+        };
+        self.founding.recoveries > 0
+            && !self.servers.values().any(|it| it.is_usurped || is_signed(it))
     }
 
     /// The operator has named this server, so it exists or did.
@@ -320,38 +356,12 @@ fn discount_lone_claims(
     }
 }
 
-/// A successor inherits from every server that joins it, so it would carry out what a dismissed admin
-/// has retired in a false log. Each server speaks only for itself here.
-fn check_for_usurped(
-    client: &Client,
-    servers: &BTreeMap<ServerId, Server>,
-    trust: &Trust,
-) -> Result<()> {
+/// A false log would pass for the newest, and its map for the cluster's.
+fn check_for_usurped(servers: &BTreeMap<ServerId, Server>) -> Result<()> {
     let logs = BTreeSet::from_iter(servers.values().filter_map(|it| it.map.founding));
+    let usurped = Vec::from_iter(servers.iter().filter(|(_, it)| it.is_usurped).map(|it| it.0));
     // With no other log left, this is the only way to the chunks.
-    let has_rival =
-        |it: &Server| logs.len() > 1 && it.map.founding.is_some_and(|it| it.recoveries > 0);
-    let answers = ask_each(servers.iter().filter(|(_, it)| has_rival(it)), |(&id, it)| {
-        let (client, at) = (client.clone(), it.location);
-        async move { (id, client.restrictions_at(at).await) }
-    });
-    let mut usurped = BTreeSet::new();
-    for (id, answer) in answers {
-        let (mut trust, mut known) = (trust.clone(), Restrictions::default());
-        for restriction in answer.with_context(|| {
-            format!("cannot ask {id} for its revocations; repeat this, or stop it")
-        })? {
-            let (certificate, signature) = Default::default();
-            _ = known.add(SignedRestriction { restriction, certificate, signature });
-        }
-        let map = &servers[&id].map;
-        let was_ordered = trust.is_ordered(map.founding, &map.voter_certificates);
-        trust.heed(known.into());
-        if was_ordered && !trust.is_ordered(map.founding, &map.voter_certificates) {
-            usurped.insert(id);
-        }
-    }
-    if usurped.is_empty() {
+    if usurped.is_empty() || logs.len() == 1 {
         return Ok(());
     }
     Err(Error::Unavailable).context(format!(

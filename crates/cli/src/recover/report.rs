@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use chunkcast_client::{ChunkId, Client, ClusterStatus, Error, Record, ServerId};
+use chunkcast_client::{ChunkId, Client, ClusterStatus, Error, Record, Run, ServerId};
 use chunkcast_console::block_on;
 use chunkcast_wire::{
     Digest, Holder, MAX_STEP_IDS, RecoveryRequest, RecoveryStage, RecoveryStatus, RecoveryStep,
@@ -75,6 +75,7 @@ pub fn print(
     client: &Client,
     status: &ClusterStatus,
     inherited: &archives::Inherited,
+    lost_quotas: &[(&Run, Option<u64>)],
     json: bool,
 ) -> Result<()> {
     let (complete, unheard) = match &status.custody.recovery {
@@ -105,6 +106,7 @@ pub fn print(
             "files_not_checked": files.unchecked,
             "unverified_retirements": Vec::from_iter(retirements.iter().map(ToString::to_string)),
             "unverified_stages": Vec::from_iter(steps.iter().map(ToString::to_string)),
+            "unverified_quotas": BTreeMap::from_iter(lost_quotas.iter().map(|(run, bytes)| (run.prefix(), bytes))),
             "unreadable_archives": names(&inherited.unreadable),
         }))?;
     } else {
@@ -145,6 +147,17 @@ pub fn print(
         output::note(format_args!(
             "Not recovered: the retirements of {} have no valid signature, so those names are free again.",
             output::list(&retirements)
+        ));
+    }
+    for (run, bytes) in lost_quotas {
+        let (order, verb) = match bytes {
+            Some(bytes) => (format!("quota of {bytes} bytes"), "set"),
+            None => ("removal of the quota".into(), "remove"),
+        };
+        output::note(format_args!(
+            "Not recovered: the {order} on {} was signed with keys since replaced. Repeat it with \
+             `chunkcast quota {verb}`.",
+            run.prefix()
         ));
     }
     if !inherited.overtaken.is_empty() {

@@ -5,6 +5,7 @@ use std::fs;
 use chunkcast_client::ServerId;
 
 use crate::lab::{Lab, eventually};
+use crate::revoking::lose_every_table;
 
 const AS_FORMER: &str = "--key keys/former.key --host writer:1 --timeout 2";
 
@@ -97,8 +98,7 @@ fn a_revocation_holds_where_a_revoked_admin_had_ordered_the_same() {
     eventually("it had all that the others have", || of(5).is_ok_and(|it| it == all));
 }
 
-#[test]
-fn recover_inherits_no_retirement_from_the_log_of_a_revoked_admin() {
+fn with_a_run_retired_in_a_false_log() -> Lab {
     let lab = Lab::up("--servers 6 --repair-after 600");
     // A run with no chunk there could not be retired.
     let is_held = |n| lab.put(&format!("run/more/{n}"), b"frame").contains(&"server:5".into());
@@ -107,6 +107,12 @@ fn recover_inherits_no_retirement_from_the_log_of_a_revoked_admin() {
     let lost = "server:0,server:1,server:2,server:3,server:4";
     lab.run(&format!("recover --force --yes --servers 6 --lost {lost} {AS_FORMER}")).ok();
     lab.run(&format!("retire run --yes {AS_FORMER}")).ok();
+    lab
+}
+
+#[test]
+fn recover_inherits_no_retirement_from_the_log_of_a_revoked_admin() {
+    let lab = with_a_run_retired_in_a_false_log();
     let saved = || fs::read(lab.data("server:5").join("restrictions")).unwrap();
     let before = saved();
     lab.run("dev heal .").ok();
@@ -118,4 +124,43 @@ fn recover_inherits_no_retirement_from_the_log_of_a_revoked_admin() {
     eventually("it had joined", || lab.run("status").text().contains("6 up"));
     lab.put("run/1", b"later");
     lab.assert_holds("run/0", b"frame");
+}
+
+#[test]
+fn a_server_of_the_false_log_that_starts_in_mid_recovery_hands_over_no_retirement() {
+    let lab = with_a_run_retired_in_a_false_log();
+    lab.kill("server:5");
+    lab.run("dev heal .").ok();
+    lab.run("recover --force --yes --timeout 5").fails(4, "server:5");
+    lab.run("dev start . server:5");
+    eventually("it had joined", || lab.run("status").text().contains("6 up"));
+    lab.put("run/1", b"later");
+    lab.assert_holds("run/0", b"frame");
+}
+
+#[test]
+fn a_retirement_from_before_the_revocation_outlasts_every_table() {
+    let lab = Lab::up("--servers 6");
+    lab.put("run/0", b"frame");
+    for line in [
+        "keys issue admin --name former",
+        "retire run --yes --key keys/former.key",
+        "keys revoke former",
+    ] {
+        lab.run(line).ok();
+    }
+    // Servers archive a retirement within milliseconds.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    lose_every_table(&lab);
+    eventually("it had recovered", || lab.run("recover --yes").code == 0);
+    lab.run("get run/0").fails(8, "retired");
+}
+
+/// Restrictions spread only through voters.
+#[test]
+fn recover_heeds_a_dismissal_that_the_false_logs_server_lacks() {
+    let lab = with_a_run_retired_in_a_false_log();
+    lose_every_table(&lab);
+    lab.run("dev heal .").ok();
+    lab.run("recover --yes").fails(4, "founded the log of server:5");
 }

@@ -145,6 +145,26 @@ fn a_cluster_that_f7c1d65_recovered_opens_whole() {
     assert_opens_whole("f7c1d65-recovered", true);
 }
 
+/// Its `recover` had no table. Then `mx` got a quota with room for three chunks, and the group `spots`
+/// dealt `mx/0`. The servers were killed before a checkpoint had `mx/2`.
+#[test]
+fn a_cluster_that_4a446ef2_recovered_keeps_its_quota_and_its_group() {
+    let room = Room::take();
+    let _lease = crate::saved::lease_addresses();
+    let dir = room.dir();
+    unpack(dir, "4a446ef2-recovered");
+    // The second start reads what the first one saved in the new format.
+    for next in ["mx/1\n", "mx/2\n"] {
+        let _servers = Servers::start(dir);
+        assert_eq!(ask(dir, "ls").ok().text(), "mx/0\nmx/1\nmx/2\n");
+        assert_eq!(ask(dir, &format!("get {next}")).ok().text(), next);
+        ask(dir, "put mx/3 cluster.toml --timeout 60").fails(11, "over-quota");
+        assert_eq!(ask(dir, "follow mx --group spots --count 1").ok().text(), next);
+        // Longer than the time between two checkpoints.
+        std::thread::sleep(std::time::Duration::from_millis(2500));
+    }
+}
+
 /// That release opened a second first log while server 5 was off. Its two disks hold the first log's
 /// chunks that `held.txt` names.
 #[test]

@@ -4,6 +4,7 @@ mod false_record;
 mod false_slice;
 mod false_successor;
 mod forged_acknowledgement;
+mod inheritance;
 mod limited_keys;
 mod repeated_wrong_chunk;
 mod roles;

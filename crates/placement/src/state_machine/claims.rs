@@ -43,6 +43,7 @@ impl StateMachine {
                 continue;
             }
             let replaced_copy = self.take_replaced(server, &chunk);
+            let is_withdrawn = self.withdrawn_at(&chunk).is_some();
             let Chunk { id, digest, size } = chunk;
             let content = (digest, size);
             let claim = PendingClaim { holder, session, number, content, index: self.index };
@@ -75,6 +76,7 @@ impl StateMachine {
                     Outcome::Expired
                 }
                 _ if stage != RunStage::Open => Outcome::Barred(Bar::Sealed),
+                _ if is_withdrawn => Outcome::Barred(Bar::OverQuota),
                 // Otherwise a claim that comes after the refusal would keep its copy until it expires.
                 _ if !contested && self.quotas.bar(&id, size, records)? => {
                     Outcome::Barred(Bar::OverQuota)

@@ -25,6 +25,8 @@ pub(crate) enum Edition {
     PresumesNothing,
     /// A successor withholds the [gaps](super::gaps) in the chains of series.
     WithholdsGaps,
+    /// A successor [withholds](super::withheld) each unmarked copy that it has cause to doubt, and frees none.
+    WithholdsDoubts,
 }
 
 /// A log from a release before this rule has none, and applies its entries as that release did.

@@ -19,8 +19,7 @@ use chunkcast_wire::{
 use serde::{Deserialize, Serialize};
 
 use super::opening::{Edition, Opening};
-use super::refused::Room;
-use super::withheld::withhold;
+use super::withheld::{Adoptions, withhold};
 use super::{Counters, StateMachine, tell};
 use crate::account::Account;
 use crate::entry::Evidence;
@@ -75,8 +74,8 @@ impl Recovery {
 
 impl StateMachine {
     /// The state before the first entry of the successor whose first map is `seed`. It keeps this
-    /// state machine's records and retirements, and of what it says about the servers trusts only where
-    /// their stores lay.
+    /// state machine's records, retirements and quotas, and of what it says about the servers trusts only
+    /// where their stores lay.
     pub fn into_successor(
         mut self,
         mut seed: ClusterMap,
@@ -94,7 +93,41 @@ impl StateMachine {
             first_cursor: founding.first_cursor(),
             ..Opening::default()
         };
-        let (Counters { chunks, bytes, .. }, retirements) = (self.counters, self.retirements());
+        let retirements = self.retirements();
+        // Each field is named, so that a new one cannot be dropped by omission.
+        let StateMachine {
+            counters: Counters { chunks, bytes, .. },
+            sites,
+            quotas,
+            // The seed has the servers, their drains, and those that are outlived.
+            map_history: _,
+            // Every server registers anew, and reports each copy and what it cannot explain.
+            accounts: _,
+            custody: _,
+            pending: _,
+            replaced: _,
+            silences: _,
+            // No unmarked copy is adopted under a quota.
+            withdrawals: _,
+            // Writers and the healer ask again.
+            cleared: _,
+            suspected: _,
+            moves: _,
+            spread: _,
+            upheavals: _,
+            ever_flagged: _,
+            // These describe one log's own entries and rules.
+            index: _,
+            term: _,
+            last_placing_index: _,
+            history: _,
+            copysets: _,
+            edition: _,
+            opening: _,
+            new_runs: _,
+            unmarked_bytes: _,
+            adoptions: _,
+        } = self;
         let mut successor = StateMachine {
             counters: Counters {
                 commits: opening.first_cursor,
@@ -103,9 +136,11 @@ impl StateMachine {
                 ..Counters::default()
             },
             ever_flagged: true,
+            adoptions: Adoptions { newest: opening.first_cursor, ..Adoptions::default() },
             opening: Some(opening),
-            edition: Edition::WithholdsGaps,
-            sites: self.sites,
+            edition: Edition::WithholdsDoubts,
+            sites,
+            quotas,
             ..StateMachine::found(seed)
         };
         (successor.custody.retirements, successor.custody.recovery) = (retirements, recovery);
@@ -467,9 +502,30 @@ impl StateMachine {
                 self.map_history.set_outlived(server, true);
             }
         }
+        if recovery.stage == Complete && recovery.awaited.is_empty() {
+            self.adoptions.unmarked.clear();
+        }
         self.upheavals += u64::from(recovery.allows_healing() != allowed_healing);
         self.custody.recovery = Some(recovery);
         self.open_new_runs();
+    }
+
+    /// Whether marked copies may yet be reported by those that the log waits for, or by this latecomer.
+    pub(super) fn awaits_marks_of(&self, server: ServerId) -> bool {
+        self.custody.recovery.as_ref().is_some_and(|it| {
+            it.stage < RecoveryStage::AdoptingUnmarked
+                || it.owing.get(&server) == Some(&Owes::AllCopies)
+        })
+    }
+
+    /// Whether every disk has reported its marked copies, and none is lost.
+    pub(super) fn has_every_mark(&self) -> bool {
+        let all_have_reported = |it: &Recovery| it.servers_owing(Owes::AllCopies).next().is_none();
+        self.custody.recovery.as_ref().is_some_and(all_have_reported)
+            && self
+                .opening
+                .as_ref()
+                .is_some_and(|it| it.lost.is_empty() && it.lost_disks.is_empty())
     }
 
     /// Settles a [`ClaimKind::Inherited`] on an ID that has no record, or only that of a `gap`.
@@ -482,35 +538,28 @@ impl StateMachine {
         notices: &mut Vec<Notice>,
     ) -> io::Result<Outcome> {
         let ClaimKind::Inherited { marked, .. } = kind else { unreachable!("the caller checked") };
-        let Some(recovery) = &self.custody.recovery else { return Ok(Outcome::Expired) };
-        if marked.is_none() && recovery.stage < RecoveryStage::AdoptingUnmarked {
-            return Ok(Outcome::Pending);
+        if self.custody.recovery.is_none() {
+            return Ok(Outcome::Expired);
         }
-        // A gap is proof that some bytes were committed under the ID.
-        let (is_unproven, size) = (marked.is_none() && gap.is_none(), claim.content.1);
-        let room =
-            if is_unproven { self.room_for_unmarked(&id, size, records)? } else { Room::Enough };
-        let has_every_mark = || {
-            recovery.servers_owing(Owes::AllCopies).next().is_none()
-                && self
-                    .opening
-                    .as_ref()
-                    .is_some_and(|it| it.lost.is_empty() && it.lost_disks.is_empty())
+        let (name, has_earlier_rules) =
+            ((&id, gap.is_some()), self.edition < Edition::WithholdsDoubts);
+        let weighed = match marked {
+            Some(_) if self.edition == Edition::First => Ok(Evidence::Enough),
+            Some(_) => Ok(Evidence::Lone),
+            None if has_earlier_rules => {
+                self.weigh_unmarked_by_earlier_rules(name, &claim, records)?
+            }
+            None => self.weigh_unmarked(name, &claim, records)?.ok_or(Outcome::Pending),
         };
-        let is_late = recovery.owing.get(&claim.holder.server) == Some(&Owes::AllCopies);
-        let evidence = match room {
-            Room::None(_) if is_late => return Ok(Outcome::Pending),
-            Room::None(bar) if has_every_mark() => return Ok(Outcome::Barred(bar)),
-            Room::None(_) | Room::Contested => Evidence::Unmarked,
-            _ if self.edition == Edition::First => Evidence::Enough,
-            _ if marked.is_none() && self.may_have_lost_whole_chunks() => Evidence::Unmarked,
-            _ => Evidence::Lone,
+        let evidence = match weighed {
+            Ok(evidence) => evidence,
+            Err(outcome) => return Ok(outcome),
         };
         let Some(entry) = self.reported_entry(claim, kind, evidence) else {
             return Ok(Outcome::Pending);
         };
-        if is_unproven {
-            self.count_unmarked(&id, size);
+        if has_earlier_rules && marked.is_none() && gap.is_none() {
+            self.count_unmarked(&id, claim.content.1);
         }
         let entry = match gap {
             Some(Entry { committed_at, is_in_feed, .. }) => {
@@ -525,6 +574,9 @@ impl StateMachine {
                 entry
             }
         };
+        if !has_earlier_rules {
+            self.adoptions.newest = self.counters.commits;
+        }
         if evidence == Evidence::Unmarked {
             let condition = entry.condition(self.map());
             notices.push(Notice::Changed { id: id.clone(), condition, entry });

@@ -1,23 +1,25 @@
-//! Unmarked copies that a seal or a quota bars.
+//! How a successor from before [`Edition::WithholdsDoubts`] judges unmarked copies, so that its entries
+//! replay as they ran.
 //!
-//! Most are writes that the lost log refused, or would have. An acknowledged chunk is marked on all its
-//! holders, so once every disk has reported its marked copies, such a copy was never acknowledged and
-//! is released. Where there is doubt it is [withheld](super::withheld).
+//! It releases those that a seal or a quota bars, once every disk has reported its marked copies.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use chunkcast_wire::{Bar, ChunkId, Run, RunStage};
+use chunkcast_wire::{Bar, ChunkId, Outcome, REPLICAS, RecoveryStage, Run, RunStage};
 use serde::{Deserialize, Serialize};
 
 use super::StateMachine;
+use super::opening::Edition;
 use crate::Records;
+use crate::entry::Evidence;
+use crate::pending::PendingClaim;
 
 /// For each run with a quota, the bytes that were adopted with no mark.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct UnmarkedBytes(BTreeMap<Run, u64>);
 
-pub(super) enum Room {
+enum Room {
     Enough,
     /// Other unmarked copies have taken it, and this one may be the one that a reader has seen.
     Contested,
@@ -25,7 +27,40 @@ pub(super) enum Room {
 }
 
 impl StateMachine {
-    pub(super) fn room_for_unmarked(
+    /// The evidence for a new record, or else the outcome of a claim that makes none.
+    pub(super) fn weigh_unmarked_by_earlier_rules(
+        &self,
+        (id, is_gap): (&ChunkId, bool),
+        claim: &PendingClaim,
+        records: &mut impl Records,
+    ) -> io::Result<Result<Evidence, Outcome>> {
+        if self.recovery_stage() < RecoveryStage::AdoptingUnmarked {
+            return Ok(Err(Outcome::Pending));
+        }
+        let room = if is_gap {
+            Room::Enough
+        } else {
+            self.room_for_unmarked(id, claim.content.1, records)?
+        };
+        Ok(match room {
+            Room::None(_) if self.awaits_marks_of(claim.holder.server) => Err(Outcome::Pending),
+            Room::None(bar) if self.has_every_mark() => Err(Outcome::Barred(bar)),
+            Room::None(_) | Room::Contested => Ok(Evidence::Unmarked),
+            _ if self.edition == Edition::First => Ok(Evidence::Enough),
+            _ if self.may_have_lost_whole_chunks() => Ok(Evidence::Unmarked),
+            _ => Ok(Evidence::Lone),
+        })
+    }
+
+    /// Whether enough is declared lost to have held every copy of a chunk.
+    fn may_have_lost_whole_chunks(&self) -> bool {
+        let opening = self.opening.iter().filter(|_| self.edition >= Edition::PresumesNothing);
+        let bereft =
+            opening.flat_map(|it| it.lost.iter().chain(it.lost_disks.iter().map(|it| &it.0)));
+        BTreeSet::from_iter(bereft).len() >= REPLICAS
+    }
+
+    fn room_for_unmarked(
         &self,
         id: &ChunkId,
         size: u32,

@@ -1,28 +1,67 @@
 //! Unmarked copies that a successor can neither adopt nor release.
 //!
-//! A copy with no mark may be the last of an acknowledged chunk, or the bytes of a refused write. A
-//! marked copy of its ID tells which, but with three servers' disks gone, none may be left. The ID is
-//! then *withheld*: taken and unreadable, with every copy kept, until a marked copy turns up or an
-//! admin adopts it.
+//! A copy with no mark may be the last of a committed chunk, or the bytes of a refused write. A marked
+//! copy of its ID tells which. Without one, it is adopted only if nothing can have refused it: no seal, no
+//! quota, no rival, and no chunk whose marks were on a disk that is lost. Otherwise the ID is *withheld*:
+//! taken and unreadable, with every copy kept, until a marked copy turns up or an admin adopts it.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io;
 
-use chunkcast_wire::{Chunk, ChunkId, ClaimKind, Outcome, REPLICAS, ServerId};
+use chunkcast_wire::{Chunk, ChunkId, ClaimKind, Digest, Outcome, RunStage, ServerId};
+use serde::{Deserialize, Serialize};
 
-use super::opening::Edition;
 use super::{MAX_REPLACED_PER_SERVER, StateMachine};
 use crate::entry::Evidence;
 use crate::pending::PendingClaim;
 use crate::{Entry, Notice, Records};
 
+/// Any further ID counts as one with rivals.
+const MAX_UNMARKED_IDS: usize = 65_536;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Adoptions {
+    /// While servers report: the digest of each ID's unmarked copies, or `None` if they differ.
+    pub(super) unmarked: BTreeMap<ChunkId, Option<Digest>>,
+    /// The cursor of the newest commit that an earlier log may have had too.
+    pub(super) newest: u64,
+}
+
+impl Adoptions {
+    /// Returns whether all unmarked copies of the ID agree so far.
+    fn note_unmarked(&mut self, id: &ChunkId, digest: Digest) -> bool {
+        if self.unmarked.len() >= MAX_UNMARKED_IDS && !self.unmarked.contains_key(id) {
+            return false;
+        }
+        let agreed = self.unmarked.entry(id.clone()).or_insert(Some(digest));
+        agreed.take_if(|it| *it != digest);
+        agreed.is_some()
+    }
+}
+
 impl StateMachine {
-    /// Whether enough is declared lost to have held every copy of a chunk.
-    pub(super) fn may_have_lost_whole_chunks(&self) -> bool {
-        let opening = self.opening.iter().filter(|_| self.edition >= Edition::PresumesNothing);
-        let bereft =
-            opening.flat_map(|it| it.lost.iter().chain(it.lost_disks.iter().map(|it| &it.0)));
-        BTreeSet::from_iter(bereft).len() >= REPLICAS
+    /// The cursor of the newest commit that an earlier log may have dealt to a group.
+    pub fn newest_inherited_commit(&self) -> Option<u64> {
+        Some(self.adoptions.newest).filter(|&it| it > 0)
+    }
+
+    /// What an unmarked copy shows of an ID that has no record, or only that of a gap. `None` if it is
+    /// too early to say.
+    pub(super) fn weigh_unmarked(
+        &mut self,
+        (id, is_gap): (&ChunkId, bool),
+        claim: &PendingClaim,
+        records: &mut impl Records,
+    ) -> io::Result<Option<Evidence>> {
+        let has_no_rival = self.adoptions.note_unmarked(id, claim.content.0);
+        if self.awaits_marks_of(claim.holder.server) {
+            return Ok(None);
+        }
+        // A gap is proof that some bytes were committed under the ID. A quota may have had less room then.
+        let may_be_barred = !is_gap
+            && (records.stage(id.as_str())? != RunStage::Open || self.quotas.have_ever_bound(id));
+        let is_beyond_doubt = has_no_rival && !may_be_barred && self.has_every_mark();
+        Ok(Some(if is_beyond_doubt { Evidence::Lone } else { Evidence::Unmarked }))
     }
 
     pub(super) fn adopt_withheld(

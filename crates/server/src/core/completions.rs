@@ -107,7 +107,7 @@ impl ServerCore {
             (Purpose::Position, result) => {
                 self.custody.high_water_mark.on_saved(now, result.is_ok())
             }
-            (Purpose::Map, result) => self.map_saver.on_saved(now, result.is_ok()),
+            (Purpose::Map, result) => self.on_map_saved(now, result.is_ok()),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use chunkcast_links::Heard;
 use chunkcast_wire::{
-    ClaimKind, Claims, Message, NetOut, Reply, Session, StreamEvent, StreamId, Time,
+    ClaimKind, Claims, Message, NetOut, Outcome, Reply, Session, StreamEvent, StreamId, Time,
 };
 
 use super::ServerCore;
@@ -55,7 +55,14 @@ impl ServerCore {
             Message::Outcomes { session, outcomes }
                 if Some(session) == self.session_manager.session() =>
             {
-                for (number, outcome) in outcomes {
+                let awaits_map = self.has_unsaved_outlived();
+                for (number, mut outcome) in outcomes {
+                    if awaits_map
+                        && matches!(outcome, Outcome::Holder { .. })
+                        && !self.copies.claims.is_inherited(number)
+                    {
+                        outcome = Outcome::Pending;
+                    }
                     self.copies.on_outcome(now, number, outcome, &mut self.jobs);
                 }
             }

@@ -32,6 +32,7 @@ pub struct Reporting {
     send_at: Time,
     open_archive_reads: usize,
     open_proofs: usize,
+    has_refused_a_successor: bool,
     pub handover: Handover,
     pub run_search: RunSearch,
     /// Every server that the cluster file or a map has named. A successor may lack some of them, if
@@ -109,6 +110,7 @@ impl ServerCore {
             }
             RecoveryRequest::Inherit(_)
             | RecoveryRequest::Step(_)
+            | RecoveryRequest::Certify(_)
             | RecoveryRequest::ExcuseVoters(_) => Reply::Refused(Refusal::Denied),
         })
     }
@@ -153,7 +155,16 @@ impl ServerCore {
     ) {
         let foundings = update.founding.zip(self.attachment.map().founding);
         if foundings.is_some_and(|(announced, own)| announced.succeeds(own)) {
+            let announced = update.founding;
             self.attachment.on_announced(now, from, update, net);
+            if self.attachment.map().founding != announced
+                && !std::mem::replace(&mut self.reporting.has_refused_a_successor, true)
+            {
+                tracing::error!(
+                    "{from} has a newer log that no present admin has signed for, so this server \
+                     does not join; if that is the cluster's log, run `chunkcast recover`"
+                );
+            }
         }
     }
 
@@ -287,6 +298,10 @@ impl ServerCore {
             && self.is_report_due(now)
         {
             self.reporting.send_at = now + REPEAT_RECOVERY_PROGRESS;
+            // The log must know of every rival before it adopts an unmarked copy.
+            if self.copies.has_uncounted_inherited() {
+                return;
+            }
             let complete = !self.copies.has_unsettled_inherited();
             let strangers = self.strangers().take(MAX_STRANGERS).collect();
             let sites = self.unconfirmed_sites();

@@ -10,9 +10,9 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use chunkcast_wire::{
     Control, Core, Destination, Grant, KeyFingerprint, Lapse, MAX_PAGE_RESTRICTIONS,
-    MAX_RESTRICTIONS, Message, NetOut, Outbox, Pieces, Refusal, Reply, Request, Restriction,
-    RestrictionGossip, Restrictions, Role, ServerId, SignedRestriction, Source, StreamEvent,
-    StreamId, StreamOp, Time, TransferId, hashes_of,
+    MAX_RESTRICTIONS, Message, NetOut, Outbox, Pieces, Refusal, Reply, Request, RestrictionGossip,
+    Restrictions, Role, ServerId, SignedRestriction, Source, StreamEvent, StreamId, StreamOp, Time,
+    TransferId, hashes_of,
 };
 
 use super::restrictions::SharedRestrictions;
@@ -61,10 +61,6 @@ pub struct Guard<C> {
     unsaved: Vec<(StreamId, u64, u64)>,
     review_at: Time,
     is_usurper: bool,
-}
-
-fn count_dismissals(restrictions: &Restrictions) -> usize {
-    restrictions.iter().filter(|it| matches!(it.restriction, Restriction::Dismissal(_))).count()
 }
 
 struct Peer {
@@ -167,7 +163,9 @@ impl<C: Guarded> Guard<C> {
         let is_granted = peer.grant.as_ref().is_none_or(|grant| grant.confine(request));
         let reply = match request {
             _ if !is_granted => Some(Reply::Refused(Refusal::Denied)),
-            Request::Restrict(_) | Request::Restrictions if peer.role != Role::Admin => {
+            Request::Restrict(_) | Request::Restrictions | Request::StandingOrders
+                if peer.role != Role::Admin =>
+            {
                 Some(Reply::Refused(Refusal::Denied))
             }
             Request::Restrict(signed) => self.restrict(stream, number, signed),
@@ -175,6 +173,10 @@ impl<C: Guarded> Guard<C> {
                 let all = self.shared.current();
                 Some(Reply::Restrictions(all.iter().map(|it| it.restriction.clone()).collect()))
             }
+            Request::StandingOrders => Some(Reply::StandingOrders {
+                dismissals: self.shared.current().dismissals().cloned().collect(),
+                void_quotas: self.shared.void_quotas(),
+            }),
             _ => return true,
         };
         reply.into_iter().for_each(|reply| net.send(stream, Message::Reply { number, reply }));
@@ -310,10 +312,10 @@ impl<C: Guarded> Core for Guard<C> {
     fn poll(&mut self, now: Time, out: &mut Outbox<C::Effect>) -> Time {
         let version = self.shared.version();
         if std::mem::replace(&mut self.version, version) != version {
-            let dismissed = count_dismissals(&self.restrictions);
+            let dismissed = self.restrictions.dismissals().count();
             (self.restrictions, self.review_at) = (self.shared.current(), now);
             // An order that is void now may have kept out a good one, which no peer offers again.
-            let may_lack_some = count_dismissals(&self.restrictions) > dismissed;
+            let may_lack_some = self.restrictions.dismissals().count() > dismissed;
             for (&stream, _) in self.peers.iter().filter(|(_, peer)| peer.gossiped.is_some()) {
                 self.send_summary(stream, &mut out.net);
                 if may_lack_some {

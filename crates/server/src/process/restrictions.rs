@@ -2,6 +2,7 @@
 //!
 //! Each data folder has a copy in a file of its own. That belongs to no log, so `recover` leaves it be.
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
@@ -11,7 +12,8 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use chunkcast_wire::{
-    Restriction, Restrictions, RetirementVerifier, SignedRestriction, TooManyRestrictions, codec,
+    Quota, Restriction, Restrictions, RetirementVerifier, Run, SignedRestriction,
+    TooManyRestrictions, codec,
 };
 
 use super::{ServerError, spawn};
@@ -27,6 +29,8 @@ pub struct SharedRestrictions(Arc<Shared>);
 struct Shared {
     verifier: RetirementVerifier,
     current: Mutex<Arc<Restrictions>>,
+    /// The quotas of an earlier authority. They bind nobody, and are kept so that `recover` can name them.
+    former_quotas: BTreeMap<Run, Quota>,
     changed: Condvar,
     /// Counts the changes since the start. It rises only under the lock.
     version: AtomicU64,
@@ -41,9 +45,6 @@ impl SharedRestrictions {
         folders: Vec<PathBuf>,
         verifier: RetirementVerifier,
     ) -> Result<SharedRestrictions, ServerError> {
-        let (current, changed, version, saved) = Default::default();
-        let shared =
-            SharedRestrictions(Arc::new(Shared { verifier, current, changed, version, saved }));
         let mut copies = Vec::new();
         for folder in &folders {
             match read(folder) {
@@ -58,6 +59,18 @@ impl SharedRestrictions {
             }
         }
         copies.dedup();
+        let mut former = Restrictions::default();
+        for signed in copies.iter().flatten() {
+            if matches!(signed.restriction, Restriction::Quota(..))
+                && !signed.is_by_an_admin(&verifier)
+            {
+                _ = former.add(signed.clone());
+            }
+        }
+        let (current, changed, version, saved) = Default::default();
+        let former_quotas = former.quotas().clone();
+        let shared = Shared { verifier, current, former_quotas, changed, version, saved };
+        let shared = SharedRestrictions(Arc::new(shared));
         // Those of an earlier authority drop out here, as its keys have.
         copies.into_iter().for_each(|copy| _ = shared.add(copy));
         for folder in folders {
@@ -69,6 +82,12 @@ impl SharedRestrictions {
 
     pub fn current(&self) -> Arc<Restrictions> {
         self.lock().clone()
+    }
+
+    /// The quotas that new keys have voided, and that no admin has set again.
+    pub fn void_quotas(&self) -> Vec<(Run, Quota)> {
+        let (current, former) = (self.current(), self.0.former_quotas.clone());
+        former.into_iter().filter(|(run, _)| !current.quotas().contains_key(run)).collect()
     }
 
     pub fn version(&self) -> u64 {
@@ -109,7 +128,15 @@ impl SharedRestrictions {
             let current = self.0.changed.wait_while(self.lock(), |_| self.version() == saved);
             let version = self.version();
             let current = current.unwrap_or_else(PoisonError::into_inner).clone();
-            match write(folder, &current) {
+            let unsigned = self.void_quotas().into_iter().map(|(run, quota)| {
+                let (certificate, signature) = Default::default();
+                SignedRestriction {
+                    restriction: Restriction::Quota(run, quota),
+                    certificate,
+                    signature,
+                }
+            });
+            match write(folder, current.iter().cloned().chain(unsigned).collect()) {
                 Ok(()) => {
                     saved = version;
                     self.0.saved.fetch_max(version, SeqCst);
@@ -134,11 +161,11 @@ fn read(folder: &Path) -> io::Result<Vec<SignedRestriction>> {
     }
 }
 
-fn write(folder: &Path, restrictions: &Restrictions) -> io::Result<()> {
+fn write(folder: &Path, restrictions: Vec<SignedRestriction>) -> io::Result<()> {
     let mut options = fs::File::options();
     let mut file =
         options.write(true).create(true).truncate(true).mode(0o600).open(folder.join(DRAFT))?;
-    file.write_all(&codec::encode(&(VERSION, Vec::from_iter(restrictions.iter()))))?;
+    file.write_all(&codec::encode(&(VERSION, restrictions)))?;
     file.sync_all()?;
     fs::rename(folder.join(DRAFT), folder.join(FILE))?;
     fs::File::open(folder)?.sync_all()

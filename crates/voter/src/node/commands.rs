@@ -91,6 +91,8 @@ impl VoterCore {
             }
             Command::FollowerGroup { .. }
             | Command::Quota(..)
+            | Command::Withdraw(_)
+            | Command::Readmit { .. }
             | Command::VoterCertificate(_)
             | Command::Drain { .. }
             | Command::Unexplained { .. }
@@ -128,6 +130,12 @@ impl VoterCore {
             {
                 return;
             }
+            // Or before it heard that the key is revoked.
+            VoterMessage::Retire(it)
+                if self.proposer.restrictions.revokes(&it.certificate, &self.config.verifier) =>
+            {
+                return;
+            }
             VoterMessage::Retire(retirement) => Command::Retire(retirement),
             VoterMessage::Inherit(retirement) => Command::Inherit(retirement),
             _ => return,
@@ -153,7 +161,7 @@ impl VoterCore {
         trust.is_usurped(self.applier.state_machine.map())
     }
 
-    /// The log lacks one that an admin has just set, and a successor lacks them all. Only the leader
+    /// The log lacks one that an admin has just set, and a successor may lack any. Only the leader
     /// proposes them, since a voter that was cut off may have a dismissed admin's.
     pub(super) fn propose_missing_quotas(&mut self) {
         if self.has_state && self.replica.is_leader() {

@@ -299,7 +299,11 @@ impl VoterCore {
             {
                 Refusal::Denied
             }
-            Request::Suspect(..) if !matches!(role, Role::Writer | Role::Admin) => Refusal::Denied,
+            Request::Suspect(..) | Request::WhyBarred(_) | Request::Readmit { .. }
+                if !matches!(role, Role::Writer | Role::Admin) =>
+            {
+                Refusal::Denied
+            }
             Request::Retirements { from } if matches!(role, Role::Server(_)) => {
                 return self.watchers.watch(asker, from);
             }
@@ -332,6 +336,7 @@ impl VoterCore {
             | Request::Runs { .. }
             | Request::RetiredRuns { .. }
             | Request::WhyBarred(_)
+            | Request::Readmit { .. }
             | Request::Quotas { .. }
             | Request::RunState(_)
             | Request::UnorderedRun { .. }
@@ -365,6 +370,7 @@ impl VoterCore {
             | Request::HasReceipts(_)
             | Request::Restrict(_)
             | Request::Restrictions
+            | Request::StandingOrders
             | Request::Beamlines
             | Request::Vitals => Refusal::Unavailable,
         };

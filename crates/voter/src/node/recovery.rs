@@ -71,6 +71,14 @@ impl VoterCore {
                 self.replica.excuse(&silent);
                 return asker.reply(Reply::Done, net);
             }
+            RecoveryRequest::Certify(it)
+                if self
+                    .voter_certificates
+                    .trust()
+                    .is_signed_by_an_admin(state_machine.founding(), std::slice::from_ref(&it)) =>
+            {
+                RecoveryRequest::Certify(it)
+            }
             step @ RecoveryRequest::Step(_) => {
                 // They must be in the log before any copy is adopted.
                 self.propose_missing_quotas();
@@ -99,7 +107,9 @@ impl VoterCore {
             let targets = page.into_iter().map(|it| it.target).collect();
             return asker.reply(Reply::Recovery(RecoveryReply::Overtaken(targets)), net);
         }
-        page.retain(|it| self.config.verifier.verify(it));
+        // One server's word cannot show that an admin gave an order before being dismissed.
+        let (verifier, restrictions) = (&self.config.verifier, &self.proposer.restrictions);
+        page.retain(|it| verifier.verify(it) && !restrictions.dismisses(&it.certificate, verifier));
         self.queries.await_majority(asker, Request::Recovery(RecoveryRequest::Inherit(page)));
     }
 

@@ -8,7 +8,7 @@ use std::io;
 
 use chunkcast_placement::{Knowledge, RecordStore, RecordView, Records, Scope};
 use chunkcast_wire::{
-    Bar, ChunkId, MAX_ID_BYTES, MAX_LOOKUP_IDS, MAX_PAGE_RECORDS, MAX_PAGE_RETIREMENTS,
+    Bar, Chunk, ChunkId, MAX_ID_BYTES, MAX_LOOKUP_IDS, MAX_PAGE_RECORDS, MAX_PAGE_RETIREMENTS,
     RecoveryStage, Refusal, Reply, Request, Run, RunStage, RunState, ServerId,
 };
 
@@ -72,7 +72,6 @@ impl QueryBatch {
                     widen(Scope::RunsAround(prefix));
                     widen(Scope::Runs { prefix })
                 }
-                Request::WhyBarred(chunk) => widen(Scope::RunsAround(chunk.id.as_str())),
                 Request::RunState(run) => widen(Scope::Runs { prefix: run.prefix() }),
                 _ => {}
             }
@@ -93,7 +92,6 @@ impl QueryBatch {
 fn ids_of(request: &Request) -> &[ChunkId] {
     match request {
         Request::Locate(id) => std::slice::from_ref(id),
-        Request::WhyBarred(chunk) => std::slice::from_ref(&chunk.id),
         Request::Lookup(ids) => &ids[..ids.len().min(MAX_LOOKUP_IDS)],
         _ => &[],
     }
@@ -190,15 +188,6 @@ fn look_up(
         // The table may still have records of a run that the lost log had retired.
         _ if knowledge.recovery_stage == RecoveryStage::InheritingRetirements => unavailable,
         Request::Locate(id) => locate(knowledge, records, id)?,
-        Request::WhyBarred(chunk) => match locate(knowledge, records, &chunk.id)? {
-            Reply::Located(None) if records.stage(chunk.id.as_str())? != RunStage::Open => {
-                Reply::Barred(Bar::Sealed)
-            }
-            Reply::Located(None) if knowledge.quotas.bar(&chunk.id, chunk.size, records)? => {
-                Reply::Barred(Bar::OverQuota)
-            }
-            reply => reply,
-        },
         Request::Quotas { prefix } => {
             // No run's name is longer than an ID.
             let prefix = &prefix[..prefix.floor_char_boundary(MAX_ID_BYTES)];
@@ -282,6 +271,22 @@ fn look_up(
             page.map_or(in_future, Reply::Followed)
         }
         _ => unavailable,
+    })
+}
+
+pub(super) fn why_barred(
+    knowledge: &Knowledge,
+    records: &RecordStore,
+    chunk: &Chunk,
+) -> io::Result<Reply> {
+    Ok(match locate(knowledge, records, &chunk.id)? {
+        Reply::Located(None) if records.stage(chunk.id.as_str())? != RunStage::Open => {
+            Reply::Barred(Bar::Sealed)
+        }
+        Reply::Located(None) if knowledge.quotas.bar(&chunk.id, chunk.size, records)? => {
+            Reply::Barred(Bar::OverQuota)
+        }
+        reply => reply,
     })
 }
 

@@ -12,6 +12,7 @@ mod foundings;
 mod full_disks;
 mod history;
 mod late_mounts;
+mod over_quota;
 mod own_disks;
 mod proofs;
 mod replicas;

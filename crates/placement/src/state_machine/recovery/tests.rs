@@ -1,4 +1,6 @@
+mod doubts;
 mod refused;
+mod withdrawals;
 
 use chunkcast_wire::*;
 
@@ -443,18 +445,15 @@ fn a_rival_never_takes_the_id_of_a_chunk_that_lost_every_copy_and_record() {
     assert_eq!(log.claim(3, "old/1", b"rival", ClaimKind::Holds), Outcome::Conflict);
 }
 
-// Known issue: the log sees just what it would if this were a healed copy of an acknowledged chunk.
-// See journal/bugs/recovery/bug-recover-adopts-a-rival.md.
 #[test]
-#[should_panic(expected = "a rival took the ID")]
 fn a_rival_never_takes_the_id_of_a_chunk_whose_third_copy_was_lost_earlier() {
     let outcome = Log::after_losing(6..8).claim(3, "old/1", b"rival", UNMARKED);
     assert_eq!(outcome, Outcome::Withheld, "a rival took the ID");
 }
 
 #[test]
-fn an_unmarked_last_copy_is_adopted_after_two_losses_or_on_the_admins_word() {
-    let outcome = Log::after_losing(6..8).claim(3, "old/1", b"old", UNMARKED);
+fn an_unmarked_last_copy_is_adopted_if_no_disk_is_lost_or_on_the_admins_word() {
+    let outcome = Log::after_losing(8..8).claim(3, "old/1", b"old", UNMARKED);
     assert!(matches!(outcome, Outcome::Holder { .. }));
 
     let mut log = Log::after_losing(5..8);

@@ -56,6 +56,14 @@ impl Copies {
         self.table.any(|copy| copy.inherited.is_some() && self.holds_up_report(&copy.chunk))
     }
 
+    /// Whether the log has yet to hear of an unmarked copy from before the recovery.
+    pub fn has_uncounted_inherited(&self) -> bool {
+        self.table.any(|copy| {
+            matches!(copy.inherited, Some(Inherited::Unmarked))
+                && matches!(copy.phase, Phase::Checking { .. } | Phase::Claimed { counted: false })
+        })
+    }
+
     /// All writes wait for the report, so it does not wait for a full disk to record what the log
     /// has decided.
     pub fn holds_up_report(&self, chunk: &Chunk) -> bool {

@@ -1,4 +1,7 @@
+//! Successors that were founded before they withheld every doubtful copy keep their rules.
+
 use super::*;
+use crate::state_machine::opening::Edition;
 
 const OVER_QUOTA: Outcome = Outcome::Barred(Bar::OverQuota);
 
@@ -6,9 +9,15 @@ fn quota(bytes: u64) -> Command {
     Command::Quota("run".parse().unwrap(), Quota { serial: 1, bytes: Some(bytes) })
 }
 
+fn earlier_successor() -> Log {
+    let mut log = Log::successor(0..SERVERS);
+    log.state_machine.edition = Edition::WithholdsGaps;
+    log
+}
+
 #[test]
 fn unmarked_copies_take_no_run_beyond_its_quota() {
-    let mut log = Log::successor(0..SERVERS);
+    let mut log = earlier_successor();
     log.apply(quota(10));
     assert!(matches!(log.claim(0, "run/0", b"marked", MARKED), Outcome::Holder { .. }));
     log.report(0..SERVERS, false);
@@ -20,7 +29,7 @@ fn unmarked_copies_take_no_run_beyond_its_quota() {
 
 #[test]
 fn a_sealed_run_gets_its_marked_copies_back_and_no_others() {
-    let mut log = Log::successor(0..SERVERS);
+    let mut log = earlier_successor();
     let target = Retirable::Step(Box::new(RunStep::Seal("run".parse().unwrap())));
     let (certificate, signature) = ("admin".into(), "signed".into());
     log.apply(Command::Inherit(Retirement { target, certificate, signature }));
