@@ -73,6 +73,9 @@ impl Command {
 }
 
 /// Returns once the log goes by it. The voters take it there from their servers, after `recover` too.
+///
+/// A command that failed may have left the next serial at a server that is cut off. So each first uses
+/// that serial up on the present bound, and only then orders its own.
 fn set(
     connection: &Connection,
     run: &Run,
@@ -80,17 +83,23 @@ fn set(
     timeout: Duration,
 ) -> Result<QuotaUse> {
     let (client, file) = (connection.connect(timeout)?, connection.file()?);
-    let (mut ordered, mut deadline) = (None, None);
+    let (mut ordered, mut is_final, mut deadline) = (None, false, None);
     loop {
         let logged = block_on(client.quotas(run.prefix()))?.into_iter().find(|it| it.run == *run);
         match (logged, ordered) {
-            (Some(logged), Some(ordered)) if logged.quota == ordered => return Ok(logged),
+            (Some(logged), Some(ordered)) if is_final && logged.quota == ordered => {
+                return Ok(logged);
+            }
             (None, None) if bytes.is_none() => {
                 return Err(crate::exit::bad_input(format_args!("{run} has never had a quota")));
             }
             // It may have been overtaken by an order that the log did not have yet.
             (logged, _) if logged.as_ref().map(|it| it.quota) >= ordered => {
-                let serial = logged.map_or(0, |it| it.quota.serial).saturating_add(1);
+                let present = logged.map_or(Quota { serial: 0, bytes: None }, |it| it.quota);
+                let is_first_final = !std::mem::replace(&mut is_final, ordered.is_some());
+                let serial = present.serial.saturating_add(1);
+                let bytes = if is_final { bytes } else { present.bytes };
+                deadline.take_if(|_| is_first_final);
                 let quota = *ordered.insert(Quota { serial, bytes });
                 restrictions::impose(&client, &file, &Restriction::Quota(run.clone(), quota))?;
             }

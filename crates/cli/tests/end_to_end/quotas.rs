@@ -1,5 +1,7 @@
 //! Quotas, as an admin sets them and writers meet them.
 
+use chunkcast_console::block_on;
+use chunkcast_wire::{Quota, Restriction, ServerId};
 use serde_json::json;
 
 use crate::lab::{Lab, Ran, eventually, frame};
@@ -63,4 +65,20 @@ fn racing_writers_fill_nested_quotas_exactly() {
     });
     assert!(stored[0] + stored[1] <= 2 && stored.iter().sum::<usize>() == 10, "{stored:?}");
     assert_eq!(lab.run("runs --json").ok().json()[0]["bytes"], 1_000_000);
+}
+
+#[test]
+fn an_order_that_failed_does_not_undo_a_later_one() {
+    let lab = Lab::up("--servers 3");
+    lab.run("quota set mx --bytes 1").ok();
+    let client = crate::series::connect(&lab);
+    let serial = block_on(client.quotas("mx/")).unwrap()[0].quota.serial + 1;
+    lab.run("quota set mx --bytes 1000").ok();
+    // The second travels with the first, and so shows when that has arrived.
+    for run in ["mx", "witness"] {
+        let late = Restriction::Quota(run.parse().unwrap(), Quota { serial, bytes: Some(1 << 30) });
+        block_on(client.restrict(ServerId(0), late)).unwrap();
+    }
+    eventually("the orders had spread", || lab.run("quota list").text().contains("witness"));
+    put(&lab, "mx/0").fails(11, "over-quota");
 }

@@ -450,6 +450,7 @@ impl Core for ClientCore {
         event: StreamEvent,
         out: &mut Outbox<Finished>,
     ) {
+        self.standing.on_stream(stream, &event, self.attachment.map());
         let event = match self.attachment.on_stream(now, stream, event, &mut out.net) {
             Heard::FromVoter(Message::Reply { number, reply }) => {
                 return self.on_voters_reply(now, number, reply);

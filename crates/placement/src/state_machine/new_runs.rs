@@ -11,6 +11,7 @@ use chunkcast_wire::{ChunkId, MAX_ASKED_RUNS, RecoveryStage, Run, ServerId, Sess
 use serde::{Deserialize, Serialize};
 
 use super::StateMachine;
+use super::opening::Edition;
 use crate::knowledge::{open_run_around, prefixes};
 
 /// Further runs wait for the end of the recovery.
@@ -85,7 +86,11 @@ impl StateMachine {
     /// Whether a log that is shut takes this ID, which has no record. If not, it may start to ask.
     pub(super) fn admit_to_new_run(&mut self, id: &ChunkId) -> bool {
         if self.new_runs.cover(id.as_str()) || self.recovery_stage() == RecoveryStage::Complete {
-            return self.takes_new_runs();
+            // A quota's use is known only if no copy under it is left to report.
+            let mut quotas = self.quotas.limits_on(id);
+            let knows_use = self.edition < Edition::WithholdsDoubts
+                || quotas.all(|(run, _)| self.new_runs.cover(run.prefix()));
+            return self.takes_new_runs() && knows_use;
         }
         self.ask_about_runs_around(id.as_str());
         false

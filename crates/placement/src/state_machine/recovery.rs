@@ -352,12 +352,21 @@ impl StateMachine {
         is_new: bool,
         disks: &[Option<DiskState>],
     ) {
+        let earlier_sessions = 1..=self.counter_base();
         if let Some(opening) = &mut self.opening {
+            let is_back = |(number, disk): (DiskNumber, &Option<DiskState>)| {
+                opening.lost_disks.contains(&(server, number))
+                    && disk.is_some_and(|it| earlier_sessions.contains(&it.mark.session))
+            };
+            let has_a_disk_back = self.edition >= Edition::WithholdsDoubts
+                && (0..).zip(disks).take(MAX_DISKS).any(is_back);
             opening.unheard.remove(&server);
             opening.lost.remove(&server);
             opening.missing_disks.retain(|&(owner, _)| owner != server);
             if let Some(recovery) = &mut self.custody.recovery {
-                recovery.owing.extend(is_new.then_some((server, Owes::AllCopies)));
+                recovery
+                    .owing
+                    .extend((is_new || has_a_disk_back).then_some((server, Owes::AllCopies)));
                 let owed = if recovery.owing.contains_key(&server) { MAX_DISKS } else { 0 };
                 let failed = (0..).zip(disks).take(owed).filter(|(_, disk)| disk.is_none());
                 let failed = failed.map(|(number, _)| (server, number));

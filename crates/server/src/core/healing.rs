@@ -54,9 +54,12 @@ impl ServerCore {
             self.healing.scrubber.request(ScrubReason::Reclaim { expiries });
         }
         let under_way = self.healing.scrubber.scrub_reason();
+        // The report's walk claims every copy too, and unlike this one it says which are marked.
+        let awaits_report = self.owes_marked_copies();
         let reclaim = self
             .session_manager
             .expiries_to_make_good()
+            .filter(|_| !awaits_report)
             .map(|expiries| ScrubReason::Reclaim { expiries });
         let damage = std::mem::replace(&mut self.healing.damage_seen, self.copies.damage_found);
         let urgent = (damage != self.healing.damage_seen).then_some(ScrubReason::Urgent);

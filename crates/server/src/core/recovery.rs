@@ -208,11 +208,13 @@ impl ServerCore {
         }
     }
 
+    pub(super) fn owes_marked_copies(&self) -> bool {
+        self.custody.log_bindings.owes_report() && !self.reporting.marked_are_settled
+    }
+
     /// The walk that the log is waiting for, if any.
     pub(super) fn report_scrub_reason(&self) -> Option<ScrubReason> {
-        let Reporting { marked_are_settled, handover, .. } = &self.reporting;
-        let is_due =
-            self.custody.log_bindings.owes_report() && handover.is_done() && !marked_are_settled;
+        let is_due = self.owes_marked_copies() && self.reporting.handover.is_done();
         self.session_manager
             .expiries()
             .filter(|_| is_due)

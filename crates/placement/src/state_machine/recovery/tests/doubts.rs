@@ -76,3 +76,28 @@ fn adopted_commits_count_as_inherited_and_new_ones_do_not() {
     assert_eq!(log.state_machine.commit_numbers().end, adopted + 1);
     assert_eq!(log.state_machine.newest_inherited_commit(), Some(adopted));
 }
+
+#[test]
+fn a_lost_disk_that_returns_owes_a_report_and_its_marks_count() {
+    let mut log = Log::successor(0..SERVERS);
+    log.apply(Command::Recover(RecoveryStep::DeclareDisksLost(vec![(ServerId(7), 1)])));
+    log.report(0..SERVERS, true);
+    assert_eq!(log.claim(3, "run/1", b"rival", UNMARKED), Outcome::Withheld);
+    log.register_with(7, vec![USED, EMPTY]);
+    assert!(!log.state_machine.owes_report(ServerId(7)));
+    log.register_with(7, vec![USED, USED]);
+    log.claim(7, "run/1", b"frame", MARKED);
+    assert_eq!(log.shows("run/1", b"frame"), Some(true));
+}
+
+#[test]
+fn a_new_run_waits_while_the_use_of_a_quota_around_it_is_unknown() {
+    let mut log = Log::successor(0..SERVERS);
+    log.apply(quota(Some(1000)));
+    let write = |log: &mut Log| log.claim(0, "run/new/0", b"frame", ClaimKind::Holds);
+    write(&mut log);
+    log.lack(0..SERVERS, "run/new");
+    assert_eq!(write(&mut log), Outcome::Expired);
+    log.lack(0..SERVERS, "run");
+    assert_eq!(write(&mut log), Outcome::Pending);
+}
