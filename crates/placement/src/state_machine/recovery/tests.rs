@@ -1,4 +1,5 @@
 mod doubts;
+mod evictions;
 mod refused;
 mod withdrawals;
 
