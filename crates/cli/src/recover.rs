@@ -134,9 +134,12 @@ impl Recover {
         in_steps(&former_voters, RecoveryStep::FormerVoters).try_for_each(take)?;
         let outlived = status.custody.recovery.as_ref().map_or(&[][..], |it| &it.outlived);
         let mut inherited = archives::inherit(&client, &census, outlived)?;
-        inherited.sign_anew(&client, &self.archive)?;
         let stage = status.custody.recovery.as_ref().map(|it| it.stage);
-        if stage == Some(RecoveryStage::InheritingRetirements) && !self.forget_evictions {
+        inherited.heed_marks(&client, stage.is_none_or(|it| it == RecoveryStage::Complete))?;
+        inherited.sign_anew(&client, &self.archive)?;
+        if self.forget_evictions {
+            inherited.forget_evictions(&client)?;
+        } else if stage == Some(RecoveryStage::InheritingRetirements) {
             inherited.check_evictions()?;
         }
         let listed = BTreeSet::from_iter(status.servers.iter().map(|it| it.member.location.server));

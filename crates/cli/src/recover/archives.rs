@@ -1,5 +1,7 @@
 //! Carrying the retirements that the servers have archived over to the successor log.
 
+mod forgetting;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
@@ -23,6 +25,8 @@ pub struct Inherited {
     /// Those that came after the log had opened, and would delete chunks.
     pub overtaken: BTreeSet<Retirable>,
     pub unreadable: Vec<ServerId>,
+    /// Those of forgotten evictions.
+    marks: BTreeSet<Retirable>,
 }
 
 impl Inherited {
@@ -175,6 +179,7 @@ fn read_all(
 }
 
 fn submit(client: &Client, mut page: Vec<Retirement>, inherited: &mut Inherited) -> Result<()> {
+    inherited.marks.extend(page.iter().map(|it| it.target.clone()).filter(forgetting::is_mark));
     match block_on(client.recovery(None, RecoveryRequest::Inherit(page.clone())))? {
         // A run that was retired under old keys may have been signed for again.
         Reply::Done => page.iter().for_each(|it| _ = inherited.unverified.remove(&it.target)),

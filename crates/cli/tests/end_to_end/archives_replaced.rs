@@ -240,3 +240,22 @@ fn archived_get_writes_nothing_of_a_file_whose_last_part_is_damaged() {
     fs::write(lab.dir().join("tape/run/movie"), movie).unwrap();
     assert!(lab.run("archived get run tape run/movie").exits(4).stdout.is_empty());
 }
+
+#[test]
+fn a_forgotten_eviction_is_not_signed_anew_by_a_later_recover() {
+    let lab = &with_chunks(&["run/0"]);
+    run_all(lab, &["archive run tape", "evict run --yes"]);
+    eventually("the copies were freed", || {
+        run_all(lab, &["dev down .", "dev up .", "dev down ."]);
+        (0..3).all(|server| copies_on(lab, server).is_empty())
+    });
+    replace_keys(lab);
+    lab.run("dev fault . kill all").ok();
+    let servers = [0, 1, 2].map(|n| format!("server:{n}"));
+    servers.iter().for_each(|it| fs::remove_dir_all(lab.data(it).join("voter")).unwrap());
+    servers.iter().for_each(|it| drop(lab.run(&format!("dev start . {it}")).ok()));
+    lab.run("recover --yes --forget-evictions").ok();
+    lab.put("run/0", b"new");
+    lab.run("recover --yes --force --archive tape").ok();
+    lab.assert_holds("run/0", b"new");
+}
