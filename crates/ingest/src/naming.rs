@@ -43,7 +43,7 @@ impl Naming<'_> {
     }
 
     pub fn name_malformed(&self, name: &str, why: &dyn std::fmt::Display) -> (ChunkId, Pending) {
-        let id = id_in(&format!("{}/{MALFORMED_FOLDER}", self.tracker.run), name);
+        let id = id_in(&format!("{}/{MALFORMED_FOLDER}", self.tracker.run.stem()), name);
         tracing::warn!("a message is malformed, and is kept as {id}: {why}");
         self.counters.malformed.fetch_add(1, Relaxed);
         (id, Pending::default())
@@ -51,14 +51,14 @@ impl Naming<'_> {
 
     /// The ID that the message's series has been given already.
     fn made_up_for(&self, Header { series, kind, .. }: &Header) -> Option<String> {
-        let prefix = format!("{}/{series}-", self.tracker.run);
+        let prefix = format!("{}/{series}-", self.tracker.run.stem());
         let ended = || self.tracker.ended_with_prefix(&prefix).filter(|_| *kind == Kind::End);
         self.tracker.open_with_prefix(&prefix, kind).or_else(ended)
     }
 
     fn series_of(&self, header: &Header) -> String {
         let (tracker, is_start) = (self.tracker, matches!(header.kind, Kind::Start { .. }));
-        let stated = format!("{}/{}", tracker.run, header.series);
+        let stated = format!("{}/{}", tracker.run.stem(), header.series);
         if is_start {
             tracker.close_made_up(|_| true);
         }
@@ -104,7 +104,7 @@ fn unique_id() -> String {
 /// A message from outside the run gets no such name, since the run's keys could then read it.
 pub fn late(run: &Run, id: &ChunkId, message: &[u8]) -> Option<ChunkId> {
     let minute = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / 60 * 60;
-    let folder = format!("{run}/late-{minute}");
+    let folder = format!("{}/late-{minute}", run.stem());
     let (rest, hash) = (id.as_str().strip_prefix(run.prefix())?, short_hash(message));
     Some(ChunkId::new(&format!("{folder}/{rest}.{hash}")).unwrap_or_else(|_| id_in(&folder, &hash)))
 }
