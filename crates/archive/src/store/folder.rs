@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
+use chunkcast_sys::mount_table;
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use tempfile::NamedTempFile;
@@ -103,6 +104,9 @@ impl Folder {
         if self.root.join(OWN_FOLDER).try_exists()? {
             return Ok(Presence::Prepared);
         }
+        if let Some(point) = missing_mount(&self.root, "/etc/fstab".as_ref()) {
+            return Ok(Presence::Unmounted(point));
+        }
         if self.root.try_exists()? {
             return Ok(Presence::Unprepared);
         }
@@ -183,6 +187,17 @@ impl Folder {
         }
         Ok(())
     }
+}
+
+/// A mount point around `path` that `fstab` lists, and on which nothing is mounted.
+pub fn missing_mount(path: &Path, fstab: &Path) -> Option<PathBuf> {
+    let path = mount_table::resolve(path);
+    let innermost = |table: &Path| {
+        let points = mount_table::rows(table).into_iter().filter_map(|row| row.into_iter().nth(1));
+        points.filter(|it| path.starts_with(it)).max()
+    };
+    let mounted = innermost("/proc/self/mounts".as_ref()).unwrap_or_else(|| "/".into());
+    innermost(fstab).filter(|listed| !mounted.starts_with(listed))
 }
 
 /// Takes the lock, unless another has it.

@@ -79,3 +79,13 @@ async fn a_folder_whose_file_system_has_gone_takes_no_object() {
     assert!(store.create(&layout(), "run/0", 0, false).await.is_err());
     assert_eq!(fs::read_dir(&root).unwrap().count(), 0);
 }
+
+#[test]
+fn a_mount_that_fstab_lists_is_missed() {
+    let root = tempfile::tempdir().unwrap();
+    let (point, fstab) =
+        (root.path().canonicalize().unwrap().join("tape"), root.path().join("fstab"));
+    fs::write(&fstab, format!("proc /proc proc\nhost:/raw {} nfs\n", point.display())).unwrap();
+    assert_eq!(folder::missing_mount("/proc/self".as_ref(), &fstab), None);
+    assert_eq!(folder::missing_mount(&point.join("raw"), &fstab), Some(point));
+}
