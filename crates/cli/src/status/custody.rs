@@ -69,7 +69,7 @@ pub fn awaited(cluster: &ClusterStatus) -> Option<String> {
     if !recovery.missing_disks.is_empty() {
         reasons.push(format!(
             "empty, failed or did not open, and may stand for a chunk's last copy: {}. Mount or \
-             mend them and restart their servers, {REMEDY}",
+             mend them, or list them in `more_data` again, and restart their servers, {REMEDY}",
             output::list(missing_disks(status))
         ));
     }

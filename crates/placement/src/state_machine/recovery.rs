@@ -361,14 +361,23 @@ impl StateMachine {
             let has_a_disk_back = self.edition >= Edition::WithholdsDoubts
                 && (0..).zip(disks).take(MAX_DISKS).any(is_back);
             opening.unheard.remove(&server);
-            opening.lost.remove(&server);
+            // A server that was installed again may have a file that lacks some of its disks.
+            let was_lost = opening.lost.remove(&server);
+            let recalled = match self.sites.get(&server) {
+                Some(sites) if !was_lost && self.edition >= Edition::WithholdsDoubts => sites.len(),
+                _ => 0,
+            };
+            let omitted = std::iter::repeat_n(&None, recalled.saturating_sub(disks.len()));
             opening.missing_disks.retain(|&(owner, _)| owner != server);
             if let Some(recovery) = &mut self.custody.recovery {
                 recovery
                     .owing
                     .extend((is_new || has_a_disk_back).then_some((server, Owes::AllCopies)));
                 let owed = if recovery.owing.contains_key(&server) { MAX_DISKS } else { 0 };
-                let failed = (0..).zip(disks).take(owed).filter(|(_, disk)| disk.is_none());
+                let failed = (0..)
+                    .zip(disks.iter().chain(omitted))
+                    .take(owed)
+                    .filter(|(_, disk)| disk.is_none());
                 let failed = failed.map(|(number, _)| (server, number));
                 opening.missing_disks.extend(failed.filter(|it| !opening.lost_disks.contains(it)));
             }

@@ -6,7 +6,7 @@ use chunkcast_wire::{
 };
 
 use super::StateMachine;
-use super::opening::Opening;
+use super::opening::{Edition, Opening};
 
 impl StateMachine {
     /// Where each server's stores last lay, by disk.
@@ -82,7 +82,11 @@ impl StateMachine {
             // A disk that is away keeps its site.
             let latest =
                 |(disk, site): (usize, &Option<Site>)| site.or(*known.get(disk).unwrap_or(&None));
-            self.sites.insert(server, sites.iter().enumerate().map(latest).collect());
+            let mut latest = Vec::from_iter(sites.iter().enumerate().map(latest));
+            if self.edition >= Edition::WithholdsDoubts && self.lacks_a_disk(server) {
+                latest.extend(known.iter().skip(sites.len()));
+            }
+            self.sites.insert(server, latest);
             // What was reported from the folder beneath it does not count for this disk.
             if was_hidden && self.opening_that_awaits(server).is_some() {
                 self.demand_report(server);

@@ -591,6 +591,32 @@ fn a_successor_refuses_a_store_that_lacks_a_mount_which_its_table_or_the_servers
 }
 
 #[test]
+fn a_recalled_disk_that_its_server_omits_is_awaited_until_it_is_offered_or_lost() {
+    let (server, sites) = (ServerId(7), |count| vec![Some(Site::default()); count]);
+    let register = |log: &mut Log, count| {
+        let replaces = log.state_machine.session(server).0.max(log.state_machine.counter_base());
+        let request =
+            Registration { location: location(7), nonce: 1, replaces, disks: vec![USED; count] };
+        log.apply(Command::RegisterAt(request, sites(count)));
+        log.report(0..8, true);
+    };
+    for is_lost in [false, true] {
+        let log = &mut Log::successor(0..7);
+        let recalled = ServerSites { server, session: 1, by_disk: sites(2) };
+        log.apply(Command::Recover(RecoveryStep::RecallSites(vec![recalled])));
+        for _ in 0..2 {
+            register(log, 1);
+            assert!(log.is_shut() && log.status().missing_disks == [(server, 1)]);
+        }
+        if is_lost {
+            log.apply(Command::Recover(RecoveryStep::DeclareDisksLost(vec![(server, 1)])));
+        }
+        register(log, if is_lost { 1 } else { 2 });
+        assert!(!log.is_shut());
+    }
+}
+
+#[test]
 fn a_mount_that_is_recalled_late_is_missed_until_its_disk_has_reported_or_is_lost() {
     let at = |mount_depth| vec![Some(Site { mount_depth, ..Site::default() })];
     let register = |log: &mut Log, mount_depth, session| {
