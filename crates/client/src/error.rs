@@ -57,8 +57,9 @@ pub enum Error {
     )]
     OverQuota,
     #[error(
-        "the cursor lies beyond this cluster's newest commit, {newest}, so it is mistyped or of \
-         another cluster; follow from the beginning"
+        "the cursor lies beyond this cluster's newest commit, {newest}, or was never given out by its \
+         log. It is mistyped, of another cluster, or from before a backup was put back; follow from the \
+         beginning"
     )]
     CursorInFuture { newest: u64 },
     #[error(

@@ -1,17 +1,17 @@
 //! Following commits as they happen.
 
+mod evicted_runs;
 mod quiet;
-mod unordered_runs;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use chunkcast_wire::{
-    ChunkId, Commit, Cursor, FollowPage, GroupReply, GroupRequest, Reply, Request,
+    ChunkId, Commit, Cursor, FollowPage, Founding, GroupReply, GroupRequest, Reply, Request,
 };
 
+use self::evicted_runs::{Detour, RunSearch};
 use self::quiet::Quiet;
-use self::unordered_runs::UnorderedRuns;
 use crate::core::Call;
 use crate::{Client, Error};
 
@@ -28,7 +28,10 @@ pub struct Follower {
     caught_up: bool,
     quiet: Quiet,
     first_asked: Option<u64>,
-    unordered_runs: UnorderedRuns,
+    detour: Option<Box<Detour>>,
+    /// The log's newest cursor when the follower last began to search every evicted run.
+    searched_at: u64,
+    has_lost_runs_first: bool,
 }
 
 impl Client {
@@ -44,7 +47,9 @@ impl Client {
             caught_up: false,
             quiet: Quiet::default(),
             first_asked: None,
-            unordered_runs: UnorderedRuns::default(),
+            detour: None,
+            searched_at: 0,
+            has_lost_runs_first: false,
         }
     }
 
@@ -78,8 +83,7 @@ impl Follower {
         if !self.ready.is_empty() {
             return Ok(std::mem::take(&mut self.ready).into());
         }
-        if let Some(commits) = self.unordered_runs.next_batch(&self.client, &self.prefix).await? {
-            self.place.may_repeat = true;
+        if let Some(commits) = Box::pin(self.go_on_with_detour()).await? {
             return Ok(commits);
         }
         let prefix = self.prefix.clone();
@@ -97,12 +101,14 @@ impl Follower {
                     return Err(Error::Retired);
                 }
                 self.first_asked.get_or_insert(page.from);
-                if self.unordered_runs.come_before(&page) {
-                    self.caught_up = false;
+                if let Some(cursor) = self.search_before(&page) {
+                    self.detour = Some(Box::new(Detour::AllRuns { cursor, search: None }));
+                    (self.searched_at, self.caught_up) = (page.newest, false);
                     return Box::pin(self.next_batch()).await;
                 }
+                self.detour = self.detour_after(&mut page).map(Box::new);
                 self.place.advance(&mut page);
-                self.caught_up = !page.more;
+                self.caught_up = !page.more && self.detour.is_none();
                 self.quiet.on_answer(chunkcast_net::now(), !page.commits.is_empty());
                 Ok(page.commits)
             }
@@ -112,14 +118,51 @@ impl Follower {
         }
     }
 
-    /// For followers that must agree on each chunk's place. The chunks of evicted runs that have lost
-    /// theirs then come only from [`Cursor::Oldest`], before all others, and with the cursor 0.
-    pub fn with_lost_runs_first(self) -> Follower {
-        let unordered_runs = match self.place.cursor {
-            Cursor::Oldest => UnorderedRuns::Giving { cursor: 0, after_run: None, after_id: None },
-            _ => UnorderedRuns::Given,
+    /// `None` if it has no more to give.
+    async fn go_on_with_detour(&mut self) -> Result<Option<Vec<Commit>>, Error> {
+        let Some(detour) = &mut self.detour else { return Ok(None) };
+        self.quiet = Quiet::default();
+        let Some(mut commits) = detour.step(&self.client, &self.prefix).await? else {
+            self.detour = None;
+            return Ok(None);
         };
-        Follower { unordered_runs, ..self }
+        if matches!(**detour, Detour::InScan(_)) {
+            self.place.pass_sought(&mut commits);
+        }
+        self.place.may_repeat |= detour.may_repeat() && !commits.is_empty();
+        Ok(Some(commits))
+    }
+
+    /// If every evicted run must be searched before this page, the cursor for what is found. That is so on
+    /// the way into each successor's numbers.
+    fn search_before(&self, page: &FollowPage) -> Option<u64> {
+        let cursor = if Commit::is_unordered_cursor(page.from) { 0 } else { page.from };
+        let reached = match (self.has_lost_runs_first, self.place.cursor) {
+            (false, _) => page.next,
+            (true, Cursor::Oldest) => page.newest,
+            (true, _) => return None,
+        };
+        let enters_log = cursor.max(self.searched_at) < Founding::cursor_base_of(reached);
+        (enters_log && !page.scans_evicted_runs).then_some(cursor)
+    }
+
+    fn detour_after(&mut self, page: &mut FollowPage) -> Option<Detour> {
+        let Place { after, sought, .. } = &self.place;
+        if page.scans_evicted_runs && after.is_none() && sought.is_none() {
+            self.searched_at = page.newest;
+        }
+        let search = RunSearch::new(*page.evicted.take()?, &self.prefix, after.clone());
+        if page.scans_evicted_runs {
+            return Some(Detour::InScan(search));
+        }
+        let is_news = page.next > self.searched_at && !self.has_lost_runs_first;
+        is_news.then(|| Detour::AtEviction(search, page.next - 1))
+    }
+
+    /// For followers that must agree on each chunk's place. The chunks of evicted runs that have lost
+    /// theirs then come only from [`Cursor::Oldest`]: as unordered ones, or first and with the cursor 0.
+    pub fn with_lost_runs_first(self) -> Follower {
+        Follower { has_lost_runs_first: true, ..self }
     }
 
     /// Whether the last batch reached the newest commit.
@@ -167,17 +210,23 @@ impl Place {
     fn advance(&mut self, page: &mut FollowPage) {
         (self.cursor, self.after) = (Cursor::At(page.next), page.after.take());
         self.may_repeat |= page.may_repeat;
-        let Some(sought) = self.sought else { return };
-        if let Some(position) = page.commits.iter().position(|it| it.cursor == sought) {
-            page.commits.drain(..=position);
-            self.sought = None;
-            return;
-        }
-        page.commits.clear();
-        if self.after.is_none() {
+        self.pass_sought(&mut page.commits);
+        if self.sought.is_some() && self.after.is_none() {
             // The chunk has been retired, and with it went the only sign of where the follower was.
             *self = Place { may_repeat: true, ..Place::new(Cursor::Oldest) };
             page.more = true;
+        }
+    }
+
+    /// Drops the unordered chunks up to the one after which the follower resumes.
+    fn pass_sought(&mut self, commits: &mut Vec<Commit>) {
+        let Some(sought) = self.sought else { return };
+        match commits.iter().position(|it| it.cursor == sought) {
+            Some(position) => {
+                commits.drain(..=position);
+                self.sought = None;
+            }
+            None => commits.clear(),
         }
     }
 }
@@ -194,7 +243,7 @@ mod tests {
         let commits = Vec::from_iter(ids.iter().map(|id| unordered(id)));
         let after = commits.last().filter(|_| !is_last).map(|it| it.id.clone());
         let mut page =
-            FollowPage { from: 0, commits, next: 9, after, more: !is_last, may_repeat: false };
+            FollowPage { commits, next: 9, after, more: !is_last, ..FollowPage::default() };
         place.advance(&mut page);
         page.commits
     }

@@ -8,6 +8,7 @@
 //! So a follower of one run reads that run's rows alone, however much else was committed. Like its
 //! records, a run's rows are one range of keys, which is cleared when the run is retired.
 
+mod jumps;
 mod origin;
 
 use std::collections::BTreeMap;
@@ -19,6 +20,7 @@ use chunkcast_disk::{Changes, View, prefix_range};
 use chunkcast_wire::{ChunkId, codec};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::jumps::{Jumps, jump_from};
 pub(crate) use self::origin::Origin;
 use crate::rows::damaged;
 use crate::totals::runs_of;
@@ -88,9 +90,17 @@ impl<'a> RowWriter<'a> {
 
 /// Consecutive commits that are in no segment yet.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Stretch {
+struct Stretch {
     first: u64,
     ids: Vec<ChunkId>,
+}
+
+impl Stretch {
+    /// `None` unless this stretch has the commit `from`.
+    fn read(&self, prefix: &str, from: u64) -> Option<Excerpt> {
+        let rest = self.ids.get(usize::try_from(from.checked_sub(self.first)?).ok()?..)?;
+        Some(Excerpt::of(from, rest.chunks(MAX_UNSAVED_PER_READ).next()?, prefix))
+    }
 }
 
 /// The commits since a checkpoint. They are cheap to share with a reader on another thread.
@@ -111,7 +121,11 @@ fn id_on(line: &str) -> ChunkId {
 
 impl Unsaved {
     pub fn push(&mut self, number: u64, id: &ChunkId) {
-        if self.0.last().is_none_or(|last| last.count == IDS_PER_PAGE) {
+        if self
+            .0
+            .last()
+            .is_none_or(|last| last.count == IDS_PER_PAGE || last.first + last.count != number)
+        {
             self.0.push(Arc::default());
         }
         let page = Arc::make_mut(self.0.last_mut().expect("it has one now"));
@@ -121,6 +135,11 @@ impl Unsaved {
 
     pub fn first(&self) -> Option<u64> {
         self.0.first().map(|page| page.first)
+    }
+
+    /// The number with which the first page after the commit `from` begins.
+    pub fn first_after(&self, from: u64) -> Option<u64> {
+        self.0.get(self.0.partition_point(|page| page.first <= from)).map(|page| page.first)
     }
 
     /// `None` unless the commit `from` is among these.
@@ -133,20 +152,7 @@ impl Unsaved {
         Some(Excerpt { commits, end, cost: (end - from) as usize / IDS_PER_LOOKUP })
     }
 
-    pub fn joined(&self) -> Stretch {
-        let ids = self.0.iter().flat_map(|page| page.lines.lines()).map(id_on).collect();
-        Stretch { first: self.first().unwrap_or(0), ids }
-    }
-}
-
-impl Stretch {
-    /// `None` unless this stretch has the commit `from`.
-    pub fn read(&self, prefix: &str, from: u64) -> Option<Excerpt> {
-        let rest = self.ids.get(usize::try_from(from.checked_sub(self.first)?).ok()?..)?;
-        Some(Excerpt::of(from, rest.chunks(MAX_UNSAVED_PER_READ).next()?, prefix))
-    }
-
-    /// What adds this stretch to `table`, which has all earlier commits. Runs that are `retired`
+    /// What adds these commits to `table`, which has all earlier ones. Runs that are `retired`
     /// get no rows.
     pub fn changes(
         &self,
@@ -154,16 +160,19 @@ impl Stretch {
         retired: impl Fn(&str) -> io::Result<bool>,
     ) -> io::Result<Changes> {
         let mut changes = Changes::new();
-        if self.ids.is_empty() {
-            return Ok(changes);
-        }
+        let Some(first) = self.first() else { return Ok(changes) };
+        let new = self.0.iter().flat_map(|page| (page.first..).zip(page.lines.lines().map(id_on)));
+        let new = Vec::from_iter(new);
         let tail = read_tail(table)?;
         let (mut open, mut segment) = (Vec::new(), Segment::default());
         // A checkpoint that seemed to fail may be written again, and then the table has some of these.
-        let old = (tail.first..self.first).zip(&tail.ids);
-        let new = (self.first..).zip(&self.ids).skip_while(|(number, _)| *number < tail.first);
+        let old = (tail.first..first).zip(&tail.ids);
+        let new = new
+            .iter()
+            .map(|(number, id)| (*number, id))
+            .skip_while(|(number, _)| *number < tail.first);
         for (number, id) in old.chain(new) {
-            // Numbers jump at a recovery.
+            // Numbers jump at a recovery or a roll call, and an eviction may take one.
             if let Some(&(last, _)) = open.last()
                 && (segment.is_full() || number != last + 1)
             {
@@ -308,6 +317,14 @@ mod tests {
         Stretch { first, ids: ids.map(|id| id.parse().unwrap()).collect() }
     }
 
+    impl Stretch {
+        fn unsaved(&self) -> Unsaved {
+            let mut unsaved = Unsaved::default();
+            (self.first..).zip(&self.ids).for_each(|(number, id)| unsaved.push(number, id));
+            unsaved
+        }
+    }
+
     #[test]
     fn any_prefix_is_read_in_order_from_any_commit_in_bounded_steps() {
         let table = SimDisk::new(1).shared().table("t", 0).unwrap();
@@ -322,7 +339,7 @@ mod tests {
                 _ => format!("a{n}"),
             }),
         );
-        table.commit(all.changes(&*table, |_| Ok(false)).unwrap()).unwrap();
+        table.commit(all.unsaved().changes(&*table, |_| Ok(false)).unwrap()).unwrap();
         for prefix in ["", "a", "a/", "a/b", "a/b/", "a/é", "a/3", "ab/9/", "/", "/3/", "z"] {
             for from in [0, 1, 7161, 39_999] {
                 let (mut read, mut next) = (Vec::new(), from);
@@ -341,7 +358,7 @@ mod tests {
         let table = SimDisk::new(1).shared().table("t", 0).unwrap();
         for numbers in checkpoints {
             let frames = numbers.clone().map(|n| format!("beam{}/run7/{:06}", n % 10, n / 10));
-            let changes = stretch(numbers.start, frames).changes(&*table, |_| Ok(false));
+            let changes = stretch(numbers.start, frames).unsaved().changes(&*table, |_| Ok(false));
             table.commit(changes.unwrap()).unwrap();
         }
         let mut rows = Vec::new();

@@ -149,6 +149,24 @@ impl FollowerGroups {
         }
     }
 
+    /// The run's eviction may have brought chunks back. They lie among the unordered ones, and a pack can
+    /// complete frames at any position. All workers join again, and so read the feed anew.
+    pub(crate) fn deal_again(&mut self, run: &Run) {
+        let deals_it = |name: &&GroupName| {
+            name.run.prefix().starts_with(run.prefix())
+                || !name.of_series && run.prefix().starts_with(name.run.prefix())
+        };
+        for name in Vec::from_iter(self.groups.keys().filter(deals_it).cloned()) {
+            let mut group = Arc::unwrap_or_clone(self.remove(&name).expect("it was just listed"));
+            let end = if name.of_series { group.frontier } else { positions_of(0).start };
+            let again = Spans::from_iter(std::iter::once(0..end.min(group.frontier)));
+            group.dismiss(|_, _| true);
+            let others = group.returned.iter().map(|it| it.without(&again));
+            group.returned = others.chain([again.clone()]).filter(|it| !it.is_empty()).collect();
+            self.insert(name, Arc::new(group));
+        }
+    }
+
     /// The run is retired.
     pub(crate) fn drop_under(&mut self, run: &Run) {
         for name in Vec::from_iter(self.under(Some(run), None).map(|(name, _)| name.clone())) {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::{Deref, DerefMut};
+use std::ops::{Deref, DerefMut, Range};
 
 use chunkcast_wire::{
     Chunk, ChunkId, Outcome, Record, Retirable, Retirement, Run, RunStage, ServerId, Session,
@@ -57,8 +57,13 @@ pub trait Records {
     fn confirm(&mut self, _claim: Confirmed) {}
     /// Numbers come in order, from 0. With none, the name is retired but servers are not told.
     fn add_retirement(&mut self, number: Option<u64>, retirement: &Retirement);
-    /// The run is evicted, and this log has not announced all its commits.
-    fn mark_unordered(&mut self, _run: &str) {}
+    /// Gives the eviction this number in the feed, and has the run's groups look again. Returns false for
+    /// an entry from before any [`Self::pass_over`], since the releases that wrote those gave none.
+    fn announce_eviction(&mut self, _number: u64, _run: &Run) -> bool {
+        false
+    }
+    /// An epoch begins, and no commit has these numbers. There may be none.
+    fn pass_over(&mut self, _numbers: Range<u64>) {}
     /// That of exactly this [name](Retirable::name).
     fn milestone(&self, name: &str) -> io::Result<Option<Milestone>>;
 

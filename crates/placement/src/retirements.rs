@@ -29,7 +29,8 @@ const CACHED_NAMES_PER_READ: usize = 8;
 
 const ARCHIVED_KEYS: &[u8] = b"\0archived";
 const EVICTED_KEYS: &[u8] = b"\0evicted";
-const UNORDERED_KEYS: &[u8] = b"\0unordered";
+/// The evictions that have a number in the feed. Nothing reads the `\0unordered` rows of 0.2.0.
+const ANNOUNCED_KEYS: &[u8] = b"\0announced";
 
 type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
 
@@ -241,13 +242,18 @@ impl RetirementRows {
         self.first_name(table, ARCHIVED_KEYS, &format!("{name}\0"))
     }
 
-    pub fn mark_unordered(&mut self, run: &str) {
-        Arc::make_mut(&mut self.unsaved).insert([UNORDERED_KEYS, run.as_bytes()].concat(), vec![1]);
+    pub fn announce_eviction(&mut self, number: u64, run: &str) {
+        let key = [ANNOUNCED_KEYS, format!("{number:020} {run}").as_bytes()].concat();
+        Arc::make_mut(&mut self.unsaved).insert(key, vec![1]);
     }
 
-    /// The first run from `name` on that was so marked.
-    pub fn unordered_from(&self, table: &dyn View, name: &str) -> io::Result<Option<String>> {
-        self.first_name(table, UNORDERED_KEYS, name)
+    /// The first such eviction from this number on, and its run.
+    pub fn announced_from(&self, table: &dyn View, from: u64) -> io::Result<Option<(u64, String)>> {
+        let Some(name) = self.first_name(table, ANNOUNCED_KEYS, &format!("{from:020}"))? else {
+            return Ok(None);
+        };
+        let (number, run) = name.split_once(' ').ok_or_else(damaged)?;
+        Ok(Some((number.parse().map_err(|_| damaged())?, run.into())))
     }
 
     /// Among the rows whose keys start with `all`.

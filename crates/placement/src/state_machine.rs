@@ -49,8 +49,9 @@ const MAX_REPLACED_PER_SERVER: usize = 4096;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Counters {
-    /// Every chunk ever committed. `chunks` and `bytes` lose those that are retired.
+    /// The number of the next commit.
     pub commits: u64,
+    /// These two lose what is retired.
     pub chunks: u64,
     pub bytes: u64,
     /// Log entries that placed at least one chunk.
@@ -321,7 +322,7 @@ impl StateMachine {
             Command::FoundAnew(founding) => self.found_anew(founding, Edition::First, records),
             Command::FoundWithAll(it) => self.found_anew(it, Edition::PresumesNothing, records),
             Command::Inherit(it) if self.has_overtaken(records, &it.target)? => {}
-            Command::Inherit(retirement) => self.inherit(&retirement, records, notices)?,
+            Command::Inherit(retirement) => self.retire(&retirement, records, notices)?,
             Command::Retire(it) if is_pinned(records, &it.target)? => {}
             Command::Retire(it) if outgrew_archive(records, &it.target)? => {}
             Command::Retire(it) if is_superseded(records, &it)? => {}
@@ -362,6 +363,16 @@ impl StateMachine {
         self.witness_retirements();
         self.watch_racks(&notices[earlier_notices..]);
         Ok(())
+    }
+
+    /// Follows a [`Command::Begin`]. If that has begun a roll call, the numbers of commits jump, so that
+    /// none is given again which a lost part of the log gave out.
+    pub fn jump_at_roll_call(&mut self, random: u64, records: &mut impl Records) {
+        let from = self.counters.commits;
+        if self.history.called_at() == self.index {
+            self.counters.commits = crate::feed::jump_from(from, random);
+        }
+        records.pass_over(from..self.counters.commits);
     }
 
     /// For records that did not come through the rule.

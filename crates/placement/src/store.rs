@@ -19,7 +19,7 @@ mod view;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use chunkcast_disk::{Changes, Table, View, prefix_range};
@@ -32,7 +32,7 @@ use self::fetching::Caches;
 pub use self::fetching::{Fetch, Fetched};
 use self::layer::Layer;
 pub use self::view::{RecordView, Scope};
-use crate::feed::Origin;
+use crate::feed::{Jumps, Origin};
 use crate::fingerprint::fingerprint;
 use crate::follower_groups::{FollowerGroups, GroupChanges};
 use crate::retirements::{RetirementChanges, RetirementRows};
@@ -82,6 +82,7 @@ pub struct RecordStore {
     retirements: RetirementRows,
     pub groups: FollowerGroups,
     origin: Origin,
+    jumps: Jumps,
     /// How many rows of totals the rule has had to fetch.
     totals_read: usize,
     /// Of the log entry that is being applied.
@@ -98,6 +99,7 @@ pub struct Checkpoint {
     retirements: RetirementChanges,
     groups: GroupChanges,
     origin: Origin,
+    jumps: Jumps,
     /// Freeing a large layer takes long, so it is left to the checkpoint's thread.
     _old_layers: Vec<Arc<Layer>>,
 }
@@ -116,6 +118,7 @@ impl RecordStore {
             retirements: RetirementRows::default(),
             groups: FollowerGroups::default(),
             origin: Origin::default(),
+            jumps: Jumps::default(),
             totals_read: 0,
             commit_time: None,
             confirmed: Vec::new(),
@@ -276,6 +279,7 @@ impl RecordStore {
             retirements: self.retirements.begin_checkpoint(),
             groups: self.groups.begin_checkpoint(),
             origin: self.origin.clone(),
+            jumps: self.jumps.clone(),
             _old_layers: self.take_old_layers(),
         })
     }
@@ -429,8 +433,16 @@ impl Records for RecordStore {
         }
     }
 
-    fn mark_unordered(&mut self, run: &str) {
-        self.retirements.mark_unordered(run);
+    fn announce_eviction(&mut self, number: u64, run: &Run) -> bool {
+        if self.jumps.have_begun() {
+            self.retirements.announce_eviction(number, run.prefix());
+            self.groups.deal_again(run);
+        }
+        self.jumps.have_begun()
+    }
+
+    fn pass_over(&mut self, numbers: Range<u64>) {
+        self.jumps.add(numbers);
     }
 
     fn milestone(&self, name: &str) -> io::Result<Option<Milestone>> {
@@ -540,6 +552,7 @@ impl Checkpoint {
     pub fn edit(&self, extra: Changes) -> io::Result<TableEdit> {
         let mut edit = self.layer.edit(&*self.table)?;
         edit.changes.push(self.origin.row());
+        edit.changes.extend(self.jumps.row());
         edit.changes.push(state_machine_row(&self.state_machine));
         edit.changes.extend(extra);
         edit.changes.extend(self.retirements.to_changes());

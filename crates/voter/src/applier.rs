@@ -11,7 +11,7 @@ use chunkcast_wire::{GroupRequest, Incarnation, Reply, Seat, Time, codec};
 
 use crate::Out;
 use crate::Submit;
-use crate::entries::{DATED_ENTRY, VERIFIED_ENTRY, open_entry};
+use crate::entries::{DATED_ENTRY, PLAIN_ENTRY, VERIFIED_ENTRY, open_entry};
 use crate::lookahead::Lookahead;
 
 const POSITION_KEY: &[u8] = b"\0position";
@@ -131,6 +131,10 @@ impl Applier {
                     tracing::error!(entry.index, "skipped a retirement that nobody had verified");
                 }
                 Ok(Command::FollowerGroup { key, request }) => self.apply_to_group(key, request)?,
+                Ok(command @ Command::Begin { epoch, .. }) if kind == PLAIN_ENTRY => {
+                    self.state_machine.apply(command, &mut self.records, notices)?;
+                    self.state_machine.jump_at_roll_call(epoch, &mut self.records);
+                }
                 Ok(command) => self.state_machine.apply(command, &mut self.records, notices)?,
                 // Every voter skips the same bytes. Stopping would stop them all, for ever.
                 Err(error) => tracing::error!(entry.index, %error, "skipped the rest of an entry"),

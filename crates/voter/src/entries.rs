@@ -15,10 +15,13 @@ pub(crate) const VERIFIED_ENTRY: u8 = 0x80 | ENTRY_VERSION;
 pub(crate) const DATED_ENTRY: u8 = 0x60 | ENTRY_VERSION;
 /// The same, from a leader whose voters kept the order of recent commits only.
 const OLD_DATED_ENTRY: u8 = 0x40 | ENTRY_VERSION;
+/// The first byte of any other entry. Commit numbers jump at a roll call that it begins, as they did not
+/// for a bare [`ENTRY_VERSION`].
+pub(crate) const PLAIN_ENTRY: u8 = 0x20 | ENTRY_VERSION;
 
 /// An entry that carries a batch of commands.
 pub(crate) fn batch_entry(batch: &[u8]) -> Bytes {
-    [&[ENTRY_VERSION], batch].concat().into()
+    [&[PLAIN_ENTRY], batch].concat().into()
 }
 
 /// Likewise, for a batch that may commit chunks. Their records get this time.
@@ -43,7 +46,9 @@ pub(crate) fn reconfiguration_entry(joining: Option<Incarnation>) -> Bytes {
 pub(crate) fn open_entry(entry: &[u8]) -> Option<(u8, Option<CommitTime>, &[u8])> {
     match entry.split_first() {
         None => Some((ENTRY_VERSION, None, &[])),
-        Some((&kind @ (ENTRY_VERSION | VERIFIED_ENTRY), body)) => Some((kind, None, body)),
+        Some((&kind @ (ENTRY_VERSION | PLAIN_ENTRY | VERIFIED_ENTRY), body)) => {
+            Some((kind, None, body))
+        }
         Some((&kind @ (DATED_ENTRY | OLD_DATED_ENTRY), dated)) => {
             let (millis, body) = dated.split_first_chunk()?;
             Some((kind, CommitTime::from_millis(u64::from_le_bytes(*millis)), body))

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ChunkId, Digest};
+use crate::{ChunkId, Digest, Run};
 
 /// The two highest bits of the cursor of an [unordered](Commit::unordered) chunk are 0 and 1. No
 /// count of commits gets that far, and it still fits a signed integer.
@@ -44,7 +44,7 @@ impl Commit {
 ///
 /// From the cursor of an unordered chunk, the pages begin with the first such chunk, and the
 /// follower passes over those that it has had.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FollowPage {
     /// The cursor that was asked for, as a number.
     pub from: u64,
@@ -55,4 +55,20 @@ pub struct FollowPage {
     pub more: bool,
     /// The cursor's exact place is lost, so chunks from before it may come again.
     pub may_repeat: bool,
+    /// The cursor of the log's newest commit.
+    pub newest: u64,
+    /// The page is one of unordered chunks, and such pages name every evicted run in its turn.
+    pub scans_evicted_runs: bool,
+    /// Those of its chunks that the feed lacks come after `commits`.
+    pub evicted: Option<Box<EvictedRun>>,
+}
+
+/// An evicted run that may have chunks which are not in the feed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EvictedRun {
+    pub run: Run,
+    /// How many its archive has.
+    pub chunks: u64,
+    /// The cursor at which the feed begins.
+    pub ordered_from: u64,
 }

@@ -60,7 +60,7 @@ impl Grant {
             | Request::Follow { prefix, .. }
             | Request::FollowWhenNew { prefix, .. }
             | Request::Quotas { prefix }
-            | Request::UnorderedRun { prefix, .. }
+            | Request::EvictedRun { prefix, .. }
             | Request::RetiredRuns { prefix, .. } => self.narrow(prefix),
             Request::RunState(run) | Request::ArchivedRun { within: run, .. } => {
                 self.covers(run.prefix())

@@ -7,11 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Admission, Advance, Archived, Bar, BeamlineVitals, Branch, Chunk, ChunkId, Claims, Cursor,
-    CustodyStatus, FollowPage, Founding, GroupReply, GroupRequest, Lapse, Location, LogPosition,
-    MapUpdate, Member, Outcome, QuotaUse, Receipt, Record, RecoveryReply, RecoveryRequest, Refusal,
-    Registration, Restriction, RestrictionGossip, Retirable, RetiredPage, Retirement, Run, RunPage,
-    RunState, Seat, ServerId, ServerProgress, ServerSites, Session, SignedRestriction, Site, Space,
-    Suspects, Vitals,
+    CustodyStatus, EvictedRun, FollowPage, Founding, GroupReply, GroupRequest, Lapse, Location,
+    LogPosition, MapUpdate, Member, Outcome, QuotaUse, Receipt, Record, RecoveryReply,
+    RecoveryRequest, Refusal, Registration, Restriction, RestrictionGossip, Retirable, RetiredPage,
+    Retirement, Run, RunPage, RunState, Seat, ServerId, ServerProgress, ServerSites, Session,
+    SignedRestriction, Site, Space, Suspects, Vitals,
 };
 
 /// The most records in one [`Reply::Listed`].
@@ -339,9 +339,8 @@ pub enum Request {
     WhyBarred(Chunk),
     /// To a voter, like `List`.
     RunState(Run),
-    /// To a voter, like `List`: the next evicted run, with IDs that start with `prefix`, whose commits
-    /// were lost with an earlier log.
-    UnorderedRun {
+    /// To a voter, like `List`: the next evicted run that may have IDs which start with `prefix`.
+    EvictedRun {
         prefix: String,
         after: Option<Run>,
     },
@@ -398,7 +397,7 @@ pub enum Reply {
     HasReceipts(bool),
     Barred(Bar),
     RunState(Box<RunState>),
-    UnorderedRun(Option<Run>),
+    EvictedRun(Option<EvictedRun>),
     /// The ID, or the run that was asked about, lies in an evicted run. Only this archive knows more.
     Evicted(Box<Archived>),
     /// `Listed`, where these evicted runs lie before or among the records. If there are `more`, they

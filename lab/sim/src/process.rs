@@ -277,7 +277,7 @@ impl Process {
 
     fn decisions(&self) -> u64 {
         let Program::Voter(voter) = &self.program else { return 0 };
-        voter.core.state_machine().counters().commits
+        voter.core.commits()
     }
 
     /// Polls the core, and moves what it wants sent to `outgoing`.

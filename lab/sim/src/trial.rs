@@ -245,13 +245,12 @@ impl World {
 
     /// Chunks placed, the entries that placed them, and leaders, as the newest voter has them.
     fn log_counters(&self) -> [u64; 3] {
-        let newest = self
-            .voters()
-            .map(|(_, core)| core.state_machine())
-            .max_by_key(|state_machine| state_machine.index());
-        newest
-            .map(|state_machine| state_machine.counters())
-            .map_or([0; 3], |it| [it.commits, it.batches, it.leaders])
+        let newest =
+            self.voters().map(|(_, core)| core).max_by_key(|it| it.state_machine().index());
+        newest.map_or([0; 3], |core| {
+            let counters = core.state_machine().counters();
+            [core.commits(), counters.batches, counters.leaders]
+        })
     }
 
     fn disk_bytes(&self) -> u64 {

@@ -9,6 +9,7 @@ use rustix::process::Signal;
 
 use crate::archives::{Background, store};
 use crate::archives_at_risk::{NINE_SERVERS, wipe_voters_and};
+use crate::following::{Readers, listed};
 use crate::lab::{Lab, signal};
 use crate::series::connect;
 
@@ -26,6 +27,7 @@ struct Model<'a> {
     listed: BTreeMap<String, BTreeSet<String>>,
     stalled: Option<Background>,
     is_one_away: bool,
+    readers: Readers,
 }
 
 impl Model<'_> {
@@ -109,6 +111,7 @@ impl Model<'_> {
                 "{id}"
             );
         }
+        self.readers.check(&client, &listed(&client, "run/"));
         for which in RUNS.iter().flat_map(|run| PLACES.map(|place| format!("{run} {place}"))) {
             let text = self.lab.run(&format!("archived ls {which}")).text();
             let now = BTreeSet::from_iter(text.lines().map(String::from));
@@ -130,6 +133,7 @@ fn no_id_that_has_a_copy_becomes_unreadable() {
             listed: BTreeMap::new(),
             stalled: None,
             is_one_away: false,
+            readers: Readers::new(&connect(lab), "run/"),
         };
         let random = &mut StdRng::seed_from_u64(seed);
         for _ in 0..STEPS {

@@ -13,6 +13,7 @@ mod by_hand;
 mod faults;
 mod files;
 mod first_day;
+mod following;
 mod history;
 mod honest_answers;
 mod huge_pages;

@@ -157,6 +157,27 @@ fn a_cluster_that_f7c1d65_recovered_opens_whole() {
     assert_opens_whole("f7c1d65-recovered", true);
 }
 
+#[test]
+fn evicting_a_run_from_before_the_feed_changes_nothing_for_followers_and_groups() {
+    let room = Room::take();
+    let _lease = crate::saved::lease_addresses();
+    let dir = room.dir();
+    unpack(dir, "f7c1d65-recovered");
+    let _servers = Servers::start(dir);
+    let text = |line: &str| ask(dir, &format!("{line} --timeout 60")).ok().text();
+    text("put kept/new -");
+    let before = text("follow kept/ --json --count 7");
+    text("archive kept tape");
+    text("evict kept --yes");
+    let mut dealt = Vec::from_iter(text("follow kept --group g").lines().map(String::from));
+    dealt.sort();
+    assert_eq!(dealt, Vec::from_iter(text("ls kept/").lines()));
+    assert_eq!(text("follow kept/ --json --count 7"), before);
+    let third: Value = serde_json::from_str(before.lines().nth(2).unwrap()).unwrap();
+    let rest = text(&format!("follow --json --count 4 --cursor {}", third["cursor"]));
+    assert!(rest.lines().eq(before.lines().skip(3)), "{rest}");
+}
+
 /// That release opened a second first log while server 5 was off. Its two disks hold the first log's
 /// chunks that `held.txt` names.
 #[test]

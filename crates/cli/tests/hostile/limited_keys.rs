@@ -198,7 +198,7 @@ fn a_limited_key_cannot_read_list_follow_or_find_an_id_outside_its_prefixes() {
             (voter, Request::FollowerGroup(GroupRequest::Peek(group.clone()))),
             (voter, Request::FollowerGroup(GroupRequest::Forget(group, 0))),
             (voter, Request::FollowerGroup(groups)),
-            (voter, Request::UnorderedRun { prefix: prefix.clone(), after: None }),
+            (voter, Request::EvictedRun { prefix: prefix.clone(), after: None }),
             (voter, Request::Suspect(chunk.id.clone(), Suspects::default())),
             (holder, Request::Read(chunk.clone())),
             (holder, Request::ReadCommitted(chunk.clone())),
@@ -258,7 +258,7 @@ fn another_runs_digest_or_cursor_takes_a_limited_key_nowhere() {
             Request::Follow { prefix: prefix(), from: Cursor::Oldest, after: name.parse().ok() },
             Request::Runs { within: "mx".parse().ok(), after: name.parse().ok() },
             Request::RetiredRuns { prefix: prefix(), from: name.into() },
-            Request::UnorderedRun { prefix: prefix(), after: name.parse().ok() },
+            Request::EvictedRun { prefix: prefix(), after: name.parse().ok() },
         ] {
             let reply = peer.ask(voter, request.clone());
             assert!(!matches!(reply, Reply::Refused(_)), "{request:?}: {reply:?}");

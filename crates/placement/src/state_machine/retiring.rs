@@ -2,11 +2,11 @@
 
 use std::io;
 
-use chunkcast_wire::{Bar, Outcome, Retirable, Retirement, Run, RunStage};
+use chunkcast_wire::{Archived, Bar, Outcome, RecoveryStage, Retirable, Retirement, Run, RunStage};
 
 use super::custody::unsigned;
 use super::{StateMachine, tell};
-use crate::{Milestone, Notice, Records};
+use crate::{Milestone, Notice, Records, Totals};
 
 /// Whether an upload has [pinned](Retirable::pin) this part before it was retired.
 pub fn is_pinned(records: &impl Records, target: &Retirable) -> io::Result<bool> {
@@ -96,23 +96,6 @@ impl StateMachine {
         Ok(())
     }
 
-    pub(super) fn inherit(
-        &mut self,
-        retirement: &Retirement,
-        records: &mut impl Records,
-        notices: &mut Vec<Notice>,
-    ) -> io::Result<()> {
-        let target = &retirement.target;
-        if let Some(archive) = target.archive().filter(|_| target.stage().is_freed())
-            && !records.is_freed(target.name())?
-            && let known = records.totals(target)?
-            && known.chunks.saturating_add(known.evicted_chunks) < archive.chunks
-        {
-            records.mark_unordered(target.name());
-        }
-        self.retire(retirement, records, notices)
-    }
-
     pub(super) fn retire_unsigned(
         &mut self,
         run: Run,
@@ -152,7 +135,22 @@ impl StateMachine {
         let removed = records.remove(target)?;
         self.counters.chunks -= removed.chunks;
         self.counters.bytes -= removed.bytes;
+        if let Some(archive) = target.archive()
+            && self.may_bring_chunks_back(archive, removed)
+            && records.announce_eviction(self.counters.commits, &archive.run)
+        {
+            self.counters.commits += 1;
+        }
         Ok(())
+    }
+
+    /// Whether followers of this log may lack chunks that the archive has. Those of a log that is still
+    /// shut will look at every evicted run anyway. The count of evicted chunks proves nothing, since it
+    /// includes those that were retired afterwards.
+    fn may_bring_chunks_back(&self, archive: &Archived, held: Totals) -> bool {
+        self.founding().is_some_and(|it| it.recoveries > 0)
+            && self.recovery_stage() == RecoveryStage::Complete
+            && (held.chunks, held.bytes, held.evicted_chunks) != (archive.chunks, archive.bytes, 0)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use chunkcast_wire::{Archived, MAX_ID_BYTES, Retirable, Run, RunStage, RunSummary};
+use chunkcast_wire::{Archived, Retirable, Run, RunStage, RunSummary};
 
 use super::RecordStore;
 use crate::totals::runs_of;
@@ -47,19 +47,6 @@ impl RecordStore {
         let found =
             self.retirements.archived_after(&*self.rows, after.prefix().max(within.prefix()))?;
         Ok(found.filter(|it| it.starts_with(within.prefix())).and_then(|it| Run::new(&it).ok()))
-    }
-
-    /// The next run that is [marked unordered](Records::mark_unordered), within or around `prefix`.
-    pub fn unordered_run(&self, prefix: &str, after: Option<&Run>) -> io::Result<Option<Run>> {
-        let least = after.map_or(String::new(), Run::past);
-        let around = runs_of(prefix).take_while(|it| it.len() <= MAX_ID_BYTES);
-        for from in around.filter(|it| **it >= *least).chain([prefix.max(&least)]) {
-            let found = self.retirements.unordered_from(&*self.rows, from)?;
-            if let Some(run) = found.filter(|it| it.starts_with(prefix) || prefix.starts_with(it)) {
-                return Ok(Run::new(&run).ok());
-            }
-        }
-        Ok(None)
     }
 
     /// The archives of the first `limit` evicted runs that may have IDs which start with `prefix`,

@@ -3,10 +3,12 @@
 use std::io;
 use std::ops::Range;
 
-use chunkcast_wire::{ChunkId, Commit, Cursor, FollowPage, MAX_PAGE_RECORDS};
+use chunkcast_wire::{
+    Archived, ChunkId, Commit, Cursor, EvictedRun, FollowPage, MAX_ID_BYTES, MAX_PAGE_RECORDS, Run,
+};
 
 use super::RecordStore;
-use crate::feed::{self, Excerpt, Origin};
+use crate::feed::{self, Excerpt, Jumps, Origin};
 use crate::{FollowerGroups, Records, StateMachine};
 
 /// No further segment is read for a page that has cost as much as this many lookups of a record.
@@ -18,6 +20,7 @@ impl RecordStore {
     /// Must follow [`Self::new`] for a table that has commits. The state machine is the saved one.
     pub fn load_feed(&mut self, state_machine: &StateMachine) -> io::Result<()> {
         self.origin = Origin::load(&*self.table, state_machine.commit_numbers())?;
+        self.jumps = Jumps::load(&*self.table)?;
         self.groups = FollowerGroups::load(&*self.table)?;
         Ok(())
     }
@@ -39,7 +42,35 @@ impl RecordStore {
         self.groups.end_log();
     }
 
-    /// The next commits under `prefix`, or `None` if the cursor lies beyond the newest of the log's
+    /// How many of the numbers from `first` on were left out at roll calls.
+    pub fn numbers_passed_over(&self, first: u64) -> u64 {
+        self.jumps.length_from(first)
+    }
+
+    /// The next evicted run within or around `prefix` that lies in no other.
+    pub fn evicted_run(&self, prefix: &str, after: Option<&Run>) -> io::Result<Option<EvictedRun>> {
+        let next = self.evicted_after(prefix, after.map(last_id_in).as_ref())?;
+        Ok(next.map(|it| to_search(it, self.first_ordered())))
+    }
+
+    /// The first evicted run that may have an ID with this prefix that sorts after `after`.
+    fn evicted_after(&self, prefix: &str, after: Option<&ChunkId>) -> io::Result<Option<Archived>> {
+        if prefix.len() > MAX_ID_BYTES {
+            return Ok(None);
+        }
+        let runs = self.evicted_runs(prefix, after.map_or("", ChunkId::as_str), 2)?;
+        Ok(runs.into_iter().find(|it| after < Some(&last_id_in(&it.run))))
+    }
+
+    /// The cursor from which a follower that began at the start reads the feed.
+    fn first_ordered(&self) -> u64 {
+        match self.origin.ring.start {
+            0 => 0,
+            _ => self.origin.first_marked.unwrap_or(self.origin.ring.end),
+        }
+    }
+
+    /// The next commits under `prefix`, or `None` if the log has given out no such cursor among its
     /// `own`. Adds to `cost` about as many lookups of a record as would take as long.
     pub fn follow(
         &self,
@@ -51,15 +82,16 @@ impl RecordStore {
         let scans = self.scans_to_follow(&own, (from, after));
         let (from, next) = self.resolve(&own, from);
         let is_unordered = Commit::is_unordered_cursor(from);
-        if from > own.end && !is_unordered {
+        if from > own.end && !is_unordered || from >= own.start && self.jumps.disown(from) {
             return Ok(None);
         }
-        let (commits, may_repeat) = (Vec::new(), next < from);
-        let mut page = FollowPage { from, commits, next, after: None, more: true, may_repeat };
+        let (newest, may_repeat) = (own.end, next < from);
+        let mut page = FollowPage { from, next, may_repeat, newest, ..FollowPage::default() };
         if scans {
             self.scan_unordered(prefix, after, own.end, &mut page, cost)?;
             // Nothing says which of these came before the cursor.
-            page.may_repeat |= next > 0 && !is_unordered && !page.commits.is_empty();
+            let gives_any = !page.commits.is_empty() || page.evicted.is_some();
+            page.may_repeat |= next > 0 && !is_unordered && gives_any;
         } else {
             self.read_feed(prefix, own.end, &mut page, cost)?;
         }
@@ -80,7 +112,8 @@ impl RecordStore {
             Cursor::Newest => own.end,
             Cursor::At(cursor) => cursor,
         };
-        (from, if from < own.start { self.origin.last_shared(from) } else { from })
+        let shared = || self.jumps.last_shared(from, self.origin.last_shared(from));
+        (from, if from < own.start { shared() } else { from })
     }
 
     /// Whether the follower is still among the chunks from before the feed.
@@ -101,11 +134,22 @@ impl RecordStore {
         page: &mut FollowPage,
         cost: &mut usize,
     ) -> io::Result<()> {
-        let (entries, more) = self.entries(prefix, after, MAX_PAGE_RECORDS as usize)?;
+        let (mut entries, more) = self.entries(prefix, after, MAX_PAGE_RECORDS as usize)?;
         *cost += entries.len();
-        match entries.last().filter(|_| more) {
-            Some((last, _)) => page.after = Some(last.clone()),
-            None => page.next = self.origin.first_marked.unwrap_or(newest),
+        let ordered_from = self.origin.first_marked.unwrap_or(newest);
+        page.after = entries.last().filter(|_| more).map(|(last, _)| last.clone());
+        page.scans_evicted_runs = self.origin.ring.end > 0;
+        if page.scans_evicted_runs
+            && let Some(archive) = self.evicted_after(prefix, after)?
+            && let end = last_id_in(&archive.run)
+            && page.after.as_ref().is_none_or(|last| end < *last)
+        {
+            entries.retain(|(id, _)| *id < end);
+            page.after = Some(end);
+            page.evicted = Some(Box::new(to_search(archive, ordered_from)));
+        }
+        if page.after.is_none() {
+            page.next = ordered_from;
         }
         let unordered = entries.into_iter().filter(|(_, entry)| !entry.is_in_feed);
         page.commits.extend(unordered.map(|(id, _)| Commit::unordered(id)));
@@ -121,10 +165,24 @@ impl RecordStore {
     ) -> io::Result<()> {
         let last_cost = *cost + MAX_COST_PER_PAGE;
         let last_read = self.reads_of_runs() + MAX_READS_PER_PAGE;
+        let mut eviction = self.retirements.announced_from(&*self.rows, page.next)?;
         while page.next < newest && *cost < last_cost {
+            if let Some((_, run)) = eviction.take_if(|(number, _)| *number == page.next) {
+                page.next += 1;
+                if (run.starts_with(prefix) || prefix.starts_with(&run))
+                    && let Some(archive) = self.archive_around(&run)?
+                {
+                    page.evicted = Some(Box::new(to_search(archive, self.first_ordered())));
+                    return Ok(());
+                }
+                eviction = self.retirements.announced_from(&*self.rows, page.next)?;
+                *cost += 1;
+                continue;
+            }
+            let end = eviction.as_ref().map_or(newest, |(number, _)| *number);
             let excerpt = self.excerpt(prefix, page.next, newest)?;
             *cost += 1 + excerpt.cost;
-            for (number, id) in excerpt.commits {
+            for (number, id) in excerpt.commits.into_iter().take_while(|it| it.0 < end) {
                 if self.reads_of_runs() >= last_read {
                     page.next = number;
                     return Ok(());
@@ -133,7 +191,7 @@ impl RecordStore {
                     page.commits.push(Commit { id, cursor: number + 1 });
                 }
             }
-            page.next = excerpt.end;
+            page.next = excerpt.end.min(end);
         }
         Ok(())
     }
@@ -145,11 +203,25 @@ impl RecordStore {
         if let Some(old) = self.origin.read_ring(&*self.rows, prefix, from)? {
             return Ok(old);
         }
-        let first_unsaved = self.layers().filter_map(|layer| layer.feed.first()).min();
+        let first_unsaved = self.layers().filter_map(|layer| layer.feed.first_after(from)).min();
         let nothing =
             Excerpt { commits: Vec::new(), end: first_unsaved.unwrap_or(newest), cost: 0 };
         Ok(feed::read_saved(&*self.rows, prefix, from)?.unwrap_or(nothing))
     }
+}
+
+fn to_search(Archived { run, chunks, .. }: Archived, ordered_from: u64) -> EvictedRun {
+    EvictedRun { run, chunks, ordered_from }
+}
+
+/// The highest ID that the run could have.
+fn last_id_in(run: &Run) -> ChunkId {
+    let mut id = run.prefix().to_owned();
+    // The highest character of each length that an ID may have.
+    for highest in [char::MAX, '\u{ffff}', '\u{7ff}', '~'] {
+        id.extend(std::iter::repeat_n(highest, (MAX_ID_BYTES - id.len()) / highest.len_utf8()));
+    }
+    ChunkId::new(&id).expect("a run's prefix is an ID")
 }
 
 #[cfg(test)]

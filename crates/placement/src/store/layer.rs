@@ -74,7 +74,7 @@ impl Layer {
             let outermost = around.find_map(|name| self.removed.get_key_value(name));
             outermost.is_none_or(|(name, stage)| name == run && *stage == RunStage::Evicted)
         };
-        edit.changes.extend(self.feed.joined().changes(table, retired)?);
+        edit.changes.extend(self.feed.changes(table, retired)?);
         // Sorted, so that the same log always gives the same snapshot pages.
         let runs = BTreeMap::from_iter(self.totals.iter().filter(|(run, _)| keeps_totals(run)));
         edit.changes.extend(runs.into_iter().map(|(run, totals)| totals::row(run, *totals)));

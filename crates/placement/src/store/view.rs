@@ -53,6 +53,7 @@ impl RecordStore {
             saving: self.saving.clone(),
             retirements: self.retirements.share(),
             origin: self.origin.clone(),
+            jumps: self.jumps.clone(),
             ..RecordStore::new(self.table.clone())
         }))
     }

@@ -334,7 +334,7 @@ impl VoterCore {
             | Request::WhyBarred(_)
             | Request::Quotas { .. }
             | Request::RunState(_)
-            | Request::UnorderedRun { .. }
+            | Request::EvictedRun { .. }
             | Request::ArchivedRun { .. }
             | Request::Follow { .. }
             | Request::Drain { .. }

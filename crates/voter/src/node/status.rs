@@ -17,6 +17,12 @@ use crate::voter_message::VoterMessage;
 const AWAITING_HOLDS: Duration = TICK.saturating_mul(4);
 
 impl VoterCore {
+    /// Rises by one with each commit, also where the commits' numbers jump.
+    pub fn commits(&self) -> u64 {
+        let numbers = self.applier.state_machine.commit_numbers();
+        numbers.end - self.applier.records.numbers_passed_over(numbers.start)
+    }
+
     /// Passes a request for the status on to the leader, or answers it if there is no other.
     pub(super) fn answer_status(&mut self, now: Time, asker: Asker, net: &mut NetOut) {
         let leader = self.other_leader().filter(|_| self.replica.leader_in_touch().is_some());
@@ -75,7 +81,7 @@ impl VoterCore {
             groups: state_machine.map().groups.len() as u32,
             chunks: counters.chunks,
             bytes: counters.bytes,
-            commits: counters.commits,
+            commits: self.commits(),
             pending_claims: state_machine.pending_claims() as u64,
             batches: counters.batches,
             leaders: counters.leaders,

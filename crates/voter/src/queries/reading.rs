@@ -257,8 +257,8 @@ fn look_up(
                 false => Reply::ListedBesideArchives { records, evicted, more },
             }
         }
-        Request::UnorderedRun { prefix, after } => {
-            Reply::UnorderedRun(records.unordered_run(prefix, after.as_ref())?)
+        Request::EvictedRun { prefix, after } if knowledge.knows_every_commit => {
+            Reply::EvictedRun(records.evicted_run(prefix, after.as_ref())?)
         }
         Request::ArchivedRun { within, after } => {
             Reply::ArchivedRun(records.archived_run(within, after)?)
