@@ -9,6 +9,7 @@ mod census;
 mod fitness;
 mod loss;
 mod report;
+mod returned_packs;
 mod sites;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -32,6 +32,7 @@ pub struct Follower {
     /// The log's newest cursor when the follower last began to search every evicted run.
     searched_at: u64,
     has_lost_runs_first: bool,
+    has_passed_return: bool,
 }
 
 impl Client {
@@ -50,6 +51,7 @@ impl Client {
             detour: None,
             searched_at: 0,
             has_lost_runs_first: false,
+            has_passed_return: false,
         }
     }
 
@@ -103,9 +105,11 @@ impl Follower {
                 self.first_asked.get_or_insert(page.from);
                 if let Some(cursor) = self.search_before(&page) {
                     self.detour = Some(Box::new(Detour::AllRuns { cursor, search: None }));
+                    self.has_passed_return = true;
                     (self.searched_at, self.caught_up) = (page.newest, false);
                     return Box::pin(self.next_batch()).await;
                 }
+                self.has_passed_return |= page.ends_at_return;
                 self.detour = self.detour_after(&mut page).map(Box::new);
                 self.place.advance(&mut page);
                 self.caught_up = !page.more && self.detour.is_none();
@@ -163,6 +167,11 @@ impl Follower {
     /// theirs then come only from [`Cursor::Oldest`]: as unordered ones, or first and with the cursor 0.
     pub fn with_lost_runs_first(self) -> Follower {
         Follower { has_lost_runs_first: true, ..self }
+    }
+
+    /// Whether, since the last call, an ID that was given as an adopted gap may have got its bytes back.
+    pub fn take_return(&mut self) -> bool {
+        std::mem::take(&mut self.has_passed_return)
     }
 
     /// Whether the last batch reached the newest commit.

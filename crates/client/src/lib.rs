@@ -29,6 +29,7 @@ mod error;
 mod evicted;
 mod follower;
 mod hashed;
+mod kept_copies;
 mod listed;
 mod own_prefixes;
 mod restrictions;

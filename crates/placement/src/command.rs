@@ -167,7 +167,9 @@ impl Command {
     pub fn for_each_id(&self, mut visit: impl FnMut(&ChunkId)) {
         match self {
             Command::Claims(batch) => batch.claims.iter().for_each(|claim| visit(&claim.chunk.id)),
-            Command::Proven(chunk) => visit(&chunk.id),
+            Command::Proven(chunk) | Command::Recover(RecoveryStep::ReturnLink(chunk, _)) => {
+                visit(&chunk.id)
+            }
             Command::Recover(RecoveryStep::AdoptWithheld(ids)) => ids.iter().for_each(visit),
             Command::RetireUnsigned(run) => visit(&run.first_id()),
             Command::Retire(it) | Command::Inherit(it) => {

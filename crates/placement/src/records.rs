@@ -57,9 +57,9 @@ pub trait Records {
     fn confirm(&mut self, _claim: Confirmed) {}
     /// Numbers come in order, from 0. With none, the name is retired but servers are not told.
     fn add_retirement(&mut self, number: Option<u64>, retirement: &Retirement);
-    /// Gives the eviction this number in the feed, and has the run's groups look again. Returns false for
+    /// Lost chunks may be back in the run, and that gets this number in the feed. Returns false for
     /// an entry from before any [`Self::pass_over`], since the releases that wrote those gave none.
-    fn announce_eviction(&mut self, _number: u64, _run: &Run) -> bool {
+    fn announce_return(&mut self, _number: u64, _run: &Run) -> bool {
         false
     }
     /// An epoch begins, and no commit has these numbers. There may be none.

@@ -29,7 +29,7 @@ const CACHED_NAMES_PER_READ: usize = 8;
 
 const ARCHIVED_KEYS: &[u8] = b"\0archived";
 const EVICTED_KEYS: &[u8] = b"\0evicted";
-/// The evictions that have a number in the feed. Nothing reads the `\0unordered` rows of 0.2.0.
+/// Runs to which chunks may have returned, by number. Nothing reads the `\0unordered` rows of 0.2.0.
 const ANNOUNCED_KEYS: &[u8] = b"\0announced";
 
 type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -242,12 +242,12 @@ impl RetirementRows {
         self.first_name(table, ARCHIVED_KEYS, &format!("{name}\0"))
     }
 
-    pub fn announce_eviction(&mut self, number: u64, run: &str) {
+    pub fn announce_return(&mut self, number: u64, run: &str) {
         let key = [ANNOUNCED_KEYS, format!("{number:020} {run}").as_bytes()].concat();
         Arc::make_mut(&mut self.unsaved).insert(key, vec![1]);
     }
 
-    /// The first such eviction from this number on, and its run.
+    /// The first such return from this number on, and its run.
     pub fn announced_from(&self, table: &dyn View, from: u64) -> io::Result<Option<(u64, String)>> {
         let Some(name) = self.first_name(table, ANNOUNCED_KEYS, &format!("{from:020}"))? else {
             return Ok(None);

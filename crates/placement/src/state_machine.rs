@@ -333,6 +333,9 @@ impl StateMachine {
             Command::Recover(RecoveryStep::AdoptWithheld(ids)) => {
                 self.adopt_withheld(ids, records, notices)?
             }
+            Command::Recover(RecoveryStep::ReturnLink(chunk, servers)) => {
+                self.return_link(chunk, &servers, records, notices)?
+            }
             Command::Recover(step) => self.take_step(step),
             Command::Reported { server, complete } => self.on_reported(server, complete),
             Command::Report { server, session, complete } => {

@@ -433,9 +433,9 @@ impl Records for RecordStore {
         }
     }
 
-    fn announce_eviction(&mut self, number: u64, run: &Run) -> bool {
+    fn announce_return(&mut self, number: u64, run: &Run) -> bool {
         if self.jumps.have_begun() {
-            self.retirements.announce_eviction(number, run.prefix());
+            self.retirements.announce_return(number, run.prefix());
             self.groups.deal_again(run);
         }
         self.jumps.have_begun()

@@ -46,6 +46,8 @@ pub struct Follower {
     /// Those whose last read failed, in the order of their next tries.
     failed: VecDeque<u64>,
     retry_at: Instant,
+    /// Those of which `recover` has given up a pack.
+    with_lost_links: BTreeSet<u64>,
     batches: VecDeque<(u64, Result<Batch, Error>)>,
     given: Given,
     end: End,
@@ -64,6 +66,7 @@ struct Batch {
     frames: Vec<Frame>,
     /// Whether the block has more frames to give.
     more: bool,
+    has_lost_link: bool,
 }
 
 impl Series {
@@ -87,6 +90,7 @@ impl Series {
             changed: BTreeSet::new(),
             failed: VecDeque::new(),
             retry_at: Instant::now(),
+            with_lost_links: BTreeSet::new(),
             batches: VecDeque::new(),
             given: Given::new(self.layout.clone(), from),
             end: End::Unknown,
@@ -127,7 +131,7 @@ impl Series {
             }
             frames.iter_mut().zip(parts).for_each(|(frame, (_, bytes))| frame.modules.push(bytes));
         }
-        Ok(Batch { slots, frames, more })
+        Ok(Batch { slots, frames, more, has_lost_link: found.iter().any(|it| it.has_lost_link) })
     }
 }
 
@@ -159,6 +163,10 @@ impl Follower {
         if is_idle || !self.commits.is_caught_up() && self.changed.len() < MAX_CHANGED_BLOCKS {
             self.hear_commits().await?;
         }
+        if self.batches.is_empty() && self.commits.take_return() {
+            let lost = std::mem::take(&mut self.with_lost_links);
+            self.changed.extend(lost.into_iter().filter(|it| !self.failed.contains(it)));
+        }
         if self.end == End::Committed {
             self.end = self.series.ended().await?.map_or(End::Unknown, End::At);
         }
@@ -183,7 +191,8 @@ impl Follower {
                 self.failed.push_back(first);
             }
         }
-        let Batch { slots, frames, .. } = batch?;
+        let Batch { slots, frames, has_lost_link, .. } = batch?;
+        self.with_lost_links.extend(has_lost_link.then_some(first));
         self.given.note(first, slots);
         Ok(Some(frames))
     }

@@ -70,7 +70,7 @@ pub(crate) struct Found {
     pub extents: Vec<Extent>,
     /// If not, all was known already, and nothing has shown that the run is not retired.
     asked_voter: bool,
-    has_lost_link: bool,
+    pub has_lost_link: bool,
     view: SharedView,
 }
 
@@ -228,6 +228,8 @@ impl Series {
         };
         let mut founding = self.client.founding();
         let mut view = self.views.0.get(&(founding, block)).map_or_else(new, |(view, _)| view);
+        // A link that was lost when this view was made may be back by now.
+        let mut may_be_outdated = view.lock().chain.has_lost_link();
         let mut has_seen_end = listed.as_ref().is_some_and(|it| !withholds(it));
         if let Some(records) = listed {
             self.add_records(&view, records).await?;
@@ -239,6 +241,9 @@ impl Series {
             }
             let (extents, need) = view.lock().chain.find(wanted);
             match need {
+                Some(Need::Records(_)) if may_be_outdated => {
+                    (view, has_seen_end, may_be_outdated) = (new(), false, false);
+                }
                 Some(Need::Records(link)) if !has_seen_end => {
                     let (records, are_all) = self.records(block, link, &mut may_list).await?;
                     (has_seen_end, asked_voter) = (are_all, true);

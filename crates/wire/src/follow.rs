@@ -59,6 +59,8 @@ pub struct FollowPage {
     pub newest: u64,
     /// The page is one of unordered chunks, and such pages name every evicted run in its turn.
     pub scans_evicted_runs: bool,
+    /// Its last number is no commit, but says that lost chunks under the prefix may be back.
+    pub ends_at_return: bool,
     /// Those of its chunks that the feed lacks come after `commits`.
     pub evicted: Option<Box<EvictedRun>>,
 }

@@ -130,6 +130,8 @@ pub enum RecoveryStep {
     AdoptWithheld(Vec<ChunkId>),
     /// The log has not gone back, so this one roll call need not wait for these. They are not lost.
     Excuse { roll_call: u64, servers: Vec<ServerId> },
+    /// These servers have returned with a pack of a sealed series, whose link was adopted as an empty chunk.
+    ReturnLink(crate::Chunk, Vec<ServerId>),
 }
 
 /// A working disk, as its server describes it.

@@ -39,11 +39,17 @@ But the description was destroyed too, and the series was `not-found` until it w
 
 If no later pack of the block survives, nothing shows the loss. Those frames are like [a chunk that has lost every copy and record](bug-recover-adopts-a-rival.md#what-cannot-be-fixed).
 A lost description is such a chunk too. If another is created in its place, the old packs are malformed or no part of the series.
-`--adopt` gives a gap's name to an empty chunk for good, since the lost frames can be put again behind it. If a server that was declared lost then returns with the pack, it keeps its copy and `status` says `unexplained-copies`,
-but the frames stay out of reach, even after `recover --force`. Before `--adopt`, its return brings them all back.
-They were `not-found`, which was untrue. Now `get` says `unavailable` for any frame that is missing from a chain with an empty link. Batched reads, arrays and `series missing` count it as missing.
-The pack cannot take its name back, since its frames may have been put again with other bytes. It could be put at the chain's end, as its check leaves out the link. That needs a way to read an unexplained copy, and was not built.
 One claim looks back over 1,024 links, which is as many as a block has frames.
+
+## A pack that returns after `--adopt`
+
+An independent test of the known issues showed it again: with all three holders back, an acknowledged frame stayed unreadable, because `--adopt` had given the pack's name to an empty chunk for good.
+
+`recover --adopt` now asks the servers for their own copies of each empty link, and puts the frames of any that it finds at the chain's end. A sealed run takes no new link, so there the log gives the pack its name back.
+The log does not do that by itself in an open run: a frame may have been put again with other bytes, and would change. So the repair waits for the operator's command.
+A sealed run in which one of the pack's frames was put again with other bytes still lacks the pack's other frames. The command says so, and the copies are kept.
+
+The tests are `a_returning_pack_brings_its_frames_back_and_changes_none` and `a_returning_pack_takes_its_link_back_in_a_sealed_run`.
 
 ## Tests
 

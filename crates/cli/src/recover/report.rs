@@ -16,7 +16,11 @@ use super::archives;
 use crate::status::custody::{awaited, unfinished_recovery};
 use crate::{lost_files, output};
 
-fn find(client: &Client, prefix: &str, is_wanted: impl Fn(&Record) -> bool) -> Result<Vec<Record>> {
+pub fn find(
+    client: &Client,
+    prefix: &str,
+    is_wanted: impl Fn(&Record) -> bool,
+) -> Result<Vec<Record>> {
     let (mut found, mut after) = (Vec::new(), None);
     loop {
         let page = block_on(client.list_held(prefix, after))?;
@@ -46,6 +50,7 @@ pub fn adopt(client: &Client, status: &ClusterStatus, prefixes: &[String]) -> Re
         }
         let count = HumanCount(withheld.len() as u64);
         output::note(format_args!("Adopted {count} withheld chunks that begin with {prefix:?}."));
+        super::returned_packs::put_back(client, status, prefix)?;
     }
     Ok(())
 }

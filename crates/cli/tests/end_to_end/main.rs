@@ -19,6 +19,7 @@ mod honest_answers;
 mod huge_pages;
 mod lab;
 mod long_uploads;
+mod lost_packs;
 mod old_disks;
 mod operators;
 mod quotas;

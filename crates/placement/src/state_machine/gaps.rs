@@ -10,7 +10,7 @@
 
 use std::io;
 
-use chunkcast_wire::{ChunkId, Digest};
+use chunkcast_wire::{Chunk, ChunkId, Digest, Run, RunStage, ServerId};
 
 use super::StateMachine;
 use super::opening::Edition;
@@ -50,6 +50,35 @@ impl Entry {
 }
 
 impl StateMachine {
+    /// Gives an adopted gap back to its pack. In an open run a writer may be putting other bytes for the
+    /// pack's frames, so it does nothing there.
+    pub(super) fn return_link(
+        &mut self,
+        chunk: Chunk,
+        servers: &[ServerId],
+        records: &mut impl Records,
+        notices: &mut Vec<Notice>,
+    ) -> io::Result<()> {
+        let (id, content) = (&chunk.id, (chunk.digest, chunk.size));
+        if chain_and_link(id.as_str()).is_some()
+            && let Ok(run) = Run::new(&id.as_str()[..id.as_str().len() - LINK_NAME.len()])
+            && matches!(records.stage(id.as_str())?, RunStage::Sealed | RunStage::Archived)
+            && let Some(gap) = records.get(id)?.filter(|it| it.digest == Digest::of(&[]))
+            && let Some(mut entry) =
+                self.first_entry(content, servers.iter().copied(), Evidence::Enough)
+        {
+            (entry.committed_at, entry.is_in_feed) = (gap.committed_at, gap.is_in_feed);
+            entry.placement.generation = self.current_placement(gap.placement).generation + 1;
+            self.counters.bytes += u64::from(entry.size);
+            records.replace(id.clone(), 0, entry)?;
+            let condition = entry.condition(self.map());
+            notices.push(Notice::Changed { id: id.clone(), condition, entry });
+            servers.iter().for_each(|&server| self.demand_claim(server, chunk.clone(), notices));
+            self.announce_return(&run, records);
+        }
+        Ok(())
+    }
+
     pub(super) fn withhold_gaps_before(
         &mut self,
         (reported, known): (&ChunkId, Option<Entry>),

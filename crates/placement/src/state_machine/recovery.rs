@@ -243,7 +243,7 @@ impl StateMachine {
                     || !servers.iter().any(|&it| self.history.awaits(it))
             }
             // Only the records can tell.
-            (RecoveryStep::AdoptWithheld(_), _) => false,
+            (RecoveryStep::AdoptWithheld(_) | RecoveryStep::ReturnLink(..), _) => false,
             (_, None) => true,
         }
     }

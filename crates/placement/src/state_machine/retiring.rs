@@ -137,11 +137,15 @@ impl StateMachine {
         self.counters.bytes -= removed.bytes;
         if let Some(archive) = target.archive()
             && self.may_bring_chunks_back(archive, removed)
-            && records.announce_eviction(self.counters.commits, &archive.run)
         {
-            self.counters.commits += 1;
+            self.announce_return(&archive.run, records);
         }
         Ok(())
+    }
+
+    /// Has followers and groups look at the run again, because lost chunks may be back in it.
+    pub(super) fn announce_return(&mut self, run: &Run, records: &mut impl Records) {
+        self.counters.commits += u64::from(records.announce_return(self.counters.commits, run));
     }
 
     /// Whether followers of this log may lack chunks that the archive has. Those of a log that is still

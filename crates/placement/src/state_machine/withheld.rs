@@ -46,7 +46,12 @@ impl StateMachine {
     }
 
     /// The server is reminded as of a replaced copy. With no open session, it claims all again anyway.
-    fn demand_claim(&mut self, server: ServerId, chunk: Chunk, notices: &mut Vec<Notice>) {
+    pub(super) fn demand_claim(
+        &mut self,
+        server: ServerId,
+        chunk: Chunk,
+        notices: &mut Vec<Notice>,
+    ) {
         if self.replaced_copies(server).count() >= MAX_REPLACED_PER_SERVER {
             self.expiry(server, notices);
         } else if self.session(server).1 {

@@ -165,21 +165,23 @@ impl RecordStore {
     ) -> io::Result<()> {
         let last_cost = *cost + MAX_COST_PER_PAGE;
         let last_read = self.reads_of_runs() + MAX_READS_PER_PAGE;
-        let mut eviction = self.retirements.announced_from(&*self.rows, page.next)?;
+        let mut next_return = self.retirements.announced_from(&*self.rows, page.next)?;
         while page.next < newest && *cost < last_cost {
-            if let Some((_, run)) = eviction.take_if(|(number, _)| *number == page.next) {
+            if let Some((_, run)) = next_return.take_if(|(number, _)| *number == page.next) {
                 page.next += 1;
-                if (run.starts_with(prefix) || prefix.starts_with(&run))
-                    && let Some(archive) = self.archive_around(&run)?
-                {
-                    page.evicted = Some(Box::new(to_search(archive, self.first_ordered())));
+                if run.starts_with(prefix) || prefix.starts_with(&run) {
+                    page.ends_at_return = true;
+                    if self.is_freed(&run)? {
+                        let archive = self.archive_around(&run)?;
+                        page.evicted = archive.map(|it| to_search(it, self.first_ordered()).into());
+                    }
                     return Ok(());
                 }
-                eviction = self.retirements.announced_from(&*self.rows, page.next)?;
+                next_return = self.retirements.announced_from(&*self.rows, page.next)?;
                 *cost += 1;
                 continue;
             }
-            let end = eviction.as_ref().map_or(newest, |(number, _)| *number);
+            let end = next_return.as_ref().map_or(newest, |(number, _)| *number);
             let excerpt = self.excerpt(prefix, page.next, newest)?;
             *cost += 1 + excerpt.cost;
             for (number, id) in excerpt.commits.into_iter().take_while(|it| it.0 < end) {

@@ -220,6 +220,14 @@ impl Chain {
     }
 
     pub fn add(&mut self, parcel: Parcel, cx: &mut Context) {
+        if self.is_idle() {
+            // A link that `recover` gave up may be back.
+            let lost = self
+                .links
+                .values_mut()
+                .filter(|it| matches!(it, Link::Has(slots) if slots.is_empty()));
+            lost.for_each(|link| *link = Link::Taken);
+        }
         self.parcels.push_back(parcel);
         self.advance(cx);
     }

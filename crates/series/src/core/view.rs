@@ -1,4 +1,5 @@
-//! What a reader knows of one chain. All of it stays true until `recover` replaces the log.
+//! What a reader knows of one chain. All of it stays true until `recover` replaces the log, except that
+//! a lost link may come back.
 
 use std::ops::Range;
 use std::sync::Arc;
