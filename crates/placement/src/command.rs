@@ -145,6 +145,13 @@ pub enum Command {
         multicast: Addr,
         servers: Vec<Location>,
     },
+    /// A writer is about to be told `over-quota`, so no claim may commit this chunk.
+    Withdraw(Chunk),
+    /// A writer offers the chunk again. It undoes only the `Withdraw` at this index.
+    Readmit {
+        chunk: Chunk,
+        withdrawn_at: u64,
+    },
 }
 
 /// What a roll call awaits, besides the log's own servers, if the voters have too many bad disks.
@@ -209,6 +216,8 @@ impl Command {
             | Command::ShownWithoutSession { .. }
             | Command::ForgetCopysets { .. }
             | Command::Quota(..)
+            | Command::Withdraw(_)
+            | Command::Readmit { .. }
             | Command::Reserved => {}
         }
     }
