@@ -58,6 +58,30 @@ def test_a_stop_takes_all_that_the_detector_sent_before_it_learnt_of_it(
     assert len(list(client.list(f"{run}/1-X/"))) == 5
 
 
+def test_a_stop_in_a_slow_stream_does_not_leave_while_more_waits_in_the_socket(
+    cluster, run, tmp_path
+):
+    large = header(65_627) + bytes(65_627)
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        receiving(cluster, listener.getsockname()[1], run, tmp_path) as receiver,
+        listener.accept()[0] as peer,
+    ):
+        greet(peer)
+        receiver.await_log("connected")
+        for count, it in enumerate(series(1, 4), 1):
+            peer.sendall(header(len(it)) + it)
+            receiver.await_metric("received_total", count)
+            time.sleep(0.15)
+        peer.sendall(large[:100])
+        receiver.process.terminate()
+        time.sleep(0.5)
+        peer.sendall(large[100:] + large[:100])
+        peer.settimeout(1)
+        with pytest.raises(TimeoutError):
+            list(iter(lambda: peer.recv(4096), b""))
+
+
 def test_a_second_signal_leaves_a_stream_that_never_pauses_and_keeps_what_was_taken(
     line,  # noqa: F811
     client,

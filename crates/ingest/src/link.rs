@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use chunkcast_sys::HangupGuard;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 use crate::{lock, zmtp};
@@ -30,6 +31,8 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(3500);
 /// nothing queued just after one.
 const SLOW_GAP: Duration = POLL_EVERY;
 const SLOW_MESSAGES: u32 = 4;
+/// Unless the receiver has stalled, or a burst has begun. Then more comes within this time.
+const QUEUE_SHOWS_WITHIN: Duration = Duration::from_millis(15);
 
 /// When a receiver that is to leave must do so, even if the stream has not paused.
 #[derive(Clone, Default)]
@@ -123,12 +126,18 @@ impl<'a> Link<'a> {
         if !is_drained {
             (self.slow_messages, self.last_gap) = (0, Duration::ZERO);
         }
-        if self.slow_messages >= SLOW_MESSAGES && self.departure.is_wanted() {
+        if self.slow_messages >= SLOW_MESSAGES && self.departure.is_wanted() && self.stays_silent()
+        {
             self.leave();
         } else if !self.has_left && self.departure.is_due() {
             (self.report)(Event::LeftInMidStream);
             self.leave();
         }
+    }
+
+    fn stays_silent(&self) -> bool {
+        let patience = Timespec::try_from(QUEUE_SHOWS_WITHIN).expect("it is short");
+        poll(&mut [PollFd::new(&self.socket, PollFlags::IN)], Some(&patience)) == Ok(0)
     }
 
     fn leave(&mut self) {
