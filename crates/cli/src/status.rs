@@ -443,20 +443,35 @@ impl Scrub {
                 list.push(server.member.location.server);
             }
         }
+        let mut failed = Vec::new();
         for server in self.servers {
-            block_on(client.with_timeout(self.timeout).scrub(server)).context(server)?;
+            match block_on(client.with_timeout(self.timeout).scrub(server)) {
+                Err(Error::Unavailable) => {
+                    failed.push(server);
+                    continue;
+                }
+                result => result.context(server)?,
+            }
             // The work goes on even if nobody reads about it, since the exit code covers all of it.
             let _ = output::line(format_args!(
                 "{server} is verified; any damaged copy will be rebuilt."
             ));
         }
+        let mut problems = Vec::new();
+        if !failed.is_empty() {
+            let failed = output::list(failed);
+            problems.push(format!("silent or with no working disk, and so not verified: {failed}"));
+        }
         if !down.is_empty() {
             let down = output::list(down);
             let state = if is_unknown { "unknown for now" } else { "down" };
-            return Err(Error::Unavailable)
-                .context(format!("{state}, and so not verified: {down}"));
+            problems.push(format!("{state}, and so not verified: {down}"));
         }
-        Ok(())
+        if problems.is_empty() {
+            Ok(())
+        } else {
+            Err(Error::Unavailable).context(problems.join("; "))
+        }
     }
 }
 

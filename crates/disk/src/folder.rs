@@ -143,6 +143,8 @@ impl OpenFolder {
 
     pub(crate) fn free_bytes(&self) -> io::Result<u64> {
         let stats = rustix::fs::fstatvfs(&self.handle)?;
-        Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
+        // A file system with no fixed number of inodes reports none at all.
+        let lacks_inodes = stats.f_files > 0 && stats.f_favail == 0;
+        Ok(if lacks_inodes { 0 } else { stats.f_bavail.saturating_mul(stats.f_frsize) })
     }
 }

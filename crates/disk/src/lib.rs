@@ -95,6 +95,12 @@ pub fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
+/// Whether a read has failed because the bytes are wrong, or the device cannot give them.
+pub fn is_damage(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
+        || matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
+}
+
 /// The kind for an error that is made of this one's text, such that [`is_shortage`] holds of both.
 fn kind_of(error: &io::Error) -> io::ErrorKind {
     if is_shortage(error) { io::ErrorKind::OutOfMemory } else { error.kind() }
@@ -106,7 +112,8 @@ pub const BLOCK_BYTES: usize = 4096;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
     Buffered,
-    /// Past the page cache where the file system allows. Offsets, lengths and memory are then
+    /// Reads go past the page cache, and so do writes where the file system allows.
+    /// Offsets, lengths and memory are then
     /// multiples of [`BLOCK_BYTES`]. On a disk that [is in memory](Disk::is_in_memory), a write's parts
     /// may be anywhere and of any length.
     Direct,
@@ -121,6 +128,14 @@ pub trait File: Send + Sync {
     /// After a failure, what was written since the last success is unknown for good.
     fn sync(&self) -> io::Result<()>;
     fn size(&self) -> io::Result<u64>;
+    /// The size that a restart would find, which is 0 once the file has been deleted.
+    fn linked_size(&self) -> io::Result<u64> {
+        self.size()
+    }
+    /// Makes the next reads of what has been synced go to the device.
+    fn drop_cache(&self) -> io::Result<()> {
+        Ok(())
+    }
     /// The space that the file takes, which holes do not.
     fn used_bytes(&self) -> io::Result<u64>;
     /// Reserves space up to `size`, where the file system allows. New space reads as zeros.
@@ -176,6 +191,14 @@ pub trait Table: View {
     fn clear_and_commit(&self, cleared: &[KeyRange], changes: Changes) -> io::Result<()>;
     /// The table as it is now, whatever is committed later. Taking it reads nothing.
     fn snapshot(&self) -> io::Result<Arc<dyn View>>;
+    /// Fails if a file that a restart needs is missing or cut short. It reads no rows.
+    fn check_files(&self) -> io::Result<()> {
+        Ok(())
+    }
+    /// Reads all that a restart could need, past every cache. Calls `on_progress` as it goes.
+    fn verify(&self, _on_progress: &dyn Fn()) -> io::Result<()> {
+        Ok(())
+    }
     /// Keys in rising order that cut the table into parts, each worth one thread's scan. Finding them
     /// reads nothing.
     fn split_keys(&self) -> Vec<Vec<u8>> {

@@ -5,7 +5,7 @@
 
 use std::io;
 
-use chunkcast_disk::{Access, Disk, is_full};
+use chunkcast_disk::{Access, Disk, is_damage, is_full};
 use chunkcast_wire::{ClusterId, ServerId, codec};
 use serde::{Deserialize, Serialize};
 
@@ -49,8 +49,27 @@ impl Label {
         }
     }
 
+    pub fn of(config: &StoreConfig) -> Label {
+        Label { cluster: config.cluster, server: config.server, is_outdated: false }
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        [&VERSION.to_le_bytes()[..], &codec::encode(self)].concat()
+    }
+
     pub fn save(&self, disk: &dyn Disk) -> io::Result<()> {
-        replace(disk, LABEL_FILE, &[&VERSION.to_le_bytes()[..], &codec::encode(self)].concat())
+        replace(disk, LABEL_FILE, &self.encode())
+    }
+
+    /// Saves the label again unless the disk has it whole.
+    pub fn mend(&self, disk: &dyn Disk) -> io::Result<()> {
+        match read(disk, LABEL_FILE) {
+            Ok(Some(found)) if found == seal(&self.encode()) => Ok(()),
+            Err(error) if !is_damage(&error) => Err(error),
+            _ => {
+                self.save(disk).inspect(|()| tracing::warn!("the label was damaged, and is mended"))
+            }
+        }
     }
 
     pub fn check(&self, config: &StoreConfig) -> Result<(), OpenError> {
@@ -65,10 +84,11 @@ impl Label {
 }
 
 pub(crate) fn read(disk: &dyn Disk, name: &str) -> io::Result<Option<Vec<u8>>> {
-    if !disk.list()?.iter().any(|listed| listed == name) {
-        return Ok(None);
-    }
-    let file = disk.open_read_only(name, Access::Buffered)?;
+    let file = match disk.open_read_only(name, Access::Buffered) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        file => file?,
+    };
+    file.drop_cache()?;
     let mut bytes = vec![0; file.size()?.min(MAX_FILE_BYTES) as usize];
     file.read_at(0, &mut bytes)?;
     Ok(Some(bytes))

@@ -21,7 +21,10 @@ mod segments;
 mod store;
 mod workers;
 
+use std::io;
 use std::sync::{Mutex, MutexGuard};
+
+use chunkcast_disk::File;
 
 pub use audit::{Audit, Audited, audit};
 pub use buffer::assembler;
@@ -35,6 +38,15 @@ pub use store::{PartialRecord, Store};
 pub use workers::Workers;
 
 const BLOCK: u64 = chunkcast_disk::BLOCK_BYTES as u64;
+
+/// Fails unless a restart would find so many bytes of the file. Writing on would hide the loss.
+fn check_length(file: &dyn File, bytes: u64, name: impl FnOnce() -> String) -> io::Result<()> {
+    if file.linked_size()? < bytes { Err(cut_short(&name())) } else { Ok(()) }
+}
+
+fn cut_short(name: &str) -> io::Error {
+    io::Error::other(format!("{name} was removed or cut short"))
+}
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("another of the store's threads panicked")

@@ -114,6 +114,15 @@ impl File for FaultyFile {
         self.size_with(&lock(&self.node.held))
     }
 
+    fn linked_size(&self) -> io::Result<u64> {
+        let held = lock(&self.node.held);
+        Ok(held.iter().map(|held| held.offset + held.len).fold(self.inner.linked_size()?, u64::max))
+    }
+
+    fn drop_cache(&self) -> io::Result<()> {
+        self.inner.drop_cache()
+    }
+
     fn used_bytes(&self) -> io::Result<u64> {
         self.inner.used_bytes()
     }

@@ -218,6 +218,14 @@ impl FaultyTable {
 }
 
 impl Table for FaultyTable {
+    fn check_files(&self) -> io::Result<()> {
+        self.inner.check_files()
+    }
+
+    fn verify(&self, on_progress: &dyn Fn()) -> io::Result<()> {
+        self.inner.verify(on_progress)
+    }
+
     fn clear_and_commit(&self, cleared: &[KeyRange], changes: Changes) -> io::Result<()> {
         self.write(|| self.inner.clear_and_commit(cleared, changes))
     }

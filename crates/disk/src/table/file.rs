@@ -118,6 +118,31 @@ impl Folder {
         }
     }
 
+    /// Opens the file that has the name now, if that is as long as it should be.
+    pub fn open_whole(&self, name: &str, bytes: u64) -> io::Result<Arc<dyn File>> {
+        match self.disk.open_read_only(name, Access::Buffered) {
+            Ok(file) if file.size()? < bytes => Err(damaged(format!("{name} is cut short"))),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                Err(damaged(format!("its file {name} is missing")))
+            }
+            result => result,
+        }
+    }
+
+    /// Reads every piece of the file from the device.
+    pub fn verify(&self, info: FileInfo, on_progress: &dyn Fn()) -> io::Result<()> {
+        self.open_whole(&file_name(info.number), info.bytes())?.drop_cache()?;
+        let (uncached, file) = (Folder::new(self.disk.clone(), 0), TableFile::new(info));
+        for number in 0..info.partitions {
+            let partition = file.partition(&uncached, number)?;
+            for block in partition.iter().flat_map(|it| &it.blocks.entries) {
+                uncached.read(info.number, block.extent)?;
+            }
+            on_progress();
+        }
+        Ok(())
+    }
+
     fn read(&self, file: u64, extent: Extent) -> io::Result<Vec<u8>> {
         let open = || self.disk.open_read_only(&file_name(file), Access::Buffered);
         let handle = self.handles.get_or_insert_with(&file, open)?;

@@ -12,7 +12,7 @@ use super::version::{Slice, Tier, Version};
 use super::{damaged, decode, encode};
 use crate::{Access, Disk, commit_draft, write_draft};
 
-const NAME: &str = "manifest";
+pub(super) const NAME: &str = "manifest";
 const NEXT_NAME: &str = "manifest.next";
 
 #[derive(Serialize, Deserialize)]
@@ -49,6 +49,7 @@ pub(super) fn load(disk: &dyn Disk, names: &[String]) -> io::Result<Version> {
     };
     require(NAME.into())?;
     let file = disk.open_read_only(NAME, Access::Buffered)?;
+    file.drop_cache()?;
     let mut bytes = vec![0; file.size()? as usize];
     file.read_at(0, &mut bytes)?;
     let (bytes, _) = bytes

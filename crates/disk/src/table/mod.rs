@@ -31,7 +31,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 use std::{fmt, io};
 
-use rustix::fs::OFlags;
+use rustix::fs::{Advice, OFlags};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::read_only::open_read_only;
@@ -59,6 +59,7 @@ pub(crate) struct TableFolder {
 }
 
 pub(crate) struct LsmTable {
+    folder: OpenFolder,
     shared: Arc<Shared>,
     compactor: Option<JoinHandle<()>>,
     changes_committed: AtomicU64,
@@ -92,13 +93,19 @@ impl LsmTable {
         }
         upgrade::remove_first_format(&folder.open)?;
         let tree = open_tree(folder, memory_bytes)?;
+        let folder = folder.open.subfolder(".")?;
         let shared =
             Arc::new(Shared { tree, compactor: Mutex::default(), changed: Condvar::new() });
         let compactor = std::thread::Builder::new().name("compactor".into()).spawn({
             let shared = shared.clone();
             move || shared.run_compactor()
         })?;
-        Ok(Arc::new(LsmTable { shared, compactor: Some(compactor), changes_committed: 0.into() }))
+        Ok(Arc::new(LsmTable {
+            folder,
+            shared,
+            compactor: Some(compactor),
+            changes_committed: 0.into(),
+        }))
     }
 }
 
@@ -206,6 +213,20 @@ impl Table for LsmTable {
 
     fn snapshot(&self) -> io::Result<Arc<dyn View>> {
         Ok(Arc::new(self.shared.tree.snapshot()))
+    }
+
+    fn check_files(&self) -> io::Result<()> {
+        self.folder.check_in_place()?;
+        needs_upgrade(&self.folder)?;
+        self.shared.tree.check_files()
+    }
+
+    fn verify(&self, on_progress: &dyn Fn()) -> io::Result<()> {
+        self.check_files()?;
+        let version = self.folder.open_file(VERSION_FILE, OFlags::RDONLY)?;
+        rustix::fs::fadvise(version, 0, None, Advice::DontNeed)?;
+        needs_upgrade(&self.folder)?;
+        self.shared.tree.verify(on_progress)
     }
 
     fn split_keys(&self) -> Vec<Vec<u8>> {

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, Weak};
 
 use super::compaction::{Planner, Step};
-use super::file::{FileInfo, FileWriter, Folder, TableFile, file_number};
+use super::file::{FileInfo, FileWriter, Folder, TableFile, file_name, file_number};
 use super::merge::MergedRows;
 use super::version::{Slice, Tier, TierNumber, Version};
 use super::{lock, manifest};
@@ -125,6 +125,24 @@ impl Tree {
 
     pub(super) fn version(&self) -> Arc<Version> {
         lock(&self.current).clone()
+    }
+
+    pub fn check_files(&self) -> io::Result<()> {
+        self.folder.open_whole(manifest::NAME, 1)?;
+        // The files stay for as long as their version is held.
+        let version = self.version();
+        for info in version.files() {
+            self.folder.open_whole(&file_name(info.number), info.bytes())?;
+        }
+        Ok(())
+    }
+
+    pub fn verify(&self, on_progress: &dyn Fn()) -> io::Result<()> {
+        let writer = lock(&self.writer);
+        manifest::load(&*self.folder.disk, &self.folder.disk.list()?)?;
+        let version = self.version();
+        drop(writer);
+        version.files().try_for_each(|info| self.folder.verify(info, on_progress))
     }
 
     pub fn commit(&self, cleared: &[KeyRange], mut changes: Changes) -> io::Result<()> {

@@ -8,7 +8,7 @@ use std::io;
 use std::ops::{Range, RangeBounds};
 use std::sync::Arc;
 
-use super::file::{FileCursor, Folder, TableFile};
+use super::file::{FileCursor, FileInfo, Folder, TableFile};
 use super::filter::KeyHash;
 use crate::KeyRange;
 
@@ -140,6 +140,12 @@ impl Version {
         }
         self.tiers.retain(|_, tier| !tier.slices.is_empty());
         Ok(())
+    }
+
+    /// Each file once.
+    pub fn files(&self) -> impl Iterator<Item = FileInfo> {
+        let files = self.slices().map(|slice| (slice.file.info.number, slice.file.info));
+        BTreeMap::from_iter(files).into_values()
     }
 
     pub fn slices(&self) -> impl Iterator<Item = &Slice> {

@@ -93,7 +93,7 @@ pub struct Copies {
     pub may_discard: bool,
     /// Whether a successor log has yet to hear of every copy.
     is_reporting: bool,
-    /// Whether some refused note or release is left to a later walk.
+    /// Whether some claim, or a refused note or release, is left to a later walk.
     has_forgotten: bool,
     writers_waiting: usize,
 }
@@ -278,6 +278,19 @@ impl Copies {
             (_, Want::Inspect) => {}
             (_, want) => copy.deferred.push_back(want),
         }
+    }
+
+    /// Claims the copies that a start finds with no note. A rebuilt index has no others, so most of
+    /// those are left to a walk.
+    pub fn reclaim_undecided<'a>(
+        &mut self,
+        mut chunks: impl Iterator<Item = &'a Chunk>,
+        jobs: &mut Jobs,
+    ) {
+        for chunk in chunks.by_ref().take(MAX_COPIES_IN_PROGRESS) {
+            self.want(chunk.clone(), Want::Reclaim, jobs);
+        }
+        self.has_forgotten |= chunks.next().is_some();
     }
 
     /// Frees those of a retired run's copies that are not at rest. The disks free all others.

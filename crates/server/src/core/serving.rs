@@ -203,6 +203,16 @@ impl ServerCore {
         }
     }
 
+    /// No walk ends on a server with no working disk.
+    pub(super) fn refuse_scrub_requests(&mut self, net: &mut NetOut) {
+        for ScrubRequest { stream, number, .. } in self.serving.scrub_requests.drain(..) {
+            net.send(
+                stream,
+                Message::Reply { number, reply: Reply::Refused(Refusal::Unavailable) },
+            );
+        }
+    }
+
     pub(super) fn on_read(
         &mut self,
         now: Time,

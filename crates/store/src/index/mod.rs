@@ -12,7 +12,7 @@ mod usage;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::sync::{Arc, Mutex};
 
 use chunkcast_disk::{Changes, KeyRange, Table, prefix_range};
@@ -67,6 +67,8 @@ pub(crate) struct Checkpoint {
 #[derive(Default)]
 struct State {
     head: Head,
+    /// The first page of the journal that the table lacks.
+    first_unsaved_page: u64,
     position: Option<LogPosition>,
     recent: Layer,
     receipts: ReceiptLayer,
@@ -98,6 +100,7 @@ impl Index {
         if let Some(head) = table.get(&[HEAD])? {
             state.head = rows::value(&head)?;
         }
+        state.first_unsaved_page = state.head.next_page;
         state.position = table.get(&[POSITION])?.map(|row| rows::value(&row)).transpose()?;
         scan_table(&*table, &prefix_range(&[SEGMENT]), |key, value| {
             state.usages.load(rows::file_of(key)?, rows::usage(value)?);
@@ -142,6 +145,16 @@ impl Index {
 
     pub fn position(&self) -> Option<LogPosition> {
         lock(&self.state).position
+    }
+
+    pub fn table(&self) -> &dyn Table {
+        &*self.table
+    }
+
+    /// The pages of the journal that a restart would replay.
+    pub fn unsaved_pages(&self) -> Range<u64> {
+        let state = lock(&self.state);
+        state.first_unsaved_page..state.head.next_page
     }
 
     /// How much a restart would replay.
@@ -414,6 +427,7 @@ impl Index {
         let Usages { sweeps, swept, .. } = &state.usages;
         state.outdated.retain(|run| sweeps.contains_key(run) || swept.contains(run));
         state.frozen = None;
+        state.first_unsaved_page = checkpoint.head.next_page;
         state.backlog -= state.frozen_backlog;
         Ok(())
     }

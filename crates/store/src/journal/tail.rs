@@ -102,6 +102,33 @@ impl Tail {
     }
 }
 
+/// The state of the worst of some pages that were all synced.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Soundness {
+    Lost,
+    OneBlockLeft,
+    Whole,
+}
+
+pub(crate) fn soundness(
+    disk: &dyn Disk,
+    pages: std::ops::Range<u64>,
+) -> std::io::Result<Soundness> {
+    let mut worst = Soundness::Whole;
+    for file in pages.start / FILE_PAGES..pages.end.div_ceil(FILE_PAGES) {
+        let numbers = pages.start.max(file * FILE_PAGES)..pages.end.min((file + 1) * FILE_PAGES);
+        let mut pairs = Vec::new();
+        read_pairs(&*disk.open_read_only(&file_name(file), Access::Direct)?, numbers, &mut pairs)?;
+        let each = pairs.iter().map(|pair| match pair {
+            Pair::Whole(_) => Soundness::Whole,
+            Pair::Half(_) => Soundness::OneBlockLeft,
+            Pair::Blank | Pair::Garbled => Soundness::Lost,
+        });
+        worst = each.fold(worst, Soundness::min);
+    }
+    Ok(worst)
+}
+
 fn read_pairs(
     file: &dyn File,
     numbers: std::ops::Range<u64>,

@@ -55,7 +55,12 @@ impl OpenSegment {
         if planted(Flaw::ClaimBeforeFsync) && !self.writes.is_multiple_of(WRITES_PER_LATE_SYNC) {
             return Ok(());
         }
-        self.prepared_file().sync()
+        self.prepared_file().sync()?;
+        self.check_length(end)
+    }
+
+    pub fn check_length(&self, bytes: u64) -> io::Result<()> {
+        crate::check_length(self.prepared_file(), bytes, || super::file_name(self.id.file))
     }
 }
 

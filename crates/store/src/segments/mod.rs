@@ -34,7 +34,7 @@ use crate::record::{
     Content, Extent, Layout, SUBTREES_OFFSET, SegmentId, decode_header, directory_of,
     shared_directory,
 };
-use crate::{BLOCK, Meter, StoreConfig, lock};
+use crate::{BLOCK, Meter, StoreConfig, check_length, lock};
 
 /// Each directory in a batch costs a sync of its own. Small chunks of more directories than this
 /// are written together instead, and give up being freed without compaction.
@@ -79,15 +79,24 @@ fn read_all(file: &dyn File, extents: &[Extent], buffers: &Buffers) -> io::Resul
 /// A record's payload, unchecked. That of an empty chunk counts only behind a sound header.
 pub(crate) fn read(file: &dyn File, extent: Extent, buffers: &Buffers) -> io::Result<Bytes> {
     if extent.size == 0 {
-        // An empty payload matches its digest anywhere, so only the header shows the record.
-        let header = Extent { header_bytes: 0, size: extent.header_bytes.into(), ..extent };
-        let header = read_all(file, &[header], buffers)?.remove(0);
-        let found = decode_header(extent.segment.file, extent.start, &header);
-        if found.is_none_or(|(_, found)| found != extent) {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "its record is gone"));
-        }
+        return read_record(file, extent, buffers).map(|(payload, _)| payload);
     }
     Ok(read_all(file, &[extent], buffers)?.remove(0))
+}
+
+/// The same, and whether the record's header is sound.
+fn read_record(file: &dyn File, extent: Extent, buffers: &Buffers) -> io::Result<(Bytes, bool)> {
+    let size = extent.size + u32::from(extent.header_bytes);
+    let mut header =
+        read_all(file, &[Extent { header_bytes: 0, size, ..extent }], buffers)?.remove(0);
+    let payload = header.split_off(extent.header_bytes.into());
+    let found = decode_header(extent.segment.file, extent.start, &header);
+    let has_header = found.is_some_and(|(_, found)| found == extent);
+    // An empty payload matches its digest anywhere, so only the header shows the record.
+    if payload.is_empty() && !has_header {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "its record is gone"));
+    }
+    Ok((payload, has_header))
 }
 
 /// Keeps a segment from being recycled while it has records that the index does not know yet.
@@ -294,18 +303,12 @@ impl Segments {
     /// Opens the granted segment's file, and makes it large enough.
     fn prepare(&self, grant: &mut Grant) -> io::Result<()> {
         let segment = &mut grant.segment;
+        let name = || file_name(segment.id.file);
         let file = match &segment.file {
             Some(file) => file,
-            None => {
-                let name = file_name(segment.id.file);
-                let file = self.disk.open(&name, Access::Direct)?;
-                // Writing on would hide the loss.
-                if segment.end > 0 && file.size()? < segment.end {
-                    return Err(io::Error::other(format!("{name} was removed or cut short")));
-                }
-                segment.file.insert(file)
-            }
+            None => segment.file.insert(self.disk.open(&name(), Access::Direct)?),
         };
+        check_length(&**file, segment.end, name)?;
         if grant.is_new_file {
             if file.size()? > 0 {
                 let text = format!("{} has appeared from elsewhere", file_name(segment.id.file));
@@ -380,6 +383,15 @@ impl Segments {
 
     pub fn read(&self, extent: Extent) -> io::Result<Bytes> {
         read(&*self.reader(extent.segment.file)?, extent, &self.buffers)
+    }
+
+    /// A record's payload, unchecked, and whether its header is sound. Unlike [`Segments::read`],
+    /// it fails for a file that has been deleted and is still open.
+    pub fn read_record(&self, extent: Extent) -> io::Result<(Bytes, bool)> {
+        let file = self.reader(extent.segment.file)?;
+        let record = read_record(&*file, extent, &self.buffers)?;
+        check_length(&*file, extent.payload().end, || file_name(extent.segment.file))?;
+        Ok(record)
     }
 
     /// Those of a large record, unchecked.

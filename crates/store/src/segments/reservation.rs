@@ -92,7 +92,8 @@ impl Segments {
         let segment = reservation.take_segment();
         let (chunk, offset) = (&reservation.chunk, reservation.written_bytes);
         let layout = Layout::of_part(segment.id, segment.end, chunk, offset, part, &self.buffers);
-        if let Err(error) = self.write_layout(&segment, &layout) {
+        let intact = segment.check_length(if offset == 0 { segment.end } else { layout.start });
+        if let Err(error) = intact.and_then(|()| self.write_layout(&segment, &layout)) {
             return Err(self.abandon(segment, error));
         }
         reservation.segment = Some(segment);

@@ -1,4 +1,6 @@
-//! Noticing that a segment file is missing or cut short, without waiting for a read or the scrub.
+//! Checking that a restart would find what the running store knows.
+//!
+//! Measurements check the names and lengths of files. A scrub also reads the index and the journal.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -7,9 +9,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use chunkcast_wire::Chunk;
 
 use super::Store;
-use crate::BLOCK;
 use crate::index::Slot;
+use crate::journal::{self, Soundness};
 use crate::segments::file_name;
+use crate::{BLOCK, Failure, cut_short, lock};
 
 /// Each `Measure` looks at so many files, and the next goes on from there.
 const FILES_PER_LOOK: usize = 16;
@@ -39,11 +42,57 @@ impl Store {
         Ok(true)
     }
 
-    /// Fails if one of the next few files has lost copies since the store was opened.
+    /// Reads all that a start needs but the segments, past the caches. It mends what memory can.
+    pub(super) fn scrub_metadata(&self) -> Result<(), Failure> {
+        self.check_writable()?;
+        self.check_metadata_files().map_err(|error| self.fail(error))?;
+        let job = self.long_job();
+        self.index.table().verify(&|| job.advance()).map_err(|error| self.fail(error))?;
+        if self.journal_soundness()? == Soundness::Whole {
+            return Ok(());
+        }
+        tracing::warn!("the journal is damaged; saving the index in its place");
+        // A failure is remembered, and what a full disk leaves undone shows below.
+        drop(self.checkpoint(true));
+        match self.journal_soundness()? {
+            Soundness::Lost => {
+                Err(self.fail(io::Error::other("pages of the journal are destroyed")))
+            }
+            Soundness::OneBlockLeft | Soundness::Whole => self.check_writable(),
+        }
+    }
+
+    fn journal_soundness(&self) -> Result<Soundness, Failure> {
+        let _no_trimming = lock(&self.checkpointing);
+        journal::soundness(&*self.disk, self.index.unsaved_pages()).map_err(|it| self.fail(it))
+    }
+
     pub(super) fn check_some_files(&self) -> io::Result<()> {
         if !self.history_confirmed.load(Relaxed) {
             return Ok(());
         }
+        let period = self.segments.idle_periods();
+        if self.metadata_checked_in.swap(period, Relaxed) != period {
+            self.check_metadata_files()?;
+        }
+        self.check_some_segments()
+    }
+
+    fn check_metadata_files(&self) -> io::Result<()> {
+        // This fails first if the whole folder has gone elsewhere.
+        self.disk.free_bytes()?;
+        self.index.table().check_files()?;
+        let pages = self.index.unsaved_pages();
+        let checked = journal::check_files(&*self.disk, pages.clone());
+        // Otherwise a checkpoint may have trimmed the journal meanwhile.
+        if self.index.unsaved_pages().start == pages.start {
+            checked?;
+        }
+        lock(&self.label).mend(&*self.disk)
+    }
+
+    /// Fails if one of the next few files has lost copies since the store was opened.
+    fn check_some_segments(&self) -> io::Result<()> {
         let files = self.segments.sizes_from(self.next_file_to_check.load(Relaxed), FILES_PER_LOOK);
         let next = files.get(FILES_PER_LOOK - 1).map_or(0, |&(last, _)| last.saturating_add(1));
         self.next_file_to_check.store(next, Relaxed);
@@ -55,8 +104,7 @@ impl Store {
                 && in_use().is_some_and(|after| after.segment == before.segment)
                 && self.segments.survey().contains_key(&file)
             {
-                let text = format!("{} was removed or cut short", file_name(file));
-                return Err(io::Error::other(text));
+                return Err(cut_short(&file_name(file)));
             }
         }
         Ok(())

@@ -93,7 +93,7 @@ impl Store {
         self.checkpoint(false)
     }
 
-    fn checkpoint(&self, even_if_early: bool) -> Progress {
+    pub(super) fn checkpoint(&self, even_if_early: bool) -> Progress {
         let _alone = lock(&self.checkpointing);
         self.check_writable()?;
         let rows_to_clear = self.index.rows_to_clear() as usize;

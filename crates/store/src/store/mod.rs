@@ -7,6 +7,7 @@ mod inventory;
 mod maintenance;
 mod open;
 mod refused;
+mod reindex;
 mod salvage;
 mod slices;
 mod write_ahead;
@@ -14,7 +15,8 @@ mod write_ahead;
 use std::cell::{Cell, OnceCell};
 use std::fmt::Display;
 use std::io;
-use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, LazyLock, Mutex, OnceLock};
 
 use bytes::Bytes;
@@ -26,9 +28,10 @@ use self::compaction::{Compactor, Stuck};
 pub use self::write_ahead::PartialRecord;
 use crate::index::{Index, Slot};
 use crate::journal::Journal;
-use crate::label::{self, MAP_FILE, SCRUB_CURSOR_FILE};
+use crate::label::{self, Label, MAP_FILE, SCRUB_CURSOR_FILE};
 use crate::log_binding::SavedLogBinding;
-use crate::segments::Segments;
+use crate::record::{self, Extent};
+use crate::segments::{Segments, Writer};
 use crate::{Copy, Done, Failure, Job, LogBinding, Meter, Pulse, StoreConfig};
 
 /// [`Store::run`] does at most so many steps of maintenance before it returns.
@@ -56,6 +59,9 @@ pub struct Store {
     /// Whether a copy has come or gone since compaction last looked.
     copies_changed: AtomicBool,
     next_file_to_check: AtomicU32,
+    /// The last of the [`Segments::idle_periods`] in which the other files were checked.
+    metadata_checked_in: AtomicU64,
+    label: Mutex<Label>,
     /// Held for a whole step of maintenance.
     compactor: Mutex<Compactor>,
     stuck: Mutex<Stuck>,
@@ -216,6 +222,7 @@ impl Store {
             SoloJob::List { after, limit } => self.list(after, limit, |_| true),
             SoloJob::Walk { after, limit, begins } => {
                 if begins {
+                    self.scrub_metadata()?;
                     self.index.begin_walk();
                 }
                 self.list(after, limit, |slot| self.index.is_older_than_walk(slot))
@@ -293,14 +300,39 @@ impl Store {
         Ok(Done::Listed(copies.into_iter().map(copy).collect()))
     }
 
+    /// Succeeds only for a copy that a restart would find.
     fn verify(&self, chunk: &Chunk) -> Outcome {
+        self.check_writable()?;
         // It does the same work, but finds no damage, which would start a healing.
         #[cfg(feature = "faults")]
         if self.disk.discards() {
             self.read_with(chunk, |zeros| Some(std::hint::black_box(chunk.matches(zeros))))?;
             return Ok(Done::Kept { mark: self.mark() });
         }
-        self.read(chunk).map(|_| Done::Kept { mark: self.mark() })
+        let (slot, (bytes, has_header)) = self.read_by(chunk, |extent| {
+            Ok(Some(self.segments.read_record(extent)?).filter(|(bytes, _)| chunk.matches(bytes)))
+        })?;
+        if !has_header && self.history_confirmed.load(Relaxed) {
+            match self.rewrite(chunk, bytes, slot.extent) {
+                // The index still finds the copy, and the next scrub tries again.
+                Err(Failure::Full) => {}
+                result => result?,
+            }
+        }
+        Ok(Done::Kept { mark: self.mark() })
+    }
+
+    /// Gives a copy a new record. Compaction and the rebuilding of the index go by headers.
+    fn rewrite(&self, chunk: &Chunk, bytes: Bytes, from: Extent) -> Result<(), Failure> {
+        tracing::warn!(id = %chunk.id, "a copy's header is damaged; writing it again");
+        let mut contents = [(chunk.clone(), bytes, Default::default())];
+        record::hash(&mut contents);
+        let mut appended = self.segments.append(&[&contents[0]], Writer::Ingest);
+        let failure = appended.error.map_or(Failure::Full, |error| self.fail_unless_full(error));
+        let (to, pin) = appended.places.remove(0).ok_or(failure)?;
+        self.commit_all(vec![Change::Moved { chunk: chunk.clone(), from, to, _pin: pin }])?;
+        self.copies_changed.store(true, Relaxed);
+        Ok(())
     }
 
     fn read(&self, chunk: &Chunk) -> Result<(Bytes, Slot), Failure> {
@@ -315,6 +347,19 @@ impl Store {
         chunk: &Chunk,
         check: impl Fn(&[u8]) -> Option<T>,
     ) -> Result<(Bytes, Slot, T), Failure> {
+        let (slot, (bytes, found)) = self.read_by(chunk, |extent| {
+            let bytes = self.segments.read(extent)?;
+            Ok(check(&bytes).map(|found| (bytes, found)))
+        })?;
+        Ok((bytes, slot, found))
+    }
+
+    /// `read` gives nothing if the record in that place is not sound.
+    fn read_by<T>(
+        &self,
+        chunk: &Chunk,
+        read: impl Fn(Extent) -> io::Result<Option<T>>,
+    ) -> Result<(Slot, T), Failure> {
         let mut tried = None;
         // A record is overwritten only after the index has let go of it. So a bad read is damage
         // only if the index still points there afterwards.
@@ -323,9 +368,9 @@ impl Store {
             if tried.replace(slot.extent) == Some(slot.extent) {
                 return Err(Failure::Damaged);
             }
-            match self.segments.read(slot.extent) {
-                Ok(bytes) if let Some(found) = check(&bytes) => return Ok((bytes, slot, found)),
-                Ok(_) => {}
+            match read(slot.extent) {
+                Ok(Some(found)) => return Ok((slot, found)),
+                Ok(None) => {}
                 Err(error) => self.unreadable(format_args!("the copy of {}", chunk.id), error)?,
             }
         }

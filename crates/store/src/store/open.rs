@@ -1,14 +1,15 @@
 //! Founding a store, and finding it again after any kind of stop.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::io;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
-use chunkcast_disk::{Disk, Table, is_shortage};
+use chunkcast_disk::{Disk, Table, is_damage, is_shortage};
 
-use super::{Change, LongJob, Store};
+use super::{Change, LongJob, Store, reindex};
 use crate::index::{self, Index, Occupancy};
 use crate::journal::{self, Journal, Tail};
 use crate::label::{self, Label, MAP_FILE, SCRUB_CURSOR_FILE};
@@ -40,7 +41,7 @@ impl Store {
     fn open_writable(disk: Arc<dyn Disk>, config: StoreConfig) -> Result<Store, OpenError> {
         // A process that was killed leaves names that a power cut could still take back.
         disk.sync_names()?;
-        let label = Label { cluster: config.cluster, server: config.server, is_outdated: false };
+        let label = Label::of(&config);
         match Label::load(&*disk)? {
             Some(found) => {
                 found.check(&config)?;
@@ -56,14 +57,47 @@ impl Store {
                 label.save(&*disk)?;
             }
         }
-        let table = disk.table(index::TABLE, config.index_memory_bytes)?;
-        let Loaded { store, tail, checkpointed } = Store::load(disk, config, table)?;
+        let Some(Loaded { store, tail, checkpointed }) = Store::load_if_sound(&disk, &config)?
+        else {
+            reindex::begin(&*disk)?;
+            let table = disk.table(index::TABLE, config.index_memory_bytes)?;
+            let Loaded { store, tail, .. } = Store::load(disk, config, table)?;
+            store.forget_lost_retirements(&tail)?;
+            store.reindex().map_err(to_io)?;
+            return Ok(store);
+        };
         crate::lock(&store.journal).make_durable(&tail)?;
         store.forget_lost_retirements(&tail)?;
         if !tail.lost.is_empty() {
             store.disown_history(&tail.lost, &checkpointed)?;
         }
         Ok(store)
+    }
+
+    /// Reads the whole index, so that no restart hides its damage. `None` if it must be rebuilt.
+    fn load_if_sound(
+        disk: &Arc<dyn Disk>,
+        config: &StoreConfig,
+    ) -> Result<Option<Loaded>, OpenError> {
+        let damaged = |cause: &dyn Display| {
+            tracing::error!(%cause, "rebuilding the index; all copies will be claimed anew");
+            Ok(None)
+        };
+        if reindex::is_unfinished(&**disk)? {
+            return damaged(&"the last attempt was cut short");
+        }
+        let table = match disk.table(index::TABLE, config.index_memory_bytes) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => return damaged(&error),
+            table => table?,
+        };
+        match table.verify(&|| config.pulse.beat()) {
+            Err(error) if is_damage(&error) => return damaged(&error),
+            result => result?,
+        }
+        match Store::load(disk.clone(), config.clone(), table) {
+            Err(OpenError::Damaged(cause)) => damaged(&cause),
+            loaded => loaded.map(Some),
+        }
     }
 
     /// The end of the journal may not be durable, but it is safe to read from: every read is
@@ -108,6 +142,8 @@ impl Store {
         }
         let store = Store {
             log_binding: Mutex::new(log_binding),
+            label: Mutex::new(Label::of(&config)),
+            metadata_checked_in: 0.into(),
             disk,
             config,
             meter,
@@ -195,14 +231,17 @@ impl Store {
             ?lost,
             "pages of the journal are destroyed; all copies will be claimed anew"
         );
-        let to_io = |failure| match failure {
-            Failure::Shortage => io::Error::new(io::ErrorKind::OutOfMemory, failure),
-            _ => io::Error::other(failure),
-        };
         self.commit_all(vec![Change::Identity(Identity::default())]).map_err(to_io)?;
         self.salvage(checkpointed, false).map_err(to_io)?;
         // The server hears of them as undecided copies.
         crate::lock(&self.salvaged).clear();
         crate::lock(&self.journal).write_off(lost)
+    }
+}
+
+fn to_io(failure: Failure) -> io::Error {
+    match failure {
+        Failure::Shortage => io::Error::new(io::ErrorKind::OutOfMemory, failure),
+        _ => io::Error::other(failure),
     }
 }

@@ -123,7 +123,7 @@ impl Store {
     ///
     /// If the header in that place has rotted, the next one tells. The search for it may be long, so
     /// it is made only at the front of a file, which always has one, or if the journal `has_lost_pages`.
-    fn first_unknown_record(
+    pub(super) fn first_unknown_record(
         &self,
         file: u32,
         size: u64,
@@ -154,7 +154,7 @@ impl Store {
 
     /// The records whose chunks need them. A copy in one of the `overwritten` segments is not good,
     /// even if it can still be read.
-    fn choose(
+    pub(super) fn choose(
         &self,
         records: Vec<(Chunk, Extent)>,
         only_moved: bool,

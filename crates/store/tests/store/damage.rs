@@ -1,7 +1,7 @@
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 
 use chunkcast_disk::{Access, Disk};
-use chunkcast_store::{OpenError, audit, rot};
+use chunkcast_store::{audit, rot};
 
 use crate::hooked::Hooked;
 use crate::*;
@@ -51,11 +51,18 @@ fn a_destroyed_page_costs_the_identity_and_no_copy() {
 }
 
 #[test]
-fn a_missing_journal_is_an_error_and_costs_no_segment() {
-    let (disk, _) = short_history();
-    disk.remove(JOURNAL).unwrap();
-    assert!(matches!(Store::open(disk.shared(), config()), Err(OpenError::Damaged(_))));
-    assert!(disk.list().unwrap().iter().any(|name| name.starts_with("segment")));
+fn a_missing_journal_costs_the_identity_and_no_copy_wherever_the_power_fails() {
+    for operations in 0..24 {
+        let (disk, frames) = short_history();
+        disk.remove(JOURNAL).unwrap();
+        disk.sync_names().unwrap();
+        disk.lose_power_after(operations);
+        drop(Store::open(disk.shared(), config()));
+        disk.power_loss();
+        let (store, recovered) = open(&disk);
+        assert_eq!(recovered.identity, Identity::default());
+        frames.iter().for_each(|frame| assert_eq!(frame.read(&store), Ok(false)));
+    }
 }
 
 #[test]
@@ -78,17 +85,16 @@ fn rotten_copies_are_found_and_replaced_with_their_notes() {
 }
 
 #[test]
-fn a_missing_newest_journal_file_is_an_error_and_costs_no_bytes() {
+fn a_missing_newest_journal_file_costs_no_bytes() {
     let disk = SimDisk::new(0);
     let config = StoreConfig { checkpoint_changes: 1 << 20, ..config() };
     let (store, _) = Store::open(disk.shared(), config.clone()).unwrap();
     (0..1100).for_each(|n| drop(one(&store, Frame::new(n, 5000).keep())));
     disk.kill();
     disk.remove("journal-000000000001").unwrap();
-    let before = disk.counters().bytes_written;
-    let files = disk.list().unwrap();
-    assert!(matches!(Store::open(disk.shared(), config), Err(OpenError::Damaged(_))));
-    assert_eq!((disk.counters().bytes_written, disk.list().unwrap()), (before, files));
+    let (store, _) = Store::open(disk.shared(), config).unwrap();
+    one(&store, Job::SaveIdentity(identity(1))).unwrap();
+    (0..1100).for_each(|n| assert_eq!(Frame::new(n, 5000).read(&store), Ok(false)));
 }
 
 #[test]

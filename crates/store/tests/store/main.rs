@@ -1,5 +1,6 @@
 mod crashes;
 mod damage;
+mod damaged_files;
 mod hooked;
 mod jobs;
 mod receipts;

@@ -1,0 +1,174 @@
+//! Each file of a real folder is deleted, cut short or flipped, under a running store or a stopped one.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use chunkcast_disk::RealDisk;
+use chunkcast_store::OpenError;
+use tempfile::TempDir;
+
+use crate::*;
+
+const SEGMENT: &str = "segment-0000000000";
+const JOURNAL: &str = "journal-000000000000";
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Harm {
+    Delete,
+    Cut,
+    FlipFront,
+    FlipEnd,
+}
+
+impl Harm {
+    fn apply(self, path: &Path) {
+        let file = fs::File::options().write(true).open(path).unwrap();
+        let bytes = fs::read(path).unwrap();
+        let flip = |at: usize| file.write_all_at(&[bytes[at] ^ 1], at as u64).unwrap();
+        match self {
+            Harm::Delete => fs::remove_file(path).unwrap(),
+            Harm::Cut => file.set_len(0).unwrap(),
+            Harm::FlipFront => flip(9),
+            Harm::FlipEnd => flip(bytes.len() - 9),
+        }
+        file.sync_all().unwrap();
+    }
+}
+
+fn open_real(folder: &TempDir) -> Result<(Store, Recovered), OpenError> {
+    let disk = Arc::new(RealDisk::open(folder).unwrap());
+    Store::open(disk, StoreConfig { reserve_bytes: 0, ..config() })
+}
+
+/// Most copies are in the index's one checkpoint, and the last only in the journal.
+fn filled() -> (TempDir, Store, Vec<Frame>) {
+    let folder = tempfile::tempdir().unwrap();
+    let (store, _) = open_real(&folder).unwrap();
+    one(&store, Job::SaveIdentity(identity(1))).unwrap();
+    let frames = Vec::from_iter((0..50).map(|n| Frame::new(n, 1000)));
+    for some in frames.chunks(49) {
+        store.run(some.iter().map(Frame::keep).collect());
+    }
+    (folder, store, frames)
+}
+
+fn files_under(path: &Path) -> Vec<PathBuf> {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flat_map(|it| files_under(&it.unwrap().path())).collect(),
+        Err(_) => vec![path.into()],
+    }
+}
+
+fn each_case(harms: &[Harm], check: impl Fn(&Path, Harm)) {
+    let (folder, ..) = filled();
+    let files = files_under(folder.path());
+    assert_eq!(files.len(), 6, "{files:?}");
+    for file in &files {
+        harms.iter().for_each(|&harm| check(file.strip_prefix(&folder).unwrap(), harm));
+    }
+}
+
+fn verify(store: &Store, frame: &Frame) -> Result<Done, Failure> {
+    one(store, Job::Verify(frame.chunk.clone()))
+}
+
+fn passes_a_scrub(store: &Store, frames: &[Frame]) -> bool {
+    one(store, Job::Walk { after: None, limit: 100, begins: true }).is_ok()
+        && frames.iter().all(|frame| verify(store, frame).is_ok())
+}
+
+#[test]
+fn after_a_scrub_either_the_damage_is_known_or_a_restart_reads_everything() {
+    each_case(&[Harm::Delete, Harm::Cut, Harm::FlipFront, Harm::FlipEnd], |name, harm| {
+        let (folder, store, frames) = filled();
+        assert!(passes_a_scrub(&store, &frames));
+        harm.apply(&folder.path().join(name));
+        if passes_a_scrub(&store, &frames) {
+            drop(store);
+            let (store, recovered) = open_real(&folder).unwrap();
+            assert_eq!(recovered.identity, identity(1), "{name:?} {harm:?}");
+            assert!(passes_a_scrub(&store, &frames), "{name:?} {harm:?}");
+        }
+    });
+}
+
+#[test]
+fn a_start_brings_back_every_copy_whatever_has_happened_to_the_index_or_the_journal() {
+    each_case(&[Harm::Delete, Harm::Cut, Harm::FlipFront, Harm::FlipEnd], |name, harm| {
+        if !name.starts_with("index.table") && name != JOURNAL {
+            return;
+        }
+        let (folder, store, frames) = filled();
+        drop(store);
+        harm.apply(&folder.path().join(name));
+        let (store, recovered) = open_real(&folder).unwrap();
+        assert!(name == JOURNAL || recovered.identity.incarnation == 0, "{name:?} {harm:?}");
+        one(&store, Job::SaveIdentity(Identity { incarnation: 2, ..identity(2) })).unwrap();
+        assert!(passes_a_scrub(&store, &frames), "{name:?} {harm:?}");
+    });
+}
+
+#[test]
+fn a_missing_or_shortened_file_needs_no_scrub_and_a_failed_store_confirms_nothing() {
+    each_case(&[Harm::Delete, Harm::Cut], |name, harm| {
+        let (folder, store, frames) = filled();
+        frames[0].read(&store).unwrap();
+        harm.apply(&folder.path().join(name));
+        let has_failed = (0..16).any(|_| one(&store, Job::Measure).is_err());
+        assert_eq!(has_failed, name != "label", "{name:?} {harm:?}");
+        assert_eq!(verify(&store, &frames[0]).is_err(), has_failed, "{name:?} {harm:?}");
+        assert_eq!(one(&store, frames[0].keep()).is_err(), has_failed, "{name:?} {harm:?}");
+        drop(store);
+        open_real(&folder).unwrap();
+    });
+}
+
+#[test]
+fn nothing_is_confirmed_in_a_file_that_was_just_deleted_or_cut() {
+    for name in [SEGMENT, JOURNAL] {
+        for harm in [Harm::Delete, Harm::Cut] {
+            let (folder, store, frames) = filled();
+            frames[0].read(&store).unwrap();
+            harm.apply(&folder.path().join(name));
+            assert!(name == JOURNAL || verify(&store, &frames[0]).is_err(), "{harm:?}");
+            let kept = one(&store, Frame::new(99, 1000).keep());
+            assert!(matches!(kept, Err(Failure::Failed(_))), "{name} {harm:?}");
+        }
+    }
+}
+
+#[test]
+fn a_scrub_mends_a_header_and_a_destroyed_page_of_the_journal() {
+    let (folder, store, frames) = filled();
+    let journal = fs::File::options().write(true).open(folder.path().join(JOURNAL)).unwrap();
+    let Ok(Done::Kept { mark }) = verify(&store, &frames[49]) else { panic!() };
+    journal.write_all_at(&[7; 8192], (mark.writes - 1) * 8192).unwrap();
+    Harm::FlipFront.apply(&folder.path().join(SEGMENT));
+    assert!(passes_a_scrub(&store, &frames));
+    drop(store);
+    assert_eq!(open_real(&folder).unwrap().1.identity, identity(1));
+    Harm::Delete.apply(&folder.path().join(JOURNAL));
+    assert!(passes_a_scrub(&open_real(&folder).unwrap().0, &frames));
+}
+
+#[test]
+fn without_direct_io_a_copy_is_still_verified_on_the_device() {
+    let bytes_from_devices = || {
+        let counts = fs::read_to_string("/proc/thread-self/io").unwrap();
+        counts.lines().find_map(|it| it.strip_prefix("read_bytes: ")?.parse::<u64>().ok()).unwrap()
+    };
+    let [direct, buffered] = [true, false].map(|direct_io| {
+        let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let disk = Arc::new(RealDisk::open(&folder).unwrap().with_direct_io(direct_io));
+        let (store, _) = Store::open(disk, StoreConfig { reserve_bytes: 0, ..config() }).unwrap();
+        let frame = Frame::new(0, 100_000);
+        one(&store, frame.keep()).unwrap();
+        let before = bytes_from_devices();
+        (0..10).for_each(|_| drop(verify(&store, &frame).unwrap()));
+        bytes_from_devices() - before >= 500_000
+    });
+    // A file system in memory has no device to read.
+    assert!(buffered || !direct);
+}
