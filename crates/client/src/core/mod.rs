@@ -272,11 +272,7 @@ impl ClientCore {
             | SenderEvent::Shed { token }) = event;
             let Some(Task::Put(put)) = self.calls.stir(token) else { continue };
             match event {
-                SenderEvent::Decided { by, verdict, .. } => {
-                    if let Some(holder) = put.on_verdict(now, by, verdict) {
-                        self.experience.on_verdict(now, holder);
-                    }
-                }
+                SenderEvent::Decided { by, verdict, .. } => put.on_verdict(now, by, verdict),
                 SenderEvent::Refused { refusal, .. } => put.on_refused(refusal),
                 SenderEvent::Shed { .. } => put.on_shed(),
             }

@@ -1,7 +1,7 @@
 //! Handing each finished job of the disks to the part of the server that asked for it.
 
 use chunkcast_store::{Done, Failure};
-use chunkcast_wire::{DiskNumber, Holding, NetOut, Record, Time};
+use chunkcast_wire::{DiskNumber, NetOut, Time};
 
 use super::ServerCore;
 use super::copies::Want;
@@ -51,9 +51,8 @@ impl ServerCore {
                     net.send(from.stream, reply);
                 }
             }
-            (Purpose::Answer { to, id, .. }, Ok(Done::Found(Some(record)))) => {
-                // A receipt may not fit in a datagram, and a writer asks a voter anyway.
-                self.answer(to, id, Holding::Noted(Record { receipt: None, ..record }), net);
+            (Purpose::Answer { to, .. }, Ok(Done::Found(Some(record)))) => {
+                self.answer_from_note(now, to, (disk, record), net)
             }
             (Purpose::Answer { to, id, otherwise }, _) => {
                 self.answer(to, id, otherwise, net);

@@ -95,6 +95,8 @@ pub struct Copies {
     is_reporting: bool,
     /// Whether some claim, or a refused note or release, is left to a later walk.
     has_forgotten: bool,
+    /// Whether a damaged copy has ever been forgotten for [`MAX_DAMAGED_REMEMBERED`].
+    has_forgotten_damage: bool,
     writers_waiting: usize,
 }
 
@@ -204,6 +206,20 @@ impl Copies {
         self.table.get(chunk).is_some_and(|copy| {
             !matches!(copy.phase, Phase::Damaged { counted: true } | Phase::Unnoted { .. })
         })
+    }
+
+    /// False only if no check has found the copy damaged since it was last written.
+    pub fn may_be_damaged(&self, chunk: &Chunk) -> bool {
+        let is_sound = |copy: &Copy| {
+            matches!(
+                copy.phase,
+                Phase::Checking { job: Check::Keep | Check::Inspect }
+                    | Phase::Claimed { .. }
+                    | Phase::Noting { .. }
+                    | Phase::Unnoted { .. }
+            )
+        };
+        self.has_forgotten_damage || self.table.get(chunk).is_some_and(|copy| !is_sound(copy))
     }
 
     /// The record in which the log has named this server a holder, if the disk may not say so yet.
@@ -460,6 +476,7 @@ impl Copies {
             Outcome::Pending if crowded && matches!(copy.phase, Phase::Damaged { .. }) => {
                 self.claims.close(&chunk);
                 self.table.remove(&chunk);
+                self.has_forgotten_damage = true;
                 return;
             }
             Outcome::Pending => {

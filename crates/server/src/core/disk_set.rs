@@ -94,6 +94,10 @@ impl DiskSet {
         self.disks.values().filter(|disk| !disk.is_broken()).count()
     }
 
+    pub fn is_working(&self, disk: DiskNumber) -> bool {
+        self.disks.get(&disk).is_some_and(|it| !it.is_broken())
+    }
+
     /// How many disks a read asks.
     pub fn readable(&self) -> usize {
         self.disks.len() + self.read_only.len()

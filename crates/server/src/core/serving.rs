@@ -279,6 +279,25 @@ impl ServerCore {
         self.jobs.submit(Job::Lookup(id.clone()), Purpose::Answer { to: from, id, otherwise });
     }
 
+    /// A note outlives its copy, so a copy that may have been found damaged is read first.
+    pub(super) fn answer_from_note(
+        &mut self,
+        now: Time,
+        to: Source,
+        (disk, record): (DiskNumber, Record),
+        net: &mut NetOut,
+    ) {
+        let id = record.chunk.id.clone();
+        if to.key.may_write()
+            && (!self.disks.is_working(disk) || self.copies.may_be_damaged(&record.chunk))
+        {
+            self.serving.answering.remove(&(id, to));
+            return self.on_verify(now, to, record.chunk, net);
+        }
+        // A receipt may not fit in a datagram, and a writer asks a voter anyway.
+        self.answer(to, id, Holding::Noted(Record { receipt: None, ..record }), net);
+    }
+
     pub(super) fn answer(&mut self, to: Source, id: ChunkId, holding: Holding, net: &mut NetOut) {
         self.serving.answering.remove(&(id.clone(), to));
         self.send_answer(to, id, holding, net);
