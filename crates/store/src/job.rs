@@ -58,6 +58,8 @@ pub enum Job {
     SaveMap(Bytes),
     /// Durably records the last copy that the server has verified. Ends in [`Done::Saved`].
     SaveScrubCursor(Chunk),
+    /// Durably replaces the list of copies that were served with no note. Ends in [`Done::Saved`].
+    SaveServed(Vec<Chunk>),
     /// Durably archives `retirements`, which are numbered from `first`, and replaces the log binding.
     /// Ends in [`Done::Saved`].
     SaveLogBinding { log_binding: LogBinding, first: u64, retirements: Vec<Retirement> },
@@ -181,6 +183,8 @@ pub struct Recovered {
     pub position: Option<LogPosition>,
     /// Copies with no note. They are not verified yet.
     pub undecided: Vec<Chunk>,
+    /// Those of them that were served to a reader.
+    pub served: Vec<Chunk>,
     /// The file system is read-only. The store serves its copies, and every change fails.
     pub read_only: bool,
 }

@@ -18,6 +18,7 @@ const VERSION: u32 = 5;
 const OLDEST_VERSION: u32 = 1;
 const LABEL_FILE: &str = "label";
 pub(crate) const SCRUB_CURSOR_FILE: &str = "scrub-cursor";
+pub(crate) const SERVED_FILE: &str = "served";
 pub(crate) const MAP_FILE: &str = "map";
 const MAX_FILE_BYTES: u64 = 64 << 20;
 /// A drive writes this much whole or not at all.

@@ -43,6 +43,16 @@ impl ServerCore {
                 self.copies.on_done(chunk, disk, result, &mut self.jobs)
             }
             (Purpose::WriteAhead(arrival), _) => self.data_path.on_written_ahead(arrival),
+            (Purpose::Read(read), Ok(Done::Read { bytes, noted: false }))
+                if read.committed && self.copies.awaits_verdict(&read.chunk) =>
+            {
+                self.copies.served.hold_until_saved(read, bytes, &mut self.jobs)
+            }
+            (Purpose::Served, _) => {
+                for (read, bytes) in self.copies.served.on_saved(&mut self.jobs) {
+                    self.on_read(now, read, Ok(Done::Read { bytes, noted: false }), net);
+                }
+            }
             (Purpose::Read(read), result) => self.on_read(now, read, result, net),
             (Purpose::Lookup(from), result) => {
                 let is_sure = result.is_ok() && self.disks.readable() == self.configured_disks;

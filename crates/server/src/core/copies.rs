@@ -32,6 +32,7 @@ use self::inherited::Inherited;
 use self::table::Table;
 use super::claims::OpenClaims;
 use super::jobs::{Jobs, Purpose};
+use super::served::Served;
 
 /// With this many copies waiting for the disk or the log, new writes are refused as busy.
 pub const MAX_COPIES_IN_PROGRESS: usize = 16_384;
@@ -79,6 +80,7 @@ pub enum Want {
 pub struct Copies {
     table: Table,
     pub claims: OpenClaims,
+    pub served: Served,
     /// For the outcomes that are being taken, by the number of the claim.
     pub receipts: HashMap<u64, Receipt>,
     /// What to tell writers.
@@ -206,6 +208,11 @@ impl Copies {
         self.table.get(chunk).is_some_and(|copy| {
             !matches!(copy.phase, Phase::Damaged { counted: true } | Phase::Unnoted { .. })
         })
+    }
+
+    pub fn awaits_verdict(&self, chunk: &Chunk) -> bool {
+        let copy = self.table.get(chunk);
+        copy.is_some_and(|it| matches!(it.phase, Phase::Checking { .. } | Phase::Claimed { .. }))
     }
 
     /// False only if no check has found the copy damaged since it was last written.
@@ -383,13 +390,18 @@ impl Copies {
     ) {
         let Some(mut copy) = self.table.remove(&chunk) else { return };
         let mut deferred = std::mem::take(&mut copy.deferred);
+        if result.is_ok() && matches!(copy.phase, Phase::Noting { .. } | Phase::Freeing) {
+            self.served.forget(&chunk);
+        }
         let next = match (&copy.phase, result) {
             (&Phase::Releasing { retired, held_in }, Ok(Done::Listed(listed))) => {
                 // The mark names this server, and a generation has one set of holders.
-                let noted = listed.iter().find(|it| it.chunk == chunk).and_then(|it| it.noted);
-                if !copy.is_discarded
-                    && noted.is_some_and(|noted| held_in <= Some(noted.generation))
-                {
+                let found = listed.iter().find(|it| it.chunk == chunk);
+                let is_committed = found.is_some_and(|it| match it.noted {
+                    Some(noted) => held_in <= Some(noted.generation),
+                    None => held_in.is_none() && !retired && self.served.contains(&chunk),
+                });
+                if is_committed && !copy.is_discarded {
                     // A retired copy goes when the server has the retirement and has verified it.
                     // During a report, the walk may not have reached this copy yet.
                     if !retired && (copy.inherited.is_some() || !self.is_reporting) {

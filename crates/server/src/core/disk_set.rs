@@ -143,6 +143,7 @@ impl DiskSet {
                 | Job::SaveMap(_)
                 | Job::SavePosition(_)
                 | Job::SaveScrubCursor(_)
+                | Job::SaveServed(_)
         );
         let count = if at_once { untried.len() } else { 1 };
         self.pending_jobs

@@ -44,6 +44,7 @@ pub enum Purpose {
     /// To see whether this copy has a valid receipt.
     Renewal(Chunk),
     ScrubCursor,
+    Served,
     Purge(Run),
     Retirement,
     /// To answer an admin.

@@ -21,14 +21,14 @@ use std::sync::{Arc, LazyLock, Mutex, OnceLock};
 
 use bytes::Bytes;
 use chunkcast_disk::{Disk, is_shortage};
-use chunkcast_wire::{Chunk, ChunkId, Mark, Record, Retirement, Slice};
+use chunkcast_wire::{Chunk, ChunkId, Mark, Record, Retirement, Slice, codec};
 
 pub(crate) use self::commit::{Change, Staged};
 use self::compaction::{Compactor, Stuck};
 pub use self::write_ahead::PartialRecord;
 use crate::index::{Index, Slot};
 use crate::journal::Journal;
-use crate::label::{self, Label, MAP_FILE, SCRUB_CURSOR_FILE};
+use crate::label::{self, Label, MAP_FILE, SCRUB_CURSOR_FILE, SERVED_FILE};
 use crate::log_binding::SavedLogBinding;
 use crate::record::{self, Extent};
 use crate::segments::{Segments, Writer};
@@ -111,8 +111,7 @@ pub(crate) enum SoloJob {
     Lookup(ChunkId),
     List { after: Option<Chunk>, limit: usize },
     Walk { after: Option<Chunk>, limit: usize, begins: bool },
-    SaveMap(Bytes),
-    SaveScrubCursor(Chunk),
+    SaveFile(&'static str, Bytes),
     ReadArchive { offset: u64 },
     ClearArchive,
     SaveLogBinding { log_binding: LogBinding, first: u64, retirements: Vec<Retirement> },
@@ -143,8 +142,13 @@ impl From<Job> for Task {
             Job::Walk { after, limit, begins } => {
                 Task::SoloJob(SoloJob::Walk { after, limit, begins })
             }
-            Job::SaveScrubCursor(chunk) => Task::SoloJob(SoloJob::SaveScrubCursor(chunk)),
-            Job::SaveMap(map) => Task::SoloJob(SoloJob::SaveMap(map)),
+            Job::SaveScrubCursor(chunk) => {
+                Task::SoloJob(SoloJob::SaveFile(SCRUB_CURSOR_FILE, codec::encode(&chunk).into()))
+            }
+            Job::SaveServed(chunks) => {
+                Task::SoloJob(SoloJob::SaveFile(SERVED_FILE, codec::encode(&chunks).into()))
+            }
+            Job::SaveMap(map) => Task::SoloJob(SoloJob::SaveFile(MAP_FILE, map)),
             Job::ReadArchive { offset } => Task::SoloJob(SoloJob::ReadArchive { offset }),
             Job::ClearArchive => Task::SoloJob(SoloJob::ClearArchive),
             Job::SaveLogBinding { log_binding, first, retirements } => {
@@ -259,19 +263,9 @@ impl Store {
                 self.check_some_files().map_err(|error| self.fail(error))?;
                 self.measure().map(Done::Measured).map_err(|error| self.fail(error))
             }
-            SoloJob::SaveScrubCursor(chunk) => {
+            SoloJob::SaveFile(name, content) => {
                 self.check_writable()?;
-                label::replace(
-                    &*self.disk,
-                    SCRUB_CURSOR_FILE,
-                    &chunkcast_wire::codec::encode(&chunk),
-                )
-                .map_err(|e| self.fail_unless_full(e))?;
-                Ok(Done::Saved)
-            }
-            SoloJob::SaveMap(map) => {
-                self.check_writable()?;
-                label::replace(&*self.disk, MAP_FILE, &map)
+                label::replace(&*self.disk, name, &content)
                     .map_err(|e| self.fail_unless_full(e))?;
                 Ok(Done::Saved)
             }

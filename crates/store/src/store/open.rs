@@ -12,7 +12,7 @@ use chunkcast_disk::{Disk, Table, is_damage, is_shortage};
 use super::{Change, LongJob, Store, reindex};
 use crate::index::{self, Index, Occupancy};
 use crate::journal::{self, Journal, Tail};
-use crate::label::{self, Label, MAP_FILE, SCRUB_CURSOR_FILE};
+use crate::label::{self, Label, MAP_FILE, SCRUB_CURSOR_FILE, SERVED_FILE};
 use crate::log_binding::SavedLogBinding;
 use crate::segments::{self, Segments};
 use crate::{Failure, Identity, Meter, OpenError, Recovered, StoreConfig};
@@ -186,6 +186,11 @@ impl Store {
         // If this file is damaged, the scrub starts from the first ID.
         let scrub_cursor = read_hint(SCRUB_CURSOR_FILE)?
             .and_then(|file| chunkcast_wire::codec::decode(label::unseal(&file)?).ok());
+        let mut served: Vec<_> = read_hint(SERVED_FILE)?
+            .and_then(|file| chunkcast_wire::codec::decode(label::unseal(&file)?).ok())
+            .unwrap_or_default();
+        let undecided = store.index.undecided()?;
+        served.retain(|chunk| undecided.binary_search(chunk).is_ok());
         let mut identity = store.index.head().identity;
         if store.lacks_copies()? {
             identity.incarnation = 0;
@@ -199,7 +204,8 @@ impl Store {
             log_binding,
             archived,
             position: store.index.position(),
-            undecided: store.index.undecided()?,
+            undecided,
+            served,
             read_only: false,
         };
         Ok((store, recovered))

@@ -1,5 +1,8 @@
 //! What a holder vouches for, and what it keeps as evidence.
 
+use chunkcast_disk::sim::SimDisk;
+use chunkcast_store::{Store, StoreConfig};
+
 use super::*;
 
 #[test]
@@ -21,5 +24,37 @@ fn a_holder_does_not_confirm_a_copy_that_it_has_found_damaged_or_whose_disk_has_
             _ => None,
         });
         assert_eq!(Vec::from_iter(said), [Holding::Nothing], "{failure}");
+    }
+}
+
+#[test]
+fn a_copy_that_was_read_before_its_verdict_came_outlives_a_log_that_has_lost_the_commit() {
+    for is_read in [false, true] {
+        let disk = SimDisk::new(0);
+        let start = || {
+            disk.power_loss();
+            Store::open(disk.shared(), StoreConfig::new(ClusterId(1), ServerId(0))).unwrap()
+        };
+        start().0.run(vec![Job::keep(chunk(0), Default::default())]);
+        let (store, recovered) = start();
+        let mut rig = Rig::started_on(vec![Some(recovered)]);
+        rig.run(1, |job| store.run(vec![job.clone()]).pop());
+        if is_read {
+            let request = Message::Request { number: 0, request: Request::ReadCommitted(chunk(0)) };
+            let up = StreamEvent::up_with_usual_key(chunkcast_wire::Role::Reader);
+            for event in [up, StreamEvent::Message(request)] {
+                rig.core.on_stream(rig.now, StreamId::Accepted(0), event, &mut rig.out);
+            }
+            rig.run(1, |job| store.run(vec![job.clone()]).pop());
+        }
+
+        let (store, recovered) = start();
+        let mut rig = Rig::started_on(vec![Some(recovered)]);
+        rig.run(1, |job| store.run(vec![job.clone()]).pop());
+        let outcomes = vec![(rig.claims.last().unwrap().number, Outcome::Expired)];
+        rig.core.on_voter(rig.now, Message::Outcomes { session: 1, outcomes });
+        rig.run(1, |job| store.run(vec![job.clone()]).pop());
+        assert_eq!(store.run(vec![Job::Read(chunk(0))])[0].is_ok(), is_read);
+        assert_eq!(rig.core.copies.unexplained, u64::from(is_read));
     }
 }
