@@ -41,6 +41,10 @@ pub struct Configure {
     /// How long a server may be away before its copies are rebuilt
     #[arg(long, value_name = "SECONDS", default_value_t = 600.0)]
     repair_after: f64,
+    /// After a power cut, go on without two servers or a rack. Unsafe if disks are ever restored
+    /// from images
+    #[arg(long)]
+    copysets: bool,
     /// Have each server answer /metrics, /live and /ready on this port, to all who can reach it.
     /// Further servers of one machine take the ports that follow
     #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..=60_000))]
@@ -60,7 +64,12 @@ impl Configure {
         };
         let servers = locate(&self.servers, self.racks.unwrap_or(u16::MAX));
         let (mtu, repair_after_s) = (self.mtu, self.repair_after);
-        let file = ClusterFile { mtu, repair_after_s, ..ClusterFile::new(servers, fabric) };
+        let file = ClusterFile {
+            mtu,
+            repair_after_s,
+            copysets: self.copysets,
+            ..ClusterFile::new(servers, fabric)
+        };
         file.check().map_err(bad_input)?;
 
         std::fs::create_dir_all(&self.dir).with_context(|| format!("cannot make {dir}"))?;

@@ -146,8 +146,8 @@ pub enum Command {
 pub struct Summons {
     /// Servers that a voter knows of and its log does not. They may have joined in a part that is lost.
     pub strangers: BTreeSet<ServerId>,
-    /// Voters that went on beside empty folders although their own are copies. Only an admin can say
-    /// that nothing was committed since.
+    /// Voters that went on beside empty folders although their own may be copies. Only an admin can
+    /// say that nothing was committed since.
     pub copies: BTreeSet<ServerId>,
 }
 

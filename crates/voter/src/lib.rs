@@ -68,6 +68,8 @@ pub struct VoterConfig {
     pub repair_after: Duration,
     /// `None` leaves the number to the size of the cluster.
     pub seats: Option<usize>,
+    /// Whether a roll call may do without some servers, on the word that no disk is restored from an image.
+    pub copysets: bool,
     /// An operator's word that this disk is not an old copy, for when too few voters are left to
     /// confirm it. If the word is wrong, acknowledged writes can be lost.
     pub trust_disk: bool,

@@ -112,8 +112,8 @@ pub fn lines(cluster: &ClusterStatus) -> String {
     if !awaited.is_empty() {
         lines.push(format!(
             "Log      restarted on disks that could be old, and waits for {} to confirm it. Start any \
-             that is off; one that runs has a voter's folder that is a copy. If no voter's folder \
-             is old, `chunkcast resume` goes on without them",
+             that is off; one that runs has a voter's folder that nobody can vouch for. If no voter's \
+             folder is old, `chunkcast resume` goes on without them",
             names(awaited)
         ));
     }

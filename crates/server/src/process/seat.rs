@@ -271,6 +271,7 @@ _ => VoterState::Failed,
             configured: self.cluster.seed_map(),
             seed: rand::random(),
             repair_after: Duration::from_secs_f64(self.cluster.repair_after_s),
+            copysets: self.cluster.copysets,
             trust_disk: self.trust_disk,
             note: self.open_note(generation.as_ref().map(|it| it.counter))?,
         };

@@ -4,8 +4,9 @@
 //! log, and so does each voter that hears it, until the log has begun a roll call for it. So whoever
 //! leads or reads with the help of such a voter knows of the doubt first.
 //!
-//! A doubt is *grave* if its voter went on with no cover, or a bad one. The roll call must then hear from
-//! every server.
+//! A doubt is *grave* unless its voter had a good cover, and the cluster file turns the copysets on. The roll
+//! call must then hear from every server. With no cover, servers may have joined that no disk recalls, so
+//! it also waits for an admin's word.
 
 use std::collections::BTreeSet;
 
@@ -107,10 +108,12 @@ impl VoterCore {
         let (doubts, state_machine) = (&mut self.doubts, &self.applier.state_machine);
         let basis = self.replica.basis();
         if std::mem::replace(&mut doubts.raised_for, basis) < basis {
-            let is_grave = basis > Basis::Trust;
+            let is_grave = basis > Basis::Trust || !self.config.copysets;
+            let needs_admin = self.replica.is_uncovered_copy()
+                || basis == Basis::NoCover && !self.config.copysets;
             let doubt = random_name(self.config.seed, 0, basis as u64 - Basis::Trust as u64);
             doubts.servers.extend(self.config.configured.members.keys());
-            doubts.copies.extend(self.replica.is_uncovered_copy().then_some(self.config.me));
+            doubts.copies.extend(needs_admin.then_some(self.config.me));
             doubts.open.insert(doubt);
             doubts.grave.extend(is_grave.then_some(doubt));
         }

@@ -35,9 +35,18 @@ fn assert_closes_when_all_run(cluster: &mut Cluster) {
 #[test]
 fn beside_two_empty_voters_a_newcomer_in_the_cluster_file_is_awaited() {
     let mut cluster = forget_newcomers(1);
+    cluster.copysets = true;
     cluster.configured.members.insert(ServerId(6), Member::unregistered(location(6)));
     cut_power_and_empty_two(&mut cluster);
     assert_denies_nothing(&mut cluster, &[6]);
+    assert_closes_when_all_run(&mut cluster);
+}
+
+#[test]
+fn beside_two_empty_voters_nothing_is_denied_although_no_disk_recalls_the_silent_newcomers() {
+    let mut cluster = forget_newcomers(7);
+    cut_power_and_empty_two(&mut cluster);
+    assert_denies_nothing(&mut cluster, &[0, 1, 2]);
     assert_closes_when_all_run(&mut cluster);
 }
 
@@ -46,6 +55,7 @@ fn beside_two_empty_voters_a_newcomer_in_the_cluster_file_is_awaited() {
 fn beside_two_empty_voters_a_newcomer_that_any_voter_has_seen_is_awaited() {
     for voter in 0..3 {
         let mut cluster = forget_newcomers(2);
+        cluster.copysets = true;
         for tenth in 0..50 {
             say_empty(&mut cluster, [3, 4]);
             if tenth == 15 {
@@ -75,6 +85,7 @@ fn say_empty(cluster: &mut Cluster, servers: [u16; 2]) {
 #[test]
 fn beside_two_empty_voters_a_folder_that_is_known_to_be_a_copy_needs_an_admins_word() {
     let mut cluster = forget_newcomers(3);
+    cluster.copysets = true;
     cluster.notes[&1].on_folder_copied();
     cut_power_and_empty_two(&mut cluster);
     assert_denies_nothing(&mut cluster, &[1]);
@@ -88,6 +99,7 @@ fn beside_two_empty_voters_a_folder_that_is_known_to_be_a_copy_needs_an_admins_w
 #[test]
 fn beside_two_empty_voters_a_fenced_server_is_awaited_unless_it_was_drained() {
     let mut cluster = Cluster::start(9, 4);
+    cluster.copysets = true;
     let drain = Request::Drain { server: ServerId(7), draining: true };
     assert_eq!(cluster.ask(0, drain), Reply::Done);
     cluster.paused.extend([7, 8]);

@@ -10,6 +10,7 @@ const RACK: [u16; 4] = [5, 11, 17, 23];
 
 fn start(seed: u64) -> Cluster {
     let mut cluster = Cluster::start_with(24, seed, HOUR);
+    cluster.copysets = true;
     cluster.run(SECOND);
     cluster
 }

@@ -82,10 +82,8 @@ fn a_doubt_outlasts_a_restart_of_every_process_before_the_roll_call() {
     assert_closed(&mut cluster);
 }
 
-// Known issue: with the third holder's disk put back too, this looks exactly like a power cut that
-// two servers have not survived, after which the log must open by itself.
+/// The third holder's disk is put back too.
 #[test]
-#[should_panic(expected = "Located(None)")]
 fn a_restored_log_stays_closed_while_the_only_two_servers_that_know_are_silent() {
     let mut cluster = lose_a_commit(Cluster::start_with(9, 11, HOUR));
     cluster.connection(6).position = None;
