@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use chunkcast_wire::{
-    HistoryStatus, Incarnations, LogPosition, REPLICAS, ServerId, ServerProgress,
+    HistoryStatus, Incarnations, LogPosition, REPLICAS, ServerId, ServerProgress, Session,
 };
 use serde::{Deserialize, Serialize};
 
@@ -202,6 +202,11 @@ impl StateMachine {
             account.claimed > Some(progress.last_claim)
                 || account.marks.iter().zip(&progress.marks).any(|(known, shown)| known > shown)
         })
+    }
+
+    /// The number of the last claim that the log has taken in this session.
+    pub fn last_claim(&self, server: ServerId, session: Session) -> Option<u64> {
+        self.accounts.get(&server).filter(|it| it.session == session)?.claimed
     }
 
     pub(super) fn begin_epoch(&mut self, name: u64, doubts: Vec<u64>) {

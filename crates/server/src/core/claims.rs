@@ -11,6 +11,8 @@ use chunkcast_links::ClaimWindow;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{Chunk, Claim, ClaimKind, DiskNumber, Outcome, SerialMap, Time, timeouts};
 
+use super::claim_numbers::{ClaimNumbers, serial_of};
+
 /// With many claims open, a damaged copy waits this long for each of them before it is claimed
 /// again, so that a ruined disk cannot flood the log.
 const DAMAGED_CLAIM_GAP: Duration = Duration::from_millis(1);
@@ -31,7 +33,8 @@ pub struct OpenClaims {
     pending: SerialMap<(Open, Time)>,
     window: ClaimWindow,
     last_number: u64,
-    last_sent: u64,
+    /// What the log knows them by.
+    sent: ClaimNumbers,
 }
 
 struct Open {
@@ -65,7 +68,12 @@ impl OpenClaims {
 
     /// The highest number that the log can have seen.
     pub fn last_sent(&self) -> u64 {
-        self.last_sent
+        self.sent.last()
+    }
+
+    /// Whether an outcome with this number shows that the server has forgotten claims.
+    pub fn is_unknown(&self, number: u64) -> bool {
+        self.sent.is_unknown(number)
     }
 
     /// Whether the log owes an answer.
@@ -82,6 +90,8 @@ impl OpenClaims {
 
     /// The chunk that the outcome is about, unless a later claim has replaced this one.
     pub fn on_outcome(&mut self, now: Time, number: u64, outcome: Outcome) -> Option<Chunk> {
+        self.sent.settle_through(number);
+        let number = serial_of(number);
         let first_answer = self.unanswered.remove(number);
         if first_answer.is_some() {
             self.window.on_answer(now);
@@ -129,9 +139,12 @@ impl OpenClaims {
             && self.unsent.first().is_some_and(|(_, next)| next.disk == disk)
             && let Some((number, open)) = self.unsent.pop_first()
         {
-            batch.push(Claim { number, chunk: open.chunk.clone(), kind: open.kind });
+            batch.push(Claim {
+                number: self.sent.next(number, &open.chunk),
+                chunk: open.chunk.clone(),
+                kind: open.kind,
+            });
             self.unanswered.insert(number, (open, now));
-            self.last_sent = number;
         }
         (!batch.is_empty()).then_some((disk, batch))
     }
@@ -166,9 +179,10 @@ mod tests {
         let mut claims = OpenClaims::default();
         (0..10_000).for_each(|n| claims.open(chunk(n), ClaimKind::Holds, 0));
         let window = ClaimWindow::default().limit(Time::ZERO);
-        assert_eq!(batch(&mut claims, Time::ZERO).len(), window);
+        let sent = batch(&mut claims, Time::ZERO);
+        assert_eq!(sent.len(), window);
         assert_eq!(batch(&mut claims, Time::ZERO), []);
-        claims.on_outcome(Time::ZERO, 1, Outcome::Pending);
+        claims.on_outcome(Time::ZERO, sent[0].number, Outcome::Pending);
         assert_eq!(batch(&mut claims, Time::ZERO).len(), 2);
         claims.repeat_all();
         assert_eq!(batch(&mut claims, Time::ZERO)[0].chunk, chunk(0), "the oldest goes first");

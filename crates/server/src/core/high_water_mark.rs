@@ -134,7 +134,6 @@ impl ServerCore {
     /// A voter that answers an earlier message may have counted claims that were sent after it.
     pub(super) fn on_went_back(&mut self, number: u64) {
         if number == self.custody.high_water_mark.last_number {
-            tracing::error!("this server has gone back in time; all copies will be claimed anew");
             self.session_manager.disown_disks();
         }
     }

@@ -55,6 +55,9 @@ impl ServerCore {
             Message::Outcomes { session, outcomes }
                 if Some(session) == self.session_manager.session() =>
             {
+                if outcomes.iter().any(|&(number, _)| self.copies.claims.is_unknown(number)) {
+                    return self.session_manager.disown_disks();
+                }
                 for (number, outcome) in outcomes {
                     self.copies.on_outcome(now, number, outcome, &mut self.jobs);
                 }

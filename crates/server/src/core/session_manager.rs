@@ -152,6 +152,7 @@ impl SessionManager {
     /// The disks lack copies that the log counts, and their marks may soon hide that. With no
     /// incarnation, each gets a new one.
     pub fn disown_disks(&mut self) {
+        tracing::error!("this server has gone back in time; all copies will be claimed anew");
         for disk in self.disks.iter_mut().flatten() {
             disk.identity.incarnation = 0;
         }

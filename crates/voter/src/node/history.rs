@@ -13,8 +13,8 @@ use std::collections::BTreeSet;
 use chunkcast_consensus::{Basis, PeerMessage};
 use chunkcast_placement::{Command, StateMachine, Summons};
 use chunkcast_wire::{
-    Digest, LogPosition, Message, NetOut, Role, ServerId, ServerProgress, Session, StreamId, Time,
-    codec,
+    Digest, LogPosition, Message, NetOut, Outcome, Role, ServerId, ServerProgress, Session,
+    StreamId, Time, codec,
 };
 
 use super::{TICK, VoterCore};
@@ -199,6 +199,13 @@ impl VoterCore {
         let went_back = state_machine.has_later_claims(server, &progress);
         if went_back {
             net.send(stream, Message::WentBack { number });
+        } else if let Some(session) = session
+            && let Some(last) = state_machine.last_claim(server, session)
+            && last != progress.last_claim
+        {
+            // Only the server can tell whether that claim is one that it remembers.
+            let outcomes = vec![(last, Outcome::Pending)];
+            net.send(stream, Message::Outcomes { session, outcomes });
         }
         let session = session.filter(|_| !went_back);
         self.connections.on_progress(stream, session, position);

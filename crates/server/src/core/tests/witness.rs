@@ -2,6 +2,7 @@
 
 use chunkcast_disk::sim::SimDisk;
 use chunkcast_store::{Store, StoreConfig};
+use chunkcast_wire::ClaimKind;
 
 use super::*;
 
@@ -56,5 +57,24 @@ fn a_copy_that_was_read_before_its_verdict_came_outlives_a_log_that_has_lost_the
         rig.run(1, |job| store.run(vec![job.clone()]).pop());
         assert_eq!(store.run(vec![Job::Read(chunk(0))])[0].is_ok(), is_read);
         assert_eq!(rig.core.copies.unexplained, u64::from(is_read));
+    }
+}
+
+#[test]
+fn a_resumed_server_gives_up_its_incarnation_however_much_it_has_claimed_since() {
+    let claim = |chunks: std::ops::Range<usize>| {
+        let mut rig = Rig::registered();
+        chunks.for_each(|n| rig.core.copies.claims.open(chunk(n), ClaimKind::Holds, 0));
+        let claims = rig.core.copies.claims.take_batch(rig.now).unwrap().1;
+        (rig, claims[1].number)
+    };
+    let ((_, forgotten), (_, own)) = (claim(0..2), claim(2..6));
+    for (last_in_the_log, session) in [(own, Some(1)), (forgotten, None)] {
+        let (mut rig, _) = claim(2..6);
+        let outcomes = vec![(last_in_the_log, Outcome::Pending)];
+        rig.core.on_voter(rig.now, Message::Outcomes { session: 1, outcomes });
+        assert_eq!(rig.core.session_manager.session(), session);
+        let registration = rig.core.session_manager.take_registration(rig.now);
+        assert!(registration.is_none_or(|it| it.disks[0].unwrap().incarnation == 0));
     }
 }
