@@ -139,6 +139,8 @@ pub enum Command {
     },
     /// A writer's lookup there has been refused, so a shut successor asks whether the run is new.
     AskAbout(Run),
+    /// A voter has shown the leader a commit that this log lacks, which closes the log for good.
+    WentBack,
 }
 
 /// What a roll call awaits, besides the log's own servers, if the voters have too many bad disks.
@@ -200,6 +202,7 @@ impl Command {
             | Command::ShownWithoutSession { .. }
             | Command::ForgetCopysets { .. }
             | Command::Quota(..)
+            | Command::WentBack
             | Command::Reserved => {}
         }
     }

@@ -268,6 +268,7 @@ impl StateMachine {
                 self.on_shown(server, position, !self.copysets.are_kept())
             }
             Command::CallEveryServer(summons) => self.call_every_server(summons),
+            Command::WentBack => self.history.close(),
             Command::ForgetCopysets { through } => self.forget_copysets(through),
             Command::RenewCopysets { narrow } => self.renew_copysets(narrow),
             Command::Saved { server, position } => self.on_saved(server, position),

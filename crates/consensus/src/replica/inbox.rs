@@ -34,6 +34,7 @@ impl Replica {
         if message.marks().any(|mark| self.log().contradicts(mark)) {
             self.on_diverged(sender.seat);
         }
+        self.compare_commit(sender, message.commit);
         match (message.body, &self.recovery_state) {
             (Body::RecoveryRound { nonce, promise }, _) => {
                 self.on_recovery_round(sender, nonce, promise)
@@ -69,8 +70,13 @@ impl Replica {
             self.contacts.retain(|seat, _| self.seats.server(*seat).is_some());
         }
         self.epochs += 1;
-        let contact =
-            Contact { server, boot: sender.boot, epoch: self.epochs, has_diverged: false };
+        let contact = Contact {
+            server,
+            boot: sender.boot,
+            epoch: self.epochs,
+            has_diverged: false,
+            had_lost_commit_in: None,
+        };
         self.contacts.insert(sender.seat, contact);
         self.forget_progress(sender.seat);
     }
@@ -80,7 +86,27 @@ impl Replica {
         self.contacts.get(&seat).is_some_and(|contact| contact.has_diverged)
     }
 
-    /// The seat is heard no more, so the side that has a majority goes on, and replaces the other.
+    /// A leader has every commit of its own term and of earlier ones, unless voters have gone back.
+    fn compare_commit(&mut self, from: Sender, commit: Mark) {
+        let must_have_it = from.term <= self.raft.term
+            || commit.id.index <= self.commit_index()
+            || self.has_diverged(from.seat);
+        if self.is_leader()
+            && must_have_it
+            && (self.lacks(commit.id) || self.log().contradicts(commit))
+            && let Some(contact) = self.contacts.get_mut(&from.seat)
+        {
+            contact.had_lost_commit_in = Some(self.raft.term);
+        }
+    }
+
+    /// A voter that has shown this leader a commit which its log lacks.
+    pub fn witness_of_lost_commit(&self) -> Option<ServerId> {
+        let mut voters = self.contacts.iter().filter(|(seat, _)| self.seats.votes(**seat));
+        voters.find(|(_, it)| it.had_lost_commit_in == Some(self.raft.term)).map(|it| it.1.server)
+    }
+
+    /// The seat is heard no more.
     pub(super) fn on_diverged(&mut self, seat: SeatId) {
         let Some(contact) = self.contacts.get_mut(&seat) else { return };
         if !std::mem::replace(&mut contact.has_diverged, true) {

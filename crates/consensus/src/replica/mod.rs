@@ -105,6 +105,8 @@ struct Contact {
     epoch: u64,
     /// See [`Body::Diverged`].
     has_diverged: bool,
+    /// The term in which this voter led, and lacked an entry that the seat had committed.
+    had_lost_commit_in: Option<u64>,
 }
 
 impl Replica {

@@ -112,6 +112,10 @@ impl History {
         self.went_back
     }
 
+    pub(super) fn close(&mut self) {
+        self.went_back = true;
+    }
+
     pub(super) fn is_disputed(&self) -> bool {
         !self.ahead.is_empty()
     }

@@ -38,6 +38,8 @@ pub(super) struct Doubts {
     raised_for: Basis,
     /// The term in which this voter last began an epoch, and the doubts that it named.
     begun: Option<(u64, BTreeSet<u64>)>,
+    /// The term in which it last proposed to close the log.
+    closed_in: Option<u64>,
     log_was_in_doubt: bool,
     /// Where this voter first saw that the log went back. One of another history may not have come as
     /// far as a later position, and would share it once it had taken this log's entries for its own.
@@ -163,8 +165,11 @@ impl VoterCore {
     /// Returns whether it proposed anything.
     pub(super) fn begin_epoch(&mut self) -> bool {
         self.review_doubts();
-        if !self.replica.is_leader() || self.has_begun_epoch() {
+        if !self.replica.is_leader() {
             return false;
+        }
+        if self.has_begun_epoch() {
+            return self.close_if_a_commit_is_lost();
         }
         let (term, doubts, mut batch) = (self.replica.term(), &mut self.doubts, Vec::new());
         let epoch = random_name(self.config.seed, term, self.replica.last_proposed());
@@ -176,6 +181,22 @@ impl VoterCore {
         let proposed = self.replica.propose(batch_entry(&batch)).is_ok();
         if proposed {
             doubts.begun = Some((term, doubts.open.clone()));
+        }
+        proposed
+    }
+
+    /// This bypasses the intake. If only this leader has gone back, no later one may commit it.
+    fn close_if_a_commit_is_lost(&mut self) -> bool {
+        let Some(witness) = self.replica.witness_of_lost_commit() else { return false };
+        let (term, mut batch) = (Some(self.replica.term()), Vec::new());
+        if self.doubts.closed_in == term || self.applier.state_machine.went_back() {
+            return false;
+        }
+        Command::WentBack.append_to(&mut batch);
+        let proposed = self.replica.propose(batch_entry(&batch)).is_ok();
+        if proposed {
+            tracing::error!(%witness, "that voter has a commit which this log lacks; run `chunkcast recover`");
+            self.doubts.closed_in = term;
         }
         proposed
     }

@@ -536,9 +536,9 @@ fn voters_that_return_to_three_resumed_ones_deny_none_of_their_chunks() {
     (0..12).for_each(|seed| return_to_three_that_have_run_on(seed, &[], 50, true));
 }
 
-/// There is no election in either history. The two lose their seats, and the rig starts them afresh.
+/// There is no election in either history. Only the two voters can show that chunk 200 is committed.
 #[test]
-fn voters_that_return_to_a_resumed_leader_of_the_same_term_deny_no_chunk_and_are_replaced() {
+fn voters_that_return_to_a_resumed_leader_of_the_same_term_deny_no_chunk_and_close_the_log() {
     for seed in 0..4 {
         let start = || {
             let mut cluster = Cluster::start(9, seed);
@@ -565,10 +565,11 @@ fn voters_that_return_to_a_resumed_leader_of_the_same_term_deny_no_chunk_and_are
             let denial = Message::Reply { number: 1, reply: Reply::Located(None) };
             assert_ne!(asked, StreamEvent::Message(denial), "seed {seed}: a chunk is denied");
         }
-        twin.until("both lose their seats", |it| it.unseated.len() == 2);
         twin.run(SECOND * 5);
         for voter in Vec::from_iter(twin.voters.keys().copied()) {
-            assert_eq!(twin.list(voter).len(), 30, "seed {seed}");
+            let reply = twin.ask(voter, Request::Locate(chunk(200).id));
+            assert_ne!(reply, Reply::Located(None), "seed {seed}");
         }
+        assert!(twin.voters[&leader].core.state_machine().went_back());
     }
 }
