@@ -66,6 +66,7 @@ fn worker_and_bytes(job: &Job) -> (usize, u64) {
         | Job::SaveIdentity(_)
         | Job::SaveMap(_)
         | Job::SaveScrubCursor(_)
+        | Job::SaveServed(_)
         | Job::ClearArchive
         | Job::SaveLogBinding { .. } => (CHANGES, 0),
         Job::Verify(chunk) | Job::Read(chunk) => (READS, chunk.size.into()),

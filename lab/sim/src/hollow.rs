@@ -92,6 +92,7 @@ impl HollowStore {
         let undecided = undecided.map(|(chunk, _)| chunk.clone()).collect();
         let (identity, map) = (self.identity, self.map.clone());
         Recovered {
+            served: Vec::new(),
             scrub_cursor: None,
             identity,
             mark: self.mark(),
@@ -196,7 +197,7 @@ impl HollowStore {
                 Ok(Done::Saved)
             }
             // A hollow store has no bytes to verify, so it need not remember how far that got.
-            Job::SaveScrubCursor(_) => Ok(Done::Saved),
+            Job::SaveScrubCursor(_) | Job::SaveServed(_) => Ok(Done::Saved),
             Job::SaveMap(map) => {
                 self.map = Some(map);
                 Ok(Done::Saved)
