@@ -55,3 +55,14 @@ one read by a new client took 3.5 s against a limit of 3. That was not traced. E
 - A start beside two empty voters takes 2 s longer, and needs `resume` if a server is dead and was never drained or declared lost.
 - From 12 servers on, a retirement waits for one more commit, and for an fsync that every server makes. Retirements that come together share those.
 - Moving three voters' folders to other disks at once looks like a restore, and makes that one start wait for every server.
+
+## The shortcuts are a setting
+
+An audit of the known issues found the flaw in the two proofs above: they assume that writes must go on. The log can wait in both histories, and now does.
+Every doubt calls every server, and voters that went on with no cover wait for `resume`. `copysets = true` brings both shortcuts back. The log's rule and its entries are unchanged.
+
+**Cost.** A power cut needs `resume` if any server stays off that was not drained, or if two of five voters' folders are empty, or one of three. So does `--trust-disk` beside a dead server.
+
+**What remains.** If every voter is put back to before some servers joined, and those are silent and in no voter's cluster file, nothing tells that from a plain power cut. Only an operator's word after every power cut would close it.
+
+**Tests.** `a_restored_log_stays_closed_while_the_only_two_servers_that_know_are_silent`, which was expected to fail, and `beside_two_empty_voters_nothing_is_denied_although_no_disk_recalls_the_silent_newcomers`.

@@ -32,16 +32,21 @@ About 5 bytes for each entry, on disk and between voters, and up to some 20 for 
 Messages between voters have a new version. The log's records and a checkpoint's position end with the digests. Older ones are read, but an older release cannot read the new. So the ledger has format 8, which is 7 but for that: the older release called the table incomplete, and asked for each voter's folder to be removed. It now asks for the other release, and changed no file either way. By reading, it still calls the log damaged until the first new checkpoint.
 A sound voter may refuse a read that was under way when the log closed.
 
+## The log closes
+
+An audit of the known issues found that the three went on denying the forgotten commits, though the two had shown them. Now a leader that lacks a voter's commit logs `WentBack`. The log then denies nothing
+until `recover`, which takes the chunks of both histories from their holders. Only a commit counts, so the uncommitted entries of one resumed leader close nothing. The cost is that `recover`, also after a wrong `--trust-disk`.
+
 ## What stays open
 
-The commits that the three forgot [are lost](bug-resumed-voter.md#what-stays-open), though the two have them. A digest shows that two logs differ, but not which is true.
+Until one of the two returns, the three [cannot know](bug-resumed-voter.md#what-stays-open). Nor can they compare once they have replaced both seats, or trimmed their log past those commits. Only the servers' positions tell them then.
 If all lose power before the two are replaced, there [may be no leader](bug-two-histories-elect-nobody.md).
 Entries from before the upgrade have no digest, and contradict none. Two histories have the same digest once in 2^32.
 
 ## Test
 
 In the voter's `tests/resumed.rs`, `voters_that_return_to_three_resumed_ones_deny_no_chunk_before_they_reach_the_closing`, `voters_that_return_to_three_resumed_ones_deny_none_of_their_chunks`
-and `voters_that_return_to_a_resumed_leader_of_the_same_term_deny_no_chunk_and_are_replaced`.
+and `voters_that_return_to_a_resumed_leader_of_the_same_term_deny_no_chunk_and_close_the_log`.
 In the log's scenarios, `voters_of_another_history_with_the_same_terms_do_not_follow`, `a_checkpoint_that_is_ahead_of_the_log_still_shows_another_history` and `entries_of_another_history_that_are_not_known_to_be_committed_are_not_applied`.
 In its `inbox.rs`, `a_leader_confirms_no_read_for_a_seat_that_has_committed_more_than_it_has`.
 Each was seen to fail without its fix.

@@ -33,7 +33,7 @@ The messages of a log in doubt are some 30 bytes longer, and a follower's answer
 ## Test
 
 In the voter's `tests/history.rs`, each seen to fail without its fix: `voters_that_have_the_lost_commits_do_not_reopen_a_wrongly_trusted_log`, `voters_that_have_the_lost_commits_deny_no_chunk_in_the_moment_of_their_return` and
-`voters_that_have_commits_of_which_no_server_knows_deny_no_later_chunk_and_are_replaced`. On real processes, four of five runs showed the first bug, and none of six with the first fix. The other two were seen only in the voter's tests.
+`voters_that_have_commits_of_which_no_server_knows_deny_no_later_chunk_and_close_the_log`. On real processes, four of five runs showed the first bug, and none of six with the first fix. The other two were seen only in the voter's tests.
 With the later fixes in place, all of `tests/history.rs` passes without the first, the dropping of messages from another history. It is `voters_that_have_the_lost_commits_do_not_reopen_the_log_of_three_resumed_ones` in `tests/resumed.rs` that needed it.
 
 Reviewed independently: no leader took a sound follower for one with other commits in 6,000 runs of the log's simulation, but [one did in a case built by hand](bug-sound-follower-taken-for-diverged.md). Terms were [not yet skipped after a restore](bug-two-leaders-after-a-restore.md).

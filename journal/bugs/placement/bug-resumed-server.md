@@ -17,10 +17,16 @@ server takes new incarnations and claims again what it has. Only the server can 
 
 One message for each change of route. Not measured.
 
+## A server that had caught up
+
+A review found that it went unnoticed if the server had stored and claimed as much since as it had lost. Now a claim's number ends in a checksum of all claims before it. On each new route the voter repeats the
+log's last number, and the server checks that, and every outcome, against the numbers that it gave out. That costs three bytes for each claim, outcome and receipt's leaf. No format changed.
+`a_resumed_server_gives_up_its_incarnation_however_much_it_has_claimed_since` shows it.
+
 ## What remains
 
-It goes unnoticed if the server has stored and claimed as much between its resumption and its next attachment as it had lost. A voter on such a machine has [signs of its own](../consensus/bug-resumed-voter.md).
-No real virtual machine was tried.
+Two checksums agree once in two million. It still goes unnoticed if the resumed server stores as much as it had lost and then restarts before it reaches a voter, since a registration shows only marks.
+A voter on such a machine has [signs of its own](../consensus/bug-resumed-voter.md). No real virtual machine was tried.
 
 ## Test
 

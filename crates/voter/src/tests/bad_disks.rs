@@ -123,6 +123,7 @@ fn beside_two_empty_voters_a_fenced_server_is_awaited_unless_it_was_drained() {
 #[test]
 fn voters_that_joined_after_a_backup_are_heard_before_the_old_ones_go_on() {
     let mut cluster = Cluster::start(5, 5);
+    cluster.copysets = true;
     cluster.run(SECOND);
     let backup = back_up(&cluster, &[1]);
     [3, 4].into_iter().for_each(|voter| cluster.stop_voter(voter));

@@ -65,6 +65,7 @@ fn a_rack_may_stay_off_and_so_may_three_servers_that_share_no_group() {
 fn a_rack_may_stay_off_straight_after_a_new_clusters_first_writes() {
     for seed in 1..5 {
         let mut cluster = Cluster::start_with(24, seed, HOUR);
+        cluster.copysets = true;
         let holders = triple(&cluster, true);
         (0..3).for_each(|number| _ = cluster.write(number..number + 1, &holders));
         assert_eq!(awaited_after_a_power_cut(&mut cluster, &RACK), 0, "seed {seed}");

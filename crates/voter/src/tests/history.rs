@@ -108,6 +108,7 @@ pub(super) fn cut_power_and_empty_two(cluster: &mut Cluster) {
 #[test]
 fn beside_two_empty_voters_the_log_opens_once_every_server_has_confirmed_it() {
     let mut cluster = Cluster::start_with(9, 21, HOUR);
+    cluster.copysets = true;
     cluster.write(0..3, &[5, 6, 7]);
     cluster.paused.insert(8);
     cut_power_and_empty_two(&mut cluster);
@@ -338,7 +339,7 @@ fn trust_three_old_disks(cluster: &mut Cluster, lost_commits_rest_on_trust: bool
 
 /// No server has heard of the lost commits, so the log opens, and takes chunks that the two lack.
 #[test]
-fn voters_that_have_commits_of_which_no_server_knows_deny_no_later_chunk_and_are_replaced() {
+fn voters_that_have_commits_of_which_no_server_knows_deny_no_later_chunk_and_close_the_log() {
     for seed in 30..38 {
         let mut cluster = Cluster::start(9, seed);
         cluster.run(SECOND);
@@ -358,13 +359,10 @@ fn voters_that_have_commits_of_which_no_server_knows_deny_no_later_chunk_and_are
                 assert_ne!(asked, StreamEvent::Message(denial), "seed {seed}, voter {voter}");
             }
         }
-        cluster.until_status("five voters agree", |status| {
-            status.absent_voters.is_empty()
-                && status.seats.iter().filter(|seat| seat.joining.is_none()).count() == 5
-        });
-        cluster.write(101..102, &[6, 7, 8]);
-        for seat in cluster.status().seats {
-            assert_eq!(cluster.list(seat.server.0).len(), 2, "seed {seed}");
+        assert!(cluster.status().custody.history.went_back, "seed {seed}");
+        for voter in Vec::from_iter(cluster.voters.keys().copied()) {
+            let reply = cluster.ask(voter, Request::Locate(chunk(0).id));
+            assert_ne!(reply, Reply::Located(None), "seed {seed}");
         }
     }
 }
@@ -475,6 +473,7 @@ fn assert_no_majority(cluster: &mut Cluster) {
 #[test]
 fn a_power_cut_needs_all_servers_but_two_or_an_operators_word() {
     let mut cluster = Cluster::start_with(10, 4, HOUR);
+    cluster.copysets = true;
     cluster.write(0..1, &[6, 7, 8]);
     [8, 9].into_iter().for_each(|server| drop(cluster.kill(server)));
     cut_power(&mut cluster);

@@ -78,3 +78,18 @@ fn a_resumed_server_gives_up_its_incarnation_however_much_it_has_claimed_since()
         assert!(registration.is_none_or(|it| it.disks[0].unwrap().incarnation == 0));
     }
 }
+
+#[test]
+fn a_server_with_no_working_disk_refuses_to_scrub() {
+    let (mut rig, stream) = (Rig::registered(), StreamId::Accepted(0));
+    rig.run(1, |_| Some(Err(Failure::Failed("no".into()))));
+    let request = Message::Request { number: 0, request: Request::Scrub };
+    let up = StreamEvent::up_with_usual_key(chunkcast_wire::Role::Admin);
+    for event in [up, StreamEvent::Message(request)] {
+        rig.core.on_stream(rig.now, stream, event, &mut rig.out);
+    }
+    rig.core.poll(rig.now, &mut rig.out);
+    let refusal = Message::Reply { number: 0, reply: Reply::Refused(Refusal::Unavailable) };
+    let mut sent = rig.out.net.stream_ops.iter();
+    assert!(sent.any(|(_, op)| matches!(op, StreamOp::Send(it) if *it == refusal)));
+}
