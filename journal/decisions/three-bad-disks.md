@@ -61,7 +61,7 @@ one read by a new client took 3.5 s against a limit of 3. That was not traced. E
 An audit of the known issues found the flaw in the two proofs above: they assume that writes must go on. The log can wait in both histories, and now does.
 Every doubt calls every server, and voters that went on with no cover wait for `resume`. `copysets = true` brings both shortcuts back. The log's rule and its entries are unchanged.
 
-**Cost.** A power cut needs `resume` if any server stays off that was not drained, or if two of five voters' folders are empty, or one of three. So does `--trust-disk` beside a dead server.
+**Cost.** A power cut needs `resume` if any server stays off that was not drained, or if two of five voters' folders are empty, or one of three. `--trust-disk` is an operator's word already, and keeps the shorter roll call.
 
 **What remains.** If every voter is put back to before some servers joined, and those are silent and in no voter's cluster file, nothing tells that from a plain power cut. Only an operator's word after every power cut would close it.
 

@@ -118,6 +118,9 @@ pub struct Up {
     /// The space that each server may use [default: what its file system has]
     #[arg(long, value_name = "GB", value_parser = gigabytes)]
     disk_gb: Option<f64>,
+    /// After a power cut, go on without two servers or a rack
+    #[arg(long)]
+    copysets: bool,
     /// NOT DURABLE: servers verify chunks and keep no bytes, to time a writer for up to a minute
     #[arg(long)]
     discard: bool,
@@ -140,7 +143,10 @@ impl Up {
                 self.repair_after.unwrap_or(USUAL_REPAIR_AFTER).as_secs_f64(),
             );
             let disk_gb = self.disk_gb.unwrap_or(0.0);
-            Cluster::create(&self.dir, Plan { disk_gb, discard: self.discard, ..plan })?
+            Cluster::create(
+                &self.dir,
+                Plan { disk_gb, copysets: self.copysets, discard: self.discard, ..plan },
+            )?
         };
         let was_up = cluster.is_up();
         cluster.start_fabric()?;
@@ -160,6 +166,7 @@ impl Up {
         let cluster = Cluster::open(&self.dir)?;
         let Plan { servers, fabric, racks, repair_after_s, disk_gb, .. } = cluster.plan;
         let is_same = self.servers.is_none_or(|asked| asked == servers)
+            && (!self.copysets || cluster.plan.copysets)
             && (!self.discard || cluster.plan.discard)
             && self.fabric.is_none_or(|asked| asked == fabric)
             && self.racks.is_none_or(|asked| asked == racks)

@@ -220,7 +220,7 @@ impl World {
             configured: seed_map(&self.workload),
             seed: self.rng.random(),
             repair_after: Duration::from_secs_f64(self.workload.cluster.repair_after_s),
-            copysets: false,
+            copysets: self.workload.cluster.copysets,
             trust_disk: false,
             note: Some(self.machine(number).note.shared()),
         };

@@ -13,6 +13,7 @@ fn draw(seed: u64) -> Workload {
     let mut workload = Workload { seed, duration_s: 22.0, drain_s: 25.0, ..Workload::default() };
     let servers = *[3, 4, 5, 5, 5, 6, 7, 9].choose(rng).unwrap();
     (workload.cluster.servers, workload.cluster.repair_after_s) = (servers, 1.0);
+    workload.cluster.copysets = true;
     workload.disk.fsync_us = *[500, 8000, 30_000].choose(rng).unwrap();
     (workload.writers.count, workload.writers.chunks_per_s) = (1, 10.0);
     workload.writers.sizes = vec![(3000, 1.0)];
@@ -65,6 +66,7 @@ fn assert_writes_go_on_without(off: &str, [servers, racks]: [u16; 2], seed: u64)
     let mut workload = Workload { seed, duration_s: 10.0, drain_s: 25.0, ..Workload::default() };
     (workload.cluster.servers, workload.cluster.racks) = (servers, racks);
     workload.cluster.repair_after_s = 3.0;
+    workload.cluster.copysets = true;
     (workload.writers.count, workload.writers.chunks_per_s) = (4, 50.0);
     workload.writers.sizes = vec![(3000, 1.0), (300_000, 0.2)];
     (workload.writers.retry_share, workload.writers.conflict_share) = (0.1, 0.1);

@@ -71,6 +71,7 @@ impl Cluster {
             keys: dir.join("keys"),
             mtu: plan.links.mtu as u16,
             repair_after_s: plan.repair_after_s,
+            copysets: plan.copysets,
             ..ClusterFile::with_seats(servers, fabric, plan.seats)
         };
         let cluster = Cluster { dir, plan, file };

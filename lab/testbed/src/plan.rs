@@ -57,6 +57,8 @@ pub struct Plan {
     pub repair_after_s: f64,
     #[serde(default)]
     pub seats: Option<usize>,
+    #[serde(default)]
+    pub copysets: bool,
     /// The space that each server may use; 0 leaves it to the file system.
     #[serde(default)]
     pub disk_gb: f64,
@@ -85,6 +87,7 @@ impl Plan {
             readers: DEV_CLIENTS,
             repair_after_s,
             seats: None,
+            copysets: false,
             disk_gb: 0.0,
             links: FabricConfig::default(),
             told_link_mbit: None,
@@ -119,6 +122,7 @@ impl Plan {
             readers: workload.readers.count,
             repair_after_s: workload.cluster.repair_after_s,
             seats: workload.seats(),
+            copysets: workload.cluster.copysets,
             disk_gb: workload.cluster.disk_gb,
             links,
             told_link_mbit: workload.server_link_bits().map(|bits| bits / 1_000_000),

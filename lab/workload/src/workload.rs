@@ -52,6 +52,9 @@ pub struct Cluster {
     /// Five or seven. See [`Workload::seats`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub seats: Option<usize>,
+    /// As in the cluster file.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub copysets: bool,
     /// The space that each server may use; 0 is its file system's.
     pub disk_gb: f64,
 }
@@ -232,7 +235,14 @@ impl Default for Workload {
 
 impl Default for Cluster {
     fn default() -> Cluster {
-        Cluster { servers: 24, racks: 6, repair_after_s: 10.0, seats: None, disk_gb: 0.0 }
+        Cluster {
+            servers: 24,
+            racks: 6,
+            repair_after_s: 10.0,
+            seats: None,
+            copysets: false,
+            disk_gb: 0.0,
+        }
     }
 }
 

@@ -161,6 +161,22 @@ fn resume_ends_every_wait_after_a_power_cut_and_loses_nobody() {
     ids.iter().for_each(|id| assert_eq!(lab.run(&format!("get {id}")).ok().text(), *id));
 }
 
+#[test]
+fn after_a_power_cut_two_emptied_voters_or_one_silent_server_need_resume() {
+    let lab = Lab::up("--servers 6 --repair-after 600");
+    lab.put("run/old", b"old");
+    for (emptied, started) in [(0, 5), (2, 6)] {
+        lab.run("dev fault . power_loss all").ok();
+        (0..emptied).for_each(|it| fs::remove_dir_all(lab.data(&format!("server:{it}"))).unwrap());
+        (0..started).for_each(|it| drop(lab.run(&format!("dev start . server:{it}")).ok()));
+        lab.await_status("it waits", |status| status["health"] == "awaiting-servers");
+        assert_eq!(lab.run("get run/none --timeout 3").code, 4);
+        assert!(lab.run("resume --yes").ok().stderr.contains("goes on"));
+        lab.put(&format!("run/{emptied}"), b"new");
+        lab.assert_holds("run/old", b"old");
+    }
+}
+
 fn flip_a_byte(path: PathBuf, at: usize) {
     let mut bytes = fs::read(&path).unwrap();
     bytes[at] ^= 0xFF;
@@ -175,7 +191,7 @@ fn damage_log(data: PathBuf) {
 
 /// Spoils the data folders of the first two voters during a power cut of seven servers.
 fn power_cut_with(spoilers: [fn(PathBuf); 2]) {
-    let lab = Lab::up("--servers 7 --repair-after 5");
+    let lab = Lab::up("--servers 7 --repair-after 5 --copysets");
     let ids = Vec::from_iter((0..10).map(|index| format!("run/{index}")));
     ids.iter().for_each(|id| drop(lab.put(id, id.as_bytes())));
     let voters = lab.run("status --json").json()["voters"].clone();

@@ -153,6 +153,9 @@ fn a_second_init_of_f7c1d65_refuses_only_the_ids_that_a_foreign_server_may_hold(
     let _lease = crate::saved::lease_addresses();
     let dir = room.dir();
     unpack(dir, "f7c1d65-second-init");
+    // The log must open while the sixth server is off.
+    let file = std::fs::read_to_string(dir.join("cluster.toml")).unwrap();
+    std::fs::write(dir.join("cluster.toml"), format!("copysets = true\n{file}")).unwrap();
     let held = std::fs::read_to_string(dir.join("held.txt")).unwrap();
     let assert_refused = |id: &str| {
         eventually("the write is refused for that reason", || {

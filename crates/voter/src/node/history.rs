@@ -4,9 +4,9 @@
 //! log, and so does each voter that hears it, until the log has begun a roll call for it. So whoever
 //! leads or reads with the help of such a voter knows of the doubt first.
 //!
-//! A doubt is *grave* unless its voter had a good cover, and the cluster file turns the copysets on. The roll
-//! call must then hear from every server. With no cover, servers may have joined that no disk recalls, so
-//! it also waits for an admin's word.
+//! A doubt is *grave*, and the roll call must hear from every server, unless its voter had a good cover and
+//! the copysets are on, or an operator has vouched for its disk. With no cover, servers may have joined that
+//! no disk recalls, so it also waits for an admin's word.
 
 use std::collections::BTreeSet;
 
@@ -110,7 +110,8 @@ impl VoterCore {
         let (doubts, state_machine) = (&mut self.doubts, &self.applier.state_machine);
         let basis = self.replica.basis();
         if std::mem::replace(&mut doubts.raised_for, basis) < basis {
-            let is_grave = basis > Basis::Trust || !self.config.copysets;
+            let is_grave =
+                basis > Basis::Trust || !(self.config.copysets || self.config.trust_disk);
             let needs_admin = self.replica.is_uncovered_copy()
                 || basis == Basis::NoCover && !self.config.copysets;
             let doubt = random_name(self.config.seed, 0, basis as u64 - Basis::Trust as u64);
