@@ -20,12 +20,12 @@ One message for each change of route. Not measured.
 ## A server that had caught up
 
 A review found that it went unnoticed if the server had stored and claimed as much since as it had lost. Now a claim's number ends in a checksum of all claims before it. On each new route the voter repeats the
-log's last number, and the server checks that, and every outcome, against the numbers that it gave out. That costs three bytes for each claim, outcome and receipt's leaf. No format changed.
+log's last number, and the server checks that, and every outcome, against the numbers that it gave out. That costs two bytes for each claim, outcome and receipt's leaf. With three, a simulated modest beamline's p99 was 2.08 times its calm figure, where its test allows 2. That test is close to its limit, and any added byte can move it. No format changed.
 `a_resumed_server_gives_up_its_incarnation_however_much_it_has_claimed_since` shows it.
 
 ## What remains
 
-Two checksums agree once in two million. It still goes unnoticed if the resumed server stores as much as it had lost and then restarts before it reaches a voter, since a registration shows only marks.
+Two checksums agree once in 16,384. It still goes unnoticed if the resumed server stores as much as it had lost and then restarts before it reaches a voter, since a registration shows only marks.
 A voter on such a machine has [signs of its own](../consensus/bug-resumed-voter.md). No real virtual machine was tried.
 
 ## Test

@@ -8,8 +8,8 @@ use std::collections::VecDeque;
 
 use chunkcast_wire::Chunk;
 
-/// Three bytes of an encoded number.
-const CHECKSUM_BITS: u32 = 21;
+/// Two bytes of an encoded number.
+const CHECKSUM_BITS: u32 = 14;
 /// Many windows of claims.
 const MAX_REMEMBERED: usize = 1 << 18;
 
