@@ -98,7 +98,12 @@ pub fn is_full(error: &io::Error) -> bool {
 /// Whether a read has failed because the bytes are wrong, or the device cannot give them.
 pub fn is_damage(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
-        || matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
+        || is_unreadable(error)
+}
+
+/// Whether the device has failed a request, or the file system has found its own records corrupt.
+pub fn is_unreadable(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
 }
 
 /// The kind for an error that is made of this one's text, such that [`is_shortage`] holds of both.

@@ -49,7 +49,7 @@ pub use chunkcast_consensus::{
 use chunkcast_wire::{ClusterId, ClusterMap, RetirementVerifier, ServerId, VoterCertificateSigner};
 pub use folder::{Genesis, found, has_damaged_table, inherit, join, succeed};
 pub use node::VoterCore;
-pub use scrubber::{is_damage, is_unreadable};
+pub use scrubber::is_damage;
 pub use work::{VoterDisk, Work, Worked};
 pub use workers::{WORKERS, YIELDING_WORKERS, holds_up_commits};
 

@@ -6,12 +6,12 @@ use std::thread::JoinHandle;
 use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, io};
 
-use chunkcast_disk::{Disk, OpenFolder, is_shortage};
+use chunkcast_disk::{Disk, OpenFolder, is_shortage, is_unreadable};
 use chunkcast_net::{ClusterFile, Credential, Driver, Endpoint, EndpointConfig, Handle, Relieved};
 use chunkcast_store::VoterSpace;
 use chunkcast_voter::{
     BootNote, OpenError, VoterConfig, VoterCore, VoterEffect, VoterInput, WORKERS, Work,
-    YIELDING_WORKERS, has_damaged_table, holds_up_commits, is_damage, is_unreadable,
+    YIELDING_WORKERS, has_damaged_table, holds_up_commits, is_damage,
 };
 use chunkcast_wire::timeouts::HAND_OVER_AT_STOP;
 use chunkcast_wire::{ClusterMap, Location, SeatId, VoterState};
