@@ -178,6 +178,13 @@ impl Replica {
             SeatChange::Remove(seat) if seat == self.me => {
                 Err(Refused::Invalid("the leader cannot remove itself; hand over first"))
             }
+            // The log cannot grow while a change is open, so those who answer must be able to commit it.
+            SeatChange::Remove(seat)
+                if self.seats.votes(seat)
+                    && !seats.is_majority(|it| it == self.me || self.is_caught_up(it)) =>
+            {
+                Err(Refused::NotCaughtUp)
+            }
             _ => {
                 self.raft.pending_conf_index = self.append(command, Some(seats))?;
                 Ok(self.raft.pending_conf_index)

@@ -17,6 +17,7 @@ mod proofs;
 mod replicas;
 mod reserve;
 mod resumed;
+mod seats;
 mod slow_lookups;
 mod snapshots;
 mod surveys;

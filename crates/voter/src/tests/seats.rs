@@ -1,0 +1,22 @@
+//! Changes of seats beside voters that cannot answer.
+
+use super::history::HOUR;
+use super::*;
+
+#[test]
+fn a_living_voter_keeps_its_seat_while_the_others_would_have_no_majority() {
+    let mut cluster = Cluster::start_with(40, 1, HOUR);
+    cluster.until_status("seven vote", |it| {
+        it.seats.iter().filter(|it| it.joining.is_none()).count() == 7
+    });
+    let leader = cluster.leader();
+    let others =
+        Vec::from_iter(cluster.voters.keys().copied().filter(|it| ![0, leader].contains(it)));
+    others[..3].iter().for_each(|&voter| drop(cluster.kill(voter)));
+    cluster.run(SECOND * 3);
+    let drain = Request::Drain { server: ServerId(others[3]), draining: true };
+    assert_eq!(cluster.ask(leader, drain), Reply::Done);
+    cluster.run(SECOND * 3);
+    cluster.write(0..1, &[30, 31, 32]);
+    assert_eq!(cluster.list(leader).len(), 1);
+}
