@@ -19,7 +19,17 @@ impl Replica {
     pub fn on_message(&mut self, now: Time, from: ServerId, message: PeerMessage) {
         self.clock.advance(now);
         let impostor = self.seats.server(message.from).is_some_and(|server| server != from);
-        if self.stopped || message.to != self.me || impostor || !message.is_sane() {
+        if self.stopped || impostor || !message.is_sane() {
+            return;
+        }
+        if message.to != self.me {
+            // A voter awaits this server in a later seat, so this folder is an old one.
+            if message.to > self.me
+                && self.is_recovering()
+                && matches!(message.body, Body::RecoveryRound { .. })
+            {
+                self.stop(Output::Unseated);
+            }
             return;
         }
         if message.body == Body::Removed {

@@ -246,6 +246,25 @@ mod tests {
     use crate::{Config, Output, found};
 
     #[test]
+    fn an_old_folder_gives_up_its_seat_when_its_server_is_awaited_in_a_later_one() {
+        let (disk, cluster) = (SimDisk::new(1).shared(), ClusterId(1));
+        found(&*disk, cluster, SeatId(2), &[1, 2, 3].map(|n| (SeatId(n), ServerId(n as u16))))
+            .unwrap();
+        let (mut replica, _) =
+            Replica::open(disk, Config::new(cluster, 1), None, Time::ZERO).unwrap();
+        for (to, leaves) in [(1, false), (5, true)] {
+            let question = Body::RecoveryRound { nonce: 1, promise: 0 };
+            replica.on_message(
+                Time::ZERO,
+                ServerId(3),
+                PeerMessage::new(SeatId(6), SeatId(to), 1, 1, question),
+            );
+            let mut outputs = std::iter::from_fn(|| replica.next_output());
+            assert_eq!(outputs.any(|it| matches!(it, Output::Unseated)), leaves);
+        }
+    }
+
+    #[test]
     fn a_restarted_voter_gives_no_vote_in_the_term_that_it_finds() {
         let (disk, cluster, me) = (SimDisk::new(1).shared(), ClusterId(1), SeatId(1));
         found(&*disk, cluster, me, &[1, 2, 3].map(|n| (SeatId(n), ServerId(n as u16)))).unwrap();
