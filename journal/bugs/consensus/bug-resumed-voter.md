@@ -26,6 +26,7 @@ Five signs now stop the voter, and it starts again a second later as after a pow
   A voter on an old disk cannot number its own boots, but those that hear a boot rank it above the earlier ones, and tell it so. A voter now stops if it is told of a rank of its own server that is more than 32 above any that it knows.
   Only the first word after a start that doubts its disk is exempt. The nearer boots are still known by name, to new voters too, since each bulk stream begins with up to 8 kB of the list.
 - **The hypervisor's count** (`server/src/process/generation.rs`). The voter reads the generation counter of `/dev/vmclock0` before each turn, and its note holds for one generation. Linux does not show the older VM generation ID to processes.
+  An audit found that the unit could not read the device, and that a failed read passed for no change. The unit now makes it readable, and such a read counts as a snapshot (`a_counter_that_cannot_be_read_any_more_does_not_pass_for_unchanged`).
 - **Its own files.** Before each write, and twice a second, it reads its newest record back by name.
 
 ## Cost

@@ -52,8 +52,8 @@ impl Generation {
         })
     }
 
-    fn has_changed(&self) -> bool {
-        number_at(&self.device, COUNTER_AT).is_ok_and(|counter| counter != self.counter)
+    fn may_have_changed(&self) -> bool {
+        number_at(&self.device, COUNTER_AT).ok() != Some(self.counter)
     }
 }
 
@@ -91,9 +91,24 @@ impl Core for Watched {
     }
 
     fn poll(&mut self, now: Time, out: &mut Out) -> Time {
-        if self.1.as_ref().is_some_and(Generation::has_changed) {
+        if self.1.as_ref().is_some_and(Generation::may_have_changed) {
             self.0.on_input(now, VoterInput::Resumed, out);
         }
         self.0.poll(now, out)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_counter_that_cannot_be_read_any_more_does_not_pass_for_unchanged() {
+        let device = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&device, [1; 128]).unwrap();
+        let generation = Generation::open(device.path()).unwrap().unwrap();
+        assert!(!generation.may_have_changed());
+        device.as_file().set_len(0).unwrap();
+        assert!(generation.may_have_changed());
     }
 }
