@@ -45,6 +45,8 @@ pub struct Attachment {
     gossip: Option<ClusterMap>,
     /// The voters that such maps have named and shown voter certificates for, and where they are said to be.
     rumoured: BTreeMap<ServerId, Addr>,
+    /// Where the cluster file puts the voters. The map cannot change while they have no leader.
+    configured: BTreeMap<ServerId, Addr>,
     own_server: Option<ServerId>,
     spread: usize,
     /// One for each voter, of the map or rumoured, the most preferred first.
@@ -81,11 +83,16 @@ pub enum Heard {
     Other(StreamEvent),
 }
 
+fn voter_addresses(map: &ClusterMap) -> BTreeMap<ServerId, Addr> {
+    map.members.values().map(|it| (it.location.server, it.location.voter_addr())).collect()
+}
+
 impl Attachment {
     /// `spread` sets the order of preference among the voters, so it should differ between nodes. A
     /// server that votes prefers itself, because the two then fail together.
     pub fn new(map: ClusterMap, own_server: Option<ServerId>, spread: usize, now: Time) -> Self {
         let mut attachment = Attachment {
+            configured: voter_addresses(&map),
             map,
             map_changed: true,
             trust: None,
@@ -110,6 +117,11 @@ impl Attachment {
         };
         attachment.follow_seats(now, &mut NetOut::default());
         attachment
+    }
+
+    /// For a node that begins with a later map than that of its cluster file.
+    pub fn with_configured(self, configured: &ClusterMap) -> Attachment {
+        Attachment { configured: voter_addresses(configured), ..self }
     }
 
     /// The stream to the voter in use, which may have no leader.

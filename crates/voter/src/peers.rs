@@ -31,6 +31,7 @@ struct Link {
     stream: Option<Stream>,
     redial: Backoff,
     redial_at: Time,
+    failed_dials: u32,
     used_at: Time,
 }
 
@@ -92,6 +93,8 @@ pub(crate) struct Peers {
     links: BTreeMap<(ServerId, Channel), Link>,
     /// Addresses from `Hello`, which are newer than the map's.
     addresses: BTreeMap<ServerId, Addr>,
+    /// Those of the cluster file. The map cannot change until the voters have found each other.
+    configured: BTreeMap<ServerId, Addr>,
     /// When the newest probe left that each peer has answered while it was able to vote.
     able_to_vote_at: BTreeMap<ServerId, Time>,
     /// Queues drain while this voter stalls, so a probe that it sends on waking shows none.
@@ -108,10 +111,16 @@ impl Peers {
             log_identity: None,
             links: BTreeMap::new(),
             addresses: BTreeMap::new(),
+            configured: BTreeMap::new(),
             able_to_vote_at: BTreeMap::new(),
             woke_at: Time::NEVER,
             rng: SmallRng::seed_from_u64(seed),
         }
+    }
+
+    pub fn with_configured(self, map: &ClusterMap) -> Peers {
+        let locations = map.members.values().map(|member| member.location);
+        Peers { configured: locations.map(|at| (at.server, at.voter_addr())).collect(), ..self }
     }
 
     pub fn is_up(&self, server: ServerId, channel: Channel) -> bool {
@@ -190,12 +199,16 @@ impl Peers {
             stream: None,
             redial: Backoff::new(timeouts::PEER_REDIAL),
             redial_at: now,
+            failed_dials: 0,
             used_at: now,
         });
         link.used_at = now;
         if link.stream.is_none() && now >= link.redial_at {
             let listed = map.location(to).map(|location| location.voter_addr());
-            let id = net.open(self.addresses.get(&to).copied().or(listed)?);
+            let configured = self.configured.get(&to).copied();
+            let other = configured.filter(|_| configured != listed && link.failed_dials % 2 == 1);
+            let id = net.open(other.or(self.addresses.get(&to).copied()).or(listed)?);
+            link.failed_dials = link.failed_dials.wrapping_add(1);
             if channel == Channel::Control {
                 net.prioritize(id);
             }
@@ -243,12 +256,13 @@ impl Peers {
     }
 
     pub fn on_up(&mut self, now: Time, server: ServerId, channel: Channel) {
-        if let Some(Link { stream: Some(stream), redial, .. }) =
+        if let Some(Link { stream: Some(stream), redial, failed_dials, .. }) =
             self.links.get_mut(&(server, channel))
         {
             stream.up = true;
             stream.detector.on_sign_of_life(now);
             redial.reset();
+            *failed_dials = 0;
         }
     }
 
@@ -350,6 +364,20 @@ mod tests {
             peers.on_up(at(0), PEER, channel);
         }
         (peers, map)
+    }
+
+    #[test]
+    fn a_peer_that_is_not_where_the_map_says_is_dialed_where_the_cluster_file_does() {
+        let net = &mut NetOut::default();
+        let (_, map) = connected(net);
+        let moved = Location { server: PEER, rack: 0, addr: "10.9.0.1:7000".parse().unwrap() };
+        let file = ClusterMap::seed(moved.addr, &[moved], &[PEER]);
+        let mut peers = Peers::new(ServerId(0), 1).with_configured(&file);
+        (0..20).for_each(|second| drop(peers.tick(at(second * 1000), &[PEER], &map, net)));
+        let mut ops = net.stream_ops.iter();
+        assert!(
+            ops.any(|(_, op)| matches!(op, StreamOp::Open(addr) if *addr == moved.voter_addr()))
+        );
     }
 
     #[test]

@@ -124,9 +124,12 @@ impl Attachment {
         let VoterLink { voter, failed_dials, .. } = self.links[index];
         let mapped = self.map.location(voter).map(|location| location.voter_addr());
         let rumoured = self.rumoured.get(&voter).copied();
-        // The map may be old, and the rumour false.
-        let addr = if failed_dials % 2 == 0 { rumoured.or(mapped) } else { mapped.or(rumoured) };
-        let Some(addr) = addr else { return false };
+        // The map and the cluster file may be old, and the rumour false.
+        let configured = self.configured.get(&voter).copied();
+        let mut addresses = Vec::from_iter([rumoured, mapped, configured].into_iter().flatten());
+        addresses.dedup();
+        let Some(turn) = (failed_dials as usize).checked_rem(addresses.len()) else { return false };
+        let addr = addresses[turn];
         let mut connection = Connection::new(net.open(addr), self.crowd_factor());
         let (map_version, founding) = (self.map.version, self.map.founding);
         connection.ask(now, Message::Attach { map_version, founding }, net);
