@@ -40,6 +40,9 @@ pub struct Header {
     pub servers: u16,
     /// How long a server may be away before its copies are rebuilt.
     pub repair_after_ns: Nanos,
+    /// Whether the log waits for every server after a power cut, and not for all but two.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_every_server: bool,
     /// The space that each server may use, if it is limited.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub disk_bytes: Option<u64>,

@@ -45,7 +45,7 @@ pub fn check(history: &History) -> Vec<Violation> {
 /// Like [`check`], and also says what was excused and what could not be checked.
 pub fn judge(history: &History) -> Judgement {
     let faults = &Faults::new(history);
-    let outages = &Outages::new(&faults.blows, faults.servers_ever, faults.repair_after);
+    let outages = &Outages::new(&faults.blows, faults.servers_ever, &history.header);
     let refusals = Refusals { history, faults, outages, overload: Overload::new(history) };
     let lost_packs = LostPacks::new(history);
     let mut space = Space::new(history);

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use crate::excuse::Cause;
 use crate::faults::{Blow, REPLICAS, VOTERS, VOTERS_OF_LARGE_CLUSTER, lasting_seats};
 use crate::story::Span;
-use crate::{Fault, FaultKind, Host, Nanos, SECOND};
+use crate::{Fault, FaultKind, Header, Host, Nanos, SECOND};
 
 /// A client must be using a majority, or a holder, that has been up and in its reach for this long.
 pub(crate) const RECONNECT_WITHIN: Nanos = 2 * SECOND;
@@ -63,13 +63,13 @@ pub(crate) struct Outages<'a> {
     recovering: Vec<Outage<'a>>,
     /// Voters that may have lost their logs, until they had been replaced.
     lost: Vec<Outage<'a>>,
-    /// Faults after which the log had to ask the servers whether it had gone back, until all but two
+    /// Faults after which the log had to ask the servers whether it had gone back, until enough
     /// had surely answered.
     roll_calls: Vec<Outage<'a>>,
 }
 
 impl<'a> Outages<'a> {
-    pub fn new(blows: &'a [Blow<'a>], servers: u16, repair_after: Nanos) -> Outages<'a> {
+    pub fn new(blows: &'a [Blow<'a>], servers: u16, header: &Header) -> Outages<'a> {
         let (faults, recovering, lost, roll_calls) = Default::default();
         let mut outages = Outages { faults, recovering, lost, roll_calls };
         for blow in blows {
@@ -88,20 +88,15 @@ impl<'a> Outages<'a> {
                 _ => {}
             }
         }
-        outages.end_absences(repair_after);
-        let calls = blows.iter().filter_map(|blow| outages.roll_call(blow, servers, repair_after));
+        outages.end_absences(header.repair_after_ns);
+        let calls = blows.iter().filter_map(|blow| outages.roll_call(blow, servers, header));
         outages.roll_calls = calls.collect();
         outages
     }
 
     /// If `blow` left a majority of the voters on disks that may be old or empty, a commit may be known
-    /// only to its three holders. The log is then shut while three unfenced servers are unheard.
-    fn roll_call(
-        &self,
-        blow: &'a Blow<'a>,
-        servers: u16,
-        repair_after: Nanos,
-    ) -> Option<Outage<'a>> {
+    /// only to its three holders. The log is then shut while any server is unheard, or with copysets three unfenced ones.
+    fn roll_call(&self, blow: &'a Blow<'a>, servers: u16, header: &Header) -> Option<Outage<'a>> {
         let from = blow.active.from;
         let start = Span { from, to: from };
         let absences = self.recovering.iter().chain(&self.lost);
@@ -122,10 +117,13 @@ impl<'a> Outages<'a> {
             moments.iter().copied().find(is_in_touch).unwrap_or(Nanos::MAX)
         };
         let asked = (0..servers).map(Host::Server);
-        let asked = asked.filter(|&server| !self.was_fenced(server, from, repair_after));
+        let asked = asked.filter(|&server| {
+            header.awaits_every_server || !self.was_fenced(server, from, header.repair_after_ns)
+        });
         let mut answers = Vec::from_iter(asked.map(heard_by));
         answers.sort_unstable();
-        let to = match answers.into_iter().nth_back(REPLICAS - 1)? {
+        let spared = if header.awaits_every_server { 0 } else { REPLICAS - 1 };
+        let to = match answers.into_iter().nth_back(spared)? {
             Nanos::MAX => Nanos::MAX,
             heard => heard - RECONNECT_WITHIN - 1,
         };

@@ -80,6 +80,9 @@ pub fn draw(seed: u64) -> Workload {
         theme => Dice(SmallRng::seed_from_u64(mix(&[seed, 21]))).add_theme(theme, &mut workload),
     }
     workload.faults.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+    // No simulated admin runs `resume`, for which a log beside two empty voters waits otherwise.
+    let may_empty = |it: &FaultSpec| matches!(it.kind, FaultKind::Wipe | FaultKind::Rollback);
+    workload.cluster.copysets = workload.faults.iter().any(may_empty);
     workload
 }
 

@@ -308,7 +308,7 @@ fn two_wiped_voters_are_replaced_in_time_for_a_power_cut() {
 /// The leader is paused before it can notice that the third voter has restarted and cannot recover.
 const A_LEADER_THAT_WAKES_WITHOUT_A_MAJORITY: &str = r#"
 duration_s = 2
-cluster.servers = 6
+cluster = { servers = 6, copysets = true }
 writers = { count = 1, chunks_per_s = 20, sizes = [[1000, 1]] }
 fault = [
     { at_s = 1, for_s = 0.05, kind = "wipe", target = "WIPED" },
@@ -443,14 +443,15 @@ fn a_voters_disk_that_is_lost_in_a_power_cut_needs_no_operator() {
 #[test]
 fn two_voters_disks_that_are_lost_in_a_power_cut_need_no_operator() {
     let text = A_WIPE_IN_A_POWER_CUT.replace("server:2", "server:2,server:4");
-    let (report, _) = run(&Workload::parse(&text, &[]).unwrap(), Transport::Multicast).unwrap();
+    let workload = Workload::parse(&text, &["cluster.copysets=true".into()]).unwrap();
+    let (report, _) = run(&workload, Transport::Multicast).unwrap();
     assert_eq!((report.violations, report.acked), (0, report.offered), "{report}");
 }
 
 /// The three that stay off may be all that know of a commit, if the voters' disks are old.
 const A_POWER_CUT_WITH_THREE_SERVERS_OFF: &str = r#"
 duration_s = 26
-cluster = { servers = 9, repair_after_s = 4 }
+cluster = { servers = 9, repair_after_s = 4, copysets = true }
 writers = { count = 1, chunks_per_s = 10, sizes = [[1000, 1]] }
 readers = { count = 1, reads_per_s = 20, pick = "uniform", absent_share = 0.2 }
 fault = [

@@ -464,6 +464,7 @@ impl Workload {
 
     pub fn history_header(&self) -> chunkcast_check::Header {
         chunkcast_check::Header {
+            awaits_every_server: !self.cluster.copysets,
             servers: self.cluster.servers,
             repair_after_ns: nanos(self.cluster.repair_after_s),
             disk_bytes: self.disk_bytes(),
