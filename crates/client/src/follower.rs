@@ -1,5 +1,6 @@
 //! Following commits as they happen.
 
+mod quiet;
 mod unordered_runs;
 
 use std::collections::VecDeque;
@@ -8,6 +9,7 @@ use chunkcast_wire::{
     ChunkId, Commit, Cursor, FollowPage, GroupReply, GroupRequest, Reply, Request,
 };
 
+use self::quiet::Quiet;
 use self::unordered_runs::UnorderedRuns;
 use crate::core::Call;
 use crate::{Client, Error};
@@ -23,6 +25,7 @@ pub struct Follower {
     place: Place,
     ready: VecDeque<Commit>,
     caught_up: bool,
+    quiet: Quiet,
     first_asked: Option<u64>,
     unordered_runs: UnorderedRuns,
 }
@@ -38,6 +41,7 @@ impl Client {
             place,
             ready,
             caught_up: false,
+            quiet: Quiet::default(),
             first_asked: None,
             unordered_runs: UnorderedRuns::default(),
         }
@@ -82,8 +86,15 @@ impl Follower {
             Cursor::At(from) if self.caught_up => Request::FollowWhenNew { prefix, from },
             from => Request::Follow { prefix, from, after: self.place.after.clone() },
         };
-        match self.client.reply_to(Call::AskVoter(request)).await? {
+        let reply = self.client.reply_to(Call::AskVoter(request)).await;
+        match reply.inspect_err(|_| self.quiet = Quiet::default())? {
             Reply::Followed(mut page) => {
+                if self.first_asked.is_none()
+                    && page.commits.is_empty()
+                    && Box::pin(self.client.is_retired_within_archive(&self.prefix)).await
+                {
+                    return Err(Error::Retired);
+                }
                 self.first_asked.get_or_insert(page.from);
                 if self.unordered_runs.come_before(&page) {
                     self.caught_up = false;
@@ -91,6 +102,7 @@ impl Follower {
                 }
                 self.place.advance(&mut page);
                 self.caught_up = !page.more;
+                self.quiet.on_answer(chunkcast_net::now(), !page.commits.is_empty());
                 Ok(page.commits)
             }
             Reply::Retired => Err(Error::Retired),

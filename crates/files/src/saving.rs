@@ -67,20 +67,51 @@ fn write_behind(file: &mut File, bytes: &[u8]) -> io::Result<()> {
 }
 
 fn save_in_place<S: Source>(source: &mut S, path: &Path) -> Result<(), SaveError<S::Error>> {
-    // `File::open` would go on waiting for a pipe's reader after a signal.
-    let flags = OFlags::WRONLY | OFlags::CLOEXEC | OFlags::NOCTTY;
-    let open = || Ok(rustix::fs::open(path, flags, Mode::empty())?);
-    let mut file = File::from(patiently(source, open)?);
+    let output = continued_output(path).map_err(SaveError::Output)?;
+    let replaces = output.is_none();
+    let mut file = output.map_or_else(|| patiently(source, || open(path, OFlags::empty())), Ok)?;
     pour(source, &mut file)?;
     let mut finish = || {
-        if file.metadata()?.is_file() {
+        if !file.metadata()?.is_file() {
+            return Ok(());
+        }
+        if replaces {
             let length = file.stream_position()?;
             file.set_len(length)?;
-            file.sync_all()?;
         }
-        Ok(())
+        file.sync_all()
     };
     finish().map_err(SaveError::Output)
+}
+
+/// `File::open` would go on waiting for a pipe's reader after a signal.
+fn open(path: &Path, flags: OFlags) -> io::Result<File> {
+    let flags = flags | OFlags::WRONLY | OFlags::CLOEXEC | OFlags::NOCTTY;
+    Ok(rustix::fs::open(path, flags, Mode::empty())?.into())
+}
+
+/// Where to go on, if `path` names the descriptor of a plain file that collects output, as after `>>`
+/// or around a shell's loop. One that its holder can read back is a scratch file, and is replaced.
+fn continued_output(path: &Path) -> io::Result<Option<File>> {
+    let (true, Resolved::Descriptor(link)) = (fs::metadata(path)?.is_file(), resolve(path)?) else {
+        return Ok(None);
+    };
+    let Some(number) = link.file_name().and_then(|it| it.to_str()?.parse().ok()) else {
+        return Ok(None);
+    };
+    let descriptors = folder_of(&link).canonicalize()?;
+    let info = fs::read_to_string(descriptors.with_file_name(format!("fdinfo/{number}")))?;
+    let flags =
+        info.lines().find_map(|it| u32::from_str_radix(it.strip_prefix("flags:")?.trim(), 8).ok());
+    let flags = OFlags::from_bits_retain(flags.ok_or(ErrorKind::InvalidData)?);
+    if !flags.intersects(OFlags::APPEND | OFlags::WRONLY) && !matches!(number, 1 | 2) {
+        return Ok(None);
+    }
+    match descriptors.starts_with(fs::canonicalize("/proc/self")?) {
+        true => chunkcast_sys::duplicate(number).map(Some),
+        // Another process's position cannot be shared.
+        false => open(path, OFlags::APPEND).map(Some),
+    }
 }
 
 /// What has gone into a pipe cannot be taken back, so the bytes are gathered first: under `TMPDIR`,
@@ -129,16 +160,30 @@ pub fn target_of(path: &Path) -> io::Result<PathBuf> {
         Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
         _ => {}
     }
-    // A loop of links has failed above.
+    match resolve(path)? {
+        Resolved::Path(target) => Ok(target),
+        // Whoever holds that descriptor would never see a replacement.
+        Resolved::Descriptor(_) => Err(Errno::SPIPE.into()),
+    }
+}
+
+/// Where the links at a path end.
+enum Resolved {
+    Path(PathBuf),
+    /// A link under `/proc`, as `/dev/stdout` leads to.
+    Descriptor(PathBuf),
+}
+
+/// `fs::metadata` must have ruled out a loop of links.
+fn resolve(path: &Path) -> io::Result<Resolved> {
     let mut target = std::path::absolute(path)?;
     while let Ok(next) = fs::read_link(&target) {
-        // Such as /dev/stdout. Whoever holds that descriptor would never see a replacement.
         if rustix::fs::statfs(folder_of(&target))?.f_type == rustix::fs::PROC_SUPER_MAGIC {
-            return Err(Errno::SPIPE.into());
+            return Ok(Resolved::Descriptor(target));
         }
         target = folder_of(&target).join(next);
     }
-    Ok(target)
+    Ok(Resolved::Path(target))
 }
 
 /// Syncs `draft` and moves it to `target`, which is from [`target_of`]. If a file was there, the

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use chunkcast_wire::codec::{self, DecodeError};
 use chunkcast_wire::{
-    Admission, Chunk, ChunkId, Claims, Founding, GroupRequest, LogPosition, Outcome, Quota,
-    RecoveryStep, Registration, Retirable, Retirement, Run, ServerId, Session, Site,
-    VoterCertificate,
+    Addr, Admission, Chunk, ChunkId, Claims, Founding, GroupRequest, Location, LogPosition,
+    Outcome, Quota, RecoveryStep, Registration, Retirable, Retirement, Run, ServerId, Session,
+    Site, VoterCertificate,
 };
 use serde::{Deserialize, Serialize};
 
@@ -139,6 +139,19 @@ pub enum Command {
     },
     /// A writer's lookup there has been refused, so a shut successor asks whether the run is new.
     AskAbout(Run),
+    /// What the leader's cluster file said at `init`. It comes just before the founding, so that every
+    /// voter starts from the same table, whatever its own file said.
+    Seed {
+        multicast: Addr,
+        servers: Vec<Location>,
+    },
+    /// A writer is about to be told `over-quota`, so no claim may commit this chunk.
+    Withdraw(Chunk),
+    /// A writer offers the chunk again. It undoes only the `Withdraw` at this index.
+    Readmit {
+        chunk: Chunk,
+        withdrawn_at: u64,
+    },
     /// A voter has shown the leader a commit that this log lacks, which closes the log for good.
     WentBack,
 }
@@ -181,6 +194,7 @@ impl Command {
             | Command::Found(_)
             | Command::FoundAnew(_)
             | Command::FoundWithAll(_)
+            | Command::Seed { .. }
             | Command::Foreign(_)
             | Command::Unexplained { .. }
             | Command::Silent { .. }
@@ -202,6 +216,8 @@ impl Command {
             | Command::ShownWithoutSession { .. }
             | Command::ForgetCopysets { .. }
             | Command::Quota(..)
+            | Command::Withdraw(_)
+            | Command::Readmit { .. }
             | Command::WentBack
             | Command::Reserved => {}
         }

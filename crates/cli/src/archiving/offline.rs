@@ -1,18 +1,22 @@
 //! `archived`: reading an archive with no cluster.
 
-use std::io::Write;
-use std::path::PathBuf;
+use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use chunkcast_archive::{Archive, Entry, Place, Source, Store, is_plain};
 use chunkcast_client::{ChunkId, Error, Run};
 use chunkcast_files::{Part, is_internal, list_of_manifest};
+use chunkcast_wire::Digest;
 use serde_json::json;
 
 use super::size_in_words;
-use crate::connection::run_tasks;
+use crate::connection::{run_tasks, seconds};
 use crate::exit::bad_input;
-use crate::output;
+use crate::output_folder::{Clash, OutputFolder};
+use crate::{local_files, output};
 
 #[derive(clap::Args)]
 pub struct Which {
@@ -20,6 +24,9 @@ pub struct Which {
     run: Run,
     /// The folder or s3:// URL that it was archived to
     dest: String,
+    /// How long to wait for an archive that does not answer
+    #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
+    timeout: Duration,
 }
 
 #[derive(clap::Subcommand)]
@@ -53,7 +60,9 @@ impl Command {
             Command::Get { which, id } => {
                 let mut reader = which.open()?;
                 let entry = reader.find(&id)?.ok_or(Error::NotFound)?;
-                reader.copy_file(&entry, &mut std::io::stdout().lock())
+                // A pipe cannot take back the first parts of a file whose last is damaged.
+                reader.copy_file(&entry, &mut io::sink())?;
+                reader.copy_file(&entry, &mut io::stdout().lock())
             }
             Command::Unpack { which, folder } => unpack(which, folder),
         }
@@ -75,26 +84,35 @@ fn verify(archive: &Archive, json: bool) -> Result<()> {
 
 fn unpack(which: Which, folder: PathBuf) -> Result<()> {
     let (start, mut left_out) = (which.run.prefix().len(), 0_u64);
-    which.open()?.for_each_file(|reader, entry| {
-        let id = &entry.chunk.id;
-        let name = id.as_str().get(start..).unwrap_or_default();
-        let is_folder = reader
-            .first_from(&format!("{id}/"))?
-            .is_some_and(|it| it.chunk.id.as_str().starts_with(&format!("{id}/")));
-        if is_folder || !is_plain(name) {
-            output::note(format_args!("{id:?} cannot be a file's name."));
+    let (output, mut has_links) = (OutputFolder::new(&folder)?, false);
+    let mut reader = which.open()?;
+    for linked in [false, true] {
+        reader.for_each_file(|reader, entry| {
+            let id = &entry.chunk.id;
+            let name = id.as_str().get(start..).unwrap_or_default();
+            if linked != (is_plain(name) && output.passes_a_link(Path::new(name))) {
+                has_links = true;
+                return Ok(());
+            }
+            let is_folder = reader
+                .first_from(&format!("{id}/"))?
+                .is_some_and(|it| it.chunk.id.as_str().starts_with(&format!("{id}/")));
+            let why = match is_folder || !is_plain(name) {
+                true => "cannot be a file's name".to_owned(),
+                false => match reader.unpack_file(entry, Path::new(name), &output) {
+                    Err(clash) if clash.is::<Clash>() => clash.to_string(),
+                    other => return other.with_context(|| folder.join(name).display().to_string()),
+                },
+            };
+            output::note(format_args!("{id:?} {why}."));
             left_out += 1;
-            return Ok(());
+            Ok(())
+        })?;
+        if !has_links {
+            break;
         }
-        let path = folder.join(name);
-        let mut write = || {
-            std::fs::create_dir_all(path.parent().unwrap_or(&folder))?;
-            let mut draft = chunkcast_sys::Draft::new(&path, 0o666)?;
-            reader.copy_file(entry, draft.file())?;
-            anyhow::Ok(draft.publish()?)
-        };
-        write().with_context(|| path.display().to_string())
-    })?;
+    }
+    output.sync()?;
     match left_out {
         0 => Ok(()),
         _ => {
@@ -105,7 +123,7 @@ fn unpack(which: Which, folder: PathBuf) -> Result<()> {
 
 impl Which {
     fn open(self) -> Result<Reader> {
-        let store = Store::open(Place::from_user(&self.dest)?)?;
+        let store = Store::open(Place::from_user(&self.dest)?, self.timeout)?;
         Ok(Reader { archive: run_tasks(Archive::latest(store, &self.run))?, page: Vec::new() })
     }
 }
@@ -118,15 +136,40 @@ struct Reader {
 
 impl Reader {
     fn for_each_file(
-        mut self,
+        &mut self,
         mut visit: impl FnMut(&mut Reader, &Entry) -> Result<()>,
     ) -> Result<()> {
         for page in self.archive.manifest.pages.clone() {
             let entries = run_tasks(self.archive.page(&page, Source::Any))?;
             let mut files = entries.iter().filter(|it| !is_internal(&it.chunk.id));
-            files.try_for_each(|entry| visit(&mut self, entry))?;
+            files.try_for_each(|entry| visit(self, entry))?;
         }
         Ok(())
+    }
+
+    fn unpack_file(&mut self, file: &Entry, name: &Path, output: &OutputFolder) -> Result<()> {
+        if file.within.is_none() && self.is_own_file(&file.chunk.id, &output.path_of(name)) {
+            return self.copy_file(file, &mut io::sink());
+        }
+        // Any other file is simply replaced.
+        let mut hasher = output.passes_a_link(name).then(blake3::Hasher::new);
+        hasher.iter_mut().try_for_each(|hasher| self.copy_file(file, hasher))?;
+        let content = hasher.map(|it| (it.count(), Digest(it.finalize().into())));
+        let is_saved =
+            |path: &Path| content.map_or(Ok(false), |it| local_files::is_saved(it, path));
+        let write = |path: &Path| {
+            let mut draft = chunkcast_sys::Draft::new(path, 0o666)?;
+            self.copy_file(file, draft.file())?;
+            Ok(draft.commit()?)
+        };
+        output.save(name, is_saved, write).map(drop)
+    }
+
+    /// Unpacking in place must not write over an only copy.
+    fn is_own_file(&self, id: &ChunkId, path: &Path) -> bool {
+        let Place::Folder(root) = self.archive.place() else { return false };
+        let inode = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
+        inode(path).is_some_and(|it| inode(&root.join(id.as_str())) == Some(it))
     }
 
     fn first_from(&mut self, id: &str) -> Result<Option<&Entry>> {

@@ -23,6 +23,17 @@ fn ask(dir: &Path, line: &str) -> Ran {
     run(dir, &format!("--cluster cluster.toml {line}"))
 }
 
+/// It runs for longer than the tenth of `archive_after_s` in which it would seal nothing anyway.
+fn tier_leaves_a_run_with_no_times_open(dir: &Path) {
+    let policy = "every_s = 0.1\n[[rule]]\nruns = 'kept'\narchive = '.'\narchive_after_s = 20";
+    std::fs::write(dir.join("tier.toml"), policy).unwrap();
+    let mut tier = command(dir, "--cluster cluster.toml tier tier.toml");
+    let tier = crate::archives::Background::start(&mut tier);
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    drop(tier);
+    assert_eq!(ask(dir, "stage kept --json").ok().json()["stage"], "open");
+}
+
 struct Servers(Vec<Child>);
 
 impl Servers {
@@ -74,6 +85,7 @@ fn a_cluster_from_before_foundings_and_signatures_carries_on() {
         assert_eq!(ask("ls").ok().text(), "kept/1\nkept/2\n");
         assert_eq!(ask("follow --count 2").ok().text(), "kept/1\nkept/2\n");
         assert_eq!(ask("get kept/2").ok().text(), "kept/2\n");
+        tier_leaves_a_run_with_no_times_open(dir);
         ask("get old/1").fails(8, "retired");
         ask("put late/2 -").fails(8, "retired");
         ask(&format!("put new{start}/1 - --timeout 60")).ok();
@@ -143,6 +155,26 @@ fn a_cluster_of_f7c1d65_opens_whole() {
 #[test]
 fn a_cluster_that_f7c1d65_recovered_opens_whole() {
     assert_opens_whole("f7c1d65-recovered", true);
+}
+
+/// Its `recover` had no table. Then `mx` got a quota with room for three chunks, and the group `spots`
+/// dealt `mx/0`. The servers were killed before a checkpoint had `mx/2`.
+#[test]
+fn a_cluster_that_4a446ef2_recovered_keeps_its_quota_and_its_group() {
+    let room = Room::take();
+    let _lease = crate::saved::lease_addresses();
+    let dir = room.dir();
+    unpack(dir, "4a446ef2-recovered");
+    // The second start reads what the first one saved in the new format.
+    for next in ["mx/1\n", "mx/2\n"] {
+        let _servers = Servers::start(dir);
+        assert_eq!(ask(dir, "ls").ok().text(), "mx/0\nmx/1\nmx/2\n");
+        assert_eq!(ask(dir, &format!("get {next}")).ok().text(), next);
+        ask(dir, "put mx/3 cluster.toml --timeout 60").fails(11, "over-quota");
+        assert_eq!(ask(dir, "follow mx --group spots --count 1").ok().text(), next);
+        // Longer than the time between two checkpoints.
+        std::thread::sleep(std::time::Duration::from_millis(2500));
+    }
 }
 
 /// That release opened a second first log while server 5 was off. Its two disks hold the first log's

@@ -412,6 +412,7 @@ impl Core for ClientCore {
                 }
                 Task::Put(put)
             }
+            Call::Confirm(record) => Task::Put(Put::confirming(now, *record)),
             Call::Get(id) => Task::Read(Read::new(now, id, Some(Wanted::ALL))),
             Call::GetPart(id, wanted) => Task::Read(Read::new(now, id, Some(wanted))),
             Call::GetListed(record, wanted) => Task::Read(Read::of_listed(now, *record, wanted)),
@@ -446,6 +447,7 @@ impl Core for ClientCore {
         event: StreamEvent,
         out: &mut Outbox<Finished>,
     ) {
+        self.standing.on_stream(stream, &event, self.attachment.map());
         let event = match self.attachment.on_stream(now, stream, event, &mut out.net) {
             Heard::FromVoter(Message::Reply { number, reply }) => {
                 return self.on_voters_reply(now, number, reply);

@@ -43,6 +43,7 @@ impl StateMachine {
                 continue;
             }
             let replaced_copy = self.take_replaced(server, &chunk);
+            let is_withdrawn = self.withdrawn_at(&chunk).is_some();
             let Chunk { id, digest, size } = chunk;
             let content = (digest, size);
             let claim = PendingClaim { holder, session, number, content, index: self.index };
@@ -51,7 +52,7 @@ impl StateMachine {
             let contested = self.pending.has(&id);
             let stage = if contested { RunStage::Open } else { records.stage(id.as_str())? };
             if stage.is_freed() {
-                notices.push(tell(&claim, Outcome::Retired));
+                notices.push(tell(&claim, self.outcome_in_freed_run(stage)));
                 continue;
             }
             let committed = if contested { None } else { records.get(&id)? };
@@ -75,6 +76,7 @@ impl StateMachine {
                     Outcome::Expired
                 }
                 _ if stage != RunStage::Open => Outcome::Barred(Bar::Sealed),
+                _ if is_withdrawn => Outcome::Barred(Bar::OverQuota),
                 // Otherwise a claim that comes after the refusal would keep its copy until it expires.
                 _ if !contested && self.quotas.bar(&id, size, records)? => {
                     Outcome::Barred(Bar::OverQuota)
@@ -154,6 +156,7 @@ impl StateMachine {
             | Outcome::Conflict
             | Outcome::Expired
             | Outcome::Retired
+            | Outcome::Evicted
             | Outcome::Barred(_)
             | Outcome::Withheld => {}
         }

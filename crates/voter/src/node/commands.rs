@@ -91,6 +91,8 @@ impl VoterCore {
             }
             Command::FollowerGroup { .. }
             | Command::Quota(..)
+            | Command::Withdraw(_)
+            | Command::Readmit { .. }
             | Command::VoterCertificate(_)
             | Command::Drain { .. }
             | Command::Unexplained { .. }
@@ -107,7 +109,9 @@ impl VoterCore {
     /// Returns whether it proposed anything. The seed is random, and only the first proposal counts.
     pub(super) fn propose_founding(&mut self) -> bool {
         let (term, mut batch) = (Some(self.replica.term()), Vec::new());
-        Command::FoundWithAll(Founding::first(self.config.seed)).append_to(&mut batch);
+        let commands =
+            self.applier.state_machine.commands_to_found(Founding::first(self.config.seed));
+        commands.iter().for_each(|command| command.append_to(&mut batch));
         let proposed = self.proposer.founding_proposed_in != term
             && self.replica.propose(batch_entry(&batch)).is_ok();
         if proposed {
@@ -125,6 +129,12 @@ impl VoterCore {
             // The voter that accepted it may have done so before the log went back.
             VoterMessage::Retire(_)
                 if self.doubts.any() || self.applier.state_machine.is_in_doubt() =>
+            {
+                return;
+            }
+            // Or before it heard that the key is revoked.
+            VoterMessage::Retire(it)
+                if self.proposer.restrictions.revokes(&it.certificate, &self.config.verifier) =>
             {
                 return;
             }
@@ -153,7 +163,7 @@ impl VoterCore {
         trust.is_usurped(self.applier.state_machine.map())
     }
 
-    /// The log lacks one that an admin has just set, and a successor lacks them all. Only the leader
+    /// The log lacks one that an admin has just set, and a successor may lack any. Only the leader
     /// proposes them, since a voter that was cut off may have a dismissed admin's.
     pub(super) fn propose_missing_quotas(&mut self) {
         if self.has_state && self.replica.is_leader() {

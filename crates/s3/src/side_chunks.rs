@@ -1,0 +1,129 @@
+//! The small hidden chunks beside an object, which hold its metadata, attributes and tags.
+//!
+//! They are written before the object, so an object that is acknowledged has them, and an upload whose
+//! side chunk is refused stores no object. Their names hold the object's digest, and the token of a
+//! conditional write, so an upload that loses its key to another tells nothing about the winner.
+//!
+//! Such a *draft* may be left from an upload of the same bytes that failed, or is still under way. So
+//! once the object is stored, each upload also writes a *final* chunk, whose name holds only the object's
+//! ID. The first of those stays, and readers prefer it. Earlier releases kept metadata and tags only there.
+
+use chunkcast_client::{Bytes, ChunkId, Error, Hashed};
+use chunkcast_files::{FileInfo, Files, IfPresent, internal_id};
+use chunkcast_wire::{BadChunk, Digest};
+use futures_util::future::join_all;
+use s3s::{S3Result, s3_error};
+
+use crate::errors::to_s3;
+
+#[derive(Clone, Copy)]
+pub enum Kind {
+    Attributes,
+    Metadata,
+    Tags,
+}
+
+pub struct SideChunk {
+    pub kind: Kind,
+    pub bytes: Bytes,
+}
+
+struct Final {
+    name: ChunkId,
+    bytes: Bytes,
+    /// Whether the draft has the same bytes.
+    is_drafted: bool,
+}
+
+impl Kind {
+    fn name(self) -> &'static str {
+        match self {
+            Kind::Attributes => "attributes",
+            Kind::Metadata => "metadata",
+            Kind::Tags => "tags",
+        }
+    }
+
+    fn draft_id(
+        self,
+        object: &ChunkId,
+        digest: Digest,
+        write: IfPresent,
+    ) -> Result<ChunkId, BadChunk> {
+        let name = match write {
+            IfPresent::Succeed => format!("S3 {} {digest} {object}", self.name()),
+            IfPresent::Conflict { token } => {
+                format!("S3 conditional {} {token:032x} {digest} {object}", self.name())
+            }
+        };
+        internal_id(object, Digest::of(name.as_bytes()))
+    }
+
+    fn final_id(self, object: &ChunkId) -> Result<ChunkId, BadChunk> {
+        internal_id(object, Digest::of(format!("S3 {} {object}", self.name()).as_bytes()))
+    }
+}
+
+/// Writes the side chunks of the object `id`, and then runs `commit`, which stores the object.
+pub async fn save_with<T>(
+    files: &Files,
+    (id, digest, write): (&ChunkId, Digest, IfPresent),
+    side_chunks: Vec<SideChunk>,
+    commit: impl Future<Output = Result<T, Error>>,
+) -> S3Result<()> {
+    let (client, mut finals) = (files.client(), Vec::new());
+    for SideChunk { kind, bytes } in side_chunks {
+        let (Ok(name), Ok(final_name)) = (kind.draft_id(id, digest, write), kind.final_id(id))
+        else {
+            return Err(s3_error!(
+                KeyTooLongError,
+                "an object with metadata, tags or a checksum other than CRC-32 needs a bucket and \
+                 folder of at most 207 bytes together"
+            ));
+        };
+        match files.put_for(id, name.clone(), Hashed::new(bytes.clone())).await {
+            Ok(true) => finals.push(Final { name: final_name, bytes, is_drafted: true }),
+            // The object keeps what it has, and its bytes alone decide the answer.
+            Ok(false) => {}
+            Err(Error::Conflict) => finals.push(match client.locate(id.clone()).await {
+                Ok(_) => Final {
+                    name: final_name,
+                    bytes: client.get(name).await.map_err(to_s3)?,
+                    is_drafted: true,
+                },
+                Err(Error::NotFound) => Final { name: final_name, bytes, is_drafted: false },
+                Err(error) => return Err(to_s3(error)),
+            }),
+            Err(error) => return Err(to_s3(error)),
+        }
+    }
+    commit.await.map_err(to_s3)?;
+    for Final { name, bytes, is_drafted } in finals {
+        match client.put(name, bytes).await.map_err(|it| it.error) {
+            Ok(_) | Err(Error::Conflict) => {}
+            Err(Error::Sealed | Error::OverQuota) if is_drafted => {}
+            // These would say that nothing was stored.
+            Err(refusal @ (Error::Sealed | Error::OverQuota)) => {
+                return Err(s3_error!(
+                    PreconditionFailed,
+                    "the object is stored, but with the metadata of an earlier upload of its \
+                     bytes, which cannot be replaced ({refusal})"
+                ));
+            }
+            Err(error) => return Err(to_s3(error)),
+        }
+    }
+    Ok(())
+}
+
+/// `None` only if a majority says that the object has none.
+pub async fn load(files: &Files, file: &FileInfo, kind: Kind) -> S3Result<Option<Bytes>> {
+    let of_write = |write| kind.draft_id(file.id(), file.digest, write);
+    let names =
+        [kind.final_id(file.id()), of_write(file.written_with()), of_write(IfPresent::Succeed)];
+    // A folder whose name is too long for side chunks can still hold objects.
+    let mut names = Vec::from_iter(names.into_iter().flatten());
+    names.dedup();
+    let reads = join_all(names.into_iter().map(|name| files.client().get(name))).await;
+    reads.into_iter().find(|read| *read != Err(Error::NotFound)).transpose().map_err(to_s3)
+}
