@@ -82,6 +82,7 @@ fn a_resumed_server_gives_up_its_incarnation_however_much_it_has_claimed_since()
 #[test]
 fn a_server_with_no_working_disk_refuses_to_scrub() {
     let (mut rig, stream) = (Rig::registered(), StreamId::Accepted(0));
+    rig.read(1);
     rig.run(1, |_| Some(Err(Failure::Failed("no".into()))));
     let request = Message::Request { number: 0, request: Request::Scrub };
     let up = StreamEvent::up_with_usual_key(chunkcast_wire::Role::Admin);
