@@ -4,16 +4,17 @@
 //! log, and so does each voter that hears it, until the log has begun a roll call for it. So whoever
 //! leads or reads with the help of such a voter knows of the doubt first.
 //!
-//! A doubt is *grave* if its voter went on with no cover, or a bad one. The roll call must then hear from
-//! every server.
+//! A doubt is *grave*, and the roll call must hear from every server, unless its voter had a good cover and
+//! the copysets are on, or an operator has vouched for its disk. With no cover, servers may have joined that
+//! no disk recalls, so it also waits for an admin's word.
 
 use std::collections::BTreeSet;
 
 use chunkcast_consensus::{Basis, PeerMessage};
 use chunkcast_placement::{Command, StateMachine, Summons};
 use chunkcast_wire::{
-    Digest, LogPosition, Message, NetOut, Role, ServerId, ServerProgress, Session, StreamId, Time,
-    codec,
+    Digest, LogPosition, Message, NetOut, Outcome, Role, ServerId, ServerProgress, Session,
+    StreamId, Time, codec,
 };
 
 use super::{TICK, VoterCore};
@@ -37,6 +38,8 @@ pub(super) struct Doubts {
     raised_for: Basis,
     /// The term in which this voter last began an epoch, and the doubts that it named.
     begun: Option<(u64, BTreeSet<u64>)>,
+    /// The term in which it last proposed to close the log.
+    closed_in: Option<u64>,
     log_was_in_doubt: bool,
     /// Where this voter first saw that the log went back. One of another history may not have come as
     /// far as a later position, and would share it once it had taken this log's entries for its own.
@@ -107,10 +110,13 @@ impl VoterCore {
         let (doubts, state_machine) = (&mut self.doubts, &self.applier.state_machine);
         let basis = self.replica.basis();
         if std::mem::replace(&mut doubts.raised_for, basis) < basis {
-            let is_grave = basis > Basis::Trust;
+            let is_grave =
+                basis > Basis::Trust || !(self.config.copysets || self.config.trust_disk);
+            let needs_admin = self.replica.is_uncovered_copy()
+                || basis == Basis::NoCover && !self.config.copysets;
             let doubt = random_name(self.config.seed, 0, basis as u64 - Basis::Trust as u64);
             doubts.servers.extend(self.config.configured.members.keys());
-            doubts.copies.extend(self.replica.is_uncovered_copy().then_some(self.config.me));
+            doubts.copies.extend(needs_admin.then_some(self.config.me));
             doubts.open.insert(doubt);
             doubts.grave.extend(is_grave.then_some(doubt));
         }
@@ -160,8 +166,11 @@ impl VoterCore {
     /// Returns whether it proposed anything.
     pub(super) fn begin_epoch(&mut self) -> bool {
         self.review_doubts();
-        if !self.replica.is_leader() || self.has_begun_epoch() {
+        if !self.replica.is_leader() {
             return false;
+        }
+        if self.has_begun_epoch() {
+            return self.close_if_a_commit_is_lost();
         }
         let (term, doubts, mut batch) = (self.replica.term(), &mut self.doubts, Vec::new());
         let epoch = random_name(self.config.seed, term, self.replica.last_proposed());
@@ -173,6 +182,22 @@ impl VoterCore {
         let proposed = self.replica.propose(batch_entry(&batch)).is_ok();
         if proposed {
             doubts.begun = Some((term, doubts.open.clone()));
+        }
+        proposed
+    }
+
+    /// This bypasses the intake. If only this leader has gone back, no later one may commit it.
+    fn close_if_a_commit_is_lost(&mut self) -> bool {
+        let Some(witness) = self.replica.witness_of_lost_commit() else { return false };
+        let (term, mut batch) = (Some(self.replica.term()), Vec::new());
+        if self.doubts.closed_in == term || self.applier.state_machine.went_back() {
+            return false;
+        }
+        Command::WentBack.append_to(&mut batch);
+        let proposed = self.replica.propose(batch_entry(&batch)).is_ok();
+        if proposed {
+            tracing::error!(%witness, "that voter has a commit which this log lacks; run `chunkcast recover`");
+            self.doubts.closed_in = term;
         }
         proposed
     }
@@ -196,6 +221,13 @@ impl VoterCore {
         let went_back = state_machine.has_later_claims(server, &progress);
         if went_back {
             net.send(stream, Message::WentBack { number });
+        } else if let Some(session) = session
+            && let Some(last) = state_machine.last_claim(server, session)
+            && last != progress.last_claim
+        {
+            // Only the server can tell whether that claim is one that it remembers.
+            let outcomes = vec![(last, Outcome::Pending)];
+            net.send(stream, Message::Outcomes { session, outcomes });
         }
         let session = session.filter(|_| !went_back);
         self.connections.on_progress(stream, session, position);

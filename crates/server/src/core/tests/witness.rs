@@ -1,0 +1,96 @@
+//! What a holder vouches for, and what it keeps as evidence.
+
+use chunkcast_disk::sim::SimDisk;
+use chunkcast_store::{Store, StoreConfig};
+use chunkcast_wire::ClaimKind;
+
+use super::*;
+
+#[test]
+fn a_holder_does_not_confirm_a_copy_that_it_has_found_damaged_or_whose_disk_has_failed() {
+    for failure in [Failure::Damaged, Failure::Missing, Failure::Failed("no".into())] {
+        let disk = |job: &Job| match job {
+            Job::Verify(_) => Some(Err(failure.clone())),
+            Job::Lookup(_) => Some(Ok(Done::Found(Some(Record::new(chunk(0), placement()))))),
+            job => empty_disk(job),
+        };
+        let mut rig = Rig::registered();
+        rig.core.copies.want(chunk(0), Want::Inspect, &mut rig.core.jobs);
+        rig.run(1, disk);
+        let from = Source { addr: "10.0.0.2:7000".parse().unwrap(), key: KeyId::new(1, true) };
+        rig.core.on_control(rig.now, from, Control::Ask(chunk(0).id), &mut rig.out.net);
+        rig.run(1, disk);
+        let said = rig.out.net.transmits.into_iter().filter_map(|transmit| match transmit.body {
+            Body::Control(Control::Answer { holding, .. }) => Some(holding),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(said), [Holding::Nothing], "{failure}");
+    }
+}
+
+#[test]
+fn a_copy_that_was_read_before_its_verdict_came_outlives_a_log_that_has_lost_the_commit() {
+    for is_read in [false, true] {
+        let disk = SimDisk::new(0);
+        let start = || {
+            disk.power_loss();
+            Store::open(disk.shared(), StoreConfig::new(ClusterId(1), ServerId(0))).unwrap()
+        };
+        start().0.run(vec![Job::keep(chunk(0), Default::default())]);
+        let (store, recovered) = start();
+        let mut rig = Rig::started_on(vec![Some(recovered)]);
+        rig.run(1, |job| store.run(vec![job.clone()]).pop());
+        if is_read {
+            let request = Message::Request { number: 0, request: Request::ReadCommitted(chunk(0)) };
+            let up = StreamEvent::up_with_usual_key(chunkcast_wire::Role::Reader);
+            for event in [up, StreamEvent::Message(request)] {
+                rig.core.on_stream(rig.now, StreamId::Accepted(0), event, &mut rig.out);
+            }
+            rig.run(1, |job| store.run(vec![job.clone()]).pop());
+        }
+
+        let (store, recovered) = start();
+        let mut rig = Rig::started_on(vec![Some(recovered)]);
+        rig.run(1, |job| store.run(vec![job.clone()]).pop());
+        let outcomes = vec![(rig.claims.last().unwrap().number, Outcome::Expired)];
+        rig.core.on_voter(rig.now, Message::Outcomes { session: 1, outcomes });
+        rig.run(1, |job| store.run(vec![job.clone()]).pop());
+        assert_eq!(store.run(vec![Job::Read(chunk(0))])[0].is_ok(), is_read);
+        assert_eq!(rig.core.copies.unexplained, u64::from(is_read));
+    }
+}
+
+#[test]
+fn a_resumed_server_gives_up_its_incarnation_however_much_it_has_claimed_since() {
+    let claim = |chunks: std::ops::Range<usize>| {
+        let mut rig = Rig::registered();
+        chunks.for_each(|n| rig.core.copies.claims.open(chunk(n), ClaimKind::Holds, 0));
+        let claims = rig.core.copies.claims.take_batch(rig.now).unwrap().1;
+        (rig, claims[1].number)
+    };
+    let ((_, forgotten), (_, own)) = (claim(0..2), claim(2..6));
+    for (last_in_the_log, session) in [(own, Some(1)), (forgotten, None)] {
+        let (mut rig, _) = claim(2..6);
+        let outcomes = vec![(last_in_the_log, Outcome::Pending)];
+        rig.core.on_voter(rig.now, Message::Outcomes { session: 1, outcomes });
+        assert_eq!(rig.core.session_manager.session(), session);
+        let registration = rig.core.session_manager.take_registration(rig.now);
+        assert!(registration.is_none_or(|it| it.disks[0].unwrap().incarnation == 0));
+    }
+}
+
+#[test]
+fn a_server_with_no_working_disk_refuses_to_scrub() {
+    let (mut rig, stream) = (Rig::registered(), StreamId::Accepted(0));
+    rig.read(1);
+    rig.run(1, |_| Some(Err(Failure::Failed("no".into()))));
+    let request = Message::Request { number: 0, request: Request::Scrub };
+    let up = StreamEvent::up_with_usual_key(chunkcast_wire::Role::Admin);
+    for event in [up, StreamEvent::Message(request)] {
+        rig.core.on_stream(rig.now, stream, event, &mut rig.out);
+    }
+    rig.core.poll(rig.now, &mut rig.out);
+    let refusal = Message::Reply { number: 0, reply: Reply::Refused(Refusal::Unavailable) };
+    let mut sent = rig.out.net.stream_ops.iter();
+    assert!(sent.any(|(_, op)| matches!(op, StreamOp::Send(it) if *it == refusal)));
+}
