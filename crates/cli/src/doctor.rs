@@ -10,6 +10,8 @@ use std::fmt::Display;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use chunkcast_client::Error;
+use chunkcast_console::block_on;
 use serde::Serialize;
 
 pub use self::presence::{Probed, ask_for_failed_disks, confirm_servers};
@@ -78,6 +80,12 @@ impl Doctor {
         let file = connection.file()?;
         let mut examiner = Examiner::connect(connection, &file)?;
         let from_voter = examiner.map(self.patience.timeout).ok();
+        if from_voter.is_none()
+            && let Err(Error::Denied) =
+                block_on(connection.connect(self.patience.timeout)?.status())
+        {
+            return Err(Error::Denied.into());
+        }
         let map = from_voter.clone().unwrap_or_else(|| file.seed_map());
         let (mut findings, vitals) = network::examine(&mut examiner, &file, &map);
         if from_voter.is_none() {

@@ -6,12 +6,12 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use chunkcast_client::{ConnectError, Error};
+use chunkcast_client::{Bytes, ConnectError, Error};
 use chunkcast_links::{Attachment, Heard};
 use chunkcast_net::{ClusterFile, Credential, Driver, Endpoint, EndpointConfig, Handle};
 use chunkcast_wire::{
     Addr, ClusterMap, Control, Core, DATA_OVERHEAD_BYTES, GroupId, KeyId, Location, NetOut, Outbox,
-    ServerId, Source, StreamEvent, StreamId, Time, Trust, Vitals, codec,
+    ServerId, Source, StreamEvent, StreamId, Time, Trust, Vitals, VoterCertificateSigner, codec,
 };
 
 use crate::connection::Connection;
@@ -94,7 +94,8 @@ impl Examiner {
         let trust = Trust::new(credential.verifier(), &file.seed_map());
         let attachment =
             Attachment::new(file.seed_map(), None, spread, chunkcast_net::now()).with_trust(trust);
-        let core = Messenger { attachment, answers: Vec::new() };
+        let core =
+            Messenger { attachment, certificate: credential.certificate(), answers: Vec::new() };
         std::thread::spawn(move || driver.run(core, |news| drop(tell.try_send(news))).map(drop));
         Ok(Examiner { addr, handle, news, map: None, next_token: 0, deadline: None })
     }
@@ -186,6 +187,7 @@ fn probe(token: u64, path: Path, packet_bytes: usize) -> Control {
 /// Sends what it is given, and passes on what comes back.
 struct Messenger {
     attachment: Attachment,
+    certificate: Bytes,
     answers: Vec<News>,
 }
 
@@ -201,8 +203,15 @@ impl Core for Messenger {
         let _: Heard = self.attachment.on_stream(now, id, event, &mut out.net);
     }
 
-    fn on_control(&mut self, _: Time, _: Source, control: Control, _: &mut NetOut) {
+    fn on_control(&mut self, _: Time, from: Source, control: Control, net: &mut NetOut) {
         self.answers.push(match control {
+            Control::ShowCertificate => {
+                return net.control(
+                    from.addr,
+                    from.key,
+                    Control::Certificate(self.certificate.clone()),
+                );
+            }
             Control::Examined { token, vitals } => News::Answer(token, vitals.server, Some(vitals)),
             Control::Bounced { token, by, .. } => News::Answer(token, by, None),
             _ => return,

@@ -44,3 +44,13 @@ fn another_clusters_key_is_not_called_revoked() {
     }
     lab.run("keys revoke keys/writer.key").ok();
 }
+
+#[test]
+fn doctor_serves_a_limited_key_until_it_lapses() {
+    let lab = Lab::up("--servers 3");
+    lab.run("keys issue reader --name brief --prefix mx --expires 1s").ok();
+    lab.run("keys issue reader --name valid --prefix mx").ok();
+    let doctor = |key| lab.run(&format!("doctor --key keys/{key}.key --timeout 2")).code;
+    eventually("the valid key was served", || doctor("valid") == 0);
+    eventually("the expired key was denied", || doctor("brief") == 9);
+}

@@ -104,12 +104,11 @@ impl ServerCore {
             Control::Offer(offer) => rights.allows(from.key, offer.chunks.iter().map(|it| &it.id)),
             Control::Ask(id) => rights.allows(from.key, [id]),
             Control::Verify(chunk) => rights.allows(from.key, [&chunk.id]),
-            // These concern the sender's own transfers, or the server's condition.
+            Control::Examine { .. } | Control::Bounce { .. } => rights.allows(from.key, []),
+            // These concern the sender's own transfers, or a probe that a server has allowed.
             Control::Poll(_)
             | Control::Release(_)
             | Control::Repairing { .. }
-            | Control::Examine { .. }
-            | Control::Bounce { .. }
             | Control::Bounced { .. } => rights.allows(from.key, []) || rights.is_unknown(from.key),
             Control::Answer { .. }
             | Control::Status(_)
