@@ -69,7 +69,7 @@ pub fn awaited(cluster: &ClusterStatus) -> Option<String> {
     if !recovery.missing_disks.is_empty() {
         reasons.push(format!(
             "empty, failed or did not open, and may stand for a chunk's last copy: {}. Mount or \
-             mend them and restart their servers, {REMEDY}",
+             mend them, or list them in `more_data` again, and restart their servers, {REMEDY}",
             output::list(missing_disks(status))
         ));
     }
@@ -112,8 +112,8 @@ pub fn lines(cluster: &ClusterStatus) -> String {
     if !awaited.is_empty() {
         lines.push(format!(
             "Log      restarted on disks that could be old, and waits for {} to confirm it. Start any \
-             that is off; one that runs has a voter's folder that is a copy. If no voter's folder \
-             is old, `chunkcast resume` goes on without them",
+             that is off; one that runs has a voter's folder that nobody can vouch for. If no voter's \
+             folder is old, `chunkcast resume` goes on without them",
             names(awaited)
         ));
     }

@@ -55,6 +55,9 @@ impl ServerCore {
             Message::Outcomes { session, outcomes }
                 if Some(session) == self.session_manager.session() =>
             {
+                if outcomes.iter().any(|&(number, _)| self.copies.claims.is_unknown(number)) {
+                    return self.session_manager.disown_disks();
+                }
                 let awaits_map = self.has_unsaved_outlived();
                 for (number, mut outcome) in outcomes {
                     if awaits_map

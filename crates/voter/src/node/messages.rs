@@ -339,7 +339,7 @@ impl VoterCore {
             | Request::Readmit { .. }
             | Request::Quotas { .. }
             | Request::RunState(_)
-            | Request::UnorderedRun { .. }
+            | Request::EvictedRun { .. }
             | Request::ArchivedRun { .. }
             | Request::Follow { .. }
             | Request::Drain { .. }
