@@ -50,7 +50,8 @@ impl Followers {
     pub fn poll(&mut self, now: Time, applier: &Applier, queries: &mut Queries) -> Time {
         let new = self.held.iter_mut().rev().take_while(|it| it.until.is_none());
         new.for_each(|it| it.until = Some(now + timeouts::FOLLOWER_HELD));
-        let (newest, count) = (applier.state_machine.commit_numbers().end, self.held.len());
+        let newest = applier.records.newest_cursor(&applier.state_machine.commit_numbers());
+        let count = self.held.len();
         if now >= self.look_at {
             self.look_at = now;
             self.held.retain_mut(|held| {

@@ -47,6 +47,15 @@ impl RecordStore {
         self.jumps.length_from(first)
     }
 
+    /// The cursor of the newest of the log's `own` commits. A jump shows only with the commit after it.
+    pub fn newest_cursor(&self, own: &Range<u64>) -> u64 {
+        let mut newest = own.end;
+        while let Some(jump) = newest.checked_sub(1).and_then(|last| self.jumps.over(last)) {
+            newest = jump.start;
+        }
+        newest
+    }
+
     /// The next evicted run within or around `prefix` that lies in no other.
     pub fn evicted_run(&self, prefix: &str, after: Option<&Run>) -> io::Result<Option<EvictedRun>> {
         let next = self.evicted_after(prefix, after.map(last_id_in).as_ref())?;
@@ -85,7 +94,7 @@ impl RecordStore {
         if from > own.end && !is_unordered || from >= own.start && self.jumps.disown(from) {
             return Ok(None);
         }
-        let (newest, may_repeat) = (own.end, next < from);
+        let (newest, may_repeat) = (self.newest_cursor(&own), next < from);
         let mut page = FollowPage { from, next, may_repeat, newest, ..FollowPage::default() };
         if scans {
             self.scan_unordered(prefix, after, own.end, &mut page, cost)?;
@@ -93,9 +102,9 @@ impl RecordStore {
             let gives_any = !page.commits.is_empty() || page.evicted.is_some();
             page.may_repeat |= next > 0 && !is_unordered && gives_any;
         } else {
-            self.read_feed(prefix, own.end, &mut page, cost)?;
+            self.read_feed(prefix, newest, &mut page, cost)?;
         }
-        page.more = page.after.is_some() || page.next < own.end;
+        page.more = page.after.is_some() || page.next < newest;
         Ok(Some(page))
     }
 
@@ -109,7 +118,7 @@ impl RecordStore {
     fn resolve(&self, own: &Range<u64>, cursor: Cursor) -> (u64, u64) {
         let from = match cursor {
             Cursor::Oldest => 0,
-            Cursor::Newest => own.end,
+            Cursor::Newest => self.newest_cursor(own),
             Cursor::At(cursor) => cursor,
         };
         let shared = || self.jumps.last_shared(from, self.origin.last_shared(from));

@@ -266,7 +266,7 @@ fn look_up(
             // A majority has confirmed that this voter has every commit from before the request, so it
             // is not merely behind. Waiting for the log to reach the cursor would skip chunks.
             let own = knowledge.commit_numbers.clone();
-            let in_future = Reply::CursorInFuture { newest: own.end };
+            let in_future = Reply::CursorInFuture { newest: records.newest_cursor(&own) };
             let page = records.follow(own, prefix, (*from, after.as_ref()), cost)?;
             page.map_or(in_future, Reply::Followed)
         }
