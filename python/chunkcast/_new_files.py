@@ -6,11 +6,9 @@ writes that all returned. Any other `close` raises, unless an exception is alrea
 
 from __future__ import annotations
 
-import dis
 import io
 import os
 import sys
-import traceback
 import warnings
 from collections.abc import Callable
 from contextlib import suppress
@@ -20,6 +18,7 @@ from fsspec.compression import compr
 
 from ._errors import BadInput, Closed
 from ._native import Spoiling
+from ._unwinding import is_leaving_a_block
 from ._values import snapshot
 
 _BUFFER_BYTES = 64 << 10
@@ -41,7 +40,8 @@ class NewFile(io.BufferedIOBase):
     """A binary file that commits its target if it is closed whole."""
 
     # For `__del__`, if Ctrl-C ends `__init__`.
-    _has_ended, _is_spoiled, _owes_an_error = True, False, False
+    _has_ended, _has_failed, _owes_an_error = True, False, False
+    _is_refusing_a_type = False
 
     def __init__(self, path: str, mode: str, target: Target) -> None:
         self.path, self.mode, self._target, self._raw = path, mode, target, target.raw
@@ -55,6 +55,15 @@ class NewFile(io.BufferedIOBase):
     def closed(self) -> bool:
         # A wrapper does not close a file that says it is closed, and would hide the error.
         return self._has_ended and not self._owes_an_error
+
+    @property
+    def _is_spoiled(self) -> bool:
+        return self._has_failed
+
+    @_is_spoiled.setter
+    def _is_spoiled(self, has_raised: bool) -> None:
+        self._has_failed |= has_raised and not self._is_refusing_a_type
+        self._is_refusing_a_type = False
 
     def readable(self) -> bool:
         return self._raw.readable()
@@ -72,7 +81,12 @@ class NewFile(io.BufferedIOBase):
     def write(self, data: Any) -> int:
         if self._has_ended:
             raise ValueError("write to closed file")
-        data = snapshot(data)
+        try:
+            data = snapshot(data)
+        except TypeError:
+            # No byte was offered. NumPy tries a `str` to learn whether a file is binary.
+            self._is_refusing_a_type = True
+            raise
         if len(self._buffer) + len(data) < _BUFFER_BYTES:
             self._buffer += data
         else:
@@ -112,7 +126,7 @@ class NewFile(io.BufferedIOBase):
         error = sys.exc_info()[1]
         if error is None or error is self._error_at_opening:
             self._commit()
-        elif _is_leaving_a_block():
+        elif is_leaving_a_block():
             self._end_block(error)
         else:
             self._refuse("was closed while an exception was being handled")
@@ -138,8 +152,11 @@ class NewFile(io.BufferedIOBase):
         try:
             while data:
                 data = data[self._raw.write(data) :]
-        except OSError as error:
-            self._errno = error.errno
+        except BaseException as error:
+            # A pending Ctrl-C could keep the setter of `_is_spoiled` from running.
+            self._has_failed = True
+            if isinstance(error, OSError):
+                self._errno = error.errno
             raise
 
     def _end_block(self, error: BaseException | None) -> None:
@@ -256,10 +273,3 @@ class _Compressed(io.RawIOBase):
         for _ in range(2):
             with suppress(ValueError, OSError):
                 self._codec.close()
-
-
-def _is_leaving_a_block() -> bool:
-    """Whether this thread is in the `__exit__` of a `with` block that an exception has ended."""
-    calls_exit = dis.opmap["WITH_EXCEPT_START"]
-    frames = traceback.walk_stack(sys._getframe())
-    return any(frame.f_code.co_code[frame.f_lasti] == calls_exit for frame, _ in frames)

@@ -12,13 +12,14 @@ import threading
 import weakref
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
-from contextvars import ContextVar
+from dataclasses import replace
 from pathlib import Path
 from typing import Any, BinaryIO, Literal
 
 from ._client import Client
 from ._errors import BadInput, Closed, Conflict, NotFound
 from ._new_files import Target
+from ._origins import Origin, current_origin, pass_origins_to_threads, tick
 
 _READ_BYTES = 4 << 20
 _UPLOAD_THREADS = 32
@@ -49,9 +50,6 @@ def _start_afresh() -> None:
 _process = _Process()
 os.register_at_fork(after_in_child=_start_afresh)
 
-# The blocks that a call comes from. Zarr and Dask pass it to their threads; a plain one has None.
-_blocks: ContextVar[tuple[Transaction, ...] | None] = ContextVar("blocks", default=None)
-
 
 class Member:
     """One file system's part in the transactions of its process."""
@@ -59,9 +57,11 @@ class Member:
     def __init__(self, client: Client) -> None:
         self.client = client
         self._cluster, self._key = os.path.realpath(client._settings.cluster), client._settings.key
-        self._home, self._maker = _process.name, threading.current_thread()
+        self._home, self._made_at = _process.name, tick()
+        self._maker = current_origin.get().thread or threading.current_thread()
         self._was_pickled_in_a_block = False
-        self.made_in = self._running()
+        # The block that it was made in, until a later one takes it up.
+        self._made_in = self._running()
 
     @property
     def is_far_from_drafts(self) -> bool:
@@ -127,7 +127,7 @@ class Member:
 
     @contextmanager
     def transaction(self) -> Iterator[None]:
-        process, outer, transaction = _process, _blocks.get() or (), Transaction(self)
+        process, outer, transaction = _process, current_origin.get(), Transaction(self)
         outcome: Literal["stored", "failed"] = "failed"
         try:
             with process.changed:
@@ -135,8 +135,10 @@ class Member:
                 if last and last.is_running:
                     raise RuntimeError("this file system is in a transaction already")
                 process.transactions[self._cluster, self._key] = transaction
-            self._home = process.name
-            _blocks.set((*outer, transaction))
+                pass_origins_to_threads()
+            self._home, self._made_in = process.name, None
+            blocks = (*(it for it in outer.blocks if it.state != "stored"), transaction)
+            current_origin.set(Origin(blocks, outer.left_at, transaction.owner))
             yield
             if process is not _process:
                 raise Closed("a transaction does not survive fork; its drafts are the parent's")
@@ -147,7 +149,7 @@ class Member:
             transaction.state = outcome
             if process is _process:
                 transaction.clean_up()
-            _blocks.set(outer)
+            current_origin.set(replace(outer, left_at=tick()))
 
     def _running(self) -> Transaction | None:
         """That of its own key, or else any on its cluster."""
@@ -161,7 +163,7 @@ class Member:
     def _join(self) -> Transaction | None:
         """The transaction that this thread's write belongs to. The caller holds the lock."""
         self.check_knows_drafts()
-        thread, blocks = threading.current_thread(), _blocks.get()
+        thread, origin = threading.current_thread(), current_origin.get()
         while (transaction := self._running()) and not self._stays_out_of(transaction):
             if transaction.state == "open":
                 break
@@ -170,27 +172,40 @@ class Member:
             _process.changed.wait(1)
         else:
             transaction = None
-        # Threads go on with the work of a block that has failed, and must store none of it.
-        if blocks is not None:
-            is_stray = any(it.state == "failed" for it in blocks)
-        else:
-            is_stray = not transaction and any(it.left_behind(self) for it in self._latest())
-        if is_stray:
+        if self._is_stray(transaction):
             raise Closed(
                 "this write belongs to a transaction that failed, and none of its files is stored; "
                 "write them again in a new one"
             )
         if transaction:
             transaction.members.add(self)
-            if blocks is None:
-                transaction.plain_threads.add(thread)
+            transaction.workers.add(origin.worker)
+            if self._made_in is not transaction:
+                self._made_in = None
         return transaction
+
+    def _is_stray(self, joining: Transaction | None) -> bool:
+        """Whether this write may go on with the work of a block that has failed."""
+        origin = current_origin.get()
+        if any(it.state == "failed" and not self._stays_out_of(it) for it in origin.blocks):
+            return True
+        if joining in origin.blocks:
+            return False
+        # Work can also come through a queue, which does not say where it began.
+        if self._made_in and self._made_in.failed_unseen_by(origin):
+            return True
+        return not joining and any(
+            it.left_behind(self, origin) and not self._stays_out_of(it) for it in self._latest()
+        )
 
     def _stays_out_of(self, transaction: Transaction) -> bool:
         """Whether another thread made it for itself before the block, and now writes through it."""
-        is_private = threading.current_thread() is self._maker is not transaction.owner
-        is_part = self.made_in is transaction or self in transaction.members
-        return is_private and not is_part and transaction not in (_blocks.get() or ())
+        origin = current_origin.get()
+        callers = threading.current_thread(), origin.thread, origin.submitter
+        is_private = self._maker in callers and self._maker is not transaction.owner
+        is_part = self._made_at > transaction.began_at or self in transaction.members
+        is_called_by_block = transaction in origin.blocks and not origin.is_handed
+        return is_private and not is_part and not is_called_by_block
 
 
 class Transaction:
@@ -208,7 +223,8 @@ class Transaction:
         # Stored files that count as deleted. Each must be written again, with the same bytes.
         self.removed: set[str] = set()
         self.members = weakref.WeakSet([founder])
-        self.plain_threads = weakref.WeakSet[threading.Thread]()
+        self.workers = weakref.WeakSet[Origin | threading.Thread]()
+        self.began_at, self._ended_at = tick(), float("inf")
         self._threads_at_end: weakref.WeakSet[threading.Thread] | None = None
         # A `TemporaryDirectory` would be deleted by the exit of a forked child.
         self.folder = Path(tempfile.mkdtemp(prefix="chunkcast-"))
@@ -217,12 +233,16 @@ class Transaction:
     def is_running(self) -> bool:
         return self.state in ("open", "storing")
 
-    def left_behind(self, member: Member) -> bool:
-        """Whether it has failed, and this plain thread may still be at its work."""
-        thread = threading.current_thread()
+    def failed_unseen_by(self, origin: Origin) -> bool:
+        return self.state == "failed" and origin.left_at < self._ended_at
+
+    def left_behind(self, member: Member, origin: Origin) -> bool:
+        """Whether it has failed, and a caller that began outside it may still be at its work."""
+        thread = origin.thread or threading.current_thread()
         was_there = self._threads_at_end is None or thread in self._threads_at_end
-        took_part = thread in self.plain_threads or (was_there and member in self.members)
-        return self.state == "failed" and (took_part or member.made_in is self)
+        has_own_blocks = origin.left_at > 0 and not origin.is_handed
+        may_serve_it = was_there and member in self.members and not has_own_blocks
+        return self.failed_unseen_by(origin) and (origin.worker in self.workers or may_serve_it)
 
     def forget(self, path: str) -> bool:
         """Deletes a draft, and says whether there was one."""
@@ -260,6 +280,7 @@ class Transaction:
 
     def clean_up(self) -> None:
         with _process.changed:
+            self._ended_at = tick()
             self._threads_at_end = weakref.WeakSet(threading.enumerate())
             self.drafts, self.removed, self.client = {}, set(), None
             _process.changed.notify_all()

@@ -24,6 +24,7 @@ from fsspec.utils import isfilelike
 from . import Client, Denied, NotFound, Record
 from ._drafts import draft_of
 from ._new_files import NewFile, NewTextFile, wrap_codecs
+from ._origins import claim_for_this_thread
 from ._sources import read_steadily
 from ._transactions import Member, absent
 
@@ -59,6 +60,9 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
         # A copy's connection outlasts it, so the next file that is opened by its URL finds it.
         self.client = client or copy.copy(original)
         self.client._open()
+        # Zarr makes it in a thread of its own, for the thread that called Zarr.
+        if not asynchronous:
+            claim_for_this_thread()
         self._member = Member(self.client)
 
     def __reduce__(self) -> tuple[Any, ...]:

@@ -59,14 +59,17 @@ def test_a_failed_block_spares_a_thread_that_had_its_own_file_system(fs, run):
 
 
 def test_threads_of_a_failed_block_store_nothing(fs, run, url):
+    has_failed = threading.Event()
     with ThreadPoolExecutor(1) as pool:
         with pytest.raises(EOFError), fs.transaction:
             pool.submit(fs.pipe, f"{run}/0", b"x").result()
+            late = pool.submit(lambda: has_failed.wait(60) and fs.pipe(f"{run}/1", b"x"))
             # As Zarr and Dask give it to their threads.
             context = contextvars.copy_context()
             raise EOFError
+        has_failed.set()
         with pytest.raises(chunkcast.Closed):
-            pool.submit(fs.pipe, f"{run}/1", b"x").result()
+            late.result()
         with pytest.raises(chunkcast.Closed):
             context.run(fs.pipe, f"{run}/2", b"x")
         with fs.transaction, pytest.raises(chunkcast.Closed):

@@ -10,7 +10,7 @@ Zarr's threads went on, and with the transaction gone they wrote straight to the
 
 ## Fix
 
-A context variable, which Zarr passes to its threads, names the block that a write comes from. Writes of a failed block raise `Closed`. So do those of plain threads that took part in it, until the next transaction.
+A context variable, which Zarr passes to its threads, names the block that a write comes from. Writes of a failed block raise `Closed`. So do those of plain threads that took part in it, until the next transaction. [Threads and pools' tasks now carry the variable too](bug-failed-blocks-thread-changes-the-retried-array.md).
 
 ## Test
 

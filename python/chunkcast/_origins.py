@@ -1,0 +1,95 @@
+"""Whose work a call does, in whichever thread it runs.
+
+Zarr and Dask pass context variables to their threads. `Thread` and `ThreadPoolExecutor` do not, and
+only the moment of handing over tells a failed block's late task from a task of its retry.
+"""
+
+from __future__ import annotations
+
+import functools
+import itertools
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextvars import ContextVar
+from dataclasses import dataclass, replace
+from threading import Thread, current_thread
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from ._transactions import Transaction
+
+# Orders events within the process.
+tick = itertools.count(1).__next__
+
+
+@dataclass(frozen=True, eq=False)
+class Origin:
+    # The transactions within whose blocks the work began.
+    blocks: tuple[Transaction, ...] = ()
+    # The tick at which it last left a block, or 0.
+    left_at: int = 0
+    # The program's thread, for which a thread of Zarr's or Dask's may be calling.
+    thread: Thread | None = None
+    # Whether it came through `Thread.start` or a pool's `submit`, and who called the latter.
+    is_handed: bool = False
+    submitter: Thread | None = None
+
+    @property
+    def worker(self) -> Origin | Thread:
+        """The task if it is known, since a pool's thread goes on to other work."""
+        return self if self.is_handed else self.thread or current_thread()
+
+
+_UNKNOWN = Origin()
+current_origin = ContextVar("origin", default=_UNKNOWN)
+
+
+def claim_for_this_thread() -> None:
+    if (origin := current_origin.get()).thread is not current_thread():
+        current_origin.set(replace(origin, thread=current_thread()))
+
+
+@functools.cache
+def pass_origins_to_threads() -> None:
+    """Wraps `Thread.start` and `ThreadPoolExecutor.submit`. No other variable is passed on."""
+    plain_start = Thread.start
+    plain_submit: Callable[..., Any] = ThreadPoolExecutor.submit
+
+    @functools.wraps(plain_start)
+    def start(self: Thread) -> None:
+        origin, plain_run = current_origin.get(), self.run
+
+        def run() -> None:
+            vars(self).pop("run", None)  # It is a cycle of references.
+            _take_over(origin, None, plain_run)
+
+        if self.ident is None and (origin.blocks or origin.left_at):
+            vars(self)["run"] = run
+        plain_start(self)
+
+    @functools.wraps(plain_submit)
+    def submit(self: ThreadPoolExecutor, task: Any, /, *arguments: Any, **options: Any) -> Any:
+        # An `InterpreterPoolExecutor` pickles its tasks.
+        if type(self).__module__ != "concurrent.futures.interpreter":
+            task = functools.partial(_take_over, current_origin.get(), current_thread(), task)
+        # A thread that the pool starts now is not the block's.
+        return _call_as(_UNKNOWN, lambda: plain_submit(self, task, *arguments, **options))
+
+    Thread.start = start  # type: ignore[method-assign]
+    ThreadPoolExecutor.submit = submit  # type: ignore[assignment]
+
+
+def _take_over(
+    origin: Origin, submitter: Thread | None, task: Any, /, *arguments: Any, **options: Any
+) -> Any:
+    origin = replace(origin, thread=current_thread(), is_handed=True, submitter=submitter)
+    return _call_as(origin, lambda: task(*arguments, **options))
+
+
+def _call_as(origin: Origin, call: Callable[[], Any]) -> Any:
+    before = current_origin.get()
+    try:
+        current_origin.set(origin)
+        return call()
+    finally:
+        current_origin.set(before)

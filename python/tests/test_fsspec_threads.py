@@ -1,0 +1,107 @@
+"""Which threads and tasks share the fate of a block that fails."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.pool import ThreadPool
+
+import fsspec
+import pytest
+import zarr
+
+import chunkcast
+
+
+@pytest.fixture
+def fs(cluster, monkeypatch):
+    monkeypatch.setenv("CHUNKCAST_CLUSTER", str(cluster.file))
+    monkeypatch.setitem(fsspec.config.conf, "chunkcast", {"timeout": 60})
+    return fsspec.filesystem("chunkcast")
+
+
+def new_array(store):
+    return zarr.create_array(store, shape=2, chunks=(1,), dtype="u1", compressors=None)
+
+
+@pytest.mark.parametrize("by_url", [False, True])
+@pytest.mark.parametrize("has_executor", [False, True])
+def test_a_failed_block_spares_a_private_threads_array(fs, run, by_url, has_executor):
+    def prepare():
+        own = fsspec.filesystem("chunkcast")
+        return new_array(f"chunkcast://{run}" if by_url else own.get_mapper(run))
+
+    def call(task, *arguments):
+        if has_executor:
+            return pool.submit(task, *arguments).result()
+        return pool.apply(task, arguments)
+
+    with ThreadPoolExecutor(1) if has_executor else ThreadPool(1) as pool:
+        array = call(prepare)
+        with pytest.raises(EOFError), fs.transaction:
+            call(array.__setitem__, 0, 1)
+            raise EOFError
+        call(array.__setitem__, 1, 2)
+    assert zarr.open_array(f"chunkcast://{run}")[:].tolist() == [1, 2]
+
+
+@pytest.mark.parametrize("route", ["array", "shared", "new"])
+@pytest.mark.parametrize("is_during_retry", [False, True])
+@pytest.mark.parametrize("has_pool", [False, True])
+def test_late_work_of_a_failed_block_never_joins_or_follows_the_retry(
+    fs, run, route, is_during_retry, has_pool
+):
+    url, go, done, refusals = f"chunkcast://{run}", threading.Event(), threading.Event(), []
+
+    def late():
+        go.wait(60)
+        try:
+            if route == "array":
+                first[1] = 9
+            else:
+                writer = fs if route == "shared" else fsspec.filesystem("chunkcast")
+                writer.pipe(f"{run}/c/1", b"\x09")
+        except chunkcast.Closed as error:
+            refusals.append(error)
+        finally:
+            done.set()
+
+    with ThreadPoolExecutor(2) as pool:
+        with pytest.raises(EOFError), fs.transaction:
+            first = new_array(url)
+            pool.submit(late) if has_pool else threading.Thread(target=late).start()
+            raise EOFError
+        with fs.transaction:
+            pool.submit(new_array(url).__setitem__, 0, 1).result()
+            if is_during_retry:
+                go.set()
+                assert done.wait(60)
+        go.set()
+        assert done.wait(60)
+    assert zarr.open_array(url)[:].tolist() == [1, 0] and refusals
+
+
+UNKNOWN_ORIGIN = pytest.mark.xfail(strict=True, reason="a queue does not say where work began")
+
+
+@pytest.mark.parametrize("is_made_in_block", [True, pytest.param(False, marks=UNKNOWN_ORIGIN)])
+def test_late_work_from_a_queue_is_refused_after_a_retry(fs, run, is_made_in_block):
+    go = threading.Event()
+    with ThreadPool(1) as pool:
+        with pytest.raises(EOFError), fs.transaction:
+            writer = fsspec.filesystem("chunkcast") if is_made_in_block else fs
+            late = pool.apply_async(lambda: go.wait(60) and writer.pipe(f"{run}/late", b"x"))
+            raise EOFError
+        with fs.transaction:
+            fs.pipe(f"{run}/retry", b"x")
+        go.set()
+        with pytest.raises(chunkcast.Closed):
+            late.get(60)
+
+
+def test_a_pool_takes_new_work_after_a_failed_block(fs, run):
+    with ThreadPoolExecutor(1) as pool:
+        with pytest.raises(EOFError), fs.transaction:
+            pool.submit(fs.pipe, f"{run}/0", b"x").result()
+            raise EOFError
+        pool.submit(fs.pipe, f"{run}/1", b"x").result()
+        pool.submit(lambda: fsspec.filesystem("chunkcast").pipe(f"{run}/2", b"x")).result()
+    assert fs.find(run) == [f"{run}/1", f"{run}/2"]
