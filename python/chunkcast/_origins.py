@@ -1,7 +1,7 @@
 """Whose work a call does, in whichever thread it runs.
 
-Zarr and Dask pass context variables to their threads. `Thread` and `ThreadPoolExecutor` do not, and
-only the moment of handing over tells a failed block's late task from a task of its retry.
+Zarr and Dask pass context variables to their threads. Python's own threads and pools do not,
+and only the moment of handing over tells a failed block's late task from a task of its retry.
 """
 
 from __future__ import annotations
@@ -12,6 +12,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextvars import ContextVar
 from dataclasses import dataclass, replace
+from multiprocessing.pool import ThreadPool
 from threading import Thread, current_thread
 from typing import TYPE_CHECKING, Any
 
@@ -30,7 +31,7 @@ class Origin:
     left_at: int = 0
     # The program's thread, for which a thread of Zarr's or Dask's may be calling.
     thread: Thread | None = None
-    # Whether it came through `Thread.start` or a pool's `submit`, and who called the latter.
+    # Whether it came through `Thread.start` or a pool, and who gave it to the pool.
     is_handed: bool = False
     submitter: Thread | None = None
 
@@ -51,9 +52,8 @@ def claim_for_this_thread() -> None:
 
 @functools.cache
 def pass_origins_to_threads() -> None:
-    """Wraps `Thread.start` and `ThreadPoolExecutor.submit`. No other variable is passed on."""
+    """Wraps `Thread.start` and the methods that give pools work. No other variable is passed on."""
     plain_start = Thread.start
-    plain_submit: Callable[..., Any] = ThreadPoolExecutor.submit
 
     @functools.wraps(plain_start)
     def start(self: Thread) -> None:
@@ -67,16 +67,29 @@ def pass_origins_to_threads() -> None:
             vars(self)["run"] = run
         plain_start(self)
 
-    @functools.wraps(plain_submit)
-    def submit(self: ThreadPoolExecutor, task: Any, /, *arguments: Any, **options: Any) -> Any:
+    Thread.start = start  # type: ignore[method-assign]
+    _wrap_submitter(ThreadPoolExecutor, "submit")
+    _wrap_submitter(ThreadPool, "apply_async")
+    for name in ("map", "map_async", "starmap", "starmap_async", "imap", "imap_unordered"):
+        _wrap_submitter(ThreadPool, name)
+
+
+def _wrap_submitter(pool: type, name: str) -> None:
+    plain = getattr(pool, name)
+
+    @functools.wraps(plain)
+    def submit(self: object, /, *arguments: Any, **options: Any) -> Any:
         # An `InterpreterPoolExecutor` pickles its tasks.
         if type(self).__module__ != "concurrent.futures.interpreter":
-            task = functools.partial(_take_over, current_origin.get(), current_thread(), task)
+            sender = current_origin.get(), current_thread()
+            if arguments:
+                arguments = functools.partial(_take_over, *sender, arguments[0]), *arguments[1:]
+            elif "func" in options:
+                options["func"] = functools.partial(_take_over, *sender, options["func"])
         # A thread that the pool starts now is not the block's.
-        return _call_as(_UNKNOWN, lambda: plain_submit(self, task, *arguments, **options))
+        return _call_as(_UNKNOWN, lambda: plain(self, *arguments, **options))
 
-    Thread.start = start  # type: ignore[method-assign]
-    ThreadPoolExecutor.submit = submit  # type: ignore[assignment]
+    setattr(pool, name, submit)
 
 
 def _take_over(

@@ -1,8 +1,9 @@
 """Which threads and tasks share the fate of a block that fails."""
 
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from multiprocessing.pool import ThreadPool
+from queue import Queue
 
 import fsspec
 import pytest
@@ -84,17 +85,44 @@ UNKNOWN_ORIGIN = pytest.mark.xfail(strict=True, reason="a queue does not say whe
 
 @pytest.mark.parametrize("is_made_in_block", [True, pytest.param(False, marks=UNKNOWN_ORIGIN)])
 def test_late_work_from_a_queue_is_refused_after_a_retry(fs, run, is_made_in_block):
+    queue, refusal = Queue(), Future()
     go = threading.Event()
+
+    def serve():
+        go.wait(60)
+        try:
+            refusal.set_result(queue.get(timeout=60).pipe(f"{run}/late", b"x"))
+        except chunkcast.Closed as error:
+            refusal.set_result(error)
+
+    threading.Thread(target=serve).start()
+    with pytest.raises(EOFError), fs.transaction:
+        queue.put(fsspec.filesystem("chunkcast") if is_made_in_block else fs)
+        raise EOFError
+    with fs.transaction:
+        fs.pipe(f"{run}/retry", b"x")
+    go.set()
+    assert refusal.result(60)
+
+
+def test_a_pool_of_multiprocessing_tells_late_work_from_new(fs, run):
+    go = threading.Event()
+
+    def write(name):
+        go.wait(60)
+        fs.pipe(f"{run}/{name}", b"x")
+
     with ThreadPool(1) as pool:
         with pytest.raises(EOFError), fs.transaction:
-            writer = fsspec.filesystem("chunkcast") if is_made_in_block else fs
-            late = pool.apply_async(lambda: go.wait(60) and writer.pipe(f"{run}/late", b"x"))
+            late = [pool.apply_async(func=write, args=["a"]), pool.map_async(write, ["b"])]
             raise EOFError
         with fs.transaction:
-            fs.pipe(f"{run}/retry", b"x")
-        go.set()
-        with pytest.raises(chunkcast.Closed):
-            late.get(60)
+            go.set()
+            pool.map(write, ["new"])
+        for task in late:
+            with pytest.raises(chunkcast.Closed):
+                task.get(60)
+    assert fs.find(run) == [f"{run}/new"]
 
 
 def test_a_pool_takes_new_work_after_a_failed_block(fs, run):
