@@ -1,7 +1,7 @@
 //! Handing each finished job of the disks to the part of the server that asked for it.
 
 use chunkcast_store::{Done, Failure};
-use chunkcast_wire::{DiskNumber, Holding, NetOut, Record, Time};
+use chunkcast_wire::{DiskNumber, NetOut, Time};
 
 use super::ServerCore;
 use super::copies::Want;
@@ -43,6 +43,16 @@ impl ServerCore {
                 self.copies.on_done(chunk, disk, result, &mut self.jobs)
             }
             (Purpose::WriteAhead(arrival), _) => self.data_path.on_written_ahead(arrival),
+            (Purpose::Read(read), Ok(Done::Read { bytes, noted: false }))
+                if read.committed && self.copies.awaits_verdict(&read.chunk) =>
+            {
+                self.copies.served.hold_until_saved(read, bytes, &mut self.jobs)
+            }
+            (Purpose::Served, _) => {
+                for (read, bytes) in self.copies.served.on_saved(&mut self.jobs) {
+                    self.on_read(now, read, Ok(Done::Read { bytes, noted: false }), net);
+                }
+            }
             (Purpose::Read(read), result) => self.on_read(now, read, result, net),
             (Purpose::Lookup(from), result) => {
                 let is_sure = result.is_ok() && self.disks.readable() == self.configured_disks;
@@ -51,9 +61,8 @@ impl ServerCore {
                     net.send(from.stream, reply);
                 }
             }
-            (Purpose::Answer { to, id, .. }, Ok(Done::Found(Some(record)))) => {
-                // A receipt may not fit in a datagram, and a writer asks a voter anyway.
-                self.answer(to, id, Holding::Noted(Record { receipt: None, ..record }), net);
+            (Purpose::Answer { to, .. }, Ok(Done::Found(Some(record)))) => {
+                self.answer_from_note(now, to, (disk, record), net)
             }
             (Purpose::Answer { to, id, otherwise }, _) => {
                 self.answer(to, id, otherwise, net);

@@ -32,6 +32,7 @@ use self::inherited::Inherited;
 use self::table::Table;
 use super::claims::OpenClaims;
 use super::jobs::{Jobs, Purpose};
+use super::served::Served;
 
 /// With this many copies waiting for the disk or the log, new writes are refused as busy.
 pub const MAX_COPIES_IN_PROGRESS: usize = 16_384;
@@ -79,6 +80,7 @@ pub enum Want {
 pub struct Copies {
     table: Table,
     pub claims: OpenClaims,
+    pub served: Served,
     /// For the outcomes that are being taken, by the number of the claim.
     pub receipts: HashMap<u64, Receipt>,
     /// What to tell writers.
@@ -93,8 +95,10 @@ pub struct Copies {
     pub may_discard: bool,
     /// Whether a successor log has yet to hear of every copy.
     is_reporting: bool,
-    /// Whether some refused note or release is left to a later walk.
+    /// Whether some claim, or a refused note or release, is left to a later walk.
     has_forgotten: bool,
+    /// Whether a damaged copy has ever been forgotten for [`MAX_DAMAGED_REMEMBERED`].
+    has_forgotten_damage: bool,
     writers_waiting: usize,
 }
 
@@ -210,6 +214,25 @@ impl Copies {
         })
     }
 
+    pub fn awaits_verdict(&self, chunk: &Chunk) -> bool {
+        let copy = self.table.get(chunk);
+        copy.is_some_and(|it| matches!(it.phase, Phase::Checking { .. } | Phase::Claimed { .. }))
+    }
+
+    /// False only if no check has found the copy damaged since it was last written.
+    pub fn may_be_damaged(&self, chunk: &Chunk) -> bool {
+        let is_sound = |copy: &Copy| {
+            matches!(
+                copy.phase,
+                Phase::Checking { job: Check::Keep | Check::Inspect }
+                    | Phase::Claimed { .. }
+                    | Phase::Noting { .. }
+                    | Phase::Unnoted { .. }
+            )
+        };
+        self.has_forgotten_damage || self.table.get(chunk).is_some_and(|copy| !is_sound(copy))
+    }
+
     /// The record in which the log has named this server a holder, if the disk may not say so yet.
     pub fn unnoted_record(&self, id: &ChunkId) -> Option<&Record> {
         self.table.rivals(id).find_map(|copy| match &copy.phase {
@@ -282,6 +305,19 @@ impl Copies {
             (_, Want::Inspect) => {}
             (_, want) => copy.deferred.push_back(want),
         }
+    }
+
+    /// Claims the copies that a start finds with no note. A rebuilt index has no others, so most of
+    /// those are left to a walk.
+    pub fn reclaim_undecided<'a>(
+        &mut self,
+        mut chunks: impl Iterator<Item = &'a Chunk>,
+        jobs: &mut Jobs,
+    ) {
+        for chunk in chunks.by_ref().take(MAX_COPIES_IN_PROGRESS) {
+            self.want(chunk.clone(), Want::Reclaim, jobs);
+        }
+        self.has_forgotten |= chunks.next().is_some();
     }
 
     /// Frees those of a retired run's copies that are not at rest. The disks free all others.
@@ -360,13 +396,18 @@ impl Copies {
     ) {
         let Some(mut copy) = self.table.remove(&chunk) else { return };
         let mut deferred = std::mem::take(&mut copy.deferred);
+        if result.is_ok() && matches!(copy.phase, Phase::Noting { .. } | Phase::Freeing) {
+            self.served.forget(&chunk);
+        }
         let next = match (&copy.phase, result) {
             (&Phase::Releasing { retired, is_spared, held_in }, Ok(Done::Listed(listed))) => {
                 // The mark names this server, and a generation has one set of holders.
-                let noted = listed.iter().find(|it| it.chunk == chunk).and_then(|it| it.noted);
-                if !copy.is_discarded
-                    && noted.is_some_and(|noted| held_in <= Some(noted.generation))
-                {
+                let found = listed.iter().find(|it| it.chunk == chunk);
+                let is_committed = found.is_some_and(|it| match it.noted {
+                    Some(noted) => held_in <= Some(noted.generation),
+                    None => held_in.is_none() && !retired && self.served.contains(&chunk),
+                });
+                if is_committed && !copy.is_discarded {
                     // A retired copy goes when the server has the retirement and has verified it.
                     // During a report, the walk may not have reached this copy yet.
                     if !retired && (copy.inherited.is_some() || !self.is_reporting) {
@@ -457,6 +498,7 @@ impl Copies {
             Outcome::Pending if crowded && matches!(copy.phase, Phase::Damaged { .. }) => {
                 self.claims.close(&chunk);
                 self.table.remove(&chunk);
+                self.has_forgotten_damage = true;
                 return;
             }
             Outcome::Pending => {

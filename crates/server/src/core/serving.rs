@@ -203,6 +203,16 @@ impl ServerCore {
         }
     }
 
+    /// No walk ends on a server with no working disk.
+    pub(super) fn refuse_scrub_requests(&mut self, net: &mut NetOut) {
+        for ScrubRequest { stream, number, .. } in self.serving.scrub_requests.drain(..) {
+            net.send(
+                stream,
+                Message::Reply { number, reply: Reply::Refused(Refusal::Unavailable) },
+            );
+        }
+    }
+
     pub(super) fn on_read(
         &mut self,
         now: Time,
@@ -267,6 +277,25 @@ impl ServerCore {
             None => Holding::Nothing,
         };
         self.jobs.submit(Job::Lookup(id.clone()), Purpose::Answer { to: from, id, otherwise });
+    }
+
+    /// A note outlives its copy, so a copy that may have been found damaged is read first.
+    pub(super) fn answer_from_note(
+        &mut self,
+        now: Time,
+        to: Source,
+        (disk, record): (DiskNumber, Record),
+        net: &mut NetOut,
+    ) {
+        let id = record.chunk.id.clone();
+        if to.key.may_write()
+            && (!self.disks.is_working(disk) || self.copies.may_be_damaged(&record.chunk))
+        {
+            self.serving.answering.remove(&(id, to));
+            return self.on_verify(now, to, record.chunk, net);
+        }
+        // A receipt may not fit in a datagram, and a writer asks a voter anyway.
+        self.answer(to, id, Holding::Noted(Record { receipt: None, ..record }), net);
     }
 
     pub(super) fn answer(&mut self, to: Source, id: ChunkId, holding: Holding, net: &mut NetOut) {
