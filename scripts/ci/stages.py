@@ -6,6 +6,7 @@ import shutil
 import sys
 from pathlib import Path
 
+from logs import mark_passed, start_afresh
 from runner import Load, Runner, Stage, with_needs
 
 CORES = len(os.sched_getaffinity(0))
@@ -125,8 +126,7 @@ async def main(names: list[str]) -> int:
     if not set(names) <= set(known):
         print("The stages are:", *known, file=sys.stderr)
         return 2
-    shutil.rmtree(LOGS, ignore_errors=True)
-    LOGS.mkdir(parents=True)
+    start_afresh(LOGS)
     os.environ.update(
         CHUNKCAST_BINARY=f"{TARGET}/release/chunkcast",
         LOGS=str(LOGS),
@@ -136,6 +136,8 @@ async def main(names: list[str]) -> int:
     print(f"Running on {CORES} cores. Each stage writes to a log in {LOGS}.", flush=True)
     runner = Runner(LOGS, cluster_stages_at_once=max(1, CORES // 6))
     total = await runner.run_all(with_needs(STAGES, names or known))
+    if total.failed == 0:
+        mark_passed(LOGS)
     print(f"{total.passed} passed, {total.failed} failed")
     return int(total.failed > 0)
 
