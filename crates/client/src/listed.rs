@@ -6,12 +6,11 @@
 
 use std::collections::HashMap;
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use bytes::Bytes;
 use chunkcast_wire::{ChunkId, Record, Retirable, WITHHELD_DIGEST, timeouts};
-use tokio::sync::watch;
+use futures_util::future::{BoxFuture, FutureExt, Shared};
 
 use crate::core::{Call, Wanted};
 use crate::{Client, Error};
@@ -42,10 +41,10 @@ impl Client {
         };
         let name = run.first_id();
         let check = self.run_checks().of(&name);
-        let questions_before = check.questions.load(Ordering::SeqCst);
+        let questions_before = check.questions();
         // After this long `get` does without a majority too.
         let client = self.with_timeout(self.timeout().min(timeouts::SLOW_LOCATE));
-        let question = async { matches!(client.locate(name).await, Err(Error::Retired)) };
+        let question = async move { matches!(client.locate(name).await, Err(Error::Retired)) };
         let is_retired = check.is_retired(questions_before, question);
         let read = self.read(&record.chunk.id, range, |wanted| {
             Call::GetListed(Box::new(record.clone()), wanted)
@@ -92,34 +91,43 @@ impl RunChecks {
     }
 }
 
+/// Whether the run was retired. Every read that waits for it drives it, so none depends on another
+/// being polled.
+type Question = Shared<BoxFuture<'static, bool>>;
+
+/// How many questions have been begun, and the last of them.
 #[derive(Default)]
-struct RunCheck {
-    /// How many have been begun.
-    questions: AtomicU64,
-    asking: tokio::sync::Mutex<()>,
-    /// The number of the last question that was answered, from 1, and whether the run was retired.
-    answer: watch::Sender<(u64, bool)>,
-}
+struct RunCheck(Mutex<(u64, Option<Question>)>);
 
 impl RunCheck {
+    fn questions(&self) -> u64 {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).0
+    }
+
     /// The answer to any question after the first so many. `question` is put only if no other read's is.
     async fn is_retired(
         &self,
         questions_before: u64,
-        question: impl Future<Output = bool>,
+        question: impl Future<Output = bool> + Send + 'static,
     ) -> bool {
-        let mut answers = self.answer.subscribe();
-        let answered =
-            async { answers.wait_for(|it| it.0 > questions_before).await.is_ok_and(|it| it.1) };
-        let _turn = tokio::select! {
-            biased;
-            is_retired = answered => return is_retired,
-            turn = self.asking.lock() => turn,
+        let (seen, last) = self.0.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        if let Some(last) = last {
+            let is_retired = last.await;
+            if is_retired || seen > questions_before {
+                return is_retired;
+            }
+        }
+        let next = {
+            let (begun, last) = &mut *self.0.lock().unwrap_or_else(PoisonError::into_inner);
+            match last {
+                Some(next) if *begun > seen => next.clone(),
+                _ => {
+                    *begun += 1;
+                    last.insert(question.boxed().shared()).clone()
+                }
+            }
         };
-        let number = self.questions.fetch_add(1, Ordering::SeqCst) + 1;
-        let is_retired = question.await;
-        self.answer.send_modify(|answer| *answer = (number, answer.1 || is_retired));
-        is_retired
+        next.await
     }
 }
 
@@ -141,6 +149,16 @@ mod tests {
             check.is_retired(0, unasked),
             check.is_retired(1, slowly(true)),
         );
-        assert_eq!((answers, check.questions.into_inner()), ((false, false, true), 2));
+        assert_eq!((answers, check.questions()), ((false, false, true), 2));
+    }
+
+    #[test]
+    fn a_read_does_not_wait_for_one_that_is_no_longer_polled() {
+        let check = RunCheck::default();
+        let (voter, answer) = tokio::sync::oneshot::channel();
+        let mut ahead = Box::pin(check.is_retired(0, async { answer.await.unwrap() }));
+        assert_eq!(ahead.as_mut().now_or_never(), None);
+        voter.send(false).unwrap();
+        assert_eq!(check.is_retired(1, async { true }).now_or_never(), Some(true));
     }
 }
