@@ -362,11 +362,16 @@ impl StateMachine {
                 && (0..).zip(disks).take(MAX_DISKS).any(is_back);
             opening.unheard.remove(&server);
             // A server that was installed again may have a file that lacks some of its disks.
+            // Those are awaited, or stay lost if the server was.
             let was_lost = opening.lost.remove(&server);
             let recalled = match self.sites.get(&server) {
-                Some(sites) if !was_lost && self.edition >= Edition::WithholdsDoubts => sites.len(),
+                Some(sites) if self.edition >= Edition::WithholdsDoubts => sites.len(),
                 _ => 0,
             };
+            if was_lost {
+                let numbers = (0..).take(recalled).skip(disks.len());
+                opening.lost_disks.extend(numbers.map(|number| (server, number)));
+            }
             let omitted = std::iter::repeat_n(&None, recalled.saturating_sub(disks.len()));
             opening.missing_disks.retain(|&(owner, _)| owner != server);
             if let Some(recovery) = &mut self.custody.recovery {

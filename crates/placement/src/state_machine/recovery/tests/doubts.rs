@@ -101,3 +101,21 @@ fn a_new_run_waits_while_the_use_of_a_quota_around_it_is_unknown() {
     log.lack(0..SERVERS, "run");
     assert_eq!(write(&mut log), Outcome::Pending);
 }
+
+#[test]
+fn a_disk_that_a_lost_server_returns_without_stays_lost() {
+    let mut log = Log::successor(0..6);
+    let by_disk = vec![Some(Site::default()); 2];
+    let sites = ServerSites { server: ServerId(7), session: 1, by_disk };
+    log.apply(Command::Recover(RecoveryStep::RecallSites(vec![sites])));
+    log.apply(Command::Recover(RecoveryStep::DeclareLost(servers(6..8))));
+    log.report(0..6, true);
+    (6..8).for_each(|server| log.register(server));
+    log.report(7..8, true);
+    log.report(6..7, false);
+    assert!(!log.state_machine.owes_report(ServerId(7)));
+    assert_eq!(log.claim(6, "run/1", b"rival", UNMARKED), Outcome::Withheld);
+    log.register_with(7, vec![USED, USED]);
+    log.claim(7, "run/1", b"frame", MARKED);
+    assert_eq!(log.shows("run/1", b"frame"), Some(true));
+}
