@@ -1,11 +1,12 @@
 //! What `--lost` names.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
 use anyhow::{Context, Result};
 use chunkcast_client::{Error, ServerId};
-use chunkcast_wire::{DescribedDisk, DiskNumber, MAX_DISKS};
+use chunkcast_wire::{DescribedDisk, DiskNumber, MAX_DISKS, ServerSites};
 
 use super::census::Census;
 use crate::exit::bad_input;
@@ -45,7 +46,7 @@ impl Losses {
             match (census.servers.get(&server).map(|it| &it.disks), disk) {
                 (None, None) => losses.servers.push(server),
                 (Some(disks), None) if disks.iter().all(was_emptied) => {
-                    losses.disks.extend(disks.iter().map(|it| (server, it.number)));
+                    losses.disks.extend(all_disks(server, disks, &census.sites));
                 }
                 (Some(_), None) => {
                     return Err(bad_input(format_args!(
@@ -70,6 +71,17 @@ impl Losses {
     }
 }
 
+/// The disks that a server offers, and those that it is recalled to have had.
+fn all_disks(
+    server: ServerId,
+    offered: &[DescribedDisk],
+    sites: &[ServerSites],
+) -> BTreeSet<(ServerId, DiskNumber)> {
+    let recalled = sites.iter().find(|it| it.server == server).map_or(0, |it| it.by_disk.len());
+    let numbers = offered.iter().map(|it| it.number).chain((0..).take(recalled));
+    numbers.map(|number| (server, number)).collect()
+}
+
 impl FromStr for Loss {
     type Err = String;
 
@@ -88,5 +100,20 @@ impl fmt::Display for Loss {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.server.fmt(f)?;
         self.disk.map_or(Ok(()), |disk| write!(f, "/disk:{disk}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lost_server_stands_for_the_disks_that_it_no_longer_offers_too() {
+        let had = |server, disks| ServerSites { server, session: 1, by_disk: vec![None; disks] };
+        let (server, offered) =
+            (ServerId(1), [DescribedDisk { number: 0, site: None, is_empty: true }]);
+        let sites = [had(ServerId(0), 3), had(server, 2)];
+        assert_eq!(all_disks(server, &offered, &sites), [(server, 0), (server, 1)].into());
+        assert_eq!(all_disks(server, &offered, &[]), [(server, 0)].into());
     }
 }
