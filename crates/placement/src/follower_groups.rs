@@ -62,6 +62,9 @@ struct Group {
     workers: BTreeMap<u64, Worker>,
     /// What each former worker has left. It counts as a worker until it is all taken.
     returned: Vec<Spans>,
+    /// The positions below this were passed over, since the group began with only new commits.
+    #[serde(skip)]
+    start: FeedPosition,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -79,7 +82,7 @@ impl FollowerGroups {
     pub(crate) fn load(table: &dyn View) -> io::Result<FollowerGroups> {
         let mut rows = Vec::new();
         table.scan_range(KEYS, Some(&prefix_range(KEYS).end), &mut |key, row| {
-            rows.push((codec::decode(&key[KEYS.len()..]), codec::decode(row)));
+            rows.push((codec::decode(&key[KEYS.len()..]), Group::from_row(row)));
             ControlFlow::Continue(())
         })?;
         let mut all = FollowerGroups::default();
@@ -143,9 +146,13 @@ impl FollowerGroups {
     /// and the new one must not get the old one's progress.
     pub(crate) fn end_log(&mut self) {
         for name in Vec::from_iter(self.groups.keys().cloned()) {
-            let Group { founder, born, .. } = *self.remove(&name).expect("it was just listed");
+            let Group { founder, born, start, .. } =
+                *self.remove(&name).expect("it was just listed");
             let (frontier, workers, returned) = Default::default();
-            self.insert(name, Arc::new(Group { founder, born, frontier, workers, returned }));
+            self.insert(
+                name,
+                Arc::new(Group { founder, born, frontier, workers, returned, start }),
+            );
         }
     }
 
@@ -161,6 +168,7 @@ impl FollowerGroups {
             let end = if name.of_series { group.frontier } else { positions_of(0).start };
             let again = Spans::from_iter(std::iter::once(0..end.min(group.frontier)));
             group.dismiss(|_, _| true);
+            group.start = 0;
             let others = group.returned.iter().map(|it| it.without(&again));
             group.returned = others.chain([again.clone()]).filter(|it| !it.is_empty()).collect();
             self.insert(name, Arc::new(group));
@@ -199,16 +207,20 @@ impl FollowerGroups {
             None if self.room_for(key) < GROUP_WEIGHT + WORKER_WEIGHT => {
                 return GroupReply::Full { index: at.index };
             }
-            None => Arc::new(Group {
-                founder: key,
-                born: at.index,
-                frontier: match turn.only_new && !self.has_awaited_its_series(name) {
+            None => {
+                let start = match turn.only_new && !self.has_awaited_its_series(name) {
                     true => positions_of(at.newest).end,
                     false => 0,
-                },
-                workers: BTreeMap::new(),
-                returned: Vec::new(),
-            }),
+                };
+                Arc::new(Group {
+                    founder: key,
+                    born: at.index,
+                    frontier: start,
+                    workers: BTreeMap::new(),
+                    returned: Vec::new(),
+                    start,
+                })
+            }
         };
         let max_weight = self.room_for(group.founder);
         let reply = Arc::make_mut(&mut group).take_turn(turn, at, max_weight);
@@ -249,13 +261,30 @@ impl FollowerGroups {
 impl GroupChanges {
     pub fn to_changes(&self) -> Changes {
         let row = |(name, group): &(GroupName, Option<Arc<Group>>)| {
-            ([KEYS, &codec::encode(name)].concat(), group.as_deref().map(codec::encode))
+            ([KEYS, &codec::encode(name)].concat(), group.as_deref().map(Group::to_row))
         };
         self.0.iter().map(row).collect()
     }
 }
 
 impl Group {
+    /// A row ends with `start` unless that is 0.
+    fn to_row(&self) -> Vec<u8> {
+        match self.start {
+            0 => codec::encode(self),
+            start => codec::encode(&(self, start)),
+        }
+    }
+
+    fn from_row(row: &[u8]) -> Result<Group, codec::DecodeError> {
+        match codec::decode(row) {
+            Err(codec::DecodeError::Trailing(_)) => {
+                codec::decode(row).map(|(group, start)| Group { start, ..group })
+            }
+            whole => whole,
+        }
+    }
+
     fn weight(&self) -> usize {
         let all = self.workers.values().map(|it| &it.held).chain(&self.returned);
         GROUP_WEIGHT + all.map(|it| WORKER_WEIGHT + it.len().saturating_sub(1)).sum::<usize>()
@@ -273,6 +302,12 @@ impl Group {
     fn take_turn(&mut self, turn: &WorkerTurn, at: LogMoment, max_weight: usize) -> GroupReply {
         let last = self.workers.get(&turn.worker).map(|it| it.turn);
         if last == turn.number.checked_sub(1) {
+            // In a successor `start` may be that of a forgotten group, so the first worker decides.
+            match self.frontier < self.start {
+                true if turn.only_new => self.frontier = self.start,
+                true => self.start = 0,
+                false => {}
+            }
             let is_silent =
                 |id, it: &Worker| id != turn.worker && it.heard_at <= turn.expel_through;
             self.dismiss(is_silent);
@@ -426,6 +461,29 @@ mod tests {
         });
         let [inherited, all] = [7, AT.newest].map(|it| positions_of(it).end);
         assert_eq!(dealt, [(Some(0..inherited), true), (Some(inherited..all), false)]);
+    }
+
+    #[test]
+    fn a_successor_passes_over_what_its_group_did_if_the_first_worker_wants_only_new_commits() {
+        for (only_new, start) in [(true, positions_of(AT.newest).end), (false, 0)] {
+            let groups = &mut FollowerGroups::default();
+            turn(groups, WorkerTurn { only_new: true, ..by(1, 0) });
+            groups.end_log();
+            let mut group = Group::from_row(&groups.groups[&name("g")].to_row()).unwrap();
+            let at = LogMoment { newest: 2000, newest_inherited: Some(2000), ..AT };
+            group.take_turn(&WorkerTurn { only_new, ..by(2, 0) }, at, MAX_WEIGHT);
+            group.take_turn(&WorkerTurn { cuts: vec![u128::MAX], ..by(2, 1) }, at, MAX_WEIGHT);
+            let held = Vec::from_iter(group.workers[&2].held.iter().map(|it| (it.start, it.end)));
+            assert_eq!(held, [(start, positions_of(2000).end)]);
+        }
+    }
+
+    #[test]
+    fn a_row_without_a_start_loads_and_is_saved_unchanged() {
+        let row = [1, 5, 30, 0, 0];
+        let group = Group::from_row(&row).unwrap();
+        assert_eq!((group.born, group.frontier, group.start), (5, 30, 0));
+        assert_eq!(group.to_row(), row);
     }
 
     #[test]
