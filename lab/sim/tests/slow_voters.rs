@@ -217,7 +217,14 @@ fn a_slow_leader_gives_way_although_its_followers_stall_now_and_then() {
 #[test]
 #[should_panic(expected = "a slow leader kept the lead")]
 fn a_slow_leader_gives_way_although_its_followers_stall_again_and_again() {
-    (1..=8).for_each(|seed| assert_a_slow_leader_gives_way(SLOW_LINK, 300, seed));
+    // Any change of timing draws anew which seeds show it, so they run side by side until one does.
+    for first in (1..=48).step_by(8) {
+        let run =
+            |seed| std::thread::spawn(move || assert_a_slow_leader_gives_way(SLOW_LINK, 300, seed));
+        for run in Vec::from_iter((first..first + 8).map(run)) {
+            run.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+        }
+    }
 }
 
 #[test]

@@ -185,6 +185,8 @@ fn a_chunk_that_returns_to_an_archived_run_is_not_evicted() {
     wiped.iter().for_each(|server| drop(lab.run(&format!("dev start . {server}"))));
     let lost = [&wiped[..], &away].concat().join(",");
     lab.run(&format!("recover --yes --servers 9 --lost {lost} --adopt run/")).ok();
+    // Small chunks share their holders, so the servers that are left may have none of the run.
+    lab.put("run/later", b"frame");
     lab.run("archive run tape").ok();
     away.iter().for_each(|server| drop(lab.run(&format!("dev start . {server}"))));
     eventually("the chunks were back", || {
