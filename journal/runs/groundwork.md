@@ -45,4 +45,4 @@ The runs before release 0.2.0, in order, had about 2,140 checks each. **They do 
 | 8feb5b82 | 32 | 7 min 59 s | Two Python tests got the same port (mended in c11481e3), and the outside check broke a rule |
 
 That rule was B8 *busy-has-cause*, in `crashes`. One new put of 884 bytes among 38,291 ended as `busy` after its whole 5 s. **The cause is unknown:** the next run overwrote the record,
-and eight more runs of the scenario did not show it. Neither the product nor the check was changed for it, so it can fail CI again.
+and eight more runs of the scenario did not show it. [Two possible causes](../bugs/transport/bug-small-put-is-busy-after-five-seconds.md) were mended later.

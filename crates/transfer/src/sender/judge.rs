@@ -298,6 +298,11 @@ impl<'a> Judge<'a> {
                 let others_go_on = self.shared.window.last_decided_at() > usual_end;
                 (4 * class.settling() + KEEPER_STARVED, others_go_on || class.may_hedge())
             }
+            // The claims of all its keepers may be held up too, while those of other servers pass.
+            None if matches!(member.step, Step::Stored | Step::Counted) => {
+                let is_overtaken = self.shared.window.has_decided_one_since(member.step_since);
+                (4 * class.settling() + KEEPER_STARVED, is_overtaken || class.may_hedge())
+            }
             None => return self.starves_at(member),
         };
         // A stand-in that began later and was quick shows nothing about the time before it.
