@@ -61,6 +61,21 @@ fn power_cuts_with_two_bad_disks_need_no_operator_and_keep_every_promise() {
     }
 }
 
+#[test]
+fn with_no_copysets_they_need_none_while_few_voters_are_empty() {
+    for mut workload in (0..24).map(draw) {
+        let wipes = |count| {
+            let wiped = Targets(vec![Target::Voters(count)]);
+            workload.faults.iter().any(|it| it.kind == FaultKind::Wipe && it.target == wiped)
+        };
+        if !(wipes(2) || wipes(1) && workload.cluster.servers < 5) {
+            workload.cluster.copysets = false;
+            let (report, _) = run(&workload, Transport::Multicast).unwrap();
+            assert_eq!(report.first_violations, [], "seed {}", workload.seed);
+        }
+    }
+}
+
 /// Under load, all power fails, and these stay off for as long as the load lasts.
 fn assert_writes_go_on_without(off: &str, [servers, racks]: [u16; 2], seed: u64) {
     let mut workload = Workload { seed, duration_s: 10.0, drain_s: 25.0, ..Workload::default() };

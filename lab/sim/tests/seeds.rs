@@ -308,7 +308,7 @@ fn two_wiped_voters_are_replaced_in_time_for_a_power_cut() {
 /// The leader is paused before it can notice that the third voter has restarted and cannot recover.
 const A_LEADER_THAT_WAKES_WITHOUT_A_MAJORITY: &str = r#"
 duration_s = 2
-cluster = { servers = 6, copysets = true }
+cluster.servers = 6
 writers = { count = 1, chunks_per_s = 20, sizes = [[1000, 1]] }
 fault = [
     { at_s = 1, for_s = 0.05, kind = "wipe", target = "WIPED" },
@@ -322,8 +322,11 @@ fn a_leader_that_wakes_beside_two_wiped_voters_and_a_restarted_one_needs_no_oper
     for (first, kind) in (0..5).flat_map(|first| [(first, "kill"), (first, "power_loss")]) {
         let [a, b, c] = [0, 1, 2].map(|offset| format!("server:{}", (first + offset) % 5));
         let text = A_LEADER_THAT_WAKES_WITHOUT_A_MAJORITY.replace("WIPED", &format!("{a},{b}"));
-        let workload =
-            Workload::parse(&text.replace("KILLED", &c).replace("KIND", kind), &[]).unwrap();
+        let workload = Workload::parse(
+            &text.replace("KILLED", &c).replace("KIND", kind),
+            &[format!("cluster.copysets={}", kind == "power_loss")],
+        )
+        .unwrap();
         let (report, _) = run(&workload, Transport::Multicast).unwrap();
         assert_eq!(report.first_violations, [], "with {a} and {b} wiped");
     }
