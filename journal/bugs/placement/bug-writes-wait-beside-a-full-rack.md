@@ -21,3 +21,5 @@ A false `full` in the last tenth is still excused, which the first checker refus
 and one that lacked it came to only 84 to 90% by the checker's count. What took the rest of its space was not looked at. A lower bound would come close to the 80% that must be caught,
 so the mend is for the simulator to record what each store holds.
 With a draft of the choice of servers of f42c31fd, it was 9 runs of 60, this seed among them. In each, one or two servers had lasting room.
+
+Counting the copies that each store really holds was tried on a failing run of this seed, and did not explain it: one server had no room with 1.88 MB of live copies, of about 2.5 MB. So the store may be at fault, and not the checker.
