@@ -6,6 +6,8 @@ from pathlib import Path
 
 TOOLS = Path(sys.executable).parent
 EXEMPT = set(Path(__file__).with_name("not-linted.txt").read_text().split())
+# Tests need no types.
+TESTS = Path("scripts/repro")
 CONFIG = "python/pyproject.toml"
 # A script may import the exempt modules, which have no types.
 MYPY = "--config-file", CONFIG, "--follow-imports=silent", "--ignore-missing-imports"
@@ -24,14 +26,21 @@ def written_in(language: str, suffix: str) -> list[Path]:
 
 def main() -> int:
     commands: list[list[str | Path]] = [["shellcheck", *written_in("sh", ".sh")]]
-    # One by one, since scripts share names, and each imports from its own folder.
-    for script in written_in("python", ".py"):
-        ruff = "--quiet", "--no-cache", "--config", CONFIG, f"--config=src=['{script.parent}']"
+    scripts = written_in("python", ".py")
+    # Folder by folder, since each script imports from its own.
+    for folder in sorted({script.parent for script in scripts}):
+        here = [script for script in scripts if script.parent == folder]
+        ruff = "--quiet", "--no-cache", "--config", CONFIG, f"--config=src=['{folder}']"
         commands += [
-            [TOOLS / "ruff", "format", "--diff", *ruff, script],
-            [TOOLS / "ruff", "check", *ruff, script],
-            [TOOLS / "mypy", *MYPY, *MYPY_ALLOWS, f"--cache-dir={TOOLS.parent}/mypy", script],
+            [TOOLS / "ruff", "format", "--diff", *ruff, *here],
+            [TOOLS / "ruff", "check", *ruff, *here],
         ]
+    # One by one, since mypy takes every script with no suffix for the same module.
+    commands += [
+        [TOOLS / "mypy", *MYPY, *MYPY_ALLOWS, f"--cache-dir={TOOLS.parent}/mypy", script]
+        for script in scripts
+        if script.parent != TESTS
+    ]
     return int(any([subprocess.run(command).returncode for command in commands]))
 
 

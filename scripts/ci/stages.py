@@ -101,9 +101,10 @@ STAGES = [
     ),
     Stage(
         "repro",
+        'PATH="$VENV:$PATH" '
         f'scripts/repro/all --ci --jobs {max(3, CORES * 3 // 8)} --logs "$LOGS/repro"',
         Load.CLUSTERS,
-        needs=("release",),
+        needs=("release", "wheel"),
         obstacle="needs root" if os.geteuid() else "",
     ),
     Stage(

@@ -3,16 +3,30 @@
 import errno
 import os
 import struct
+import sys
 import threading
 
-from cluster import Bug, Setup, libc, outcome
+from cluster import Bug, Setup, libc, outcome, within
 
 LOOKUP, FORGET, GETATTR, OPEN, READ, STATFS, RELEASE, FLUSH, INIT, INTERRUPT, BATCH_FORGET = 1, 2, 3, 14, 15, 17, 18, 25, 26, 36, 42
 ROOT, FILE, KEEP_CACHE, BAD_INPUT = 1, 2, 2, 2
 HALF, WHOLE = b"half" + bytes(14), b"half, and the rest"
+READER = """
+import mmap, signal, sys
+with open(sys.argv[1], "rb") as file:
+    mapping = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+print("mapped", mapping[:], flush=True)
+signal.pause()
+"""
 
 
-def serve(device):
+def map_for_reading(cluster, path):
+    cluster.spawn("reader", [sys.executable, "-c", READER, path])
+    if not within(60, lambda: (cluster.dir / "reader.log").read_text().startswith("mapped")):
+        raise Setup("the reader did not map the file")
+
+
+def serve(device, refuses_direct):
     """Every name is one file, which is finished just after its first reading."""
     content = HALF
     while True:
@@ -35,10 +49,12 @@ def serve(device):
             answers[READ], content = content[offset : offset + size], WHOLE
         if operation not in (FORGET, BATCH_FORGET, INTERRUPT):
             error, answer = 0 if operation in answers else -errno.ENOSYS, answers.get(operation, b"")
+            if operation == READ and refuses_direct and struct.unpack_from("<I", request, 72)[0] & os.O_DIRECT:
+                error, answer = -errno.EINVAL, b""
             os.write(device, struct.pack("<IiQ", 16 + len(answer), error, number) + answer)
 
 
-def put_while_it_is_filled(cluster, prepare=lambda path: None):
+def put_while_it_is_filled(cluster, prepare=lambda path: None, refuses_direct=False):
     """`prepare` gets the file's path before `put` does."""
     cluster.found(3)
     cluster.wait_until_healthy()
@@ -48,7 +64,7 @@ def put_while_it_is_filled(cluster, prepare=lambda path: None):
         raise Setup("cannot mount a FUSE file system")
     cluster.mounts.append(folder)
     threading.excepthook = lambda _: None  # The last read fails, when the folder is unmounted.
-    threading.Thread(target=serve, args=(device,), daemon=True).start()
+    threading.Thread(target=serve, args=(device, refuses_direct), daemon=True).start()
     prepare(folder / "movie")
     put = cluster.cli("put", "movie", folder / "movie", "--timeout", 60)
     if put.returncode == BAD_INPUT and b"changed while it was read" in put.stderr:

@@ -36,3 +36,4 @@ Reviewed independently: `test_two_receivers_share_a_series_and_keep_what_is_malf
 
 A PUSH socket forgets a message once TCP has it, and the kernel acknowledges it before the receiver has read it. So a kill loses what is in the socket, whatever the receiver does.
 Spooling each message at once would shorten the window by 50 ms, and would not close it.
+For what stays open, `test_what_is_in_a_killed_receivers_socket_is_stored` is expected to fail.

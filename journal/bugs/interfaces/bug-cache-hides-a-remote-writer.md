@@ -25,6 +25,9 @@ Let a file system refuse `O_DIRECT`, and a viewer on this machine have the file 
 Every reading comes from the viewer's pages, so each call of `put` has the same answer in both. It stores the first, so it stores the second.
 To refuse both, it would have to know that the pages stayed. `mincore` tells that only to those who own the file or may write it, and `/proc` hides other users' mappings. So it would have to refuse every file of another user there, which at a beamline is most.
 
+An independent audit found that this is a cost and no proof: `put` could refuse such files unless the user says that they are finished. That has not been tried.
+
 ## Test
 
 `scripts/repro/file-servers-bytes-are-cached` and `file-servers-bytes-are-mapped`, and `python/tests/test_remote_files.py`. Each was seen to fail without its fix.
+For what stays open, `scripts/repro/file-server-refuses-direct-reads` is expected to fail.

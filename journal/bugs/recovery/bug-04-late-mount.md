@@ -79,6 +79,8 @@ A store is still founded beneath a mount point if the bare folder is on a file s
 The server's file, the table of mounts and the log are the same in both. In the first the server must take writes (B8), so it does in the second. Only a word from the operator can tell them apart, and a line in `/etc/fstab` is that word.
 After the mount, the folder beneath is out of an unprivileged process's reach. No answer is wrong and nothing is lost: the chunks are `unavailable` until the folder is added to `more_data`.
 
+An independent audit found that this is no proof: a server could wait for the operator's word before it founds a store. That has not been tried.
+
 The same holds if every record of an earlier mount is lost, or if the bare folder is bound exactly as the disk was, which is what a replacement looks like.
 
 `recover` asks the servers for their sites only when it begins, so it cannot name a disk that only later witnesses dispute. That was found by reading, and has no test.
@@ -94,3 +96,4 @@ So do `old-store-beneath-the-mount`, which was seen to fail without its fix, and
 and `a_site_that_has_changed_is_saved_at_once_but_a_mere_registration_costs_no_write` were seen to fail without their fixes.
 So were `a_late_mount_in_a_log_of_the_release_before_demands_no_report` and `unmounted-disk-on-a-stopped-server`.
 Containers were imitated by bind mounts and by tables of mounts; none was run. `a_disk_that_nothing_has_a_record_of_is_waited_for` fails without the rule for the root file system, and `the_system_disk_takes_a_store_that_exists_or_is_allowed_or_temporary` has its exemptions.
+For what stays open, `scripts/repro/first-mount-hides-chunks` is expected to fail.

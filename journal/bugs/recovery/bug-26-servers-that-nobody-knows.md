@@ -30,6 +30,9 @@ Most recoveries from lost machines need `--servers`. One that has lost only vote
 The servers that return have the same disks in both, and the operator says N in both. In the first the log must open (D18), so in the second it opens without the chunk.
 To let a server join only once every other has heard of it would stop growth whenever one is dead (D9).
 
+An independent audit found that this holds only for the servers. The authority knows which servers' keys it has issued, and `recover` could wait for each. That has not been tried.
+
 ## Test
 
 `with_one_old_server_left_the_operator_must_say_how_many_there_are`, `the_count_is_asked_for_once_three_servers_are_lost_however_many_are_left`, `servers_that_the_successor_learns_of_late_are_waited_for`, and `scripts/repro/recover-forgets-servers-added-later`.
+For what stays open, `scripts/repro/recover-forgets-unlisted-servers` is expected to fail.

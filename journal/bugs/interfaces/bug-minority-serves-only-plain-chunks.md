@@ -1,0 +1,17 @@
+# A minority cannot read evicted runs, or many frames of a series (open)
+
+## How it showed
+
+Found by an independent audit of the documents. With no majority, an evicted run is `unavailable` although its archive is in reach. By reading, so is a series' frame beside its own holder, unless the description and every earlier pack of its block are in reach too.
+
+## Cause
+
+Only the voters tell a reader where a run's archive is. A frame's bytes are those of the first pack in its chain that has it.
+
+## Fix
+
+Open. No fix has been tried.
+
+## Test
+
+`scripts/repro/minority-cannot-read-an-evicted-run` is expected to fail. Frames have no test.

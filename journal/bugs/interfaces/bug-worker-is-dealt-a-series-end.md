@@ -1,0 +1,19 @@
+# A worker is dealt `series.end` as if it were a frame (open)
+
+## How it showed
+
+Found by an independent test of series. A worker that waits for a series which is being copied is dealt `series.end` as if it were a frame.
+
+The chunks are copied in the order of their listing, in which series.end comes before series.json.
+
+## Cause, by reading
+
+With no description yet, `series_of` gives None, and the worker delivers the ID although it has a series' name (crates/groups/src/worker.rs). `number` is then None, and in C `modules` is empty.
+
+## Fix
+
+Open. No fix has been tried.
+
+## Test
+
+`scripts/repro/worker-is-dealt-a-series-end` is expected to fail.

@@ -1,0 +1,17 @@
+# A reader with a made-up record gets uncommitted bytes (open)
+
+## How it showed
+
+Found by an independent audit of the documents. By reading, a client that sends `ReadCommitted` with the right ID, size and digest gets a copy that was never committed.
+
+## Cause
+
+A holder that has not heard of a commit [takes the reader's record](../consensus/bug-unacknowledged-chunk-in-a-minority.md) for it.
+
+## Fix
+
+Open. No fix has been tried.
+
+## Test
+
+None.

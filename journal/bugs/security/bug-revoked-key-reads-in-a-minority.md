@@ -1,0 +1,17 @@
+# A revoked key reads from a server that missed the revocation (open)
+
+## How it showed
+
+Found by an independent audit of the documents. A holder is off during `keys revoke`, and returns with no voter in reach. It serves the revoked key. By reading, so does a server that restarts with its disks too full to save the revocation, and one whose clock is behind serves an expired key.
+
+## Cause
+
+A server in a minority serves its chunks by what it knows, and cannot ask whether a key is still valid.
+
+## Fix
+
+Open. No fix has been tried.
+
+## Test
+
+`scripts/repro/revoked-key-reads-in-a-minority` is expected to fail.

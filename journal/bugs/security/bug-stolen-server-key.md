@@ -1,0 +1,17 @@
+# A stolen server's key can destroy chunks, and cannot be revoked (open)
+
+## How it showed
+
+Found by an independent audit of the documents. Any server's key reads all data, writes as any client, and can close the log until `recover`. The key of a server that has ever had a seat can also destroy chunks, sign receipts for false bytes, and replay a retirement that was refused. [The threat model](../../../docs/operate/security.md#threat-model) has the full list.
+
+## Cause
+
+The protocol survives servers that fail, not servers that lie. Servers' certificates never expire, so that no clock can stop the cluster.
+
+## Fix
+
+Open. None is planned.
+
+## Test
+
+None. `crates/cli/tests/hostile` shows only what such a key cannot do.
