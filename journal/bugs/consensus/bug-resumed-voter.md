@@ -39,7 +39,9 @@ Older notes still vouch for the disk, but their counts are dropped. A voter whos
 
 ## What stays open
 
-**No fix is possible for this.** Without the hypervisor's counter, a voter that has heard nothing from or of the resumed one since its snapshot, or only in the first 400 ms, cannot know. If that is so of two, and the other two are out of reach, commits are lost. No rule can prevent that and still let any majority write. Take two histories, in
+An independent audit found that a fix is possible at a cost in availability: elect with four of five, and else wait for `resume`. That has not been tried.
+
+Without the hypervisor's counter, a voter that has heard nothing from or of the resumed one since its snapshot, or only in the first 400 ms, cannot know. If that is so of two, and the other two are out of reach, commits are lost. No rule can prevent that and still let any majority write. Take two histories, in
 which B and C are cut off and the snapshot of A is then taken:
 
 1. A is paused at that moment. D and E die, and A goes on beside B and C.

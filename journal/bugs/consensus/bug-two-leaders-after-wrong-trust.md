@@ -26,6 +26,10 @@ The first fix was still needed if three voters are [resumed from snapshots](bug-
 so the two saw no difference, stayed open and denied a chunk. A closed log now says so, with the position at which the sender first saw that, and a voter that is still open there drops the message.
 What that left is mended by [a digest in each entry](bug-return-to-three-resumed-voters.md).
 
+## What stays open
+
+Until a server that knows of the lost commits answers, their chunks are `not-found`. `scripts/repro/trusted-old-disks-deny-a-chunk` is expected to fail.
+
 ## Cost
 
 The messages of a log in doubt are some 30 bytes longer, and a follower's answers have a term more. After `--trust-disk`, terms are large numbers, and a leader that was there must be elected again. Messages between voters have a new version.

@@ -28,6 +28,8 @@ After the loss of three servers, the writes that were in flight need `--adopt`, 
 
 ## What cannot be fixed
 
+An independent audit found that this holds only in part. After three lost disks, `recover` could seal each older run that it knows, and say `unavailable` for its unknown IDs. That has not been tried.
+
 An ID of which no copy and no record is left can take other bytes.
 
 1. The ID was never written. The voters are lost, and `recover` runs.

@@ -27,6 +27,8 @@ Every recovery after a lost disk needs `--lost`. Scripts that ran `recover --yes
 
 ## What cannot be fixed
 
+An independent audit found that this holds only in part. A successor with no majority of all servers could open for reads alone, so that two sides never both write. That has not been tried.
+
 An untrue `--lost`. Split the servers into sides A and B, with no voter's folder left.
 
 1. B is destroyed. The operator at A names B in `--lost`.
