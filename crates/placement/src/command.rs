@@ -152,6 +152,8 @@ pub enum Command {
         chunk: Chunk,
         withdrawn_at: u64,
     },
+    /// A voter has shown the leader a commit that this log lacks, which closes the log for good.
+    WentBack,
 }
 
 /// What a roll call awaits, besides the log's own servers, if the voters have too many bad disks.
@@ -159,8 +161,8 @@ pub enum Command {
 pub struct Summons {
     /// Servers that a voter knows of and its log does not. They may have joined in a part that is lost.
     pub strangers: BTreeSet<ServerId>,
-    /// Voters that went on beside empty folders although their own are copies. Only an admin can say
-    /// that nothing was committed since.
+    /// Voters that went on beside empty folders although their own may be copies. Only an admin can
+    /// say that nothing was committed since.
     pub copies: BTreeSet<ServerId>,
 }
 
@@ -218,6 +220,7 @@ impl Command {
             | Command::Quota(..)
             | Command::Withdraw(_)
             | Command::Readmit { .. }
+            | Command::WentBack
             | Command::Reserved => {}
         }
     }

@@ -18,6 +18,7 @@ mod proofs;
 mod replicas;
 mod reserve;
 mod resumed;
+mod seats;
 mod slow_lookups;
 mod snapshots;
 mod surveys;
