@@ -630,6 +630,24 @@ fn after_a_power_cut_the_log_is_shut_only_while_three_unfenced_servers_are_unhea
 }
 
 #[test]
+fn with_no_copysets_it_is_shut_only_while_some_server_is_unheard() {
+    use FaultKind::*;
+    let allows = |ms: u64, off_from_s, kind, voters: &[u16]| {
+        let faults = [during((off_from_s, 40), Kill, &[11]), during((20, 21), kind, voters)];
+        let mut history = history(&[put(A, (ms - 400, ms), Unavailable)], &faults);
+        history.header.awaits_every_server = true;
+        rules(&history).is_empty()
+    };
+    for off_from_s in [7, 19] {
+        assert!(allows(42_900, off_from_s, PowerLoss, &[0, 1, 2]));
+        assert!(!allows(43_100, off_from_s, PowerLoss, &[0, 1, 2]));
+    }
+    assert!(!allows(30_000, 25, PowerLoss, &[0, 1, 2]), "it had answered");
+    assert!(!allows(30_000, 19, PowerLoss, &[0, 1]), "a majority stayed up");
+    assert!(!allows(30_000, 19, Kill, &[0, 1, 2]), "no disk is in doubt");
+}
+
+#[test]
 fn a_read_that_is_busy_or_unanswered_needs_a_cause() {
     let judge = |ops: &[Op], faults: &[Fault]| {
         let mut history = history(&[&[acked()], ops].concat(), faults);

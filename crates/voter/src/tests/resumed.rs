@@ -567,8 +567,12 @@ fn voters_that_return_to_a_resumed_leader_of_the_same_term_deny_no_chunk_and_clo
         }
         twin.run(SECOND * 5);
         for voter in Vec::from_iter(twin.voters.keys().copied()) {
-            let reply = twin.ask(voter, Request::Locate(chunk(200).id));
-            assert_ne!(reply, Reply::Located(None), "seed {seed}");
+            for number in (0..30).chain([200]) {
+                let reply = twin.ask(voter, Request::Locate(chunk(number).id));
+                assert_ne!(reply, Reply::Located(None), "seed {seed}");
+                let is_found = matches!(reply, Reply::Located(Some(_)));
+                assert!(is_found || voter != leader || number == 200, "seed {seed}: {reply:?}");
+            }
         }
         assert!(twin.voters[&leader].core.state_machine().went_back());
     }
