@@ -26,7 +26,7 @@ def map_for_reading(cluster, path):
         raise Setup("the reader did not map the file")
 
 
-def serve(device, refuses_direct):
+def serve(device, refuses_direct=False):
     """Every name is one file, which is finished just after its first reading."""
     content = HALF
     while True:
