@@ -8,4 +8,4 @@
 
 **Test.** `a_disk_that_a_lost_server_returns_without_stays_lost`.
 
-**Still open.** A second `recover` with no table knows of no earlier loss, and adopts what the first withheld. No fix has been tried.
+**Still open.** A second `recover` with no table knows of no earlier loss, and adopts what the first withheld. No fix has been tried. `scripts/repro/failed-write-is-adopted-once-a-loss-is-forgotten --twice` shows it.
