@@ -1,0 +1,17 @@
+# After `recover`, batches of `follow` never pass an evicted run (open)
+
+## How it showed
+
+Found by an independent attempt to break the fixes of the store and of following. After `recover`, `follow --count 10 --cursor LAST` gives the same ten chunks of an evicted run each time. It warns of repeats. Also on 4a446ef2.
+
+## Cause, by reading
+
+All chunks of such a run have the cursor 0 (`Detour::AllRuns` in crates/client/src/follower/evicted_runs.rs).
+
+## Fix
+
+Open. No fix has been tried.
+
+## Test
+
+`scripts/repro/batches-never-pass-an-evicted-run` is expected to fail.
