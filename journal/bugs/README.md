@@ -14,15 +14,18 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A hung archive stopped reads of the others](archive/bug-hung-archive-stops-reads-of-other-archives.md)
 - [A killed `archive` filled its disk](archive/bug-killed-archive-fills-its-disk.md)
 - [A new archive hid chunks that `recover` had lost](archive/bug-new-archive-hides-chunks-that-recover-lost.md)
+- [A pack that returns after its run was archived cannot enter the archive (open)](archive/bug-returned-pack-and-archives.md)
 - [A retired file without its parts stops `archived unpack` (open)](archive/bug-half-dropped-retired-file-stops-unpack.md)
 - [A second `archive` dropped a retired inner run](archive/bug-second-archive-drops-a-retired-inner-run.md)
 - [A second `recover` evicted new chunks](archive/bug-second-recover-evicts-new-chunks.md)
 - [After `recover`, an eviction leaves unexplained copies on a server that was killed (open)](archive/bug-eviction-after-recover-leaves-unexplained-copies.md)
+- [After `recover`, batches of `follow` never pass an evicted run (open)](archive/bug-batches-never-pass-an-evicted-run.md)
 - [An archive can still go beneath a missing mount (open)](archive/bug-archive-still-goes-beneath-a-mount-that-has-served.md)
 - [An archive was made beneath a missing mount](archive/bug-archive-beneath-a-missing-mount.md)
 - [An archive was open to every account](archive/bug-archive-is-open-to-every-account.md)
 - [An evicted run's only copy can rot unnoticed (open)](archive/bug-rotten-archive-goes-unnoticed.md)
 - [An eviction changed the answers about inner runs](archive/bug-eviction-changes-answers-about-inner-runs.md)
+- [An eviction deals a finished series again (open)](archive/bug-eviction-deals-a-finished-series-again.md)
 - [An eviction deleted a late server's last copies](archive/bug-eviction-deletes-a-late-servers-last-copies.md)
 - [An open series denied frames that an eviction had brought back](archive/bug-open-series-denies-frames-that-evict-brought-back.md)
 - [An overtaken `archive` took over an evicted run](archive/bug-overtaken-archive-takes-over-an-evicted-run.md)
@@ -102,6 +105,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [With a low limit on open files, the stores took the voter's descriptors](consensus/bug-stores-take-the-voters-descriptors.md)
 - [With a rack off, one dead disk stops all writes](consensus/bug-copysets-need-every-voters-store.md)
 - [With no leader, running servers were called down, and too many voters were blamed](consensus/bug-untrue-words-with-no-leader.md)
+- [`scrub` passes voters that cannot restart (open)](consensus/bug-scrub-passes-voters-that-cannot-restart.md)
 - [`status` says `healthy` of three voters that are all needed (open)](consensus/bug-healthy-though-all-three-voters-are-needed.md)
 
 ## Interfaces
@@ -353,16 +357,19 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A `recover` that was killed and repeated did not ask how many servers there are](recovery/bug-killed-recover-skips-the-count.md)
 - [A cursor skipped chunks of a cluster that was put back from a backup](recovery/bug-restored-cluster-makes-a-cursor-skip.md)
 - [A disk that was mounted under a running server was overwritten](recovery/bug-04-late-mount.md)
-- [A failed write is adopted once the log has forgotten a loss (open)](recovery/bug-failed-write-is-adopted-once-a-loss-is-forgotten.md)
+- [A failed write is adopted once the log has forgotten a loss (partly open)](recovery/bug-failed-write-is-adopted-once-a-loss-is-forgotten.md)
 - [A foreign server that lacked a disk called that disk's IDs free](recovery/bug-foreign-server-lacks-a-disk.md)
+- [A frame changes its bytes at the next `recover` (open)](recovery/bug-frame-changes-its-bytes-at-the-next-recover.md)
 - [A full disk that had once crashed in a write could not register with a successor log](recovery/bug-full-disk-after-a-crash-holds-up-recover.md)
-- [A lost server that now has fewer disks keeps the log shut (open)](recovery/bug-lost-server-with-fewer-disks-keeps-the-log-shut.md)
+- [A lost server that now had fewer disks kept the log shut](recovery/bug-lost-server-with-fewer-disks-keeps-the-log-shut.md)
 - [A map that could not be saved was not saved again](recovery/bug-map-is-not-saved-again.md)
 - [A new run passed its quota during `recover`](recovery/bug-new-run-passes-its-quota-during-recover.md)
 - [A refused folder that was full or read-only kept its server's other disks out](recovery/bug-bare-folder-stops-the-other-disks.md)
 - [A report from a full disk could forget a committed copy, or undo a retirement](recovery/bug-report-from-a-full-disk-forgets-too-much.md)
 - [A restored log went on taking IDs although a server had shown that it went back](recovery/bug-late-witnesses.md)
 - [A retirement was undone, and later deleted new chunks](recovery/bug-24-retirement-undone.md)
+- [A returned pack is lost at the next `recover` (open)](recovery/bug-returned-pack-is-lost-at-the-next-recover.md)
+- [A returned pack reads as empty in a minority (open)](recovery/bug-returned-pack-reads-empty-in-a-minority.md)
 - [A running client never writes to a cluster that was restored (open)](recovery/bug-running-client-never-writes-to-a-restored-cluster.md)
 - [A second `init` denied a chunk and changed it](recovery/bug-22-second-init-changes-a-chunk.md)
 - [A series stalled in a new run during `recover`](recovery/bug-series-stalls-in-a-new-run.md)
@@ -374,7 +381,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A successor was open with one voter](recovery/bug-23-successor-with-one-voter.md)
 - [A voter whose own disk was mounted late never started](recovery/bug-late-mount-of-the-voters-disk.md)
 - [After `recover`, `runs` gives untrue times of commits (open)](recovery/bug-recover-makes-up-commit-times.md)
-- [After `recover`, a group of new chunks is dealt the old ones (open)](recovery/bug-new-group-is-dealt-old-frames-after-recover.md)
+- [After `recover`, a group of new chunks is dealt the old ones (partly open)](recovery/bug-new-group-is-dealt-old-frames-after-recover.md)
 - [After `recover`, an ID that lost every copy read as a rival's bytes](recovery/bug-recover-adopts-a-rival.md)
 - [After `recover`, intact frames of a series were `not-found` and took other bytes](recovery/bug-recover-breaks-a-chain.md)
 - [After a disk had failed, `recover` could name the wrong disk as not mounted](recovery/bug-recover-names-the-wrong-disk.md)
