@@ -9,6 +9,16 @@
 
 So it takes about 6% longer. Which fix costs that was not separated.
 
-`peak-with-faults` and `series` ran beside it on real multicast, but gave no figures: `scripts/figures` failed on a report with no count of repairs. That is mended.
+These ran in the same way, with `--fabric multicast --dir /dev/shm`. No run lost a frame or broke a promise.
+
+| | 4a446ef2 | 63374225 |
+|---|---|---|
+| `peak-with-faults`, MB/s | 3,307 / 3,426 / 3,360 | 3,400 / 3,430 / 3,377 |
+| Its CPU s/GB | 8.04 / 7.85 / 7.99 | 7.84 / 7.91 / 7.97 |
+| `series`, MB/s | 3,594 / 3,583 / 3,605 | 3,518 / 3,454 / 3,422 |
+| Its p99, ms | 1,298 / 1,419 / 1,227 | 1,388 / 1,539 / 1,528 |
+| Its CPU s/GB | 7.95 / 7.91 / 7.94 | 7.98 / 8.23 / 8.36 |
+
+The peak is unchanged, and a series of small frames is 4% slower. A series of large frames was not measured.
 
 Each bug's own file has its other costs, such as a wait for an operator.
