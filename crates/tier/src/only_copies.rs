@@ -245,6 +245,11 @@ impl OnlyCopies {
                 Err(error) => return Err(error.into()),
             }
         }
+        // A large file's object bears its ID. With no part left, that ID would name nothing.
+        let in_part = BTreeSet::from_iter(self.entries().map(|it| it.location().0.to_owned()));
+        for file in self.broken.difference(&in_part).flat_map(|key| ChunkId::new(key)) {
+            self.chunks.remove(&file);
+        }
         Ok(())
     }
 

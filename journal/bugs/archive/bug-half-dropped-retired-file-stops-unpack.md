@@ -1,17 +1,11 @@
-# A retired file without its parts stops `archived unpack` (open)
+# A retired file without its parts stopped `archived unpack`
 
-## How it showed
+Found by an independent test of the fixes for archives.
 
-Found by an independent test of the fixes for archives. A retired inner run's folder is deleted from the archive, and `archive` runs again. It keeps a large file's list of parts, without the parts.
+**How it showed.** A retired inner run's folder was deleted from the archive, and `archive` ran again. `archived unpack` then stopped at one of that run's large files, before the sound files.
 
-## Cause, by reading
+**Cause.** `take_retired` dropped the parts that it could not read, but kept the file that names them. And `unpack` ended at the first file that it could not read, whatever the reason.
 
-`take_retired` (crates/tier/src/only_copies.rs) drops the parts, but keeps the file's list of them. That came with the fix that keeps retired runs in a second archive.
+**Fix.** A retired file with no part left is dropped. One that still has a part keeps it. `unpack` names a damaged or missing file, goes on, and exits 4.
 
-## Fix
-
-Open. No fix has been tried.
-
-## Test
-
-`scripts/repro/half-dropped-retired-file-stops-unpack` is expected to fail.
+**Test.** `a_retired_file_whose_bytes_were_deleted_leaves_the_archive_altogether`, `unpacking_goes_on_past_a_damaged_or_missing_file_and_then_fails`

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use chunkcast_archive::Error::{Damaged, Missing};
 use chunkcast_archive::{Archive, Entry, Place, Source, Store, is_plain};
 use chunkcast_client::{ChunkId, Error, Run};
 use chunkcast_files::{Part, is_internal, list_of_manifest};
@@ -83,7 +84,7 @@ fn verify(archive: &Archive, json: bool) -> Result<()> {
 }
 
 fn unpack(which: Which, folder: PathBuf) -> Result<()> {
-    let (start, mut left_out) = (which.run.prefix().len(), 0_u64);
+    let (start, mut left_out, mut damaged) = (which.run.prefix().len(), 0_u64, 0_u64);
     let (output, mut has_links) = (OutputFolder::new(&folder)?, false);
     let mut reader = which.open()?;
     for linked in [false, true] {
@@ -101,6 +102,11 @@ fn unpack(which: Which, folder: PathBuf) -> Result<()> {
                 true => "cannot be a file's name".to_owned(),
                 false => match reader.unpack_file(entry, Path::new(name), &output) {
                     Err(clash) if clash.is::<Clash>() => clash.to_string(),
+                    Err(error) if is_damage(&error) => {
+                        output::note(format_args!("{id:?} cannot be read: {error:#}"));
+                        damaged += 1;
+                        return Ok(());
+                    }
                     other => return other.with_context(|| folder.join(name).display().to_string()),
                 },
             };
@@ -113,12 +119,19 @@ fn unpack(which: Which, folder: PathBuf) -> Result<()> {
         }
     }
     output.sync()?;
-    match left_out {
-        0 => Ok(()),
-        _ => {
+    match (damaged, left_out) {
+        (0, 0) => Ok(()),
+        (0, _) => {
             Err(bad_input(format!("{left_out} files are left out; read them with `archived get`")))
         }
+        _ => Err(Error::Unavailable).context(format!("{} files are left out", damaged + left_out)),
     }
+}
+
+/// Of one file, so that the others may still be read.
+fn is_damage(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Missing(_) | Damaged(_)))
+        || error.downcast_ref() == Some(&Error::Unavailable)
 }
 
 impl Which {

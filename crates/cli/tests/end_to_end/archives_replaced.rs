@@ -242,6 +242,28 @@ fn archived_get_writes_nothing_of_a_file_whose_last_part_is_damaged() {
 }
 
 #[test]
+fn unpacking_goes_on_past_a_damaged_or_missing_file_and_then_fails() {
+    let lab = &with_chunks(&["run/0", "run/1", "run/2"]);
+    lab.run("archive run tape").ok();
+    fs::write(lab.dir().join("tape/run/0"), "wrong").unwrap();
+    fs::remove_file(lab.dir().join("tape/run/1")).unwrap();
+    let unpacked = lab.run("archived unpack run tape out");
+    let names = fs::read_dir(lab.dir().join("out")).unwrap().map(|it| it.unwrap().file_name());
+    assert_eq!(Vec::from_iter(names), ["2"]);
+    unpacked.fails(4, "2 files");
+}
+
+#[test]
+fn a_retired_file_whose_bytes_were_deleted_leaves_the_archive_altogether() {
+    let lab = &with_chunks(&["run/kept/0"]);
+    lab.put("run/gone/movie", &crate::lab::frame(1, 66 << 20));
+    run_all(lab, &["archive run tape", "retire run/gone --yes"]);
+    fs::remove_dir_all(lab.dir().join("tape/run/gone")).unwrap();
+    run_all(lab, &["archive run tape", "archived unpack run tape out"]);
+    assert_eq!(lab.run("archived ls run tape").ok().text(), "run/kept/0\n");
+}
+
+#[test]
 fn a_forgotten_eviction_is_not_signed_anew_by_a_later_recover() {
     let lab = &with_chunks(&["run/0"]);
     run_all(lab, &["archive run tape", "evict run --yes"]);
