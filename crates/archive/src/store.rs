@@ -110,6 +110,14 @@ impl Store {
         self.call("", folder.run(|it| it.presence())).await
     }
 
+    /// Whether one missing mount may hide both this place and `other`.
+    pub async fn may_be_hidden_with(&self, other: &Place) -> Result<bool, Error> {
+        let (Backend::Folder(folder), Place::Folder(other)) = (&self.backend, other.clone()) else {
+            return Ok(false);
+        };
+        self.call("", folder.run(move |it| it.may_be_hidden_with(&other))).await
+    }
+
     /// Makes the folder, and marks it as an archive's. Without that mark it takes no object.
     pub async fn prepare(&self) -> Result<(), Error> {
         let Backend::Folder(folder) = &self.backend else { return Ok(()) };

@@ -1,14 +1,16 @@
 //! Refusing a folder that lies beneath a missing mount.
 
+use std::collections::BTreeMap;
+
 use chunkcast_archive::Error::{Damaged, Missing};
-use chunkcast_archive::{Archive, OWN_FOLDER, Presence, Store};
-use chunkcast_client::{Client, RunStage};
+use chunkcast_archive::{Archive, OWN_FOLDER, Place, Presence, Store};
+use chunkcast_client::{Archived, Client, RunStage};
 
 use crate::Error;
 use crate::archiving::archives_within;
 
 /// A folder with no mark is new, or an earlier release's, or not the one that is meant. The archives
-/// that the log has recorded there tell which.
+/// that the log has recorded there, and beside it, tell which.
 pub async fn check(client: &Client, store: &Store) -> Result<(), Error> {
     let refusal = |why| Error::Unmounted { why, mark: store.place().name_of(OWN_FOLDER) };
     match store.presence().await? {
@@ -18,7 +20,25 @@ pub async fn check(client: &Client, store: &Store) -> Result<(), Error> {
         }
         Presence::Unprepared | Presence::Absent => {}
     }
-    let (place, mut missed, mut after) = (store.place().to_string(), None, None);
+    for (name, recorded) in archives_by_place(client).await? {
+        let place = Place::parse(&name)?;
+        if !store.may_be_hidden_with(&place).await? {
+            continue;
+        }
+        match is_in_use(&Store::open(place.clone(), client.timeout())?, &recorded).await {
+            Ok(false) => {
+                return Err(refusal(format!("{name} lacks the archive of {}", recorded[0].run)));
+            }
+            Err(error) if place == *store.place() => return Err(error),
+            // Another place that hangs or fails is not a bare folder.
+            Ok(true) | Err(_) => {}
+        }
+    }
+    Ok(())
+}
+
+async fn archives_by_place(client: &Client) -> Result<BTreeMap<String, Vec<Archived>>, Error> {
+    let (mut places, mut after) = (BTreeMap::<_, Vec<_>>::new(), None);
     loop {
         let page = client.runs(None, after).await?;
         for outer in page.runs {
@@ -27,22 +47,32 @@ pub async fn check(client: &Client, store: &Store) -> Result<(), Error> {
                 let own = client.run_state(outer.run).await?.archive;
                 recorded.extend(own.map(|it| (outer.stage, it)));
             }
-            for (_, it) in recorded.into_iter().filter(|(_, it)| it.place == place) {
-                let found = match Archive::open(store.clone(), &it.run, it.manifest).await {
-                    Err(Missing(_)) => Archive::find_latest(store, &it.run).await.1.map(drop),
-                    opened => opened.map(drop),
-                };
-                match found {
-                    Err(Missing(_)) => missed = Some(it.run),
-                    Ok(()) | Err(Damaged(_)) => return Ok(()),
-                    Err(error) => return Err(error.into()),
-                }
+            for (_, archive) in recorded {
+                places.entry(archive.place.clone()).or_default().push(archive);
             }
         }
         after = page.next;
         if after.is_none() {
-            let why = missed.map(|run| format!("{place} lacks the archive of {run}"));
-            return why.map_or(Ok(()), |why| Err(refusal(why)));
+            return Ok(places);
         }
     }
+}
+
+/// Whether it has its mark, or any of the archives that were recorded there.
+async fn is_in_use(store: &Store, recorded: &[Archived]) -> Result<bool, Error> {
+    if matches!(store.presence().await?, Presence::Prepared) {
+        return Ok(true);
+    }
+    for it in recorded {
+        let found = match Archive::open(store.clone(), &it.run, it.manifest).await {
+            Err(Missing(_)) => Archive::find_latest(store, &it.run).await.1.map(drop),
+            opened => opened.map(drop),
+        };
+        match found {
+            Err(Missing(_)) => {}
+            Ok(()) | Err(Damaged(_)) => return Ok(true),
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(false)
 }

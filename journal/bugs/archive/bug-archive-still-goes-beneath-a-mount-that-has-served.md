@@ -1,20 +1,14 @@
-# An archive can still go beneath a missing mount (open)
+# An archive still went beneath a mount that had served
 
-## How it showed
+Found by an independent test of the fixes for archives.
 
-Found by an independent test of the fixes for archives. The log has an archive at MOUNT/2026, and MOUNT is unmounted.
+**How it showed.** The log had an archive at MOUNT/2026, and MOUNT was unmounted. `archive` to MOUNT/2027 and `evict` succeeded if the mount point had mode 700 or held any file, and so they did to MOUNT itself. The mount then hid the only copy.
 
-`archive` to MOUNT/2027 and `evict` succeed if the mount point has mode 700 or holds any file.
-So they do to MOUNT itself. Once it is mounted, the run cannot be read.
+**Cause.** Only the archives that were recorded at the very same place counted as evidence.
 
-## Cause, by reading
+**Fix.** So do those at a place around `DEST`, and those within or beside it if the folder around both could be a bare mount point: it is not a mounted file system, and has no other folder.
+Refusing beside every missing archive was weighed. It would stop the usual repair of a lost one, which is to archive again next to it.
 
-crates/archive/src/store/folder.rs takes a mount point for a real folder if it has mode 700 or holds any file. crates/tier/src/mounts.rs looks only for archives that are recorded at the very same place.
+**Cost and limits.** The first archive in a folder can wait one timeout for a neighbour that hangs. A mount that has never served and that `/etc/fstab` does not list is not noticed, unless its mount point is empty and `DEST` lies below it. Nor is one whose bare mount point has other folders, or a volatile file system.
 
-## Fix
-
-Open. No fix has been tried.
-
-## Test
-
-`scripts/repro/archive-still-goes-beneath-a-mount-that-has-served` is expected to fail.
+**Test.** `no_archive_is_made_beside_those_that_a_missing_mount_hides`

@@ -111,14 +111,32 @@ impl Folder {
             return Ok(Presence::Unprepared);
         }
         let nearest = self.root.ancestors().find(|it| it.exists()).unwrap_or(Path::new("/"));
-        let is_mounted = nearest.metadata()?.dev() != nearest.join("..").metadata()?.dev();
         let is_empty = fs::read_dir(nearest).is_ok_and(|mut it| it.next().is_none());
         // As `mktemp` makes them.
         let is_scratch = nearest.metadata()?.mode() & 0o777 == PRIVATE_FOLDER;
-        Ok(match is_empty && !is_mounted && !is_scratch {
+        Ok(match is_empty && !is_mounted(nearest)? && !is_scratch {
             true => Presence::Unmounted(nearest.into()),
             false => Presence::Absent,
         })
+    }
+
+    /// Beneath a bare mount point there are no folders but those that were made on the way to a place.
+    pub fn may_be_hidden_with(&self, other: &Path) -> io::Result<bool> {
+        let existing = || self.root.ancestors().filter(|it| it.exists());
+        let around_both = existing().find(|it| other.starts_with(it));
+        let Some((nearest, around_both)) = existing().next().zip(around_both) else {
+            return Ok(false);
+        };
+        let leads_elsewhere = |entry: fs::DirEntry| {
+            let path = entry.path();
+            entry.file_type().is_ok_and(|it| it.is_dir())
+                && !self.root.starts_with(&path)
+                && !other.starts_with(&path)
+        };
+        let is_bare = fs::read_dir(around_both).is_ok_and(|it| !it.flatten().any(leads_elsewhere))
+            && !is_mounted(around_both)?;
+        Ok(self.root.starts_with(other)
+            || is_bare && nearest.metadata()?.dev() == around_both.metadata()?.dev())
     }
 
     pub fn prepare(&self) -> io::Result<()> {
@@ -187,6 +205,10 @@ impl Folder {
         }
         Ok(())
     }
+}
+
+fn is_mounted(folder: &Path) -> io::Result<bool> {
+    Ok(folder.metadata()?.dev() != folder.join("..").metadata()?.dev())
 }
 
 /// A mount point around `path` that `fstab` lists, and on which nothing is mounted.

@@ -27,6 +27,25 @@ fn no_archive_is_made_beneath_a_missing_mount() {
 }
 
 #[test]
+fn no_archive_is_made_beside_those_that_a_missing_mount_hides() {
+    let lab = &with_chunks(&["old/0", "new/0"]);
+    let (point, away) = (lab.dir().join("mnt"), lab.dir().join("away"));
+    lab.run("archive old mnt/2026").ok();
+    fs::rename(&point, &away).unwrap();
+    fs::create_dir(&point).unwrap();
+    fs::write(point.join("NOT_MOUNTED"), "").unwrap();
+    for dest in ["mnt", "mnt/2027", "mnt/2026/late"] {
+        lab.run(&format!("archive new {dest}")).fails(4, "mounted");
+    }
+    fs::create_dir(point.join("2027")).unwrap();
+    lab.run("archive new mnt/2027").fails(4, "mounted");
+    lab.run("archive new elsewhere").ok();
+    fs::remove_dir_all(&point).unwrap();
+    fs::rename(&away, &point).unwrap();
+    lab.run("archive new mnt/2027").ok();
+}
+
+#[test]
 fn an_archive_is_private_until_its_mark_is_opened() {
     let lab = &with_chunks(&["a/deep/0", "b/0"]);
     let tape = lab.dir().join("tape");
