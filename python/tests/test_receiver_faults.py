@@ -716,7 +716,7 @@ def test_a_retired_series_leaves_memory_and_the_spool_to_the_next(
     with receiving(own_cluster, port, "run", tmp_path / "spool", *options) as receiver:
         send(push, unwanted)
         await_acknowledged(receiver, len(unwanted), seconds=120)
-        assert receiver.metric("retired_total") >= len(unwanted)
+        assert receiver.metric("retired_total") == len(unwanted)
         with own_cluster.connect() as client:
             assert {client.get(it.id) for it in client.list("run/late-")} == set(unwanted)
         receiver.await_metric("spool_messages", 0)

@@ -417,7 +417,11 @@ impl Delivery {
             }
         }
         if let Some(refusal) = outcome.clone().err().filter(is_closed) {
-            outcome = self.divert(id, message, note, refusal).await;
+            let diverted = self.divert(id, message, note).await;
+            if diverted.as_ref().err().is_none_or(is_closed) {
+                self.count_late(id, &refusal, diverted.as_ref().ok());
+            }
+            outcome = diverted.map(drop);
         }
         self.counters.count_write(outcome.as_ref().err(), message.len());
         self.is_cluster_silent.fetch_and(outcome.is_err(), Relaxed);
@@ -431,13 +435,7 @@ impl Delivery {
         id: &ChunkId,
         message: &Bytes,
         note: Option<&Note>,
-        refusal: Error,
-    ) -> Result<(), Error> {
-        let (counter, stage) = match refusal {
-            Error::Retired => (&self.counters.retired, "retired"),
-            _ => (&self.counters.sealed, "sealed"),
-        };
-        let count = counter.fetch_add(1, Relaxed) + 1;
+    ) -> Result<ChunkId, Error> {
         let (client, run, series) = (self.files.client(), &self.tracker.run, parent(id.as_str()));
         let late = late(run, id, message).ok_or(Error::Sealed)?;
         if id.as_str().ends_with("/end") {
@@ -451,19 +449,24 @@ impl Delivery {
             }
         }
         match self.files.put(late.clone(), message.clone()).await {
-            Ok(_) if count.is_power_of_two() => {
-                tracing::error!(
-                    count,
-                    "{id} came after its run was {stage}, and is kept as {late}"
-                );
-                Ok(())
-            }
             Err(error) if is_closed(&error) => {
                 let is_open = client.run_state(run.clone()).await?.summary.stage == RunStage::Open;
                 // If only this minute's run is closed, the next minute's will take the message.
                 Err(if is_open { Error::Busy } else { Error::Sealed })
             }
-            outcome => outcome.map(drop),
+            outcome => outcome.map(|_| late),
+        }
+    }
+
+    /// Once for a message, however many attempts it took.
+    fn count_late(&self, id: &ChunkId, refusal: &Error, kept_as: Option<&ChunkId>) {
+        let (counter, stage) = match refusal {
+            Error::Retired => (&self.counters.retired, "retired"),
+            _ => (&self.counters.sealed, "sealed"),
+        };
+        let count = counter.fetch_add(1, Relaxed) + 1;
+        if let Some(late) = kept_as.filter(|_| count.is_power_of_two()) {
+            tracing::error!(count, "{id} came after its run was {stage}, and is kept as {late}");
         }
     }
 
