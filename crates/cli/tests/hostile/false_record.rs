@@ -139,6 +139,11 @@ fn after_new_keys_status_waits_for_every_holder_and_its_stamp_is_void_with_the_n
     cluster.start_alone(THIEF);
     let read = outcome(cluster.run(&format!("get {forged} --timeout 10")));
     assert!(read.is_err(), "the reader took made-up bytes");
+
+    cluster.stop(0);
+    cluster.start(5);
+    assert!(within(60, || cluster.receipts()["servers"] == serde_json::json!(["server:5"])));
+    assert_ne!(cluster.receipts()["state"], "demanded");
 }
 
 /// Nothing asks the servers to earn receipts, and the readers demand none.
