@@ -321,7 +321,10 @@ class Judge:
         self.expect(len(set(call.holders)) == 3, "1: three distinct holders", call)
         for other in successes:
             if other.generation == call.generation:
-                self.expect(other.holders == call.holders, "6: one placement a generation", (call, other))
+                # An unconfirmed answer from before a `recover` has no generation, and says 0.
+                has_none = call.generation == 0 and not call.confirmed and not other.confirmed
+                has_none = has_none and any(it.recovered and it.start < max(call.end, other.end) for it in self.faults)
+                self.expect(has_none or other.holders == call.holders, "6: one placement a generation", (call, other))
             elif other.holders and other.end < call.start and call.confirmed:
                 self.expect(other.generation < call.generation, "6: no going back", (other, call))
 

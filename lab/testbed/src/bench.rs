@@ -148,6 +148,8 @@ pub fn run(
     history.header = workload.history_header();
     let efforts = clients.collect(&cluster, &mut history)?;
     if durable {
+        // Settling starts every server that is down.
+        journal.casualties(&cluster.slots());
         journal.survive(settle(&cluster, &admin, &history))?;
     }
     let mut measured = meter.finish(&admin, &efforts, settings, &mut history);
