@@ -64,7 +64,7 @@ class NoMajority(Transient):
 
 
 class Busy(Transient):
-    """The cluster has more writes than it can take."""
+    """The cluster, or the link to it, has more than it can take."""
 
 
 class NoSpace(Busy):

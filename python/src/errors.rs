@@ -31,7 +31,7 @@ pub fn of_call(error: Error) -> PyErr {
         Error::NoMajority | Error::AwaitingVoters | Error::RecoveryInMinority => {
             NoMajority::new_err(words)
         }
-        Error::Busy => Busy::new_err(words),
+        Error::Busy | Error::TooManyClients => Busy::new_err(words),
         Error::NoSpace => NoSpace::new_err(words),
         Error::Conflict => Conflict::new_err(words),
         Error::Retired => Retired::new_err(words),

@@ -21,7 +21,11 @@ pub enum Error {
     /// A kind of [`Unavailable`](Error::Unavailable) that may need an operator.
     #[error("unavailable: {0}")]
     Waiting(Wait),
-    #[error("no-majority: too few voters are in reach; check them and the network, then try again")]
+    /// In the 2 s within which this is said, voters that give no sign cannot be told from absent ones.
+    #[error(
+        "no-majority: too few voters are in reach, or they are too overloaded to answer; check them \
+         and the network, then try again"
+    )]
     NoMajority,
     /// A kind of [`NoMajority`](Error::NoMajority) that may need an operator.
     #[error(
@@ -40,8 +44,18 @@ pub enum Error {
          or name any that are gone for good in `chunkcast recover --lost`"
     )]
     RecoveryInMinority,
-    #[error("busy: the cluster has more writes than it can take; slow down and try again")]
+    /// For some seconds, a cut that comes while all is slow looks the same.
+    #[error(
+        "busy: the cluster or the link to it has more than it can take, unless a slow link has just \
+         been cut; slow down and try again"
+    )]
     Busy,
+    /// A kind of [`Busy`](Error::Busy).
+    #[error(
+        "busy: the voters have no room for another client with this key; close idle clients, give \
+         programs keys of their own, or raise the servers' limit on open files"
+    )]
+    TooManyClients,
     #[error(
         "busy: the servers' disks are full or have failed; retire runs, add servers or free space"
     )]
@@ -113,7 +127,7 @@ impl Error {
             Error::NoMajority | Error::AwaitingVoters | Error::RecoveryInMinority => {
                 ErrorKind::NoMajority
             }
-            Error::Busy | Error::NoSpace => ErrorKind::Busy,
+            Error::Busy | Error::TooManyClients | Error::NoSpace => ErrorKind::Busy,
             Error::Conflict => ErrorKind::Conflict,
             Error::Denied => ErrorKind::Denied,
             Error::Retired => ErrorKind::Retired,

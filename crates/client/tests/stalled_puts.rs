@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use chunkcast_client::Error;
 use chunkcast_client::core::{Call, ClientConfig, ClientCore, Command, Finished};
 use chunkcast_transfer::{SenderConfig, Transport};
 use chunkcast_wire::*;
@@ -29,6 +30,10 @@ struct Rig {
     offers: BTreeMap<TransferId, Offer>,
     /// What the client reads in its next step.
     socket: Vec<(ServerId, Control)>,
+    /// Servers from this number on are silent, and so is the voter if that is 0.
+    running: u16,
+    /// In datagrams and on streams.
+    sent_bytes: usize,
 }
 
 fn addr(server: ServerId) -> Addr {
@@ -41,10 +46,14 @@ fn chunk(token: u64) -> Chunk {
 
 impl Rig {
     fn new(fault: Fault) -> Rig {
+        Rig::with_bound(fault, None)
+    }
+
+    fn with_bound(fault: Fault, rate_limit_bits: Option<u64>) -> Rig {
         let sender = SenderConfig {
             transport: Transport::Fanout,
             mtu: 1500,
-            rate_limit_bits: None,
+            rate_limit_bits,
             share_transfers: false,
             seed: 1,
         };
@@ -54,7 +63,7 @@ impl Rig {
         map.version = 1;
         let core = ClientCore::new(ClientConfig { sender, may_write: true }, map, Time::ZERO);
         let (out, keepers, offers, socket) = Default::default();
-        Rig { core, out, now_ms: 0, fault, keepers, offers, socket }
+        Rig { core, out, now_ms: 0, fault, keepers, offers, socket, running: 9, sent_bytes: 0 }
     }
 
     fn now(&self) -> Time {
@@ -91,14 +100,19 @@ impl Rig {
         }
         self.core.poll(now, &mut self.out);
         for (stream, op) in std::mem::take(&mut self.out.net.stream_ops) {
-            if let StreamOp::Send(message) = op {
+            if let StreamOp::Send(message) = op
+                && self.running > 0
+            {
+                self.sent_bytes += codec::encoded_len(&message);
                 let answer = StreamEvent::Message(self.voters_answer(message));
                 self.core.on_stream(now, stream, answer, &mut self.out);
             }
         }
+        self.sent_bytes += self.out.net.transmits.iter().map(Transmit::wire_bytes).sum::<usize>();
         for Transmit { to, body, .. } in std::mem::take(&mut self.out.net.transmits) {
             let server = ServerId(to.port() / 2);
             if let Body::Control(control) = body
+                && server.0 < self.running
                 && let Some(answer) = self.servers_answer(server, control)
             {
                 self.socket.push((server, answer));
@@ -218,16 +232,12 @@ fn replaces_keepers_that_stop_at(progress: Progress) {
     }
 }
 
-// Known issue: a lone put has no younger write to show that the log goes on.
 #[test]
-#[should_panic(expected = "Busy")]
 fn three_keepers_whose_claims_do_not_reach_the_log_are_replaced() {
     replaces_keepers_that_stop_at(Progress::Stored);
 }
 
-// Known issue: a lone put has no younger write to show that the log goes on.
 #[test]
-#[should_panic(expected = "Busy")]
 fn three_keepers_that_hear_no_more_of_their_claims_are_replaced() {
     replaces_keepers_that_stop_at(Progress::Counted);
 }
@@ -256,4 +266,58 @@ fn a_freeze_does_not_lengthen_a_lone_puts_wait_for_its_last_holder() {
 #[test]
 fn a_freeze_does_not_lengthen_a_busy_writers_wait_for_a_last_holder() {
     replaces_the_last_holder_after_a_freeze(true);
+}
+
+#[test]
+fn what_small_writes_ask_of_their_voter_counts_against_the_rate_bound() {
+    [60, 125, 250, 1000].into_iter().for_each(small_calls_end_within_a_bound_of);
+}
+
+fn small_calls_end_within_a_bound_of(bytes_per_ms: usize) {
+    let mut rig =
+        Rig::with_bound(Fault::ClaimsStopAt(Progress::Stored), Some(8000 * bytes_per_ms as u64));
+    for token in 1..=1000 {
+        let id = ChunkId::new(&format!("run/{token:0200}")).unwrap();
+        let call = match token % 2 {
+            0 => Call::Locate(id),
+            _ => Call::Put { chunk: Chunk::of(id, b"").unwrap(), bytes: Bytes::new() },
+        };
+        let (waited, timeout) = (Duration::ZERO, Duration::from_secs(60));
+        rig.core.on_input(rig.now(), Command::Start { token, call, waited, timeout }, &mut rig.out);
+    }
+    while rig.out.effects.len() < 1000 {
+        rig.step();
+        assert!(rig.sent_bytes <= rig.now_ms as usize * bytes_per_ms + (64 << 10));
+    }
+    for Finished { token, result, .. } in rig.out.effects {
+        assert_eq!(result.err(), (token % 2 == 0).then_some(Error::NotFound), "call {token}");
+    }
+}
+
+/// Returns the errors of the calls that `start` makes, once only so many servers run.
+fn errors_beside(running: u16, start: fn(&mut Rig, u64)) -> Vec<Option<Error>> {
+    let mut rig = Rig { running, ..Rig::new(Fault::LastHolderHearsNothing) };
+    while rig.out.effects.len() < 3 {
+        if rig.now_ms.is_multiple_of(2000) {
+            let token = 1 + rig.now_ms;
+            start(&mut rig, token);
+        }
+        rig.step();
+    }
+    rig.out.effects.into_iter().map(|it| it.result.err()).collect()
+}
+
+#[test]
+fn a_write_that_only_two_servers_answer_is_unavailable() {
+    assert_eq!(errors_beside(2, Rig::put), vec![Some(Error::Unavailable); 3]);
+}
+
+#[test]
+fn a_write_that_waits_for_memory_in_a_minority_says_no_majority() {
+    let wait = |rig: &mut Rig, token| {
+        let timeout = Duration::from_millis(TIMEOUT_MS);
+        rig.core.on_input(rig.now(), Command::Wait { token, timeout }, &mut rig.out);
+    };
+    assert_eq!(errors_beside(0, wait), vec![Some(Error::NoMajority); 3]);
+    assert_eq!(errors_beside(9, wait), vec![Some(Error::Busy); 3]);
 }

@@ -12,6 +12,7 @@
 //! on each heartbeat, and moves to any that is far quicker. If all are slow, it stays.
 
 mod link;
+mod long_waits;
 mod majority;
 mod maps;
 mod search;
@@ -28,6 +29,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use self::link::{Connection, VoterLink};
+use self::long_waits::LongWaits;
 pub use self::majority::Quorum;
 use self::majority::{MajorityWatch, Proof};
 use self::search::Search;
@@ -61,9 +63,11 @@ pub struct Attachment {
     /// Since when the voter in use has been missing, silent or without a leader.
     leaderless_since: Option<Time>,
     search: Search,
+    long_waits: LongWaits,
     /// The place of the voter that was last compared with a slow one in use, and when.
     compared: (usize, Time),
     majority: MajorityWatch,
+    polled_at: Time,
     /// When the owner was asked to poll again.
     wake_at: Time,
     /// The voters at whose addresses a handshake was refused.
@@ -107,8 +111,10 @@ impl Attachment {
             answers: FailureDetector::new(timeouts::ANSWER_GAP),
             leaderless_since: Some(now),
             search: Search::default(),
+            long_waits: LongWaits::default(),
             compared: (0, Time::ZERO),
             majority: MajorityWatch::new(now),
+            polled_at: now,
             wake_at: Time::NEVER,
             refusers: BTreeSet::new(),
             accepted: false,
@@ -206,6 +212,11 @@ impl Attachment {
         majority.has_proof().then(|| (majority.proven_at(), stalled, majority.proof_due_at(now)))
     }
 
+    /// Whether a majority has been in reach so lately that no newer proof is missed yet.
+    pub fn has_fresh_majority(&self, now: Time) -> bool {
+        self.majority.is_fresh(now)
+    }
+
     /// Whether a majority is in reach, but has no leader. A call that ends then is `busy`.
     pub fn awaits_election(&self, now: Time) -> bool {
         self.route().is_none() && self.majority.is_fresh(now)
@@ -231,10 +242,33 @@ impl Attachment {
     }
 
     /// Whether most voters refuse this node's key, and no node has accepted it. One that refuses may
-    /// be of another cluster, and have only inherited a voter's address.
+    /// be of another cluster, and have only inherited a voter's address. Of those that have other keys of
+    /// this very cluster, one is enough then, and most are even if the key used to be accepted.
     pub fn denied(&self) -> bool {
         let refusers = self.links.iter().filter(|link| self.refusers.contains(&link.voter));
-        !self.accepted && refusers.count() > self.links.len() / 2
+        let with_other_keys = self.links.iter().filter(|link| link.has_other_keys).count();
+        match self.accepted {
+            true => with_other_keys > self.links.len() / 2,
+            false => with_other_keys > 0 || refusers.count() > self.links.len() / 2,
+        }
+    }
+
+    /// See [`chunkcast_wire::Core::on_other_keys`].
+    pub fn on_other_keys(&mut self, stream: StreamId) {
+        if let Some(index) = self.index_of(stream) {
+            self.links[index].has_other_keys = true;
+        }
+    }
+
+    /// Whether most voters are in reach, and this node lacks the log because they have no room for it.
+    pub fn is_turned_away(&self, now: Time) -> bool {
+        let is_full = |link: &&VoterLink| now < link.full_until;
+        let answers = |it: &Connection| it.status.is_some() && now < it.suspect_at();
+        let runs =
+            |link: &&VoterLink| is_full(link) || link.connection.as_ref().is_some_and(answers);
+        self.route().is_none()
+            && self.links.iter().any(|link| is_full(&link))
+            && self.links.iter().filter(runs).count() > self.links.len() / 2
     }
 
     /// Whether some node of the cluster has accepted this node's key.
@@ -263,11 +297,15 @@ impl Attachment {
             return Heard::Handled;
         }
         let Some(index) = self.index_of(stream) else { return Heard::Other(event) };
+        if let StreamEvent::Message(_) = event {
+            self.on_whole_message(index);
+        }
         match event {
             StreamEvent::Up { peer, .. } if peer != Role::Server(self.links[index].voter) => {
                 self.disconnect(now, index, net);
             }
             StreamEvent::Up { .. } => {
+                self.links[index].has_other_keys = false;
                 let took = self.connection(index).silence(now);
                 self.majority.on_delay(now, took);
             }
@@ -285,6 +323,11 @@ impl Attachment {
             }
             StreamEvent::Message(Message::Pong { status, majority_age_ms }) => {
                 self.on_pong(now, index, status, majority_age_ms, net);
+            }
+            StreamEvent::Message(Message::TooManyStreams) => {
+                self.accepted = true;
+                self.links[index].full_until = now + timeouts::NO_ROOM_FOR_STREAM;
+                return self.on_stream(now, stream, StreamEvent::Closed { denied: false }, net);
             }
             StreamEvent::Message(Message::StatusChanged(status)) => {
                 self.on_status_changed(now, index, status);
@@ -345,10 +388,13 @@ impl Attachment {
         // Only a routine ping leads back to the first choice, and those are seconds apart.
         let may_return = index == 0 && prompt && self.links[0].upkeep_pinged_at == pinged_at;
         let may_return = may_return && self.connection(index).standing_delay().is_none();
+        let may_return = may_return && now >= self.links[0].avoided_until;
         let is_better = match status.leader_term {
+            _ if self.awaits_rest_of_message(now) => false,
             Some(_) if is_quicker || may_return => true,
             Some(_) if self.would_crowd(now, now - pinged_at) && !in_use_is_silent => false,
-            Some(_) => now >= self.search_from() || self.route().is_none(),
+            Some(_) if self.has_overdue_request() && now >= self.links[index].avoided_until => true,
+            Some(_) => now >= self.unfit_from() || self.route().is_none(),
             // It will at least say at once when there is a leader again.
             None => in_use_is_silent,
         };
@@ -400,8 +446,13 @@ impl Attachment {
 
     fn switch_to(&mut self, now: Time, index: usize, net: &mut NetOut) {
         if let Some(old) = self.current.and_then(|stream| self.index_of(stream)) {
-            net.send(self.connection(old).stream, Message::Standby);
-            self.links[old].upkeep_at = now + timeouts::STANDBY_PING.pause(0, &mut self.rng);
+            if self.connection(old).arriving_at.is_some() {
+                // The rest would share our link with the next voter's copy.
+                self.disconnect(now, old, net);
+            } else {
+                net.send(self.connection(old).stream, Message::Standby);
+                self.links[old].upkeep_at = now + timeouts::STANDBY_PING.pause(0, &mut self.rng);
+            }
         }
         // A voter sends no outcomes during `Standby`, so even a return to it is a new route.
         self.last_route = None;
@@ -429,6 +480,7 @@ impl Attachment {
     /// `waiting` says that the owner expects an answer from the voter, so silence matters at once.
     pub fn poll(&mut self, now: Time, waiting: bool, net: &mut NetOut) -> Time {
         self.majority.on_polled(now, self.wake_at);
+        self.polled_at = now;
         self.review_route(now);
         for connection in self.links.iter_mut().filter_map(|link| link.connection.as_mut()) {
             if std::mem::take(&mut connection.wants_ping) && !connection.owes_pong() {

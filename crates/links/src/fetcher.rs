@@ -1,20 +1,25 @@
 //! Fetching committed chunks from their holders.
 
+mod admission;
+mod line;
 mod rate;
 #[cfg(test)]
 mod tests;
+mod waste;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_wire::{
-    Backoff, ClusterMap, Holder, Location, Message, NetOut, Record, Refusal, Reply, Request,
-    ServerId, Slice, StreamEvent, StreamId, Time, TimeoutEstimator, timeouts,
+    Backoff, ClusterMap, Holder, Message, NetOut, Record, Refusal, Reply, Request, ServerId, Slice,
+    StreamEvent, StreamId, Time, TimeoutEstimator, timeouts,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use self::admission::Admission;
+use self::line::{BYPASS, FIRST, Line, LineId, Owed, choose_line, lines_to};
 use self::rate::{Rate, WINDOW_BYTES_MIN};
 
 /// Beyond this many streams, each is closed as soon as it is idle. It must exceed the number of
@@ -26,6 +31,8 @@ const FIRST_NANOS_PER_BYTE: f64 = 8.0;
 const TELLING_REPLY_BYTES: u32 = 256 << 10;
 /// The wait for a holder's first reply is doubled at most this often.
 const MAX_SLOW_STARTS: u32 = 4;
+/// One fetch goes back this often to holders whose streams broke, so that it ends even if all keep breaking.
+const MAX_REDIALS: u32 = 32;
 
 /// The end of a fetch: the bytes, not verified yet, or none if every holder failed.
 pub struct Fetched {
@@ -34,10 +41,19 @@ pub struct Fetched {
     pub bytes: Option<Bytes>,
     /// The holder that gave them.
     pub holder: Option<ServerId>,
-    /// Some holder refused only because it was busy.
-    pub busy: bool,
+    /// Why there are no bytes.
+    pub failure: Option<Failure>,
     /// The holders whose last word was that they cannot serve it.
     pub unable: BTreeSet<ServerId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Failure {
+    Unavailable,
+    /// Some holder refused only because it was busy.
+    Busy,
+    /// It would have ended after its deadline, so nobody was asked.
+    Shed,
 }
 
 /// Asks the least busy holder, and the next whenever one refuses or falls silent. Silence is
@@ -48,13 +64,12 @@ pub struct Fetched {
 /// Nor does one join a queue that, going by the time since its last reply, takes longer than the read has waited.
 /// A holder that owes only large replies also gets one small hedge, which adds little to them.
 ///
-/// A large reply that only trickles in is hedged too, but its stream is kept for as long as it does.
+/// A large reply that only trickles in is hedged too, and the slower of two is cut short.
 ///
 /// A large reply may be long in starting. So a ping goes ahead of a large request on an
 /// idle stream, and a frozen holder shows in the same short time whatever the chunk's size.
 ///
-/// Large fetches wait their turn while holders that are not silent owe a window of bytes. More would
-/// only share the same link, until each took so long that it was given up. The window, and the number
+/// Fetches wait their turn for a window of bytes. That, and the number
 /// of streams to a holder, grow with the rate at which replies come. A small fetch that would wait
 /// long behind large replies takes a stream of its own.
 ///
@@ -75,8 +90,7 @@ pub struct Fetcher {
     unwanted: Vec<StreamId>,
     /// Fetches that need another holder.
     stalled: Vec<u64>,
-    /// Large fetches that have not begun, oldest first.
-    queued: VecDeque<u64>,
+    admission: Admission,
     finished: VecDeque<Fetched>,
     requests_sent: u64,
     nanos_per_byte: f64,
@@ -84,6 +98,7 @@ pub struct Fetcher {
     ping_timeout: TimeoutEstimator,
     /// How long a stream is quiet before a small reply that is still wanted.
     reply_timeout: TimeoutEstimator,
+    reply_timed_at: Time,
     check_at: Time,
     rng: SmallRng,
 }
@@ -95,7 +110,12 @@ struct Fetch {
     untried: Vec<ServerId>,
     /// Request numbers and whom they went to, oldest first.
     open: Vec<(u64, ServerId)>,
+    /// The holders that have refused, or whose streams have broken.
     refused: Vec<ServerId>,
+    redials: u32,
+    /// Those that were cut short, as another was ahead.
+    outrun: Vec<ServerId>,
+    deadline: Time,
     /// The holders that have the bytes but have not heard of the commit, and so are told of it.
     undecided: Vec<ServerId>,
     busy: bool,
@@ -124,80 +144,12 @@ impl Fetch {
         }
     }
 
-    /// A holder that was busy, or was mending its copy, may be able to serve it by now.
+    /// A holder that was busy, was restarting or was mending its copy may be able to serve it by now.
     fn forgive_if_stuck(&mut self, now: Time, rng: &mut SmallRng) {
         if self.untried.is_empty() && !self.open.is_empty() && now >= self.ask_again_at {
             self.untried = std::mem::take(&mut self.refused);
             self.ask_again_at = now + self.backoff.next_pause(rng);
         }
-    }
-}
-
-/// A holder, and which of the streams to it.
-type LineId = (ServerId, u8);
-
-/// The line that a holder's first request opens. Further ones get requests only once they are up.
-const FIRST: u8 = 0;
-/// The line by which small replies pass large ones.
-const BYPASS: u8 = u8::MAX;
-
-fn lines_to(lines: &BTreeMap<LineId, Line>, server: ServerId) -> impl Iterator<Item = (u8, &Line)> {
-    lines.range((server, FIRST)..=(server, u8::MAX)).map(|(&(_, index), line)| (index, line))
-}
-
-struct Line {
-    stream: StreamId,
-    /// The token and size of each unanswered request.
-    requests: BTreeMap<u64, (u64, u32)>,
-    /// The last reply, or the request that ended an idle spell.
-    active_at: Time,
-    /// When the unanswered ping left.
-    pinged_at: Option<Time>,
-    /// When the holder last completed a handshake or sent a message.
-    heard_at: Option<Time>,
-    /// When part of a reply last came.
-    arriving_at: Time,
-    replied_at: Option<Time>,
-    silent: bool,
-    /// Of a first line: a bypass beside it was closed before its first reply.
-    has_lost_bypass: bool,
-}
-
-impl Line {
-    fn new(now: Time, stream: StreamId) -> Line {
-        Line {
-            stream,
-            requests: BTreeMap::new(),
-            active_at: now,
-            pinged_at: None,
-            heard_at: None,
-            arriving_at: Time::ZERO,
-            replied_at: None,
-            silent: false,
-            has_lost_bypass: false,
-        }
-    }
-
-    /// A stream that falls silent may be caught in TCP's backoff, so it is replaced. But if the holder
-    /// has accepted a new one and is still silent, it is slow, and yet another would only add to its work.
-    fn stuck_after(&self, slow_starts: u32) -> Duration {
-        match self.heard_at {
-            Some(_) if self.replied_at.is_none() => timeouts::HOLDER_SLOW * (1 << slow_starts),
-            _ => timeouts::HOLDER_STUCK,
-        }
-    }
-
-    fn owed_bytes(&self) -> u64 {
-        self.requests.values().map(|&(_, size)| u64::from(size) + 1).sum()
-    }
-
-    fn owes_small_reply(&self) -> bool {
-        self.requests.values().any(|&(_, size)| size < TELLING_REPLY_BYTES)
-    }
-
-    fn owed_in_large_replies(&self) -> u64 {
-        let sizes = self.requests.values().map(|&(_, size)| size);
-        sizes.filter(|&size| size >= TELLING_REPLY_BYTES).map(u64::from).sum()
     }
 }
 
@@ -213,12 +165,13 @@ impl Fetcher {
             suspect_until: BTreeMap::new(),
             unwanted: Vec::new(),
             stalled: Vec::new(),
-            queued: VecDeque::new(),
+            admission: Admission::default(),
             finished: VecDeque::new(),
             requests_sent: 0,
             nanos_per_byte: FIRST_NANOS_PER_BYTE,
             ping_timeout: TimeoutEstimator::new(timeouts::PING),
             reply_timeout: TimeoutEstimator::new(timeouts::HOLDER_REPLY),
+            reply_timed_at: Time::ZERO,
             check_at: Time::NEVER,
             rng: SmallRng::seed_from_u64(seed),
         }
@@ -228,7 +181,7 @@ impl Fetcher {
     /// for the same chunk.
     pub fn start(&mut self, token: u64, record: Record, except: Option<ServerId>) {
         let slice = Slice::whole(&record.chunk);
-        self.start_slice(token, record, slice, Vec::new());
+        self.start_slice(token, record, slice, Vec::new(), Time::NEVER);
         self.fetches
             .entry(token)
             .and_modify(|it| it.untried.retain(|&server| Some(server) != except));
@@ -242,7 +195,9 @@ impl Fetcher {
         record: Record,
         slice: Slice,
         distrusted: Vec<ServerId>,
+        deadline: Time,
     ) {
+        self.cancel(token);
         let untried = record.placement.servers().to_vec();
         let (open, refused, undecided, disowned, unable) = Default::default();
         let backoff = Backoff::new(timeouts::REQUEST_RETRY);
@@ -253,6 +208,9 @@ impl Fetcher {
             untried,
             open,
             refused,
+            redials: 0,
+            outrun: Vec::new(),
+            deadline,
             undecided,
             busy: false,
             disowned,
@@ -261,9 +219,8 @@ impl Fetcher {
             asked_at: Time::ZERO,
             ask_again_at: Time::ZERO,
         };
-        let large = fetch.reply_bytes() >= TELLING_REPLY_BYTES;
+        self.admission.push(token, fetch.reply_bytes());
         self.fetches.insert(token, fetch);
-        if large { self.queued.push_back(token) } else { self.stalled.push(token) }
     }
 
     /// Tells a fetch that has just started what the one before it found.
@@ -272,8 +229,9 @@ impl Fetcher {
     }
 
     pub fn cancel(&mut self, token: u64) {
-        self.fetches.remove(&token);
-        self.queued.retain(|&queued| queued != token);
+        if let Some(fetch) = self.fetches.remove(&token) {
+            self.admission.remove(token, fetch.reply_bytes());
+        }
     }
 
     /// Whether a holder's refusal suggests that the placement being fetched is out of date.
@@ -297,7 +255,7 @@ impl Fetcher {
             lines.map(|it| it.1).filter(move |line| !unable || line.arriving_at > line.active_at)
         };
         holders.flat_map(may_serve).any(is_live)
-            || (self.queued.contains(&token)
+            || (self.admission.contains(token)
                 && self.lines.values().any(|line| !line.requests.is_empty() && is_live(line)))
     }
 
@@ -339,7 +297,20 @@ impl Fetcher {
                 self.on_reply(now, id, number, reply)
             }
             StreamEvent::Message(Message::Pong { .. }) => self.on_pong(now, id),
+            StreamEvent::Message(Message::TooManyStreams) => {
+                for owed in line.requests.values() {
+                    self.fetches.entry(owed.token).and_modify(|fetch| fetch.busy = true);
+                }
+            }
             StreamEvent::Closed { .. } => {
+                for owed in line.requests.values() {
+                    if let Some(fetch) = self.fetches.get_mut(&owed.token)
+                        && fetch.redials < MAX_REDIALS
+                    {
+                        fetch.redials += 1;
+                        fetch.refused.push(id.0);
+                    }
+                }
                 // A holder that turns further streams away must not be asked for one at every read.
                 self.holder_rates.remove(&id.0);
                 self.drop_line(now, id);
@@ -349,9 +320,12 @@ impl Fetcher {
         None
     }
 
-    pub fn on_arriving(&mut self, now: Time, stream: StreamId) {
-        if let Some(line) = self.lines.values_mut().find(|line| line.stream == stream) {
-            (line.heard_at, line.arriving_at) = (Some(now), now);
+    pub fn on_arriving(&mut self, now: Time, stream: StreamId, bytes: usize) {
+        let Some(line) = self.lines.values_mut().find(|line| line.stream == stream) else { return };
+        (line.heard_at, line.arriving_at) = (Some(now), now);
+        if let Some(owed) = line.requests.values().next() {
+            line.part.get_or_insert((now, 0)).1 += bytes as u64;
+            self.admission.on_arrived(now, owed.size, bytes as u32);
         }
     }
 
@@ -376,15 +350,18 @@ impl Fetcher {
     }
 
     fn on_pong(&mut self, now: Time, id: LineId) {
-        if let Some(at) = self.lines.get_mut(&id).and_then(|line| line.pinged_at.take()) {
+        let Some(line) = self.lines.get_mut(&id) else { return };
+        line.part = None;
+        if let Some(at) = line.pinged_at.take() {
             self.ping_timeout.on_sample(now - at);
         }
     }
 
     fn on_reply(&mut self, now: Time, id @ (server, _): LineId, number: u64, reply: Reply) {
         let Some(line) = self.lines.get_mut(&id) else { return };
-        let Some((token, size)) = line.requests.remove(&number) else { return };
-        (line.silent, line.replied_at) = (false, Some(now));
+        let Some(Owed { token, size, asked_at }) = line.requests.remove(&number) else { return };
+        let uncounted = u64::from(size).saturating_sub(line.arrived_bytes());
+        (line.silent, line.replied_at, line.part) = (false, Some(now), None);
         self.slow_starts.remove(&server);
         let took = now - std::mem::replace(&mut line.active_at, now);
         let Reply::Bytes(bytes) = reply else {
@@ -405,6 +382,8 @@ impl Fetcher {
             }
             return self.on_failed(token, number);
         };
+        self.admission.on_arrived(now, size, uncounted as u32);
+        self.admission.on_reply(now, size, asked_at);
         self.rate.count(now, size);
         self.holder_rates.entry(server).or_default().count(now, size);
         if size >= TELLING_REPLY_BYTES {
@@ -412,12 +391,20 @@ impl Fetcher {
             self.nanos_per_byte += (sample - self.nanos_per_byte) / 8.0;
         } else if self.fetches.contains_key(&token) {
             self.reply_timeout.on_sample(took);
+            self.reply_timed_at = now;
         }
         if let Some(Fetch { record, unable, .. }) = self.fetches.remove(&token) {
             // No hedge has beaten it, and avoiding it would pile the reads onto the others.
             self.suspect_until.remove(&server);
             let (bytes, holder) = (Some(bytes), Some(server));
-            self.finished.push_back(Fetched { token, record, bytes, holder, busy: false, unable });
+            self.finished.push_back(Fetched {
+                token,
+                record,
+                bytes,
+                holder,
+                failure: None,
+                unable,
+            });
         }
     }
 
@@ -425,15 +412,14 @@ impl Fetcher {
         self.unwanted.drain(..).for_each(|stream| net.close(stream));
         if now >= self.check_at {
             self.check_lines(now, net);
+            self.judge_link(now);
+            self.stop_waste(now, net);
         }
         while let Some(token) = self.stalled.pop() {
             self.ask_next(now, token, map, net);
         }
-        while !self.queued.is_empty()
-            && self.bytes_on_their_way() < self.rate.window_bytes(now)
-            && let Some(token) = self.queued.pop_front()
-        {
-            self.ask_next(now, token, map, net);
+        for size in [0, TELLING_REPLY_BYTES] {
+            self.admit(now, size, map, net);
         }
         self.check_at
     }
@@ -444,6 +430,10 @@ impl Fetcher {
 
     fn ask_next(&mut self, now: Time, token: u64, map: &ClusterMap, net: &mut NetOut) {
         let Some(fetch) = self.fetches.get_mut(&token) else { return };
+        let moves = |(_, line): (u8, &Line)| line.has_moved_within(now, timeouts::HOLDER_STUCK);
+        if !fetch.open.iter().any(|&(_, server)| lines_to(&self.lines, server).any(moves)) {
+            fetch.untried.append(&mut fetch.outrun);
+        }
         fetch.forgive_if_stuck(now, &mut self.rng);
         let ranked = fetch.untried.iter().filter_map(|server| {
             let member = map.members.get(server)?;
@@ -472,11 +462,9 @@ impl Fetcher {
             Some(((distrusted, unsound, suspect, owed, self.rng.random::<u32>()), member.location))
         });
         let Some((_, holder)) = ranked.min_by_key(|(rank, _)| *rank) else {
-            if fetch.open.is_empty()
-                && let Some(Fetch { record, busy, unable, .. }) = self.fetches.remove(&token)
-            {
-                let (bytes, holder) = (None, None);
-                self.finished.push_back(Fetched { token, record, bytes, holder, busy, unable });
+            if fetch.open.is_empty() {
+                let failure = if fetch.busy { Failure::Busy } else { Failure::Unavailable };
+                self.fail(token, failure);
             }
             return;
         };
@@ -501,7 +489,7 @@ impl Fetcher {
         }
         self.requests_sent += 1;
         let number = self.requests_sent;
-        line.requests.insert(number, (token, fetch.reply_bytes()));
+        line.requests.insert(number, Owed { token, size: fetch.reply_bytes(), asked_at: now });
         fetch.untried.retain(|&server| server != holder.server);
         fetch.asked_at = now;
         fetch.open.push((number, holder.server));
@@ -510,8 +498,18 @@ impl Fetcher {
         self.check_at = self.check_at.min(now + timeouts::FETCH_CHECK);
     }
 
+    fn fail(&mut self, token: u64, failure: Failure) {
+        if let Some(Fetch { record, unable, .. }) = self.fetches.remove(&token) {
+            let (bytes, holder, failure) = (None, None, Some(failure));
+            self.finished.push_back(Fetched { token, record, bytes, holder, failure, unable });
+        }
+    }
+
     fn check_lines(&mut self, now: Time, net: &mut NetOut) {
         self.check_at = Time::NEVER;
+        if now - self.reply_timed_at >= timeouts::HOLDER_SLOW {
+            self.reply_timeout = TimeoutEstimator::new(timeouts::HOLDER_REPLY);
+        }
         let has_too_many = self.lines.len() > MAX_IDLE_STREAMS;
         let mut unwanted = Vec::new();
         let on_their_way = self.bytes_on_their_way();
@@ -520,7 +518,7 @@ impl Fetcher {
         for (&id, line) in &mut self.lines {
             let (server, index) = id;
             let quiet = now - line.active_at;
-            let Some(largest) = line.requests.values().map(|&(_, size)| size).max() else {
+            let Some(largest) = line.requests.values().map(|it| it.size).max() else {
                 let life = match index {
                     FIRST => timeouts::IDLE_HOLDER_STREAM,
                     _ => timeouts::IDLE_FURTHER_STREAM,
@@ -552,11 +550,11 @@ impl Fetcher {
             } else if frozen || quiet >= self.reply_timeout.timeout() + usual * 2 + crowd {
                 line.silent = true;
                 self.suspect_until.insert(server, now + timeouts::HOLDER_AVOIDED);
-                let waiting_here = line.requests.iter().filter(|&(&number, (token, _))| {
+                let waiting_here = line.requests.iter().filter(|&(&number, Owed { token, .. })| {
                     let last = self.fetches.get(token).and_then(|fetch| fetch.open.last());
                     last == Some(&(number, server))
                 });
-                self.stalled.extend(waiting_here.map(|(_, &(token, _))| token));
+                self.stalled.extend(waiting_here.map(|(_, it)| it.token));
             }
         }
         for id @ (server, index) in unwanted {
@@ -584,7 +582,7 @@ impl Fetcher {
         if lines_to(&self.lines, server).next().is_none() {
             self.holder_rates.remove(&server);
         }
-        for (&number, &(token, _)) in &line.requests {
+        for (&number, &Owed { token, .. }) in &line.requests {
             self.suspect_until.insert(server, now + timeouts::HOLDER_AVOIDED);
             self.on_failed(token, number);
         }
@@ -593,7 +591,7 @@ impl Fetcher {
 
     /// The holder is not to blame for the loss of this line.
     fn ask_again(&mut self, holder: ServerId, dropped: &Line) {
-        for (token, _) in dropped.requests.values() {
+        for Owed { token, .. } in dropped.requests.values() {
             self.fetches.entry(*token).and_modify(|fetch| fetch.untried.push(holder));
         }
     }
@@ -606,27 +604,4 @@ impl Fetcher {
             self.stalled.push(token);
         }
     }
-}
-
-/// The least busy of a holder's first `streams` lines. If even that is busy, and none is in its
-/// handshake, one more is opened for later requests.
-fn choose_line(
-    lines: &mut BTreeMap<LineId, Line>,
-    now: Time,
-    Location { server, addr, .. }: Location,
-    streams: u8,
-    net: &mut NetOut,
-) -> LineId {
-    lines.entry((server, FIRST)).or_insert_with(|| Line::new(now, net.open(addr)));
-    let wanted = || lines_to(lines, server).take_while(|&(index, _)| index < streams);
-    let usable = wanted().filter(|(index, line)| *index == FIRST || line.heard_at.is_some());
-    let ranked = usable.map(|(index, line)| (line.silent, line.owed_bytes(), index));
-    let (_, owed, best) = ranked.min().expect("there is a first line");
-    if owed > 0
-        && wanted().all(|(_, line)| line.heard_at.is_some())
-        && let Some(index) = (FIRST..streams).find(|&index| !lines.contains_key(&(server, index)))
-    {
-        lines.insert((server, index), Line::new(now, net.open(addr)));
-    }
-    (server, best)
 }

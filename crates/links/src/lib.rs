@@ -8,7 +8,7 @@ mod map_seeker;
 
 pub use attachment::{Attachment, Heard, Quorum};
 pub use claim_window::ClaimWindow;
-pub use fetcher::{Fetched, Fetcher};
+pub use fetcher::{Failure, Fetched, Fetcher};
 
 #[cfg(test)]
 mod tests {

@@ -57,6 +57,13 @@ impl MapSeeker {
         self.streams.contains_key(&stream)
     }
 
+    /// The round does not end while a map is arriving.
+    pub fn on_arriving(&mut self, now: Time, stream: StreamId) {
+        if self.owns(stream) && self.asked == MAX_QUESTIONS {
+            self.ask_at = self.ask_at.max(now + timeouts::VOTER_STUCK);
+        }
+    }
+
     pub fn prefer(&mut self, server: ServerId) {
         self.preferred = Some(server);
     }

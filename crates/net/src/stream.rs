@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use chunkcast_wire::relay::{Place, Preamble};
 use chunkcast_wire::timeouts::STREAM_HANDSHAKE;
-use chunkcast_wire::{Addr, Crowd, Role, StreamEvent, StreamId, StreamOp, Time};
+use chunkcast_wire::{Addr, Crowd, Message, Role, StreamEvent, StreamId, StreamOp, Time};
 use mio::event::Event;
 use mio::net::TcpListener;
 use mio::{Interest, Registry, Waker};
@@ -40,6 +40,8 @@ pub const STREAMS_MAX: usize = 16_384;
 const HANDSHAKES_MAX: usize = 2048;
 /// They never have more than this fraction of the streams.
 const HANDSHAKES_SHARE: usize = 4;
+/// Clients leave this fraction of the streams, for servers and to tell further clients that there is no room.
+const RESERVE_SHARE: usize = 8;
 const ACCEPTS_PER_TURN: usize = 64;
 /// How long to leave the listener alone when the process is out of descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
@@ -76,8 +78,10 @@ pub struct Streams {
     next_complaint: Time,
     /// For the core. The driver takes them after every step.
     events: VecDeque<(StreamId, StreamEvent)>,
-    /// Likewise: the stream whose last read ended no message.
-    pub arriving: Option<StreamId>,
+    /// Likewise: the stream whose last step moved bytes, and ended no message.
+    pub moving: Option<(StreamId, Movement)>,
+    /// Likewise: the stream whose peer has other keys of this cluster.
+    pub other_keys: Option<StreamId>,
     pub denied: u64,
 }
 
@@ -122,6 +126,12 @@ impl Holder {
     }
 }
 
+/// Part of a message has moved.
+pub enum Movement {
+    Arriving(usize),
+    Leaving,
+}
+
 #[derive(Clone, Copy)]
 pub enum Direction {
     Read,
@@ -159,7 +169,8 @@ impl Streams {
             budgets: KeyBudgets::default(),
             next_complaint: Time::ZERO,
             events: VecDeque::new(),
-            arriving: None,
+            moving: None,
+            other_keys: None,
             denied: 0,
         }
     }
@@ -359,9 +370,14 @@ impl Streams {
         };
         if was_up
             && self.events.len() == events
-            && matches!((direction, &result), (Direction::Read, Ok(1..)))
+            && let Ok(bytes @ 1..) = result
         {
-            self.arriving = Some(id);
+            self.moving = match direction {
+                Direction::Read => Some((id, Movement::Arriving(bytes))),
+                Direction::Write => {
+                    (connection.queue.bulk_bytes() > 0).then_some((id, Movement::Leaving))
+                }
+            };
         }
         let just_up = !was_up && connection.is_up();
         let cost = match (direction, &result) {
@@ -418,7 +434,7 @@ impl Streams {
         // It may have been closed meanwhile.
         let Some(stream) = self.streams.get_mut(&id) else { return };
         match report {
-            Report::Events(events) if events.is_empty() => self.arriving = Some(id),
+            Report::Moved(movement) => self.moving = Some((id, movement)),
             Report::Events(events) => self.events.extend(events.into_iter().map(|it| (id, it))),
             Report::Broken(reason) => return self.fail(id, reason),
             Report::Returned(mut lent) => {
@@ -441,13 +457,21 @@ impl Streams {
     /// The stream's handshake has ended. If its peer is a client, it counts against that key.
     fn admit(&mut self, id: StreamId) -> Result<(), Break> {
         self.handshakes[kind_and_number(id).0].remove(&id);
+        let up = self.streams.len() - self.handshakes.iter().map(BTreeMap::len).sum::<usize>();
         let stream = self.streams.get_mut(&id).expect("it was just served");
-        match stream.holder.here().and_then(|connection| connection.peer()) {
-            None | Some((Role::Server(_), _)) => {}
-            Some((_, key)) => {
-                stream.charge =
-                    Some(self.budgets.admit(key, self.streams_max).ok_or(Break::OverBudget)?)
-            }
+        let Some(connection) = stream.holder.here() else { return Ok(()) };
+        let key = match connection.peer() {
+            None | Some((Role::Server(_), _)) => return Ok(()),
+            Some((_, key)) => key,
+        };
+        if up <= self.streams_max - self.streams_max / RESERVE_SHARE {
+            stream.charge = self.budgets.admit(key, self.streams_max);
+        }
+        if stream.charge.is_none() {
+            // The socket of a new stream has room for this.
+            connection.queue.push(Message::TooManyStreams)?;
+            connection.write(&mut drop)?;
+            return Err(Break::OverBudget);
         }
         Ok(())
     }
@@ -537,6 +561,7 @@ impl Streams {
             self.events.retain(|(stream, event)| *stream != id || !is_request(event));
         }
         let denied = reason.is_denial();
+        self.other_keys = reason.shows_other_keys().then_some(id);
         self.denied += u64::from(denied);
         match reason {
             Break::Io(error) => tracing::debug!(?id, %error, "a stream ended"),

@@ -10,7 +10,7 @@ pub fn to_s3(error: Error) -> S3Error {
     let code = match error {
         Error::NotFound => S3ErrorCode::NoSuchKey,
         Error::Conflict => S3ErrorCode::PreconditionFailed,
-        Error::Busy | Error::NoSpace => S3ErrorCode::SlowDown,
+        Error::Busy | Error::TooManyClients | Error::NoSpace => S3ErrorCode::SlowDown,
         Error::Unavailable
         | Error::Waiting(_)
         | Error::NoMajority

@@ -158,6 +158,9 @@ pub enum Message {
     /// From a server, after each `Pong`: only a shortage of descriptors or memory stops its voter, so a
     /// new seat would be of no use to it.
     VoterInShortage,
+    /// To a client, in place of all else, before the stream is closed: this port has as many streams
+    /// of its key, or of all clients, as it takes.
+    TooManyStreams,
 }
 
 /// How a voter sees the log.

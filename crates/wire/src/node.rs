@@ -46,8 +46,16 @@ pub trait Core {
     /// machine's processors.
     fn on_receive_time(&mut self, _now: Time, _busy: Duration, _host_load: f64) {}
 
-    /// More of a message has come on this stream, and it is not whole yet. A driver need not say so.
-    fn on_arriving(&mut self, _now: Time, _stream: StreamId) {}
+    /// About so many more bytes of a message have come on this stream, and it is not whole yet. A driver
+    /// need say so only once in a [`STREAM_PROGRESS`](crate::timeouts::STREAM_PROGRESS).
+    fn on_arriving(&mut self, _now: Time, _stream: StreamId, _bytes: usize) {}
+
+    /// The same the other way: the peer has taken more of a [`Reply::Bytes`](crate::Reply::Bytes).
+    fn on_leaving(&mut self, _now: Time, _stream: StreamId) {}
+
+    /// The peer's certificate names this cluster, but is not from our key's authority, so one of us has
+    /// keys that were replaced. It is not authenticated. [`StreamEvent::Closed`] follows.
+    fn on_other_keys(&mut self, _stream: StreamId) {}
 
     /// Runs timers and sends what is due. Returns when to call again, or [`Time::NEVER`].
     fn poll(&mut self, now: Time, out: &mut Outbox<Self::Effect>) -> Time;

@@ -98,6 +98,13 @@ pub const STANDING_DELAY: Duration = ms(100);
 /// How long a voter may report no leader before the others are asked. It is longer than an
 /// election, so that nobody moves because of one.
 pub const LEADERLESS_VOTER: Duration = ms(600);
+/// A client leaves a voter that answers pings, but has left a request open for this long. It doubles
+/// with each such move, since all voters may be slow.
+pub const REQUEST_UNANSWERED: Duration = ms(1500);
+/// For this long it does not return to that voter by preference, nor does that wait fall again.
+pub const UNANSWERING_VOTER_AVOIDED: Duration = ms(60_000);
+/// A voter's word that it has no room for another stream holds for this long. A search asks each sooner.
+pub const NO_ROOM_FOR_STREAM: Duration = ms(2000);
 /// The pause between asking one voter and the next, while none has a leader.
 pub const VOTER_SEARCH: BackoffPolicy = BackoffPolicy::new(ms(25), ms(150));
 /// How long a stream to a voter may be silent before it is replaced, while no voter is of use. The
@@ -208,13 +215,21 @@ pub const HOLDER_STUCK: Duration = ms(1500);
 /// The same for the first reply on a stream that the holder has accepted. It is running, then, and a
 /// read that runs out of time within this long of its last sign of life is `busy`.
 pub const HOLDER_SLOW: Duration = ms(6000);
+/// A reply shows its pace once it has been arriving for this long. One that nobody needs is then cut
+/// short, unless it will end within as long again.
+pub const REPLY_PACE: Duration = ms(250);
+/// A reader whose own link is full asks for no more at once than arrives in this time.
+pub const READ_WINDOW_DELAY: Duration = ms(1000);
+/// A full queue before a reader still delivers something. One that has had no byte on any stream for
+/// this long is cut off, and a message that has stood still for this long is given up.
+pub const NOTHING_ARRIVES: Duration = ms(3000);
 /// For this long after its silence, a holder is asked last.
 pub const HOLDER_AVOIDED: Duration = ms(2000);
 /// How long a stream to a holder is kept with nothing to do, which saves the next read a handshake.
 pub const IDLE_HOLDER_STREAM: Duration = ms(30_000);
 /// The same for the further streams that a fast reader has opened to one holder.
 pub const IDLE_FURTHER_STREAM: Duration = ms(2000);
-/// A reader that takes no reply for this long loses its stream, and the server frees its memory.
+/// A reader that takes no byte for this long loses its stream, and the server frees its memory.
 pub const STALLED_READER: Duration = ms(20_000);
 /// The same while another stream cannot start a single read for want of that memory.
 pub const STALLED_READER_IN_THE_WAY: Duration = ms(2000);
@@ -415,6 +430,8 @@ pub const UNEVEN_SPACE_STEADY: Duration = ms(30_000);
 
 // On any stream.
 
+/// While the bytes of a long message move, the cores at both ends hear so at least this often.
+pub const STREAM_PROGRESS: Duration = ms(100);
 /// A handshake that takes longer is ended. Cores give up sooner on the streams that they open.
 pub const STREAM_HANDSHAKE: Duration = ms(10_000);
 /// The kernel starts to probe a stream that has been idle for this long.

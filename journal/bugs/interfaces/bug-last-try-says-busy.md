@@ -23,7 +23,8 @@ There was a second cause. The pause between two tries can outlast the time that 
 A writer that was stopped for 3 s showed it: of 100 frames, 17 said `busy`. Another 10, which had waited behind a pack with the same frame, said `unavailable`.
 Both writers now give the last refusal if the pause has used up their time, and a pack whose time ran out while it waited shares the error of the one before it.
 
-A `put` that finds the writer's memory full for its whole timeout still says `busy`, also in a minority.
+A `put` that found the client's memory full for its whole timeout said `busy`, also in a minority. Such a wait now ends with the error that the voters give cause for.
+`a_write_that_waits_for_memory_in_a_minority_says_no_majority` in crates/client shows it.
 
 ## Test
 

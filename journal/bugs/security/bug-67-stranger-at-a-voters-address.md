@@ -15,10 +15,13 @@ One refused handshake at any voter's address counted as the cluster's word on th
 A client says `denied` only while no node at all has accepted its key, and most voters' addresses refuse it. It does so at a call's timeout at the latest.
 A refusal from one server that it asks directly is `unavailable` as soon as any node has accepted the key.
 
+That left `no-majority` for a wrong key while most voters were down, and for a running client whose cluster got new keys. But an authority is named after its cluster, so a handshake tells a stranger from this cluster with other keys.
+One such voter now makes it `denied` if nobody has accepted the key, and most voters do in any case.
+
 ## Cost
 
-A running client whose cluster is given new keys now says `no-majority`, and `denied` only once it is restarted. A client with a wrong key says `no-majority` too while most voters are down.
+While keys are being replaced, a client with a new key is `denied` if all that it reaches still have the old ones.
 
 ## Test
 
-`a_stranger_at_a_voters_address_does_not_make_a_key_denied_that_another_node_has_accepted`, `a_key_that_most_voters_refuse_is_denied_however_short_the_timeout`, and `scripts/repro/stranger-at-a-voters-address`.
+`a_stranger_at_a_voters_address_does_not_make_a_key_denied_that_another_node_has_accepted`, `a_key_that_most_voters_refuse_is_denied_however_short_the_timeout`, `a_running_client_is_denied_once_most_voters_have_new_keys`, `scripts/repro/stranger-at-a-voters-address` and `scripts/repro/wrong-key-is-told-no-majority`.

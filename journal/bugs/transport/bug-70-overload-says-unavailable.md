@@ -26,4 +26,7 @@ The outside check's `overload` still had 274 such puts. A pipelined write may sp
 nothing was queued behind it and no keeper had had time to answer. Now a write is also `busy` if three servers that take writes have answered the client within 2 s, and none of those three has been silent throughout the call.
 `a_write_that_gets_its_turn_too_late_to_hear_from_any_keeper_is_busy_if_three_servers_answer` fails without that.
 
-The opposite mistake is left: once a client knows that only two servers answer, a write that it never offers is dropped from the queue as `busy`. Either error tells the caller to try again.
+## The opposite mistake
+
+Once a client knew that only two servers answer, a write that it never offered was dropped from the queue as `busy`. Being dropped now means `busy` only if the queue waits for earlier writes.
+`a_write_that_only_two_servers_answer_is_unavailable` in crates/client/tests/stalled_puts.rs fails without that.

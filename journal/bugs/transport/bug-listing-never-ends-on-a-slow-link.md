@@ -1,4 +1,4 @@
-# A listing never ends on a slow link (open)
+# A listing never ended on a slow link
 
 ## How it showed
 
@@ -6,14 +6,19 @@ Found by an independent test of overload. `ls` of a run of 5,000 frames, by a cl
 
 A page of a listing takes some seconds to arrive. No fault.
 
-## Cause, by reading
+## Cause
 
-Only a whole message counts as a voter's sign of life, since `ClientCore::on_arriving` (crates/client/src/core/mod.rs) tells only the fetcher. Pongs wait behind the page, so the client asks the next voter for the same page too, and closes each stream that has been "silent" for 1 s (crates/links/src/attachment/search.rs). At the deadline `QuestionTask::advance` (crates/client/src/core/question.rs) says `unavailable` unless there is an election.
+Only a whole message counted as a voter's sign of life. Pongs wait behind the page, so the client asked the next voter for the same page too, and closed each stream that had been "silent" for 1 s. At the deadline it said `unavailable` unless there was an election.
 
 ## Fix
 
-Open. A fix was drafted, and has not been merged.
+Bytes that arrive are a sign of life, from a voter as from a holder. A node may leave one voter in the midst of a message, since that voter's link may be the slow one, and then closes its stream. It stays with the next while bytes keep coming (crates/links/src/attachment/long_waits.rs).
+A request that runs out of time beside a working log, or that a server refuses as busy, is `busy`.
+
+## Cost
+
+On a slow link, up to a second of each page is sent twice.
 
 ## Test
 
-`scripts/repro/listing-never-ends-on-a-slow-link` is expected to fail. CI leaves it out, since it overloads its cluster.
+`a_page_that_takes_the_link_most_of_the_timeout_arrives` and the next test in crates/client/tests/slow_link.rs, and `scripts/repro/listing-never-ends-on-a-slow-link`.

@@ -1,4 +1,4 @@
-# An overloaded reader gets nothing (open)
+# An overloaded reader got nothing
 
 ## How it showed
 
@@ -6,14 +6,18 @@ Found by an independent test of overload. One client is asked for frames of 4 MB
 
 A steady demand above capacity, for longer than the calls' timeout (the default, 10 s). No fault.
 
-## Cause, by reading
+## Cause
 
-`Fetcher::poll` (crates/links/src/fetcher.rs) starts large fetches oldest first, however little time they have left. Once the queue is as long as the timeout, each starts just before its deadline. `Fetcher::cancel` leaves the request with the holder, so the link stays full of replies that nobody awaits. The writer's queue has `Item::is_too_late` against this very thing, and the reader's has nothing.
+Large fetches began oldest first, however little time they had left, behind a window of 64 MiB whatever the link. Small ones had no window. Once the queue was as long as the timeout, the link carried only replies that nobody awaited.
 
 ## Fix
 
-Open. No fix has been tried.
+A fetch with less time left than fetches take is shed as `busy`. While the link is full, the window is what arrives in a second, for small fetches too (crates/links/src/fetcher/admission.rs). A stream is closed if it would spend long on replies that nobody awaits (waste.rs).
+
+## Cost
+
+Near its timeout, a read that might just have succeeded can be shed.
 
 ## Test
 
-`scripts/repro/overloaded-reader-gets-nothing` is expected to fail. CI leaves it out, since it overloads its cluster.
+`an_overloaded_reader_goes_on_at_about_its_links_rate` in crates/client/tests/slow_link.rs, and `scripts/repro/overloaded-reader-gets-nothing`. `no_read_is_shed_if_the_link_carries_all_in_time` guards the other side.

@@ -20,14 +20,11 @@ Strain now counts for 6 s, as a holder's sign of life does. `strain_that_is_long
 `a_minority_says_busy_if_its_holder_is_slow_or_busy_and_unavailable_if_it_has_no_copy` (crates/client), and the three seeds in `an_overloaded_reader_is_told_busy`.
 `an_overloaded_reader_that_is_cut_off_is_told_unavailable` guards the other side.
 
-## Still open
+## Behind a slow link
 
-Behind a slow link, a full queue and a cut both show as silence, and only its length tells them apart. So either error can be untrue:
+A reader that asked for 16 times what its 2 Mb/s carry was told `unavailable` for a quarter of its reads, since sound holders looked silent behind its own queue. And one whose link had been slow was told `busy` for 6 s after a cut.
 
-- A reader whose link has been slow is told `busy` for up to 6 s after a cut. `a_reader_on_a_slow_link_is_told_unavailable_soon_after_a_cut` (crates/client) is expected to fail.
-- A reader that asks for 16 times what its 2 Mb/s carry is told `unavailable` for about a quarter of its reads, with no cut.
-  `a_reader_that_asks_for_many_times_what_its_slow_link_carries_is_told_busy` (lab/sim/tests/busy_readers.rs) is expected to fail.
+A full queue still delivers bytes on some stream, and a cut delivers none. So a read is now `busy` while replies fill the link, and `unavailable` once no byte has come on any stream for 3 s. The reader also [asks for less at once](bug-overloaded-reader-gets-nothing.md).
+Within those 3 s a cut can still be called `busy`, and that error's message says so.
 
-On real processes, a lone read of 8 MB behind 256 kb/s with a queue of 8 s was told `unavailable` in 2 of 10 tries with no cut. With shorter queues or faster links none of 38 was.
-
-A shorter allowance for silence would trade the first for more of the second. No read gets wrong bytes or `not-found`, and both errors say to try again.
+`a_reader_on_a_slow_link_is_told_unavailable_soon_after_a_cut` (crates/client) and `a_reader_that_asks_for_many_times_what_its_slow_link_carries_is_told_busy` (lab/sim/tests/busy_readers.rs) fail without this.

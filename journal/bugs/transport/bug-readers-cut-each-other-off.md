@@ -1,4 +1,4 @@
-# Readers of one key cut each other off (open)
+# Readers of one key cut each other off
 
 ## How it showed
 
@@ -6,14 +6,18 @@ Found by an independent test of overload. Eight users with the usual `reader.key
 
 More readers of one key than a server's read memory holds replies for, with replies that take over 2 s. No fault.
 
-## Cause, by reading
+## Cause
 
-`ReadQueue::stalled_stream` (crates/server/src/core/data_path/reads.rs) closes a stream whose `moved_at` is 2 s old while another waits. Only a whole reply renews `moved_at`, so a reader that takes bytes as fast as its link allows counts as stalled. It starts again from the first byte, and so is the one that waits, and has the next one cut off.
+A server closes a stream that has stalled for 2 s while another waits for its memory. Only a whole reply counted as progress, so a reader that took bytes as fast as its link allowed was cut off. It started again from the first byte, and had the next one cut off. Its hedges also held memory on all three holders.
 
 ## Fix
 
-Open. A fix was drafted, and has not been merged.
+The driver tells the core when a peer takes bytes (`Core::on_leaving`), and that counts as progress. A reader that gets one reply from two holders closes the slower stream (crates/links/src/fetcher/waste.rs).
+
+## Cost
+
+A slow reader keeps its reply's memory for as long as it takes bytes. Further readers of that key wait meanwhile, or turn to another holder.
 
 ## Test
 
-`scripts/repro/readers-cut-each-other-off` is expected to fail. CI leaves it out, since it overloads its cluster.
+`a_stream_that_takes_bytes_is_not_stalled_however_long_its_reply_takes` in crates/server, `a_lone_read_does_not_share_its_slow_link_with_its_own_hedges` in crates/client/tests/slow_link.rs, and `scripts/repro/readers-cut-each-other-off`.

@@ -1,11 +1,12 @@
-# A read does not go back to a restarted holder while another hangs (open)
+# A read did not go back to a restarted holder while another hung
 
-**How it shows.** Simulator seed 28000295 breaks `unavailable-has-cause`. Two of a chunk's holders have hung disks. The third is killed while it owes a read, and is back 300 ms later.
-The read ends as `unavailable` four seconds after that. No bytes are wrong or lost.
+**How it showed.** Simulator seed 28000295 broke `unavailable-has-cause`. Two of a chunk's holders have hung disks. The third is killed while it owes a read, and is back 300 ms later.
+The read ended as `unavailable` four seconds after that. No bytes were wrong or lost.
 
-**Cause.** While a fetch waits for one holder, it asks again those that have *refused*, but not those whose stream broke. They are asked only by the next fetch.
-A holder that has accepted a new stream gets 6 s or more for its first reply, which outlasts the read.
+**Cause.** While a fetch waited for one holder, it asked again those that had *refused*, but not those whose stream had broken.
 
-**Not fixed.** It is not enough to count a broken stream as a refusal. By reading, three silent holders would then be asked in turn for ever, and a fetch would never fail, as readers and healing need it to.
+**Fix.** A stream that the other end closes counts as a refusal, up to 32 times in one fetch. One that the reader gives up for its silence does not, so a fetch from three silent holders still fails.
 
-**Test.** `holders_whose_streams_broke_are_asked_again_while_the_last_hangs` in crates/links, which CI expects to fail.
+**Cost.** A few more attempts to connect to a dead holder.
+
+**Test.** `holders_whose_streams_broke_are_asked_again_while_the_last_hangs` in crates/links.

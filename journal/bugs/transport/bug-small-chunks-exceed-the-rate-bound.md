@@ -1,4 +1,4 @@
-# Small chunks exceed a writer's rate bound (open)
+# Small chunks exceeded a writer's rate bound
 
 ## How it showed
 
@@ -6,14 +6,19 @@ Found by an independent test of overload. `put --rate-limit 2` of a folder of sm
 
 Chunks that are not much larger than their IDs. No fault.
 
-## Cause, by reading
+## Cause
 
-Every write's ID is sent again to a voter, in a `Lookup` on a stream (`LogCheck::poll`, crates/client/src/core/log_check.rs). The token bucket sees only datagrams.
+Every write's ID goes to a voter too, on a stream, and `put` of a folder first asks about each file. The token bucket saw only datagrams.
 
 ## Fix
 
-Open. No fix has been tried.
+Every request to a voter draws tokens, with an allowance for headers and acknowledgements. Single calls' questions get at most half of the bound while writes are open.
+A first version let a large request wait for tokens in hand. Control packets then kept the bucket in debt, and no write ended.
+
+## Cost
+
+Tiny chunks go about half as fast under a bound, and a bounded client's lookups obey it too. Heartbeats, handshakes and the acknowledgements of chunks that are read stay outside it.
 
 ## Test
 
-`scripts/repro/small-chunks-exceed-the-rate-bound` is expected to fail. CI leaves it out, since it measures a rate.
+`what_small_writes_ask_of_their_voter_counts_against_the_rate_bound` in crates/client/tests/stalled_puts.rs, and `scripts/repro/small-chunks-exceed-the-rate-bound`.

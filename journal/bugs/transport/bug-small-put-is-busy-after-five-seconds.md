@@ -1,4 +1,4 @@
-# Partly open: a small put was `busy` after 5 s
+# A small put was `busy` after 5 s
 
 ## How it showed
 
@@ -17,9 +17,8 @@ Each gives that very answer from the client's core, beside scripted servers. **N
 
 ## Fix
 
-1. Such keepers are late after 1.5 s and four usual times, if a younger write has been decided.
-   Replacing them with no such sign, within the budget of hedges, mended a lone put too. It was undone, because the simulator's seed 6007069 then stopped with two of four servers full.
-   That stop is [a known one](../placement/bug-writes-wait-beside-a-full-rack.md), which turns on timing. Hedging only for a put that waits alone gave the same stop.
+1. Such keepers are late after 1.5 s and four usual times, if a younger write has been decided or the budget of hedges allows.
+   So a log that stalls for that long costs each writer a few surplus copies.
 2. Since 7f262266, a verdict on another chunk no longer renews a holder's confirmation. So a busy writer asks the holders again too, and measures them anew.
    Forgetting the answer times after a stall also passed the test. It was dropped, as no test needs it beside that change.
 
@@ -28,11 +27,9 @@ Each gives that very answer from the client's core, beside scripted servers. **N
 ## Test
 
 `seeds_that_once_stalled_large_chunks_keep_every_promise` in `lab/sim/tests/large_chunks.rs` waits 4.9 s without the first fix.
-`crates/client/tests/stalled_puts.rs` has the second, and two tests of a lone put that are expected to fail.
+`crates/client/tests/stalled_puts.rs` has the second, and two tests of a lone put, which fail without the first.
 `python/tests/test_ci_logs.py` covers the records.
 
-## Still open
+## What the rule does not allow for
 
-A lone put whose three keepers all wait for the log goes on only after 5 s.
-
-A client that is frozen for 2 s, and then waits the usual 2 s for a holder, has only 1 s of such a timeout left for an election. The rule does not allow for a client's own freeze.
+A client that is frozen for 2 s, and then waits the usual 2 s for a holder, has only 1 s of such a timeout left for an election.

@@ -6,6 +6,7 @@
 
 **Fix**, in `links/src/fetcher.rs`. A holder that owes only large replies gets one small hedge. The test is `a_small_read_leaves_a_frozen_holder_while_the_others_send_large_replies`.
 
-## Still open
+## After slow replies
 
-The wait for a silent holder shrinks only with further small replies, and not with time. So after slow replies, the next reads wait up to 1 s for a frozen holder, however much later they come.
+The wait for a silent holder shrank only with further small replies. So after slow ones, the next read waited up to 1 s for a frozen holder, however much later it came.
+Now what was learnt lapses after 6 s. The test is `a_slow_reply_that_is_long_past_does_not_keep_a_read_with_a_frozen_holder`.

@@ -284,7 +284,7 @@ impl World {
             Err(Error::NoMajority | Error::AwaitingVoters | Error::RecoveryInMinority) => {
                 Outcome::NoMajority
             }
-            Err(Error::Busy | Error::NoSpace) => Outcome::Busy,
+            Err(Error::Busy | Error::TooManyClients | Error::NoSpace) => Outcome::Busy,
             Err(Error::Conflict) => Outcome::Conflict,
             Err(Error::Retired) => Outcome::Retired,
             Err(other) => Outcome::Failed(other.to_string()),

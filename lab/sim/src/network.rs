@@ -47,6 +47,10 @@ pub enum Incoming {
     Knock(EndId),
     /// With the bytes that it took on its stream.
     Message(StreamId, Box<Message>, usize),
+    /// So many more bytes of a message have come.
+    Arriving(StreamId, usize),
+    /// The peer has taken more of one.
+    Leaving(StreamId),
     /// Any other event.
     Stream(StreamId, Box<StreamEvent>),
 }
@@ -96,6 +100,8 @@ pub struct Network {
     listeners: HashMap<Addr, Pid>,
     sockets: HashMap<Pid, Socket>,
     ends: HashMap<EndId, End>,
+    /// The end that writes to each pipe.
+    writers: HashMap<PipeId, EndId>,
     owned: BTreeMap<(Pid, StreamId), EndId>,
     /// Machines without power, and their ends that have been written to since.
     dark: BTreeMap<Place, Vec<EndId>>,
@@ -113,6 +119,7 @@ impl Network {
             listeners: HashMap::new(),
             sockets: HashMap::new(),
             ends: HashMap::new(),
+            writers: HashMap::new(),
             owned: BTreeMap::new(),
             dark: BTreeMap::new(),
             streams_opened: 0,
@@ -181,6 +188,7 @@ impl Network {
                     }
                 }
                 Arrival::Written(_, (end, segment)) => self.receive(now, end, segment),
+                Arrival::Part(pipe, bytes) => self.receive_part(pipe, bytes),
             }
         }
         self.incoming.pop_front()
@@ -246,6 +254,7 @@ impl Network {
         let (owner, role, early) = (Some((pid, stream)), Some(role), Some(Vec::new()));
         let ends =
             [(id, End { owner, role, early, ..end(ours, theirs) }), (id.peer(), end(theirs, ours))];
+        self.writers.extend(ends.iter().map(|(id, end)| (end.pipe, *id)));
         self.ends.extend(ends);
         self.owned.insert((pid, stream), id);
         self.write(now, id, HANDSHAKE_BYTES, Segment::Connect(to));
@@ -303,6 +312,13 @@ impl Network {
         self.tell(id, event);
     }
 
+    fn receive_part(&mut self, pipe: PipeId, bytes: usize) {
+        let Some(&from) = self.writers.get(&pipe) else { return };
+        let [writer, reader] = [from, from.peer()].map(|id| self.ends.get(&id)?.owner);
+        self.incoming.extend(writer.map(|(pid, stream)| (pid, Incoming::Leaving(stream))));
+        self.incoming.extend(reader.map(|(pid, stream)| (pid, Incoming::Arriving(stream, bytes))));
+    }
+
     fn tell(&mut self, id: EndId, event: StreamEvent) {
         if let Some((pid, stream)) = self.ends.get(&id).and_then(|end| end.owner) {
             self.incoming.push_back((pid, Incoming::Stream(stream, event.into())));
@@ -325,6 +341,7 @@ impl Network {
     fn drop_unsent(&mut self, id: EndId) {
         let Some(end) = self.ends.get_mut(&id) else { return };
         self.fabric.close_pipe(end.pipe);
+        self.writers.remove(&end.pipe);
         end.pipe = self.fabric.open_pipe(end.place, end.peer_place, end.class);
     }
 
@@ -333,6 +350,7 @@ impl Network {
             self.disown(id);
             if let Some(end) = self.ends.remove(&id) {
                 self.fabric.close_pipe(end.pipe);
+                self.writers.remove(&end.pipe);
             }
         }
     }

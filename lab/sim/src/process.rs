@@ -275,6 +275,16 @@ impl Process {
         with_core!(&mut self.program, core, out => core.on_stream(now, stream, event, out));
     }
 
+    pub fn on_arriving(&mut self, now: Time, stream: StreamId, bytes: usize) {
+        let now = self.clock.read(now);
+        with_core!(&mut self.program, core, _out => core.on_arriving(now, stream, bytes));
+    }
+
+    pub fn on_leaving(&mut self, now: Time, stream: StreamId) {
+        let now = self.clock.read(now);
+        with_core!(&mut self.program, core, _out => core.on_leaving(now, stream));
+    }
+
     fn decisions(&self) -> u64 {
         let Program::Voter(voter) = &self.program else { return 0 };
         voter.core.commits()

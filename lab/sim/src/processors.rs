@@ -309,6 +309,8 @@ impl World {
                     process.on_stream(now, stream, StreamEvent::Message(*message));
                 }
                 Incoming::Stream(stream, event) => process.on_stream(now, stream, *event),
+                Incoming::Arriving(stream, bytes) => process.on_arriving(now, stream, bytes),
+                Incoming::Leaving(stream) => process.on_leaving(now, stream),
                 Incoming::Knock(end) => {
                     if let Some((stream, peer)) = self.network.accept(now, pid, end) {
                         process.on_stream(now, stream, StreamEvent::up_with_usual_key(peer));

@@ -46,10 +46,8 @@ fn an_overloaded_reader_that_is_cut_off_is_told_unavailable() {
     }
 }
 
-// Known issue: behind the reader's own queue, sound holders look silent.
-// See journal/bugs/transport/bug-overloaded-reader-is-told-unavailable.md.
+/// Behind the reader's own queue, sound holders look silent.
 #[test]
-#[should_panic(expected = "reads were told unavailable with every node in reach")]
 fn a_reader_that_asks_for_many_times_what_its_slow_link_carries_is_told_busy() {
     let workload = r#"
 duration_s = 20

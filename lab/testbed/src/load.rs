@@ -285,7 +285,7 @@ fn refusal(error: Error) -> Outcome {
         Error::NoMajority | Error::AwaitingVoters | Error::RecoveryInMinority => {
             Outcome::NoMajority
         }
-        Error::Busy | Error::NoSpace => Outcome::Busy,
+        Error::Busy | Error::TooManyClients | Error::NoSpace => Outcome::Busy,
         Error::Conflict => Outcome::Conflict,
         Error::Retired => Outcome::Retired,
         other => Outcome::Failed(other.to_string()),

@@ -93,6 +93,12 @@ impl FallbackLookup {
         search < self.exhausted_below
     }
 
+    pub fn on_arriving(&mut self, now: Time, stream: StreamId) {
+        if let Some(server) = self.by_stream.get(&stream).and_then(|id| self.servers.get_mut(id)) {
+            server.detector.on_sign_of_life(now);
+        }
+    }
+
     pub fn on_stream(&mut self, now: Time, stream: StreamId, event: StreamEvent) -> Looked {
         let Some(&id) = self.by_stream.get(&stream) else { return Looked::Other(event) };
         let server = self.servers.get_mut(&id).expect("it has a stream");

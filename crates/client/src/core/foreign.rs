@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use chunkcast_links::Attachment;
+use chunkcast_transfer::Sender;
 use chunkcast_wire::{
     Chunk, MAX_LOOKUP_IDS, Message, NetOut, Reply, Request, Role, ServerId, StreamEvent, StreamId,
     Time, timeouts,
@@ -112,7 +113,13 @@ impl ForeignServers {
     }
 
     /// It needs no timer, since a client with open calls is polled often.
-    pub fn poll(&mut self, now: Time, attachment: &Attachment, net: &mut NetOut) {
+    pub fn poll(
+        &mut self,
+        now: Time,
+        attachment: &Attachment,
+        sender: &mut Sender,
+        net: &mut NetOut,
+    ) {
         for (&id, server) in self.0.iter_mut().flatten().filter(|(_, it)| now >= it.next_at) {
             if !server.asked.is_empty() {
                 server.hang_up(now, net);
@@ -122,8 +129,11 @@ impl ForeignServers {
                 let stream = *server.stream.get_or_insert_with(|| net.open(location.addr));
                 let writes = server.unanswered.iter().take(MAX_LOOKUP_IDS);
                 let (asked, ids) = writes.map(|(token, chunk)| (*token, chunk.id.clone())).unzip();
-                net.send(stream, Message::Request { number: 0, request: Request::Lookup(ids) });
-                (server.asked, server.next_at) = (asked, now + timeouts::STANDBY_STUCK);
+                let message = Message::Request { number: 0, request: Request::Lookup(ids) };
+                if sender.pay_for(now, &message).is_ok() {
+                    net.send(stream, message);
+                    (server.asked, server.next_at) = (asked, now + timeouts::STANDBY_STUCK);
+                }
             }
         }
     }

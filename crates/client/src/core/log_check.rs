@@ -7,7 +7,8 @@
 use std::collections::BTreeMap;
 
 use chunkcast_links::Attachment;
-use chunkcast_wire::{ChunkId, MAX_LOOKUP_IDS, Message, NetOut, Request};
+use chunkcast_transfer::Sender;
+use chunkcast_wire::{ChunkId, MAX_LOOKUP_IDS, Message, NetOut, Request, Time};
 
 /// Calls are numbered from 0, and these requests from here.
 const FIRST_NUMBER: u64 = 1 << 63;
@@ -42,8 +43,15 @@ impl LogCheck {
         self.open.remove(&number)
     }
 
-    pub fn poll(&mut self, attachment: &Attachment, net: &mut NetOut) {
-        let Some(route) = attachment.route() else { return };
+    /// Returns when the rate bound lets more be sent, if any must wait for it.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        attachment: &Attachment,
+        sender: &mut Sender,
+        net: &mut NetOut,
+    ) -> Time {
+        let Some(route) = attachment.route() else { return Time::NEVER };
         if self.route_changes != attachment.route_changes() {
             self.route_changes = attachment.route_changes();
             self.due.extend(std::mem::take(&mut self.open).into_values().flatten());
@@ -51,14 +59,20 @@ impl LogCheck {
         while self.due.len() >= MAX_LOOKUP_IDS
             || (!self.due.is_empty() && self.open.len() < MAX_SMALL_REQUESTS)
         {
+            let request =
+                Request::Lookup(self.due.values().take(MAX_LOOKUP_IDS).cloned().collect());
+            let number = FIRST_NUMBER + self.sent;
+            let message = Message::Request { number, request };
+            if let Err(at) = sender.pay_for(now, &message) {
+                return at;
+            }
             let first_left = self.due.keys().nth(MAX_LOOKUP_IDS).copied();
             let left = first_left.map(|token| self.due.split_off(&token)).unwrap_or_default();
             let writes = Vec::from_iter(std::mem::replace(&mut self.due, left));
-            let request = Request::Lookup(writes.iter().map(|(_, id)| id.clone()).collect());
-            let number = FIRST_NUMBER + self.sent;
             self.sent += 1;
-            net.send(route, Message::Request { number, request });
+            net.send(route, message);
             self.open.insert(number, writes);
         }
+        Time::NEVER
     }
 }

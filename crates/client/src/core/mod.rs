@@ -64,8 +64,8 @@ pub struct ClientCore {
     experience: Experience,
     fullness: Fullness,
     retired_runs: RetiredRuns,
-    /// The calls to which the voter owes a reply.
-    asked_of_voter: BTreeSet<u64>,
+    /// The calls to which the voter owes a reply, and when each was sent.
+    asked_of_voter: BTreeMap<u64, Time>,
     rng: SmallRng,
     calls: Calls,
     /// The deadlines of the calls that wait for their turn, by token and in order.
@@ -75,8 +75,11 @@ pub struct ClientCore {
     open_writes: usize,
     review_at: Time,
     polled_at: Time,
+    /// When bytes last came on a stream, or the client's own stall ended.
+    heard_at: Time,
     /// The route and map version at the last review.
     reviewed: (u64, u64),
+    route_since: Time,
     had_leader: bool,
 }
 
@@ -94,6 +97,8 @@ struct Turn {
     started_at: Time,
     deadline: Time,
     majority_lost: bool,
+    /// Bytes have lately come on some stream. If none have, load does not explain the silence.
+    hears: bool,
     /// The cluster has been wholly full for as long as a write should wait for room.
     stayed_full: bool,
 }
@@ -107,7 +112,7 @@ struct Context<'a> {
     log_check: &'a mut LogCheck,
     foreign: &'a mut ForeignServers,
     experience: &'a mut Experience,
-    asked_of_voter: &'a mut BTreeSet<u64>,
+    asked_of_voter: &'a mut BTreeMap<u64, Time>,
     rng: &'a mut SmallRng,
     net: &'a mut NetOut,
 }
@@ -121,6 +126,18 @@ enum Ending {
 /// The error for a call that the log has refused.
 fn unavailable(attachment: &Attachment) -> Error {
     attachment.status().wait.map_or(Error::Unavailable, Error::Waiting)
+}
+
+/// The kind of `error` that says most, going by what the voters have told.
+fn with_cause(error: Error, now: Time, attachment: &Attachment) -> Error {
+    match error {
+        Error::NoMajority if attachment.awaiting_voter(now).is_some() => Error::AwaitingVoters,
+        Error::NoMajority if attachment.status().in_minority => Error::RecoveryInMinority,
+        Error::NoMajority | Error::Unavailable | Error::Busy if attachment.is_turned_away(now) => {
+            Error::TooManyClients
+        }
+        error => error,
+    }
 }
 
 impl Task {
@@ -148,7 +165,7 @@ impl ClientCore {
             experience: Experience::NONE,
             fullness: Fullness::default(),
             retired_runs: RetiredRuns::default(),
-            asked_of_voter: BTreeSet::new(),
+            asked_of_voter: BTreeMap::new(),
             rng: SmallRng::seed_from_u64(seed),
             calls: Calls::default(),
             waiting: BTreeMap::new(),
@@ -156,7 +173,9 @@ impl ClientCore {
             open_writes: 0,
             review_at: now,
             polled_at: now,
+            heard_at: now,
             reviewed: (0, 0),
+            route_since: now,
             had_leader: false,
         }
     }
@@ -179,6 +198,14 @@ impl ClientCore {
 
     fn awaits_voter(&self) -> bool {
         !self.asked_of_voter.is_empty() || self.log_check.is_waiting()
+    }
+
+    /// What was sent on an earlier route and is no longer needed will never be answered.
+    fn note_oldest_question(&mut self, now: Time) {
+        let sent = self.asked_of_voter.values().filter(|&&at| at >= self.route_since);
+        if let Some(&oldest) = sent.min() {
+            self.attachment.note_unanswered(now, oldest);
+        }
     }
 
     fn on_voters_reply(&mut self, now: Time, number: u64, reply: Reply) {
@@ -256,6 +283,7 @@ impl ClientCore {
         if now - std::mem::replace(&mut self.polled_at, now) < timeouts::CLIENT_STALLED {
             return;
         }
+        self.heard_at = now;
         for (token, task) in self.calls.tasks() {
             if let Task::Put(put) = task
                 && self.sender.is_open(token)
@@ -287,8 +315,14 @@ impl ClientCore {
     fn end_overdue_waits(&mut self, now: Time, out: &mut Outbox<Finished>) {
         for (_, token) in self.waiting_until.extract_if(..=(now, u64::MAX), |_| true) {
             self.waiting.remove(&token);
-            let is_shut = self.attachment.status().shut;
-            let error = if is_shut { unavailable(&self.attachment) } else { Error::Busy };
+            let error = if self.attachment.majority_lost(now) {
+                Error::NoMajority
+            } else if self.attachment.status().shut {
+                unavailable(&self.attachment)
+            } else {
+                Error::Busy
+            };
+            let error = with_cause(error, now, &self.attachment);
             let (result, counters) = (Err(error), self.sender.counters());
             let founding = self.attachment.map().founding;
             out.effects.push(Finished { token, result, counters, founding });
@@ -314,6 +348,7 @@ impl ClientCore {
             started_at: open.started_at,
             deadline: open.deadline,
             majority_lost,
+            hears: now - self.heard_at.max(open.started_at) < timeouts::NOTHING_ARRIVES,
             stayed_full: self.fullness.has_outlasted(open.started_at, now),
         };
         let (sender, fetcher, net) = (&mut self.sender, &mut self.fetcher, &mut out.net);
@@ -350,15 +385,7 @@ impl ClientCore {
             }
             Ending::NotBefore(_) => {}
             Ending::Now(result) => {
-                let result = result.map_err(|error| match error {
-                    Error::NoMajority if self.attachment.awaiting_voter(now).is_some() => {
-                        Error::AwaitingVoters
-                    }
-                    Error::NoMajority if self.attachment.status().in_minority => {
-                        Error::RecoveryInMinority
-                    }
-                    error => error,
-                });
+                let result = result.map_err(|error| with_cause(error, now, &self.attachment));
                 self.end(now, token, &mut out.net);
                 let (counters, founding) = (self.counters(), self.attachment.map().founding);
                 out.effects.push(Finished { token, result, counters, founding });
@@ -436,8 +463,15 @@ impl Core for ClientCore {
         self.calls.start(token, task, now, called_at, now + timeout);
     }
 
-    fn on_arriving(&mut self, now: Time, stream: StreamId) {
-        self.fetcher.on_arriving(now, stream);
+    fn on_arriving(&mut self, now: Time, stream: StreamId, bytes: usize) {
+        self.heard_at = now;
+        self.attachment.on_arriving(now, stream);
+        self.fetcher.on_arriving(now, stream, bytes);
+        self.fallback.on_arriving(now, stream);
+    }
+
+    fn on_other_keys(&mut self, stream: StreamId) {
+        self.attachment.on_other_keys(stream);
     }
 
     fn on_stream(
@@ -447,6 +481,9 @@ impl Core for ClientCore {
         event: StreamEvent,
         out: &mut Outbox<Finished>,
     ) {
+        if matches!(event, StreamEvent::Up { .. } | StreamEvent::Message(_)) {
+            self.heard_at = now;
+        }
         self.standing.on_stream(stream, &event, self.attachment.map());
         let event = match self.attachment.on_stream(now, stream, event, &mut out.net) {
             Heard::FromVoter(Message::Reply { number, reply }) => {
@@ -478,6 +515,10 @@ impl Core for ClientCore {
         };
         match event {
             StreamEvent::Message(Message::Reply { reply, .. }) => self.on_reply(now, token, reply),
+            StreamEvent::Message(Message::TooManyStreams) => {
+                out.net.close(stream);
+                self.on_reply(now, token, Reply::Refused(Refusal::Busy));
+            }
             StreamEvent::Up { peer, .. } => {
                 if let Some(Task::QuestionTask(question_task)) = self.calls.stir(token) {
                     question_task.on_up(peer, &mut out.net);
@@ -537,7 +578,11 @@ impl Core for ClientCore {
         if let Some(full) = self.fullness.take_news(self.attachment.map()) {
             self.sender.set_full_servers(now, &full);
         }
-        if now >= self.review_at || log_binding != self.reviewed {
+        let is_review = now >= self.review_at || log_binding != self.reviewed;
+        if log_binding.0 != self.reviewed.0 {
+            self.route_since = now;
+        }
+        if is_review {
             (self.review_at, self.reviewed) = (now + REVIEW_EVERY, log_binding);
             self.fullness.review(now, self.attachment.map());
             // Thousands of writes may be queued, just when there is no time to advance them all.
@@ -557,8 +602,11 @@ impl Core for ClientCore {
             self.advance(now, token, out);
         }
         self.end_overdue_waits(now, out);
-        self.log_check.poll(&self.attachment, &mut out.net);
-        self.foreign.poll(now, &self.attachment, &mut out.net);
+        if is_review {
+            self.note_oldest_question(now);
+        }
+        let checking = self.log_check.poll(now, &self.attachment, &mut self.sender, &mut out.net);
+        self.foreign.poll(now, &self.attachment, &mut self.sender, &mut out.net);
         if !was_waiting && self.awaits_voter() {
             attachment = self.attachment.poll(now, true, &mut out.net);
         }
@@ -569,6 +617,6 @@ impl Core for ClientCore {
         let review = if self.calls.is_empty() { Time::NEVER } else { self.review_at };
         let wait_ends = self.waiting_until.first().map_or(Time::NEVER, |&(at, _)| at);
         let calls = self.calls.next_due_at().min(wait_ends).max(now);
-        attachment.min(sending).min(fetching).min(looking).min(review).min(calls)
+        attachment.min(sending).min(fetching).min(looking).min(checking).min(review).min(calls)
     }
 }

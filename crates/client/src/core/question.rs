@@ -1,5 +1,8 @@
 //! Requests that are repeated until they are answered.
 
+use std::time::Duration;
+
+use chunkcast_links::Attachment;
 use chunkcast_wire::{
     Addr, Backoff, Message, NetOut, Refusal, Reply, Request, Role, ServerId, StreamId, Time,
     timeouts,
@@ -7,6 +10,9 @@ use chunkcast_wire::{
 
 use super::{Answer, Context, Ending, Turn, unavailable};
 use crate::Error;
+
+/// Thousands of questions may wait for the rate bound, and must not all wake for each one that can go.
+const LEAST_WAIT_FOR_TOKENS: Duration = Duration::from_millis(5);
 
 /// A request to a voter. A voter answers every request, so it is repeated only after a refusal or a
 /// change of route, and never because the answer is late.
@@ -59,8 +65,12 @@ impl Question {
             State::Sent(by, changes) if (by, changes) == (stream, route_changes) => {}
             _ => {
                 let request = self.request.clone();
-                context.net.send(stream, Message::Request { number: turn.token, request });
-                context.asked_of_voter.insert(turn.token);
+                let message = Message::Request { number: turn.token, request };
+                if let Err(at) = context.sender.pay_for_question(turn.now, &message) {
+                    return at.max(turn.now + LEAST_WAIT_FOR_TOKENS);
+                }
+                context.net.send(stream, message);
+                context.asked_of_voter.insert(turn.token, turn.now);
                 self.state = State::Sent(stream, route_changes);
             }
         }
@@ -85,6 +95,8 @@ pub struct QuestionTask {
     /// The key is wrong, or else another cluster has inherited the address.
     pub handshake_refused: bool,
     reply: Option<Reply>,
+    /// The voter's last word, if that was to try again.
+    refusal: Option<Refusal>,
     not_before: Time,
 }
 
@@ -102,6 +114,7 @@ impl QuestionTask {
             own_stream: None,
             handshake_refused: false,
             reply: None,
+            refusal: None,
             not_before: Time::ZERO,
         }
     }
@@ -124,9 +137,10 @@ impl QuestionTask {
 
     pub fn on_reply(&mut self, reply: Reply) {
         match reply {
-            Reply::Refused(Refusal::Busy | Refusal::NoMajority | Refusal::Unavailable)
-                if self.server.is_none() && self.addr.is_none() =>
-            {
+            Reply::Refused(
+                refusal @ (Refusal::Busy | Refusal::NoMajority | Refusal::Unavailable),
+            ) if self.server.is_none() && self.addr.is_none() => {
+                self.refusal = Some(refusal);
                 self.question.repeat();
             }
             Reply::Retirable => {
@@ -154,13 +168,14 @@ impl QuestionTask {
             Some(reply) if self.addr.is_some() => Ending::Now(Ok(Answer::Reply(reply))),
             Some(Reply::Refused(Refusal::UnknownServer)) => Ending::Now(Err(Error::UnknownServer)),
             Some(Reply::Refused(Refusal::NoSpace)) => Ending::Now(Err(Error::NoSpace)),
+            Some(Reply::Refused(Refusal::Busy)) => Ending::Now(Err(Error::Busy)),
             Some(Reply::Refused(_)) => Ending::Now(Err(Error::Unavailable)),
             Some(reply) => Ending::Now(Ok(Answer::Reply(reply))),
             None if turn.now < self.not_before => Ending::NotBefore(self.not_before),
             None if turn.now >= turn.deadline => {
                 let is_for_log = self.server.is_none() && self.addr.is_none();
                 Ending::Now(Err(match is_for_log {
-                    true if context.attachment.awaits_election(turn.now) => Error::Busy,
+                    true if self.is_log_only_slow(turn.now, context.attachment) => Error::Busy,
                     true => unavailable(context.attachment),
                     false => Error::Unavailable,
                 }))
@@ -171,6 +186,13 @@ impl QuestionTask {
                 (None, None) => self.ask_voter(turn, context),
             },
         }
+    }
+
+    fn is_log_only_slow(&self, now: Time, attachment: &Attachment) -> bool {
+        let answers = attachment.leaderless_for(now).is_zero()
+            || attachment.has_fresh_majority(now)
+            || attachment.is_receiving(now);
+        attachment.awaits_election(now) || answers && self.refusal != Some(Refusal::Unavailable)
     }
 
     fn ask_voter(&mut self, turn: &Turn, context: &mut Context<'_>) -> Ending {

@@ -14,7 +14,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use chunkcast_links::Fetched;
+use chunkcast_links::{Failure, Fetched};
 use chunkcast_wire::{
     Archived, Chunk, ChunkId, Message, Placement, REPLICAS, Record, Refusal, Reply, Request,
     ServerId, Slice, StreamId, Time, timeouts,
@@ -81,6 +81,8 @@ enum State {
     Evicted(Box<Archived>),
     Fetching(Lead),
     Fetched(Unverified),
+    /// The fetcher has dropped it, since it had waited too long to meet its deadline.
+    Shed,
 }
 
 #[derive(Clone, Copy)]
@@ -201,13 +203,14 @@ impl Read {
     }
 
     pub fn on_fetched(&mut self, now: Time, fetched: Fetched) {
-        let Fetched { record: Record { chunk, .. }, bytes, holder, busy, unable, .. } = fetched;
+        let Fetched { record: Record { chunk, .. }, bytes, holder, failure, unable, .. } = fetched;
         if let (Some(bytes), Some(holder), Some(wanted)) = (bytes, holder, &self.wanted) {
             let range = wanted.range.clone();
             self.state = State::Fetched(Unverified { chunk, holder, range, bytes });
             return;
         }
-        self.state = State::Locating;
+        self.state = if failure == Some(Failure::Shed) { State::Shed } else { State::Locating };
+        let busy = failure == Some(Failure::Busy);
         self.has_failed_fetch = true;
         self.unable = unable;
         self.holder_busy_at = busy.then_some(now);
@@ -226,6 +229,7 @@ impl Read {
         }
         match std::mem::replace(&mut self.state, State::Locating) {
             State::Fetched(unverified) => Ending::Now(Ok(Answer::Fetched(unverified))),
+            State::Shed => Ending::Now(Err(Error::Busy)),
             State::Retired => Ending::Now(Err(Error::Retired)),
             State::Evicted(it) => Ending::Now(Ok(Answer::Reply(Reply::Evicted(it)))),
             State::Confirmed(None) => Ending::Now(Err(Error::NotFound)),
@@ -243,7 +247,7 @@ impl Read {
                 };
                 let busy = busy || self.is_too_soon_for_holders(&state, turn, context);
                 let busy = (busy && !turn.majority_lost) || self.has_busy_holder(turn, context);
-                self.give_up(if busy || self.is_strained(turn, context) {
+                self.give_up(if turn.hears && (busy || self.is_strained(turn, context)) {
                     Error::Busy
                 } else if self.located.is_none() {
                     unavailable(context.attachment)
@@ -314,7 +318,7 @@ impl Read {
             }
             _ if searched_all && turn.majority_lost => {
                 let busy = self.is_strained(turn, context) || self.has_busy_holder(turn, context);
-                self.give_up(if busy { Error::Busy } else { Error::Unavailable })
+                self.give_up(if turn.hears && busy { Error::Busy } else { Error::Unavailable })
             }
             _ => Ending::NotBefore(repeat_at.min(search_at)),
         }
@@ -323,7 +327,7 @@ impl Read {
     fn fetch(&self, record: Record, turn: &Turn, context: &mut Context<'_>) {
         let Some(Wanted { range, distrusted }) = &self.wanted else { return };
         let slice = Slice::covering(&record.chunk, range);
-        context.fetcher.start_slice(turn.token, record, slice, distrusted.clone());
+        context.fetcher.start_slice(turn.token, record, slice, distrusted.clone(), turn.deadline);
         context.fetcher.recall(turn.token, self.unable.clone());
     }
 
@@ -338,8 +342,9 @@ impl Read {
 
     /// Strain excuses silence for no longer than a holder's own sign of life does.
     fn is_strained(&self, turn: &Turn, context: &Context<'_>) -> bool {
-        context.attachment.is_strained_since(self.started_at)
-            && context.attachment.was_strained_within(turn.now, timeouts::HOLDER_SLOW)
+        context.fetcher.is_link_full(turn.now) && self.unable.len() < REPLICAS
+            || context.attachment.is_strained_since(self.started_at)
+                && context.attachment.was_strained_within(turn.now, timeouts::HOLDER_SLOW)
     }
 
     /// Whether only load keeps the bytes from us, be that a holder's or our own. That needs no majority.

@@ -31,6 +31,12 @@ pub struct VoterLink {
     pub upkeep_pinged_at: Time,
     /// Streams opened since the voter last answered.
     pub failed_dials: u32,
+    /// Until then it is known to run, and to have no room for our stream.
+    pub full_until: Time,
+    /// At its last handshake it had other keys of this cluster.
+    pub has_other_keys: bool,
+    /// It has left a request unanswered, and until then is no better for being the first choice.
+    pub avoided_until: Time,
 }
 
 impl VoterLink {
@@ -41,6 +47,9 @@ impl VoterLink {
             upkeep_at,
             upkeep_pinged_at: Time::NEVER,
             failed_dials: 0,
+            has_other_keys: false,
+            full_until: Time::ZERO,
+            avoided_until: Time::ZERO,
         }
     }
 }
@@ -63,6 +72,8 @@ pub struct Connection {
     last_proof: Option<(Time, Time)>,
     /// When the last ping left that the voter answered while its own proof was recent.
     pub vouched_at: Option<Time>,
+    /// When the last bytes came of a message that is not whole yet.
+    pub arriving_at: Option<Time>,
 }
 
 impl Connection {
@@ -81,6 +92,7 @@ impl Connection {
             detector: FailureDetector::new(bounds),
             last_proof: None,
             vouched_at: None,
+            arriving_at: None,
         }
     }
 
@@ -123,7 +135,7 @@ impl Connection {
         Proof { dated, answered_at: None, came_at, delay: (came_at - pinged_at) + between_voters }
     }
 
-    /// The voter has answered a claim or a request, so it is alive and hears us.
+    /// The voter has answered a claim or a request, or is in the midst of it, so it is alive and hears us.
     pub fn on_answer(&mut self, now: Time) {
         self.detector.on_sign_of_life(now);
     }
@@ -146,6 +158,10 @@ impl Connection {
     pub fn heartbeat_at(&self, interval: Duration) -> Time {
         match self.pings.len() < MAX_UNANSWERED_PINGS {
             true => self.pinged_at + interval,
+            // The voter would close a stream on which it hears nothing.
+            false if self.arriving_at > Some(self.pinged_at) => {
+                self.pinged_at + timeouts::STANDBY_PING.longest
+            }
             false => Time::NEVER,
         }
     }

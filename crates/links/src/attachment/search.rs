@@ -24,6 +24,11 @@ pub(super) struct Search {
 impl Attachment {
     /// From when other voters should be asked, as things stand.
     pub(super) fn search_from(&self) -> Time {
+        if self.has_overdue_request() { Time::ZERO } else { self.unfit_from() }
+    }
+
+    /// From when the voter in use is missing, silent, late or without a leader for too long.
+    pub(super) fn unfit_from(&self) -> Time {
         let Some(connection) = self.in_use() else { return Time::ZERO };
         let leaderless = self.leaderless_since.filter(|_| !connection.has_leader());
         let given_up_at = leaderless.map_or(Time::NEVER, |at| at + timeouts::LEADERLESS_VOTER);
@@ -65,7 +70,9 @@ impl Attachment {
         let mut connections = self.links.iter().filter_map(|link| link.connection.as_ref());
         let hears_some = connections.any(|it| it.status.is_some() && now < it.suspect_at());
         let stuck_after = match self.own_server {
-            _ if self.majority.is_slow(now) => timeouts::STANDBY_STUCK,
+            _ if self.majority.is_slow(now) || self.awaits_rest_of_message(now) => {
+                timeouts::STANDBY_STUCK
+            }
             // A server with a seat may be the one that restarted voters wait to hear from.
             Some(own) if hears_some && self.map.seats.iter().all(|seat| seat.server != own) => {
                 timeouts::STANDBY_STUCK
@@ -149,9 +156,10 @@ impl Attachment {
         let pause = self.standby_dial_pause(self.links[index].failed_dials);
         let link = &mut self.links[index];
         link.upkeep_at = now + pause;
-        if let Some(Connection { stream, .. }) = link.connection.take() {
+        if let Some(Connection { stream, arriving_at, .. }) = link.connection.take() {
             net.close(stream);
-            self.current.take_if(|current| *current == stream);
+            let was_in_use = self.current.take_if(|current| *current == stream).is_some();
+            self.long_waits.has_left_a_message |= was_in_use && arriving_at.is_some();
         }
     }
 

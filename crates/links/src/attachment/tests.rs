@@ -483,6 +483,17 @@ fn a_stranger_at_a_voters_address_does_not_make_a_key_denied_that_another_node_h
     assert!(!new.attachment.denied());
 }
 
+#[test]
+fn a_running_client_is_denied_once_most_voters_have_new_keys() {
+    let mut rig = Rig::settled();
+    let is_denied = [0, 1, 2].map(|voter| {
+        let stream = rig.attachment.connection(voter).stream;
+        rig.attachment.on_other_keys(stream);
+        rig.attachment.denied()
+    });
+    assert_eq!(is_denied, [false, false, true]);
+}
+
 mod authority;
 
 // Known issue: until its first answer comes, a node cannot tell slow voters from a cut.

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use chunkcast_wire::Time;
 
-/// Bytes count for less by a factor of e with each such span.
-const MEMORY: Duration = Duration::from_millis(50);
+const MEMORY_MS: u64 = 50;
+const MEMORY: Duration = Duration::from_millis(MEMORY_MS);
 /// The window is what came in about one [`MEMORY`], within these bounds.
 pub const WINDOW_BYTES_MIN: u64 = 64 << 20;
 const WINDOW_BYTES_MAX: u64 = 512 << 20;
@@ -15,21 +15,26 @@ const WINDOW_BYTES_MAX: u64 = 512 << 20;
 const BYTES_PER_S_FOR_A_STREAM: f64 = 500e6;
 const STREAMS_PER_HOLDER_MAX: u8 = 16;
 
+/// Bytes count for less by a factor of e with each `SPAN_MS`.
 #[derive(Clone, Copy, Default)]
-pub struct Rate {
+pub struct Rate<const SPAN_MS: u64 = MEMORY_MS> {
     recent_bytes: f64,
     at: Time,
 }
 
-impl Rate {
+impl<const SPAN_MS: u64> Rate<SPAN_MS> {
     pub fn count(&mut self, now: Time, bytes: u32) {
         *self = Rate { recent_bytes: self.recent_bytes(now) + f64::from(bytes), at: now };
     }
 
-    fn recent_bytes(&self, now: Time) -> f64 {
-        self.recent_bytes * (-(now - self.at).div_duration_f64(MEMORY)).exp()
+    /// At a steady rate, what came in one span.
+    pub fn recent_bytes(&self, now: Time) -> f64 {
+        self.recent_bytes
+            * (-(now - self.at).div_duration_f64(Duration::from_millis(SPAN_MS))).exp()
     }
+}
 
+impl Rate {
     pub fn window_bytes(&self, now: Time) -> u64 {
         (self.recent_bytes(now) as u64).clamp(WINDOW_BYTES_MIN, WINDOW_BYTES_MAX)
     }

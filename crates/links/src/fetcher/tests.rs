@@ -112,7 +112,7 @@ fn a_reply_may_take_any_time_while_its_bytes_keep_coming() {
         let (slow, number) = asked(&mut fetcher, ms(0), net).unwrap();
         for now in (0..120_000).step_by(100) {
             if now < last_bytes_at {
-                fetcher.on_arriving(ms(now), slow);
+                fetcher.on_arriving(ms(now), slow, 3000);
             }
             asked(&mut fetcher, ms(now), net);
         }
@@ -149,9 +149,7 @@ fn holders_that_refused_are_asked_again_while_the_last_is_silent() {
     assert_eq!(fetcher.next_fetched().unwrap().bytes.unwrap(), "frame");
 }
 
-// Known issue: see journal/bugs/transport/bug-restarted-holder-is-not-asked-again.md.
 #[test]
-#[should_panic(expected = "never asked again")]
 fn holders_whose_streams_broke_are_asked_again_while_the_last_hangs() {
     let (mut fetcher, net) = (started(), &mut NetOut::default());
     for _ in 0..2 {
@@ -340,10 +338,21 @@ fn a_small_read_leaves_a_frozen_holder_while_the_others_send_large_replies() {
     assert!(!busy.contains(&frozen));
     fetcher.on_stream(ms(0), frozen, StreamEvent::up_with_usual_key(Role::Server(ServerId(0))));
     let hedged_at = (0..10_000).step_by(10).find(|&now| {
-        busy.iter().for_each(|&stream| fetcher.on_arriving(ms(now), stream));
+        busy.iter().for_each(|&stream| fetcher.on_arriving(ms(now), stream, 30_000));
         asked(&mut fetcher, ms(now), net);
         fetcher.fetches[&9].untried.len() < 2
     });
     // The large replies may fill the reader's link, which is allowed for.
     assert!(hedged_at.unwrap() < 1000, "{hedged_at:?}");
+}
+
+#[test]
+fn a_slow_reply_that_is_long_past_does_not_keep_a_read_with_a_frozen_holder() {
+    let (mut fetcher, net) = (started(), &mut NetOut::default());
+    let (slow, number) = asked(&mut fetcher, ms(0), net).unwrap();
+    fetcher.on_stream(ms(900), slow, reply(number, Reply::Bytes("frame".into())));
+    let record = fetcher.next_fetched().unwrap().record;
+    fetcher.start(8, record, None);
+    asked(&mut fetcher, ms(10_000), net).unwrap();
+    assert!(asked(&mut fetcher, ms(10_050), net).is_some());
 }

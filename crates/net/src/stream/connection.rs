@@ -7,7 +7,7 @@ use chunkcast_wire::timeouts::{STREAM_DEAD, STREAM_KEEPALIVE};
 use chunkcast_wire::{Addr, Grant, KeyFingerprint, Message, Reply, Role, StreamEvent};
 use mio::event::Event;
 use mio::net::TcpStream;
-use rustls::{AlertDescription as Alert, ClientConnection, ServerConnection};
+use rustls::{AlertDescription as Alert, CertificateError, ClientConnection, ServerConnection};
 use socket2::{SockRef, TcpKeepalive};
 
 use super::framing::{Allowance, Deframer, FrameError, SendQueue};
@@ -33,6 +33,14 @@ pub enum Break {
 }
 
 impl Break {
+    /// An authority is named after its cluster, so another cluster's is an unknown issuer instead.
+    pub fn shows_other_keys(&self) -> bool {
+        matches!(
+            self,
+            Break::Tls(rustls::Error::InvalidCertificate(CertificateError::BadSignature))
+        )
+    }
+
     /// Whether either side refused the other's key.
     pub fn is_denial(&self) -> bool {
         use rustls::Error::{AlertReceived, InvalidCertificate, NoCertificatesPresented};

@@ -7,9 +7,11 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::{Receiver, SyncSender, TryRecvError};
 use std::time::Duration;
 
+use chunkcast_wire::timeouts::STREAM_PROGRESS;
 use chunkcast_wire::{StreamEvent, StreamId, Time};
 use mio::{Events, Interest, Poll, Token, Waker};
 
+use super::Movement;
 use super::connection::{Break, Connection, SLICE_BYTES};
 use super::framing::SendQueue;
 use super::spares::Spares;
@@ -64,8 +66,8 @@ pub enum Order {
 }
 
 pub enum Report {
-    /// With no event, it says that part of a message has come.
     Events(Vec<StreamEvent>),
+    Moved(Movement),
     Returned(Box<Lent>),
     Broken(Break),
 }
@@ -124,6 +126,10 @@ struct Held {
     lent: Box<Lent>,
     stay_until: Time,
     reported_at: Time,
+    /// What has been read since then.
+    unreported_bytes: usize,
+    /// When the core last heard that a reply is leaving.
+    leaving_at: Time,
     /// When to read in any case, or [`Time::NEVER`] unless bytes are left to gather.
     gathering_until: Time,
 }
@@ -183,6 +189,8 @@ impl Lane {
                 lent,
                 stay_until: now + STAY_MAX,
                 reported_at: Time::ZERO,
+                unreported_bytes: 0,
+                leaving_at: now,
                 gathering_until: Time::NEVER,
             },
         ))
@@ -195,12 +203,12 @@ impl Lane {
         let mut events = Vec::new();
         let mut emit = |event| events.push(event);
         let mut moved = if connection.can_write() { connection.write(&mut emit) } else { Ok(0) };
-        let mut has_read = false;
+        let is_leaving = matches!(moved, Ok(1..)) && connection.queue.bulk_bytes() > 0;
         if moved.is_ok() && (connection.readable || stream.gathering_until <= clock::now()) {
             let is_asked = matches!(id, StreamId::Accepted(_));
             let slice = if is_asked { &mut scratch[..REQUEST_SLICE_BYTES] } else { scratch };
             moved = connection.read(slice, &self.spares, &mut emit);
-            has_read = matches!(moved, Ok(1..));
+            stream.unreported_bytes += moved.as_ref().unwrap_or(&0);
             let gathers = connection.bulk_missing() >= GATHER_BYTES + RECORD_BYTES_MAX;
             if gathers != (stream.gathering_until != Time::NEVER) {
                 let bytes = if gathers { GATHER_BYTES as i32 } else { 1 };
@@ -217,9 +225,16 @@ impl Lane {
         let bulk_bytes: usize = events.iter().map(super::connection::bulk_bytes_of).sum();
         let earned = Duration::from_nanos(bulk_bytes as u64 * STAY_NANOS_PER_BYTE);
         stream.stay_until = (stream.stay_until.max(now) + earned).min(now + STAY_MAX);
-        if !events.is_empty() || has_read && now - stream.reported_at >= ARRIVING_EVERY {
-            stream.reported_at = now;
+        if !events.is_empty() {
+            (stream.reported_at, stream.unreported_bytes) = (now, 0);
             self.report(id, Report::Events(events));
+        } else if stream.unreported_bytes > 0 && now - stream.reported_at >= ARRIVING_EVERY {
+            self.report(id, Report::Moved(Movement::Arriving(stream.unreported_bytes)));
+            (stream.reported_at, stream.unreported_bytes) = (now, 0);
+        }
+        if is_leaving && now - stream.leaving_at >= STREAM_PROGRESS {
+            stream.leaving_at = now;
+            self.report(id, Report::Moved(Movement::Leaving));
         }
         moved.map(drop)
     }

@@ -109,8 +109,8 @@ impl Rebuilder {
         self.fetcher.on_stream(now, stream, event);
     }
 
-    pub fn on_arriving(&mut self, now: Time, stream: StreamId) {
-        self.fetcher.on_arriving(now, stream);
+    pub fn on_arriving(&mut self, now: Time, stream: StreamId, bytes: usize) {
+        self.fetcher.on_arriving(now, stream, bytes);
     }
 
     /// Starts what the rate and the bounds allow. Returns when the rate allows more.

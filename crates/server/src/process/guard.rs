@@ -305,8 +305,12 @@ impl<C: Guarded> Core for Guard<C> {
         self.core.on_receive_time(now, busy, host_load);
     }
 
-    fn on_arriving(&mut self, now: Time, stream: StreamId) {
-        self.core.on_arriving(now, stream);
+    fn on_arriving(&mut self, now: Time, stream: StreamId, bytes: usize) {
+        self.core.on_arriving(now, stream, bytes);
+    }
+
+    fn on_leaving(&mut self, now: Time, stream: StreamId) {
+        self.core.on_leaving(now, stream);
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox<C::Effect>) -> Time {

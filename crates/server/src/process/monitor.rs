@@ -99,8 +99,12 @@ impl Core for Monitored {
         self.core.destination(from, transfer)
     }
 
-    fn on_arriving(&mut self, now: Time, stream: StreamId) {
-        self.core.on_arriving(now, stream);
+    fn on_arriving(&mut self, now: Time, stream: StreamId, bytes: usize) {
+        self.core.on_arriving(now, stream, bytes);
+    }
+
+    fn on_leaving(&mut self, now: Time, stream: StreamId) {
+        self.core.on_leaving(now, stream);
     }
 
     fn on_receive_time(&mut self, now: Time, busy: Duration, host_load: f64) {

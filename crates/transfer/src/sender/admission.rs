@@ -109,7 +109,8 @@ impl Sender {
         if let Some(ends_at) = write.ask_first(now, &mut self.shared, net) {
             return Err((Hold::Network, ends_at));
         }
-        if !write.open(now, &engaged, &mut self.shared, net) {
+        self.lacks_servers = !write.open(now, &engaged, &mut self.shared, net);
+        if self.lacks_servers {
             self.tell_queue_why();
             self.stuck_until = now + SERVER_PROBE.first_max;
             return Err((Hold::Servers, self.stuck_until));

@@ -301,7 +301,7 @@ impl<'a> Judge<'a> {
             // The claims of all its keepers may be held up too, while those of other servers pass.
             None if matches!(member.step, Step::Stored | Step::Counted) => {
                 let is_overtaken = self.shared.window.has_decided_one_since(member.step_since);
-                (4 * class.settling() + KEEPER_STARVED, is_overtaken)
+                (4 * class.settling() + KEEPER_STARVED, is_overtaken || class.may_hedge())
             }
             None => return self.starves_at(member),
         };

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use chunkcast_wire::{
-    Addr, Burst, Control, DATA_OVERHEAD_BYTES, KeyId, NetOut, Time, Transmit, codec,
+    Addr, Burst, Control, DATA_OVERHEAD_BYTES, KeyId, Message, NetOut, Time, Transmit, codec,
 };
 
 use crate::LEAST_BURST_BYTES;
@@ -31,6 +31,13 @@ pub const MOST_CATCH_UP: Duration = Duration::from_millis(2);
 const PART_OF_BOUND: f64 = 0.985;
 /// Control packets beyond this are dropped. The network may do so too, and all are repeated.
 const MAX_WAITING: usize = 4096;
+/// Messages on a stream have frames and the headers of TLS and TCP, and their answers must be
+/// acknowledged. Each takes this many bytes for that, and one more for so many of its own.
+const MESSAGE_OVERHEAD: (usize, usize) = (24, 4);
+/// Those of one poll share a packet, which with its acknowledgement takes this many more.
+const SEGMENT_OVERHEAD_BYTES: usize = 140;
+/// Lesser messages may be this far ahead of their half of the rate, so that many share a packet.
+const LESSER_AHEAD: Duration = Duration::from_millis(25);
 /// The load is averaged over about this long.
 const LOAD_MEMORY: Duration = Duration::from_millis(100);
 
@@ -44,6 +51,9 @@ pub struct TokenBucket {
     unsent: f64,
     are_lanes_busy: bool,
     filled_at: Time,
+    message_at: Option<Time>,
+    /// Lesser messages have used up their half of the rate until then.
+    lesser_until: Time,
     /// The part of the bound that data had lately used, and when that was.
     load: (f64, Time),
     waiting: VecDeque<(Addr, Control, usize)>,
@@ -67,6 +77,8 @@ impl TokenBucket {
             unsent: 0.0,
             are_lanes_busy: false,
             filled_at: Time::ZERO,
+            message_at: None,
+            lesser_until: Time::ZERO,
             load: (0.0, Time::ZERO),
             waiting,
             scratch,
@@ -123,6 +135,37 @@ impl TokenBucket {
             net.control(to, KeyId::default(), control);
         }
         None
+    }
+
+    /// Draws the tokens for a message on a stream and returns how many, or says when it can.
+    ///
+    /// It goes before control packets, which could otherwise keep it waiting for ever: a write asks its
+    /// holders again and again until the voter has answered.
+    pub fn message(&mut self, now: Time, message: &Message) -> Result<usize, Time> {
+        if self.rate.is_infinite() {
+            return Ok(0);
+        }
+        let at = self.holds_at(now, -MOST_DEBT_BYTES);
+        if at > now {
+            return Err(at);
+        }
+        let own_bytes = codec::encoded_len(message);
+        let shared_bytes = if self.message_at == Some(now) { 0 } else { SEGMENT_OVERHEAD_BYTES };
+        let bytes = own_bytes + shared_bytes + MESSAGE_OVERHEAD.0 + own_bytes / MESSAGE_OVERHEAD.1;
+        self.spend(bytes);
+        self.message_at = Some(now);
+        Ok(bytes)
+    }
+
+    /// The same for messages that together may take only half of the rate.
+    pub fn lesser_message(&mut self, now: Time, message: &Message) -> Result<usize, Time> {
+        if self.lesser_until > now + LESSER_AHEAD {
+            return Err(now + (self.lesser_until - (now + LESSER_AHEAD)));
+        }
+        let bytes = self.message(now, message)?;
+        self.lesser_until =
+            self.lesser_until.max(now) + Duration::from_secs_f64(2.0 * bytes as f64 / self.rate);
+        Ok(bytes)
     }
 
     /// When a burst of this many wire bytes may go.

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use chunkcast_wire::Time;
 use chunkcast_wire::relay::Place;
+use chunkcast_wire::timeouts::STREAM_PROGRESS;
 
 use super::topology::{HostIndex, SPINE, SwitchIndex};
 use super::{Arrival, Class, Event, Fabric, TOGETHER_NS};
@@ -34,6 +35,8 @@ pub(super) struct Pipe<S> {
     /// Ahead of `delivered` only while a fault blocks the pipe.
     received: u64,
     delivered: u64,
+    /// When the last [`Arrival`] was, or the write that ended an idle spell, and `delivered` then.
+    reported: (Time, u64),
     /// With the offset at which each ends.
     writes: VecDeque<(u64, S)>,
     /// Set for a bulk pipe if the fabric has `greedy_streams`.
@@ -83,8 +86,18 @@ impl<P, S> Fabric<P, S> {
         let writes = VecDeque::new();
         let is_greedy = self.config.greedy_streams && class == Class::Bulk;
         let reno = is_greedy.then(|| Reno::new(self.config.mtu.into()));
-        let pipe =
-            Pipe { from, to, class, written: 0, sent: 0, received: 0, delivered: 0, writes, reno };
+        let pipe = Pipe {
+            from,
+            to,
+            class,
+            written: 0,
+            sent: 0,
+            received: 0,
+            delivered: 0,
+            reported: (self.now, 0),
+            writes,
+            reno,
+        };
         self.pipes_opened += 1;
         self.pipes.insert(PipeId(self.pipes_opened), pipe);
         PipeId(self.pipes_opened)
@@ -100,6 +113,9 @@ impl<P, S> Fabric<P, S> {
     pub fn write(&mut self, now: Time, id: PipeId, bytes: usize, item: S) {
         self.advance(now);
         let Some(pipe) = self.pipes.get_mut(&id) else { return };
+        if pipe.writes.is_empty() {
+            pipe.reported.0 = self.now;
+        }
         pipe.written += bytes.max(1) as u64;
         pipe.writes.push_back((pipe.written, item));
         self.fill_window(id);
@@ -201,6 +217,11 @@ impl<P, S> Fabric<P, S> {
         pipe.delivered = pipe.received;
         while let Some((_, item)) = pipe.writes.pop_front_if(|(end, _)| *end <= pipe.delivered) {
             self.arrived.push_back(Arrival::Written(id, item));
+            pipe.reported = (self.now, pipe.delivered);
+        }
+        if self.now - pipe.reported.0 >= STREAM_PROGRESS {
+            self.arrived.push_back(Arrival::Part(id, (pipe.delivered - pipe.reported.1) as usize));
+            pipe.reported = (self.now, pipe.delivered);
         }
         self.fill_window(id);
     }

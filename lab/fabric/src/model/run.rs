@@ -89,6 +89,8 @@ pub enum Arrival<P, S> {
     Datagrams(Delivery<P>),
     /// The last byte of one [`Fabric::write`](super::Fabric::write) has arrived.
     Written(PipeId, S),
+    /// So many more bytes have arrived of a write that is long in coming.
+    Part(PipeId, usize),
 }
 
 /// Consecutive packets of one run, reaching one node.

@@ -81,7 +81,7 @@ impl Bench {
                     marked: got.marked,
                 })),
                 Some(Arrival::Written(_, item)) => self.written.push((now.0 / 1000, item)),
-                None => {}
+                Some(Arrival::Part(..)) | None => {}
             }
         }
         heard

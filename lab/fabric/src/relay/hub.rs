@@ -114,6 +114,7 @@ impl Hub {
                     let Some(lane) = state.roster.lane(delivery.to) else { continue };
                     wakes.transmitters |= u64::from(self.transmitters[lane].put(delivery)) << lane;
                 }
+                Arrival::Part(..) => {}
                 Arrival::Written(_, parcel) => {
                     let mut parcels = lock(&self.proxies[parcel.lane].parcels);
                     wakes.proxies |= u64::from(parcels.is_empty()) << parcel.lane;

@@ -72,7 +72,15 @@ fn ms(millis: u64) -> Time {
 
 fn turn(now: Time) -> Turn {
     let (started_at, deadline) = (Time::ZERO, Time::NEVER);
-    Turn { now, token: 1, started_at, deadline, majority_lost: false, stayed_full: false }
+    Turn {
+        now,
+        token: 1,
+        started_at,
+        deadline,
+        majority_lost: false,
+        stayed_full: false,
+        hears: true,
+    }
 }
 
 fn context<'a>(core: &'a mut ClientCore, net: &'a mut NetOut) -> Context<'a> {

@@ -304,9 +304,7 @@ fn a_holder_that_had_no_copy_and_is_now_busy_makes_a_read_busy() {
 }
 
 // The path is so slow that a handshake takes 700 ms. It is cut 3.5 s before the read's time is up.
-// Known issue: a queue that grows looks the same. See journal/bugs/transport/bug-overloaded-reader-is-told-unavailable.md.
 #[test]
-#[should_panic(expected = "a reader that was cut off was told busy")]
 fn a_reader_on_a_slow_link_is_told_unavailable_soon_after_a_cut() {
     let is_cut = std::cell::Cell::new(false);
     let result = get_with_handshakes_of(

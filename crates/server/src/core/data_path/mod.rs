@@ -163,6 +163,10 @@ impl DataPath {
         self.reads.release(now, stream, size);
     }
 
+    pub fn on_reply_leaving(&mut self, now: Time, stream: StreamId) {
+        self.reads.on_leaving(now, stream);
+    }
+
     pub fn on_stream_closed(&mut self, stream: StreamId) {
         self.reads.on_closed(stream);
     }

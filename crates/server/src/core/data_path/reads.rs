@@ -36,7 +36,7 @@ struct Account {
     /// The bytes that the disk has yet to return. They outlast the stream.
     reading: usize,
     closed: bool,
-    /// When the stream last got or finished a reply.
+    /// When the stream last got a reply to take, or took some of one.
     moved_at: Time,
 }
 
@@ -102,6 +102,11 @@ impl ReadQueue {
             self.free(stream, charge(size));
         }
         open
+    }
+
+    /// The reader has taken more of a reply, so it has not stalled.
+    pub fn on_leaving(&mut self, now: Time, stream: StreamId) {
+        self.accounts.entry(stream).and_modify(|account| account.moved_at = now);
     }
 
     /// A read of `size` bytes was sent or refused.
@@ -237,5 +242,16 @@ mod tests {
         assert!(!is_closed_after(1, timeouts::STALLED_READER_IN_THE_WAY));
         assert!(is_closed_after(1, timeouts::STALLED_READER));
         assert!(is_closed_after(3, timeouts::STALLED_READER_IN_THE_WAY));
+    }
+
+    #[test]
+    fn a_stream_that_takes_bytes_is_not_stalled_however_long_its_reply_takes() {
+        let mut queue = stalled(3, MAX_CHUNK_BYTES);
+        let now = Time::ZERO + timeouts::STALLED_READER;
+        queue.on_leaving(now, StreamId::Accepted(0));
+        assert_eq!(queue.stalled_stream(now), Some(StreamId::Accepted(1)));
+        queue.on_leaving(now, StreamId::Accepted(1));
+        assert_eq!(queue.stalled_stream(now), None);
+        assert!(queue.stalled_stream(now + timeouts::STALLED_READER_IN_THE_WAY).is_some());
     }
 }
