@@ -10,7 +10,7 @@ import io
 import os
 import sys
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from typing import Any, Protocol
 
@@ -18,7 +18,12 @@ from fsspec.compression import compr
 
 from ._errors import BadInput, Closed
 from ._native import Spoiling
-from ._unwinding import is_leaving_a_block
+from ._unwinding import (
+    failing_blocks,
+    is_closing_a_cached_file,
+    is_leaving_a_block,
+    is_wrapping_text,
+)
 from ._values import snapshot
 
 _BUFFER_BYTES = 64 << 10
@@ -49,6 +54,7 @@ class NewFile(io.BufferedIOBase):
         self._buffer = bytearray()
         self._errno: int | None = None
         self._process, self._error_at_opening = os.getpid(), sys.exc_info()[1]
+        self._failing_at_opening = failing_blocks()
         self._has_ended = False
 
     @property
@@ -72,7 +78,8 @@ class NewFile(io.BufferedIOBase):
         return True
 
     def seekable(self) -> bool:
-        return self._raw.seekable()
+        # A text wrapper begins with a byte order mark only if it may ask for the position.
+        return self._raw.seekable() or is_wrapping_text(sys._getframe(1))
 
     def tell(self) -> int:
         return self._raw.tell() + len(self._buffer)
@@ -93,6 +100,10 @@ class NewFile(io.BufferedIOBase):
             self.flush()
             self._write_all(data)
         return len(data)
+
+    @Spoiling
+    def writelines(self, lines: Iterable[Any]) -> None:
+        super().writelines(lines)
 
     @Spoiling
     def flush(self) -> None:
@@ -124,7 +135,8 @@ class NewFile(io.BufferedIOBase):
     def close(self) -> None:
         # Wrappers close their file without saying whether their own block has failed.
         error = sys.exc_info()[1]
-        if error is None or error is self._error_at_opening:
+        is_old = error is self._error_at_opening and failing_blocks() <= self._failing_at_opening
+        if error is None or is_old:
             self._commit()
         elif is_leaving_a_block():
             self._end_block(error)
@@ -211,6 +223,23 @@ class NewTextFile(io.TextIOWrapper):
         self._file = file
         super().__init__(file, write_through=True, **options)  # type: ignore[arg-type]
 
+    @property
+    def _is_spoiled(self) -> bool:
+        return self._file._is_spoiled
+
+    @_is_spoiled.setter
+    def _is_spoiled(self, has_raised: bool) -> None:
+        self._file._is_spoiled = has_raised
+
+    @Spoiling
+    def write(self, text: Any) -> int:
+        self._file._is_refusing_a_type = not isinstance(text, str)
+        return super().write(text)
+
+    @Spoiling
+    def writelines(self, lines: Iterable[Any]) -> None:
+        super().writelines(lines)
+
     def close(self) -> None:
         self._file.close()
 
@@ -219,6 +248,17 @@ class NewTextFile(io.TextIOWrapper):
 
     def __del__(self) -> None:
         """Unlike its base, it does not close the file."""
+
+
+def is_cut_short_in_a_cache(path: str) -> bool:
+    """fsspec's caches upload a file however it is closed. This judges that as `close` would."""
+    if sys.exc_info()[1] is None or not is_closing_a_cached_file():
+        return False
+    words = f"{path} was closed during an exception, and so is NOT stored"
+    if not is_leaving_a_block() or isinstance(sys.exc_info()[1], GeneratorExit):
+        raise BadInput(f"{words}; write it again")
+    warnings.warn(words, RuntimeWarning, stacklevel=2)
+    return True
 
 
 def wrap_codecs() -> None:

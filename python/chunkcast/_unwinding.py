@@ -5,18 +5,18 @@ from __future__ import annotations
 import contextlib
 import dis
 import inspect
+import io
 import sys
 import traceback
 from itertools import pairwise
-from types import CodeType
+from types import CodeType, FrameType
 
 
 def is_leaving_a_block() -> bool:
     """Whether an exception has ended a `with` block, whose running `__exit__` must pass it on."""
-    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
     may_swallow = None
-    for inner, outer in pairwise(frames):
-        calls_exit = outer.f_code.co_code[outer.f_lasti] == dis.opmap["WITH_EXCEPT_START"]
+    for inner, outer in pairwise(_stack()):
+        calls_exit = _is_failing_a_block(outer)
         # The innermost context manager decides, be it a generator or an entry of an `ExitStack`.
         if may_swallow is None:
             if inner.f_code.co_flags & inspect.CO_GENERATOR and outer.f_globals is vars(contextlib):
@@ -26,6 +26,37 @@ def is_leaving_a_block() -> bool:
         if calls_exit:
             return not may_swallow
     return False
+
+
+def failing_blocks() -> int:
+    """How many `with` blocks are passing an exception to their `__exit__`."""
+    return sum(map(_is_failing_a_block, _stack())) if sys.exc_info()[1] else 0
+
+
+def is_closing_a_cached_file() -> bool:
+    """Whether a cache of fsspec's is uploading a file, unless that file's block has ended well."""
+    is_uploading = False
+    for frame in _stack():
+        module, name = frame.f_globals.get("__name__", ""), frame.f_code.co_name
+        is_uploading |= module == "fsspec.implementations.cached" and name.startswith("commit")
+        if is_uploading and module.startswith("fsspec.") and name == "__exit__":
+            names, rest, _, values = inspect.getargvalues(frame)
+            given = (*(values[it] for it in names), *values.get(rest or "", ()))
+            return any(isinstance(it, BaseException) for it in given)
+    return is_uploading
+
+
+def is_wrapping_text(caller: FrameType) -> bool:
+    is_constructor = caller.f_code.co_name == "__init__"
+    return is_constructor and isinstance(caller.f_locals.get("self"), io.TextIOWrapper)
+
+
+def _stack() -> list[FrameType]:
+    return [frame for frame, _ in traceback.walk_stack(sys._getframe(2))]
+
+
+def _is_failing_a_block(frame: FrameType) -> bool:
+    return frame.f_code.co_code[frame.f_lasti] == dis.opmap["WITH_EXCEPT_START"]
 
 
 def _may_catch(code: CodeType) -> bool:

@@ -9,6 +9,7 @@ import copy
 import errno
 import os
 import shutil
+import warnings
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, suppress
 from datetime import datetime, timezone
@@ -18,12 +19,12 @@ from typing import Any
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
 from fsspec.core import get_compression
-from fsspec.spec import AbstractBufferedFile, AbstractFileSystem
-from fsspec.utils import isfilelike
+from fsspec.spec import AbstractBufferedFile, AbstractFileSystem, make_instance
+from fsspec.utils import isfilelike, tokenize
 
-from . import Client, Denied, NotFound, Record
+from . import BadInput, Client, Denied, NotFound, Record, Retired
 from ._drafts import draft_of
-from ._new_files import NewFile, NewTextFile, wrap_codecs
+from ._new_files import NewFile, NewTextFile, is_cut_short_in_a_cache, wrap_codecs
 from ._origins import claim_for_this_thread
 from ._sources import read_steadily
 from ._transactions import Member, absent
@@ -34,6 +35,8 @@ __all__ = ["ChunkcastFileSystem"]
 _BLOCK_BYTES = 64 << 10
 _CACHED_BLOCKS = 256
 _COPY_BYTES = 4 << 20
+# fsspec and local folders both take a path with one of these for another path.
+_NOT_NAMES = frozenset(["", ".", ".."])
 
 
 class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
@@ -65,18 +68,52 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
             claim_for_this_thread()
         self._member = Member(self.client)
 
+    # The storage options may leave the cluster to the environment, so only the client knows it.
+    @property
+    def _fs_token(self) -> str:
+        return str(tokenize(self.client._settings.cluster, self.client._settings.key))
+
     def __reduce__(self) -> tuple[Any, ...]:
-        return *super().__reduce__(), self._member.home_of_drafts()
+        options = {"client": self.client, "asynchronous": self.storage_options.get("asynchronous")}
+        return make_instance, (type(self), (), options), self._member.home_of_drafts()
 
     def __setstate__(self, home_of_drafts: bytes) -> None:
         self._member.leave(home_of_drafts)
 
-    def ls(self, path: str, detail: bool = True, **_: Any) -> list[Any]:
+    def ls(self, path: str, detail: bool = True, *, strict: bool = False, **_: Any) -> list[Any]:
         path = self._strip_protocol(path)
         entries = list({(it["name"], it["type"]): it for it in self._within(path)}.values())
         if path and not entries:
             entries = [self.info(path)]
+        for odd in [it for it in entries if it["name"].rpartition("/")[2] in _NOT_NAMES]:
+            words = f"IDs such as {odd['name'] + '/'!r} are not paths; use `Client.list` for them"
+            if strict:
+                raise BadInput(words)
+            warnings.warn(words, RuntimeWarning, stacklevel=2)
+            entries.remove(odd)
         return entries if detail else [entry["name"] for entry in entries]
+
+    def find(
+        self,
+        path: str,
+        maxdepth: int | None = None,
+        withdirs: bool = False,
+        detail: bool = False,
+        *,
+        strict: bool = True,
+        **options: Any,
+    ) -> Any:
+        """A mirror asks for folders and details, and deletes what is left out. So that raises
+        `Retired` if a run within `path` is."""
+        found = super().find(path, maxdepth, withdirs, detail, strict=strict, **options)
+        if strict and withdirs and detail and not self.isfile(path):
+            prefix = f"{self._strip_protocol(path)}/".lstrip("/")
+            if run := self.client._open().first_retired_run(prefix):
+                raise Retired(f"{run} is retired; to leave such runs out, pass `strict=False`")
+        return found
+
+    def glob(self, path: str, maxdepth: int | None = None, **options: Any) -> Any:
+        return super().glob(path, maxdepth, **{"strict": False, **options})
 
     def info(self, path: str, **_: Any) -> dict[str, Any]:
         path = self._strip_protocol(path)
@@ -196,6 +233,8 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if mode != "rb":
             if not options.get("autocommit", True):
                 raise NotImplementedError("to store files later, use `with fs.transaction:`")
+            if not _NOT_NAMES.isdisjoint(path.split("/")):
+                raise BadInput(f"{path!r} could not be listed: a name in it is empty, `.` or `..`")
             mode = mode.replace("t", "").replace("b", "") + "b"
             if mode[0] != "w" and path not in self._member.changes(path) and self.isfile(path):
                 raise FileExistsError(errno.EEXIST, "a stored file never changes", path)
@@ -216,7 +255,7 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
         **options: Any,
     ) -> None:
         """Like `Client.upload`, it refuses a file that is still being written."""
-        if os.path.isdir(lpath):
+        if os.path.isdir(lpath) or is_cut_short_in_a_cache(rpath):
             return
         mode = "xb" if mode == "create" else "wb"
         with open(lpath, "rb") as source, self.open(rpath, mode, **options) as target:
@@ -317,7 +356,8 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
             page, after = self.client._open().page(prefix, after)
             for fields, _listed in page:
                 inner, slash, _ = fields[0][len(prefix) :].partition("/")
-                if inner and fields[0] not in changes:
+                # An ID that ends with this folder's slash only marks it, as S3's clients do.
+                if (inner or slash) and fields[0] not in changes:
                     yield _folder(prefix + inner) if slash else _file(Record(*fields))
             if after is None:
                 return

@@ -75,7 +75,7 @@ def export(
     """
     series, site = series.removesuffix("/"), site or Site()
     sent = start_of(client, series)
-    start = checked(f"{series}/start", sent, ignore)
+    start = checked(f"{series}/start", sent, [ignore] if isinstance(ignore, str) else ignore)
     geometry = geometry_of(start, site)
     if site.beam_center is not None:
         start["beam_center_x"], start["beam_center_y"] = site.beam_center

@@ -92,3 +92,62 @@ def test_a_close_keeps_an_exception_that_goes_on(fs, run, manager, enter):
     with pytest.raises(EOFError), enter(manager(fs.open(f"{run}/a", "wb"))):
         raise EOFError
     assert not fs.exists(run)
+
+
+def opened(client, path, mode="wb", chain="", **options):
+    return fsspec.open(f"{chain}chunkcast://{path}", mode, **options, **storage(client, chain))
+
+
+def storage(client, chain):
+    return {"chunkcast": {"client": client}} if chain else {"client": client}
+
+
+@pytest.mark.parametrize("mode", ["wb", "w"])
+@pytest.mark.parametrize("chain", ["simplecache::", "filecache::"])
+def test_a_cache_stores_only_a_file_whose_block_ended_well(client, run, chain, mode):
+    half = b"half" if "b" in mode else "half"
+    try:
+        with opened(client, f"{run}/cut", mode, chain) as file:
+            file.write(half)
+            raise KeyError
+    except KeyError:
+        with opened(client, f"{run}/whole", mode, chain) as file:
+            file.write(half * 2)
+    assert [it.id for it in client.list(run)] == [f"{run}/whole"]
+
+
+def test_the_exception_that_was_handled_at_the_opening_fails_a_block_too(client, run):
+    try:
+        raise KeyError
+    except KeyError as error:
+        with suppress(KeyError), opened(client, f"{run}/cut") as file:
+            file.write(b"half")
+            raise
+        with opened(client, f"{run}/whole") as file, suppress(KeyError):
+            raise error
+    assert [it.id for it in client.list(run)] == [f"{run}/whole"]
+
+
+def test_a_file_that_lacks_a_line_is_not_stored(fs, run):
+    with (
+        pytest.raises(chunkcast.BadInput),
+        fs.open(f"{run}/a", "w", encoding="ascii") as file,
+        suppress(UnicodeError),
+    ):
+        file.write("0.97 \u00c5")
+    for mode, line in ("w", "a"), ("wb", b"a"):
+        with (
+            pytest.raises(chunkcast.BadInput),
+            fs.open(f"{run}/a", mode) as file,
+            suppress(ZeroDivisionError),
+        ):
+            file.writelines(line * (1 // n) for n in (1, 0))
+    assert not fs.exists(run)
+
+
+@pytest.mark.parametrize("encoding", ["utf-16", "utf-32", "utf-8-sig"])
+def test_text_begins_with_its_byte_order_mark(fs, client, run, encoding):
+    fs.write_text(f"{run}/a", "a,b", encoding=encoding)
+    with opened(client, f"{run}/b", "w", encoding=encoding) as file:
+        file.writelines(["a", ",b"])
+    assert fs.cat(f"{run}/a") == fs.cat(f"{run}/b") == "a,b".encode(encoding)

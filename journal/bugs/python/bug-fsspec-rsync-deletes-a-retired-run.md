@@ -1,0 +1,13 @@
+# fsspec's `rsync` deleted the mirror of a retired run
+
+Found by an independent test of the clients and connectors.
+
+**How it showed.** With `delete_missing`, it deleted the last copy of an inner run that was retired.
+
+**Cause.** A wider listing leaves retired runs out.
+
+**Fix.** `find` with both `withdirs` and `detail`, which is how a mirror asks, raises `Retired`. Raising in every listing would end `glob` in a beamline for good once one scan is retired.
+
+**Cost and limits.** Such a folder must be mirrored run by run.
+
+**Test.** `test_a_mirror_keeps_a_retired_run`

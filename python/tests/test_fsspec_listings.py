@@ -1,0 +1,45 @@
+"""What fsspec cannot list, and which cluster it lists."""
+
+import pickle
+
+import fsspec
+import pytest
+from fsspec.generic import rsync
+
+import chunkcast
+
+
+@pytest.fixture
+def fs(client, monkeypatch):
+    monkeypatch.setenv("CHUNKCAST_CLUSTER", client._settings.cluster)
+    return fsspec.filesystem("chunkcast")
+
+
+def test_a_mirror_keeps_a_retired_run(fs, client, run, tmp_path):
+    fs.pipe({f"{run}/old/0": b"old", f"{run}/new/0": b"new"})
+    rsync(f"chunkcast://{run}", f"file://{tmp_path}", delete_missing=True)
+    client.retire(f"{run}/old")
+    with pytest.raises(chunkcast.Retired, match=f"{run}/old"):
+        rsync(f"chunkcast://{run}", f"file://{tmp_path}", delete_missing=True)
+    assert (tmp_path / "old/0").read_bytes() == b"old"
+    assert fs.find(run) == fs.glob(f"{run}/*/0") == [f"{run}/new/0"]
+
+
+@pytest.mark.parametrize("name", ["/1", "./1", "../1"])
+def test_an_id_that_is_no_path_is_not_left_out_in_silence(fs, client, run, name):
+    with pytest.raises(chunkcast.BadInput):
+        fs.pipe(f"{run}/{name}", b"odd")
+    client.put(f"{run}/{name}", b"odd")
+    client.put(f"{run}/1", b"plain")
+    with pytest.raises(chunkcast.BadInput, match="not paths"):
+        fs.find(run)
+    with pytest.warns(RuntimeWarning, match="not paths"):
+        assert fs.ls(run, detail=False) == [f"{run}/1"]
+
+
+def test_a_pickled_file_system_keeps_its_cluster(fs, run, monkeypatch, tmp_path):
+    fs.pipe(f"{run}/0", b"frame")
+    pickled = pickle.dumps(fs)
+    monkeypatch.setenv("CHUNKCAST_CLUSTER", str(tmp_path / "another.toml"))
+    assert pickle.loads(pickled).cat(f"{run}/0") == b"frame"
+    assert pickle.loads(pickled) == fs
