@@ -157,6 +157,20 @@ def test_the_spool_of_one_run_is_never_stored_within_the_next(line, own_cluster,
             await_complete(receiver, "first/2-X")
 
 
+def test_a_short_series_from_the_spool_of_another_run_is_called_incomplete(line, own_cluster):
+    with line.receiving("--host", "writer:0", on=own_cluster, run="first") as receiver:
+        receiver.await_log("connected")
+        own_cluster.dev("fault", "partition", "writer:0")
+        send(line.push, series(1, 4)[:3])
+        await_true(lambda: len(list(line.spool.rglob("*.message"))) == 3)
+        await_true(lambda: any(it.stat().st_size for it in line.spool.rglob("*.series")))
+    own_cluster.dev("heal")
+    with line.receiving(on=own_cluster, run="next") as receiver:
+        receiver.await_metric("lost_recently", 1)
+        found = [(it["series"], it["complete"], it["images"]) for it in last_verdicts(receiver)]
+        assert (found, receiver.process.wait()) == ([("first/1-X", False, 2)], 3)
+
+
 # Spooled messages take seconds to open, as they do behind many others.
 LATE_MESSAGES = r"""
 #define _GNU_SOURCE
@@ -233,6 +247,17 @@ def test_a_header_takes_first_images_from_the_next_receiver_only_after_a_clean_s
         send_v1(line.push, [*images, end])
         await_acknowledged(receiver, 5)
         assert any(it["complete"] for it in last_verdicts(receiver)) == (ending == "stopped")
+
+
+def test_a_late_image_0_joins_its_series_after_a_clean_restart(line):
+    header, first, second, *rest = v1_series(1, 3)
+    for share in ([header, second], [first, *rest]):
+        with line.receiving() as receiver:
+            receiver.await_log("connected")
+            send_v1(line.push, share)
+            await_acknowledged(receiver, len(share))
+            verdicts = last_verdicts(receiver)
+    assert verdicts[-1]["complete"] and len({it["series"] for it in verdicts}) == 1
 
 
 @pytest.mark.xfail(strict=True, reason="the messages are those of one series that paused")

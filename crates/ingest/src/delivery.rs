@@ -10,7 +10,7 @@ mod upkeep;
 
 use std::future::ready;
 use std::io::{self, ErrorKind};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -29,7 +29,7 @@ use crate::naming::{late, parent};
 use crate::note::{Mark, Note, is_closed};
 use crate::series::{Pending, Tracker, Unread};
 use crate::spool::{Entry, Spool};
-use crate::verdict::CONFLICT_MARK;
+use crate::verdict::{CONFLICT_MARK, Verdict};
 
 /// For messages on their way from the detector, and for those on their way from the spool.
 pub const LIVE_MEMORY_BYTES: u32 = 512 << 20;
@@ -81,6 +81,8 @@ pub struct Delivery {
     tidying: Arc<()>,
     /// The task that sends the messages of other runs holds a clone.
     forwarding: Arc<()>,
+    /// On the incomplete series among those, until they are reported. Their notes bound them.
+    pub foreign_verdicts: Mutex<Vec<Verdict>>,
 }
 
 /// A message in the spool that the cluster may still lack.
@@ -145,6 +147,7 @@ impl Delivery {
             unreadable: Arc::default(),
             tidying: Arc::default(),
             forwarding: Arc::default(),
+            foreign_verdicts: Mutex::default(),
         });
         delivery.writers.spawn(delivery.clone().resend_all(queue));
         delivery.start_upkeep();

@@ -164,6 +164,18 @@ impl Folder {
     }
 }
 
+/// Does something to another run's file while no receiver has its folder, or can take it. It fails
+/// with `WouldBlock` if one has.
+pub fn while_unclaimed<T>(file: &Path, work: impl Fn(&Path) -> io::Result<T>) -> io::Result<T> {
+    let above = |levels| File::open(file.ancestors().nth(levels).ok_or(io::ErrorKind::NotFound)?);
+    // The turn is dropped last, or a receiver that starts would take the folder for a live one's.
+    let turn = above(2)?;
+    turn.lock_shared()?;
+    let folder = above(1)?;
+    folder.try_lock_shared()?;
+    work(file)
+}
+
 /// A message's ID, a note's series or a label's run, if all of it can be read.
 pub fn first_line(path: &Path) -> Option<String> {
     let mut line = String::new();

@@ -1,7 +1,7 @@
 //! Sending what receivers of other runs have left in the spool's root, as after a change of `--run`.
 //!
 //! The files stay where they are, so their own receiver can take them at any time. Each is stored under
-//! its own ID or not at all, and goes only once it is acknowledged.
+//! its own ID or not at all, and goes only once it is acknowledged, and only if that receiver has not come.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -13,43 +13,60 @@ use tokio::task::JoinSet;
 
 use crate::delivery::{Delivery, pause};
 use crate::disk::Job;
-use crate::folder::{MESSAGE, NOTE, first_line, has_extension, remove_file};
+use crate::folder::{MESSAGE, NOTE, first_line, has_extension, remove_file, while_unclaimed};
 use crate::lock;
 use crate::naming::parent;
 use crate::note::is_closed;
 use crate::spool::{Spool, read_message};
+use crate::verdict::{Announced, Found, Verdict, look};
 
 /// Each holds one message in memory.
 const SENDERS: usize = 8;
 
+/// The series of which a message was refused, and those of which one has left the spool.
+#[derive(Default)]
+struct Outcomes {
+    refused: BTreeSet<String>,
+    stored: BTreeSet<String>,
+}
+
 impl Delivery {
     pub async fn send_foreign(self: Arc<Self>, paths: Vec<PathBuf>) {
-        let shared = Arc::new((Mutex::new(paths.into_iter()), Mutex::default()));
+        let (notes, messages): (Vec<_>, Vec<_>) =
+            paths.into_iter().partition(|it| has_extension(it, NOTE));
+        let shared = Arc::new((Mutex::new(messages.into_iter()), Mutex::default()));
         let send_some = || {
             let (delivery, shared) = (self.clone(), shared.clone());
             async move {
-                let (paths, refused) = &*shared;
+                let (paths, outcomes) = &*shared;
                 for path in std::iter::from_fn(|| lock(paths).next()) {
-                    delivery.send_foreign_file(&path, refused).await;
+                    delivery.send_foreign_file(&path, outcomes).await;
                 }
             }
         };
         JoinSet::from_iter(std::iter::repeat_with(send_some).take(SENDERS)).join_all().await;
+        let Outcomes { refused, stored } = std::mem::take(&mut *lock(&shared.1));
+        for note in notes {
+            let Some(series) = self.on_disk(&note, unclaimed_line).await else { continue };
+            if stored.contains(&series) && !refused.contains(&series) {
+                self.judge_foreign(&series).await;
+            } else {
+                let run = parent(&series);
+                tracing::warn!("{series} awaits its verdict from a receiver with --run {run}");
+            }
+        }
     }
 
-    async fn send_foreign_file(&self, path: &Path, refused: &Mutex<BTreeSet<String>>) {
-        let Some(line) = self.on_disk(path, first_line).await else { return };
-        if has_extension(path, NOTE) {
-            tracing::warn!(
-                "{line} awaits its verdict from a receiver with --run {}",
-                parent(&line)
-            );
-            return;
-        }
+    async fn send_foreign_file(&self, path: &Path, outcomes: &Mutex<Outcomes>) {
+        let Some(line) = self.on_disk(path, unclaimed_line).await else { return };
         let series = parent(&line);
-        if !lock(refused).contains(series) {
-            let Some(Err(error)) = self.store_unchanged(path).await else { return };
-            if lock(refused).insert(series.into()) {
+        if !lock(outcomes).refused.contains(series) {
+            let error = match self.store_unchanged(path).await {
+                None => return,
+                Some(Ok(())) => return drop(lock(outcomes).stored.insert(series.into())),
+                Some(Err(error)) => error,
+            };
+            if lock(outcomes).refused.insert(series.into()) {
                 let folder = path.parent().unwrap_or(path).display();
                 tracing::error!("messages of {series}, of another run, stay in {folder}: {error}");
             }
@@ -57,7 +74,23 @@ impl Delivery {
         self.counters.foreign.fetch_add(has_extension(path, MESSAGE).into(), Relaxed);
     }
 
-    /// `None` if the file is gone or damaged, which is for its own receiver to report.
+    /// Its own receiver may never come, so a gap is reported here. The note stays for that receiver.
+    async fn judge_foreign(&self, series: &str) {
+        for failures in 0.. {
+            return match look(&self.files, series, &Announced::new(), false).await {
+                Ok(Some(Found { verdict, .. })) if verdict.complete => tracing::info!("{verdict}"),
+                Ok(found) => lock(&self.foreign_verdicts)
+                    .extend(found.map(|it| Verdict { is_inherited: true, ..it.verdict })),
+                Err(error) if error.is_transient() => {
+                    pause(failures).await;
+                    continue;
+                }
+                Err(error) => tracing::error!("cannot check {series}, of another run: {error}"),
+            };
+        }
+    }
+
+    /// `None` if the file is gone, damaged or taken, which leaves it to its own receiver.
     async fn store_unchanged(&self, path: &Path) -> Option<Result<(), Error>> {
         let (id, message) = self.on_disk(path, |it| read_message(it).ok()).await?;
         for failures in 0.. {
@@ -67,7 +100,7 @@ impl Delivery {
                 Err(error) => return Some(Err(error)),
             }
         }
-        self.on_disk(path, |it| remove_file(it).ok()).await.map(Ok)
+        self.on_disk(path, |it| while_unclaimed(it, remove_file).ok()).await.map(Ok)
     }
 
     async fn on_disk<T: Send + 'static>(
@@ -78,4 +111,8 @@ impl Delivery {
         let path = path.to_owned();
         self.disk.begin(Job::Read, move |_: &Spool| work(&path)).await?.await.ok()?
     }
+}
+
+fn unclaimed_line(path: &Path) -> Option<String> {
+    while_unclaimed(path, |_| Ok(())).ok().and_then(|()| first_line(path))
 }

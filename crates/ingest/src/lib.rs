@@ -209,6 +209,8 @@ impl Receiver {
             }
             report(verdict);
         };
+        let foreign = std::mem::take(&mut *lock(&self.delivery.foreign_verdicts));
+        foreign.into_iter().for_each(&mut report);
         loop {
             self.runtime.block_on(tracker.check(&self.files, is_stopping, &mut report))?;
             if !is_stopping || tracker.has_judged_all() || self.delivery.is_resending() {

@@ -2,6 +2,7 @@
 //!
 //! A detector drops what it has queued for a connection that ends. So silence alone never ends one,
 //! since the network may only be cut, and a receiver leaves at a moment when nothing is queued.
+//! It knows that from the answer to a ping, which comes behind all that the detector has sent.
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpStream, ToSocketAddrs};
@@ -20,6 +21,9 @@ const POLL_EVERY: Duration = Duration::from_millis(50);
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// How long the kernel goes on probing. This is the most that it takes, 24 days.
 const PROBE_FOR: Duration = Duration::from_millis(i32::MAX as u64);
+const PROBE_IS_LOST_AFTER: Duration = Duration::from_millis(1500);
+/// TCP doubles its wait each time that it sends in vain, up to this.
+const LONGEST_RETRANSMISSION_WAIT: Duration = Duration::from_secs(120);
 const OUT_OF_REACH_AFTER: Duration = Duration::from_secs(5);
 /// A connection is dead if it stays silent while the detector answers so many knocks in a row.
 const KNOCKS: u32 = 5;
@@ -33,6 +37,8 @@ const SLOW_GAP: Duration = POLL_EVERY;
 const SLOW_MESSAGES: u32 = 4;
 /// Unless the receiver has stalled, or a burst has begun. Then more comes within this time.
 const QUEUE_SHOWS_WITHIN: Duration = Duration::from_millis(15);
+/// A later answer to a ping may have been held up by a cut, with messages behind it.
+const PROMPT_ANSWER: Duration = SHORTEST_PAUSE;
 
 /// When a receiver that is to leave must do so, even if the stream has not paused.
 #[derive(Clone, Default)]
@@ -88,6 +94,21 @@ pub struct Link<'a> {
     knock_at: Instant,
     last_gap: Duration,
     slow_messages: u32,
+    pub answers_pings: bool,
+    ping: Option<Ping>,
+    /// How long the next message has been awaited. Commands do not end this wait, and time in which
+    /// this process did not run is no part of it.
+    gap: Duration,
+    is_between_series: bool,
+    /// After a cut, how much longer the detector's TCP may wait before it sends again.
+    retransmission_wait: Duration,
+}
+
+/// A ping that awaits its answer.
+struct Ping {
+    sent_at: Instant,
+    /// A message has come since.
+    is_overtaken: bool,
 }
 
 impl<'a> Link<'a> {
@@ -118,18 +139,56 @@ impl<'a> Link<'a> {
             knock_at: Instant::now(),
             last_gap: Duration::ZERO,
             slow_messages: 0,
+            answers_pings: false,
+            ping: None,
+            gap: Duration::ZERO,
+            is_between_series: false,
+            retransmission_wait: Duration::ZERO,
         })
     }
 
     /// `is_drained` says that no byte of the next message has come.
-    pub fn after_message(&mut self, is_drained: bool) {
-        if !is_drained {
-            (self.slow_messages, self.last_gap) = (0, Duration::ZERO);
+    pub fn after_message(&mut self, ends_series: bool, is_drained: bool) {
+        let gap = std::mem::take(&mut self.gap);
+        self.last_gap = if is_drained { gap } else { Duration::ZERO };
+        let more = self.slow_messages.saturating_add(1);
+        self.slow_messages = if self.last_gap >= SLOW_GAP { more } else { 0 };
+        self.is_between_series = ends_series;
+        self.ping.iter_mut().for_each(|ping| ping.is_overtaken = true);
+        if self.departure.is_due() {
+            self.leave_regardless();
+        } else if self.slow_messages >= SLOW_MESSAGES && self.is_to_leave() && self.stays_silent() {
+            if self.answers_pings { self.send_ping() } else { self.leave() }
         }
-        if self.slow_messages >= SLOW_MESSAGES && self.departure.is_wanted() && self.stays_silent()
-        {
+    }
+
+    /// For a command between two messages.
+    pub fn after_command(&mut self, command: &[u8], is_drained: bool) -> io::Result<()> {
+        let answered = self.ping.take_if(|_| zmtp::is_pong(command));
+        let is_proof = |it: Ping| !it.is_overtaken && it.sent_at.elapsed() < PROMPT_ANSWER;
+        if !is_drained {
+            return Ok(());
+        }
+        if answered.is_some_and(is_proof) {
             self.leave();
-        } else if !self.has_left && self.departure.is_due() {
+        }
+        self.leave_in_a_pause(self.gap)
+    }
+
+    fn is_to_leave(&self) -> bool {
+        !self.has_left && self.departure.is_wanted()
+    }
+
+    fn send_ping(&mut self) {
+        if self.ping.is_none() {
+            self.ping = Some(Ping { sent_at: Instant::now(), is_overtaken: false });
+            // It fails only if the connection is broken, which the next read shows.
+            drop(zmtp::ping(&mut self.socket));
+        }
+    }
+
+    fn leave_regardless(&mut self) {
+        if !self.has_left {
             (self.report)(Event::LeftInMidStream);
             self.leave();
         }
@@ -147,23 +206,46 @@ impl<'a> Link<'a> {
     }
 
     fn bear_silence(&mut self, silence: Duration) -> io::Result<()> {
-        let pause = match self.awaited {
+        let unheard = chunkcast_sys::tcp_silence(&self.socket)?;
+        self.retransmission_wait = match unheard >= PROBE_IS_LOST_AFTER {
+            true => silence.min(self.retransmission_wait.max(unheard) + POLL_EVERY),
+            false => self.retransmission_wait.saturating_sub(POLL_EVERY),
+        }
+        .min(LONGEST_RETRANSMISSION_WAIT);
+        match self.awaited {
             Awaited::Handshake if silence >= HANDSHAKE_PATIENCE => {
                 return Err(zmtp::violation("it does not greet"));
             }
             Awaited::RestOfOversizedMessage if silence >= LONGEST_PAUSE => {
                 return Err(zmtp::violation("it announced over 1 GiB, and does not send it"));
             }
-            Awaited::Handshake | Awaited::NextMessage => {
-                (self.last_gap * 3 / 2).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)
-            }
-            Awaited::RestOfMessage | Awaited::RestOfOversizedMessage => LONGEST_PAUSE,
-        };
-        if silence >= pause && self.departure.is_wanted() {
-            self.leave();
-            return Ok(());
+            Awaited::NextMessage => self.leave_in_a_pause(self.gap)?,
+            _ => self.leave_in_a_pause(silence)?,
         }
         self.check_reach()
+    }
+
+    fn leave_in_a_pause(&mut self, silence: Duration) -> io::Result<()> {
+        let pause = match self.is_between_series {
+            true => SLOW_GAP,
+            false => (self.last_gap * 3 / 2).clamp(SHORTEST_PAUSE, LONGEST_PAUSE),
+        };
+        if silence < pause || !self.is_to_leave() {
+            return Ok(());
+        }
+        match self.awaited {
+            Awaited::Handshake => self.leave(),
+            _ if self.departure.is_due() => self.leave_regardless(),
+            Awaited::NextMessage if self.answers_pings => self.send_ping(),
+            // Only TCP's probes can tell, and the detector must have had time to send again.
+            _ => {
+                let is_heard = chunkcast_sys::tcp_silence(&self.socket)? < PROBE_EVERY / 4;
+                if is_heard && silence >= LONGEST_PAUSE && self.retransmission_wait.is_zero() {
+                    self.leave();
+                }
+            }
+        }
+        Ok(())
     }
 
     /// No reset comes if a firewall has forgotten the connection, or the detector has a new address.
@@ -190,11 +272,18 @@ impl Read for Link<'_> {
         // These count timeouts, so that time in which this process did not run is no silence.
         let (mut silence, mut since_leaving) = (Duration::ZERO, Duration::ZERO);
         loop {
-            match self.socket.read(into) {
+            let began = Instant::now();
+            let outcome = self.socket.read(into);
+            if self.awaited == Awaited::NextMessage {
+                self.gap += began.elapsed().min(POLL_EVERY);
+            }
+            match outcome {
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
                 Err(error) if error.kind() == ErrorKind::WouldBlock && self.has_left => {
                     since_leaving += POLL_EVERY;
-                    if since_leaving >= LONGEST_PAUSE {
+                    // A cut may have kept the news from the detector, which then goes on sending.
+                    let awaits_close = self.awaited == Awaited::NextMessage && self.answers_pings;
+                    if since_leaving >= LONGEST_PAUSE && (!awaits_close || self.departure.is_due()) {
                         return Err(ErrorKind::TimedOut.into());
                     }
                 }
@@ -203,11 +292,6 @@ impl Read for Link<'_> {
                     self.bear_silence(silence)?;
                 }
                 outcome => {
-                    if self.awaited == Awaited::NextMessage {
-                        let more = self.slow_messages.saturating_add(1);
-                        self.slow_messages = if silence >= SLOW_GAP { more } else { 0 };
-                        self.last_gap = silence;
-                    }
                     if !self.is_in_reach && matches!(outcome, Ok(1..)) {
                         self.check_reach()?;
                     }

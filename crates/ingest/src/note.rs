@@ -25,7 +25,7 @@ const WITHDRAWN_MARK: &str = ".withdrawn";
 /// How far the detector has come with a series.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
-    /// Its `start` has come, and no image.
+    /// Its `start` has come, and its image 0 has not.
     Armed,
     Going,
     /// Its `end` has come. For a made-up ID, a later series or a broken connection will do too.

@@ -189,6 +189,7 @@ impl Tracker {
                     Stage::Armed
                 }
                 Kind::Image { .. } if has_ended => Stage::Ended,
+                Kind::Image { index: 1.. } if watched.stage == Stage::Armed => Stage::Armed,
                 Kind::Image { .. } => Stage::Going,
                 Kind::End => {
                     if heard.ended.len() >= MAX_ENDED_SERIES {
@@ -199,7 +200,7 @@ impl Tracker {
                 }
             };
             let is_first = watched.heard_at.replace(now).is_none() && !has_ended;
-            if is_first || stage == Stage::Armed {
+            if is_first || matches!(kind, Kind::Start { .. }) {
                 heard.last_begun_at = Some(now);
             }
             self.set_stage(watched, stage);

@@ -8,6 +8,8 @@ use std::time::Duration;
 use chunkcast_client::Bytes;
 
 use crate::IngestError;
+use crate::header::{Header, Kind};
+use crate::message;
 use crate::link::{Awaited, Departure, Event, Link};
 use crate::zmtp::{self, Frame};
 
@@ -17,6 +19,8 @@ const MAX_QUEUED_MESSAGES: usize = 16;
 /// 600 MB. One with a part over this is handed on in pieces, so that it need not fit in memory.
 const MAX_PART_BYTES: u64 = 1 << 30;
 const PIECE_BYTES: u64 = 16 << 20;
+/// A longer message is not looked at on this thread.
+const MAX_END_BYTES: usize = 512;
 const READ_BUFFER_BYTES: usize = 64 << 10;
 const RECONNECT_AFTER: Duration = Duration::from_millis(100);
 const RECONNECT_AFTER_VIOLATION: Duration = Duration::from_secs(1);
@@ -72,6 +76,11 @@ fn host_and_port(address: &str) -> Option<&str> {
     (is_host && !host.is_empty() && port.parse::<u16>().ok()? > 0).then_some(rest)
 }
 
+enum Taken {
+    Message { ends_series: bool },
+    Command(Vec<u8>),
+}
+
 struct Reader {
     address: String,
     departure: Departure,
@@ -100,23 +109,27 @@ impl Reader {
     }
 
     fn read_all(&self, link: &mut BufReader<Link>) -> io::Result<std::convert::Infallible> {
-        zmtp::shake_hands(link.get_mut())?;
+        link.get_mut().answers_pings = zmtp::shake_hands(link.get_mut())?;
         self.hand_on(Arrival::Event(Event::Connected));
+        link.get_mut().awaited = Awaited::NextMessage;
         loop {
-            link.get_mut().awaited = Awaited::NextMessage;
             if link.fill_buf()?.is_empty() {
                 return Err(io::Error::other("it closed the connection"));
             }
             link.get_mut().awaited = Awaited::RestOfMessage;
-            self.read_message(link)
+            let taken = self.read_message(link)
                 .inspect_err(|_| self.hand_on(Arrival::Event(Event::CutShort)))?;
             let is_drained = link.buffer().is_empty();
-            link.get_mut().after_message(is_drained);
+            link.get_mut().awaited = Awaited::NextMessage;
+            match taken {
+                Taken::Message { ends_series } => link.get_mut().after_message(ends_series, is_drained),
+                Taken::Command(command) => link.get_mut().after_command(&command, is_drained)?,
+            }
         }
     }
 
     /// Reads a whole message, or a command between two.
-    fn read_message(&self, link: &mut BufReader<Link>) -> io::Result<()> {
+    fn read_message(&self, link: &mut BufReader<Link>) -> io::Result<Taken> {
         let (mut parts, mut count, mut oversized) = (Vec::new(), 0, None);
         loop {
             let (bytes, is_last) = match zmtp::read_frame(link)? {
@@ -125,7 +138,7 @@ impl Reader {
                     // Messages may still wait to be read on a connection that takes no answer.
                     drop(zmtp::answer(&command, link.get_mut()));
                     if count == 0 {
-                        return Ok(());
+                        return Ok(Taken::Command(command));
                     }
                     continue;
                 }
@@ -146,10 +159,11 @@ impl Reader {
             }
             count += 1;
             if is_last {
+                let ends_series = is_end(&parts);
                 if oversized.is_none() {
                     self.hand_on(Arrival::Parts(parts));
                 }
-                return Ok(());
+                return Ok(Taken::Message { ends_series });
             }
         }
     }
@@ -159,6 +173,12 @@ impl Reader {
             self.departure.within(Duration::ZERO);
         }
     }
+}
+
+fn is_end(parts: &[Bytes]) -> bool {
+    let is_end = |message: &Bytes| Header::parse(message).is_ok_and(|it| it.kind == Kind::End);
+    parts.iter().map(Bytes::len).sum::<usize>() <= MAX_END_BYTES
+        && message::split(parts).last().is_some_and(is_end)
 }
 
 fn read_bytes(link: &mut impl Read, count: u64) -> io::Result<Bytes> {

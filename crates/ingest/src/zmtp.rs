@@ -28,9 +28,10 @@ pub enum Frame {
     Command(Vec<u8>),
 }
 
-pub fn shake_hands(peer: &mut (impl Read + Write)) -> io::Result<()> {
+/// Returns whether the peer answers a [`ping`], which came with version 3.1.
+pub fn shake_hands(peer: &mut (impl Read + Write)) -> io::Result<bool> {
     let mut greeting = [0; GREETING_BYTES];
-    greeting[..VERSION_END].copy_from_slice(b"\xff\0\0\0\0\0\0\0\x01\x7f\x03");
+    greeting[..=VERSION_END].copy_from_slice(b"\xff\0\0\0\0\0\0\0\x01\x7f\x03\x01");
     greeting[MECHANISM_AT..][..MECHANISM.len()].copy_from_slice(MECHANISM);
     peer.write_all(&greeting)?;
     peer.read_exact(&mut greeting[..VERSION_END])?;
@@ -43,7 +44,7 @@ pub fn shake_hands(peer: &mut (impl Read + Write)) -> io::Result<()> {
     }
     write_command(peer, READY, b"\x0bSocket-Type\0\0\0\x04PULL")?;
     match read_frame(peer)? {
-        Frame::Command(ready) if socket_type(&ready) == Some(b"PUSH") => Ok(()),
+        Frame::Command(ready) if socket_type(&ready) == Some(b"PUSH") => Ok((greeting[10], greeting[11]) >= (3, 1)),
         _ => Err(violation("it is no PUSH socket")),
     }
 }
@@ -75,6 +76,15 @@ pub fn answer(command: &[u8], peer: &mut impl Write) -> io::Result<()> {
         }
         _ => Ok(()),
     }
+}
+
+/// Its time to live is 0, so the peer expects no further one.
+pub fn ping(peer: &mut impl Write) -> io::Result<()> {
+    write_command(peer, PING, &[0; PING_TTL_BYTES])
+}
+
+pub fn is_pong(command: &[u8]) -> bool {
+    command.starts_with(PONG)
 }
 
 pub fn violation(why: &str) -> io::Error {
