@@ -1,12 +1,14 @@
 """An object's metadata is stored with it or not at all, and a mount sees its folders truly."""
 
 import itertools
+import json
 import os
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import urllib3
 from botocore.exceptions import ClientError
+from conftest import running
 from test_s3 import MIB, connect, gateway, refusal, upload_parts
 
 SAMPLE = {"sample": "lysozyme"}
@@ -16,6 +18,11 @@ SAMPLE = {"sample": "lysozyme"}
 def s3(cluster):
     with gateway(cluster) as url:
         yield connect(url)
+
+
+def used_bytes(cluster, run):
+    quotas = json.loads(cluster.command("quota", "list", "--json"))
+    return next(it["used_bytes"] for it in quotas if it["prefix"] == f"{run}/")
 
 
 def test_an_upload_that_meets_a_seal_has_its_metadata_or_is_absent(s3, cluster, run):
@@ -108,3 +115,50 @@ def test_metadata_stays_once_any_upload_is_acknowledged(s3, run):
     with ThreadPoolExecutor() as pool:
         for at in ({"Bucket": run, "Key": str(number)} for number in range(30)):
             assert len(set(pool.map(upload_and_read, [at, at], "ab"))) == 1
+
+
+def test_an_upload_with_no_metadata_gets_none_from_one_that_failed(s3, cluster, run):
+    at = {"Bucket": run, "Key": "0"}
+    # The room suffices for its part and its metadata, but not for its list and manifest too.
+    cluster.command("quota", "set", run, "--bytes", 1300)
+    old = connect(s3.meta.endpoint_url, request_checksum_calculation="when_required")
+    upload = upload_parts(old, at, bytes(1000), Metadata=SAMPLE)
+    for room in itertools.count(1300, 10):
+        cluster.command("quota", "set", run, "--bytes", room)
+        before = used_bytes(cluster, run)
+        assert refusal(old.complete_multipart_upload, **upload)[1] == "QuotaExceeded"
+        if used_bytes(cluster, run) > before + 10:
+            break
+    cluster.command("quota", "remove", run)
+    s3.put_object(**at, Body=bytes(1000))
+    assert s3.head_object(**at)["Metadata"] == {}
+
+
+def test_a_range_is_served_only_of_the_object_that_if_range_names(s3, run):
+    tag = s3.put_object(Bucket=run, Key="0", Body=b"pixels")["ETag"]
+    link = s3.generate_presigned_url("get_object", {"Bucket": run, "Key": "0"})
+    date = urllib3.request("GET", link).headers["Last-Modified"]
+    for named, body in [(tag, b"els"), (date, b"els"), ('"other"', b"pixels")]:
+        headers = {"Range": "bytes=3-", "If-Range": named}
+        assert urllib3.request("GET", link, headers=headers).data == body
+
+
+def test_a_mount_can_check_a_bucket_whose_first_run_is_retired(s3, cluster, run):
+    s3.put_object(Bucket=run, Key="scan/0", Body=b"x")
+    cluster.command("retire", f"{run}/scan", "--yes")
+    signer = connect(s3.meta.endpoint_url, signature_version="s3v4")
+    link = signer.generate_presigned_url("list_objects", {"Bucket": run})
+    for agent, status in [("s3fs/1.90", 200), ("rclone/1.60", 410)]:
+        assert urllib3.request("GET", link, headers={"User-Agent": agent}).status == status
+
+
+def test_a_minority_gives_metadata_or_says_that_it_cannot_know(tmp_path):
+    with running(tmp_path / "cluster", 3) as cluster, gateway(cluster) as url:
+        s3 = connect(url)
+        s3.put_object(Bucket="run", Key="with", Body=b"x", Metadata=SAMPLE)
+        s3.put_object(Bucket="run", Key="without", Body=b"x")
+        for server in (1, 2):
+            cluster.dev("fault", "kill", f"server:{server}")
+        assert s3.get_object(Bucket="run", Key="with")["Metadata"] == SAMPLE
+        bare = s3.head_object(Bucket="run", Key="without")["ResponseMetadata"]["HTTPHeaders"]
+        assert "x-chunkcast-metadata-unknown" in bare

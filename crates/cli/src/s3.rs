@@ -14,7 +14,7 @@ use chunkcast_client::{Client, Options};
 use chunkcast_console::TransportKind;
 use chunkcast_s3::{AccessKey, AccessKeys, Domain};
 
-use self::key_list::{KeyList, Listed};
+use self::key_list::{Copies, KeyList, Listed};
 use crate::connection::{Connection, Patience, listen};
 use crate::exit::bad_input;
 use crate::output;
@@ -50,7 +50,8 @@ pub struct S3 {
 
 impl S3 {
     pub fn run(self, connection: &Connection) -> Result<()> {
-        let mut last_read = self.read_keys();
+        let mut copies = Copies::default();
+        let mut last_read = self.read_keys(&mut copies);
         let KeyList { keys: mut in_use, mistake } = last_read.clone();
         if let Some(mistake) = mistake {
             return Err(bad_input(mistake));
@@ -69,38 +70,44 @@ impl S3 {
         let (shared, domains) = (keys.clone(), self.domain.clone());
         let gateway = thread::spawn(|| chunkcast_s3::serve(listener, metrics, shared, domains));
 
-        let mut last_settled = last_read.clone();
+        let (mut last_settled, mut last_error) = (Some(last_read.clone()), None);
         while !gateway.is_finished() {
             thread::sleep(READ_KEYS_EVERY);
-            let read = self.read_keys();
+            let read = self.read_keys(&mut copies);
             // A file that is being written counts only once it has stayed the same.
             if replace(&mut last_read, read.clone()) != read
-                || replace(&mut last_settled, read.clone()) == read
+                || last_settled.replace(read.clone()).as_ref() == Some(&read)
             {
                 continue;
             }
             // No mistake may keep a key alive that is gone, or whose rights have changed.
             let gone = in_use.extract_if(.., |key| !read.keys.contains(key));
             gone.for_each(|key| keys.remove(&key.id));
-            let connected = match read.mistake {
+            let connected = match &read.mistake {
                 Some(mistake) => Err(bad_input(mistake)),
                 None => self.connect(connection, &read.keys, &mut clients),
             };
             match connected {
                 Ok(connected) => {
                     keys.replace(connected);
-                    in_use = read.keys;
+                    (in_use, last_error) = (read.keys, None);
                 }
                 Err(error) => {
-                    output::note(format_args!("No access key is added or renewed: {error}"))
+                    // A client may have failed for want of descriptors, so it is tried again.
+                    last_settled.take_if(|_| read.mistake.is_none());
+                    if last_error.replace(read.clone()) != Some(read) {
+                        output::note(format_args!("No access key is added or renewed: {error}"));
+                    }
                 }
             }
         }
         Ok(gateway.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?)
     }
 
-    fn read_keys(&self) -> KeyList {
-        self.access_keys.as_deref().map_or_else(KeyList::of_environment, KeyList::of_file)
+    fn read_keys(&self, copies: &mut Copies) -> KeyList {
+        self.access_keys
+            .as_deref()
+            .map_or_else(KeyList::of_environment, |it| KeyList::of_file(it, copies))
     }
 
     /// Keeps those of the `clients` that are still needed, and adds the others.

@@ -27,6 +27,7 @@ mod confirming;
 mod follower;
 mod format;
 mod listing;
+mod mending;
 mod pins;
 mod reader;
 pub mod saving;
@@ -44,6 +45,7 @@ pub use self::follower::Follower;
 use self::format::{MANIFEST_BYTES, Manifest, Naming};
 pub use self::format::{PART_BYTES, Part, internal_id, is_internal};
 pub use self::listing::{Entry, Page, is_undecided};
+use self::mending::Source;
 pub use self::pins::Pin;
 pub use self::reader::{READ_MEMORY_BYTES, Reader};
 pub use self::writer::{PartWriter, WRITE_MEMORY_BYTES, Writer, Written};
@@ -121,6 +123,9 @@ pub struct Content {
 }
 
 impl Content {
+    /// The least that [`Files::commit`] adds to a quota's use.
+    pub const COMMIT_BYTES: u64 = MANIFEST_BYTES as u64;
+
     pub fn size(&self) -> u64 {
         self.parts.iter().map(|part| u64::from(part.size)).sum()
     }
@@ -163,11 +168,11 @@ impl Files {
         if bytes.len() > MAX_CHUNK_BYTES || Manifest::decode(&id, bytes).is_some() {
             return self.put_in_parts(id, bytes).await;
         }
-        let began = Instant::now();
+        let (began, bytes) = (Instant::now(), bytes.clone());
         match self.client.put_hashed(id.clone(), hashed).await {
             Err(failed) if failed.error == Error::Conflict => {
-                let file = self.with_time_left(began).locate(id).await?;
-                self.settle_conflict(&file, digest).await
+                let file = self.with_time_left(began).locate(id.clone()).await;
+                self.settle_or_mend(&id, file, Source::Memory(&bytes, digest)).await
             }
             outcome => outcome.map_err(|failed| failed.error),
         }
@@ -255,9 +260,8 @@ impl Files {
         };
         match self.with_confirmed_parts(&parts, write).await {
             Err(Error::Conflict) if if_present == IfPresent::Succeed => {
-                let file = self.locate(id).await?;
-                self.restore_shared_parts(&file, &manifest, content).await?;
-                self.settle_conflict(&file, content.digest).await
+                let file = self.locate(id.clone()).await;
+                self.settle_or_mend(&id, file, Source::Parts(content)).await
             }
             outcome => outcome,
         }
@@ -275,26 +279,6 @@ impl Files {
             }
             placed => placed.map(|_| true),
         }
-    }
-
-    /// A file with no run may be stored already with these very parts, under their shared names.
-    /// Writing it again must bring back any of those that it has lost.
-    async fn restore_shared_parts(
-        &self,
-        file: &FileInfo,
-        new: &Manifest,
-        content: &Content,
-    ) -> Result<(), Error> {
-        let (id, old) = (file.id(), file.manifest);
-        let Some(old) = old.filter(|it| it.part_list == new.part_list && it.naming != new.naming)
-        else {
-            return Ok(());
-        };
-        for digest in content.parts.iter().map(|part| part.digest).chain([new.part_list]) {
-            let bytes = reader::get_existing(&self.client, new.naming.id(id, digest)?).await?;
-            self.client.put(old.naming.id(id, digest)?, bytes).await.map_err(|it| it.error)?;
-        }
-        Ok(())
     }
 
     /// The ID holds another chunk, but that may stand for the same bytes, cut into other parts. If

@@ -198,6 +198,13 @@ pub fn replace(target: &Path, draft: &Path) -> io::Result<()> {
     chunkcast_sys::rename_durably(&file, draft, target)
 }
 
+/// Like [`replace`], but it fails with `AlreadyExists` if any file has that name by now.
+pub fn publish_new(target: &Path, draft: &Path) -> io::Result<()> {
+    File::open(draft)?.sync_all()?;
+    tempfile::TempPath::try_from_path(draft)?.persist_noclobber(target)?;
+    File::open(target.parent().unwrap_or(target))?.sync_all()
+}
+
 fn copy_access(old_path: &Path, old: &Metadata, file: &File) -> io::Result<()> {
     // Only a group's members may choose that group.
     let has_group =

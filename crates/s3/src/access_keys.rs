@@ -14,7 +14,7 @@ use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 
 use crate::counters::Counters;
 use crate::gateway::Gateway;
-use crate::memory::Pool;
+use crate::memory::{Pool, Share};
 
 pub struct AccessKey {
     pub id: String,
@@ -25,19 +25,33 @@ pub struct AccessKey {
 
 /// Clones share the keys, which may be replaced while the gateway runs.
 #[derive(Clone, Default)]
-pub struct AccessKeys(Arc<RwLock<HashMap<String, (SecretKey, Files)>>>);
+pub struct AccessKeys(Arc<RwLock<HashMap<String, Admitted>>>);
+
+#[derive(Clone)]
+struct Admitted {
+    secret: SecretKey,
+    files: Files,
+    /// Of the memory for uploads and for downloads, if there are other keys.
+    shares: Option<(Share, Share)>,
+}
 
 impl AccessKeys {
     pub fn replace(&self, keys: Vec<AccessKey>) {
-        let keys = keys.into_iter().map(|it| (it.id, (it.secret.into(), Files::new(it.client))));
-        *self.0.write().unwrap_or_else(PoisonError::into_inner) = keys.collect();
+        let (mut all, are_several) =
+            (self.0.write().unwrap_or_else(PoisonError::into_inner), keys.len() > 1);
+        let admit = |AccessKey { id, secret, client }| {
+            let shares = all.get(&id).and_then(|it| it.shares.clone());
+            let shares = are_several.then(|| shares.unwrap_or_default());
+            (id, Admitted { secret: secret.into(), files: Files::new(client), shares })
+        };
+        *all = keys.into_iter().map(admit).collect();
     }
 
     pub fn remove(&self, id: &str) {
         self.0.write().unwrap_or_else(PoisonError::into_inner).remove(id);
     }
 
-    fn get(&self, id: &str) -> S3Result<(SecretKey, Files)> {
+    fn get(&self, id: &str) -> S3Result<Admitted> {
         let found = self.0.read().unwrap_or_else(PoisonError::into_inner).get(id).cloned();
         found.ok_or_else(|| s3_error!(NotSignedUp, "the gateway has no such access key"))
     }
@@ -46,7 +60,7 @@ impl AccessKeys {
 #[async_trait::async_trait]
 impl S3Auth for AccessKeys {
     async fn get_secret_key(&self, id: &str) -> S3Result<SecretKey> {
-        Ok(self.get(id)?.0)
+        Ok(self.get(id)?.secret)
     }
 }
 
@@ -61,13 +75,14 @@ pub struct Dispatcher {
 impl Dispatcher {
     fn gateway_for<T>(&self, request: &S3Request<T>) -> S3Result<Gateway> {
         let signer = request.credentials.as_ref().ok_or_else(|| s3_error!(AccessDenied))?;
-        let (secret, files) = self.keys.get(&signer.access_key)?;
+        let Admitted { secret, files, shares } = self.keys.get(&signer.access_key)?;
         // The ID may have passed to another holder since the signature was checked.
         if secret.expose() != signer.secret_key.expose() {
             return Err(s3_error!(AccessDenied));
         }
+        let (up, down) = shares.unzip();
         let (upload_memory, download_memory) =
-            (self.upload_memory.clone(), self.download_memory.clone());
+            (self.upload_memory.within(up), self.download_memory.within(down));
         Ok(Gateway { files, upload_memory, download_memory, counters: self.counters.clone() })
     }
 }

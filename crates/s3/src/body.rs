@@ -6,7 +6,7 @@ use chunkcast_client::Bytes;
 use chunkcast_wire::MAX_CHUNK_BYTES;
 use futures_util::StreamExt;
 use http::{HeaderMap, HeaderValue, Method};
-use s3s::crypto::{Checksum, Md5};
+use s3s::crypto::{Checksum, Md5, Sha256};
 use s3s::dto::StreamingBlob;
 use s3s::{S3Request, S3Result, TrailingHeaders, s3_error};
 use tokio::time::timeout;
@@ -27,6 +27,7 @@ pub struct Body {
     checksums: Checksums,
     /// The stated MD5, and the hash of the bytes so far.
     md5: Option<(Vec<u8>, Md5)>,
+    sha256: Option<([u8; 32], Sha256)>,
 }
 
 impl Body {
@@ -56,6 +57,7 @@ impl Body {
             trailers: request.trailing_headers.clone(),
             checksums: Checksums::asked_for(&request.headers),
             md5: md5.map(decode).transpose()?.map(|stated| (stated, Md5::new())),
+            sha256: unchecked_sha256(request)?.map(|stated| (stated, Sha256::new())),
         })
     }
 
@@ -80,6 +82,9 @@ impl Body {
         if let Some((_, hasher)) = &mut self.md5 {
             hasher.update(&bytes);
         }
+        if let Some((_, hasher)) = &mut self.sha256 {
+            hasher.update(&bytes);
+        }
         Ok(Some(bytes))
     }
 
@@ -91,8 +96,24 @@ impl Body {
         if self.md5.is_some_and(|(stated, hasher)| stated != hasher.finalize()) {
             return Err(s3_error!(BadDigest));
         }
+        if self.sha256.is_some_and(|(stated, hasher)| stated != hasher.finalize()) {
+            return Err(s3_error!(BadDigest, "x-amz-content-sha256 does not match the bytes"));
+        }
         self.stated.extend(self.trailers.and_then(|it| it.take()).unwrap_or_default());
         self.checksums.verify(&self.stated)
+    }
+}
+
+/// The body's stated SHA-256, unless `s3s` checks it. That it does only for a Version 4 signature in
+/// a header.
+fn unchecked_sha256<T>(request: &S3Request<T>) -> S3Result<Option<[u8; 32]>> {
+    let header = |name| request.headers.get(name).map(HeaderValue::as_bytes);
+    let is_checked = header("authorization").is_some_and(|it| it.starts_with(b"AWS4-"));
+    match header("x-amz-content-sha256").filter(|_| !is_checked && request.method == Method::PUT) {
+        None | Some(b"UNSIGNED-PAYLOAD") => Ok(None),
+        Some(stated) => hex::FromHex::from_hex(stated).map(Some).map_err(|_| {
+            s3_error!(InvalidArgument, "give x-amz-content-sha256 in hex, or as UNSIGNED-PAYLOAD")
+        }),
     }
 }
 

@@ -101,6 +101,8 @@ impl Connections {
     pub async fn accept_all(self: Arc<Self>, listener: TcpListener) {
         for number in 0.. {
             let Ok((socket, _)) = listener.accept().await else {
+                // The descriptors may have run out before the slots.
+                self.evict_one();
                 tokio::time::sleep(PAUSE_AFTER_FAILED_ACCEPT).await;
                 continue;
             };

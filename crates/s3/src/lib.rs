@@ -9,6 +9,7 @@ mod attributes;
 mod blocks;
 mod body;
 mod checksum;
+mod conditions;
 mod connections;
 mod counters;
 mod dialect;

@@ -8,6 +8,7 @@ use s3s::{S3Result, s3_error};
 use crate::side_chunks::{self, Kind, SideChunk};
 
 const PREFIX: &str = "x-amz-meta-";
+const UNKNOWN: HeaderName = HeaderName::from_static("x-chunkcast-metadata-unknown");
 /// Of all names and values. Amazon allows a quarter of it.
 const MAX_BYTES: usize = 8 << 10;
 /// The first byte of the chunk.
@@ -38,10 +39,12 @@ impl Metadata {
         SideChunk { kind: Kind::Metadata, bytes: self.0.into() }
     }
 
-    /// A minority cannot know whether an object has any, and serves it without.
+    /// A minority cannot know that an object has none, so there the answer says if they may be missing.
     pub async fn headers_of(files: &Files, file: &FileInfo) -> S3Result<HeaderMap> {
         if !file.confirmed {
-            return Ok(HeaderMap::new());
+            let found = side_chunks::find_final(files, file, Kind::Metadata).await;
+            let unknown = || HeaderMap::from_iter([(UNKNOWN, HeaderValue::from_static("true"))]);
+            return Ok(found.map_or_else(unknown, |bytes| decode(&bytes).unwrap_or_default()));
         }
         let stored = side_chunks::load(files, file, Kind::Metadata).await?;
         Ok(stored.and_then(|bytes| decode(&bytes)).unwrap_or_default())

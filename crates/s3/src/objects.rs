@@ -15,7 +15,11 @@ use crate::attributes::Attributes;
 use crate::body::Body;
 use crate::errors::to_s3;
 use crate::gateway::Gateway;
+use crate::memory::Reservation;
 use crate::side_chunks::{self, SideChunk};
+
+/// An upload that needs more memory than this has its key tried first.
+const UNTRIED_BYTES: u64 = 256 << 10;
 
 /// A response's body, whose first chunk has been read.
 pub struct Download {
@@ -44,11 +48,17 @@ impl Gateway {
             let (content, checksums) = self.store_parts(id.clone(), body).await?;
             beside.extend(Attributes::of_single_upload(&checksums).to_side_chunk());
             let commit = self.files.commit(id.clone(), &content, if_present);
-            side_chunks::save_with(&self.files, (&id, content.digest, if_present), beside, commit)
-                .await?;
+            side_chunks::save_with(
+                &self.files,
+                (&id, content.digest, if_present),
+                Content::COMMIT_BYTES,
+                beside,
+                commit,
+            )
+            .await?;
             return Ok((content.digest, checksums));
         }
-        let _reservation = self.upload_memory.reserve(size).await?;
+        let _reservation = self.reserve_for(&id, size).await?;
         let mut all = Vec::with_capacity(size as usize);
         while let Some(bytes) = body.next().await? {
             all.extend_from_slice(&bytes);
@@ -61,7 +71,8 @@ impl Gateway {
             beside.extend(attributes.to_side_chunk());
         }
         let commit = self.files.put_hashed(id.clone(), hashed);
-        side_chunks::save_with(&self.files, (&id, digest, if_present), beside, commit).await?;
+        side_chunks::save_with(&self.files, (&id, digest, if_present), size, beside, commit)
+            .await?;
         self.counters.stored_bytes.fetch_add(size, Relaxed);
         Ok((digest, checksums))
     }
@@ -69,8 +80,8 @@ impl Gateway {
     /// Stores a body as it arrives, as parts for the object `id`, which it does not yet create.
     pub async fn store_parts(&self, id: ChunkId, mut body: Body) -> S3Result<(Content, HeaderMap)> {
         let size = body.size();
-        let mut writer = self.files.part_writer(id).map_err(to_s3)?;
-        let _reservation = self.upload_memory.reserve(size.min(WRITE_MEMORY_BYTES as u64)).await?;
+        let mut writer = self.files.part_writer(id.clone()).map_err(to_s3)?;
+        let _reservation = self.reserve_for(&id, size.min(WRITE_MEMORY_BYTES as u64)).await?;
         while let Some(bytes) = body.next().await? {
             writer.write(&bytes).await.map_err(to_s3)?;
         }
@@ -78,6 +89,16 @@ impl Gateway {
         let content = writer.finish().await.map_err(to_s3)?;
         self.counters.stored_bytes.fetch_add(size, Relaxed);
         Ok((content, checksums))
+    }
+
+    /// A body may take minutes to arrive, and a key that the cluster denies must hold nothing meanwhile.
+    async fn reserve_for(&self, id: &ChunkId, bytes: u64) -> S3Result<Reservation> {
+        if bytes > UNTRIED_BYTES
+            && let Err(Error::Denied) = self.files.client().locate(id.clone()).await
+        {
+            return Err(to_s3(Error::Denied));
+        }
+        self.upload_memory.reserve(bytes).await
     }
 
     /// The first part is read before the response begins, so that most failures get a status. A

@@ -1,10 +1,10 @@
 //! The operations. Each also needs its line in `access_keys.rs`.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use chunkcast_client::{CommitTime, Error, Run};
-use chunkcast_files::{FileInfo, IfPresent};
+use chunkcast_files::{Content, FileInfo, IfPresent};
 use chunkcast_wire::{Digest, MAX_CHUNK_BYTES};
 use http::{HeaderMap, HeaderValue, Method};
 use s3s::dto::*;
@@ -14,6 +14,7 @@ use crate::asked;
 use crate::attributes::Attributes;
 use crate::body::Body;
 use crate::checksum::TYPE_HEADER;
+use crate::conditions::Conditions;
 use crate::errors::{id_of, refuse_if, to_s3};
 use crate::forms::Fields;
 use crate::gateway::Gateway;
@@ -88,35 +89,6 @@ fn if_present(headers: &HeaderMap, token: u128) -> S3Result<IfPresent> {
     Ok(IfPresent::Conflict { token })
 }
 
-/// The conditions of a read. As in RFC 9110, a condition on the ETag overrides its twin on the date.
-struct Conditions {
-    if_match: Option<ETagCondition>,
-    if_none_match: Option<ETagCondition>,
-    if_modified_since: Option<Timestamp>,
-    if_unmodified_since: Option<Timestamp>,
-}
-
-fn check_conditions(file: &FileInfo, conditions: Conditions) -> S3Result<()> {
-    let Conditions { if_match, if_none_match, if_modified_since, if_unmodified_since } = conditions;
-    let digest = file.digest.to_string();
-    let matches = |it: ETagCondition| it.as_etag().is_none_or(|it| it.value() == digest);
-    // Dates in headers have whole seconds. With no time on record, a date proves nothing.
-    let seconds = file.record.committed_at.map(|it| Duration::from_secs(it.millis() / 1000));
-    let modified = seconds.map(|it| Timestamp::from(SystemTime::UNIX_EPOCH + it));
-    let is_as_old_as = |date: Timestamp| modified.as_ref().map(|modified| *modified <= date);
-    if if_match.map(matches).or_else(|| is_as_old_as(if_unmodified_since?)) == Some(false) {
-        // s3fs knows a changed object by the word `pre-conditions`, which Amazon uses.
-        return Err(s3_error!(PreconditionFailed, "the object does not meet the pre-conditions"));
-    }
-    if if_none_match.map(matches).or_else(|| is_as_old_as(if_modified_since?)) == Some(true) {
-        let mut unchanged = s3_error!(NotModified, "Not Modified");
-        let e_tag = HeaderValue::try_from(format!("\"{digest}\"")).expect("it is all ASCII");
-        unchanged.set_headers(HeaderMap::from_iter([(http::header::ETAG, e_tag)]));
-        return Err(unchanged);
-    }
-    Ok(())
-}
-
 /// The object that a GET or a HEAD names, and its [`Selection`]. Their inputs share fields but no type.
 macro_rules! select_for {
     ($gateway:expr, $request:expr) => {{
@@ -125,14 +97,14 @@ macro_rules! select_for {
         refuse_if(input.version_id.is_some(), "versions")?;
         let file = $gateway.locate(&input.bucket, &input.key).await?;
         let conditions = Conditions {
-            if_match: input.if_match,
-            if_none_match: input.if_none_match,
+            headers: &$request.headers,
             if_modified_since: input.if_modified_since,
             if_unmodified_since: input.if_unmodified_since,
         };
-        check_conditions(&file, conditions)?;
+        conditions.check(&file)?;
+        let range = input.range.filter(|_| conditions.allow_range(&file));
         let selection =
-            $gateway.select(&file, input.range, input.part_number, input.checksum_mode).await?;
+            $gateway.select(&file, range, input.part_number, input.checksum_mode).await?;
         (file, selection)
     }};
 }
@@ -341,7 +313,12 @@ impl S3 for Gateway {
         &self,
         request: S3Request<ListObjectsV2Input>,
     ) -> Answer<ListObjectsV2Output> {
-        let input = request.input;
+        let mut input = request.input;
+        // s3fs-fuse checks a bucket with a bare listing, of which it reads only the status. A retired
+        // run must not fail that.
+        if is_of_a_mount(&request.headers) && input.max_keys.is_none() {
+            input.delimiter.get_or_insert_with(|| "/".into());
+        }
         let encode: fn(&str) -> String = match input.encoding_type.as_ref().map(|it| it.as_str()) {
             None => str::to_owned,
             Some(EncodingType::URL) => url_encode,
@@ -585,8 +562,14 @@ impl S3 for Gateway {
             let beside = metadata.into_iter().chain(attributes.to_side_chunk()).collect();
             upload.begin_completion().await?;
             let commit = files.commit(id.clone(), &content, if_present);
-            side_chunks::save_with(&files, (&id, content.digest, if_present), beside, commit)
-                .await?;
+            side_chunks::save_with(
+                &files,
+                (&id, content.digest, if_present),
+                Content::COMMIT_BYTES,
+                beside,
+                commit,
+            )
+            .await?;
             drop(reservation);
             let checksum = attributes.checksum.map(|it| it.to_fields()).unwrap_or_default();
             Ok(CompleteMultipartUploadOutput {

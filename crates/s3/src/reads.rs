@@ -62,7 +62,11 @@ impl Gateway {
             }
             (Some(range), None) => (Some(range.check(file.size)?), None, Checksum::None),
             (None, Some(number)) => {
-                let attributes = Attributes::load(&self.files, file).await?;
+                // One chunk is one part, so only its checksum depends on a majority.
+                let attributes = match file.confirmed || file.has_parts() {
+                    true => Attributes::load(&self.files, file).await?,
+                    false => Attributes::default(),
+                };
                 let (range, checksum) = attributes.part(number, file.size)?;
                 let count = Some(attributes.parts.len() as i32).filter(|&count| count > 0);
                 (Some(range), count, checksum.map_or(Checksum::None, Checksum::Kept))

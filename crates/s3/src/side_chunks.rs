@@ -7,16 +7,22 @@
 //! Such a *draft* may be left from an upload of the same bytes that failed, or is still under way. So
 //! once the object is stored, each upload also writes a *final* chunk, whose name holds only the object's
 //! ID. The first of those stays, and readers prefer it. Earlier releases kept metadata and tags only there.
+//! An upload that has none of a kind, and finds a draft of it, writes an empty final chunk.
+
+use std::time::Duration;
 
 use chunkcast_client::{Bytes, ChunkId, Error, Hashed};
 use chunkcast_files::{FileInfo, Files, IfPresent, internal_id};
 use chunkcast_wire::{BadChunk, Digest};
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join_all};
 use s3s::{S3Result, s3_error};
 
 use crate::errors::to_s3;
 
-#[derive(Clone, Copy)]
+/// How long a read in a minority looks for a chunk that may not exist.
+const MINORITY_PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Kind {
     Attributes,
     Metadata,
@@ -36,6 +42,8 @@ struct Final {
 }
 
 impl Kind {
+    const ALL: [Kind; 3] = [Kind::Attributes, Kind::Metadata, Kind::Tags];
+
     fn name(self) -> &'static str {
         match self {
             Kind::Attributes => "attributes",
@@ -64,14 +72,24 @@ impl Kind {
     }
 }
 
-/// Writes the side chunks of the object `id`, and then runs `commit`, which stores the object.
+/// Writes the side chunks of the object `id`, and then runs `commit`, which stores the object. That
+/// takes `unstored_bytes` of its quota.
 pub async fn save_with<T>(
     files: &Files,
     (id, digest, write): (&ChunkId, Digest, IfPresent),
+    unstored_bytes: u64,
     side_chunks: Vec<SideChunk>,
     commit: impl Future<Output = Result<T, Error>>,
 ) -> S3Result<()> {
-    let (client, mut finals) = (files.client(), Vec::new());
+    let client = files.client();
+    let lacking =
+        Kind::ALL.into_iter().filter(|&kind| side_chunks.iter().all(|it| it.kind != kind));
+    let denials =
+        try_join_all(Vec::from_iter(lacking.map(|kind| denial_of(files, id, digest, kind))));
+    let (denials, ()) =
+        tokio::try_join!(denials, check_room(files, id, unstored_bytes, &side_chunks))
+            .map_err(to_s3)?;
+    let mut finals = Vec::from_iter(denials.into_iter().flatten());
     for SideChunk { kind, bytes } in side_chunks {
         let (Ok(name), Ok(final_name)) = (kind.draft_id(id, digest, write), kind.final_id(id))
         else {
@@ -116,6 +134,52 @@ pub async fn save_with<T>(
     Ok(())
 }
 
+/// The final chunk which says that the object has none of this kind, if a failed upload's draft would
+/// say otherwise. An object that is there already keeps what it has.
+async fn denial_of(
+    files: &Files,
+    id: &ChunkId,
+    digest: Digest,
+    kind: Kind,
+) -> Result<Option<Final>, Error> {
+    let (Ok(draft), Ok(name)) = (kind.draft_id(id, digest, IfPresent::Succeed), kind.final_id(id))
+    else {
+        return Ok(None);
+    };
+    let is_needed = exists(files, &draft).await? && !exists(files, id).await?;
+    Ok(is_needed.then(|| Final { name, bytes: Bytes::new(), is_drafted: false }))
+}
+
+/// A draft cannot be removed, so none is written for an object that its quota is about to refuse.
+async fn check_room(
+    files: &Files,
+    id: &ChunkId,
+    unstored_bytes: u64,
+    drafts: &[SideChunk],
+) -> Result<(), Error> {
+    if drafts.is_empty() {
+        return Ok(());
+    }
+    let needed = unstored_bytes + drafts.iter().map(|it| it.bytes.len() as u64).sum::<u64>();
+    let is_short = files.client().quotas(id.as_str()).await?.iter().any(|it| {
+        id.as_str().starts_with(it.run.prefix())
+            && it.quota.bytes.is_some_and(|bytes| it.used_bytes + needed > bytes)
+    });
+    if is_short && !exists(files, id).await? { Err(Error::OverQuota) } else { Ok(()) }
+}
+
+async fn exists(files: &Files, id: &ChunkId) -> Result<bool, Error> {
+    match files.client().locate(id.clone()).await {
+        Err(Error::NotFound) => Ok(false),
+        located => located.map(|_| true),
+    }
+}
+
+/// For a minority, in which a draft proves nothing, since the final chunk may be out of reach.
+pub async fn find_final(files: &Files, file: &FileInfo, kind: Kind) -> Option<Bytes> {
+    files.client().with_timeout(MINORITY_PATIENCE).get(kind.final_id(file.id()).ok()?).await.ok()
+}
+
 /// `None` only if a majority says that the object has none.
 pub async fn load(files: &Files, file: &FileInfo, kind: Kind) -> S3Result<Option<Bytes>> {
     let of_write = |write| kind.draft_id(file.id(), file.digest, write);
@@ -125,5 +189,6 @@ pub async fn load(files: &Files, file: &FileInfo, kind: Kind) -> S3Result<Option
     let mut names = Vec::from_iter(names.into_iter().flatten());
     names.dedup();
     let reads = join_all(names.into_iter().map(|name| files.client().get(name))).await;
-    reads.into_iter().find(|read| *read != Err(Error::NotFound)).transpose().map_err(to_s3)
+    let first = reads.into_iter().find(|read| *read != Err(Error::NotFound));
+    Ok(first.transpose().map_err(to_s3)?.filter(|bytes| !bytes.is_empty()))
 }

@@ -1,7 +1,11 @@
 //! Reading the gateway's access keys.
 
+use std::collections::HashMap;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{env, fs};
+
+use rustix::io::Errno;
 
 const BYTE_ORDER_MARK: char = '\u{feff}';
 
@@ -22,6 +26,33 @@ pub struct KeyList {
     pub mistake: Option<String>,
 }
 
+/// What each file held when it was last read. That stands in for a read while the process is out of
+/// descriptors or memory, as long as the file is unchanged.
+#[derive(Default)]
+pub struct Copies(HashMap<PathBuf, (Stamp, Vec<u8>)>);
+
+/// A file's inode, size and time of change.
+type Stamp = (u64, u64, i64, i64);
+
+impl Copies {
+    fn read(&mut self, path: &Path) -> Result<Vec<u8>, String> {
+        let explain = |error| format!("cannot read {}: {error}", path.display());
+        let copy = self.0.remove(path);
+        let about = fs::metadata(path).map_err(explain)?;
+        let stamp = (about.ino(), about.size(), about.ctime(), about.ctime_nsec());
+        let bytes = fs::read(path).or_else(|error| match (Errno::from_io_error(&error), copy) {
+            (Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM), Some((old, bytes)))
+                if old == stamp =>
+            {
+                Ok(bytes)
+            }
+            _ => Err(explain(error)),
+        })?;
+        self.0.insert(path.into(), (stamp, bytes.clone()));
+        Ok(bytes)
+    }
+}
+
 impl KeyList {
     pub fn of_environment() -> KeyList {
         let word = |name| Some(env::var(name).ok()?.trim().to_owned()).filter(|it| !it.is_empty());
@@ -31,8 +62,8 @@ impl KeyList {
     }
 
     /// Also reads the chunkcast keys that the file names. A file that cannot be read lists no key.
-    pub fn of_file(path: &Path) -> KeyList {
-        let text = match read(path) {
+    pub fn of_file(path: &Path, copies: &mut Copies) -> KeyList {
+        let text = match copies.read(path) {
             Ok(bytes) if bytes.contains(&0) => {
                 Err(format!("{} is UTF-16 or no text at all; save it as UTF-8", path.display()))
             }
@@ -47,7 +78,7 @@ impl KeyList {
             if line.is_empty() || line.starts_with('#') {
                 continue;
             }
-            let mistake = match parse_line(line, folder) {
+            let mistake = match parse_line(line, folder, copies) {
                 Ok(key) => {
                     let is_repeat = list.keys.iter().any(|it| it.id == key.id);
                     let mistake = format!("the access key {} is listed twice", key.id);
@@ -64,7 +95,7 @@ impl KeyList {
     }
 }
 
-fn parse_line(line: &str, folder: &Path) -> Result<Listed, String> {
+fn parse_line(line: &str, folder: &Path, copies: &mut Copies) -> Result<Listed, String> {
     let (id, secret, path) = match Vec::from_iter(line.split_whitespace())[..] {
         [id, secret] => (id, secret, None),
         [id, secret, key] => (id, secret, Some(folder.join(key))),
@@ -83,10 +114,6 @@ fn parse_line(line: &str, folder: &Path) -> Result<Listed, String> {
             "the second word is a path or a comment, so the ID or the secret is missing".into()
         );
     }
-    let content = path.as_deref().map(read).transpose()?;
+    let content = path.as_deref().map(|path| copies.read(path)).transpose()?;
     Ok(Listed { id: id.into(), secret: secret.into(), path, content })
-}
-
-fn read(path: &Path) -> Result<Vec<u8>, String> {
-    fs::read(path).map_err(|error| format!("cannot read {}: {error}", path.display()))
 }
