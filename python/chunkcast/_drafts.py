@@ -9,10 +9,10 @@ from ._native import replace, target_of
 
 
 @contextmanager
-def draft_of(path: Path) -> Iterator[Path]:
+def draft_of(path: Path, *, overwrite: bool = True) -> Iterator[Path]:
     """Gives a name for a new file, which then replaces the plain file `path` as in `download`."""
     target = target_of(path)
     with TemporaryDirectory(prefix=".chunkcast-", dir=target.parent) as private:
         draft = Path(private, target.name)
         yield draft
-        replace(target, draft)
+        replace(target, draft, overwrite)

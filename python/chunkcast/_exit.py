@@ -1,4 +1,4 @@
-"""What becomes of writers' frames when the interpreter exits."""
+"""What becomes of writers' frames and workers' acknowledgements when the interpreter exits."""
 
 from __future__ import annotations
 
@@ -12,7 +12,7 @@ import weakref
 from typing import Any
 
 from . import _native
-from ._errors import Closed
+from ._errors import Closed, Error
 
 # A daemon thread that has just been handed failed frames gets this long to save or report them.
 _GRACE_SECONDS = 1.0
@@ -24,19 +24,30 @@ has_begun = threading.current_thread() is threading.main_thread() and (
 )
 # A writer that was dropped with frames stays here, so that they are still sent.
 _writers: dict[_native.Writer, weakref.ref[Any]] = {}
+workers = weakref.WeakSet[_native.Worker]()
 _watched_child: int | None = None
 _has_dropped = False
 
 
 def watch(owner: object, writer: _native.Writer) -> None:
     """Has the exit wait for `writer`, whose Python face is `owner`."""
-    global _watched_child, has_begun
     for other, its_owner in _writers.copy().items():
         if its_owner() is None:
             _, pending, failed, _ = other.progress()
             if not pending and _writers.pop(other, None) is not None:
                 _report(other, failed)
     _writers[writer] = weakref.ref(owner)
+    _watch_process(writer)
+
+
+def watch_worker(worker: _native.Worker) -> None:
+    """Has the exit close `worker`, or else its last acknowledgements would be lost."""
+    workers.add(worker)
+    _watch_process(worker)
+
+
+def _watch_process(native: _native.Writer | _native.Worker) -> None:
+    global _watched_child, has_begun
     if "multiprocessing" not in sys.modules:
         return
     from multiprocessing import parent_process, util
@@ -50,7 +61,7 @@ def watch(owner: object, writer: _native.Writer) -> None:
             # This may be a child that still imports the program, and then drops its finalizers.
             util.register_after_fork(_finish, _watch_child)
     if parent_process():
-        writer.outlast_sigterm()
+        native.outlast_sigterm()
         # It runs its finalizers before it waits for its threads.
         has_begun |= util.is_exiting()
 
@@ -61,6 +72,8 @@ def _watch_child(_: object = None) -> None:
     util.Finalize(None, _finish, exitpriority=0)
     for writer in _writers.copy():
         writer.outlast_sigterm()
+    for worker in list(workers):
+        worker.outlast_sigterm()
 
 
 def forget(writer: _native.Writer) -> None:
@@ -81,6 +94,9 @@ def _finish() -> None:
         for writer in before:
             writer.settle()
         is_settled = True
+        for worker in list(workers):
+            with contextlib.suppress(Error):
+                worker.close()
     for writer, handed_back in before.items():
         if not is_settled:
             writer.abandon()
@@ -147,6 +163,7 @@ def _start_afresh() -> None:
     global _has_dropped
     _has_dropped = False
     _writers.clear()
+    workers.clear()
 
 
 atexit.register(lambda _: _finish(), _AfterAllHandlers())

@@ -8,6 +8,8 @@ from __future__ import annotations
 
 import functools
 import itertools
+import queue
+from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextvars import ContextVar
@@ -43,6 +45,8 @@ class Origin:
 
 _UNKNOWN = Origin()
 current_origin = ContextVar("origin", default=_UNKNOWN)
+# The tick at which the item that this thread last took from a `queue.Queue` was put there, or 0.
+queued_at = ContextVar("queued_at", default=0)
 
 
 def claim_for_this_thread() -> None:
@@ -72,6 +76,30 @@ def pass_origins_to_threads() -> None:
     _wrap_submitter(ThreadPool, "apply_async")
     for name in ("map", "map_async", "starmap", "starmap_async", "imap", "imap_unordered"):
         _wrap_submitter(ThreadPool, name)
+    for kind in (queue.Queue, queue.LifoQueue, queue.PriorityQueue):
+        _date_items(kind)
+
+
+def _date_items(kind: Any) -> None:
+    """A queue calls both methods under its lock."""
+    plain_put, plain_get = kind._put, kind._get
+
+    def put(self: Any, item: object) -> None:
+        ticks = vars(self).setdefault("_chunkcast_ticks", {})
+        if not self._qsize():
+            ticks.clear()
+        plain_put(self, item)
+        ticks.setdefault(id(item), deque()).append(tick())
+
+    def get(self: Any) -> object:
+        item, ticks = plain_get(self), vars(self).get("_chunkcast_ticks", {})
+        own = ticks.pop(id(item), None)
+        queued_at.set(own.popleft() if own else 0)
+        if own:
+            ticks[id(item)] = own
+        return item
+
+    kind._put, kind._get = put, get
 
 
 def _wrap_submitter(pool: type, name: str) -> None:

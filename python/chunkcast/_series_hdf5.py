@@ -34,7 +34,7 @@ def export_series(
 
     modules = (series.modules,) if series.modules > 1 else ()
     corner, batch_size = (0,) * len(form.shape), batch_frames(series)
-    with _new_file(path) as file:
+    with _new_file(path, overwrite) as file:
         data = _lay_out(file, series.run, form, numbers, gaps, modules)
         note = _group(file["entry"], "metadata", "NXnote")
         note["type"], note["data"] = "application/json", json.dumps(series.metadata)

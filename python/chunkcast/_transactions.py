@@ -19,7 +19,7 @@ from typing import Any, BinaryIO, Literal
 from ._client import Client
 from ._errors import BadInput, Closed, Conflict, NotFound
 from ._new_files import Target
-from ._origins import Origin, current_origin, pass_origins_to_threads, tick
+from ._origins import Origin, current_origin, pass_origins_to_threads, queued_at, tick
 
 _READ_BYTES = 4 << 20
 _UPLOAD_THREADS = 32
@@ -62,6 +62,8 @@ class Member:
         self._was_pickled_in_a_block = False
         # The block that it was made in, until a later one takes it up.
         self._made_in = self._running()
+        # The last block that it was part of and that failed.
+        self.last_failed: Transaction | None = None
 
     @property
     def is_far_from_drafts(self) -> bool:
@@ -175,7 +177,7 @@ class Member:
         if self._is_stray(transaction):
             raise Closed(
                 "this write belongs to a transaction that failed, and none of its files is stored; "
-                "write them again in a new one"
+                "write them again in a new one, which starts threads or uses a pool or a Queue"
             )
         if transaction:
             transaction.members.add(self)
@@ -193,6 +195,9 @@ class Member:
             return False
         # Work can also come through a queue, which does not say where it began.
         if self._made_in and self._made_in.failed_unseen_by(origin):
+            return True
+        failed = self.last_failed
+        if failed and failed.may_have_queued(self, origin) and not self._stays_out_of(failed):
             return True
         return not joining and any(
             it.left_behind(self, origin) and not self._stays_out_of(it) for it in self._latest()
@@ -244,6 +249,14 @@ class Transaction:
         may_serve_it = was_there and member in self.members and not has_own_blocks
         return self.failed_unseen_by(origin) and (origin.worker in self.workers or may_serve_it)
 
+    def may_have_queued(self, member: Member, origin: Origin) -> bool:
+        """The same after a later block has begun, whose own work must not be refused."""
+        thread = origin.thread or threading.current_thread()
+        is_known = origin.submitter is not None or thread is threading.main_thread()
+        return (
+            not is_known and queued_at.get() < self._ended_at and self.left_behind(member, origin)
+        )
+
     def forget(self, path: str) -> bool:
         """Deletes a draft, and says whether there was one."""
         was_lost = path in self.lost
@@ -282,6 +295,9 @@ class Transaction:
         with _process.changed:
             self._ended_at = tick()
             self._threads_at_end = weakref.WeakSet(threading.enumerate())
+            if self.state == "failed":
+                for member in self.members:
+                    member.last_failed = self
             self.drafts, self.removed, self.client = {}, set(), None
             _process.changed.notify_all()
         shutil.rmtree(self.folder, ignore_errors=True)

@@ -2,29 +2,16 @@
 
 from __future__ import annotations
 
-import atexit
-import contextlib
 import sys
 import warnings
-import weakref
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
-from . import _native
+from . import _exit, _native
 from ._errors import BadInput, Conflict, Error
 from ._handover import Handover
 
 _Fields = tuple[str | None, int | None, list[bytes], bool, int]
-
-_workers = weakref.WeakSet[_native.Worker]()
-
-
-@atexit.register
-def _close_all() -> None:
-    """Or the last acknowledgements of a worker that was not closed would be lost."""
-    for worker in list(_workers):
-        with contextlib.suppress(Error):
-            worker.close()
 
 
 @dataclass(slots=True, eq=False)
@@ -61,7 +48,7 @@ class Worker:
     def __init__(self, native: _native.Worker) -> None:
         self._native, self._deliveries = native, Handover()
         self.has_ended = False
-        _workers.add(native)
+        _exit.watch_worker(native)
 
     def __iter__(self) -> Worker:
         return self
@@ -107,10 +94,10 @@ class Worker:
         except Conflict as error:
             warnings.warn(str(error), RuntimeWarning, stacklevel=2)
         except Error:
-            _workers.discard(self._native)
+            _exit.workers.discard(self._native)
             raise
         # After Ctrl-C, the exit closes it.
-        _workers.discard(self._native)
+        _exit.workers.discard(self._native)
 
     def __enter__(self) -> Worker:
         return self

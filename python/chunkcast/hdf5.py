@@ -141,6 +141,7 @@ class _Plan:
     records: dict[int, Record]
     gaps: list[range]
     left_out: int
+    overwrite: bool
 
     def outcome(self) -> Exported:
         return Exported(len(self.records), self.gaps, self.left_out)
@@ -161,7 +162,7 @@ def _plan(
     gaps = _gaps(records, indices)
     _check_gaps(run, gaps, missing, advice)
     left_out = len(listing.frames) + len(listing.others) - len(records)
-    return _Plan(run, path, indices, records, gaps, left_out)
+    return _Plan(run, path, indices, records, gaps, left_out, overwrite)
 
 
 def _check_request(path: Path, indices: range, missing: str, overwrite: bool) -> None:
@@ -182,7 +183,7 @@ def _check_gaps(run: str, gaps: list[range], missing: str, advice: str) -> None:
 
 
 @contextmanager
-def _new_file(path: Path) -> Iterator[h5py.File]:
+def _new_file(path: Path, overwrite: bool) -> Iterator[h5py.File]:
     """An HDF5 file that appears whole, and whose datasets hold no bytes back.
 
     HDF5 would write those as h5py collects a dataset. On a full disk that error is only printed,
@@ -192,7 +193,7 @@ def _new_file(path: Path) -> Iterator[h5py.File]:
     access.set_libver_bounds(h5py.h5f.LIBVER_EARLIEST, h5py.h5f.LIBVER_LATEST)
     access.set_sieve_buf_size(0)
     access.set_cache(0, 0, 0, 0)
-    with draft_of(path) as draft:
+    with draft_of(path, overwrite=overwrite) as draft:
         with h5py.File(h5py.h5f.create(bytes(draft), h5py.h5f.ACC_EXCL, fapl=access)) as file:
             yield file
 
@@ -202,7 +203,7 @@ def _write(
     client: Client, plan: _Plan, form: _Form, unwrap: Callable[[str, bytes], bytes]
 ) -> Iterator[h5py.Group]:
     """Copies the frames, and then gives the entry for the caller to add to."""
-    with _new_file(plan.path) as file:
+    with _new_file(plan.path, plan.overwrite) as file:
         data = _lay_out(file, plan.run, form, plan.indices, plan.gaps)
         stored = _read(client, plan.records.values())
         for (index, record), chunk in zip(plan.records.items(), stored, strict=True):

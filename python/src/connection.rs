@@ -277,7 +277,7 @@ impl Connection {
     ) -> PyResult<Follower> {
         let end = if only_new { Cursor::Newest } else { Cursor::Oldest };
         let from = cursor.map_or(end, Cursor::At);
-        Follower::begin(py, self.link.clone(), checked_prefix(prefix)?, from)
+        Follower::begin(py, self.link.clone(), &self.files(None)?, checked_prefix(prefix)?, from)
     }
 
     fn writer(&self, buffer_bytes: usize, timeout: Option<f64>) -> PyResult<Writer> {

@@ -41,8 +41,9 @@ pub fn target_of(py: Python<'_>, path: PathBuf) -> PyResult<PathBuf> {
 }
 
 #[pyfunction]
-pub fn replace(py: Python<'_>, target: PathBuf, draft: PathBuf) -> PyResult<()> {
-    py.detach(|| saving::replace(&target, &draft)).map_err(|error| os_error(error, Some(&target)))
+pub fn replace(py: Python<'_>, target: PathBuf, draft: PathBuf, overwrite: bool) -> PyResult<()> {
+    let publish = if overwrite { saving::replace } else { saving::publish_new };
+    py.detach(|| publish(&target, &draft)).map_err(|error| os_error(error, Some(&target)))
 }
 
 /// With the `errno` and `filename` that Python's own calls give.

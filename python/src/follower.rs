@@ -17,8 +17,13 @@ pub struct Follower {
 }
 
 impl Follower {
-    pub fn begin(py: Python<'_>, link: Link, prefix: &str, from: Cursor) -> PyResult<Follower> {
-        let files = Files::new(link.threads()?.client.clone());
+    pub fn begin(
+        py: Python<'_>,
+        link: Link,
+        files: &Files,
+        prefix: &str,
+        from: Cursor,
+    ) -> PyResult<Follower> {
         let files = link.wait(py, files.follow(prefix, from))?.map_err(errors::of_call)?;
         Ok(Follower { files: OfProcess::new(files), link })
     }

@@ -1,5 +1,9 @@
 //! A worker of a group of followers.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
 use chunkcast_client::Run;
 use chunkcast_groups::{Acks, Delivery, Item, Options};
 use pyo3::prelude::*;
@@ -9,12 +13,42 @@ use tokio::sync::Mutex;
 use crate::connection::Connection;
 use crate::errors::{bad_input, of_series};
 use crate::link::{Link, OfProcess, duration};
+use crate::writer::sigterm;
+
+/// How long a worker that is collected or terminated waits for its last acknowledgements to arrive.
+const ENDING_PATIENCE: Duration = Duration::from_secs(2);
+
+pub struct Membership {
+    acks: OfProcess<Acks>,
+    is_closed: AtomicBool,
+    link: Link,
+}
+
+impl Membership {
+    /// For a worker that the program has not closed. The process may end right after this.
+    pub fn end(&self) {
+        if let Ok(threads) = self.link.threads()
+            && !self.is_closed.load(Relaxed)
+        {
+            let close = async { tokio::time::timeout(ENDING_PATIENCE, self.acks.close()).await };
+            // If this fails, the frames are dealt again, as those of a worker that died.
+            drop(threads.runtime.block_on(close));
+            self.is_closed.store(true, Relaxed);
+        }
+    }
+}
+
+impl Drop for Membership {
+    fn drop(&mut self) {
+        self.end();
+    }
+}
 
 #[pyclass(frozen, weakref, module = "chunkcast._native")]
 pub struct Worker {
     // Before `link`, which must hold the last clone of the client.
+    membership: Arc<Membership>,
     worker: OfProcess<Box<Mutex<chunkcast_groups::Worker>>>,
-    acks: OfProcess<Acks>,
     link: Link,
 }
 
@@ -38,7 +72,11 @@ impl Worker {
             link.wait(py, chunkcast_groups::Worker::join(&client, &run, group, options))?;
         let worker = worker.map_err(of_series)?;
         Ok(Worker {
-            acks: OfProcess::new(worker.acks().clone()),
+            membership: Arc::new(Membership {
+                acks: OfProcess::new(worker.acks().clone()),
+                is_closed: AtomicBool::new(false),
+                link: link.clone(),
+            }),
             worker: OfProcess::new(Box::new(worker.into())),
             link,
         })
@@ -80,14 +118,20 @@ impl Worker {
     }
 
     fn ack(&self, ticket: u64) -> PyResult<()> {
-        self.link.threads().map(|_| self.acks.ack([ticket]))
+        self.link.threads().map(|_| self.membership.acks.ack([ticket]))
     }
 
     fn flush(&self, py: Python<'_>) -> PyResult<()> {
-        self.link.wait(py, self.acks.flush())?.map_err(of_series)
+        self.link.wait(py, self.membership.acks.flush())?.map_err(of_series)
     }
 
     fn close(&self, py: Python<'_>) -> PyResult<()> {
-        self.link.wait(py, self.acks.close())?.map_err(of_series)
+        let closed = self.link.wait(py, self.membership.acks.close())?;
+        self.membership.is_closed.store(true, Relaxed);
+        closed.map_err(of_series)
+    }
+
+    fn outlast_sigterm(&self, py: Python<'_>) -> PyResult<()> {
+        Ok(sigterm::watch_worker(py, &self.membership)?)
     }
 }

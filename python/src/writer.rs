@@ -1,7 +1,7 @@
 //! The pipelined writer. A frame that it has taken stays in its buffer until it is acknowledged or
 //! handed back. The books are kept here, where no `KeyboardInterrupt` can fall between two entries.
 
-mod sigterm;
+pub mod sigterm;
 
 use std::collections::{BTreeMap, HashMap};
 use std::mem::take;

@@ -2,6 +2,7 @@
 
 import threading
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from multiprocessing.pool import ThreadPool
 from queue import Queue
 
@@ -80,10 +81,7 @@ def test_late_work_of_a_failed_block_never_joins_or_follows_the_retry(
     assert zarr.open_array(url)[:].tolist() == [1, 0] and refusals
 
 
-UNKNOWN_ORIGIN = pytest.mark.xfail(strict=True, reason="a queue does not say where work began")
-
-
-@pytest.mark.parametrize("is_made_in_block", [True, pytest.param(False, marks=UNKNOWN_ORIGIN)])
+@pytest.mark.parametrize("is_made_in_block", [True, False])
 def test_late_work_from_a_queue_is_refused_after_a_retry(fs, run, is_made_in_block):
     queue, refusal = Queue(), Future()
     go = threading.Event()
@@ -103,6 +101,27 @@ def test_late_work_from_a_queue_is_refused_after_a_retry(fs, run, is_made_in_blo
         fs.pipe(f"{run}/retry", b"x")
     go.set()
     assert refusal.result(60)
+
+
+def test_a_queues_thread_does_the_retrys_work_and_not_the_failed_blocks(fs, run):
+    queue, go = Queue(), threading.Event()
+
+    def serve():
+        go.wait(60)
+        for name in iter(queue.get, None):
+            with suppress(chunkcast.Closed):
+                fs.pipe(f"{run}/{name}", b"x")
+
+    (thread := threading.Thread(target=serve)).start()
+    with pytest.raises(EOFError), fs.transaction:
+        queue.put("late")
+        raise EOFError
+    with fs.transaction:
+        queue.put("new")
+        queue.put(None)
+        go.set()
+        thread.join()
+    assert fs.find(run) == [f"{run}/new"]
 
 
 def test_a_pool_of_multiprocessing_tells_late_work_from_new(fs, run):

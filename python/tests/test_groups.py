@@ -367,3 +367,39 @@ def test_a_slow_worker_takes_little_of_a_burst_that_follows_a_trickle(client, ru
         with client.follow(run, group="g") as other:
             delivery = other.poll(5)
             assert delivery and delivery.number <= 5
+
+
+CHILDREN = """
+import multiprocessing, sys, chunkcast
+run, ending, kept = *sys.argv[1:], []
+def work():
+    worker = chunkcast.Client(timeout=60).follow(run, group="spots", patience=5)
+    if ending != "collected":
+        kept.append(worker)
+    for _, frame in zip(range(5), worker):
+        print(frame.id, flush=True)
+        frame.ack()
+forking = multiprocessing.get_context("fork")
+for _ in range(4):
+    if ending == "terminated":
+        with forking.Pool(1) as pool:
+            pool.apply(work)
+    else:
+        (child := forking.Process(target=work)).start()
+        child.join()
+"""
+
+
+@pytest.mark.parametrize("ending", ["kept", "collected", "terminated"])
+def test_a_childs_worker_keeps_its_acknowledgements(cluster, client, run, ending):
+    ids = [f"{run}/{number:02}" for number in range(30)]
+    for id in ids:
+        client.put(id, b"x")
+    cluster.command("seal", run)
+    line = [sys.executable, "-c", CHILDREN, run, ending]
+    done = subprocess.check_output(line, env=cluster.env, text=True).split()
+    with client.follow(run, group="spots", patience=5) as worker:
+        for frame in worker:
+            done.append(frame.id)
+            frame.ack()
+    assert sorted(done) == ids

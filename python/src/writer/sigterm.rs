@@ -1,5 +1,6 @@
 //! `multiprocessing` ends its children with SIGTERM, even when a `Pool` block ends well. A child
-//! that has no handler of its own first sends its writers' frames, and then dies of the signal.
+//! that has no handler of its own first sends its writers' frames and its workers' acknowledgements,
+//! and then dies of the signal.
 //!
 //! A handler in Python would not do: only the main thread can set one, and it never runs while that
 //! thread is stuck in compiled code, so `terminate` could hang.
@@ -16,12 +17,15 @@ use pyo3::Python;
 
 use super::Shared;
 use crate::link::{PerProcess, lock};
+use crate::worker::Membership;
 
 const CHECK_WRITERS_EVERY: Duration = Duration::from_millis(5);
 
 type Writers = Mutex<Vec<Weak<Shared>>>;
+type Workers = Mutex<Vec<Weak<Membership>>>;
 
 static WRITERS: PerProcess<Writers> = PerProcess::new();
+static WORKERS: PerProcess<Workers> = PerProcess::new();
 /// The process whose thread reads from [`PIPE`]. A forked child inherits only the handler.
 static WATCHED_PROCESS: AtomicU32 = AtomicU32::new(0);
 static PIPE: AtomicI32 = AtomicI32::new(-1);
@@ -30,7 +34,18 @@ pub(super) fn watch(py: Python<'_>, writer: &Arc<Shared>) -> io::Result<()> {
     let writers = WRITERS.get(py);
     lock(&writers).retain(|writer| writer.strong_count() > 0);
     lock(&writers).push(Arc::downgrade(writer));
+    install(py)
+}
 
+pub fn watch_worker(py: Python<'_>, worker: &Arc<Membership>) -> io::Result<()> {
+    let workers = WORKERS.get(py);
+    lock(&workers).retain(|worker| worker.strong_count() > 0);
+    lock(&workers).push(Arc::downgrade(worker));
+    install(py)
+}
+
+fn install(py: Python<'_>) -> io::Result<()> {
+    let (writers, workers) = (WRITERS.get(py), WORKERS.get(py));
     let handler = on_sigterm as extern "C" fn(i32) as libc::sighandler_t;
     // SAFETY: zeros are a valid action, and the call only fills it in.
     let mut action = unsafe {
@@ -43,7 +58,9 @@ pub(super) fn watch(py: Python<'_>, writer: &Arc<Shared>) -> io::Result<()> {
         return Ok(());
     }
     let (signals, pipe) = io::pipe()?;
-    thread::Builder::new().name("sigterm".into()).spawn(move || finish(signals, &writers))?;
+    thread::Builder::new()
+        .name("sigterm".into())
+        .spawn(move || finish(signals, &writers, &workers))?;
     PIPE.store(pipe.into_raw_fd(), SeqCst);
     WATCHED_PROCESS.store(process::id(), SeqCst);
     action.sa_sigaction = handler;
@@ -67,7 +84,7 @@ fn die() {
     unsafe { libc::kill(libc::getpid(), libc::SIGTERM) };
 }
 
-fn finish(mut signals: PipeReader, writers: &Writers) {
+fn finish(mut signals: PipeReader, writers: &Writers, workers: &Workers) {
     if signals.read_exact(&mut [0]).is_err() {
         return;
     }
@@ -93,5 +110,6 @@ fn finish(mut signals: PipeReader, writers: &Writers) {
             let _ = io::stderr().write_all(words.as_bytes());
         }
     }
+    lock(workers).iter().filter_map(Weak::upgrade).for_each(|worker| worker.end());
     die();
 }
