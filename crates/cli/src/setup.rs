@@ -72,7 +72,8 @@ impl Configure {
         };
         file.check().map_err(bad_input)?;
 
-        std::fs::create_dir_all(&self.dir).with_context(|| format!("cannot make {dir}"))?;
+        chunkcast_sys::create_folder(&self.dir, 0o777)
+            .with_context(|| format!("cannot make {dir}"))?;
         file.save(&path)?;
         issue_to_servers(&keys::create_first(&ClusterFile::load(&path)?)?, &file)?;
         let mut servers_on = BTreeMap::<_, u16>::new();

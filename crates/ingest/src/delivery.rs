@@ -10,8 +10,8 @@ mod upkeep;
 
 use std::future::ready;
 use std::io::{self, ErrorKind};
-use std::sync::{Arc, Mutex};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use chunkcast_client::{Bytes, ChunkId, Error, RunStage};

@@ -3,13 +3,14 @@
 //! Receivers may share a spool's root. Each locks a numbered folder in it, and labels that with its
 //! run. When it starts, it takes over the files of its own run from every folder that is not locked.
 
-use std::fs::{self, DirBuilder, File, OpenOptions, Permissions, TryLockError};
+use std::fs::{self, File, OpenOptions, Permissions, TryLockError};
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use chunkcast_client::Run;
+use chunkcast_sys::create_folder;
 use chunkcast_wire::MAX_ID_BYTES;
 
 use crate::naming::parent;
@@ -41,7 +42,7 @@ pub struct Left {
 
 impl Folder {
     pub fn claim(root: &Path, run: &Run) -> io::Result<(Folder, Left)> {
-        create_folder(root)?;
+        create_folder(root, FOLDER_MODE)?;
         // Two that start at once would each take the other's look at a folder for a live receiver.
         let turn = File::open(root)?;
         turn.lock()?;
@@ -113,7 +114,7 @@ impl Folder {
     fn create(root: &Path) -> io::Result<Folder> {
         let mut paths = (0_u64..).map(|number| root.join(number.to_string()));
         let path = paths.find(|it| !it.exists()).expect("the numbers do not end");
-        create_folder(&path)?;
+        create_folder(&path, FOLDER_MODE)?;
         Folder::lock(path)?.ok_or_else(|| io::ErrorKind::WouldBlock.into())
     }
 
@@ -211,13 +212,6 @@ pub fn remove_file(path: &Path) -> io::Result<()> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         outcome => outcome,
     }
-}
-
-/// Makes the folder and those above it, so that they outlast a power cut.
-fn create_folder(folder: &Path) -> io::Result<()> {
-    let missing = folder.ancestors().take_while(|it| !it.exists()).count();
-    DirBuilder::new().recursive(true).mode(FOLDER_MODE).create(folder)?;
-    folder.ancestors().skip(1).take(missing).try_for_each(|it| File::open(it)?.sync_all())
 }
 
 fn names_in(folder: &Path, extensions: &[&str]) -> io::Result<Vec<PathBuf>> {

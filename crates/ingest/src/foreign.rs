@@ -63,7 +63,10 @@ impl Delivery {
         if !lock(outcomes).refused.contains(series) {
             let error = match self.store_unchanged(path).await {
                 None => return,
-                Some(Ok(())) => return drop(lock(outcomes).stored.insert(series.into())),
+                Some(Ok(())) => {
+                    lock(outcomes).stored.insert(series.into());
+                    return;
+                }
                 Some(Err(error)) => error,
             };
             if lock(outcomes).refused.insert(series.into()) {

@@ -283,7 +283,8 @@ impl Read for Link<'_> {
                     since_leaving += POLL_EVERY;
                     // A cut may have kept the news from the detector, which then goes on sending.
                     let awaits_close = self.awaited == Awaited::NextMessage && self.answers_pings;
-                    if since_leaving >= LONGEST_PAUSE && (!awaits_close || self.departure.is_due()) {
+                    if since_leaving >= LONGEST_PAUSE && (!awaits_close || self.departure.is_due())
+                    {
                         return Err(ErrorKind::TimedOut.into());
                     }
                 }

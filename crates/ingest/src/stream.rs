@@ -9,8 +9,8 @@ use chunkcast_client::Bytes;
 
 use crate::IngestError;
 use crate::header::{Header, Kind};
-use crate::message;
 use crate::link::{Awaited, Departure, Event, Link};
+use crate::message;
 use crate::zmtp::{self, Frame};
 
 /// Messages that wait between the two threads. They are lost if this process is killed, so they are few.
@@ -117,12 +117,15 @@ impl Reader {
                 return Err(io::Error::other("it closed the connection"));
             }
             link.get_mut().awaited = Awaited::RestOfMessage;
-            let taken = self.read_message(link)
+            let taken = self
+                .read_message(link)
                 .inspect_err(|_| self.hand_on(Arrival::Event(Event::CutShort)))?;
             let is_drained = link.buffer().is_empty();
             link.get_mut().awaited = Awaited::NextMessage;
             match taken {
-                Taken::Message { ends_series } => link.get_mut().after_message(ends_series, is_drained),
+                Taken::Message { ends_series } => {
+                    link.get_mut().after_message(ends_series, is_drained)
+                }
                 Taken::Command(command) => link.get_mut().after_command(&command, is_drained)?,
             }
         }
@@ -176,7 +179,7 @@ impl Reader {
 }
 
 fn is_end(parts: &[Bytes]) -> bool {
-    let is_end = |message: &Bytes| Header::parse(message).is_ok_and(|it| it.kind == Kind::End);
+    let is_end = |message: Bytes| Header::parse(&message).is_ok_and(|it| it.kind == Kind::End);
     parts.iter().map(Bytes::len).sum::<usize>() <= MAX_END_BYTES
         && message::split(parts).last().is_some_and(is_end)
 }

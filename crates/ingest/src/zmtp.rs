@@ -44,7 +44,9 @@ pub fn shake_hands(peer: &mut (impl Read + Write)) -> io::Result<bool> {
     }
     write_command(peer, READY, b"\x0bSocket-Type\0\0\0\x04PULL")?;
     match read_frame(peer)? {
-        Frame::Command(ready) if socket_type(&ready) == Some(b"PUSH") => Ok((greeting[10], greeting[11]) >= (3, 1)),
+        Frame::Command(ready) if socket_type(&ready) == Some(b"PUSH") => {
+            Ok((greeting[10], greeting[11]) >= (3, 1))
+        }
         _ => Err(violation("it is no PUSH socket")),
     }
 }

@@ -158,13 +158,14 @@ impl fmt::Debug for Secret {
     }
 }
 
-/// Writes a new file that only its owner can read.
-fn write_private(path: &Path, content: &impl Serialize) -> Result<fs::File, KeyError> {
+/// Durably writes a new file that only its owner can read.
+fn write_private(path: &Path, content: &impl Serialize) -> Result<(), KeyError> {
     let text = toml::to_string(content).expect("key files hold only strings and small numbers");
     let write = || {
         let mut file = fs::File::options().write(true).create_new(true).mode(0o600).open(path)?;
         file.write_all(format!("# Secret.\n{text}").as_bytes())?;
-        Ok(file)
+        file.sync_all()?;
+        fs::File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()
     };
     write().map_err(|error: io::Error| match error.kind() {
         io::ErrorKind::AlreadyExists => KeyError::Exists(path.into()),

@@ -2,10 +2,10 @@
 //!
 //! Stores and logs use `chunkcast_disk::replace` instead, which also runs on a simulated disk.
 
-use std::fs::{File, Permissions};
+use std::fs::{DirBuilder, File, Permissions};
 use std::io::{self, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use tempfile::NamedTempFile;
@@ -74,6 +74,14 @@ pub fn rename_durably(file: &File, draft: &Path, target: &Path) -> io::Result<()
     file.sync_all()?;
     std::fs::rename(draft, target)?;
     File::open(folder(target))?.sync_all()
+}
+
+/// Makes the folder and those above it, so that they outlast a power cut. The umask applies to `mode`.
+pub fn create_folder(folder: &Path, mode: u32) -> io::Result<()> {
+    let folder = std::path::absolute(folder)?;
+    let missing = folder.ancestors().take_while(|it| !it.exists()).count();
+    DirBuilder::new().recursive(true).mode(mode).create(&folder)?;
+    folder.ancestors().skip(1).take(missing).try_for_each(|it| File::open(it)?.sync_all())
 }
 
 fn folder(file: &Path) -> &Path {

@@ -1,4 +1,4 @@
-# A receiver's clean restart can split a series, or leave it with no verdict (open)
+# A receiver's clean restart can split a series, or leave it with no verdict
 
 ## How it showed
 
@@ -9,12 +9,14 @@ Found by an independent test of the fixes for the receiver. Each was seen once.
 
 ## Cause
 
-By reading, a receiver [judges only its own run's series](bug-receiver-takes-another-detectors-spool.md), and image 0 [continues a series only if that has no image](bug-stream-v1-joins-the-wrong-series.md).
+A receiver [judged only its own run's series](bug-receiver-takes-another-detectors-spool.md), and image 0 [continued a series only if that had no image](bug-stream-v1-joins-the-wrong-series.md).
 
 ## Fix
 
-Open. No fix has been tried.
+A receiver that has stored another run's messages checks their series. It gives a verdict and exits 3 if that is incomplete, and logs it otherwise.
+
+After a clean stop, image 0 continues any series that has yet to get one.
 
 ## Test
 
-None.
+`test_a_short_series_from_the_spool_of_another_run_is_called_incomplete` and `test_a_late_image_0_joins_its_series_after_a_clean_restart` in python/tests/test_receiver_verdicts.py.

@@ -1,4 +1,4 @@
-# A power cut just after `configure` loses the servers' files and keys (open)
+# A power cut just after `configure` loses the servers' files and keys
 
 ## How it showed
 
@@ -6,14 +6,18 @@ Found by an independent test of the command line. A power cut in a new cluster's
 
 `configure`, `init`, `server` and an acknowledged `put`, and a power cut before the kernel has written the files of `configure` by itself. Here an ext4 with default options is shut down without flushing.
 
-## Cause, by reading
+## Cause
 
-`ServerFile::save` (crates/server/src/process/file.rs) and `Authority::issue_limited` (crates/net/src/keys/authority.rs) sync nothing. A comment says that such a key can be issued again, but `keys issue` refuses one whose file is left empty, and `configure` refuses to write server-N.toml again.
+Of the files that `configure` writes, only the cluster's and the authority's were synced.
 
 ## Fix
 
-Open. No fix has been tried.
+Every key and server's file is synced with its folder, and so are the new folders above them.
+
+## Cost
+
+Four syncs for each server in `configure`.
 
 ## Test
 
-`scripts/repro/early-power-cut-loses-the-servers-files` is expected to fail. CI leaves it out, since it needs mkfs.ext4 and a loop device.
+`scripts/repro/early-power-cut-loses-the-servers-files`. CI leaves it out, since it needs mkfs.ext4 and a loop device.

@@ -1,4 +1,4 @@
-# A sender's heartbeats keep a receiver from stopping (open)
+# A sender's heartbeats keep a receiver from stopping
 
 ## How it showed
 
@@ -6,12 +6,12 @@ Found by an independent test of the fixes for the receiver. With a heartbeat eve
 
 ## Cause
 
-A PING counts as a message, so the stream [never pauses](bug-stopped-receiver-loses-images.md).
+A PING counted as a message, so the stream [never paused](bug-stopped-receiver-loses-images.md).
 
 ## Fix
 
-Open. No fix has been tried.
+The pause is counted from the last message, across commands.
 
 ## Test
 
-`scripts/repro/heartbeats-keep-a-receiver-from-stopping` is expected to fail.
+`scripts/repro/heartbeats-keep-a-receiver-from-stopping`.

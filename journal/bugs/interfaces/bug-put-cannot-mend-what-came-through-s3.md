@@ -1,4 +1,4 @@
-# The same bytes do not mend a lost file that came by a multipart upload (open)
+# The same bytes do not mend a lost file that came by a multipart upload
 
 ## How it showed
 
@@ -6,14 +6,20 @@ Found by an independent test of the S3 gateway. The same bytes do not bring back
 
 All three holders of a part are lost, and the operator puts the file again, as the runbook says.
 
-## Cause, by reading
+## Cause
 
-`settle_conflict` (crates/files/src/lib.rs) renews the old parts by reading them from the cluster, although the caller has their bytes. Correct: put exits 0, and the file can be read.
+A write that met the same bytes in other parts renewed those by reading them from the cluster.
 
 ## Fix
 
-Open. No fix has been tried.
+If that fails, crates/files/src/mending.rs writes them from the new bytes. The manifest and the list may be lost too, so it looks for the size of part that gives the digest in the log.
+
+That cannot find a lost manifest of an upload with parts of several sizes, or with `If-None-Match`, whose token is random.
+
+## Cost
+
+Such a put first waits for the lost chunk, and may read the new parts back several times.
 
 ## Test
 
-`scripts/repro/put-cannot-mend-what-came-through-s3` is expected to fail.
+`scripts/repro/put-cannot-mend-what-came-through-s3`.

@@ -1,4 +1,4 @@
-# A receiver reads on past its `--series` (open)
+# A receiver reads on past its `--series`
 
 ## How it showed
 
@@ -6,12 +6,12 @@ Found by an independent test of the fixes for the receiver. With `--series 1` it
 
 ## Cause
 
-crates/cli/src/ingest.rs waits up to 240 s for a pause at that ending too. That came with [the fix for a stop](bug-stopped-receiver-loses-images.md).
+Only 350 ms of silence counted as a pause. That came with [the fix for a stop](bug-stopped-receiver-loses-images.md).
 
 ## Fix
 
-Open. No fix has been tried.
+After an `end`, 50 ms do. So the receiver finishes the series that is under way at its last verdict, and leaves. With no gap at all it still reads on, since leaving would lose images.
 
 ## Test
 
-`scripts/repro/receiver-reads-on-past-its-last-series` is expected to fail.
+`scripts/repro/receiver-reads-on-past-its-last-series`.

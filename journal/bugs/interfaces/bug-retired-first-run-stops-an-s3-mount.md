@@ -1,4 +1,4 @@
-# s3fs-fuse cannot mount a bucket whose first run is retired (open)
+# s3fs-fuse cannot mount a bucket whose first run is retired
 
 ## How it showed
 
@@ -6,14 +6,14 @@ Found by an independent test of earlier tests' leads. Once the run that sorts fi
 
 Retire a bucket's oldest run, and mount the bucket.
 
-## Cause, by reading
+## Cause
 
-s3fs checks a bucket by a listing with no delimiter, which is 410 if no key comes before a retired run (crates/s3/src/listing.rs). s3fs then says "unable to connect".
+s3fs checks a bucket by a listing with no delimiter, which is 410 if no key comes before a retired run.
 
 ## Fix
 
-Open. No fix has been tried.
+That listing gets the delimiter `/`, so the run is a folder in it. s3fs reads only its status.
 
 ## Test
 
-`scripts/repro/retired-first-run-stops-an-s3-mount` is expected to fail. CI leaves it out, since it needs s3fs-fuse.
+`scripts/repro/retired-first-run-stops-an-s3-mount`. CI leaves it out, since it needs s3fs-fuse, and runs `test_a_mount_can_check_a_bucket_whose_first_run_is_retired`.

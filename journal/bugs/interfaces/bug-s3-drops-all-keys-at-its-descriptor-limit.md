@@ -1,17 +1,17 @@
-# A gateway with no free descriptor drops all its access keys (open)
+# A gateway with no free descriptor drops all its access keys
 
 ## How it showed
 
 Found by an independent test of the fixes for files and series. A gateway with no free descriptor cannot read its unchanged file of keys, drops them all, and tells valid clients 403.
 
-## Cause, by reading
+## Cause
 
-`KeyList::of_file` (crates/cli/src/s3/key_list.rs) takes any error, EMFILE too, for a file with no keys. That came with the fix for a removed key that outlived an unreadable file.
+Any error in reading the file, EMFILE too, counted as a file with no keys.
 
 ## Fix
 
-Open. No fix has been tried.
+Without a free descriptor, a file that `stat` shows to be unchanged keeps its last content. One that has changed still lists no key until it can be read. A failed `accept` also closes the oldest connection that has never signed a request.
 
 ## Test
 
-`scripts/repro/s3-drops-all-keys-at-its-descriptor-limit` is expected to fail.
+`scripts/repro/s3-drops-all-keys-at-its-descriptor-limit`.

@@ -1,17 +1,17 @@
-# The gateway takes a list in `If-Match` for one tag (open)
+# The gateway takes a list in `If-Match` for one tag
 
 ## How it showed
 
 Found by an independent test of the clients. A GET whose `If-Match` lists the object's ETag and another gets 412, and with `If-None-Match` 200 in place of 304.
 
-## Cause, by reading
+## Cause
 
-The whole list is compared as one tag (operations.rs). `If-Range` is not read at all.
+`s3s` takes the whole list for one tag, and `If-Range` was not read.
 
 ## Fix
 
-Open. No fix has been tried.
+crates/s3/src/conditions.rs reads all three from the headers.
 
 ## Test
 
-`scripts/repro/s3-if-match-list-gets-412` is expected to fail.
+`scripts/repro/s3-if-match-list-gets-412`, and `test_a_range_is_served_only_of_the_object_that_if_range_names`.

@@ -1,17 +1,21 @@
-# Uploads that a quota refuses use it up (open)
+# Uploads that a quota refuses use it up
 
 ## How it showed
 
 Found by an independent test of the fixes for files and series. Each single-chunk upload that a quota refuses leaves its hidden metadata chunk, which uses up the quota.
 
-## Cause, by reading
+## Cause
 
-`side_chunks::save_with` (crates/s3) writes the metadata before the object. That came with the fix for metadata that was acknowledged and dropped.
+The metadata [is written before the object](bug-s3-acknowledges-metadata-that-it-drops.md), and a chunk cannot be removed.
 
 ## Fix
 
-Open. No fix has been tried.
+The gateway first asks whether the quota has room for both. Only uploads that race for the last of the room can still leave their metadata.
+
+## Cost
+
+One more query for an upload with metadata.
 
 ## Test
 
-`scripts/repro/s3-refused-uploads-use-up-the-quota` is expected to fail.
+`scripts/repro/s3-refused-uploads-use-up-the-quota`.

@@ -1,4 +1,4 @@
-# A receiver that is stopping takes a cut link for a pause (open)
+# A receiver that is stopping takes a cut link for a pause
 
 ## How it showed
 
@@ -6,14 +6,20 @@ Found by an independent test of the fixes for the receiver. A receiver that is s
 
 100 images a second, one SIGTERM, and the link drops packets for 0.5 s while the receiver reads on.
 
-## Cause, by reading
+## Cause
 
-`bear_silence` (crates/ingest/src/link.rs) leaves after 350 ms without data, although the detector's TCP only waits to send again. It never asks whether the peer has answered during that silence.
+The receiver left after 350 ms without data, although the detector's TCP only waited to send again.
 
 ## Fix
 
-Open. No fix has been tried.
+In a pause the receiver sends a ZeroMQ ping, whose answer comes behind all that the detector has sent. It leaves only on a prompt answer with no message before it, and then reads until the detector closes.
+
+ZeroMQ before 4.2 has no ping. There it needs 3.5 s of silence, a fresh answer to a TCP probe, and after a cut as long again as the cut lasted.
+
+## Cost
+
+A receiver whose detector is out of reach or frozen takes 240 s to stop, or a second signal.
 
 ## Test
 
-`scripts/repro/stop-takes-a-cut-link-for-a-pause` is expected to fail.
+`scripts/repro/stop-takes-a-cut-link-for-a-pause`.

@@ -1,4 +1,4 @@
-# Two receivers send one spool, and one reports stored messages as lost (open)
+# Two receivers send one spool, and one reports stored messages as lost
 
 ## How it showed
 
@@ -6,14 +6,14 @@ Found by an independent test of the fixes for the receiver. Two detectors' recei
 
 Run b has messages in the spool. The receiver of run a starts just before that of b, as after a reboot.
 
-## Cause, by reading
+## Cause
 
-A's `send_foreign` (crates/ingest/src/foreign.rs) removes files that b has adopted since. b's `resend_one` (delivery.rs) takes NotFound for damage, and `set_aside` counts it as lost and as in the spool for good.
+The receiver of run a removed files that b had adopted since, and b took their absence for damage.
 
 ## Fix
 
-Open. No fix has been tried.
+Another run's file is removed only under its folder's lock, so never once its own receiver has it.
 
 ## Test
 
-`scripts/repro/two-receivers-send-one-spool` is expected to fail.
+`scripts/repro/two-receivers-send-one-spool`.

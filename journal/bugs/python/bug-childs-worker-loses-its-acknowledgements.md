@@ -1,4 +1,4 @@
-# A worker in a child of `multiprocessing` loses its last acknowledgements (open)
+# A worker in a child of `multiprocessing` loses its last acknowledgements
 
 ## How it showed
 
@@ -6,14 +6,18 @@ Found by an independent test of the clients. Workers in children of `multiproces
 
 Eight children each do ten frames, with no `with` block, and exit 0.
 
-## Cause, by reading
+## Cause
 
-Such a child runs no `atexit`. Writers use `multiprocessing.util.Finalize` for that (_exit.py), and workers do not.
+Such a child runs no `atexit`, and workers had an exit handler of their own.
 
 ## Fix
 
-Open. No fix has been tried.
+Workers end by the same path as writers, which covers a child's end and a `Pool`'s SIGTERM. A worker that is collected sends its acknowledgements first.
+
+## Cost
+
+Collecting a worker that was not closed can take 2 s in an outage.
 
 ## Test
 
-`scripts/repro/childs-worker-loses-its-acknowledgements` is expected to fail.
+`scripts/repro/childs-worker-loses-its-acknowledgements`, and `test_a_childs_worker_keeps_its_acknowledgements` in python/tests/test_groups.py.

@@ -1,4 +1,4 @@
-# An export replaces a file although `overwrite` is false (open)
+# An export replaces a file although `overwrite` is false
 
 ## How it showed
 
@@ -6,14 +6,14 @@ Found by an independent test of the clients. An export with `overwrite=False` de
 
 Two exports, of a long run and of a short one, are given the same name.
 
-## Cause, by reading
+## Cause
 
-The name is checked only at the start (python/chunkcast/hdf5.py), and `draft_of` always replaces (_drafts.py).
+The name was checked only at the start, and the finished draft always replaced it.
 
 ## Fix
 
-Open. No fix has been tried.
+Without `overwrite`, the draft gets its name by a rename that fails if the name is taken. That holds for runs, series and NXmx.
 
 ## Test
 
-`scripts/repro/export-replaces-a-file-without-overwrite` is expected to fail.
+`scripts/repro/export-replaces-a-file-without-overwrite`.

@@ -12,12 +12,12 @@ Stray work was guessed from the latest transaction, which the retry replaced.
 
 Work carries its block with it, through `Thread.start`, `ThreadPoolExecutor.submit` and their like in `ThreadPool`. Remembering failed blocks would not do, since a retry uses the same threads and file system. A file system or array made in a failed block also stays closed to work of unknown origin.
 
-One case is open. An older thread that takes work from a queue, and writes through a file system that was not made in the block, is refused only until the next transaction. Nothing tells its late work from the retry's. `test_late_work_from_a_queue_is_refused_after_a_retry` is expected to fail.
+An older thread may also take work from a queue. The failed block's file systems stay closed to it, even after a retry, unless its last item went into a `queue.Queue` after the failure.
 
 ## Cost
 
-The first transaction wraps those methods for the whole process. A thread that a failed block started can never write through fsspec again.
+The first transaction wraps those methods, and `queue.Queue`, for the whole process. A thread that a failed block started can never write through fsspec again. Nor can an older thread that gets its work by another way, through the failed block's file systems.
 
 ## Test
 
-`test_late_work_of_a_failed_block_never_joins_or_follows_the_retry` in python/tests/test_fsspec_threads.py.
+`test_late_work_of_a_failed_block_never_joins_or_follows_the_retry` and the two tests of queues after it, in python/tests/test_fsspec_threads.py.

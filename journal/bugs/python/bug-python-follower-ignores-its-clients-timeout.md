@@ -1,4 +1,4 @@
-# A Python follower ignores its client's timeout (open)
+# A Python follower ignores its client's timeout
 
 ## How it showed
 
@@ -6,14 +6,14 @@ Found by an independent test of the clients. `Client(timeout=0.2).follow(...)`, 
 
 The servers are paused. The call then ends only as `no-majority`, after 1.4 s.
 
-## Cause, by reading
+## Cause
 
-`Follower::begin` takes the shared connection's client, not `Connection::client` (python/src/follower.rs).
+`Follower::begin` took the shared connection's client, which has the default timeout.
 
 ## Fix
 
-Open. No fix has been tried.
+It gets its client as every other call does.
 
 ## Test
 
-`scripts/repro/python-follower-ignores-its-clients-timeout` is expected to fail.
+`scripts/repro/python-follower-ignores-its-clients-timeout`.

@@ -1,4 +1,4 @@
-# A revoked key's uploads take all of a gateway's memory (open)
+# A revoked key's uploads take all of a gateway's memory
 
 ## How it showed
 
@@ -6,14 +6,18 @@ Found by an independent test of keys and rights. A revoked key's uploads take al
 
 A program whose key was revoked goes on uploading files of 64 MiB from boto3's usual ten threads, over a link of 20 Mbit/s. Another beamline then writes 4 MB.
 
-## Cause, by reading
+## Cause
 
-An upload reserves its size in the one pool of 512 MiB, and gathers its whole body, before the key is first tried (crates/s3/src/objects.rs). The pool has no share for each key (crates/s3/src/memory.rs).
+An upload reserved its size in the one pool, and gathered its whole body, before its key was first tried.
 
 ## Fix
 
-Open. No fix has been tried.
+An upload of over 256 KiB has its key tried first. And where a gateway has several access keys, each may hold 192 MiB of either pool.
+
+## Cost
+
+One lookup for such an upload. One of several keys has three requests of 64 MiB under way, where it had eight.
 
 ## Test
 
-`scripts/repro/s3-revoked-key-shuts-out-other-beamlines` is expected to fail. CI leaves it out, since it needs over 1 GB of memory.
+`scripts/repro/s3-revoked-key-shuts-out-other-beamlines`. CI leaves it out, since it needs over 1 GB of memory.

@@ -1,5 +1,3 @@
-use std::fs;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use chunkcast_wire::{
@@ -70,7 +68,7 @@ impl Authority {
         cluster: ClusterId,
         founders: Option<Vec<ServerId>>,
     ) -> Result<Authority, KeyError> {
-        let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(folder);
+        let made = chunkcast_sys::create_folder(folder, 0o700);
         made.map_err(|error| KeyError::Write { path: folder.into(), error })?;
         let key = KeyPair::generate_for(&PKCS_ED25519)?;
         let file = AuthorityFile {
@@ -81,12 +79,7 @@ impl Authority {
             certificate: authority_params(cluster).self_signed(&key)?.der().to_vec(),
             founders,
         };
-        // Only this file is synced: a credential that a power cut takes can be issued again.
-        let path = folder.join(FILE);
-        let synced = super::write_private(&path, &file)?.sync_all();
-        synced
-            .and_then(|()| fs::File::open(folder)?.sync_all())
-            .map_err(|error| KeyError::Write { path, error })?;
+        super::write_private(&folder.join(FILE), &file)?;
         Ok(Authority::new(folder, file, key))
     }
 

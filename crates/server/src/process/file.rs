@@ -112,7 +112,8 @@ impl ServerFile {
     pub fn save(&self, path: impl AsRef<Path>) -> Result<(), ServerError> {
         let failed = |problem| ServerError::File { path: path.as_ref().into(), problem };
         let text = toml::to_string(self).map_err(|error| failed(error.to_string()))?;
-        fs::write(&path, text).map_err(|error| failed(error.to_string()))
+        chunkcast_sys::replace_file(path.as_ref(), text.as_bytes())
+            .map_err(|error| failed(error.to_string()))
     }
 
     fn parse(text: &str) -> Result<ServerFile, String> {
