@@ -7,13 +7,17 @@ mod accounts;
 mod archives;
 mod census;
 mod fitness;
+mod kept;
 mod loss;
+mod reach;
 mod report;
+mod returned;
 mod returned_packs;
 mod sites;
 mod standing_orders;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
@@ -61,7 +65,8 @@ pub struct Recover {
     #[arg(long, value_name = "COUNT")]
     servers: Option<usize>,
     /// Take the withheld chunks whose IDs begin like this as committed; repeatable, and '' is all.
-    /// Use it if no writer ever offered two contents under one of those IDs
+    /// Use it if no writer ever offered two contents under one of those IDs. It also puts back what
+    /// lost servers have returned with
     #[arg(long, value_name = "PREFIX")]
     adopt: Vec<String>,
     /// Believe the evictions to this folder or bucket that were signed with keys since replaced;
@@ -92,12 +97,16 @@ impl Recover {
             census.examine(examiner);
         }
         self.check_count(&census)?;
+        let mut keyed = keyed_strangers(&connection.file()?.keys, &census)?;
+        let (given_up, named): (Vec<Loss>, Vec<Loss>) =
+            self.lost.iter().partition(|it| keyed.contains(&it.server));
+        keyed.retain(|server| given_up.iter().all(|it| it.server != *server));
         let client = connection.connect(self.timeout)?;
         await_majority_or_resignation(&client)?;
         let status = block_on(client.status()).ok();
         let status = status.filter(|it| it.custody.founding == Some(census.founding));
         let earlier = status.as_ref().and_then(|it| it.custody.recovery.as_ref());
-        let lost = Losses::check(&self.lost, &census, earlier.map_or(&[], |it| &it.lost_disks))?;
+        let lost = Losses::check(&named, &census, earlier.map_or(&[], |it| &it.lost_disks))?;
         let live = status.filter(|it| it.leader.is_some());
         let is_usurped = census.servers.values().any(|it| it.is_usurped);
         let live =
@@ -143,22 +152,32 @@ impl Recover {
         } else if stage == Some(RecoveryStage::InheritingRetirements) {
             inherited.check_evictions()?;
         }
+        if stage == Some(RecoveryStage::InheritingRetirements) {
+            inherited.recall(&client, &census, outlived)?;
+        }
         let listed = BTreeSet::from_iter(status.servers.iter().map(|it| it.member.location.server));
         let known = census.map.members.values().map(|member| member.location);
         let strangers = Vec::from_iter(known.filter(|at| !listed.contains(&at.server)));
         in_steps(&strangers, RecoveryStep::Introduce).try_for_each(take)?;
         let pages = census.sites.chunks(MAX_PAGE_SITES);
         pages.map(|page| RecoveryStep::RecallSites(page.into())).try_for_each(take)?;
-        if self.servers.is_none()
+        let is_counted = self.servers.is_some() && keyed.is_empty();
+        if !is_counted
             && !self.lost.is_empty()
             && may_have_forgotten_servers(&census, &lost, status.custody.recovery.as_ref())
         {
             take(RecoveryStep::DoubtCount(true))?;
         }
         take(RecoveryStep::Adopt { heard })?;
-        in_steps(&lost.servers, RecoveryStep::DeclareLost).try_for_each(take)?;
         in_steps(&lost.disks, RecoveryStep::DeclareDisksLost).try_for_each(take)?;
-        self.servers.map(|_| RecoveryStep::DoubtCount(false)).map_or(Ok(()), take)?;
+        if let Some(log) = &status.custody.recovery
+            && log.stage != RecoveryStage::Complete
+            && lost.servers.iter().any(|it| !log.lost.contains(it))
+        {
+            reach::check(&census, self.timeout)?;
+        }
+        in_steps(&lost.servers, RecoveryStep::DeclareLost).try_for_each(take)?;
+        is_counted.then_some(RecoveryStep::DoubtCount(false)).map_or(Ok(()), take)?;
 
         let (mut last_busy, mut asked_at) = (Instant::now(), Instant::now());
         let mut offered = Offered::default();
@@ -187,6 +206,13 @@ impl Recover {
             }
             Err(format!("Waiting for {}", output::list(awaited)))
         })?;
+        if !keyed.is_empty() && status.custody.recovery.iter().any(|it| it.count_is_in_doubt) {
+            output::note(format_args!(
+                "Keys were issued for {}, of which no server knows, so --servers does not end the wait. \
+                 List them in the cluster file, or if they are gone or never ran, name them in --lost.",
+                names(&keyed)
+            ));
+        }
         report::adopt(&client, &status, &self.adopt)?;
         report::print(&client, &status, &inherited, &census.orders.lost_quotas(&client)?, json)
     }
@@ -246,6 +272,12 @@ impl Recover {
         });
         Ok((founding, switched.into_iter().flatten().collect()))
     }
+}
+
+/// The servers that have been given keys in this folder, and that neither the cluster file nor a map names.
+fn keyed_strangers(keys: &Path, census: &Census) -> Result<Vec<ServerId>> {
+    let keyed = chunkcast_net::keys::issued_servers(keys)?.into_iter();
+    Ok(keyed.filter(|it| !census.map.members.contains_key(it)).collect())
 }
 
 /// A server can join without a change to the cluster file, but only through three voters, whose
@@ -364,7 +396,8 @@ fn awaited_but_not_up(status: &ClusterStatus, census: &Census, lost: &Losses) ->
     // The log had refused these for their empty disks, and they have yet to ask again.
     let refused = BTreeSet::from_iter(lost.owners().filter(|it| census.servers.contains_key(it)));
     let refused = recovery.unheard.iter().filter(|it| refused.contains(it));
-    recovery.reporting.iter().chain(refused).copied().collect()
+    let reporting = recovery.reporting.iter().filter(|_| !only_the_outlived_wait(recovery));
+    reporting.chain(refused).copied().collect()
 }
 
 /// The log takes no report from a server that knows of others which the log does not. Says so if
@@ -459,6 +492,16 @@ impl Offered {
     }
 }
 
+/// The log hears those last, so they too wait for the servers and disks that are away.
+fn only_the_outlived_wait(recovery: &RecoveryStatus) -> bool {
+    let RecoveryStatus { stage, reporting, unheard, missing_disks, outlived, .. } = recovery;
+    let mut away = unheard.iter().chain(missing_disks.iter().map(|(server, _)| server));
+    *stage == RecoveryStage::AdoptingCommitted
+        && !reporting.is_empty()
+        && reporting.iter().all(|it| outlived.contains(it))
+        && away.any(|it| !outlived.contains(it))
+}
+
 fn progress(status: &ClusterStatus, failed: &BTreeSet<ServerId>) -> Result<(), String> {
     let up = status.servers.iter().filter(|it| it.up);
     let reporting = status.custody.recovery.as_ref().map_or(&[][..], |it| &it.reporting);
@@ -472,6 +515,7 @@ fn progress(status: &ClusterStatus, failed: &BTreeSet<ServerId>) -> Result<(), S
     let voters = status.seats.iter().filter(|seat| seat.joining.is_none()).count();
     match &status.custody.recovery {
         _ if !status.custody.history.awaited.is_empty() => Err(awaiting(status)),
+        Some(recovery) if only_the_outlived_wait(recovery) => Ok(()),
         Some(_) if reporting > 0 => Err(format!(
             "{} chunks so far; {reporting} servers are still verifying and reporting their copies",
             HumanCount(status.chunks),

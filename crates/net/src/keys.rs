@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use authority::{Authority, Limits};
 pub use credential::Credential;
 pub(crate) use credential::DatagramKeys;
-pub use issued::{IssuedKey, issued};
+pub use issued::{IssuedKey, issued, issued_servers};
 
 use crate::ClusterFile;
 

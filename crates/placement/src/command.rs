@@ -176,10 +176,14 @@ impl Command {
     pub fn for_each_id(&self, mut visit: impl FnMut(&ChunkId)) {
         match self {
             Command::Claims(batch) => batch.claims.iter().for_each(|claim| visit(&claim.chunk.id)),
-            Command::Proven(chunk) | Command::Recover(RecoveryStep::ReturnLink(chunk, _)) => {
+            Command::Proven(chunk)
+            | Command::Recover(RecoveryStep::ReturnLink(chunk, _) | RecoveryStep::AddLink(chunk)) => {
                 visit(&chunk.id)
             }
             Command::Recover(RecoveryStep::AdoptWithheld(ids)) => ids.iter().for_each(visit),
+            Command::Recover(RecoveryStep::RecallOrders(targets)) => {
+                targets.iter().flat_map(ids_of).for_each(|id| visit(&id))
+            }
             Command::RetireUnsigned(run) => visit(&run.first_id()),
             Command::Retire(it) | Command::Inherit(it) => {
                 ids_of(&it.target).for_each(|id| visit(&id))

@@ -13,7 +13,7 @@ pub struct Entry {
     pub size: u32,
     pub placement: Placement,
     /// Bit `i` is set while holder `i` says that its copy is damaged. The two highest bits are the
-    /// [`Evidence`].
+    /// [`Evidence`], and [`UNCOUNTED_BIT`] keeps withheld bytes out of all totals.
     pub(crate) damaged: u8,
     /// Set by [`RecordStore`](crate::RecordStore), and never read by the rule. In a row it follows
     /// the other fields if there is one, so rows from before times were kept are still valid.
@@ -43,6 +43,7 @@ pub(crate) fn awaits_witnesses(stage: RecoveryStage) -> bool {
 }
 
 pub(crate) const IN_FEED_BIT: u8 = 1 << 5;
+const UNCOUNTED_BIT: u8 = 1 << 4;
 const EVIDENCE_SHIFT: u32 = 6;
 pub(crate) const DAMAGE_BITS: u8 = (1 << EVIDENCE_SHIFT) - 1;
 
@@ -124,7 +125,18 @@ impl Entry {
     }
 
     pub(crate) fn with_evidence(self, evidence: Evidence) -> Entry {
-        Entry { damaged: self.damaged & DAMAGE_BITS | (evidence as u8) << EVIDENCE_SHIFT, ..self }
+        let damage = self.damaged & DAMAGE_BITS & !UNCOUNTED_BIT;
+        Entry { damaged: damage | (evidence as u8) << EVIDENCE_SHIFT, ..self }
+    }
+
+    /// It stays so until its evidence changes.
+    pub(crate) fn uncounted(self) -> Entry {
+        Entry { damaged: self.damaged | UNCOUNTED_BIT, ..self }
+    }
+
+    /// What it adds to the totals of its runs, and so takes of their quotas.
+    pub(crate) fn counted_size(&self) -> u32 {
+        if self.damaged & UNCOUNTED_BIT == 0 { self.size } else { 0 }
     }
 
     /// Judged from the map each time, so that a fence rewrites no record.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use chunkcast_wire::{
-    ClusterMap, Founding, Group, GroupId, MapUpdate, Member, Seat, SeatId, ServerId,
+    ClusterMap, Founding, Group, GroupId, Losses, MapUpdate, Member, Seat, SeatId, ServerId,
     VoterCertificate,
 };
 use serde::{Deserialize, Serialize};
@@ -91,6 +91,7 @@ impl MapHistory {
             voter_certificates,
             outlived: self.map.outlived.clone(),
             count_is_in_doubt: self.map.count_is_in_doubt,
+            losses: self.map.losses,
         })
     }
 
@@ -132,6 +133,12 @@ impl MapHistory {
     pub(crate) fn set_count_in_doubt(&mut self, doubt: bool) {
         self.map.version += u64::from(self.map.count_is_in_doubt != doubt);
         self.map.count_is_in_doubt = doubt;
+    }
+
+    pub(crate) fn add_losses(&mut self, more: Losses) {
+        let losses = self.map.losses.and(more);
+        self.map.version += u64::from(self.map.losses != losses);
+        self.map.losses = losses;
     }
 
     pub(crate) fn set_seats(&mut self, seats: Vec<Seat>) {

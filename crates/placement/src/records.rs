@@ -30,9 +30,13 @@ pub trait Records {
     fn get(&mut self, id: &ChunkId) -> io::Result<Option<Entry>>;
     /// Adds the entry of an ID that has none.
     fn insert(&mut self, id: ChunkId, entry: Entry) -> io::Result<()>;
+    /// The same for a chunk that was committed at some earlier time.
+    fn insert_undated(&mut self, id: ChunkId, entry: Entry) -> io::Result<()> {
+        self.insert(id, entry)
+    }
     /// Replaces an entry by one of the same size.
     fn update(&mut self, id: ChunkId, entry: Entry);
-    /// Replaces an entry of `old_size` by one of any size.
+    /// Replaces an entry that counts as `old_size` by one of any size.
     fn replace(&mut self, id: ChunkId, old_size: u32, entry: Entry) -> io::Result<()>;
     /// How much retiring this would remove. It takes no longer for a large run.
     fn totals(&self, target: &Retirable) -> io::Result<Totals>;
@@ -150,7 +154,7 @@ impl Records for MemoryRecords {
     fn totals(&self, target: &Retirable) -> io::Result<Totals> {
         let mut totals = Totals::default();
         for (_, entry) in self.iter().filter(|(id, _)| target.covers(id.as_str())) {
-            totals += Totals::of_chunk(entry.size);
+            totals += Totals::of_chunk(entry.counted_size());
         }
         Ok(totals)
     }

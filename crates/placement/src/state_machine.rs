@@ -3,10 +3,12 @@
 mod claims;
 mod copysets;
 mod custody;
+pub(crate) mod format14;
 pub(crate) mod format3;
 pub(crate) mod format4;
 mod gaps;
 mod history;
+mod losses;
 mod moves;
 mod new_runs;
 mod opening;
@@ -346,6 +348,12 @@ impl StateMachine {
             }
             Command::Recover(RecoveryStep::ReturnLink(chunk, servers)) => {
                 self.return_link(chunk, &servers, records, notices)?
+            }
+            Command::Recover(RecoveryStep::AddLink(chunk)) => {
+                self.add_link(chunk, records, notices)?
+            }
+            Command::Recover(RecoveryStep::RecallOrders(targets)) => {
+                self.recall_orders(targets, records, notices)?
             }
             Command::Recover(step) => self.take_step(step),
             Command::Reported { server, complete } => self.on_reported(server, complete),

@@ -38,7 +38,7 @@ use crate::follower_groups::{FollowerGroups, GroupChanges};
 use crate::retirements::{RetirementChanges, RetirementRows};
 use crate::rows::{FIRST_RECORD_KEY, TableEdit, damaged, record_row, saved_entry, scan_records};
 use crate::state_machine::{
-    Adoptions, Copysets, NewRuns, UnmarkedBytes, Withdrawals, format3, format4,
+    Adoptions, Copysets, NewRuns, UnmarkedBytes, Withdrawals, format3, format4, format14,
 };
 use crate::totals::{self, Totals};
 use crate::vacancies::{Gap, Vacancies};
@@ -46,7 +46,7 @@ use crate::{Confirmed, Entry, Milestone, Quotas, Records, StateMachine};
 
 const STATE_MACHINE_KEY: &[u8] = &[0];
 /// Of the state machine and of every entry in its table.
-const FORMAT_VERSION: u8 = 14;
+const FORMAT_VERSION: u8 = 15;
 /// Its state machine ends before the withdrawals.
 const FORMAT_13: u8 = 13;
 /// Its state machine ends before the unmarked bytes.
@@ -143,7 +143,7 @@ impl RecordStore {
                     (FORMAT_12, codec::encode(&UnmarkedBytes::default())),
                     (FORMAT_13, codec::encode(&(Withdrawals::default(), Adoptions::default()))),
                 ];
-                let mut whole = old.to_vec();
+                let mut whole = format14::with_losses(old).map_err(damaged)?;
                 whole.extend(added.into_iter().filter(|it| format <= it.0).flat_map(|it| it.1));
                 codec::decode(&whole).map(Some).map_err(damaged)
             }
@@ -350,6 +350,18 @@ impl RecordStore {
         Ok(())
     }
 
+    fn add(&mut self, id: ChunkId, entry: Entry) -> io::Result<()> {
+        let entry = Entry { is_in_feed: self.origin.first_marked.is_some(), ..entry };
+        self.change_totals(id.as_str(), |totals| {
+            let began_undated = totals.chunks > 0 && totals.first_commit.is_none();
+            *totals += Totals::of_entry(&entry);
+            totals.first_commit.take_if(|_| began_undated);
+        })?;
+        self.caches.entries.remove(&id);
+        self.fresh.records.put(id.as_str(), entry);
+        Ok(())
+    }
+
     /// As [`Records::list`].
     fn entries(
         &self,
@@ -465,12 +477,13 @@ impl Records for RecordStore {
     }
 
     fn insert(&mut self, id: ChunkId, entry: Entry) -> io::Result<()> {
-        let is_in_feed = self.origin.first_marked.is_some();
-        let entry = Entry { committed_at: self.commit_time, is_in_feed, ..entry };
-        self.change_totals(id.as_str(), |totals| *totals += Totals::of_entry(&entry))?;
-        self.caches.entries.remove(&id);
-        self.fresh.records.put(id.as_str(), entry);
-        Ok(())
+        self.add(id, Entry { committed_at: self.commit_time, ..entry })
+    }
+
+    fn insert_undated(&mut self, id: ChunkId, entry: Entry) -> io::Result<()> {
+        // It may be later than all that an inherited table has.
+        self.change_totals(id.as_str(), |totals| totals.last_commit = None)?;
+        self.add(id, Entry { committed_at: None, ..entry })
     }
 
     fn update(&mut self, id: ChunkId, entry: Entry) {
@@ -478,9 +491,9 @@ impl Records for RecordStore {
     }
 
     fn replace(&mut self, id: ChunkId, old_size: u32, entry: Entry) -> io::Result<()> {
-        if old_size != entry.size {
+        if old_size != entry.counted_size() {
             self.change_totals(id.as_str(), |totals| {
-                *totals += Totals::of_chunk(entry.size);
+                *totals += Totals::of_chunk(entry.counted_size());
                 *totals -= Totals::of_chunk(old_size);
             })?;
         }
@@ -494,9 +507,9 @@ impl Records for RecordStore {
             _ if stage == RunStage::Retired => Totals::default(),
             _ if stage == RunStage::Evicted && self.is_within_freed_run(name)? => Totals::default(),
             Retirable::Run(_) | Retirable::Step(_) => self.run_totals(name)?,
-            Retirable::Chunk(id) => {
-                self.find(id)?.map_or_else(Totals::default, |it| Totals::of_chunk(it.size))
-            }
+            Retirable::Chunk(id) => self
+                .find(id)?
+                .map_or_else(Totals::default, |it| Totals::of_chunk(it.counted_size())),
         })
     }
 

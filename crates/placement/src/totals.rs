@@ -41,7 +41,7 @@ impl Totals {
 
     pub(crate) fn of_entry(entry: &Entry) -> Totals {
         let time = entry.committed_at;
-        Totals { first_commit: time, last_commit: time, ..Totals::of_chunk(entry.size) }
+        Totals { first_commit: time, last_commit: time, ..Totals::of_chunk(entry.counted_size()) }
     }
 }
 

@@ -8,7 +8,7 @@ use chunkcast_client::{Archived, Client, Run, RunStage, RunState, RunStep};
 use chunkcast_wire::Digest;
 
 use crate::copying::Copier;
-use crate::only_copies::OnlyCopies;
+use crate::only_copies::{OnlyCopies, Returned};
 use crate::{Error, Progress, mounts};
 
 /// What to do if a recorded archive may have only copies, and cannot be read.
@@ -45,13 +45,26 @@ pub async fn archive(
         OnlyCopies::find(client, &state, (&store, latest)).await?;
     }
     client.seal(run.clone()).await?;
-    let archived = archive_sealed(client, run, &store, unreadable, progress.clone()).await?;
+    let archived =
+        archive_sealed(client, run, &store, unreadable, Vec::new(), progress.clone()).await?;
     for (stage, inner) in archives_within(client, run).await? {
         if stage == RunStage::Evicted && inner.place != archived.place {
-            archive_sealed(client, &inner.run, &store, unreadable, progress.clone()).await?;
+            archive_sealed(client, &inner.run, &store, unreadable, Vec::new(), progress.clone())
+                .await?;
         }
     }
     Ok(archived)
+}
+
+/// Gives an evicted run a new archive in the same place, which also has these chunks.
+pub async fn add_to_archive(
+    client: &Client,
+    evicted: &Archived,
+    returned: Vec<Returned>,
+) -> Result<Archived, Error> {
+    let place = Archive::recorded_within(evicted, client.timeout()).await?.place().clone();
+    let store = Store::open(place, client.timeout())?;
+    archive_sealed(client, &evicted.run, &store, Unreadable::Refuse, returned, Arc::default()).await
 }
 
 /// Those that the runs within this one have of their own, with the stages of those runs.
@@ -81,8 +94,10 @@ async fn archive_sealed(
     run: &Run,
     store: &Store,
     unreadable: Unreadable,
+    returned: Vec<Returned>,
     progress: Arc<Progress>,
 ) -> Result<Archived, Error> {
+    let gained = (returned.len() as u64, returned.iter().map(|it| u64::from(it.copy.size)).sum());
     let (state, before) = (client.run_state(run.clone()).await?, latest(store, run).await?);
     let (is_evicted, layout) = (state.summary.stage == RunStage::Evicted, Layout::of(run));
     let mut mended = None;
@@ -92,11 +107,12 @@ async fn archive_sealed(
         }
         // A whole copy of the very same archive needs nothing from the old place, which may be gone.
         if is_evicted
+            && returned.is_empty()
             && before == Some(old.manifest)
             && let Ok(copy) = Archive::open(store.clone(), run, old.manifest).await
             && copy.verify().await.is_ok()
         {
-            return record(client, &state, &copy).await;
+            return record(client, &state, &copy, gained).await;
         }
         if old.place == store.place().to_string() {
             // The place may have been emptied since, and filled by another cluster.
@@ -105,6 +121,7 @@ async fn archive_sealed(
         }
     }
     let mut only_copies = OnlyCopies::find(client, &state, (store, before)).await?;
+    returned.into_iter().for_each(|it| only_copies.add_returned(it));
     let mut unchecked = std::mem::take(&mut only_copies.unchecked);
     unchecked
         .retain(|it| unreadable == Unreadable::Refuse || !matches!(it.1, Error::Unchecked { .. }));
@@ -139,11 +156,17 @@ async fn archive_sealed(
     if has_only_copies {
         archive.verify().await?;
     }
-    record(client, &state, &archive).await
+    record(client, &state, &archive, gained).await
 }
 
 /// The order follows from the state in which the work began, so the log drops it if another came first.
-async fn record(client: &Client, began: &RunState, archive: &Archive) -> Result<Archived, Error> {
+/// An evicted run counts as before, but for the chunks and bytes that it has `gained`.
+async fn record(
+    client: &Client,
+    began: &RunState,
+    archive: &Archive,
+    gained: (u64, u64),
+) -> Result<Archived, Error> {
     let mut new = Archived {
         run: began.summary.run.clone(),
         place: archive.place().to_string(),
@@ -158,7 +181,7 @@ async fn record(client: &Client, began: &RunState, archive: &Archive) -> Result<
     match &began.archive {
         Some(old) if is_same(old) => {}
         Some(old) if began.summary.stage == RunStage::Evicted => {
-            (new.chunks, new.bytes) = (old.chunks, old.bytes);
+            (new.chunks, new.bytes) = (old.chunks + gained.0, old.bytes + gained.1);
             client.take_step(RunStep::Evict(new)).await?
         }
         _ => client.take_step(RunStep::Archive(new)).await?,

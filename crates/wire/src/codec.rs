@@ -27,6 +27,15 @@ pub fn encode_into<T: Serialize>(value: &T, bytes: &mut Vec<u8>) {
     postcard::serialize_with_flavor(value, Append(bytes)).expect("our types have known lengths");
 }
 
+/// Upgrades an encoding that lacks a field after those of `Head`.
+pub fn insert_after<'a, Head: Deserialize<'a>, Field: Serialize>(
+    bytes: &'a [u8],
+    field: impl FnOnce(Head) -> Field,
+) -> Result<Vec<u8>, DecodeError> {
+    let (head, rest) = postcard::take_from_bytes(bytes)?;
+    Ok([&bytes[..bytes.len() - rest.len()], &encode(&field(head)), rest].concat())
+}
+
 /// How many bytes [`encode`] would give.
 pub fn encoded_len<T: Serialize>(value: &T) -> usize {
     postcard::serialize_with_flavor(value, Size::default()).expect("our types have known lengths")

@@ -6,7 +6,7 @@ use std::net::Ipv4Addr;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Addr, CANDIDATES, Founding, Incarnation, Incarnations, REPLICAS, ServerId, ServerMap,
+    Addr, CANDIDATES, Founding, Incarnation, Incarnations, Losses, REPLICAS, ServerId, ServerMap,
     VoterCertificate,
 };
 
@@ -123,6 +123,7 @@ pub struct ClusterMap {
     /// Too few servers remembered the lost log for `members` to be taken as the list of all servers.
     /// A successor's first map says so, because a `recover` that is repeated can no longer tell.
     pub count_is_in_doubt: bool,
+    pub losses: Losses,
 }
 
 /// What changed between two versions of the map. From version 0, that is everything.
@@ -139,6 +140,7 @@ pub struct MapUpdate {
     pub voter_certificates: Vec<VoterCertificate>,
     pub outlived: BTreeSet<ServerId>,
     pub count_is_in_doubt: bool,
+    pub losses: Losses,
 }
 
 impl ClusterMap {
@@ -153,6 +155,7 @@ impl ClusterMap {
             voter_certificates: Vec::new(),
             outlived: BTreeSet::new(),
             count_is_in_doubt: false,
+            losses: Losses::default(),
             seats: (1..)
                 .zip(voters)
                 .map(|(id, &server)| Seat { id: SeatId(id), server, joining: None })
@@ -193,6 +196,7 @@ impl ClusterMap {
         }
         self.outlived = update.outlived;
         self.count_is_in_doubt = update.count_is_in_doubt;
+        self.losses = update.losses;
         self.seats = update.seats;
         self.founding = update.founding;
         self.version = update.version;
@@ -211,6 +215,7 @@ impl ClusterMap {
             voter_certificates: self.voter_certificates.clone(),
             outlived: self.outlived.clone(),
             count_is_in_doubt: self.count_is_in_doubt,
+            losses: self.losses,
         }
     }
 
@@ -295,6 +300,7 @@ mod tests {
             voter_certificates,
             outlived,
             count_is_in_doubt: false,
+            losses: Losses::default(),
         }
     }
 

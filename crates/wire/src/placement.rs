@@ -27,6 +27,10 @@ impl Placement {
         holders: [Holder { server: ServerId(u16::MAX), incarnation: 0 }; REPLICAS],
     };
 
+    /// The mark of a copy whose ID has been [given other bytes](Outcome::Superseded). It keeps the copy on
+    /// its disk, and vouches for nothing.
+    pub const SUPERSEDED: Placement = Placement { generation: 0, ..Placement::EVICTED };
+
     /// As a user is told them: an evicted chunk has none.
     pub fn real_servers(&self) -> Vec<ServerId> {
         if *self == Placement::EVICTED { Vec::new() } else { self.servers().into() }
@@ -43,9 +47,12 @@ impl Placement {
     /// As a user is given it without an open log's confirmation. A successor's generation becomes 0,
     /// which stands for none: that successor may never open, while the old log goes on with lower ones.
     pub fn unconfirmed(self) -> Placement {
-        let successors_from = Founding { recoveries: 1, ..Founding::LEGACY }.counter_base();
-        let generation = if self.generation < successors_from { self.generation } else { 0 };
+        let generation = if self.is_of_a_successor() { 0 } else { self.generation };
         Placement { generation, ..self }
+    }
+
+    pub fn is_of_a_successor(self) -> bool {
+        self.generation >= Founding { recoveries: 1, ..Founding::LEGACY }.counter_base()
     }
 }
 
@@ -173,6 +180,10 @@ pub enum ClaimKind {
 }
 
 impl ClaimKind {
+    pub fn is_marked(self) -> bool {
+        matches!(self, ClaimKind::Inherited { marked: Some(_), .. })
+    }
+
     pub fn is_damaged(self) -> bool {
         use ClaimKind::{Absent, Damaged, Inherited};
         matches!(self, Damaged | Absent | Inherited { damaged: true, .. })
@@ -202,4 +213,7 @@ pub enum Outcome {
     /// A successor log's word for `Retired` if the run is evicted. Its archive may lack a chunk that
     /// a lost log had committed, so this releases only a copy that has just been brought.
     Evicted,
+    /// `Conflict` for a copy that a lost log had committed: a successor has since given the ID other bytes.
+    /// The copy stays but gives up its mark, so that no reader and no later successor takes it.
+    Superseded,
 }

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ChunkId, ClusterMap, Digest, DiskNumber, Founding, Incarnations, Location, MapUpdate,
-    Retirable, Retirement, Seat, SeatId, ServerId, ServerSites, Site, VoterCertificate,
+    Chunk, ChunkId, ClusterMap, Digest, DiskNumber, Founding, Incarnations, Location, MapUpdate,
+    Placement, Retirable, Retirement, Seat, SeatId, ServerId, ServerSites, Site, VoterCertificate,
 };
 
 /// Generations, sessions and incarnations are 32 bits wide, and the count of recoveries takes the
@@ -20,6 +20,8 @@ pub const MAX_STEP_SERVERS: usize = 2048;
 pub const MAX_STEP_IDS: usize = 128;
 /// What a listing gives as the digest of a [withheld](crate::Outcome::Withheld) chunk.
 pub const WITHHELD_DIGEST: Digest = Digest([u8::MAX; 32]);
+/// The most copies in a [`RecoveryReply::Copies`].
+pub const MAX_PAGE_COPIES: usize = 256;
 /// The most servers that one report names as missing from the map.
 pub const MAX_STRANGERS: usize = 16;
 
@@ -90,6 +92,33 @@ impl ClusterMap {
     }
 }
 
+/// Which successors have done without a server or a disk, by their counts of recoveries. 0 is none.
+///
+/// Every server saves this with the map, so that a successor with no table knows it too.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Losses {
+    /// The first that was told of a loss. Since then a chunk may have lost every mark.
+    pub first_declared_in: u16,
+    /// The last that has opened in spite of one. It may have given other bytes to IDs that older disks
+    /// and tables have.
+    pub last_opened_in: u16,
+}
+
+impl Losses {
+    /// For a map that was saved before losses were. Any recovery may have had some.
+    pub fn unrecorded(founding: Option<Founding>) -> Losses {
+        Losses { first_declared_in: founding.map_or(0, |it| it.recoveries), last_opened_in: 0 }
+    }
+
+    pub fn and(self, other: Losses) -> Losses {
+        let declared = [self, other].map(|it| it.first_declared_in);
+        Losses {
+            first_declared_in: declared.into_iter().filter(|&it| it > 0).min().unwrap_or(0),
+            last_opened_in: self.last_opened_in.max(other.last_opened_in),
+        }
+    }
+}
+
 /// Only an admin may ask these, except that a server may ask to `Inherit`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RecoveryRequest {
@@ -109,6 +138,8 @@ pub enum RecoveryRequest {
     ExcuseVoters(Vec<ServerId>),
     /// To a voter of a successor: the admin's signature for this log, in place of one that is void.
     Certify(VoterCertificate),
+    /// To a server: the copies on its disks that sort after this one, whatever the log says of them.
+    ListCopies { after: Chunk },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,8 +163,13 @@ pub enum RecoveryStep {
     AdoptWithheld(Vec<ChunkId>),
     /// The log has not gone back, so this one roll call need not wait for these. They are not lost.
     Excuse { roll_call: u64, servers: Vec<ServerId> },
-    /// These servers have returned with a pack of a sealed series, whose link was adopted as an empty chunk.
-    ReturnLink(crate::Chunk, Vec<ServerId>),
+    /// Gives an empty link of a sealed series its pack's bytes again. Only old logs have it.
+    ReturnLink(Chunk, Vec<ServerId>),
+    /// A sealed series takes this new link, which repeats a pack that has returned.
+    AddLink(Chunk),
+    /// Most servers have these seals and retirements, whose signatures new keys have voided. They hold as
+    /// if a table had kept them, and delete no copy. It must come before `Adopt`.
+    RecallOrders(Vec<Retirable>),
 }
 
 /// A working disk, as its server describes it.
@@ -165,6 +201,8 @@ pub enum RecoveryReply {
     Unverified(Vec<Retirable>),
     /// All were inherited but these, whose names have been free since.
     Overtaken(Vec<Retirable>),
+    /// Each with its mark. An empty page is the end.
+    Copies(Vec<(Chunk, Option<Placement>)>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

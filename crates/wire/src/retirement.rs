@@ -149,6 +149,12 @@ pub struct Retirement {
     pub signature: Bytes,
 }
 
+impl Retirement {
+    pub fn unsigned(target: Retirable) -> Retirement {
+        Retirement { target, certificate: Bytes::new(), signature: Bytes::new() }
+    }
+}
+
 /// Checks that a key of this role has signed. A check takes about 0.1 ms.
 pub trait SignatureCheck: fmt::Debug + Send + Sync {
     fn is_by(&self, role: Role, statement: &[u8], certificate: &[u8], signature: &[u8]) -> bool;

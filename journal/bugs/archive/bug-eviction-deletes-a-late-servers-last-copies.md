@@ -8,6 +8,10 @@ Found by an independent test of the operator's tools.
 
 **Fix.** An eviction names the log in which it was compared. After `recover`, a server frees only copies that this log has marked, and counts the others as unexplained. It keeps unmarked copies that it finds on its disk too. Asking whether the server owes its report would not do: after a restart it owes none.
 
-**Cost and limits.** `an_eviction_frees_only_the_copies_that_its_own_log_has_marked`, `an_unmarked_copy_that_was_on_the_disk_outlasts_an_eviction`, `a_server_that_returns_after_an_eviction_keeps_what_the_archive_may_lack`. Expected to fail: `a_chunk_that_returns_after_its_runs_eviction_is_read`
+That kept the bytes, but their IDs stayed `not-found`. So a client that finds no such ID in the archive now asks the servers that keep unexplained copies, and reads from them.
+And `recover --adopt` gives the run a new archive that has those chunks.
 
-**Test.** After `recover`, each eviction reads the run's part of the index. A server cannot read the archive, so it also keeps copies that the archive has, until `discard`. The bytes survive, but nothing adds them to the archive, so those IDs stay `not-found`.
+**Cost and limits.** After `recover`, each eviction reads the run's part of the index, and each `not-found` of an evicted run takes one more request. It is `unavailable` while a server with unexplained copies is silent.
+Listings lack the returned chunks until `--adopt`, which writes the run's archive anew, in packs. A server cannot read the archive, so it keeps its copies until `discard`.
+
+**Test.** `an_eviction_frees_only_the_copies_that_its_own_log_has_marked`, `an_unmarked_copy_that_was_on_the_disk_outlasts_an_eviction`, `a_server_that_returns_after_an_eviction_keeps_what_the_archive_may_lack` and `a_chunk_that_returns_after_its_runs_eviction_is_read`.

@@ -15,6 +15,7 @@ No command can find such servers, so the operator is asked whenever there can be
 - A server joins through a commit of three voters, whose own servers then save it in their maps. `recover` waits for every server that it knows of, so it misses one only if three have lost their disks.
   From three lost or empty servers on, the successor therefore stays shut until `recover --servers COUNT` confirms the count. `--yes` does not do that.
 - At first it asked only if no table survived and fewer than three servers remembered the lost log. Three stale servers, or a stale table, got past that.
+- The authority notes each server's key in `issued.txt`. While one of those servers is in no map and no cluster file, `--servers` does not count: it must be listed, or named in `--lost`.
 - The runbook lists a new server in the cluster file before it starts.
 - A server that reports late names the servers that it knows and the successor does not, and its report [counts only once](../security/bug-lies-to-a-successor.md) they have registered or the operator has named them.
 
@@ -30,9 +31,9 @@ Most recoveries from lost machines need `--servers`. One that has lost only vote
 The servers that return have the same disks in both, and the operator says N in both. In the first the log must open (D18), so in the second it opens without the chunk.
 To let a server join only once every other has heard of it would stop growth whenever one is dead (D9).
 
-An independent audit found that this holds only for the servers. The authority knows which servers' keys it has issued, and `recover` could wait for each. That has not been tried.
+Only the authority's folder tells the two apart. So this stays open if `recover` runs where that folder is not, or if an earlier release issued the keys and their files have left it.
 
 ## Test
 
 `with_one_old_server_left_the_operator_must_say_how_many_there_are`, `the_count_is_asked_for_once_three_servers_are_lost_however_many_are_left`, `servers_that_the_successor_learns_of_late_are_waited_for`, and `scripts/repro/recover-forgets-servers-added-later`.
-For what stays open, `scripts/repro/recover-forgets-unlisted-servers` is expected to fail.
+`scripts/repro/recover-forgets-unlisted-servers` has the keys. For what stays open, `scripts/repro/recover-without-the-authority-forgets-servers` is expected to fail.

@@ -1,4 +1,4 @@
-# `recover` after new keys opens a sealed run (open)
+# `recover` after new keys opens a sealed run
 
 ## How it showed
 
@@ -10,8 +10,16 @@ Servers keep the admin's signed orders, and the new authority cannot verify thos
 
 ## Fix
 
-Open. No fix has been tried.
+A seal or a retirement that most servers have archived has come from the log, so `recover` has the successor recall it, as a table would have kept it (`cli/src/recover/archives/recalling.rs`).
+It is not signed anew, since a thief may have made it up, and so it deletes no copy.
+
+A retirement is only named if a server that has it also has a copy under it, which shows that it was never carried out. So it is if a successor has marked such a copy, since the name may have been free.
+A run that was archived stays sealed, and must be archived again.
+
+## Cost
+
+After new keys, `recover` reads the servers' orders three times, and asks each server for its copies under retired names.
 
 ## Test
 
-`scripts/repro/recover-after-new-keys-opens-a-sealed-run` is expected to fail.
+`scripts/repro/recover-after-new-keys-opens-a-sealed-run`, and the table in `crates/cli/tests/hostile/inheritance.rs`.

@@ -45,11 +45,11 @@ One claim looks back over 1,024 links, which is as many as a block has frames.
 
 An independent test of the known issues showed it again: with all three holders back, an acknowledged frame stayed unreadable, because `--adopt` had given the pack's name to an empty chunk for good.
 
-`recover --adopt` now asks the servers for their own copies of each empty link, and puts the frames of any that it finds at the chain's end. A sealed run takes no new link, so there the log gives the pack its name back.
-The log does not do that by itself in an open run: a frame may have been put again with other bytes, and would change. So the repair waits for the operator's command.
-A sealed run in which one of the pack's frames was put again with other bytes still lacks the pack's other frames. The command says so, and the copies are kept.
+`recover --adopt` now asks the servers for their own copies of each empty link, and puts the frames of any that it finds at the chain's end, in a sealed or evicted run too.
+There they decide only the frames that are still missing, so one that was put again with other bytes keeps those. Until that command the frames are `unavailable`.
+Giving the pack its name back was tried first, and [left one ID with two contents](bug-returned-pack-is-lost-at-the-next-recover.md).
 
-The tests are `a_returning_pack_brings_its_frames_back_and_changes_none` and `a_returning_pack_takes_its_link_back_in_a_sealed_run`.
+The tests are in `crates/cli/tests/end_to_end/lost_packs.rs`.
 
 ## Tests
 

@@ -1,4 +1,4 @@
-# After `recover`, `runs` gives untrue times of commits (open)
+# After `recover`, `runs` gives untrue times of commits
 
 ## How it showed
 
@@ -6,14 +6,18 @@ Found by an independent test of the operator's tools. After `recover`, `runs` gi
 
 The voters lose their logs, and `recover` adopts the copies.
 
-## Cause, by reading
+## Cause
 
-`adopt` (crates/placement/src/state_machine/recovery.rs) inserts a record as a new commit does, and so stamps it with the present.
+A successor inserted an adopted record as a new commit does, and so stamped it with the present.
 
 ## Fix
 
-Open. No fix has been tried.
+Such a record has no time. A run that began with one has no first commit, and one that gains one has no last until it is written to again.
+
+## Cost
+
+`tier` counts such a run's age from when it first sees it.
 
 ## Test
 
-`scripts/repro/recover-makes-up-commit-times` is expected to fail.
+`scripts/repro/recover-makes-up-commit-times`.

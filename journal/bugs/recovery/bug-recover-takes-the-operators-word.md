@@ -25,21 +25,30 @@ We had argued that asking is useless, since the same operator would answer. But 
 
 Every recovery after a lost disk needs `--lost`. Scripts that ran `recover --yes` alone exit 4.
 
+## Both sides of a cut
+
+`recover` declares silent servers lost only if it reaches the machines of most servers that are not drained, or of half with the lowest number among them (`cli/src/recover/reach.rs`). Two sides of one cut never both do.
+On the other side the successor stays shut, and serves the chunks that it has found.
+
+A machine counts if its server answers, or if it refuses the connection, since its server then does not run. Counting only running servers was weighed.
+It would make every recovery from the loss of most disks wait for empty stand-ins, and still not stop an operator who starts those on each side.
+
+That wait remains where most machines are destroyed: the operator starts servers with empty folders in their places.
+
 ## What cannot be fixed
 
-An independent audit found that this holds only in part. A successor with no majority of all servers could open for reads alone, so that two sides never both write. That has not been tried.
-
-An untrue `--lost`. Split the servers into sides A and B, with no voter's folder left.
+An untrue `--lost` on the larger side. Split the servers into A and a smaller B.
 
 1. B is destroyed. The operator at A names B in `--lost`.
-2. B is only cut off. The operator at A does the same.
+2. B is only cut off, or stopped. The operator at A does the same.
 
-A has the same disks, the same command and the same silence in both. In the first, `recover` must bring back A's chunks and take writes again (D18), so it does in the second, and by symmetry so does B.
-A rule that lets only the larger side open would make the loss of half the servers final, with intact copies on the rest. Any way to overrule that rule is `--lost` again.
+A has the same disks, the same command and the same silence in both. To wait in both would make the loss of one server final. So IDs that only B has can take other bytes, and [those then stand](bug-frame-changes-its-bytes-at-the-next-recover.md).
+If B has most of the old voters, their log goes on too until the cut heals. A firewall that refuses connections in the name of the machines behind it makes each side look the larger.
 
 An untrue `--servers` is [the same](bug-26-servers-that-nobody-knows.md#what-cannot-be-fixed).
 
 ## Test
 
 `a_disk_that_is_only_not_mounted_is_waited_for` and `an_empty_disk_is_refused_until_it_is_mounted_or_declared_lost`.
-`two_successors_that_each_declare_the_other_side_lost_never_both_take_an_id` is the second history, and is expected to fail. Before it does, it checks that one log and one content are left.
+`two_successors_that_each_declare_the_other_side_lost_never_both_take_an_id` has both sides of a cut.
+For what stays open, `a_chunk_of_servers_that_are_falsely_declared_lost_is_not_denied` is expected to fail.

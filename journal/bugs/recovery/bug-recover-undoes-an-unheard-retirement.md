@@ -10,7 +10,12 @@ Found by an independent audit of the documents. A run is retired while a holder 
 
 ## Fix
 
-Open. No fix has been tried.
+None is possible within the cluster. The surviving disks are the same whether or not the run was retired, and if it was not, `recover` must bring its chunks back. The error keeps data.
+
+| Option | Weakness |
+|---|---|
+| `retire` waits for every server | One dead server would keep all disks full |
+| The admin's machine keeps the orders, and `recover` replays them | It cannot know that an earlier `recover`, run elsewhere, has freed the name. It would then delete new chunks |
 
 ## Test
 

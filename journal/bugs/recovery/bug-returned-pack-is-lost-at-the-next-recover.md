@@ -1,17 +1,21 @@
-# A returned pack is lost at the next `recover` (open)
+# A returned pack is lost at the next `recover`
 
 ## How it showed
 
 Found by an independent attempt to break the fixes of the store and of following. A sealed run's pack is put back and read. After a later `recover` its frame was `not-found` in 4 of 6 runs. Another `--adopt` mends that. But `discard`, which `status` names, deletes the true copies: the frame was lost for good in both runs that went on to it. The code is newer than 4a446ef2.
 
-## Cause, by reading
+## Cause
 
-After `recover --adopt` has given a pack up and its holders return, one ID has two sets of marked copies: the empty chunk and the pack. Nothing frees or outranks the loser (`return_link` in crates/placement/src/state_machine/gaps.rs, and crates/cli/src/recover/returned_packs.rs), so a successor log takes either.
+In a sealed run the pack took its link back from the empty chunk. That changed an ID's content, and left [two sets of marked copies](bug-frame-changes-its-bytes-at-the-next-recover.md).
 
 ## Fix
 
-Open. No fix has been tried.
+A link that was given up stays empty. `recover --adopt` repeats the pack as a new link at the chain's end, which the log lets an admin add to a sealed run. `status` names `--adopt` before `discard`.
+
+## Cost
+
+The pack's first copies take room until `discard`.
 
 ## Test
 
-`scripts/repro/returned-pack-is-lost-at-the-next-recover` is expected to fail.
+`a_sealed_run_with_a_changed_frame_gets_the_rest_back_and_keeps_it_all`, and `scripts/repro/returned-pack-is-lost-at-the-next-recover`.

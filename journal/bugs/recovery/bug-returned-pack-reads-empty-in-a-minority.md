@@ -1,17 +1,17 @@
-# A returned pack reads as empty in a minority (open)
+# A returned pack reads as empty in a minority
 
 ## How it showed
 
 Found by an independent attempt to break the fixes of the store and of following. A pack is put back and read. Its holders and a majority are then killed. `get` of the pack exits 0 with no bytes, in 2 of 2 runs. `series get` rightly says `unavailable`. A `discard` straight after the adoption avoided it. The code is newer than 4a446ef2.
 
-## Cause, by reading
+## Cause
 
-After `recover --adopt` has given a pack up and its holders return, one ID has two sets of marked copies: the empty chunk and the pack. Nothing frees or outranks the loser (`return_link` in crates/placement/src/state_machine/gaps.rs, and crates/cli/src/recover/returned_packs.rs), so a reader in a minority gets the empty chunk.
+The pack had taken its link back, and the empty chunk's holders kept their marks and receipts.
 
 ## Fix
 
-Open. No fix has been tried.
+The pack [gets a new link](bug-returned-pack-is-lost-at-the-next-recover.md), so no ID changes. A server offers no [superseded](bug-frame-changes-its-bytes-at-the-next-recover.md) copy to a reader.
 
 ## Test
 
-`scripts/repro/returned-pack-reads-empty-in-a-minority` is expected to fail.
+`scripts/repro/returned-pack-reads-empty-in-a-minority`.

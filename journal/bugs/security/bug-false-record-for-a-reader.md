@@ -42,6 +42,9 @@ Linking new keys to the old authority would avoid it, but new keys are made beca
 A receipt shows only that the ID *once* had these bytes. In a minority, a thief can serve a chunk that has since been retired, as an honest holder that is cut off does. It can serve the former bytes of an ID that was
 written again after `recover --lost`, or after a second `init` with the same keys. The key of a former voter can sign for any bytes until new keys are made.
 
+An honest server stops offering such former bytes once it has [reported to the later log](../recovery/bug-frame-changes-its-bytes-at-the-next-recover.md). For one that has not been in touch since, no fix is possible.
+It has the same disk whether or not its run was retired meanwhile, and in a minority it must serve what it holds. To have `retire` wait for every holder would let one dead server keep all disks full.
+
 ## Cost
 
 Datagrams have version 6, streams `chunkcast/5` and a store's label 4. New key files have a field that older releases refuse.

@@ -10,7 +10,8 @@ A server in a minority serves its chunks by what it knows, and cannot ask whethe
 
 ## Fix
 
-Open. No fix has been tried.
+None is possible while a minority must serve its chunks. The holder has the same disk and hears the same whether or not the key was revoked while it was off.
+A lease on keys would rest on a clock, and end all reads in a long cut. `keys revoke` names the servers that it has not reached.
 
 ## Test
 

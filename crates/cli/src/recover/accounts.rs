@@ -89,6 +89,12 @@ pub fn merge(
         map.outlived.extend(outlived.filter(|server| map.members.contains_key(server)));
         map.count_is_in_doubt |= news.map.count_is_in_doubt;
     }
+    // To believe in a loss only withholds more. No log knows of a later one's.
+    let is_possible = |it: &&Account| {
+        it.map.founding.is_some_and(|log| it.map.losses.last_opened_in <= log.recoveries)
+    };
+    map.losses =
+        accounts.iter().filter(is_possible).fold(map.losses, |all, it| all.and(it.map.losses));
     (map, rumoured)
 }
 

@@ -1,6 +1,7 @@
 //! Carrying the retirements that the servers have archived over to the successor log.
 
 mod forgetting;
+mod recalling;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -42,11 +43,7 @@ impl Inherited {
             if opened.is_some_and(|it| it.map_err(output::note).is_ok()) {
                 signed.push(client.sign(target));
             } else {
-                others.push(Retirement {
-                    target,
-                    certificate: Bytes::new(),
-                    signature: Bytes::new(),
-                });
+                others.push(Retirement::unsigned(target));
             }
         }
         // The log asks for no signature on an order that it has now gone beyond.
@@ -92,22 +89,12 @@ impl Archive {
 /// were cut off have followed. One from before the dismissal has reached nearly all. So it counts if most
 /// have it, and is otherwise taken to have no signature.
 pub fn inherit(client: &Client, census: &Census, outlived: &[ServerId]) -> Result<Inherited> {
-    let servers = census.servers.iter().filter(|(server, _)| !outlived.contains(server));
-    let witnesses = servers.filter(|(_, it)| !it.is_empty() && !it.is_usurped);
-    let witnesses = BTreeSet::from_iter(witnesses.map(|(&server, _)| server));
-    let mut doubtful = BTreeMap::<Retirable, Vec<Rc<BTreeSet<ServerId>>>>::new();
+    let mut doubtful = BTreeMap::new();
     if census.orders.dismissals.dismissals().next().is_some() {
-        read_all(client, census, outlived, |page, holders| {
-            for order in page.iter().filter(|it| census.trust.is_by_a_dismissed_admin(it)) {
-                doubtful.entry(order.target.clone()).or_default().push(holders.clone());
-            }
-            Ok(())
-        })?;
+        doubtful =
+            spread_of(client, census, outlived, |it| census.trust.is_by_a_dismissed_admin(it))?;
     }
-    doubtful.retain(|_, holders| {
-        let has_it = |server: &&ServerId| holders.iter().any(|it| it.contains(server));
-        2 * witnesses.iter().filter(has_it).count() <= witnesses.len()
-    });
+    doubtful.retain(|_, spread| !spread.reaches_most);
     let mut inherited = Inherited::default();
     inherited.unreadable = read_all(client, census, outlived, |page, _| {
         let mut page = page.to_vec();
@@ -119,6 +106,43 @@ pub fn inherit(client: &Client, census: &Census, outlived: &[ServerId]) -> Resul
         submit(client, page, &mut inherited)
     })?;
     Ok(inherited)
+}
+
+/// Which servers have archived an order.
+#[derive(Default)]
+struct Spread {
+    holders: Vec<Rc<BTreeSet<ServerId>>>,
+    /// Of those that could have.
+    reaches_most: bool,
+}
+
+impl Spread {
+    fn reaches(&self, server: ServerId) -> bool {
+        self.holders.iter().any(|it| it.contains(&server))
+    }
+}
+
+fn spread_of(
+    client: &Client,
+    census: &Census,
+    outlived: &[ServerId],
+    is_wanted: impl Fn(&Retirement) -> bool,
+) -> Result<BTreeMap<Retirable, Spread>> {
+    let mut orders = BTreeMap::<_, Spread>::new();
+    read_all(client, census, outlived, |page, holders| {
+        for order in page.iter().filter(|it| is_wanted(it)) {
+            orders.entry(order.target.clone()).or_default().holders.push(holders.clone());
+        }
+        Ok(())
+    })?;
+    let servers = census.servers.iter().filter(|(server, _)| !outlived.contains(server));
+    let witnesses = servers.filter(|(_, it)| !it.is_empty() && !it.is_usurped);
+    let witnesses = Vec::from_iter(witnesses.map(|(&server, _)| server));
+    for spread in orders.values_mut() {
+        let reached = witnesses.iter().filter(|&&it| spread.reaches(it)).count();
+        spread.reaches_most = 2 * reached > witnesses.len();
+    }
+    Ok(orders)
 }
 
 /// Shows `visit` each page of retirements, and the servers that have it. Returns those that cannot be read.

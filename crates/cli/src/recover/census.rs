@@ -299,7 +299,10 @@ impl Census {
             let (founding, applied) = server.voter?;
             // A voter that has had no leader since it was upgraded has no identity yet.
             let founding = founding.unwrap_or(Founding::LEGACY);
-            (founding.lineage == self.founding.lineage).then_some((founding, applied))
+            // A later log may have given other bytes to its IDs.
+            let is_outlived = founding.recoveries < self.map.losses.last_opened_in;
+            (founding.lineage == self.founding.lineage && !is_outlived)
+                .then_some((founding, applied))
         };
         // By its own word, or one server's map could rule out all others.
         let stays = |id: &ServerId| {

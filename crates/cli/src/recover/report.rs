@@ -50,7 +50,7 @@ pub fn adopt(client: &Client, status: &ClusterStatus, prefixes: &[String]) -> Re
         }
         let count = HumanCount(withheld.len() as u64);
         output::note(format_args!("Adopted {count} withheld chunks that begin with {prefix:?}."));
-        super::returned_packs::put_back(client, status, prefix)?;
+        super::returned::put_back(client, status, prefix)?;
     }
     Ok(())
 }

@@ -1,62 +1,74 @@
 //! Bringing back the packs of series that return after their links were adopted as empty chunks.
 //!
-//! A lost frame may have been put again meanwhile, with other bytes, and those must stay. So the pack's
-//! frames are put as a writer would put them. A sealed run takes no new link, but has no writer either, so
-//! there the pack takes its own link back, unless that would change a frame.
+//! Such a link stays empty for ever, since a lost frame may have been put again with other bytes. The
+//! pack's frames go to the end of the chain, where they decide only those that are still missing.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
-use anyhow::{Context, Result};
-use chunkcast_client::{ChunkId, Client, ClusterStatus, Error, Record, RunStage, ServerId};
+use anyhow::Result;
+use chunkcast_client::{Bytes, ChunkId, Client, Record, RunStage};
 use chunkcast_console::block_on;
 use chunkcast_series::{Error as SeriesError, PackContents, Series};
-use chunkcast_wire::{Digest, RecoveryRequest, RecoveryStep};
+use chunkcast_tier::Returned;
+use chunkcast_wire::{Chunk, Digest, RecoveryRequest, RecoveryStep};
 
-use super::report::find;
+use super::returned::leave_out;
 use crate::output;
 
-/// Does so for the packs whose IDs start with `prefix`.
-pub fn put_back(client: &Client, status: &ClusterStatus, prefix: &str) -> Result<()> {
-    let empty = Digest::of(&[]);
-    let is_lost =
-        |it: &Record| it.chunk.digest == empty && Series::run_of_pack(&it.chunk.id).is_some();
-    let lost = Vec::from_iter(find(client, prefix, is_lost)?.into_iter().map(|it| it.chunk.id));
-    let mut returned = BTreeMap::<ChunkId, Vec<(ServerId, Record)>>::new();
-    for server in status.servers.iter().filter(|it| it.up).map(|it| it.member.location.server) {
-        let kept = block_on(client.kept_copies(server, &lost))
-            .with_context(|| format!("cannot ask {server} for lost packs"))?;
-        for record in kept.into_iter().filter(|it| it.chunk.size > 0) {
-            returned.entry(record.chunk.id.clone()).or_default().push((server, record));
-        }
-    }
-    // One that fails must not keep the others out.
-    let results = Vec::from_iter(returned.iter().map(|(id, copies)| {
-        put_one_back(client, copies).with_context(|| format!("cannot put {id} back"))
-    }));
-    results.into_iter().collect()
+pub fn is_stand_in(chunk: &Chunk) -> bool {
+    chunk.digest == Digest::of(&[]) && Series::run_of_pack(&chunk.id).is_some()
 }
 
-fn put_one_back(client: &Client, copies: &[(ServerId, Record)]) -> Result<()> {
-    let record @ Record { chunk, .. } = &copies[0].1;
-    let id = &chunk.id;
-    let leave_out = |why: &str| {
-        output::note(format_args!("{id} has returned, but {why}. Its copies are kept."));
-        Ok(())
-    };
-    if copies.iter().any(|(_, other)| other.chunk != *chunk) {
-        return leave_out("the servers differ about its bytes");
+pub fn is_given_up(link: &Record) -> bool {
+    is_stand_in(&link.chunk)
+}
+
+/// For a run that the cluster holds.
+pub fn put_back(client: &Client, Returned { id, copy, servers }: &Returned) -> Result<()> {
+    let (pack, chain) = (block_on(client.read_kept_copy(copy, servers))?, Chain::of(client, id)?);
+    let put = |link| block_on(client.put(link, pack.clone())).map(drop).map_err(|it| it.error);
+    // An earlier run of this may have ended between the link's record and its bytes.
+    if let Some(link) = chain.links.iter().find(|it| it.digest == copy.digest) {
+        return Ok(put(link.id.clone())?);
     }
-    let pack = block_on(client.get_located_range(record, 0..u64::MAX))?;
-    if Digest::of(&pack) != chunk.digest {
-        return Err(Error::Unavailable.into());
-    }
-    let run = Series::run_of_pack(id).expect("only packs were asked for");
-    let series = block_on(Series::open(client, run.clone()))?;
-    let Ok(contents) = series.unpack(id, &pack) else {
-        return leave_out("it does not fit the series' description");
+    let Some((series, contents, missing)) = unpack_if_needed(client, id, &pack)? else {
+        return Ok(());
     };
-    let is_open = block_on(client.run_state(run))?.summary.stage == RunStage::Open;
+    let run = Series::run_of_pack(id).expect("only a pack is given up");
+    if block_on(client.run_state(run))?.summary.stage == RunStage::Open {
+        put_frames(&series, &contents)?;
+    } else {
+        let link = Chunk { id: chain.end(&[])?, ..copy.clone() };
+        let step = RecoveryStep::AddLink(link.clone());
+        block_on(client.recovery(None, RecoveryRequest::Step(step)))?;
+        put(link.id)?;
+    }
+    output::note(format_args!("Put back {missing} frames of {id}, which has returned."));
+    Ok(())
+}
+
+/// The name under which an evicted run's archive needs the pack, once it has gained the `others`.
+pub fn link_in_archive(
+    client: &Client,
+    Returned { id, copy, servers }: &Returned,
+    others: &[Returned],
+) -> Result<Option<ChunkId>> {
+    let needed = unpack_if_needed(client, id, &block_on(client.read_kept_copy(copy, servers))?)?;
+    needed.map(|_| Chain::of(client, id)?.end(others)).transpose()
+}
+
+/// With the number of its frames that the series lacks, unless that is 0.
+fn unpack_if_needed(
+    client: &Client,
+    id: &ChunkId,
+    pack: &Bytes,
+) -> Result<Option<(Series, PackContents, usize)>> {
+    let run = Series::run_of_pack(id).expect("only a pack is given up");
+    let series = block_on(Series::open(client, run))?;
+    let Ok(contents) = series.unpack(id, pack) else {
+        leave_out(id, "it does not fit the series' description");
+        return Ok(None);
+    };
     let numbers = Vec::from_iter(contents.frames.iter().map(|(number, _)| *number));
     let stored = block_on(series.read(contents.module, numbers))?;
     let changed = contents.frames.iter().zip(&stored).filter_map(|((number, first), now)| {
@@ -70,19 +82,37 @@ fn put_one_back(client: &Client, copies: &[(ServerId, Record)]) -> Result<()> {
         ));
     }
     let missing = stored.iter().filter(|it| it.is_none()).count();
-    if missing == 0 {
-        return Ok(());
-    } else if is_open {
-        put_frames(&series, &contents)?;
-    } else if changed.is_empty() {
-        let step = RecoveryStep::ReturnLink(chunk.clone(), copies.iter().map(|it| it.0).collect());
-        block_on(client.recovery(None, RecoveryRequest::Step(step)))?;
-        block_on(client.put(id.clone(), pack)).map_err(|it| it.error)?;
-    } else {
-        return leave_out("it would change frames of a sealed run");
+    Ok((missing > 0).then_some((series, contents, missing)))
+}
+
+/// A link's name is the stem, a dot and its number in so many digits.
+struct Chain<'a> {
+    stem: &'a str,
+    digits: usize,
+    links: Vec<Chunk>,
+}
+
+impl Chain<'_> {
+    fn of<'a>(client: &Client, link: &'a ChunkId) -> Result<Chain<'a>> {
+        let (stem, number) = link.as_str().rsplit_once('.').expect("it is a pack's name");
+        let mut links = Vec::<Chunk>::new();
+        loop {
+            let page = block_on(client.list(stem, links.last().map(|it| it.id.clone())))?;
+            links.extend(page.records.into_iter().map(|it| it.chunk));
+            if !page.more {
+                return Ok(Chain { stem, digits: number.len(), links });
+            }
+        }
     }
-    output::note(format_args!("Put back {missing} frames of {id}, which has returned."));
-    Ok(())
+
+    /// The first name that is free, and that none of `others` is about to take.
+    fn end(&self, others: &[Returned]) -> Result<ChunkId> {
+        let Chain { stem, digits, links } = self;
+        let taken = || links.iter().map(|it| &it.id).chain(others.iter().map(|it| &it.id));
+        let mut names = (0..).map(|number: u64| format!("{stem}.{number:0digits$}"));
+        let free = names.find(|name| taken().all(|id| id.as_str() != name));
+        Ok(ChunkId::new(&free.expect("there is no last number"))?)
+    }
 }
 
 fn put_frames(series: &Series, PackContents { module, frames }: &PackContents) -> Result<()> {

@@ -126,9 +126,13 @@ pub fn lines(cluster: &ClusterStatus) -> String {
         ));
     }
     if !status.unexplained.is_empty() {
+        let first = match status.recovery {
+            Some(_) => "First save any last copies with `chunkcast recover --adopt PREFIX`. ",
+            None => "",
+        };
         let count = |&(server, copies)| format!("{} or more on {server}", HumanCount(copies));
         lines.push(format!(
-            "Kept     copies that the log cannot explain: {}. `chunkcast discard` deletes them",
+            "Kept     copies that the log cannot explain: {}. {first}`chunkcast discard` deletes them",
             output::list(status.unexplained.iter().map(count))
         ));
     }

@@ -167,9 +167,7 @@ fn a_server_that_returns_after_an_eviction_keeps_what_the_archive_may_lack() {
     });
 }
 
-// Known issue: the copy is kept, but nothing adds it to the archive.
 #[test]
-#[should_panic(expected = "a chunk with a copy is not found")]
 fn a_chunk_that_returns_after_its_runs_eviction_is_read() {
     let lab = &Lab::up(NINE_SERVERS);
     store(lab, (0..200).map(|n| format!("run/{n}")), 100);
@@ -186,6 +184,14 @@ fn a_chunk_that_returns_after_its_runs_eviction_is_read() {
     lab.run(&format!("dev start . {}", away[0])).ok();
     eventually("it had reported", || lab.run(&format!("scrub {}", away[0])).code == 0);
     assert_eq!(lab.run("get run/0").code, 0, "a chunk with a copy is not found");
+    let bytes = lab.run("get run/0").stdout;
+    lab.run("get run/never").fails(3, "not-found");
+
+    let discard = format!("discard {} --yes", away[0]);
+    run_all(lab, &["recover --adopt run/ --timeout 60", &discard, "archived verify run tape"]);
+    lab.assert_holds("run/0", &bytes);
+    assert_eq!(lab.run("ls run/").ok().text().lines().count(), 200);
+    assert_eq!(lab.run("runs --json").ok().json()[0]["evicted_chunks"], 200);
 }
 
 // Known issue: the log does not know the size of a run within an evicted one.

@@ -5,6 +5,7 @@ use chunkcast_series::{Description, Follower, Series};
 
 use crate::archives_at_risk::NINE_SERVERS;
 use crate::lab::{Lab, eventually, frame};
+use crate::revoking::lose_every_table;
 use crate::series::{connect, create, put};
 
 const FRAMES: u64 = 60;
@@ -44,9 +45,13 @@ fn lose_a_pack(lab: &Lab, command: &str) -> (Vec<String>, u64) {
     (away, (0..FRAMES).find(|&n| bytes.starts_with(&frame(n, 16))).unwrap())
 }
 
+fn open(lab: &Lab) -> Series {
+    block_on(Series::open(&connect(lab), "run".parse().unwrap())).unwrap()
+}
+
 /// It has seen that frames are missing.
 fn open_reader(lab: &Lab) -> Series {
-    let series = block_on(Series::open(&connect(lab), "run".parse().unwrap())).unwrap();
+    let series = open(lab);
     assert!(!block_on(series.missing(0)).unwrap().is_empty());
     series
 }
@@ -97,7 +102,7 @@ fn a_returning_pack_brings_its_frames_back_and_changes_none() {
 }
 
 #[test]
-fn a_returning_pack_takes_its_link_back_in_a_sealed_run() {
+fn a_returning_pack_brings_its_frames_back_to_a_sealed_run() {
     let lab = &Lab::up(NINE_SERVERS);
     let (away, _) = lose_a_pack(lab, "seal run");
     assert_brings_back(lab, None, || return_and_adopt(lab, &away));
@@ -108,4 +113,45 @@ fn an_open_series_finds_the_frames_that_an_eviction_brings_back() {
     let lab = &Lab::up(NINE_SERVERS);
     lose_a_pack(lab, "archive run tape");
     assert_brings_back(lab, None, || drop(lab.run("evict run --yes --timeout 60").ok()));
+}
+
+#[test]
+fn a_sealed_run_with_a_changed_frame_gets_the_rest_back_and_keeps_it_all() {
+    let lab = &Lab::up(NINE_SERVERS);
+    let (away, first) = lose_a_pack(lab, "stage run");
+    assert_eq!(put(&open_reader(lab), 0, [(first, frame(FRAMES, 16))]), [Ok(())]);
+    lab.run("archive run tape").ok();
+    assert_brings_back(lab, Some(first), || return_and_adopt(lab, &away));
+    lose_every_table(lab);
+    eventually("it had recovered", || lab.run("recover --yes").code == 0);
+    for line in ["stage run", "archive run tape", "evict run --yes --timeout 60"] {
+        lab.run(line).ok();
+        assert_whole(&open(lab), Some(first));
+    }
+}
+
+#[test]
+fn a_changed_frame_stays_if_its_pack_returns_only_for_the_next_recovery() {
+    let lab = &Lab::up(NINE_SERVERS);
+    let (away, first) = lose_a_pack(lab, "stage run");
+    assert_eq!(put(&open_reader(lab), 0, [(first, frame(FRAMES, 16))]), [Ok(())]);
+    lab.run("dev fault . kill all").ok();
+    let servers = Vec::from_iter((0..9).map(|n| format!("server:{n}")));
+    servers.iter().for_each(|name| drop(std::fs::remove_dir_all(lab.data(name).join("voter"))));
+    // The pack's holders report while all but one of the others are off.
+    let others = Vec::from_iter(servers.into_iter().filter(|name| !away.contains(name)));
+    start(lab, &[&away[..], &others[..1]].concat());
+    lab.run("recover --yes").exits(4);
+    return_and_adopt(lab, &others[1..]);
+    assert_whole(&open(lab), Some(first));
+}
+
+#[test]
+fn a_pack_that_returns_after_its_runs_eviction_joins_the_archive() {
+    let lab = &Lab::up(NINE_SERVERS);
+    let (away, _) = lose_a_pack(lab, "stage run");
+    lab.run("archive run tape").ok();
+    lab.run("evict run --yes --timeout 60").ok();
+    assert_brings_back(lab, None, || return_and_adopt(lab, &away));
+    lab.run("archived verify run tape").ok();
 }

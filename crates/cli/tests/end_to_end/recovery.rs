@@ -643,9 +643,7 @@ fn a_second_init_does_not_change_a_chunk_that_is_left_on_two_servers() {
     lab.put("run/last", b"frame");
 }
 
-// Known issue: nothing can tell a server that is declared lost from one that is only cut off.
 #[test]
-#[should_panic(expected = "two logs took one ID")]
 fn two_successors_that_each_declare_the_other_side_lost_never_both_take_an_id() {
     let lab = &Lab::up("--servers 6 --repair-after 600");
     lab.run(&format!("dev fault . kill {}", names(0..6))).ok();
@@ -654,7 +652,10 @@ fn two_successors_that_each_declare_the_other_side_lost_never_both_take_an_id() 
     lab.run(&format!("dev fault . partition {},writer:1", names(0..3))).ok();
     let took = [("writer:1", 3..6), ("writer:0", 0..3)].map(|(host, others)| {
         let line = format!("recover --yes --timeout 3 --servers 6 --lost {}", names(others));
-        eventually("the successor is open", || lab.feed_at(host, &line, b"").code == 0);
+        eventually("the successor is open, or may not open", || {
+            let ran = lab.feed_at(host, &line, b"");
+            ran.code == 0 || ran.stderr.contains("no server is declared lost")
+        });
         lab.feed_at(host, "put run/0 - --timeout 60", host.as_bytes()).code == 0
     });
 
@@ -662,7 +663,7 @@ fn two_successors_that_each_declare_the_other_side_lost_never_both_take_an_id() 
     await_all_reports(lab);
     let read = || lab.run("get run/0 --timeout 60").ok().stdout;
     eventually("one content is left", || (0..8).all(|_| read() == read()));
-    assert_ne!(took, [true; 2], "two logs took one ID");
+    assert_eq!(took, [true, false]);
 }
 
 /// Servers with two disks each, none of which is ever destroyed. So every chunk keeps its copies.

@@ -105,8 +105,11 @@ fn with_a_run_retired_in_a_false_log() -> Lab {
     assert!((0..200).any(is_held));
     let lab = miss_the_revocation(lab);
     let lost = "server:0,server:1,server:2,server:3,server:4";
+    // While they run, they cannot be declared lost.
+    lab.run(&format!("dev fault . kill {lost}")).ok();
     lab.run(&format!("recover --force --yes --servers 6 --lost {lost} {AS_FORMER}")).ok();
     lab.run(&format!("retire run --yes {AS_FORMER}")).ok();
+    lost.split(',').for_each(|server| drop(lab.run(&format!("dev start . {server}")).ok()));
     lab
 }
 

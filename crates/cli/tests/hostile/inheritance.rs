@@ -113,7 +113,7 @@ fn keeps_or_names_every_order(table: Table, has_new_keys: bool) {
         ("get retired/0", 8, "unverified_retirements", "retired"),
     ] {
         let is_named = report[list].to_string().contains(name);
-        assert_eq!(is_named, may_be_void, "{report}");
+        assert_eq!(is_named, may_be_void && list == "unverified_quotas", "{report}");
         assert!(is_named || cluster.code(&format!("{line} --timeout 60")) == code, "{line}");
     }
     assert!(cluster.reads("evicted/0", "frame"));

@@ -156,9 +156,7 @@ impl Authority {
         };
         let path = self.folder.join(format!("{name}.key"));
         super::write_private(&path, &file)?;
-        if let Some(id) = key_id {
-            issued::note(&self.folder, name, id, &file.certificate)?;
-        }
+        issued::note(&self.folder, name, key_id.unwrap_or(KeyId(0)), &file.certificate)?;
         Ok(path)
     }
 

@@ -1,17 +1,17 @@
-//! Which clients' keys there are. A key's file is meant to leave the keys folder, so the authority
-//! also notes each one's public half, by which it can be listed and revoked.
+//! Which keys there are. A key's file is meant to leave the keys folder, so the authority also notes
+//! each one's public half. By that a client's is listed and revoked, and `recover` learns of a server.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
-use chunkcast_wire::{Grant, KeyFingerprint, KeyId, Restriction, Role};
+use chunkcast_wire::{Grant, KeyFingerprint, KeyId, Restriction, Role, ServerId};
 
 use super::{Credential, KeyError};
 
-/// A line for each key: its name, then its ID and its certificate in hexadecimal.
+/// A line for each key: its name, then its ID and its certificate in hexadecimal. A server's ID is 0.
 const FILE: &str = "issued.txt";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,13 +62,23 @@ impl IssuedKey {
 /// The clients' keys that were issued in `folder` or lie there, by name. Several have one name if a
 /// file was moved away and the name used again.
 pub fn issued(folder: &Path) -> Result<Vec<IssuedKey>, KeyError> {
+    Ok(all_in(folder)?.into_iter().filter(|key| !matches!(key.role, Role::Server(_))).collect())
+}
+
+/// The servers whose keys were issued in `folder` or lie there. None if there is no such folder.
+pub fn issued_servers(folder: &Path) -> Result<BTreeSet<ServerId>, KeyError> {
+    let keys = if folder.exists() { all_in(folder)? } else { Vec::new() };
+    let server = |key: IssuedKey| if let Role::Server(it) = key.role { Some(it) } else { None };
+    Ok(keys.into_iter().filter_map(server).collect())
+}
+
+fn all_in(folder: &Path) -> Result<Vec<IssuedKey>, KeyError> {
     let files =
         fs::read_dir(folder).map_err(|error| KeyError::Read { path: folder.into(), error })?;
     let files =
         files.flatten().map(|it| it.path()).filter(|it| it.extension() == Some("key".as_ref()));
     let (present, notes) = (files.filter_map(|path| IssuedKey::load(&path).ok()), notes(folder)?);
     let keys = present.chain(notes.lines().filter_map(IssuedKey::parse));
-    let keys = keys.filter(|key| !matches!(key.role, Role::Server(_)));
     let keys = BTreeMap::from_iter(keys.map(|key| ((key.name.clone(), key.id), key)));
     Ok(keys.into_values().collect())
 }

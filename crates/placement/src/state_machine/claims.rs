@@ -52,11 +52,16 @@ impl StateMachine {
             let contested = self.pending.has(&id);
             let stage = if contested { RunStage::Open } else { records.stage(id.as_str())? };
             if stage.is_freed() {
-                notices.push(tell(&claim, self.outcome_in_freed_run(stage)));
+                notices.push(tell(&claim, self.outcome_in_freed_run(stage, server)));
                 continue;
             }
             let committed = if contested { None } else { records.get(&id)? };
             if matches!(kind, ClaimKind::Inherited { .. }) {
+                let is_known = committed.is_some_and(|it| (it.digest, it.size) == content);
+                if kind.is_marked() && !is_known && self.awaits_later_marks_than(server) {
+                    notices.push(tell(&claim, Outcome::Pending));
+                    continue;
+                }
                 self.withhold_gaps_before((&id, committed), records, notices)?;
             }
             let outcome = match (committed, kind) {
@@ -157,6 +162,7 @@ impl StateMachine {
             | Outcome::Expired
             | Outcome::Retired
             | Outcome::Evicted
+            | Outcome::Superseded
             | Outcome::Barred(_)
             | Outcome::Withheld => {}
         }
@@ -198,14 +204,17 @@ impl StateMachine {
         entry: Entry,
         records: &mut impl Records,
     ) -> io::Result<()> {
+        self.count_commit(&id, &entry, records);
+        records.insert(id, entry)
+    }
+
+    pub(super) fn count_commit(&mut self, id: &ChunkId, entry: &Entry, records: &mut impl Records) {
         records.announce(self.counters.commits, id.clone());
-        records.insert(id, entry)?;
         self.counters.commits += 1;
         self.counters.chunks += 1;
-        self.counters.bytes += u64::from(entry.size);
+        self.counters.bytes += u64::from(entry.counted_size());
         self.counters.batches += u64::from(self.last_placing_index != self.index);
         self.last_placing_index = self.index;
-        Ok(())
     }
 
     /// Settles a claim on committed bytes. Retries, healing and returning servers all come here.

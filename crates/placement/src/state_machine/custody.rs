@@ -25,8 +25,7 @@ pub(crate) struct Custody {
 }
 
 pub(crate) fn unsigned(run: Run) -> Retirement {
-    let (certificate, signature) = Default::default();
-    Retirement { target: Retirable::Run(run), certificate, signature }
+    Retirement::unsigned(Retirable::Run(run))
 }
 
 impl StateMachine {

@@ -50,8 +50,26 @@ impl Entry {
 }
 
 impl StateMachine {
-    /// Gives an adopted gap back to its pack. In an open run a writer may be putting other bytes for the
-    /// pack's frames, so it does nothing there.
+    /// Makes a record with no copy, which the admin then writes. An open run takes the link as any other.
+    pub(super) fn add_link(
+        &mut self,
+        Chunk { id, digest, size }: Chunk,
+        records: &mut impl Records,
+        notices: &mut Vec<Notice>,
+    ) -> io::Result<()> {
+        if self.custody.recovery.is_some()
+            && chain_and_link(id.as_str()).is_some()
+            && matches!(records.stage(id.as_str())?, RunStage::Sealed | RunStage::Archived)
+            && records.get(&id)?.is_none()
+            && let Some(entry) = self.first_entry((digest, size), [], Evidence::Enough)
+        {
+            self.insert(id.clone(), entry, records)?;
+            notices.push(Notice::Changed { id, condition: entry.condition(self.map()), entry });
+        }
+        Ok(())
+    }
+
+    /// Gives an adopted gap back to its pack, so that old logs replay as they ran.
     pub(super) fn return_link(
         &mut self,
         chunk: Chunk,
@@ -100,7 +118,7 @@ impl StateMachine {
                     let gap = self.first_entry((Digest::of(&[]), 0), [], Evidence::Unmarked);
                     let Some(entry) = gap else { break };
                     self.expire_overtaken_claims(&id, notices);
-                    self.insert(id.clone(), entry, records)?;
+                    self.insert_reported(id.clone(), entry, records)?;
                     let condition = entry.condition(self.map());
                     notices.push(Notice::Changed { id, condition, entry });
                 }

@@ -29,6 +29,9 @@ pub(crate) enum Edition {
     WithholdsGaps,
     /// A successor [withholds](super::withheld) each unmarked copy that it has cause to doubt, and frees none.
     WithholdsDoubts,
+    /// A successor heeds [earlier losses](super::losses). It dates no record that it adopts, and counts no
+    /// bytes that it withholds.
+    RemembersLosses,
 }
 
 /// A log from a release before this rule has none, and applies its entries as that release did.

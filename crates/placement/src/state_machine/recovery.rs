@@ -99,7 +99,7 @@ impl StateMachine {
             counters: Counters { chunks, bytes, .. },
             sites,
             quotas,
-            // The seed has the servers, their drains, and those that are outlived.
+            // The seed has the servers, their drains, those that are outlived, and the losses.
             map_history: _,
             // Every server registers anew, and reports each copy and what it cannot explain.
             accounts: _,
@@ -138,7 +138,7 @@ impl StateMachine {
             ever_flagged: true,
             adoptions: Adoptions { newest: opening.first_cursor, ..Adoptions::default() },
             opening: Some(opening),
-            edition: Edition::WithholdsDoubts,
+            edition: Edition::RemembersLosses,
             sites,
             quotas,
             ..StateMachine::found(seed)
@@ -247,7 +247,7 @@ impl StateMachine {
     pub fn has_taken_step(&self, step: &RecoveryStep) -> bool {
         let is_over = self.recovery_stage() == RecoveryStage::Complete;
         match (step, &self.opening) {
-            (RecoveryStep::Adopt { .. }, _) => {
+            (RecoveryStep::Adopt { .. } | RecoveryStep::RecallOrders(_), _) => {
                 self.recovery_stage() > RecoveryStage::InheritingRetirements
             }
             (RecoveryStep::DeclareLost(servers), opening) => servers.iter().all(|&server| {
@@ -278,7 +278,9 @@ impl StateMachine {
                     || !servers.iter().any(|&it| self.history.awaits(it))
             }
             // Only the records can tell.
-            (RecoveryStep::AdoptWithheld(_) | RecoveryStep::ReturnLink(..), _) => false,
+            (RecoveryStep::AdoptWithheld(_) | RecoveryStep::AddLink(_), _) => false,
+            // So no voter proposes it.
+            (RecoveryStep::ReturnLink(..), _) => true,
             (_, None) => true,
         }
     }
@@ -387,6 +389,7 @@ impl StateMachine {
                 opening.missing_disks.extend(failed.filter(|it| !opening.lost_disks.contains(it)));
             }
         }
+        self.note_outlived_disks(server, disks);
         self.new_runs.on_registered(server);
         self.set_in_touch(server, true);
     }
@@ -410,6 +413,7 @@ impl StateMachine {
                 for (server, _) in Vec::from_iter(missed) {
                     self.set_in_touch(server, self.session(server).1);
                 }
+                self.record_losses(is_over);
             }
             (RecoveryStep::DoubtCount(doubt), Some(_)) if !is_over => {
                 self.map_history.set_count_in_doubt(doubt);
@@ -531,6 +535,7 @@ impl StateMachine {
         self.upheavals += u64::from(recovery.allows_healing() != allowed_healing);
         self.custody.recovery = Some(recovery);
         self.open_new_runs();
+        self.record_losses(self.recovery_stage() == Complete || self.takes_new_runs());
     }
 
     /// Whether marked copies may yet be reported by those that the log waits for, or by this latecomer.
@@ -541,14 +546,18 @@ impl StateMachine {
         })
     }
 
-    /// Whether every disk has reported its marked copies, and none is lost.
+    /// Those that have yet to report their marked copies, and are not declared lost.
+    pub(super) fn servers_owing_marks(&self) -> impl Iterator<Item = ServerId> {
+        let owing = self.custody.recovery.iter().flat_map(|it| it.servers_owing(Owes::AllCopies));
+        owing.copied().filter(|server| self.opening.iter().all(|it| !it.lost.contains(server)))
+    }
+
+    /// Whether every disk has reported its marked copies, and none is lost or was in an earlier log.
     pub(super) fn has_every_mark(&self) -> bool {
         let all_have_reported = |it: &Recovery| it.servers_owing(Owes::AllCopies).next().is_none();
         self.custody.recovery.as_ref().is_some_and(all_have_reported)
-            && self
-                .opening
-                .as_ref()
-                .is_some_and(|it| it.lost.is_empty() && it.lost_disks.is_empty())
+            && !self.has_losses()
+            && !self.follows_losses()
     }
 
     /// Settles a [`ClaimKind::Inherited`] on an ID that has no record, or only that of a `gap`.
@@ -587,13 +596,13 @@ impl StateMachine {
         let entry = match gap {
             Some(Entry { committed_at, is_in_feed, .. }) => {
                 let entry = Entry { committed_at, is_in_feed, ..entry };
-                self.counters.bytes += u64::from(entry.size);
+                self.counters.bytes += u64::from(entry.counted_size());
                 records.replace(id.clone(), 0, entry)?;
                 entry
             }
             None => {
                 self.expire_overtaken_claims(&id, notices);
-                self.insert(id.clone(), entry, records)?;
+                self.insert_reported(id.clone(), entry, records)?;
                 entry
             }
         };
@@ -606,6 +615,20 @@ impl StateMachine {
             return Ok(withhold((id, entry), claim, kind, records));
         }
         Ok(self.revise(id, entry, claim, kind, records, notices))
+    }
+
+    /// Nobody knows when the lost log committed it.
+    pub(super) fn insert_reported(
+        &mut self,
+        id: ChunkId,
+        entry: Entry,
+        records: &mut impl Records,
+    ) -> io::Result<()> {
+        if self.edition < Edition::RemembersLosses {
+            return self.insert(id, entry, records);
+        }
+        self.count_commit(&id, &entry, records);
+        records.insert_undated(id, entry)
     }
 
     /// Only a server that returns late can meet the claims of a new write. That is repeated.
@@ -643,8 +666,9 @@ impl StateMachine {
         }
         let (generation, holders) = (self.first_generation(), holders.try_into().ok()?);
         let placement = Placement { generation, holders };
-        let entry = Entry::new(digest, size, placement);
-        Some(entry.with_evidence(evidence))
+        let entry = Entry::new(digest, size, placement).with_evidence(evidence);
+        let counts = !entry.is_withheld() || self.edition < Edition::RemembersLosses;
+        Some(if counts { entry } else { entry.uncounted() })
     }
 }
 

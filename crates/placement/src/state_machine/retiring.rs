@@ -2,9 +2,12 @@
 
 use std::io;
 
-use chunkcast_wire::{Archived, Bar, Outcome, RecoveryStage, Retirable, Retirement, Run, RunStage};
+use chunkcast_wire::{
+    Archived, Bar, Outcome, RecoveryStage, Retirable, Retirement, Run, RunStage, ServerId,
+};
 
 use super::custody::unsigned;
+use super::opening::Edition;
 use super::{StateMachine, tell};
 use crate::{Milestone, Notice, Records, Totals};
 
@@ -49,9 +52,29 @@ impl StateMachine {
         Ok(self.founding() != Some(then.log) || then.log.recoveries > 0 && !is_same)
     }
 
-    pub(super) fn outcome_in_freed_run(&self, stage: RunStage) -> Outcome {
+    /// Once a server has reported and can explain all that it keeps, it has no copy that only a lost log knew.
+    pub(super) fn outcome_in_freed_run(&self, stage: RunStage, server: ServerId) -> Outcome {
         let is_successor = self.founding().is_some_and(|it| it.recoveries > 0);
-        if is_successor && stage == RunStage::Evicted { Outcome::Evicted } else { Outcome::Retired }
+        let may_have_older = self.edition < Edition::WithholdsDoubts
+            || self.owes_report(server)
+            || self.unexplained_copies(server) > 0;
+        match is_successor && stage == RunStage::Evicted && may_have_older {
+            true => Outcome::Evicted,
+            false => Outcome::Retired,
+        }
+    }
+
+    pub(super) fn recall_orders(
+        &mut self,
+        targets: Vec<Retirable>,
+        records: &mut impl Records,
+        notices: &mut Vec<Notice>,
+    ) -> io::Result<()> {
+        let is_due = self.recovery_stage() == RecoveryStage::InheritingRetirements;
+        for target in targets.into_iter().filter(|it| is_due && it.archive().is_none()) {
+            self.retire(&Retirement::unsigned(target), records, notices)?;
+        }
+        Ok(())
     }
 
     /// Whether the log would make nothing of this retirement, because it has the same already or

@@ -72,10 +72,10 @@ impl StateMachine {
     ) -> io::Result<()> {
         for id in ids {
             if !records.is_freed(id.as_str())?
-                && let Some(entry) = records.get(&id)?.filter(Entry::is_withheld)
+                && let Some(withheld) = records.get(&id)?.filter(Entry::is_withheld)
             {
-                let entry = entry.with_evidence(Evidence::Enough);
-                records.update(id.clone(), entry);
+                let entry = withheld.with_evidence(Evidence::Enough);
+                self.replace(id.clone(), &withheld, entry, records)?;
                 for holder in entry.placement.holders.iter().filter(|it| it.incarnation != 0) {
                     self.demand_claim(holder.server, entry.record(id.clone()).chunk, notices);
                 }

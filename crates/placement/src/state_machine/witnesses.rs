@@ -57,7 +57,8 @@ impl StateMachine {
     ) -> io::Result<Outcome> {
         let (server, [first, second, _]) = (claim.holder.server, entry.placement.servers());
         let agrees = (entry.digest, entry.size) == claim.content;
-        let testifies = matches!(kind, ClaimKind::Inherited { marked: Some(_), .. });
+        let testifies = kind.is_marked();
+        let yields = self.is_outlived(server) && !self.is_outlived(first);
         // Each recovery hears a dispute anew, since the liar may have been shut out meanwhile.
         let is_inherited = entry.placement.generation < self.first_generation();
         let revised = match entry.evidence() {
@@ -73,7 +74,7 @@ impl StateMachine {
                 return Ok(if is_reported { Outcome::Pending } else { Outcome::Expired });
             }
             Evidence::Lone if agrees => Some(entry.with_evidence(Evidence::Enough)),
-            Evidence::Lone if self.awaits_witnesses() => {
+            Evidence::Lone if self.awaits_witnesses() && !yields => {
                 let nothing = (Digest([0; 32]), 0);
                 self.first_entry(nothing, [first, server], Evidence::Disputed)
             }
@@ -88,16 +89,29 @@ impl StateMachine {
         let Entry { committed_at, is_in_feed, .. } = entry;
         let revised = Entry { committed_at, is_in_feed, ..revised.unwrap_or(entry) };
         if revised != entry {
-            self.counters.bytes =
-                self.counters.bytes + u64::from(revised.size) - u64::from(entry.size);
-            records.replace(id.clone(), entry.size, revised)?;
+            self.replace(id.clone(), &entry, revised, records)?;
             let condition = revised.condition(self.map());
             notices.push(Notice::Changed { id: id.clone(), condition, entry: revised });
         }
         let is_disputed = revised.evidence() == Evidence::Disputed;
         Ok(match (revised.digest, revised.size) == claim.content && !is_disputed {
             true => self.revise(id, revised, claim, kind, records, notices),
+            false if testifies && !is_disputed && (yields || !self.is_unsettled(&revised)) => {
+                Outcome::Superseded
+            }
             false => Outcome::Conflict,
         })
+    }
+
+    pub(super) fn replace(
+        &mut self,
+        id: ChunkId,
+        old: &Entry,
+        new: Entry,
+        records: &mut impl Records,
+    ) -> io::Result<()> {
+        self.counters.bytes += u64::from(new.counted_size());
+        self.counters.bytes -= u64::from(old.counted_size());
+        records.replace(id, old.counted_size(), new)
     }
 }

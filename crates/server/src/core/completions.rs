@@ -99,8 +99,8 @@ impl ServerCore {
                 self.custody.log_bindings.on_saved(now, disk, result.is_ok())
             }
             (Purpose::Purge(run), result) => self.custody.purge.on_done(run, result.is_ok()),
-            (Purpose::Archive { stream, number }, result) => {
-                self.on_archive_read((stream, number), result, net)
+            (Purpose::Admin { stream, number }, result) => {
+                self.on_read_for_admin((stream, number), result, net)
             }
             (Purpose::Handover(number), result) => {
                 if self.reporting.handover.on_done(now, number, result) {

@@ -235,10 +235,11 @@ impl Copies {
 
     /// The record in which the log has named this server a holder, if the disk may not say so yet.
     pub fn unnoted_record(&self, id: &ChunkId) -> Option<&Record> {
-        self.table.rivals(id).find_map(|copy| match &copy.phase {
+        let mut records = self.table.rivals(id).filter_map(|copy| match &copy.phase {
             Phase::Noting { record, .. } | Phase::Unnoted { record, .. } => Some(record),
             _ => None,
-        })
+        });
+        records.find(|it| it.placement != Placement::SUPERSEDED)
     }
 
     pub fn record_being_noted(&self, chunk: &Chunk) -> Option<&Record> {
@@ -268,7 +269,7 @@ impl Copies {
                 self.reports.push((ticket, Stage::Failed(Refusal::Busy)));
             }
             (Phase::Claimed { .. } | Phase::Damaged { .. }, Want::Report { placement, .. }) => {
-                copy.inherited = Some(Inherited::Marked(placement));
+                copy.inherited = Some(Inherited::with(placement));
                 copy.claim_again(&mut self.claims);
             }
             // The copy may have gone bad since its claim, and these bytes can mend it.
@@ -520,6 +521,14 @@ impl Copies {
                 let record = Record { receipt, ..Record::new(chunk.clone(), placement) };
                 jobs.submit_to(Some(copy.disk), Job::Note(record.clone()), Purpose::Copy(chunk));
                 copy.phase = Phase::Noting { record, verdict };
+                return;
+            }
+            Outcome::Superseded => {
+                tracing::error!(id = %chunk.id, "keeping a copy whose ID has other bytes now");
+                self.unexplained += 1;
+                let record = Record::new(chunk.clone(), Placement::SUPERSEDED);
+                jobs.submit_to(Some(copy.disk), Job::Note(record.clone()), Purpose::Copy(chunk));
+                copy.phase = Phase::Noting { record, verdict: Verdict::Conflict };
                 return;
             }
             Outcome::Withheld => {

@@ -48,7 +48,7 @@ pub enum Purpose {
     Purge(Run),
     Retirement,
     /// To answer an admin.
-    Archive {
+    Admin {
         stream: StreamId,
         number: u64,
     },

@@ -10,9 +10,9 @@ use std::collections::BTreeMap;
 use chunkcast_store::{Done, Failure, Job};
 use chunkcast_wire::timeouts::REPEAT_RECOVERY_PROGRESS;
 use chunkcast_wire::{
-    ChunkId, DescribedDisk, Founding, Location, MAX_STRANGERS, MapUpdate, Member, Message, NetOut,
-    Record, RecoveryReply, RecoveryRequest, Refusal, Reply, Run, ServerId, ServerSites, StreamId,
-    Time,
+    ChunkId, DescribedDisk, Founding, Location, MAX_PAGE_COPIES, MAX_STRANGERS, MapUpdate, Member,
+    Message, NetOut, Record, RecoveryReply, RecoveryRequest, Refusal, Reply, Run, ServerId,
+    ServerSites, StreamId, Time,
 };
 
 use super::handover::Handover;
@@ -21,7 +21,7 @@ use super::run_search::RunSearch;
 use super::scrubber::ScrubReason;
 use super::{ServerCore, ServerEffect};
 
-const MAX_OPEN_ARCHIVE_READS: usize = 16;
+const MAX_OPEN_ADMIN_READS: usize = 16;
 /// Further demands for receipts are dropped. The leader repeats them.
 const MAX_OPEN_PROOFS: usize = 256;
 
@@ -30,7 +30,7 @@ pub struct Reporting {
     /// Whether a walk has settled every marked copy with the present log.
     marked_are_settled: bool,
     send_at: Time,
-    open_archive_reads: usize,
+    open_admin_reads: usize,
     open_proofs: usize,
     has_refused_a_successor: bool,
     pub handover: Handover,
@@ -97,15 +97,21 @@ impl ServerCore {
                 })
             }
             RecoveryRequest::Succeed { map, from_table } => self.succeed(now, map, from_table, net),
-            RecoveryRequest::ReadArchive { .. }
-                if self.reporting.open_archive_reads >= MAX_OPEN_ARCHIVE_READS =>
+            RecoveryRequest::ReadArchive { .. } | RecoveryRequest::ListCopies { .. }
+                if self.reporting.open_admin_reads >= MAX_OPEN_ADMIN_READS =>
             {
                 Reply::Refused(Refusal::Busy)
             }
             RecoveryRequest::ReadArchive { disk, offset } => {
-                self.reporting.open_archive_reads += 1;
-                let purpose = Purpose::Archive { stream, number };
+                self.reporting.open_admin_reads += 1;
+                let purpose = Purpose::Admin { stream, number };
                 self.jobs.submit_to(Some(disk), Job::ReadArchive { offset }, purpose);
+                return None;
+            }
+            RecoveryRequest::ListCopies { after } => {
+                self.reporting.open_admin_reads += 1;
+                let job = Job::List { after: Some(after), limit: MAX_PAGE_COPIES };
+                self.jobs.submit(job, Purpose::Admin { stream, number });
                 return None;
             }
             RecoveryRequest::Inherit(_)
@@ -168,15 +174,18 @@ impl ServerCore {
         }
     }
 
-    pub(super) fn on_archive_read(
+    pub(super) fn on_read_for_admin(
         &mut self,
         (stream, number): (StreamId, u64),
         result: Result<Done, Failure>,
         net: &mut NetOut,
     ) {
-        self.reporting.open_archive_reads -= 1;
+        self.reporting.open_admin_reads -= 1;
         let reply = match result {
             Ok(Done::Archive(page)) => Reply::Recovery(RecoveryReply::Archive(page)),
+            Ok(Done::Listed(page)) => Reply::Recovery(RecoveryReply::Copies(
+                page.into_iter().map(|copy| (copy.chunk, copy.noted)).collect(),
+            )),
             _ => Reply::Refused(Refusal::Unavailable),
         };
         net.send(stream, Message::Reply { number, reply });

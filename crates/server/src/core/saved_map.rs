@@ -5,27 +5,27 @@ use std::time::Duration;
 
 use chunkcast_store::{Job, Recovered};
 use chunkcast_wire::{
-    ClusterMap, Founding, Group, GroupId, MapUpdate, Member, Run, Seat, ServerId, ServerSites,
-    Time, VoterCertificate, codec,
+    ClusterMap, Founding, Group, GroupId, Losses, MapUpdate, Member, Run, Seat, ServerId,
+    ServerSites, Time, VoterCertificate, codec,
 };
 
 use super::ServerCore;
 use super::jobs::Purpose;
 
-/// Starts a saved map. The first format starts with a 0, and lists the retired runs.
-const MAP_FORMAT: u8 = 3;
-/// The same, and then the sites of all servers.
-const MAP_WITH_SITES_FORMAT: u8 = 4;
-/// It lacks the voter certificates and the fields after them.
-const SECOND_MAP_FORMAT: u8 = 2;
+/// Starts a saved map, which the sites of all servers follow. The first format starts with a 0, and lists
+/// the retired runs.
+const MAP_FORMAT: u8 = 5;
+/// Its map lacks the losses.
+const FORMAT_4: u8 = 4;
+/// It lacks the sites too.
+const FORMAT_3: u8 = 3;
+/// It also lacks the voter certificates and the fields after them.
+const FORMAT_2: u8 = 2;
 /// A save that no disk took, as when all are full, is repeated after this long.
 const RETRY_AFTER: Duration = Duration::from_secs(5);
 
 pub fn encode_map(map: &ClusterMap, sites: &[ServerSites]) -> Vec<u8> {
-    match sites {
-        [] => codec::encode(&(MAP_FORMAT, map.whole())),
-        _ => codec::encode(&(MAP_WITH_SITES_FORMAT, map.whole(), sites)),
-    }
+    codec::encode(&(MAP_FORMAT, map.whole(), sites))
 }
 
 pub struct MapSaver {
@@ -102,37 +102,33 @@ pub fn saved_sites(disk: &Recovered) -> Vec<ServerSites> {
     map_with_sites(disk).map_or(Vec::new(), |(_, sites)| sites)
 }
 
-fn map_with_sites(disk: &Recovered) -> Option<(MapUpdate, Vec<ServerSites>)> {
-    codec::decode(disk.map.as_ref()?.strip_prefix(&[MAP_WITH_SITES_FORMAT])?).ok()
+pub fn saved_map(disk: &Recovered) -> Option<MapUpdate> {
+    map_with_sites(disk).map(|(map, _)| map)
 }
 
-pub fn saved_map(disk: &Recovered) -> Option<MapUpdate> {
-    type FirstFormat = (u64, u64, Vec<Member>, Vec<(GroupId, Group)>, Vec<Seat>, Vec<Run>);
-    let bytes = disk.map.as_ref()?;
-    if bytes.starts_with(&[MAP_WITH_SITES_FORMAT]) {
-        return map_with_sites(disk).map(|(map, _)| map);
+fn map_with_sites(disk: &Recovered) -> Option<(MapUpdate, Vec<ServerSites>)> {
+    let (&format, fields) = disk.map.as_ref()?.split_first()?;
+    decode(format, fields)
+}
+
+/// Takes the fields from each format to the next.
+fn decode(format: u8, fields: &[u8]) -> Option<(MapUpdate, Vec<ServerSites>)> {
+    type UpToSeats = (u64, u64, Vec<Member>, Vec<(GroupId, Group)>, Vec<Seat>);
+    type AddedIn3 = (Vec<VoterCertificate>, Vec<ServerId>, bool);
+    match format {
+        MAP_FORMAT => codec::decode(fields).ok(),
+        FORMAT_4 => {
+            let losses = |(_, log, _): (UpToSeats, _, AddedIn3)| Losses::unrecorded(log);
+            decode(MAP_FORMAT, &codec::insert_after(fields, losses).ok()?)
+        }
+        FORMAT_3 => {
+            decode(FORMAT_4, &[fields, &codec::encode(&Vec::<ServerSites>::new())].concat())
+        }
+        FORMAT_2 => decode(FORMAT_3, &[fields, &codec::encode(&AddedIn3::default())].concat()),
+        _ => {
+            let (map, _): (UpToSeats, Vec<Run>) =
+                codec::decode(&[&[format], fields].concat()).ok()?;
+            decode(FORMAT_2, &codec::encode(&(map, Some(Founding::LEGACY))))
+        }
     }
-    if let Some(map) = bytes.strip_prefix(&[MAP_FORMAT]) {
-        return codec::decode(map).ok();
-    }
-    if let Some(map) = bytes.strip_prefix(&[SECOND_MAP_FORMAT]) {
-        return codec::decode(
-            &[map, &codec::encode(&<(Vec<VoterCertificate>, Vec<ServerId>, bool)>::default())]
-                .concat(),
-        )
-        .ok();
-    }
-    let (since, version, members, groups, seats, _): FirstFormat = codec::decode(bytes).ok()?;
-    let (founding, (voter_certificates, outlived)) = (Some(Founding::LEGACY), Default::default());
-    Some(MapUpdate {
-        since,
-        version,
-        members,
-        groups,
-        seats,
-        founding,
-        voter_certificates,
-        outlived,
-        count_is_in_doubt: false,
-    })
 }

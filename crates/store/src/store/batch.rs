@@ -3,7 +3,7 @@
 use ahash::{HashMap, HashMapExt};
 use bytes::Bytes;
 use chunkcast_wire::{
-    Chunk, LogPosition, MAX_PROOF_BYTES, MAX_VOUCHER_BYTES, Receipt, Record, SharedProof,
+    Chunk, LogPosition, MAX_PROOF_BYTES, MAX_VOUCHER_BYTES, Placement, Receipt, Record, SharedProof,
 };
 
 use super::{Change, Store};
@@ -128,6 +128,7 @@ impl<'a> Batch<'a> {
         let Record { chunk, placement, receipt, .. } = record;
         let old = self.slot(chunk)?.ok_or(Failure::Missing)?;
         let newer = old.noted.filter(|noted| noted.generation > placement.generation);
+        let newer = newer.filter(|_| *placement != Placement::SUPERSEDED);
         let new = Slot { noted: newer.or(Some(*placement)), ..old };
         let is_possible = |it: &&Receipt| {
             it.proof.len() <= MAX_PROOF_BYTES && it.voucher.len() <= MAX_VOUCHER_BYTES

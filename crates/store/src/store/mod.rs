@@ -21,7 +21,7 @@ use std::sync::{Arc, LazyLock, Mutex, OnceLock};
 
 use bytes::Bytes;
 use chunkcast_disk::{Disk, is_shortage};
-use chunkcast_wire::{Chunk, ChunkId, Mark, Record, Retirement, Slice, codec};
+use chunkcast_wire::{Chunk, ChunkId, Mark, Placement, Record, Retirement, Slice, codec};
 
 pub(crate) use self::commit::{Change, Staged};
 use self::compaction::{Compactor, Stuck};
@@ -216,7 +216,10 @@ impl Store {
             SoloJob::Lookup(id) => {
                 let rivals = self.index.rivals(&id).map_err(|error| self.fail(error))?;
                 let noted = |(chunk, slot): (_, Slot)| Some((chunk, slot, slot.noted?));
-                let Some((chunk, slot, placement)) = rivals.into_iter().find_map(noted) else {
+                let mut marked = rivals.into_iter().filter_map(noted);
+                let Some((chunk, slot, placement)) =
+                    marked.find(|it| it.2 != Placement::SUPERSEDED)
+                else {
                     return Ok(Done::Found(None));
                 };
                 let receipt = self.index.receipt(&chunk, slot).map_err(|it| self.fail(it))?;

@@ -325,6 +325,7 @@ fn a_run_is_taken_for_retired_only_until_a_successor_replaces_the_log() {
         let update = MapUpdate {
             outlived: Default::default(),
             count_is_in_doubt: false,
+            losses: Default::default(),
             since: 0,
             version,
             members,

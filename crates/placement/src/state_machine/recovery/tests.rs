@@ -1,5 +1,6 @@
 mod doubts;
 mod evictions;
+mod losses;
 mod refused;
 mod withdrawals;
 

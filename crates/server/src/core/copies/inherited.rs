@@ -14,6 +14,12 @@ pub(super) enum Inherited {
     Unmarked,
 }
 
+impl Inherited {
+    pub(super) fn with(mark: Placement) -> Inherited {
+        if mark == Placement::SUPERSEDED { Inherited::Unmarked } else { Inherited::Marked(mark) }
+    }
+}
+
 impl Copies {
     /// Every copy that is in progress now is from before the recovery. A walk over the index finds
     /// all the others.
@@ -74,7 +80,7 @@ impl Copies {
     /// For a copy that is about to be checked.
     pub(super) fn inheritance(&self, chunk: &Chunk, want: &Want) -> Option<Inherited> {
         match want {
-            Want::Report { placement, .. } => Some(Inherited::Marked(*placement)),
+            Want::Report { placement, .. } => Some(Inherited::with(*placement)),
             _ if let Some(copy) = self.table.get(chunk) => copy.inherited,
             Want::Reclaim if self.is_reporting => Some(Inherited::Unmarked),
             _ => None,
