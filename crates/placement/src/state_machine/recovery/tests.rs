@@ -482,7 +482,7 @@ fn one_servers_key_cannot_change_the_bytes_of_a_chunk_that_no_voter_remembers() 
                 assert!(log.shows("run/1", b"frame") != Some(false), "readers get made-up bytes");
                 log.claim(server, "run/1", b"frame", MARKED);
             }
-            assert_eq!(log.claim(7, "run/1", b"made up", MARKED), Outcome::Conflict);
+            assert_eq!(log.claim(7, "run/1", b"made up", MARKED), Outcome::Superseded);
             assert_eq!(log.shows("run/1", b"frame"), Some(true), "the true copies are turned away");
             assert_eq!(log.state_machine.counters().bytes, 3 + 5);
         }
@@ -511,7 +511,7 @@ fn a_last_copy_is_shown_with_its_receipt_or_once_nobody_is_awaited_and_no_lateco
         log.apply(settles);
         assert_eq!(log.shows("run/1", b"frame"), Some(true));
         log.register(7);
-        assert_eq!(log.claim(7, "run/1", b"made up", MARKED), Outcome::Conflict);
+        assert_eq!(log.claim(7, "run/1", b"made up", MARKED), Outcome::Superseded);
         assert_eq!(log.shows("run/1", b"frame"), Some(true));
     }
 }
