@@ -47,7 +47,7 @@ impl Mappings {
 }
 
 impl Mapping {
-    /// Returns false, with nothing written, if this is a write for the kernel.
+    /// Returns false if this is a write for the kernel.
     pub fn try_write(&self, file: &fs::File, offset: u64, parts: &[&[u8]]) -> bool {
         let len: usize = parts.iter().map(|part| part.len()).sum();
         len >= MIN_WRITE_BYTES && lock(&self.0).overwrite(file, offset as usize, parts)

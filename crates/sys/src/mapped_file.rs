@@ -5,6 +5,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::{ptr, slice};
 
+use crate::bus_error::guard_mapping;
 use crate::copy_streaming;
 
 /// What Linux maps in one fault.
@@ -28,15 +29,24 @@ pub struct MappedFile {
 unsafe impl Send for MappedFile {}
 
 impl MappedFile {
-    /// Writes `parts` one after another, past the processor's cache. Returns false, with nothing
-    /// written, unless the file has all its pages up to their end.
-    ///
-    /// If somebody cuts the file short during the call, SIGBUS ends the process.
+    /// Writes `parts` one after another, past the processor's cache. Returns false unless the file
+    /// has all its pages up to their end. Some may be written all the same, if it was cut short meanwhile.
     pub fn overwrite(&mut self, file: &File, offset: usize, parts: &[&[u8]]) -> bool {
         let len = parts.iter().map(|part| part.len()).sum();
         if len == 0 || !self.cover(file, offset.saturating_add(len)) {
             return false;
         }
+        // SAFETY: it is this value's whole mapping, and the value is borrowed mutably.
+        let is_written =
+            unsafe { guard_mapping(self.start, self.len, || self.copy(offset, len, parts)) };
+        if !is_written {
+            *self = MappedFile::default();
+        }
+        is_written
+    }
+
+    /// Call only for a range that is covered.
+    fn copy(&mut self, offset: usize, len: usize, parts: &[&[u8]]) {
         // tmpfs maps a page as writable even for a read, and only a read maps its neighbours too.
         // `MADV_POPULATE_READ` takes three times as long, since it moves each page to the active list.
         while self.touched < offset + len {
@@ -48,7 +58,6 @@ impl MappedFile {
         // these bytes through the file, but here they are only written.
         let target = unsafe { slice::from_raw_parts_mut(self.start.add(offset), len) };
         copy_streaming(target, parts.iter().copied());
-        true
     }
 
     /// Sees to it that the mapping reaches `end`, and says whether the file's pages do.
@@ -142,5 +151,24 @@ mod tests {
         assert_eq!([1, 0].map(&mut overwrite), [false, true]);
         file.write_all_at(&[1; PAGE], PAGE as u64).unwrap();
         assert!(overwrite(2));
+    }
+
+    #[test]
+    fn a_file_that_is_cut_short_during_a_write_does_not_end_the_process() {
+        let (file, mut mapped) =
+            (tempfile::tempfile_in("/dev/shm").unwrap(), MappedFile::default());
+        let mut bytes = vec![0; 16 << 20];
+        for round in 0..10 {
+            file.write_all_at(&bytes, 0).unwrap();
+            bytes.fill(round);
+            assert!(mapped.overwrite(&file, 0, &[&bytes]));
+            let mut last = [0];
+            file.read_exact_at(&mut last, bytes.len() as u64 - 1).unwrap();
+            assert_eq!(last, [round]);
+            std::thread::scope(|scope| {
+                scope.spawn(|| file.set_len(0).unwrap());
+                while mapped.overwrite(&file, 0, &[&bytes]) {}
+            });
+        }
     }
 }

@@ -7,6 +7,9 @@ A real server whose segments were punched did not crash, since it refused writes
 
 **Fix.** The look at the size before each write also counts the file's blocks. If there are fewer, the file is searched anew.
 
-## Still open
+## A cut during the copy
 
-If another program cuts a segment short during the copy itself, SIGBUS ends the server. Only a signal handler could prevent that, and it costs no more than a kill.
+If another program cut a segment short during the copy itself, SIGBUS ended the server. A handler now replaces the mapping with anonymous memory, and the write is made again by the kernel (`crates/sys/src/bus_error.rs`).
+The store then finds the shortened file as it does after any other cut. Any other SIGBUS ends the process as before. The cost is three stores for each write; not measured.
+
+`a_file_that_is_cut_short_during_a_write_does_not_end_the_process` dies of SIGBUS without the handler.
