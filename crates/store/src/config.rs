@@ -6,12 +6,16 @@ use std::thread::available_parallelism;
 
 use chunkcast_wire::{ClusterId, ServerId};
 
+use crate::Neighbours;
+
 #[derive(Clone, Debug)]
 pub struct StoreConfig {
     pub cluster: ClusterId,
     pub server: ServerId,
     /// The space that the store may use. With `None`, only the file system limits it.
     pub capacity_bytes: Option<u64>,
+    /// The server's other stores. Each has the same capacity, and gives up some for one that holds more.
+    pub neighbours: Neighbours,
     /// The largest size to which a segment file grows. A store with little space uses smaller ones.
     pub segment_bytes: u32,
     /// Chunks are refused when less than this is free, which leaves room for notes and frees.
@@ -34,6 +38,7 @@ impl StoreConfig {
             cluster,
             server,
             capacity_bytes: None,
+            neighbours: Neighbours::none(),
             segment_bytes: 256 << 20,
             reserve_bytes: 128 << 20,
             voter_space: VoterSpace::default(),

@@ -13,6 +13,7 @@ mod job;
 mod journal;
 mod label;
 mod log_binding;
+mod neighbours;
 mod pool;
 mod record;
 #[cfg(feature = "faults")]
@@ -31,6 +32,7 @@ pub use buffer::assembler;
 pub use config::{Meter, OpenError, Pulse, StoreConfig, VoterSpace, write_lanes_for};
 pub use job::*;
 pub use log_binding::LogBinding;
+pub use neighbours::Neighbours;
 #[cfg(feature = "faults")]
 pub use rot::rot;
 pub use segments::SEGMENT_PREFIX;

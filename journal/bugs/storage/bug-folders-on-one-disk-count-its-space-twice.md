@@ -1,4 +1,4 @@
-# Two data folders on one disk count its space twice (open)
+# Two data folders on one disk count its space twice
 
 ## How it showed
 
@@ -6,14 +6,18 @@ Found by an independent test of the operator's tools. Data folders that share a 
 
 `more_data` names a second folder on the `data` disk.
 
-## Cause, by reading
+## Cause
 
 `DiskSet::space` (crates/server/src/core/disk_set.rs) adds the stores' figures, and nothing compares their devices.
 
 ## Fix
 
-Open. No fix has been tried.
+A server's stores on one device divide its free space, and all of them leave the reserve of a voter there.
+
+## Cost
+
+Folders on one device that have a project quota each are counted short. Datasets that share a pool have different devices, and still count its space once each.
 
 ## Test
 
-`scripts/repro/folders-on-one-disk-count-its-space-twice` is expected to fail. CI leaves it out, since it needs several GB of memory.
+`stores_on_one_file_system_count_its_space_once_and_all_leave_the_voters_reserve`, and `scripts/repro/folders-on-one-disk-count-its-space-twice`.

@@ -20,6 +20,7 @@ mod stamp;
 use std::collections::BTreeSet;
 use std::io;
 use std::net::TcpListener;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::RecvTimeoutError;
@@ -33,7 +34,7 @@ use chunkcast_net::{
     STREAMS_MAX, keys,
 };
 use chunkcast_store::{
-    Failure, Job, OpenError, Recovered, Store, StoreConfig, VoterSpace, Workers,
+    Failure, Job, Neighbours, OpenError, Recovered, Store, StoreConfig, VoterSpace, Workers,
 };
 use chunkcast_voter::Genesis;
 use chunkcast_wire::{Addr, ClusterId, ClusterMap, Role, SeatId, ServerId, Site, VoterState};
@@ -389,10 +390,10 @@ fn open_stores(
     open_disk: &Arc<OpenDisk>,
 ) -> Result<Vec<Option<Opened>>, ServerError> {
     let mounts = Mounts::of(file, cluster.id).with_system_disk(file.may_use_system_disk(cluster));
-    let opener = |folder: &PathBuf| {
+    let opener = |(folder, neighbours): (&PathBuf, Neighbours)| {
         let mounts = mounts.clone();
         let (path, open_disk) = (folder.join(CHUNKS_FOLDER), open_disk.clone());
-        let mut config = StoreConfig { open_files, ..file.store_config(cluster) };
+        let mut config = StoreConfig { open_files, neighbours, ..file.store_config(cluster) };
         if *folder == file.data {
             config.voter_space = voter_space.clone();
         }
@@ -401,13 +402,19 @@ fn open_stores(
             make_private(&path);
             let disk = locks::outwait_ended_holder(&path, || open_disk(&path));
             let disk = disk.map_err(|error| ServerError::Folder { path: path.clone(), error })?;
+            let neighbours = config.neighbours.clone();
             let (store, recovered) = Store::open(disk, config)?;
+            let about = path
+                .metadata()
+                .map_err(|error| ServerError::Folder { path: path.clone(), error })?;
+            neighbours.set_file_system(about.dev());
             let site = mounts.site_of_opened(&path, recovered.identity.session > 0, was_overruled);
             Ok(((store, recovered), site))
         })
     };
     let folders = || file.data_folders();
-    let opened = opening::open_side_by_side(folders().map(opener).collect(), HUNG_AFTER)?;
+    let openers = folders().zip(Neighbours::of(folders().count())).map(opener);
+    let opened = opening::open_side_by_side(openers.collect(), HUNG_AFTER)?;
     let (mut stores, mut trouble) = (Vec::new(), None);
     for (folder, opened) in folders().zip(opened) {
         let hung = || ServerError::Folder { path: folder.clone(), error: stopped_answering() };

@@ -1,5 +1,6 @@
 //! How much space segments may take, and how large they should therefore be.
 
+use crate::neighbours::Usage;
 use crate::{BLOCK, StoreConfig};
 
 /// A store has about this many segments, unless that would make them smaller than the usual
@@ -56,18 +57,24 @@ impl Budget {
     pub(super) fn new(config: &StoreConfig, file_system_free_bytes: u64, taken: Taken) -> Budget {
         let signed = |bytes: u64| bytes.min(1 << 62) as i64;
         let voter = &config.voter_space;
-        let reserve = config.reserve_bytes + voter.reserve_bytes();
-        let mut growth_bytes = signed(file_system_free_bytes) - signed(reserve);
+        let capacity = config.capacity_bytes.unwrap_or(0);
+        let overhead = JOURNAL_BYTES.min(capacity / JOURNAL_SHARE) + taken.index_bytes;
+        let most = capacity / VOTER_RESERVE_SHARE + voter.used_bytes();
+        let usage = Usage {
+            kept_bytes: overhead + taken.file_bytes - taken.free_file_bytes,
+            voter_bytes: voter.used_bytes() + voter.reserve_bytes().min(most),
+            voter_reserve_bytes: voter.reserve_bytes(),
+        };
+        let share = config.neighbours.share(usage, capacity);
+        let reserve = config.reserve_bytes + share.voter_reserve_bytes;
+        let mut growth_bytes =
+            (signed(file_system_free_bytes) - signed(reserve)) / signed(share.stores);
         let mut voter_quota_bytes = None;
-        if let Some(capacity) = config.capacity_bytes {
-            let journal = JOURNAL_BYTES.min(capacity / JOURNAL_SHARE);
-            let most = capacity / VOTER_RESERVE_SHARE + voter.used_bytes();
-            let for_voter = voter.used_bytes() + voter.reserve_bytes().min(most);
-            let others = journal + taken.index_bytes + for_voter;
-            growth_bytes = growth_bytes.min(signed(capacity) - signed(others + taken.file_bytes));
-            let in_use = journal + taken.index_bytes + taken.file_bytes - taken.free_file_bytes;
+        if config.capacity_bytes.is_some() {
+            let used = overhead + usage.voter_bytes + taken.file_bytes;
+            growth_bytes = growth_bytes.min(signed(share.capacity_bytes) - signed(used));
             let margin = VOTER_MARGIN_BYTES.min(capacity / VOTER_MARGIN_SHARE);
-            voter_quota_bytes = Some(capacity.saturating_sub(in_use + margin));
+            voter_quota_bytes = Some(share.unused_bytes.saturating_sub(margin));
         }
         let capacity_bytes = taken.file_bytes.saturating_add_signed(growth_bytes);
         let smallest = USUAL_MIN_SEGMENT_BYTES.min(capacity_bytes / SEGMENTS_IN_A_TINY_STORE);
@@ -77,7 +84,7 @@ impl Budget {
             .max(MIN_SEGMENT_BYTES)
             .next_multiple_of(BLOCK);
         let max_open = (capacity_bytes / OPEN_SHARE / segment_bytes).clamp(1, MAX_OPEN_SEGMENTS);
-        let untouchable = config.reserve_bytes / 2 + voter.reserve_bytes();
+        let untouchable = config.reserve_bytes / 2 + share.voter_reserve_bytes;
         Budget {
             overdraft_bytes: file_system_free_bytes.saturating_sub(untouchable).min(segment_bytes),
             capacity_bytes,
@@ -105,5 +112,50 @@ impl Budget {
     /// any other.
     pub fn spare_bytes(&self) -> i64 {
         self.available_bytes().saturating_sub_unsigned(self.segment_bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chunkcast_wire::{ClusterId, ServerId};
+
+    use super::*;
+    use crate::Neighbours;
+
+    const GB: u64 = 1 << 30;
+
+    /// The first is beside a voter that wants a gigabyte.
+    fn stores(count: usize, capacity_bytes: Option<u64>) -> Vec<StoreConfig> {
+        let config = |neighbours| StoreConfig {
+            capacity_bytes,
+            neighbours,
+            ..StoreConfig::new(ClusterId(1), ServerId(1))
+        };
+        let stores = Vec::from_iter(Neighbours::of(count).into_iter().map(config));
+        stores[0].voter_space.set(0, GB);
+        stores
+    }
+
+    fn budget(config: &StoreConfig, free_bytes: u64, file_bytes: u64) -> Budget {
+        Budget::new(config, free_bytes, Taken { file_bytes, free_file_bytes: 0, index_bytes: 0 })
+    }
+
+    #[test]
+    fn what_a_store_holds_above_its_share_is_taken_from_the_others_and_not_from_the_voter() {
+        let stores = stores(3, Some(100 * GB));
+        let [old, new, _] =
+            [(0, 200), (1, 0), (2, 0)].map(|(n, held)| budget(&stores[n], 900 * GB, held * GB));
+        assert_eq!(old.voter_quota_bytes.unwrap() / GB, 99);
+        assert!(old.growth_bytes < 0);
+        assert_eq!(new.growth_bytes as u64 / GB, 49);
+    }
+
+    #[test]
+    fn stores_on_one_file_system_count_its_space_once_and_all_leave_the_voters_reserve() {
+        let stores = stores(3, None);
+        stores.iter().zip([7, 7, 8]).for_each(|(it, device)| it.neighbours.set_file_system(device));
+        let free_bytes = 11 * GB + stores[0].reserve_bytes;
+        let growth = [0, 1, 2].map(|n| budget(&stores[n], free_bytes, 0).growth_bytes as u64);
+        assert_eq!(growth, [5 * GB, 5 * GB, 11 * GB]);
     }
 }
