@@ -19,7 +19,8 @@ const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const COUNTS_AT: usize = 4096 - NOTED_COUNTS_BYTES;
 
 /// The note's bytes, then a line that says what they hold for: this boot of the kernel, and this very
-/// `seat` file as it now is. Then that file's path, and after some zeros the voter's counts.
+/// `seat` file as it now is. Then that file's path, a zero, the [identities](identity) of the folders
+/// above it on its file system, and after some zeros the voter's counts.
 ///
 /// The file is locked while its voter runs.
 #[derive(Debug)]
@@ -50,12 +51,13 @@ impl NotePlace {
         let wanted = unless_short(subject(&seat, self.generation))?.filter(|it| fits(it));
         // Another server's disk may hang.
         let may_look_at = needs_no_other_disk_than(&seat);
-        let is_gone = |seat: &Path| may_look_at(seat) && matches!(seat.try_exists(), Ok(false));
         let mut found = None;
         for (path, file, bytes) in self.notes()? {
             let is_free = || !matches!(file.try_lock(), Err(TryLockError::WouldBlock));
             let subject = bytes.get(BLANK_NOTE.len()..).unwrap_or_default();
-            let subject = subject.split(|byte| *byte == 0).next().unwrap_or_default();
+            let mut parts = subject.split(|byte| *byte == 0);
+            let [subject, folders] = [(); 2].map(|()| parts.next().unwrap_or_default());
+            let is_gone = |seat: &Path| may_look_at(seat) && is_deleted(seat, folders);
             if !self.owns(&path) {
                 // No note outlasts its folder for long, although nothing runs when that is deleted.
                 // Trying a lock would make its owner, if that is just starting, take it for in use.
@@ -78,7 +80,9 @@ impl NotePlace {
         let times = Timestamps { last_access: now, last_modification: now };
         rustix::fs::utimensat(CWD, seat, &times, AtFlags::empty())?;
         let subject = Some(subject(seat, self.generation)?).filter(|it| fits(it));
-        let bytes = [&BLANK_NOTE[..], &subject.ok_or(io::ErrorKind::InvalidFilename)?].concat();
+        let subject = subject.ok_or(io::ErrorKind::InvalidFilename)?;
+        let mut bytes = [&BLANK_NOTE[..], &subject, &[0], folders_above(seat)?.as_bytes()].concat();
+        bytes.truncate(COUNTS_AT);
         let path = self.folder.join(format!("{}{:016x}", self.prefix, rand::random::<u64>()));
         let file =
             File::options().read(true).write(true).create_new(true).mode(0o600).open(&path)?;
@@ -122,6 +126,26 @@ fn subject(seat: &Path, generation: Option<u64>) -> io::Result<Vec<u8>> {
     let boot = generation.map_or(boot.trim().into(), |it| format!("{}/{it}", boot.trim()));
     let line = format!("{boot} {} {}.{}\n", about.ino(), about.ctime(), about.ctime_nsec());
     Ok([line.as_bytes(), seat.as_os_str().as_bytes()].concat())
+}
+
+/// A line that tells a folder from those that have its path in other mount namespaces.
+fn identity(folder: &fs::Metadata) -> String {
+    format!("{} {}\n", folder.dev(), folder.ino())
+}
+
+fn folders_above(seat: &Path) -> io::Result<String> {
+    let device = fs::metadata(seat)?.dev();
+    let folders = seat.ancestors().skip(1).map_while(|it| fs::metadata(it).ok());
+    Ok(folders.take_while(|it| it.dev() == device).map(|it| identity(&it)).collect())
+}
+
+/// Whether the path ends in one of the very `folders` that it once led through. Otherwise the seat may
+/// only be out of sight, as from another container or while its disk is not mounted.
+fn is_deleted(seat: &Path, folders: &[u8]) -> bool {
+    let last = seat.ancestors().find(|it| !matches!(it.try_exists(), Ok(false)));
+    last.and_then(|it| fs::metadata(it).ok()).is_some_and(|last| {
+        folders.split_inclusive(|byte| *byte == b'\n').any(|it| it == identity(&last).as_bytes())
+    })
 }
 
 fn fits(subject: &[u8]) -> bool {
@@ -286,5 +310,17 @@ mod tests {
         assert_eq!(paths(&notes).len(), 1);
         place(&notes, 2).erase();
         assert_eq!(paths(&notes).len(), 0);
+    }
+
+    /// To another container, the same path leads into another folder.
+    #[test]
+    fn a_note_stays_while_its_folder_is_only_out_of_sight() {
+        let (notes, voter) = noted();
+        let elsewhere = TempDir::new().unwrap();
+        fs::rename(&voter, &elsewhere).unwrap();
+        fs::create_dir(&voter).unwrap();
+        place(&notes, 2).open(voter_folder().path()).unwrap();
+        fs::rename(&elsewhere, &voter).unwrap();
+        assert_eq!(says(&notes, &voter), SAID);
     }
 }
