@@ -6,6 +6,7 @@ use chunkcast_wire::{DiskNumber, NetOut, Time};
 use super::ServerCore;
 use super::copies::Want;
 use super::jobs::Purpose;
+use super::scrubber::ScrubReason;
 
 impl ServerCore {
     pub(super) fn take_disk_news(&mut self, now: Time, net: &mut NetOut) {
@@ -74,6 +75,17 @@ impl ServerCore {
                 self.on_note_found(now, (to, chunk), result, net)
             }
             (Purpose::Scrubber, Ok(Done::Listed(copies))) => {
+                // These walks claim nothing by themselves, and only a claim frees a duplicate.
+                if let Some(ScrubReason::Routine | ScrubReason::Urgent) =
+                    self.healing.scrubber.scrub_reason()
+                {
+                    for copy in copies
+                        .iter()
+                        .filter(|it| it.noted.is_some() && self.disks.may_have_twice(&it.chunk))
+                    {
+                        self.copies.want(copy.chunk.clone(), Want::Reclaim, &mut self.jobs);
+                    }
+                }
                 self.healing.scrubber.on_listed(Some(copies))
             }
             (Purpose::Renewal(chunk), result) => self.on_looked_up(chunk, disk, result),

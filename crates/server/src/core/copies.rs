@@ -249,6 +249,17 @@ impl Copies {
         }
     }
 
+    /// Whether a writer has sent the copy that is being noted, for a chunk that was committed before.
+    pub fn is_written_again(&self, chunk: &Chunk) -> bool {
+        self.table.get(chunk).is_some_and(|copy| {
+            !copy.tickets.is_empty()
+                && matches!(
+                    copy.phase,
+                    Phase::Noting { verdict: Verdict::Found(_) | Verdict::Short(_), .. }
+                )
+        })
+    }
+
     /// For an ID with a copy that is not at rest: whether a note may be expected.
     pub fn note_expected(&self, id: &ChunkId) -> Option<bool> {
         self.table

@@ -36,8 +36,8 @@ pub struct DiskSet {
     /// next tick, so to the server the disk is only slow.
     postponed: Vec<(DiskNumber, u64)>,
     complain_at: Time,
-    /// Chunks that the walk has met on several disks, as after a disk was away. Once the log has
-    /// named one of those disks as a holder, and that disk has noted it, the others free theirs.
+    /// Chunks that were written again, or that the walk has met on several disks. Once the log has
+    /// named one disk as a holder, and that disk has noted it, the others free theirs.
     duplicates: BTreeSet<Chunk>,
     last_tag: u64,
     /// For the shell.
@@ -114,6 +114,17 @@ impl DiskSet {
     /// Of all working disks together, once each has been measured.
     pub fn space(&self) -> Option<Space> {
         self.disks.values().filter(|disk| !disk.is_broken()).map(DiskHealth::space).sum()
+    }
+
+    /// A write goes where there is room now, and an earlier one may have gone elsewhere.
+    pub fn on_written_again(&mut self, chunk: &Chunk) {
+        if self.disks.len() > 1 && self.duplicates.len() < MAX_DUPLICATES {
+            self.duplicates.insert(chunk.clone());
+        }
+    }
+
+    pub fn may_have_twice(&self, chunk: &Chunk) -> bool {
+        self.duplicates.contains(chunk)
     }
 
     /// Runs the job on the disk named, or else wherever it belongs.
