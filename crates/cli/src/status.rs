@@ -15,7 +15,7 @@ use anyhow::{Context, Result, ensure};
 use chunkcast_client::{Client, ClusterStatus, Error, ServerId};
 use chunkcast_console::block_on;
 use chunkcast_net::ClusterFile;
-use chunkcast_wire::{Healing, Release, ServerStatus};
+use chunkcast_wire::{Healing, REPLICAS, Release, ServerStatus};
 use indicatif::{DecimalBytes, HumanCount};
 use serde_json::json;
 
@@ -134,6 +134,7 @@ fn health(status: &ClusterStatus, probed: &Probed) -> &'static str {
         [none, _, _] if none > 0 => "chunks-unavailable",
         _ if ClusterSpace::of(status).is_full() => "full",
         _ if status.log_is_full => "voters-full",
+        _ if undrained(status).count() < REPLICAS => "degraded",
         _ if !surveyed || short != [0; 3] || to_move > 0 => "healing",
         // Nothing is left to move, so a drained server is not missed.
         _ if status.servers.iter().any(|it| !it.up && !it.member.draining) => "degraded",
@@ -141,9 +142,29 @@ fn health(status: &ClusterStatus, probed: &Probed) -> &'static str {
         _ if !status.absent_voters.is_empty() => "degraded",
         _ if status.seats.iter().any(|seat| seat.joining.is_some()) => "degraded",
         _ if status.seats.len() < could_vote.take(status.wanted_seats).count() => "degraded",
+        _ if status.needs_every_voter => "degraded",
         _ if !status.custody.unexplained.is_empty() => "unexplained-copies",
         _ if !status.healing.balance.survives_a_rack() => "healing",
         _ => "healthy",
+    }
+}
+
+fn undrained(status: &ClusterStatus) -> impl Iterator<Item = &ServerStatus> {
+    status.servers.iter().filter(|it| !it.member.draining)
+}
+
+/// Why the cluster needs another server.
+fn lack_of_servers(status: &ClusterStatus) -> Option<&'static str> {
+    if status.leader.is_some() && undrained(status).count() < REPLICAS {
+        Some(
+            "a third server that is not drained, which every write needs; undo a drain, or add a server",
+        )
+    } else if status.needs_every_voter {
+        Some(
+            "a fourth voter, without which the log needs all three; add a server before you replace a disk",
+        )
+    } else {
+        None
     }
 }
 
@@ -180,6 +201,7 @@ fn summary(status: &ClusterStatus, probed: &Probed) -> String {
         servers => format!("; short of disk space: {}", output::list(servers)),
     };
     let waiting = waiting(status).map_or(String::new(), |it| format!("Waiting  {it}\n"));
+    let lacking = lack_of_servers(status).map_or(String::new(), |it| format!("Lacking  {it}\n"));
     let disks =
         probed.failed_disks.describe().map_or(String::new(), |it| format!("Disks    {it}\n"));
     let network =
@@ -188,6 +210,7 @@ fn summary(status: &ClusterStatus, probed: &Probed) -> String {
     format!(
         "Health   {}\n\
          {waiting}\
+         {lacking}\
          {network}\
          {disks}\
          Servers  {states}; {groups} multicast groups\n\
@@ -330,6 +353,13 @@ pub struct Drain {
 impl Drain {
     pub fn run(self, connection: &Connection) -> Result<()> {
         let (client, server) = (connection.connect(self.patience.timeout)?, self.server);
+        if !self.undo {
+            ensure!(
+                !is_needed_for_writes(&block_on(client.status())?, server),
+                "without {server}, fewer than three servers would take copies, and every write \
+                 would stop; add a server first"
+            );
+        }
         block_on(client.drain(server, !self.undo))?;
         if self.undo {
             return output::line(format_args!("{server} takes new copies again."));
@@ -342,6 +372,12 @@ impl Drain {
         await_drained(&client, server)?;
         output::line(format_args!("{server} is drained, and can be stopped."))
     }
+}
+
+fn is_needed_for_writes(status: &ClusterStatus, server: ServerId) -> bool {
+    let may_run = |it: &ServerStatus| it.up || status.is_unknown(it);
+    undrained(status).count() <= REPLICAS
+        && undrained(status).any(|it| it.member.location.server == server && may_run(it))
 }
 
 /// Waits with no limit: a drain can stand still for hours for want of space or of a majority, and go
@@ -433,17 +469,19 @@ pub struct Scrub {
 impl Scrub {
     pub fn run(mut self, connection: &Connection) -> Result<()> {
         let client = connection.connect(chunkcast_client::Options::default().timeout)?;
-        let (mut down, mut is_unknown) = (Vec::new(), false);
+        let (mut down, mut failed, mut failed_voters) = (Vec::new(), Vec::new(), Vec::new());
         if self.servers.is_empty() {
             // The copies of a fenced server no longer count, so there is nothing on it to verify.
             let status = block_on(client.status())?;
-            is_unknown = status.servers.iter().any(|it| status.is_unknown(it));
             for server in status.servers.iter().filter(|it| !it.member.fenced) {
-                let list = if server.up { &mut self.servers } else { &mut down };
-                list.push(server.member.location.server);
+                let name = server.member.location.server;
+                match status.is_unknown(server) {
+                    true if block_on(client.vitals(name)).is_err() => failed.push(name),
+                    false if !server.up => down.push(name),
+                    _ => self.servers.push(name),
+                }
             }
         }
-        let mut failed = Vec::new();
         for server in self.servers {
             match block_on(client.with_timeout(self.timeout).scrub(server)) {
                 Err(Error::Unavailable) => {
@@ -451,6 +489,10 @@ impl Scrub {
                     continue;
                 }
                 result => result.context(server)?,
+            }
+            if !scrub_voter(&client, server, self.timeout) {
+                failed_voters.push(server);
+                continue;
             }
             // The work goes on even if nobody reads about it, since the exit code covers all of it.
             let _ = output::line(format_args!(
@@ -462,10 +504,13 @@ impl Scrub {
             let failed = output::list(failed);
             problems.push(format!("silent or with no working disk, and so not verified: {failed}"));
         }
+        if !failed_voters.is_empty() {
+            let failed = output::list(failed_voters);
+            problems
+                .push(format!("their copies are verified, but their voters do not run: {failed}"));
+        }
         if !down.is_empty() {
-            let down = output::list(down);
-            let state = if is_unknown { "unknown for now" } else { "down" };
-            problems.push(format!("{state}, and so not verified: {down}"));
+            problems.push(format!("down, and so not verified: {}", output::list(down)));
         }
         if problems.is_empty() {
             Ok(())
@@ -475,14 +520,26 @@ impl Scrub {
     }
 }
 
+/// False if the server has a seat, and its voter has not verified its folder.
+fn scrub_voter(client: &Client, server: ServerId, timeout: Duration) -> bool {
+    let seated_at = || {
+        let status = block_on(client.status()).ok()?;
+        status.seats.iter().find(|seat| seat.server == server && seat.joining.is_none())?;
+        status.servers.iter().map(|it| it.member.location).find(|at| at.server == server)
+    };
+    // A voter that finds damage may lose its seat before it has answered.
+    seated_at().is_none_or(|at| {
+        block_on(client.with_timeout(timeout).scrub_voter(at)).is_ok() || seated_at().is_none()
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use chunkcast_wire::{Balance, ClusterMap, Incarnations, Location, Member};
 
     use super::*;
 
-    #[test]
-    fn five_voters_are_healthy_only_where_no_more_are_wanted() {
+    fn status(wanted_seats: usize) -> ClusterStatus {
         let addr = "10.0.0.1:7000".parse().unwrap();
         let servers =
             Vec::from_iter((0..8).map(|rack| Location { server: ServerId(rack), rack, addr }));
@@ -493,17 +550,39 @@ mod tests {
             space: None,
         };
         let balance = Balance { counted: true, ..Balance::default() };
-        let status = |wanted_seats| ClusterStatus {
+        ClusterStatus {
             leader: Some(ServerId(0)),
             seats: ClusterMap::seed(addr, &servers, &[0, 1, 2, 3, 4].map(ServerId)).seats,
             wanted_seats,
             servers: servers.iter().map(up).collect(),
             healing: Healing { surveyed: true, balance, ..Healing::default() },
             ..ClusterStatus::default()
-        };
+        }
+    }
+
+    #[test]
+    fn five_voters_are_healthy_only_where_no_more_are_wanted() {
         assert_eq!(
             [5, 7].map(|it| health(&status(it), &Probed::default())),
             ["healthy", "degraded"]
         );
+    }
+
+    #[test]
+    fn a_log_that_needs_every_voter_is_not_healthy() {
+        let status = ClusterStatus { needs_every_voter: true, ..status(5) };
+        assert_eq!(health(&status, &Probed::default()), "degraded");
+    }
+
+    #[test]
+    fn three_servers_must_stay_undrained() {
+        let mut status = status(5);
+        let mut drain = |server: u16| {
+            let is_refused = is_needed_for_writes(&status, ServerId(server));
+            status.servers[usize::from(server)].member.draining = true;
+            (is_refused, health(&status, &Probed::default()))
+        };
+        assert!((0..5).all(|server| drain(server) == (false, "healthy")));
+        assert_eq!(drain(5), (true, "degraded"));
     }
 }

@@ -34,6 +34,7 @@ mod listed;
 mod own_prefixes;
 mod restrictions;
 mod run_life;
+mod scrubbing;
 
 pub use bytes::Bytes;
 pub use chunkcast_net::ClusterFile;

@@ -80,7 +80,7 @@ impl SeatFile {
         if !disk.list()?.iter().any(|name| name == SEAT_FILE) {
             return Err(OpenError::NoSeat);
         }
-        let file = disk.open(SEAT_FILE, Access::Buffered)?;
+        let file = disk.open_read_only(SEAT_FILE, Access::Buffered)?;
         let mut bytes = vec![0; file.size()?.min(MAX_BYTES) as usize];
         file.read_at(0, &mut bytes)?;
         SeatFile::decode(&bytes)

@@ -48,6 +48,8 @@ pub(crate) struct RecoveryRound {
     excused: BTreeSet<ServerId>,
     /// Seats that have spoken, and have no vote as far as this disk knows.
     strangers: BTreeMap<SeatId, ServerId>,
+    /// Founders that were given other voters than this one was.
+    dissenters: BTreeSet<SeatId>,
     fence: Fence,
 }
 
@@ -99,6 +101,7 @@ impl RecoveryRound {
             emptied,
             excused,
             strangers,
+            dissenters: BTreeSet::new(),
             fence: Fence::None,
         }
     }
@@ -133,6 +136,11 @@ impl RecoveryRound {
         if self.strangers.len() < MAX_REPORTS {
             self.strangers.insert(seat, server);
         }
+    }
+
+    /// Returns whether that is news.
+    pub fn on_dissenter(&mut self, seat: SeatId) -> bool {
+        self.dissenters.len() < MAX_REPORTS && self.dissenters.insert(seat)
     }
 
     pub fn on_report(&mut self, now: Time, from: SeatId, nonce: u64, report: Report) {
@@ -216,18 +224,21 @@ impl RecoveryRound {
         if !rests_on_trust && reports().any(|report| report.leading && report.term == term) {
             return Some(Finding { term, floor, basis: Basis::Proof });
         }
-        // Voters that these disks have never heard of may be starting too.
-        if !has_cover(&|_| true) && self.excused.is_empty() && waited < timing.long_grace {
+        let copies = self.reports.values().chain([own]).filter(|it| it.is_copy).count();
+        let is_bad_cover = rests_on_trust && copies + self.emptied.len() > BAD_DISKS;
+        // Voters that these disks have never heard of may be starting too, or be about to call.
+        if (is_bad_cover || !has_cover(&|_| true))
+            && self.excused.is_empty()
+            && waited < timing.long_grace
+        {
             return None;
         }
         if let Some(promise) = self.promise() {
             let term = term.max(promise);
-            let copies = self.reports.values().chain([own]).filter(|it| it.is_copy).count();
-            let known_bad = copies + self.emptied.len();
             let basis = match has_cover(&|it| it.term >= promise) {
                 false if self.excused.is_empty() => Basis::NoCover,
                 false => Basis::Trust,
-                true if rests_on_trust && known_bad > BAD_DISKS => Basis::BadCover,
+                true if is_bad_cover => Basis::BadCover,
                 true if rests_on_trust => Basis::Trust,
                 true => Basis::Proof,
             };

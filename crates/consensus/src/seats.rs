@@ -34,6 +34,11 @@ impl Seats {
         Seats { version: 1, issued, voters, learners: BTreeMap::new() }
     }
 
+    /// Whether both are the first seats of a log, and differ.
+    pub(crate) fn are_founded_otherwise(&self, other: &Seats) -> bool {
+        (self.version, other.version) == (1, 1) && self != other
+    }
+
     /// Voters, then learners.
     pub fn all(&self) -> impl Iterator<Item = (SeatId, ServerId)> + '_ {
         self.voters.iter().chain(&self.learners).map(|(seat, server)| (*seat, *server))
@@ -54,6 +59,11 @@ impl Seats {
     /// Not always just over half: three voters that have been four need all three.
     pub fn majority(&self) -> usize {
         (self.voters.len() + usize::from(self.vacant().is_some())) / 2 + 1
+    }
+
+    /// Whether they are three that have been four.
+    pub fn are_all_needed(&self) -> bool {
+        self.vacant().is_some()
     }
 
     /// The fourth vote, while nobody has it.

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::io::ErrorKind::{NotFound, UnexpectedEof};
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
@@ -150,6 +151,25 @@ impl LogWriter {
     /// this is for an idle log, and waits for none.
     pub fn check_in_place(&self) -> io::Result<()> {
         self.0.try_lock().map_or(Ok(()), |segments| segments.check_in_place())
+    }
+
+    /// Reads every record from the device, and holds up no write.
+    pub fn verify(&self) -> io::Result<()> {
+        let segments = || self.0.lock().expect("no write panics");
+        let (disk, salt, files, mut end) = {
+            let it = segments();
+            (it.disk.clone(), it.salt, it.files.clone(), it.next_number)
+        };
+        for (name, _) in files.iter().rev() {
+            let first = first_number(name).expect("it was listed by that");
+            let verified = verify_segment(&*disk, name, first..end, salt);
+            // It may have been trimmed meanwhile.
+            if segments().files.iter().any(|(kept, _)| kept == name) {
+                verified?;
+            }
+            end = first;
+        }
+        Ok(())
     }
 
     pub fn reserve_bytes(&self) -> u64 {
@@ -300,6 +320,22 @@ impl Segments {
         }
         Ok(())
     }
+}
+
+fn verify_segment(disk: &dyn Disk, name: &str, numbers: Range<u64>, salt: u32) -> io::Result<()> {
+    let file = disk.open_read_only(name, Access::Buffered)?;
+    file.drop_cache()?;
+    let mut bytes = vec![0; file.size()? as usize];
+    file.read_at(0, &mut bytes)?;
+    let mut rest = &bytes[..];
+    for number in numbers {
+        let Some((_, body)) = intact(rest, salt).filter(|(found, _)| *found == number) else {
+            let text = format!("record {number} of {name} is damaged");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, text));
+        };
+        rest = &rest[HEADER_BYTES + body.len()..];
+    }
+    Ok(())
 }
 
 /// Leaves out the zeros at the end, but for less than a block of them.

@@ -101,7 +101,7 @@ impl Leader {
         // These bypass the intake, which would hand them to the next leader when they are stale.
         let mut batch = Vec::new();
         let [renewal, forget] = self.copysets.due(now, state_machine, !self.is_rationed);
-        let upkeep = [expiry, renewal, forget];
+        let upkeep = [expiry, renewal, forget, state_machine.excuse_beside_drained_servers()];
         let commands =
             self.fences_and_silences(now, state_machine).chain(upkeep.into_iter().flatten());
         commands.for_each(|command| command.append_to(&mut batch));
@@ -184,7 +184,9 @@ impl Leader {
                 self.healer.on_changed(now, id, entry, state_machine.map())
             }
             Notice::Retired(target) => self.healer.on_retired(target, state_machine.index()),
-            Notice::Admitted { server, .. } => self.liveness.on_admitted(now, *server),
+            Notice::Admitted { server, admission, .. } => {
+                self.liveness.on_admitted(now, *server, admission)
+            }
             _ => {}
         }
     }
@@ -249,7 +251,7 @@ impl Leader {
         self.has_begun_healing = true;
         let is_up = |server| self.liveness.route(now, server).is_some();
         let can_rebuild = |server| is_up(server) && !space(server).is_some_and(|it| it.is_full());
-        let mut advice = self.healer.advise(now, applier, &mut survey.backlog, can_rebuild);
+        let mut advice = self.healer.advise(now, applier, &mut survey.backlog, is_up, can_rebuild);
         let servers = healer::Servers { is_up: &is_up, space };
         self.healer.balance(now, applier, survey, &servers, &mut advice, out);
         Some(advice)

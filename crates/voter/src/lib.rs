@@ -21,6 +21,7 @@ mod follower_groups;
 mod followers;
 mod gauge;
 mod headroom;
+mod inspection;
 mod intake;
 mod leader;
 mod lookahead;

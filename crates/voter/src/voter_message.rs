@@ -17,7 +17,7 @@ use crate::headroom::RoomFor;
 use crate::leader::progress::LagCause;
 use crate::snapshot::{Copied, Page};
 
-const VERSION: u8 = 7;
+const VERSION: u8 = 8;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum VoterMessage {

@@ -440,6 +440,10 @@ pub struct ClusterStatus {
     pub seats: Vec<Seat>,
     /// How many voters the cluster keeps, if it has the servers.
     pub wanted_seats: usize,
+    /// Three voters that have been four: the log stops without any one of them.
+    pub needs_every_voter: bool,
+    /// Servers that are not heard, and may be attached to another voter or on their way to one.
+    pub unknown_servers: Vec<ServerId>,
     /// Servers whose seats are silent, behind or damaged. Such a server may be up, with a new disk.
     pub absent_voters: Vec<ServerId>,
     /// A majority runs, but some of it may be on old disks. There is no leader until these servers'
@@ -466,13 +470,9 @@ pub struct ClusterStatus {
 }
 
 impl ClusterStatus {
-    /// Whether nothing is known of a server that is not up. Only a leader is told of all servers, so with
-    /// none it may be attached to another voter. A follower whose leader is late names it and gives its own
-    /// view, so only a count of copies shows that the view is a leader's.
+    /// Whether nothing is known of a server that is not up.
     pub fn is_unknown(&self, server: &ServerStatus) -> bool {
-        let Healing { surveyed, short, .. } = self.healing;
-        let is_leaders_view = self.leader.is_some() && (surveyed || short != [0; 3]);
-        !is_leaders_view && !server.up && !server.member.fenced
+        self.unknown_servers.contains(&server.member.location.server)
     }
 }
 

@@ -72,8 +72,8 @@ pub const REPEAT_SPACE_REPORTS: Duration = ms(2000);
 /// Voters that are short of space say so on every tick. The leader counts on neither such a report
 /// nor a silent voter after this long.
 pub const VOTER_SPACE_REPORT_LIFE: Duration = ms(1000);
-/// After `recover`, how often the successor log tells the servers that have not joined it.
-pub const ANNOUNCE_SUCCESSOR: Duration = ms(1000);
+/// How often a leader sends its map to servers that may be following an older log.
+pub const ANNOUNCE_MAP: Duration = ms(1000);
 /// Time for a leader that is stopped on purpose to pass the lead on.
 pub const HAND_OVER_AT_STOP: Duration = ms(150);
 

@@ -14,8 +14,12 @@ Each voter made the log's first state from its own file, and nothing compared th
 
 The entry that founds the log carries the leader's list of servers, and every voter starts from that.
 
-Files that differ in `voters` are not covered, and were not tried. Tables that have diverged already are not mended.
+Files that differ in `voters` give majorities that need not overlap. So a founder does not count the answer of one that was given other voters, and logs both lists.
+At a first start the founders must answer each other, so the log waits, and `status` names those that it waits for.
+
+Tables that have diverged already are not mended.
 
 ## Test
 
 `founders_whose_files_differed_keep_one_table` in `crates/placement/src/state_machine/opening.rs`.
+`a_founder_waits_for_one_that_was_given_other_voters` in `crates/consensus/src/replica/recovery.rs`.

@@ -21,18 +21,13 @@ With no leader, a server that the answering voter does not hear is `unknown`, un
 ## A leader that is late or new
 
 A follower that gets no status from its leader within 500 ms gives its own view, and names that leader. Servers that were attached to other voters were then `down`: 64 of 80 in the test. So were 48 in a new leader's first answer.
-Only a leader counts copies. So a server is now `unknown` too while the status has neither a finished count nor a chunk that is short of copies. No message changed.
+So were the servers of a voter that had just fallen silent, until they had turned to another, and `scrub` skipped them and failed.
 
-That has a cost. While a leader counts and has found nothing, as after an election, a dead server is `unknown` until it is fenced or the count ends. A count of 100 million records [took 57 s](../../decisions/placement-table.md).
-The gauge of servers that are down leaves it out meanwhile, so `ChunkcastServersDown` starts its two minutes again. A field that says whose view it is would avoid that.
-To tell a follower's view by the leader's own server being unheard was tried, and failed in the test.
-
-## Still open
-
-When a voter falls silent, the servers that were attached to it are `down` until they have turned to another. The leader has heard nothing of them, as of dead ones. No fix was tried.
-`the_heir_of_a_silent_leader_calls_no_running_server_down`, in the voter's `tests/upkeep.rs`, is expected to fail.
+The status now lists the unknown servers itself. To a leader, those are the ones whose voter fell silent in the last 3 s, and in its own first 3 s those that it has not heard, unless the log records their silence.
+`scrub` asks such a server directly. A server that dies together with its voter, or during an election, is thus `unknown` for 3 s before it is `down`.
 
 ## Test
 
 `with_no_leader_no_running_server_is_called_down` and `a_log_that_lacks_half_of_its_voters_does_not_say_that_most_are_away`, in `crates/cli/tests/end_to_end/honest_answers.rs`.
 `a_status_that_the_leader_does_not_give_in_time_calls_no_running_server_down` and `a_leader_that_was_just_elected_calls_no_running_server_down`, in the voter's `tests/upkeep.rs`.
+`the_heir_of_a_silent_leader_calls_no_running_server_down` and `the_servers_of_a_silent_follower_are_not_called_down` are there too.

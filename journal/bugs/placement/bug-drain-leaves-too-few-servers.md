@@ -1,4 +1,4 @@
-# `drain` leaves fewer than three servers, and `status` says `healthy` (open)
+# `drain` leaves fewer than three servers, and `status` says `healthy`
 
 ## How it showed
 
@@ -6,14 +6,18 @@ Found by an independent test of the operator's tools. `drain` leaves fewer than 
 
 Three of five servers are drained, in a cluster that holds no chunk. With chunks, `status` says `healing` instead.
 
-## Cause, by reading
+## Cause
 
 `Command::Drain` has no floor (crates/placement/src/state_machine.rs), and `health` (crates/cli/src/status.rs) does not look at the count of groups. `doctor` counts draining servers' space as free.
 
 ## Fix
 
-Open. No fix has been tried.
+`drain` refuses a running server that is one of the last three. If fewer are left all the same, as when one was dead, `status` says `degraded` and why.
+
+## Cost
+
+In a cluster of three, a running server's successor must be added before it is drained.
 
 ## Test
 
-`scripts/repro/drain-leaves-too-few-servers` is expected to fail.
+`three_servers_must_stay_undrained`, and `scripts/repro/drain-leaves-too-few-servers`, which runs in CI.

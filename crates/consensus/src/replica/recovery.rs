@@ -143,6 +143,18 @@ impl Replica {
     }
 
     pub(super) fn on_report(&mut self, from: Sender, nonce: u64, report: Report) {
+        // Their majorities need not overlap.
+        if self.seats.are_founded_otherwise(&report.seats) {
+            if self.recovery_state.recovery_round().is_some_and(|it| it.on_dissenter(from.seat)) {
+                let [own, theirs] = [&self.seats, &report.seats]
+                    .map(|it| Vec::from_iter(it.voters.values().map(|it| it.0)));
+                tracing::error!(
+                    "this server ran `init` with voters = {own:?}, and another with {theirs:?}. Give \
+                     all the same cluster file, move the odd ones' data folders aside, and run `init` there again"
+                );
+            }
+            return;
+        }
         // The longest log may be that of a learner which has yet to hear that it was promoted. It is
         // then the others' floor, so none of them stands, and nothing else would tell it.
         let has_news = report.seats.version > self.seats.version && self.seats.votes(from.seat);
@@ -286,6 +298,31 @@ mod tests {
         for (term, granted) in [(7, false), (8, true)] {
             tell(&mut replica, 3, term, Body::AskVote { kind: VoteKind::Real, last, commit: last });
             assert_eq!(replica.raft.vote == 3, granted);
+        }
+    }
+
+    #[test]
+    fn a_founder_waits_for_one_that_was_given_other_voters() {
+        let seats =
+            |servers: [u16; 3]| [0, 1, 2].map(|n| (SeatId(n as u64 + 1), ServerId(servers[n])));
+        for (third, goes_on) in [(3, true), (4, false)] {
+            let (disk, cluster, me) = (SimDisk::new(1).shared(), ClusterId(1), SeatId(1));
+            found(&*disk, cluster, me, &seats([1, 2, 3])).unwrap();
+            let (mut replica, _) =
+                Replica::open(disk, Config::new(cluster, 1), None, Time::ZERO).unwrap();
+            for now in (0..100).map(|step| Time(step * 100_000_000)) {
+                replica.poll(now);
+                while let Some(output) = replica.next_output() {
+                    let Output::Send { to, message } = output else { continue };
+                    let Body::RecoveryRound { nonce, promise } = message.body else { continue };
+                    let theirs = seats([1, 2, if to == ServerId(2) { third } else { 3 }]);
+                    let (term, seats) = (promise.max(1), crate::Seats::founding(&theirs));
+                    let report = Box::new(Report { term, seats, ..replica.report() });
+                    let body = Body::Report { nonce, report };
+                    replica.on_message(now, to, PeerMessage::new(message.to, me, 1, term, body));
+                }
+            }
+            assert_eq!(replica.floor().is_some(), goes_on);
         }
     }
 }

@@ -14,12 +14,13 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use chunkcast_wire::{
-    HistoryStatus, Incarnations, LogPosition, REPLICAS, ServerId, ServerProgress, Session,
+    HistoryStatus, Incarnations, LogPosition, REPLICAS, RecoveryStep, ServerId, ServerProgress,
+    Session,
 };
 use serde::{Deserialize, Serialize};
 
 use super::StateMachine;
-use crate::Summons;
+use crate::{Command, Summons};
 
 /// A position from before so many epochs is taken to be in the log.
 const MAX_EPOCHS: usize = 1024;
@@ -183,7 +184,7 @@ impl StateMachine {
         positions
     }
 
-    /// Whether [`Command::Shown`](crate::Command::Shown) may tell the log something. A voter that
+    /// Whether [`Command::Shown`] may tell the log something. A voter that
     /// only lags lacks the position too, which is why the log itself has to judge.
     pub fn needs_showing(&self, server: ServerId, position: Option<LogPosition>) -> bool {
         let History { unheard, ahead, .. } = &self.history;
@@ -194,7 +195,7 @@ impl StateMachine {
         }
     }
 
-    /// Whether [`Command::Succeeded`](crate::Command::Succeeded) may tell the log something.
+    /// Whether [`Command::Succeeded`] may tell the log something.
     pub fn needs_word_of_successor(&self, server: ServerId) -> bool {
         !self.is_foreign(server) || self.history.unheard.contains_key(&server)
     }
@@ -313,14 +314,34 @@ impl StateMachine {
 
     /// Fenced servers count among the unheard, since they may have returned in the part that was lost.
     fn end_roll_call_if_safe(&mut self) {
-        let history = &mut self.history;
-        let unsure = history.unheard.keys().chain(&self.copysets.forgetful);
-        if history.is_calling()
-            && history.unheard.values().all(|it| *it < Awaited::EvenAlone)
-            && !self.copysets.could_hide_a_commit(&unsure.copied().collect())
-        {
-            history.unheard.values_mut().for_each(|it| *it = Awaited::No);
+        if self.can_end_roll_call(self.history.unheard.keys()) {
+            self.history.unheard.values_mut().for_each(|it| *it = Awaited::No);
         }
+    }
+
+    /// Whether one is open, and needs none of these servers.
+    fn can_end_roll_call<'a>(&'a self, unheard: impl Iterator<Item = &'a ServerId>) -> bool {
+        let unsure = unheard.chain(&self.copysets.forgetful);
+        self.history.is_calling()
+            && self.history.unheard.values().all(|it| *it < Awaited::EvenAlone)
+            && !self.copysets.could_hide_a_commit(&unsure.copied().collect())
+    }
+
+    /// The command that ends a roll call, if only servers that were drained and fenced before it began
+    /// make the silent ones too many. The rule does not do that itself, since old logs must replay as
+    /// they ran.
+    pub fn excuse_beside_drained_servers(&self) -> Option<Command> {
+        let is_gone = |server: &ServerId| {
+            !self.history.awaits(*server)
+                && self.map().members.get(server).is_some_and(|it| it.fenced && it.draining)
+        };
+        let unheard = self.history.unheard.keys();
+        let is_due = unheard.clone().any(is_gone)
+            && self.can_end_roll_call(unheard.filter(|it| !is_gone(it)));
+        is_due.then(|| {
+            let (roll_call, servers) = (self.history.called_at, self.history.awaited().collect());
+            Command::Recover(RecoveryStep::Excuse { roll_call, servers })
+        })
     }
 
     pub(super) fn on_succeeded(&mut self, server: ServerId) {

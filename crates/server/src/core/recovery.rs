@@ -159,8 +159,13 @@ impl ServerCore {
         update: MapUpdate,
         net: &mut NetOut,
     ) {
-        let foundings = update.founding.zip(self.attachment.map().founding);
-        if foundings.is_some_and(|(announced, own)| announced.succeeds(own)) {
+        let map = self.attachment.map();
+        let foundings = update.founding.zip(map.founding);
+        let [announced_seat, own_seat] =
+            [&update.seats, &map.seats].map(|seats| seats.iter().map(|seat| seat.id).max());
+        if foundings.is_some_and(|(announced, own)| announced == own) && announced_seat > own_seat {
+            self.attachment.on_announced(now, from, update, net);
+        } else if foundings.is_some_and(|(announced, own)| announced.succeeds(own)) {
             let announced = update.founding;
             self.attachment.on_announced(now, from, update, net);
             if self.attachment.map().founding != announced

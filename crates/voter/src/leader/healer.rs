@@ -5,8 +5,9 @@
 
 mod balancer;
 mod repair_tasks;
+mod revival;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use balancer::Balancer;
@@ -17,6 +18,7 @@ use chunkcast_wire::{
     ServerId, Time,
 };
 use repair_tasks::{Choice, RepairTasks};
+use revival::Revival;
 
 use crate::Out;
 use crate::applier::Applier;
@@ -43,6 +45,7 @@ pub(crate) struct Advice {
 pub(crate) struct Healer {
     balancer: Balancer,
     repair_tasks: RepairTasks,
+    revival: Revival,
     next_round: Time,
     /// How many of the queue's first records have been asked for. It only spares asking again.
     fetched_ahead: usize,
@@ -55,6 +58,7 @@ impl Healer {
         Healer {
             balancer: Balancer::new(term),
             repair_tasks: RepairTasks::default(),
+            revival: Revival::default(),
             next_round: Time::ZERO,
             fetched_ahead: 0,
             meters: Default::default(),
@@ -85,6 +89,7 @@ impl Healer {
     pub fn on_changed(&mut self, now: Time, id: &ChunkId, entry: &Entry, map: &ClusterMap) {
         self.balancer.on_changed(now, id, entry, map);
         self.repair_tasks.finish(now, id);
+        self.revival.on_changed(now, id);
     }
 
     pub fn on_retired(&mut self, target: &Retirable, index: u64) {
@@ -116,7 +121,8 @@ impl Healer {
         self.balancer.advise(now, applier, servers, &mut self.repair_tasks, advice);
     }
 
-    pub fn tick(&mut self, now: Time, backlog: &mut Backlog) {
+    pub fn tick(&mut self, now: Time, servers_up: BTreeSet<ServerId>, backlog: &mut Backlog) {
+        self.revival.tick(now, servers_up, backlog);
         for (id, server) in self.repair_tasks.take_overdue(now) {
             backlog.retry(now, &id, Some(server));
         }
@@ -141,6 +147,7 @@ impl Healer {
         now: Time,
         applier: &mut Applier,
         backlog: &mut Backlog,
+        is_up: impl Fn(ServerId) -> bool,
         can_rebuild: impl Fn(ServerId) -> bool,
     ) -> Advice {
         let mut advice = Advice::default();
@@ -181,6 +188,13 @@ impl Healer {
                 if receipts == MAX_RECEIPTS_PER_ROUND {
                     break;
                 }
+                continue;
+            }
+            // A silent holder may still serve, but must not keep the rebuilders from other chunks.
+            let copies = entry.placement.servers().into_iter().zip(entry.standings(map));
+            let mut sound = copies.filter(|(_, standing)| standing.is_sound()).peekable();
+            if !history.is_stubborn() && sound.peek().is_some() && !sound.any(|(it, _)| is_up(it)) {
+                backlog.postpone(now, &id);
                 continue;
             }
             match self.repair_tasks.choose(now, &entry, history, &targets, map) {

@@ -5,13 +5,14 @@
 //! The wait for a dead server is ten minutes by default, and leaders may change more often than that.
 //! So each leader records the silences that it has counted in the log, and the next goes on from there.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use chunkcast_placement::StateMachine;
 use chunkcast_wire::timeouts::{SERVER_CHANGES_VOTER, SERVER_UP};
-use chunkcast_wire::{ServerId, Session, Time};
+use chunkcast_wire::{Admission, ServerId, Session, Time};
 
+#[derive(Default)]
 pub(crate) struct Liveness {
     /// No silence counts from before this: when the leader began to listen without a break.
     since: Time,
@@ -20,6 +21,12 @@ pub(crate) struct Liveness {
     inherited: Option<BTreeMap<ServerId, Duration>>,
     /// When each server was last reported, and by which voter.
     sightings: BTreeMap<ServerId, (Time, ServerId)>,
+    /// The same, but only of processes that the log has admitted. No other has the copies that it counts.
+    admitted_sightings: BTreeMap<ServerId, (Time, ServerId)>,
+    /// Servers that were given a session, and have yet to show it.
+    newly_admitted: BTreeSet<ServerId>,
+    /// The voters whose streams have broken since they last reported.
+    lost_voters: BTreeSet<ServerId>,
     /// When each voter last reported.
     reports: BTreeMap<ServerId, Time>,
     /// When each server last registered, which is a sign of life too.
@@ -32,16 +39,7 @@ pub(crate) struct Liveness {
 
 impl Liveness {
     pub fn new(now: Time) -> Liveness {
-        let (sightings, reports, admissions, sessions, shortages) = Default::default();
-        Liveness {
-            since: now,
-            inherited: None,
-            sightings,
-            reports,
-            admissions,
-            sessions,
-            shortages,
-        }
+        Liveness { since: now, ..Liveness::default() }
     }
 
     /// Takes over the silences in the log, once. Call it only when the state machine is current.
@@ -58,6 +56,11 @@ impl Liveness {
     pub fn on_report(&mut self, now: Time, voter: ServerId, servers: &[ServerId]) {
         self.reports.insert(voter, now);
         self.sightings.extend(servers.iter().map(|&server| (server, (now, voter))));
+        self.lost_voters.remove(&voter);
+        let admitted = servers
+            .iter()
+            .filter(|it| self.sessions.contains_key(it) || self.newly_admitted.contains(it));
+        self.admitted_sightings.extend(admitted.map(|&server| (server, (now, voter))));
     }
 
     pub fn on_shortages(&mut self, now: Time, servers: &[ServerId]) {
@@ -71,7 +74,10 @@ impl Liveness {
     pub fn on_sessions(&mut self, voter: ServerId, sessions: &[(ServerId, Option<Session>)]) {
         for &(server, session) in sessions {
             match session {
-                Some(session) => self.sessions.insert(server, (session, voter)),
+                Some(session) => {
+                    self.newly_admitted.remove(&server);
+                    self.sessions.insert(server, (session, voter))
+                }
                 None => self.sessions.remove(&server),
             };
         }
@@ -80,6 +86,7 @@ impl Liveness {
     /// It cannot say any more which of its servers have gone.
     pub fn on_voter_lost(&mut self, voter: ServerId) {
         self.sessions.retain(|_, (_, reporter)| *reporter != voter);
+        self.lost_voters.insert(voter);
     }
 
     /// The session of the process that is up under this name.
@@ -87,8 +94,13 @@ impl Liveness {
         self.route(now, server).and(self.sessions.get(&server)).map(|&(session, _)| session)
     }
 
-    pub fn on_admitted(&mut self, now: Time, server: ServerId) {
-        self.admissions.insert(server, now);
+    pub fn on_admitted(&mut self, now: Time, server: ServerId, admission: &Admission) {
+        if let Admission::Welcome { .. } = admission {
+            self.admissions.insert(server, now);
+            self.newly_admitted.insert(server);
+        } else {
+            self.newly_admitted.remove(&server);
+        }
     }
 
     /// The voter through which `server` can be reached, if it is up.
@@ -99,11 +111,30 @@ impl Liveness {
             .map(|(_, voter)| *voter)
     }
 
+    /// Whether `server` may have lost its voter, and not have reached another yet.
+    pub fn may_be_moving(&self, now: Time, server: ServerId) -> bool {
+        match self.sightings.get(&server) {
+            Some(&(at, voter)) => {
+                (self.lost_voters.contains(&voter) || now - self.reports[&voter] > SERVER_UP)
+                    && self.is_orphaned(server, (at, voter))
+                    && now - at < SERVER_CHANGES_VOTER
+            }
+            None => {
+                now - self.since < SERVER_CHANGES_VOTER
+                    && self.inherited.as_ref().is_none_or(|it| !it.contains_key(&server))
+            }
+        }
+    }
+
+    /// Whether the voter fell silent at about the same time, so that the server may be fine.
+    fn is_orphaned(&self, server: ServerId, (at, voter): (Time, ServerId)) -> bool {
+        voter != server && self.reports[&voter] - at <= SERVER_UP
+    }
+
     /// For how long `server` has been silent through its own fault.
     pub fn silence(&self, now: Time, server: ServerId) -> Duration {
-        let sighted = self.sightings.get(&server).map(|&(at, voter)| {
-            // The voter fell silent at about the same time, so the server may be fine.
-            let orphaned = voter != server && self.reports[&voter] - at <= SERVER_UP;
+        let sighted = self.admitted_sightings.get(&server).map(|&(at, voter)| {
+            let orphaned = self.is_orphaned(server, (at, voter));
             if orphaned && now - at > SERVER_UP { at + SERVER_CHANGES_VOTER } else { at }
         });
         let admitted = self.admissions.get(&server).copied();
@@ -126,6 +157,8 @@ mod tests {
         let at = |seconds| Time::ZERO + Duration::from_secs(seconds);
         let [dead_voter, live_voter, orphan, dead, unseen] = [0, 1, 2, 3, 4].map(ServerId);
         let mut liveness = Liveness::new(at(10));
+        liveness.on_sessions(dead_voter, &[(dead_voter, Some(1)), (orphan, Some(1))]);
+        liveness.on_sessions(live_voter, &[(dead, Some(1))]);
         liveness.on_report(at(11), dead_voter, &[dead_voter, orphan]);
         liveness.on_report(at(11), live_voter, &[dead]);
         assert_eq!(liveness.route(at(11), orphan), Some(dead_voter));

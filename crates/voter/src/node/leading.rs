@@ -52,7 +52,9 @@ impl VoterCore {
             let certificates = &mut self.voter_certificates;
             leader.tick(now, state_machine, &mut self.replica, certificates, &has_room, &short);
         }
-        leader.healer.tick(now, &mut self.survey.backlog);
+        let servers = state_machine.map().members.keys().copied();
+        let servers_up = servers.filter(|&it| leader.liveness.route(now, it).is_some()).collect();
+        leader.healer.tick(now, servers_up, &mut self.survey.backlog);
         leader.healer.measure(now, &self.survey, &self.applier);
         self.survey.rotate();
         let (seats, majority) = (&state_machine.map().seats, self.replica.seats().majority());

@@ -295,6 +295,7 @@ impl VoterCore {
             | Request::RetireEvenIfAbsent(_)
             | Request::FindRetirable(_)
             | Request::Recovery(_)
+            | Request::Scrub
                 if role != Role::Admin =>
             {
                 Refusal::Denied
@@ -314,6 +315,7 @@ impl VoterCore {
                 Refusal::Denied
             }
             Request::Retirements { .. } => Refusal::Denied,
+            Request::Scrub => return self.inspector.on_request(asker, net),
             Request::Recovery(request) => return self.on_recovery_request(asker, request, net),
             Request::FollowWhenNew { prefix, from } => {
                 return self.followers.hold(asker, prefix, from, &mut self.queries);
@@ -365,7 +367,6 @@ impl VoterCore {
             | Request::Read(_)
             | Request::ReadCommitted(_)
             | Request::ReadSlice { .. }
-            | Request::Scrub
             | Request::Discard
             | Request::HasReceipts(_)
             | Request::Restrict(_)

@@ -4,18 +4,15 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use chunkcast_placement::{Command, Records};
-use chunkcast_wire::timeouts::ANNOUNCE_SUCCESSOR;
 use chunkcast_wire::{
     Chunk, ChunkId, Location, Message, NetOut, Receipt, RecoveryReply, RecoveryRequest,
-    RecoveryStep, Refusal, Reply, Request, Retirement, Run, ServerId, ServerSites, Session,
-    StreamId, Time,
+    RecoveryStep, Refusal, Reply, Request, Retirement, Run, ServerId, ServerSites, Session, Time,
 };
 
 use super::VoterCore;
 use crate::queries::{Asker, awaited_witness, name_in};
 use crate::voter_message::VoterMessage;
 
-const MAX_ANNOUNCEMENTS_AT_ONCE: usize = 16;
 /// Further proofs are proposed all the same, and may be repeated.
 const MAX_PROOFS_REMEMBERED: usize = 4096;
 const FORGET_PROOFS_EVERY: Duration = Duration::from_secs(1);
@@ -26,17 +23,6 @@ const FORGET_PROOFS_EVERY: Duration = Duration::from_secs(1);
 pub(super) struct ProposedProofs {
     ids: BTreeSet<ChunkId>,
     forget_at: Time,
-}
-
-/// Sends a successor's map to the servers that have not registered with it, in turn and for ever.
-///
-/// A server with no leader looks for a newer map by itself. But if the old voters were only cut off
-/// and not lost, the servers on their side have a leader, and would never look.
-#[derive(Default)]
-pub(super) struct Announcer {
-    streams: Vec<StreamId>,
-    last: Option<ServerId>,
-    due_at: Time,
 }
 
 impl VoterCore {
@@ -219,33 +205,6 @@ impl VoterCore {
                 proposed.ids.insert(chunk.id.clone());
             }
             self.intake.push(&Command::Proven(chunk));
-        }
-    }
-
-    pub(super) fn announce_succession(&mut self, now: Time, net: &mut NetOut) {
-        let (state_machine, announcer) = (&self.applier.state_machine, &mut self.announcer);
-        if now < announcer.due_at {
-            return;
-        }
-        announcer.due_at = now + ANNOUNCE_SUCCESSOR;
-        announcer.streams.drain(..).for_each(|stream| net.close(stream));
-        if self.leader_state.is_none()
-            || state_machine.founding().is_none_or(|it| it.recoveries == 0)
-        {
-            return;
-        }
-        let after = announcer.last.take();
-        let absent = state_machine.map().members.values().map(|member| member.location);
-        let absent =
-            absent.filter(|at| Some(at.server) > after && state_machine.session(at.server).0 == 0);
-        for location in absent.take(MAX_ANNOUNCEMENTS_AT_ONCE) {
-            let stream = net.open(location.addr);
-            net.send(stream, Message::Map(state_machine.map().whole()));
-            announcer.streams.push(stream);
-            announcer.last = Some(location.server);
-        }
-        if announcer.streams.len() < MAX_ANNOUNCEMENTS_AT_ONCE {
-            announcer.last = None;
         }
     }
 }

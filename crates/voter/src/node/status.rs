@@ -62,6 +62,11 @@ impl VoterCore {
         });
         let unknown = Healing { rebuilt: counters.rebuilt, ..Healing::default() };
         let leader_state = self.leader_state.as_ref().filter(|_| in_touch);
+        // Only the leader is told of all servers.
+        let unheard = servers.clone().filter(|it| !it.up && !it.member.fenced);
+        let unknown_servers = unheard
+            .map(|it| it.member.location.server)
+            .filter(|&server| leader_state.is_none_or(|it| it.liveness.may_be_moving(now, server)));
         let peers = self.replica.peers().into_iter();
         let absent = peers.filter(|peer| !peer.caught_up || peer.silent_for >= VOTER_ABSENT);
         let damaged =
@@ -73,6 +78,8 @@ impl VoterCore {
             term: self.replica.term(),
             seats: state_machine.map().seats.clone(),
             wanted_seats: self.config.wanted_seats(state_machine.map()),
+            needs_every_voter: self.replica.seats().are_all_needed(),
+            unknown_servers: unknown_servers.collect(),
             absent_voters: absent.into_iter().collect(),
             awaited_voters: self.awaited_voters(now).to_vec(),
             voters_short_of_space: self.headroom.short_voters(now, self.config.me),

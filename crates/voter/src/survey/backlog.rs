@@ -37,6 +37,13 @@ pub(crate) struct History {
     pub last_tried: Option<ServerId>,
 }
 
+impl History {
+    /// Whether the chunk is tried only when nothing else is left to do.
+    pub fn is_stubborn(&self) -> bool {
+        self.failures >= MAX_PROMPT_TRIES
+    }
+}
+
 struct Item {
     class: usize,
     history: History,
@@ -112,7 +119,7 @@ impl Backlog {
     pub fn requeue(&mut self, now: Time, id: &ChunkId) {
         let Some(item) = self.items.get_mut(id) else { return };
         self.arrivals += 1;
-        let turn = if item.history.failures < MAX_PROMPT_TRIES {
+        let turn = if !item.history.is_stubborn() {
             (RANK_OF_CLASS[item.class], Time::ZERO, self.arrivals)
         } else {
             (LAST_RANK, now + STUBBORN_REST, self.arrivals)
@@ -129,7 +136,24 @@ impl Backlog {
         }
     }
 
-    /// Puts a chunk behind all others, until the log changes its record.
+    /// Gives some of the chunks that were put last before `since` one more try in their own rank, those
+    /// that have waited longest first. Returns them.
+    pub fn revive(&mut self, now: Time, since: Time, most: usize) -> Vec<ChunkId> {
+        let resting = (LAST_RANK, Time(1), 0)..(LAST_RANK, since + STUBBORN_REST, 0);
+        let ids = self.queue.range(resting).map(|(_, (id, _))| id.clone());
+        let ids = Vec::from_iter(ids.take(most.min(MAX_ADDED_AT_ONCE)));
+        for id in &ids {
+            if let Some(item) =
+                self.items.get_mut(id).filter(|it| RANK_OF_CLASS[it.class] < LAST_RANK)
+            {
+                item.history.failures = MAX_PROMPT_TRIES - 1;
+            }
+            self.requeue(now, id);
+        }
+        ids
+    }
+
+    /// Puts a chunk behind all others, until the log changes its record or it is revived.
     pub fn postpone(&mut self, now: Time, id: &ChunkId) {
         if let Some(item) = self.items.get_mut(id) {
             item.history.failures = MAX_PROMPT_TRIES;

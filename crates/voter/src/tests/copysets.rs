@@ -248,3 +248,17 @@ fn a_large_cluster_takes_seven_voters_of_which_one_may_stay_off_beside_two_old_d
     cluster.run(SECOND * 15);
     cluster.until_status("a smaller cluster has five again", have_votes(5));
 }
+
+#[test]
+fn servers_that_were_drained_and_taken_away_do_not_count_among_the_silent() {
+    let mut cluster = Cluster::start_with(24, 1, SECOND * 8);
+    cluster.copysets = true;
+    for gone in [21, 22] {
+        let drain = Request::Drain { server: ServerId(gone), draining: true };
+        assert_eq!(cluster.ask(0, drain), Reply::Done);
+        cluster.kill(gone);
+    }
+    cluster.until_status("the fences", |status| upkeep::fenced(status) == [21, 22]);
+    cluster.write(0..1, &triple(&cluster, false));
+    assert_eq!(awaited_after_a_power_cut(&mut cluster, &RACK), 0);
+}

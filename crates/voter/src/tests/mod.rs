@@ -7,6 +7,7 @@ mod chaos;
 mod cluster;
 mod connection;
 mod copysets;
+mod damaged_files;
 mod follower_groups;
 mod foundings;
 mod full_disks;
