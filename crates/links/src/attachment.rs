@@ -15,6 +15,7 @@ mod link;
 mod long_waits;
 mod majority;
 mod maps;
+mod restores;
 mod search;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,6 +33,7 @@ use self::link::{Connection, VoterLink};
 use self::long_waits::LongWaits;
 pub use self::majority::Quorum;
 use self::majority::{MajorityWatch, Proof};
+use self::restores::Restores;
 use self::search::Search;
 use crate::map_seeker::{MapSeeker, crowd_factor};
 
@@ -63,6 +65,7 @@ pub struct Attachment {
     /// Since when the voter in use has been missing, silent or without a leader.
     leaderless_since: Option<Time>,
     search: Search,
+    restores: Restores,
     long_waits: LongWaits,
     /// The place of the voter that was last compared with a slow one in use, and when.
     compared: (usize, Time),
@@ -111,6 +114,7 @@ impl Attachment {
             answers: FailureDetector::new(timeouts::ANSWER_GAP),
             leaderless_since: Some(now),
             search: Search::default(),
+            restores: Restores::default(),
             long_waits: LongWaits::default(),
             compared: (0, Time::ZERO),
             majority: MajorityWatch::new(now),
@@ -336,6 +340,11 @@ impl Attachment {
             StreamEvent::Message(Message::Map(update)) if !self.may_follow(&update) => {
                 self.disconnect(now, index, net);
             }
+            StreamEvent::Message(Message::Map(update))
+                if self.restores.is_answered_by(stream, &update) =>
+            {
+                self.replace_map(now, stream, update, net)
+            }
             StreamEvent::Message(Message::Map(update)) => {
                 self.apply(now, update, Some(stream), net)
             }
@@ -487,7 +496,11 @@ impl Attachment {
                 connection.ask(now, Message::Ping, net);
             }
         }
-        if self.leaderless_since.is_none() && self.gossip.take().is_some() {
+        self.watch_for_restore(now, net);
+        if self.leaderless_since.is_none()
+            && !self.restores.doubts_map()
+            && (self.gossip.take().is_some() || !self.rumoured.is_empty())
+        {
             self.rumoured.clear();
             self.map_changed = true;
             self.follow_seats(now, net);

@@ -63,7 +63,7 @@ impl Attachment {
     }
 
     /// Who may be taken for a voter of the update's log, by what the node knows and the update shows.
-    fn voters_by(&self, update: &MapUpdate) -> BTreeSet<ServerId> {
+    pub(super) fn voters_by(&self, update: &MapUpdate) -> BTreeSet<ServerId> {
         match &self.trust {
             Some(trust) => trust.voters(&self.map, update.founding, &update.voter_certificates),
             None => self.map.seats.iter().map(|seat| seat.server).collect(),
@@ -77,8 +77,11 @@ impl Attachment {
         update: MapUpdate,
         net: &mut NetOut,
     ) {
-        if !self.map.is_behind(&update) || !self.may_follow(&update) {
+        if !self.may_follow(&update) {
             return;
+        }
+        if !self.map.is_behind(&update) {
+            return self.on_older_map(now, &update, net);
         }
         let voters = self.voters_by(&update);
         if voters.contains(&from) {

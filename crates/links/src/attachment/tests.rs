@@ -536,3 +536,22 @@ fn with_no_leader_only_a_server_with_a_seat_soon_replaces_streams_that_died_in_s
     });
     assert_eq!(replaced, [2, 0]);
 }
+
+#[test]
+fn a_client_takes_an_older_map_only_from_a_log_that_has_skipped_terms() {
+    for (term, version) in [(2, 9), (1 << 20, 4)] {
+        let mut rig = Rig::settled();
+        let send_map = |rig: &mut Rig, version| {
+            let map = Message::Map(ClusterMap { version, ..map_of(6) }.whole());
+            let stream = rig.attachment.stream().unwrap();
+            rig.attachment.on_stream(ms(rig.now), stream, StreamEvent::Message(map), &mut rig.net);
+        };
+        send_map(&mut rig, 9);
+        rig.announce(|status| status.leader_term = Some(term));
+        rig.run(1);
+        send_map(&mut rig, 4);
+        rig.run(1000);
+        send_map(&mut rig, 3);
+        assert_eq!((rig.attachment.map().version, rig.voter_in_use()), (version, Some(0)));
+    }
+}
