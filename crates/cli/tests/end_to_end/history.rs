@@ -155,6 +155,7 @@ fn a_voter_that_the_hypervisor_says_was_resumed_doubts_its_disk() {
     lab.put("run/0", b"frame");
 
     write(104, 2);
+    await_log_line(&lab, 0, "all copies will be claimed anew");
     await_log_line(&lab, 0, "resumed from a snapshot");
     eventually("writes wait for another voter", || {
         let put = lab.feed("put run/1 -", b"frame");

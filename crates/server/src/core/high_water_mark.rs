@@ -131,6 +131,11 @@ impl ServerCore {
         }
     }
 
+    /// The hypervisor says that this machine was loaded from a snapshot. Call before the next poll.
+    pub fn on_resumed(&mut self) {
+        self.session_manager.disown_disks();
+    }
+
     /// A voter that answers an earlier message may have counted claims that were sent after it.
     pub(super) fn on_went_back(&mut self, number: u64) {
         if number == self.custody.high_water_mark.last_number {

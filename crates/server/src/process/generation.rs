@@ -43,13 +43,21 @@ impl Generation {
             }
             if error.kind() != io::ErrorKind::NotFound {
                 tracing::warn!(
-                    "the voter cannot read {} ({error}), so only other voters can tell it that its \
+                    "cannot read {} ({error}), so only other servers can tell this one that its \
                      machine was resumed from a snapshot; let this user read it",
                     path.display()
                 );
             }
             Ok(None)
         })
+    }
+
+    /// Whether the machine may have been resumed since the last call. It forgets a device that fails.
+    pub fn take_change(watched: &mut Option<Generation>) -> bool {
+        let Some(old) = watched.take_if(|it| it.may_have_changed()) else { return false };
+        let counter = number_at(&old.device, COUNTER_AT).ok();
+        *watched = counter.map(|counter| Generation { counter, ..old });
+        true
     }
 
     fn may_have_changed(&self) -> bool {

@@ -15,6 +15,7 @@ use chunkcast_wire::{
     Source, StreamEvent, StreamId, Time, TransferId, Vitals,
 };
 
+use super::generation::{Generation, USUAL_DEVICE};
 use super::guard::Guarded;
 use super::seat::SharedVoterState;
 use super::{ServerError, ServerFile, spawn};
@@ -41,6 +42,7 @@ pub struct Monitored {
     board: Board,
     pin_at: Time,
     voter: SharedVoterState,
+    generation: Option<Generation>,
 }
 
 impl Monitored {
@@ -59,7 +61,10 @@ impl Monitored {
             let disks = folders.map(watch_space).collect::<Result<_, _>>()?;
             Monitor { board: board.clone(), driver, disks }.listen(listener)?;
         }
-        Ok(Monitored { core, board, pin_at: now, voter })
+        let path = file.vmclock.clone().unwrap_or(USUAL_DEVICE.into());
+        let generation =
+            Generation::open(&path).map_err(|error| ServerError::Folder { path, error })?;
+        Ok(Monitored { core, board, pin_at: now, voter, generation })
     }
 }
 
@@ -112,6 +117,9 @@ impl Core for Monitored {
     }
 
     fn poll(&mut self, now: Time, out: &mut Outbox<ServerEffect>) -> Time {
+        if Generation::take_change(&mut self.generation) {
+            self.core.on_resumed();
+        }
         let wake = self.core.poll(now, out);
         if now >= self.pin_at
             && let Ok(mut board) = self.board.try_lock()

@@ -188,3 +188,20 @@ fn what_a_restart_shows_stays_through_errors_kills_and_full_disks() {
         assert!(model.mark.writes > 1024);
     }
 }
+
+// Known issue: a mark only counts writes. See journal/bugs/placement/bug-resumed-server.md.
+#[test]
+#[should_panic(expected = "it passes for the disk that the log knows")]
+fn a_disk_that_went_back_and_stored_as_much_again_shows_that_at_its_next_start() {
+    let disk = SimDisk::new(0);
+    one(&open(&disk).0, Job::SaveIdentity(identity(1))).unwrap();
+    let snapshot = disk.snapshot();
+    let [claimed, shown] = [1, 2].map(|number| {
+        disk.restore(&snapshot);
+        one(&open(&disk).0, Frame::new(number, 1000).keep()).unwrap();
+        disk.kill();
+        open(&disk).1
+    });
+    let is_noticed = shown.mark < claimed.mark || shown.identity != claimed.identity;
+    assert!(is_noticed, "it passes for the disk that the log knows");
+}
