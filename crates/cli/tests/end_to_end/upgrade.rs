@@ -198,6 +198,31 @@ fn a_cluster_that_4a446ef2_recovered_keeps_its_quota_and_its_group() {
     }
 }
 
+/// The series `scan` has four frames, of which the group `spots` dealt one. `mx` has a quota with room for
+/// three chunks, the key `lost` is revoked, and `gone` is evicted to a place of which `archive` is a
+/// copy. The servers were killed before a checkpoint had `mx/2`.
+#[test]
+fn a_cluster_of_4a446ef2_opens_whole() {
+    let room = Room::take();
+    let _lease = crate::saved::lease_addresses();
+    let dir = room.dir();
+    unpack(dir, "4a446ef2");
+    for next in ["1\n", "2\n"] {
+        let _servers = Servers::start(dir);
+        assert_eq!(ask(dir, "ls mx/").ok().text(), "mx/0\nmx/1\nmx/2\n");
+        assert_eq!(ask(dir, "get mx/2").ok().text(), "mx/2\n");
+        assert_eq!(ask(dir, "series get scan 0-3").ok().text(), "00112233");
+        assert_eq!(ask(dir, "follow scan --group spots --count 1").ok().text(), next);
+        ask(dir, "put mx/3 cluster.toml --timeout 60").fails(11, "over-quota");
+        ask(dir, "get mx/0 --key keys/lost.key").fails(9, "revoked");
+        assert!(ask(dir, "stage gone").ok().text().contains("evicted"));
+        ask(dir, "archive gone archive").ok();
+        assert_eq!(ask(dir, "get gone/1").ok().text(), "gone/1\n");
+        // Longer than the time between two checkpoints.
+        std::thread::sleep(std::time::Duration::from_millis(2500));
+    }
+}
+
 /// That release opened a second first log while server 5 was off. Its two disks hold the first log's
 /// chunks that `held.txt` names.
 #[test]

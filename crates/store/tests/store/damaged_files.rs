@@ -4,11 +4,14 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use chunkcast_disk::RealDisk;
 use chunkcast_store::OpenError;
+use rustix::io::Errno;
 use tempfile::TempDir;
 
+use crate::hooked::Hooked;
 use crate::*;
 
 const SEGMENT: &str = "segment-0000000000";
@@ -171,4 +174,44 @@ fn without_direct_io_a_copy_is_still_verified_on_the_device() {
     });
     // A file system in memory has no device to read.
     assert!(buffered || !direct);
+}
+
+#[test]
+fn no_error_of_any_file_costs_a_copy_once_it_has_passed() {
+    const FILES: [&str; 3] = ["label", JOURNAL, SEGMENT];
+    let errnos =
+        [Errno::IO, Errno::UCLEAN, Errno::BADMSG, Errno::ACCESS, Errno::ROFS, Errno::STALE];
+    let errnos = errnos.into_iter().chain([Errno::NOSPC, Errno::DQUOT, Errno::MFILE, Errno::NOMEM]);
+    for (name, errno) in errnos.flat_map(|errno| FILES.map(|name| (name, errno))) {
+        for is_stopped in [false, true] {
+            let (disk, frames) =
+                (SimDisk::new(0), Vec::from_iter((0..50).map(|n| Frame::new(n, 1000))));
+            let (store, _) = open(&disk);
+            one(&store, Job::SaveIdentity(identity(1))).unwrap();
+            frames
+                .chunks(49)
+                .for_each(|some| drop(store.run(some.iter().map(Frame::keep).collect())));
+            disk.kill();
+            disk.revive();
+            let fails = Arc::new(AtomicBool::new(is_stopped));
+            let switch = fails.clone();
+            let hook = move |opened: &str| match opened == name && fails.load(Relaxed) {
+                true => Err(errno.into()),
+                false => Ok(()),
+            };
+            if let Ok((store, _)) = Store::open(Arc::new(Hooked(disk.clone(), hook)), config()) {
+                switch.store(true, Relaxed);
+                drop(one(&store, Job::SaveIdentity(identity(2))));
+                let passes = passes_a_scrub(&store, &frames);
+                assert!(!passes || name != SEGMENT || !is_stopped, "{errno}");
+                (0..16).for_each(|_| drop(one(&store, Job::Measure)));
+            } else {
+                assert!(is_stopped);
+            }
+            disk.kill();
+            let (store, _) = open(&disk);
+            one(&store, Job::SaveIdentity(Identity { incarnation: 2, ..identity(3) })).unwrap();
+            assert!(passes_a_scrub(&store, &frames), "{name} {errno} {is_stopped}");
+        }
+    }
 }
