@@ -147,6 +147,10 @@ pub trait File: Send + Sync {
     fn allocate(&self, size: u64) -> io::Result<()>;
     /// Gives back the space beyond `size`, if there is any. A power cut before the next sync may undo it.
     fn truncate(&self, size: u64) -> io::Result<()>;
+    /// Gives back the space of these whole blocks, where the file system allows. They may then read as zeros.
+    fn punch_hole(&self, _bytes: Range<u64>) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Keys to set, or with `None` to remove. No key is empty.

@@ -1,4 +1,4 @@
-# Partly open: a disk with no journal page left freed no segment that runs share
+# A disk with no journal page left freed no segment that runs share
 
 ## How it showed
 
@@ -27,13 +27,13 @@ Each time every live chunk was then read from that disk alone.
 A disk in that state reads the rows of those runs once or twice after each new retirement or free; not measured. If it restarts before the journal has ended the deleted segments, it claims all its copies anew.
 That lasts until there is room, if they were too small to give the journal a new file.
 
-## Still open
+## A segment that also has a live copy
 
-A segment that also has a live copy stays, as in the run that showed this if the small chunks are not retired too. To move the live copy takes room and a page. Punching holes where the retired copies lie would take neither,
-but was not tried: salvage and compaction walk through a segment's records. Freeing a megabyte on the disk ends it.
+Such a segment stayed whole, since to move the live copy takes room and a page. The store now punches holes where the retired copies' bytes lie, which takes neither. Their headers stay, so salvage and compaction still walk the segment.
+It does so only if the journal has refused the retirement, or there is no room to compact. Chunks of under 8 kB may cover no whole block, and some file systems punch no holes. That space waits until a megabyte is free.
 
 ## Test
 
 `a_disk_with_no_page_left_frees_a_segment_that_retired_runs_share`, which failed before, `a_shared_segment_stays_while_one_copy_in_it_is_not_retired`, `a_retirement_that_was_refused_deletes_nothing_under_a_successor`
-and `a_power_cut_while_a_shared_segment_is_deleted_loses_no_live_chunk`. `a_disk_with_no_page_left_frees_retired_copies_that_lie_beside_a_live_one` is expected to fail.
+and `a_power_cut_while_a_shared_segment_is_deleted_loses_no_live_chunk`. For holes, `a_disk_with_no_page_left_frees_retired_copies_that_lie_beside_a_live_one` and `a_power_cut_while_holes_are_punched_loses_no_live_chunk`.
 `a_segment_that_the_store_deletes_while_it_looks_for_missing_ones_does_not_fail_the_disk` failed before its fix.

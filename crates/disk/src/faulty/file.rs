@@ -135,6 +135,10 @@ impl File for FaultyFile {
         self.inner.truncate(size)
     }
 
+    fn punch_hole(&self, bytes: std::ops::Range<u64>) -> io::Result<()> {
+        self.inner.punch_hole(bytes)
+    }
+
     fn allocate(&self, size: u64) -> io::Result<()> {
         self.check_room(size)?;
         self.inner.allocate(size)

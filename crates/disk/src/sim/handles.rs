@@ -49,7 +49,8 @@ impl File for SimFile {
         state.begin_change(self.process)?;
         let len: usize = parts.iter().map(|part| part.len()).sum();
         let growth = (offset + len as u64).saturating_sub(state.inode(self.inode).size());
-        state.need(growth)?;
+        let refilled = state.inode(self.inode).punched_bytes(offset..offset + len as u64);
+        state.need(growth + refilled)?;
         let result = state.maybe_fail();
         let mut left = match result {
             Ok(()) => len,
@@ -98,6 +99,15 @@ impl File for SimFile {
         let mut state = self.disk.state();
         state.begin_change(self.process)?;
         state.inode(self.inode).truncate(size);
+        Ok(())
+    }
+
+    fn punch_hole(&self, bytes: std::ops::Range<u64>) -> io::Result<()> {
+        let mut state = self.disk.state();
+        state.begin_change(self.process)?;
+        if state.punches_holes {
+            state.inode(self.inode).punch_hole(bytes);
+        }
         Ok(())
     }
 

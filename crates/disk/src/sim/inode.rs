@@ -1,6 +1,6 @@
 //! One simulated file: what reads see, and what else a power cut could leave.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -22,6 +22,8 @@ pub(super) struct Inode {
     unsynced: BTreeMap<u64, History>,
     /// Blocks that a failed sync gave up on. No later sync covers them.
     abandoned: BTreeMap<u64, History>,
+    /// Blocks that take no space.
+    punched: BTreeSet<u64>,
     size: u64,
     synced_size: u64,
 }
@@ -44,7 +46,19 @@ impl Inode {
     }
 
     pub fn used_bytes(&self) -> u64 {
-        self.size
+        self.size - self.punched.len() as u64 * BLOCK
+    }
+
+    /// Like a truncation, it is durable at once.
+    pub fn punch_hole(&mut self, bytes: Range<u64>) {
+        for number in bytes.start.div_ceil(BLOCK)..bytes.end.min(self.size) / BLOCK {
+            self.set(number, None);
+            self.punched.insert(number);
+        }
+    }
+
+    pub fn punched_bytes(&self, bytes: Range<u64>) -> u64 {
+        self.punched.range(bytes.start / BLOCK..bytes.end.div_ceil(BLOCK)).count() as u64 * BLOCK
     }
 
     pub fn grow(&mut self, size: u64) {
@@ -80,6 +94,7 @@ impl Inode {
     }
 
     fn set(&mut self, number: u64, block: Option<Block>) -> Option<Block> {
+        self.punched.remove(&number);
         match block {
             Some(block) => self.blocks.insert(number, block),
             None => self.blocks.remove(&number),
@@ -122,6 +137,7 @@ impl Inode {
 
     fn shrink(&mut self, size: u64) {
         self.size = size;
+        self.punched.split_off(&(size / BLOCK));
         self.blocks.split_off(&size.div_ceil(BLOCK));
         if let Some(last) = self.blocks.get_mut(&(size / BLOCK)) {
             Arc::make_mut(last)[(size % BLOCK) as usize..].fill(0);

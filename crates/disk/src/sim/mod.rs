@@ -127,6 +127,11 @@ impl SimDisk {
         self.restore(&Snapshot(Contents::default()));
     }
 
+    /// Not every file system can.
+    pub fn set_punches_holes(&self, punches_holes: bool) {
+        self.state().punches_holes = punches_holes;
+    }
+
     pub fn set_capacity(&self, bytes: u64) {
         self.state().capacity_bytes = bytes;
     }

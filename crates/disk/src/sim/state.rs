@@ -59,6 +59,7 @@ pub(super) struct State {
     pub error_chance: f64,
     pub fail_next_sync: bool,
     pub read_only: bool,
+    pub punches_holes: bool,
 }
 
 impl State {
@@ -77,6 +78,7 @@ impl State {
             error_chance: 0.0,
             fail_next_sync: false,
             read_only: false,
+            punches_holes: true,
         }
     }
 

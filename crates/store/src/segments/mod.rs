@@ -381,6 +381,16 @@ impl Segments {
         Ok(())
     }
 
+    /// Gives back the blocks that hold only this record's payload. Its header stays, for scans.
+    pub fn punch_out(&self, extent: Extent) -> io::Result<()> {
+        let (payload, file) = (extent.payload(), extent.segment.file);
+        let blocks = payload.start.next_multiple_of(BLOCK)..payload.end / BLOCK * BLOCK;
+        if blocks.is_empty() || self.real_size(file)? < blocks.end {
+            return Ok(());
+        }
+        self.disk.open(&file_name(file), Access::Direct)?.punch_hole(blocks)
+    }
+
     pub fn read(&self, extent: Extent) -> io::Result<Bytes> {
         read(&*self.reader(extent.segment.file)?, extent, &self.buffers)
     }

@@ -186,7 +186,12 @@ impl Store {
     fn sweep_retired_run(&self) -> Progress {
         let Some((run, sweep)) = self.index.next_sweep() else { return Ok(false) };
         let page = self.index.sweep_page(&run, &sweep).map_err(|error| self.fail(error))?;
-        self.commit_all(page.copies.into_iter().map(|(chunk, _)| Change::Free(chunk)).collect())?;
+        let (chunks, slots): (Vec<_>, Vec<_>) = page.copies.into_iter().unzip();
+        self.commit_all(chunks.into_iter().map(Change::Free).collect())?;
+        let budget = self.segments.budget().map_err(|error| self.fail(error))?;
+        if budget.for_compaction().available_bytes() <= 0 {
+            slots.into_iter().for_each(|slot| tolerate(self.segments.punch_out(slot.extent)));
+        }
         self.index.advance_sweep(run, &sweep, page.next_key);
         Ok(true)
     }
@@ -248,7 +253,7 @@ impl Store {
 }
 
 /// Space that is not given back is wasted, but harms no copy.
-fn tolerate(result: io::Result<()>) {
+pub(super) fn tolerate(result: io::Result<()>) {
     if let Err(error) = result {
         tracing::warn!(%error, "could not give disk space back");
     }

@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use chunkcast_wire::Run;
 
 use super::Progress;
+use super::maintenance::tolerate;
 use super::{Change, Store};
 use crate::index::Sweep;
-use crate::record::SegmentId;
+use crate::record::{Extent, SegmentId};
 use crate::{Failure, lock};
 
 /// Further ones only keep the segments that they share.
@@ -58,6 +59,11 @@ impl Store {
         };
         runs.extend(self.index.retiring_runs());
         let mut closed = self.segments_within(&runs)?;
+        if closed.is_empty() {
+            // Each shares its segment with a live copy, and to move that would take room and a page.
+            self.check_writable()?;
+            self.for_each_copy(&runs, |it| tolerate(self.segments.punch_out(it)))?;
+        }
         let likely = closed.len();
         closed.retain(|it| self.segments.close(it.file));
         // One that is being written to is looked at again.
@@ -78,9 +84,21 @@ impl Store {
     /// The segments that have a file, and as many copies of these runs as they had copies before.
     /// Of one that takes no more copies, none can then be another run's.
     fn segments_within(&self, runs: &BTreeSet<Run>) -> Result<BTreeSet<SegmentId>, Failure> {
-        let (job, before) = (self.long_job(), self.index.occupancies());
+        let before = self.index.occupancies();
         let mut counts = BTreeMap::<SegmentId, u64>::new();
-        // No copy may count twice.
+        self.for_each_copy(runs, |extent| *counts.entry(extent.segment).or_default() += 1)?;
+        let files = self.segments.survey();
+        let within = before.into_values().filter(|it| counts.get(&it.segment) == Some(&it.copies));
+        Ok(within.map(|it| it.segment).filter(|it| files.contains_key(&it.file)).collect())
+    }
+
+    /// Visits each copy of these runs once.
+    fn for_each_copy(
+        &self,
+        runs: &BTreeSet<Run>,
+        mut visit: impl FnMut(Extent),
+    ) -> Result<(), Failure> {
+        let job = self.long_job();
         let is_outermost = |run: &&Run| {
             let mut above = run.prefix().match_indices('/').rev().skip(1);
             !above.any(|(slash, _)| runs.contains(&run.prefix()[..=slash]))
@@ -89,9 +107,7 @@ impl Store {
             let mut sweep = Sweep::default();
             loop {
                 let page = self.index.sweep_page(run, &sweep).map_err(|error| self.fail(error))?;
-                for (_, slot) in page.copies {
-                    *counts.entry(slot.extent.segment).or_default() += 1;
-                }
+                page.copies.into_iter().for_each(|(_, slot)| visit(slot.extent));
                 job.advance();
                 sweep.next_key = page.next_key;
                 if sweep.next_key.is_none() {
@@ -99,8 +115,6 @@ impl Store {
                 }
             }
         }
-        let files = self.segments.survey();
-        let within = before.into_values().filter(|it| counts.get(&it.segment) == Some(&it.copies));
-        Ok(within.map(|it| it.segment).filter(|it| files.contains_key(&it.file)).collect())
+        Ok(())
     }
 }
