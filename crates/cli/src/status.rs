@@ -83,6 +83,9 @@ impl Status {
             Some(_) => printed,
             None if !status.awaited_voters.is_empty() => Err(Error::AwaitingVoters)
                 .context(format!("waiting for {}", output::list(&status.awaited_voters))),
+            None if status.custody.history.went_back => {
+                Err(Error::NoMajority).context("the log has lost commits; run `chunkcast recover`")
+            }
             None => Err(Error::NoMajority).context("this is one voter's view, and may be old"),
         }
     }
@@ -125,7 +128,7 @@ fn health(status: &ClusterStatus, probed: &Probed) -> &'static str {
     let Healing { surveyed, short, to_move, .. } = status.healing;
     let could_vote = status.servers.iter().filter(|it| it.member.could_vote());
     match short {
-        _ if status.leader.is_none() => "no-majority",
+        _ if status.leader.is_none() && !status.custody.history.went_back => "no-majority",
         _ if status.custody.history.needs_recovery() => "log-went-back",
         _ if !status.custody.history.awaited.is_empty() => "awaiting-servers",
         _ if custody::unfinished_recovery(&status.custody).is_some() => "recovering",

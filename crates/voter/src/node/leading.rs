@@ -24,6 +24,7 @@ impl VoterCore {
             self.outbound.abandon_all();
         }
         let in_touch = self.replica.leader_in_touch();
+        in_touch.inspect(|_| self.last_led_at = now);
         if in_touch.is_some() && std::mem::replace(&mut self.reported_in, in_touch) != in_touch {
             self.spaces.on_new_leader();
             self.report_alive(now, net);

@@ -16,6 +16,9 @@ use crate::voter_message::VoterMessage;
 /// For how long a voter's word stands that it waits for others.
 const AWAITING_HOLDS: Duration = TICK.saturating_mul(4);
 
+/// Longer than any one election is given.
+const ELECTION_HAS_FAILED: Duration = Duration::from_secs(5);
+
 impl VoterCore {
     /// Rises by one with each commit, also where the commits' numbers jump.
     pub fn commits(&self) -> u64 {
@@ -73,6 +76,8 @@ impl VoterCore {
             leader_state.map(|leader_state| leader_state.damaged_seats()).unwrap_or_default();
         let damaged = damaged.into_iter().filter_map(|seat| self.replica.seats().server(seat));
         let absent: BTreeSet<ServerId> = absent.map(|peer| peer.server).chain(damaged).collect();
+        let mut custody = state_machine.custody_status();
+        custody.history.went_back |= self.is_split_by_history(now);
         Box::new(ClusterStatus {
             leader: self.replica.leader().filter(|_| in_touch),
             term: self.replica.term(),
@@ -93,8 +98,18 @@ impl VoterCore {
             batches: counters.batches,
             leaders: counters.leaders,
             healing: self.healing().filter(|_| in_touch).unwrap_or(unknown),
-            custody: state_machine.custody_status(),
+            custody,
         })
+    }
+
+    /// Whether all voters run, and elect nobody because several have other commits than this one. A
+    /// leader could only close such a log.
+    fn is_split_by_history(&self, now: Time) -> bool {
+        let voters = &self.replica.seats().voters;
+        let runs = |&it: &ServerId| it == self.config.me || self.peers.is_up(it, Channel::Control);
+        now - self.last_led_at >= ELECTION_HAS_FAILED
+            && voters.keys().filter(|&&seat| self.replica.has_diverged(seat)).count() > 1
+            && voters.values().all(runs)
     }
 
     pub(super) fn leader_status(&mut self, now: Time, net: &mut NetOut) -> LeaderStatus {
