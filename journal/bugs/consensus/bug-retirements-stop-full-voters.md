@@ -30,3 +30,4 @@ A file system that copies on write does not keep allocated space.
 ## Test
 
 `the_reserve_outlasts_restarts_and_the_end_of_a_segment`, the voter's `tests/reserve.rs`, and the script above.
+`runs_can_be_retired_for_as_long_as_the_voters_disks_stay_full` is expected to fail.

@@ -10,8 +10,8 @@ A holder that has not heard of a commit [takes the reader's record](../consensus
 
 ## Fix
 
-Open. No fix has been tried.
+Open. No fix has been tried. A holder that is cut off can ask nobody, so each record that a reader gets would need a voter's signature. To refuse instead would deny committed chunks in a minority.
 
 ## Test
 
-None.
+`a_reader_with_a_made_up_record_gets_no_bytes` is expected to fail.

@@ -23,3 +23,4 @@ If a disk hangs and no other server can take the chunk, a write's later attempts
 ## Test
 
 `a_write_ends_although_a_disk_takes_a_minute_for_it` in `lab/sim/tests/slow_disk.rs`.
+`a_write_waits_for_few_fsyncs_of_a_very_slow_disk` there is expected to fail.

@@ -154,3 +154,11 @@ fn a_flood_of_claims_does_not_outrun_the_rationing() {
     cluster.run(3 * SECOND);
     assert!((0..10).all(|number| retire(&mut cluster, number) == Reply::Done));
 }
+
+// Known issue: any reserve ends. See journal/bugs/consensus/bug-retirements-stop-full-voters.md.
+#[test]
+#[should_panic(expected = "a retirement was refused")]
+fn runs_can_be_retired_for_as_long_as_the_voters_disks_stay_full() {
+    let mut cluster = on_full_disks(5);
+    assert!((0..400).all(|it| retire(&mut cluster, it) == Reply::Done), "a retirement was refused");
+}

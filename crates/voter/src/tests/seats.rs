@@ -20,3 +20,18 @@ fn a_living_voter_keeps_its_seat_while_the_others_would_have_no_majority() {
     cluster.write(0..1, &[30, 31, 32]);
     assert_eq!(cluster.list(leader).len(), 1);
 }
+
+// Known issue: two of four are no majority. See journal/bugs/consensus/bug-reseating-leaves-two-a-majority.md.
+#[test]
+#[should_panic(expected = "a leader: timed out")]
+fn four_voters_go_on_after_two_have_lost_their_folders() {
+    let mut cluster = Cluster::start(4, 1);
+    cluster.write(0..1, &[0, 1, 2]);
+    for voter in [2, 3] {
+        cluster.stop_voter(voter);
+        cluster.disks[&voter].wipe();
+    }
+    cluster.run(SECOND * 3);
+    let leader = cluster.leader();
+    assert_eq!(cluster.list(leader).len(), 1);
+}
