@@ -27,7 +27,7 @@ pub fn of_call(error: Error) -> PyErr {
             BadInput::new_err(words)
         }
         Error::NotFound => NotFound::new_err(words),
-        Error::Unavailable | Error::Waiting(_) => Unavailable::new_err(words),
+        Error::Unavailable | Error::Waiting(_) | Error::KeyLapsed => Unavailable::new_err(words),
         Error::NoMajority | Error::AwaitingVoters | Error::RecoveryInMinority => {
             NoMajority::new_err(words)
         }

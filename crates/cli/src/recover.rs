@@ -6,6 +6,7 @@
 mod accounts;
 mod archives;
 mod census;
+mod drains;
 mod fitness;
 mod kept;
 mod loss;
@@ -17,6 +18,7 @@ mod sites;
 mod standing_orders;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -37,7 +39,7 @@ use crate::deleting::confirm;
 use crate::examiner::Examiner;
 use crate::exit::bad_input;
 use crate::output;
-use crate::status::custody::names;
+use crate::status::custody::{names, unfinished_recovery};
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
@@ -88,7 +90,15 @@ pub struct Recover {
 }
 
 impl Recover {
-    pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
+    pub fn run(mut self, connection: &Connection, json: bool) -> Result<()> {
+        while self.run_with_one_census(connection, json)?.is_continue() {
+            self.force = false;
+        }
+        Ok(())
+    }
+
+    /// Continues if more servers have started meanwhile. They may know of evictions, servers and mounts.
+    fn run_with_one_census(&self, connection: &Connection, json: bool) -> Result<ControlFlow<()>> {
         let seed = connection.file()?.seed_map();
         let mut census = Census::take(&connection.connect(self.timeout)?, seed)?;
         self.lost.iter().for_each(|loss| census.confirm(loss.server));
@@ -148,8 +158,9 @@ impl Recover {
         inherited.heed_marks(&client, stage.is_none_or(|it| it == RecoveryStage::Complete))?;
         inherited.sign_anew(&client, &self.archive)?;
         if self.forget_evictions {
+            inherited.check_named_places(&self.archive)?;
             inherited.forget_evictions(&client)?;
-        } else if stage == Some(RecoveryStage::InheritingRetirements) {
+        } else if stage.is_some_and(|it| it != RecoveryStage::Complete) {
             inherited.check_evictions()?;
         }
         if stage == Some(RecoveryStage::InheritingRetirements) {
@@ -169,6 +180,9 @@ impl Recover {
             take(RecoveryStep::DoubtCount(true))?;
         }
         take(RecoveryStep::Adopt { heard })?;
+        if stage == Some(RecoveryStage::InheritingRetirements) {
+            drains::carry_over(&client, &census, &status)?;
+        }
         in_steps(&lost.disks, RecoveryStep::DeclareDisksLost).try_for_each(take)?;
         if let Some(log) = &status.custody.recovery
             && log.stage != RecoveryStage::Complete
@@ -180,12 +194,15 @@ impl Recover {
         is_counted.then_some(RecoveryStep::DoubtCount(false)).map_or(Ok(()), take)?;
 
         let (mut last_busy, mut asked_at) = (Instant::now(), Instant::now());
-        let mut offered = Offered::default();
+        let (mut offered, mut has_latecomers) = (Offered::default(), false);
         let status = await_status(&client, founding, |status| {
             offered.watch(&status.seats);
             if asked_at.elapsed() >= PROGRESS_EVERY {
                 asked_at = Instant::now();
-                if only_mounts_are_awaited(&census, status, &lost.disks)
+                has_latecomers =
+                    census.any_still_answers(&client, &latecomers(status, &census, &lost));
+                if has_latecomers
+                    || only_mounts_are_awaited(&census, status, &lost.disks)
                     || only_strangers_are_awaited(&client, status)
                 {
                     return Ok(());
@@ -206,6 +223,9 @@ impl Recover {
             }
             Err(format!("Waiting for {}", output::list(awaited)))
         })?;
+        if has_latecomers {
+            return Ok(ControlFlow::Continue(()));
+        }
         if !keyed.is_empty() && status.custody.recovery.iter().any(|it| it.count_is_in_doubt) {
             output::note(format_args!(
                 "Keys were issued for {}, of which no server knows, so --servers does not end the wait. \
@@ -215,6 +235,7 @@ impl Recover {
         }
         report::adopt(&client, &status, &self.adopt)?;
         report::print(&client, &status, &inherited, &census.orders.lost_quotas(&client)?, json)
+            .map(ControlFlow::Break)
     }
 
     fn check_count(&self, census: &Census) -> Result<()> {
@@ -384,6 +405,13 @@ fn await_status(
         }
         std::thread::sleep(POLL_EVERY);
     }
+}
+
+/// Those that a shut log hears from, and that did not answer the census.
+fn latecomers(status: &ClusterStatus, census: &Census, lost: &Losses) -> Vec<ServerId> {
+    let reporting = unfinished_recovery(&status.custody).into_iter().flat_map(|it| &it.reporting);
+    let is_late = |it: &ServerId| !census.servers.contains_key(it) && !lost.servers.contains(it);
+    reporting.copied().filter(is_late).collect()
 }
 
 /// Those of the servers that are not up for which the log would otherwise go on waiting.

@@ -21,6 +21,12 @@ pub enum Error {
     /// A kind of [`Unavailable`](Error::Unavailable) that may need an operator.
     #[error("unavailable: {0}")]
     Waiting(Wait),
+    /// Another kind. The write may take effect, but to repeat it with this key is of no use.
+    #[error(
+        "unavailable: the key was revoked or expired after these bytes were sent, so they may be \
+         stored. Put the same bytes again with a valid key"
+    )]
+    KeyLapsed,
     /// In the 2 s within which this is said, voters that give no sign cannot be told from absent ones.
     #[error(
         "no-majority: too few voters are in reach, or they are too overloaded to answer; check them \
@@ -123,7 +129,7 @@ impl Error {
                 ErrorKind::BadInput
             }
             Error::NotFound => ErrorKind::NotFound,
-            Error::Unavailable | Error::Waiting(_) => ErrorKind::Unavailable,
+            Error::Unavailable | Error::Waiting(_) | Error::KeyLapsed => ErrorKind::Unavailable,
             Error::NoMajority | Error::AwaitingVoters | Error::RecoveryInMinority => {
                 ErrorKind::NoMajority
             }
@@ -139,7 +145,7 @@ impl Error {
 
     /// Whether the same call may succeed later.
     pub fn is_transient(&self) -> bool {
-        ErrorKind::TRANSIENT.contains(&self.kind())
+        ErrorKind::TRANSIENT.contains(&self.kind()) && *self != Error::KeyLapsed
     }
 }
 

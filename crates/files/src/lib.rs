@@ -347,7 +347,11 @@ impl Files {
         let folder = format::folder_of(beside);
         let (mut users, mut after) = (Vec::new(), None);
         loop {
-            let page = self.client.list(folder, after.take()).await?;
+            // A file with no run is in no archive.
+            let page = match folder {
+                "" | "/" => self.client.list_held(folder, after.take()).await?,
+                _ => self.client.list(folder, after.take()).await?,
+            };
             for record in page.records {
                 let id = record.chunk.id.clone();
                 // An inner folder has parts of its own, and may hold millions.

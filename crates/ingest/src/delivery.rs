@@ -392,7 +392,8 @@ impl Delivery {
             Ok(()) => self.remove(ready(Some(file.entry))),
             // An admin can raise a quota, and the next receiver may have a better key.
             Err(error)
-                if error.is_transient() || matches!(error, Error::OverQuota | Error::Denied) =>
+                if error.is_transient()
+                    || matches!(error, Error::OverQuota | Error::Denied | Error::KeyLapsed) =>
             {
                 // It keeps its room while it pauses, so a failing cluster gets few attempts.
                 pause(failures).await;

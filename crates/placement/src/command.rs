@@ -145,8 +145,8 @@ pub enum Command {
         multicast: Addr,
         servers: Vec<Location>,
     },
-    /// A writer is about to be told `over-quota`, so no claim may commit this chunk.
-    Withdraw(Chunk),
+    /// `Withdraw`, unless that would forget others while three servers are silent. Old logs have it.
+    WithdrawIfRoom(Chunk),
     /// A writer offers the chunk again. It undoes only the `Withdraw` at this index.
     Readmit {
         chunk: Chunk,
@@ -154,6 +154,8 @@ pub enum Command {
     },
     /// A voter has shown the leader a commit that this log lacks, which closes the log for good.
     WentBack,
+    /// A writer is about to be told `over-quota`, so no claim may commit this chunk.
+    Withdraw(Chunk),
 }
 
 /// What a roll call awaits, besides the log's own servers, if the voters have too many bad disks.
@@ -223,6 +225,7 @@ impl Command {
             | Command::ForgetCopysets { .. }
             | Command::Quota(..)
             | Command::Withdraw(_)
+            | Command::WithdrawIfRoom(_)
             | Command::Readmit { .. }
             | Command::WentBack
             | Command::Reserved => {}

@@ -13,6 +13,7 @@ pub fn to_s3(error: Error) -> S3Error {
         Error::Busy | Error::TooManyClients | Error::NoSpace => S3ErrorCode::SlowDown,
         Error::Unavailable
         | Error::Waiting(_)
+        | Error::KeyLapsed
         | Error::NoMajority
         | Error::AwaitingVoters
         | Error::RecoveryInMinority => S3ErrorCode::ServiceUnavailable,

@@ -305,19 +305,27 @@ async fn take_step(
         crate::own_archive(client, run).await,
         Err(Error::NotArchived(_) | Error::ArchivedWithin { .. })
     );
-    if !has_own {
-        let place = Place::parse(place)?;
+    let place = Place::parse(place)?;
+    let archive = async || {
         // It would be made on whatever disk lies beneath a file system that is not mounted.
         let presence = Store::open(place.clone(), client.timeout())?.presence().await?;
         if presence == Presence::Absent {
             return Err(chunkcast_archive::Error::Missing(place.to_string()).into());
         }
-        crate::archive(client, run, &place, Unreadable::Refuse, metrics.progress.clone()).await?;
+        crate::archive(client, run, &place, Unreadable::Refuse, metrics.progress.clone()).await
+    };
+    if !has_own {
+        archive().await?;
     }
     let archived = crate::own_archive(client, run).await?;
+    let is_elsewhere = archived.place != place.to_string();
     match step {
         Step::Archive => Ok(archived),
-        Step::Evict => crate::evict(client, archived).await,
+        Step::Evict => match crate::evict(client, archived).await {
+            // The rule may have been given another place because that one is dead.
+            Err(Error::Archive(_)) if is_elsewhere => crate::evict(client, archive().await?).await,
+            evicted => evicted,
+        },
     }
 }
 

@@ -68,7 +68,9 @@ impl Deferral {
         }
         self.recent_claims.push_back(claim.chunk.digest);
         let claims = self.recent_claims.iter().filter(|&&digest| digest == claim.chunk.digest);
-        match claim.kind == ClaimKind::Holds && claims.count() < REPLICAS {
+        match matches!(claim.kind, ClaimKind::Holds | ClaimKind::Leftover)
+            && claims.count() < REPLICAS
+        {
             true if claim.chunk.size >= LARGE_CHUNK_BYTES => CLAIM_DEFERRAL,
             true => SMALL_CLAIM_DEFERRAL,
             false => Duration::ZERO,

@@ -177,6 +177,9 @@ pub enum ClaimKind {
     /// "I have no such copy." From a holder it means the same as `Damaged`. From a server whose
     /// copy was replaced, it confirms that the copy is durably freed.
     Absent,
+    /// `Holds`, for a copy that was stored before this session. It commits nothing that a quota may have
+    /// refused.
+    Leftover,
 }
 
 impl ClaimKind {

@@ -172,6 +172,14 @@ pub enum RecoveryStep {
     RecallOrders(Vec<Retirable>),
 }
 
+/// The servers that are draining in one map.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Drains {
+    pub log: Option<Founding>,
+    pub map_version: u64,
+    pub servers: Vec<ServerId>,
+}
+
 /// A working disk, as its server describes it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DescribedDisk {
@@ -190,6 +198,8 @@ pub enum RecoveryReply {
         disks: Vec<DescribedDisk>,
         /// Its copy of the log's.
         known_sites: Vec<ServerSites>,
+        /// Of the log that it has left, if it has not restarted since.
+        former_drains: Drains,
     },
     /// The voter's table reflects the log up to `applied`.
     Voter {

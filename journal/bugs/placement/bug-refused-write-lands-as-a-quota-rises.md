@@ -21,7 +21,8 @@ has that very withdrawal undone. After `recover`, no unmarked copy under a quota
 
 **Cost.** A first refusal takes one more entry of the log, and the first put of a refused chunk after room is made sends it twice. The table has format 14, and its state grows by up to 1 MB.
 
-**What is left.** The log remembers 57,344 to 65,536 withdrawals. It forgets none while three servers are silent, and writers are then told `busy`. But three servers that each hold a refused copy, are fenced,
-and return together after that many further refusals, can still commit it.
+The log remembers 57,344 to 65,536 withdrawals. Older ones [cannot commit either](bug-many-refusals-end-over-quota.md).
 
-**Test.** `late_claims_store_no_refused_chunk_until_a_writer_offers_it_again` and `the_oldest_withdrawals_give_way_unless_three_servers_are_silent`.
+**What is left.** `recover --adopt` can store a refused write, on the admin's word. With the log lost, nothing tells its copies from the last of a committed chunk.
+
+**Test.** `late_claims_store_no_refused_chunk_until_a_writer_offers_it_again` and `silent_servers_neither_hold_up_a_withdrawal_nor_commit_one_that_is_forgotten`.

@@ -47,7 +47,7 @@ So a server keeps an earlier log's site whose mount the successor's lacks, and n
 When the disk is mounted, its server owes a new report. A liar thus holds up only its own report, as it always could.
 
 That new report changed what a logged `RegisterAt` does. A voter that replayed an older release's log stayed shut where the others had opened, and dropped every later commit. So the command has a new code, and old entries apply as they did.
-And if the bare server had stopped, `recover` waited for the witnesses without saying why. It now names that server. A `recover` that began before the witnesses started still does not; their logs say to run it again.
+And if the bare server had stopped, `recover` waited for the witnesses without saying why. It now names that server. A `recover` that began before the witnesses started takes a new census once they report.
 
 With the stamps, every start rewrote the lists, and 100 starts that failed on a port in use left 70 drafts behind. Each start now removes them, and of several drafts the longest counts.
 

@@ -10,12 +10,15 @@ The successor's map was the one from before the command asked for confirmation.
 
 ## Fix
 
-The command asks the founder for its map again just before it switches. A drain that is ordered in the moment between those two messages can still be forgotten; `status` then shows the server as `up`.
+The command asks the founder for its map again just before it switches.
+
+That left a drain that was ordered between those two messages, or that only one server knew of. So each server also keeps the drains of the map that it has left, and the command asks for them after the switch.
+It orders those again that the two newest maps have. One that a single server has may be a lie, so it is only named.
 
 ## Cost
 
-One more request.
+One more request to each server.
 
 ## Test
 
-`a_drain_that_is_ordered_while_recover_asks_for_confirmation_is_not_forgotten`.
+`a_drain_that_is_ordered_while_recover_asks_for_confirmation_is_not_forgotten` and `a_drain_that_only_one_survivor_knows_of_is_named`.

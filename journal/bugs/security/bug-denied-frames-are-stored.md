@@ -1,17 +1,21 @@
-# Frames that are told `denied` can be stored (open)
+# Frames that are told `denied` can be stored
 
 ## How it showed
 
 Found by an independent test of the fixes for files and series. Frames that are told `denied`, because their key is revoked while they are written, are stored.
 
-## Cause, by reading
+## Cause
 
-crates/client/src/core/mod.rs ends a put as `Denied` although its bytes have been sent, and may still commit.
+The client ended a put as `denied` although its bytes had been sent, and could still commit.
 
 ## Fix
 
-Open. No fix has been tried.
+Such a put ends as `unavailable`, and says that the key has lapsed and the bytes may be stored. Writers do not retry it, since the retry would say `denied`.
+
+## Cost
+
+A program whose key lapses gets `unavailable` for the writes in flight, and `denied` from then on.
 
 ## Test
 
-`scripts/repro/denied-frames-are-stored` is expected to fail.
+`scripts/repro/denied-frames-are-stored`.

@@ -60,6 +60,10 @@ impl Folder {
         if source == Source::Any {
             return Ok((medium::read_cached(&file, range.start, wanted)?, length));
         }
+        // What a link leads to is no copy: it may be the very file that was put.
+        if !path.canonicalize()?.starts_with(self.root.canonicalize()?) {
+            return Err(io::Error::other("a symbolic link leads out of the archive's place"));
+        }
         self.settle(&file, &path)?;
         Ok((medium::read_uncached(&file, range.start, wanted)?, length))
     }

@@ -51,12 +51,24 @@ impl Inherited {
         signed.chunks(MAX_PAGE_RETIREMENTS).try_for_each(|page| submit(client, page.to_vec(), self))
     }
 
+    fn unverified_places(&self) -> impl Iterator<Item = &String> {
+        let evictions = self.unverified.iter().filter(|it| it.stage() == RunStage::Evicted);
+        evictions.flat_map(Retirable::archive).map(|it| &it.place)
+    }
+
+    /// An archive that the admin believes in may only be out of reach.
+    pub fn check_named_places(&self, places: &[Place]) -> Result<()> {
+        let is_named = |place: &&String| places.iter().any(|it| it.to_string() == **place);
+        let Some(place) = self.unverified_places().find(is_named) else { return Ok(()) };
+        Err(Error::Unavailable).context(format!(
+            "no eviction is forgotten, because an archive at {place:?} cannot be read. Mend that and \
+             repeat this. To give up those that are unreadable there, leave its --archive out"
+        ))
+    }
+
     /// A log that opened without an eviction would deny that its chunks exist.
     pub fn check_evictions(&self) -> Result<()> {
-        let evictions = self.unverified.iter().filter(|it| it.stage() == RunStage::Evicted);
-        let places = BTreeSet::from_iter(
-            evictions.flat_map(Retirable::archive).map(|it| format!("{:?}", it.place)),
-        );
+        let places = BTreeSet::from_iter(self.unverified_places().map(|it| format!("{it:?}")));
         if places.is_empty() {
             return Ok(());
         }
@@ -203,11 +215,16 @@ fn read_all(
 }
 
 fn submit(client: &Client, mut page: Vec<Retirement>, inherited: &mut Inherited) -> Result<()> {
-    inherited.marks.extend(page.iter().map(|it| it.target.clone()).filter(forgetting::is_mark));
+    inherited
+        .marks
+        .extend(page.iter().map(|it| it.target.clone()).filter(Retirable::is_mark_of_forgetting));
     match block_on(client.recovery(None, RecoveryRequest::Inherit(page.clone())))? {
         // A run that was retired under old keys may have been signed for again.
         Reply::Done => page.iter().for_each(|it| _ = inherited.unverified.remove(&it.target)),
-        Reply::Recovery(RecoveryReply::Overtaken(targets)) => inherited.overtaken.extend(targets),
+        Reply::Recovery(RecoveryReply::Overtaken(targets)) => {
+            page.iter().for_each(|it| _ = inherited.unverified.remove(&it.target));
+            inherited.overtaken.extend(targets);
+        }
         Reply::Recovery(RecoveryReply::Unverified(_)) if page.len() > 1 => {
             let second_half = page.split_off(page.len() / 2);
             submit(client, page, inherited)?;

@@ -97,7 +97,7 @@ pub async fn describe_voter(
 }
 
 async fn describe_server(client: Client, at: Location) -> Result<Option<(ServerId, Server)>> {
-    let Some(RecoveryReply::Server { map, disks, known_sites }) =
+    let Some(RecoveryReply::Server { map, disks, known_sites, .. }) =
         describe(&client, at.server, at.addr).await?
     else {
         return Ok(None);

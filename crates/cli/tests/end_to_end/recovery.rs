@@ -666,6 +666,37 @@ fn two_successors_that_each_declare_the_other_side_lost_never_both_take_an_id() 
     assert_eq!(took, [true, false]);
 }
 
+// Known issue: nothing can tell servers that are declared lost from those that are only stopped.
+#[test]
+#[should_panic(expected = "a chunk with three copies is denied")]
+fn a_chunk_of_servers_that_are_falsely_declared_lost_is_not_denied() {
+    let lab = &Lab::up("--servers 7 --repair-after 600");
+    let away = lab.put("run/0", b"frame");
+    lab.run("dev fault . kill all").ok();
+    (0..7).for_each(|server| lose_log(lab, server));
+    start_together(lab, (0..7).filter(|it| !away.contains(&format!("server:{it}"))));
+    let recover = format!("recover --yes --servers 7 --lost {}", away.join(","));
+    eventually("the successor is open", || lab.run(&recover).code == 0);
+    assert_ne!(lab.run("get run/0 --timeout 60").code, 3, "a chunk with three copies is denied");
+}
+
+#[test]
+fn a_drain_that_only_one_survivor_knows_of_is_named() {
+    let lab = &Lab::up("--servers 8 --repair-after 600");
+    lab.await_status("it is healthy", |status| status["health"] == "healthy");
+    // Servers save their maps four times a second.
+    std::thread::sleep(Duration::from_secs(2));
+    lab.run(&format!("dev fault . kill {}", names(6..8))).ok();
+    let saved = || fs::read(lab.data("server:5").join("chunks/map")).unwrap();
+    let before = saved();
+    lab.run("drain server:7").ok();
+    eventually("the survivor has heard of it", || saved() != before);
+    lab.run(&format!("dev fault . wipe {}", names(0..5))).ok();
+    start_together(lab, 0..8);
+    let notes = lab.run(&format!("recover --yes {}", declaring(0..5, 8))).ok().stderr;
+    assert!(notes.contains("chunkcast drain server:7"), "{notes}");
+}
+
 /// Servers with two disks each, none of which is ever destroyed. So every chunk keeps its copies.
 struct Schedule {
     lab: Lab,

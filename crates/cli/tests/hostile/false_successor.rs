@@ -143,6 +143,7 @@ fn lie_to_recover(recoveries: u16, distort: fn(&mut MapUpdate)) -> (Cluster, Str
             RecoveryReply::Server {
                 map: Box::new(map.clone()),
                 disks: vec![Default::default()],
+                former_drains: Default::default(),
                 known_sites: vec![],
             },
         ),

@@ -70,7 +70,19 @@ fn recover_signs_again_for_a_log_that_too_few_founders_vouch_for() {
     adopts_a_late_server_after_new_keys(false);
 }
 
+/// What server 5 is without, from before the orders until after the recovery.
+#[derive(Clone, Copy, PartialEq)]
+enum Late {
+    Nothing,
+    Server,
+    Disk,
+}
+
 fn keeps_or_names_every_order(table: Table, has_new_keys: bool) {
+    keeps_or_names_every_order_beside(Late::Nothing, table, has_new_keys);
+}
+
+fn keeps_or_names_every_order_beside(late: Late, table: Table, has_new_keys: bool) {
     let mut cluster = Cluster::found(7);
     for id in ["full/0", "sealed/0", "sealed/1", "evicted/0", "retired/0"] {
         assert!(within(60, || cluster.put(id, b"frame").is_ok()));
@@ -80,6 +92,11 @@ fn keeps_or_names_every_order(table: Table, has_new_keys: bool) {
     if table == Table::Old {
         thread::sleep(CHECKPOINT);
         cluster.servers[4].kill().unwrap();
+    }
+    let data = cluster.room.path().join("data");
+    let (disk, aside) = (data.join("server-5"), data.join("aside"));
+    if late != Late::Nothing {
+        cluster.servers[5].kill().unwrap();
     }
     for line in [
         "quota set full --bytes 5",
@@ -103,8 +120,25 @@ fn keeps_or_names_every_order(table: Table, has_new_keys: bool) {
     if has_new_keys {
         cluster.make_new_keys();
     }
+    if late == Late::Disk {
+        fs::rename(&disk, &aside).unwrap();
+    }
     cluster.start(7);
-    let report = cluster.json("recover --yes --archive tape");
+    if late == Late::Server {
+        cluster.servers[5].kill().unwrap();
+    }
+    let lost = if late == Late::Nothing { "" } else { " --lost server:5" };
+    let report = cluster.json(&format!("recover --yes --archive tape{lost}"));
+    if late != Late::Nothing {
+        cluster.stop(5);
+        if late == Late::Disk {
+            fs::remove_dir_all(&disk).unwrap();
+            fs::rename(aside, disk).unwrap();
+        }
+        (5..7).for_each(|server| cluster.start_one(server));
+        cluster.insist("scrub server:5");
+        cluster.insist("recover --yes");
+    }
 
     let may_be_void = has_new_keys && table != Table::Current;
     for (line, code, list, name) in [
@@ -152,4 +186,24 @@ fn every_order_is_kept_with_no_table() {
 #[test]
 fn every_order_is_kept_or_named_with_no_table_and_new_keys() {
     keeps_or_names_every_order(Table::None, true);
+}
+
+#[test]
+fn every_order_is_kept_beside_a_late_server() {
+    keeps_or_names_every_order_beside(Late::Server, Table::None, false);
+}
+
+#[test]
+fn every_order_is_kept_or_named_beside_a_late_server_and_new_keys() {
+    keeps_or_names_every_order_beside(Late::Server, Table::Old, true);
+}
+
+#[test]
+fn every_order_is_kept_beside_a_late_disk() {
+    keeps_or_names_every_order_beside(Late::Disk, Table::Current, false);
+}
+
+#[test]
+fn every_order_is_kept_or_named_beside_a_late_disk_and_new_keys() {
+    keeps_or_names_every_order_beside(Late::Disk, Table::None, true);
 }

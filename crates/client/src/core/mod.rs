@@ -364,12 +364,11 @@ impl ClientCore {
             rng: &mut self.rng,
             net,
         };
-        let is_denied = self.standing.denies(open.task.id());
+        let is_denied = self.standing.denies(open.task.id())
+            || (majority_lost || now >= turn.deadline) && self.attachment.denied();
         let ending = match &mut *open.task {
+            Task::Put(put) if is_denied && put.was_sent() => Ending::Now(Err(Error::KeyLapsed)),
             _ if is_denied => Ending::Now(Err(Error::Denied)),
-            _ if (majority_lost || now >= turn.deadline) && self.attachment.denied() => {
-                Ending::Now(Err(Error::Denied))
-            }
             Task::Put(_) if !self.may_write => Ending::Now(Err(Error::Denied)),
             Task::Put(put) => match put.advance(turn, context) {
                 Ending::NotBefore(_) if quorum == Quorum::Slow => Ending::Now(Err(Error::Busy)),

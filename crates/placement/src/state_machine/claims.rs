@@ -82,12 +82,15 @@ impl StateMachine {
                 }
                 _ if stage != RunStage::Open => Outcome::Barred(Bar::Sealed),
                 _ if is_withdrawn => Outcome::Barred(Bar::OverQuota),
+                (None, ClaimKind::Leftover) if self.may_have_forgotten_refusal_of(&id) => {
+                    Outcome::Expired
+                }
                 // Otherwise a claim that comes after the refusal would keep its copy until it expires.
                 _ if !contested && self.quotas.bar(&id, size, records)? => {
                     Outcome::Barred(Bar::OverQuota)
                 }
                 _ if !contested && self.pending.chunks() >= MAX_PENDING_CHUNKS => Outcome::Expired,
-                (None, ClaimKind::Holds | ClaimKind::Replaces(_)) => {
+                (None, ClaimKind::Holds | ClaimKind::Leftover | ClaimKind::Replaces(_)) => {
                     let StateMachine { copysets, accounts, map_history, index, .. } = self;
                     let admit =
                         |it| copysets.admit_holders(*index, it, map_history.map(), accounts);

@@ -53,7 +53,7 @@ impl StateMachine {
     }
 
     /// Whether others may yet report marks that supersede this server's.
-    pub(super) fn awaits_later_marks_than(&self, server: ServerId) -> bool {
+    pub fn awaits_later_marks_than(&self, server: ServerId) -> bool {
         self.is_outlived(server)
             && self.awaits_witnesses()
             && self.servers_owing_marks().any(|other| !self.is_outlived(other))

@@ -4,16 +4,17 @@
 //! those arrive. So the log first *withdraws* the chunk, and from then on bars every claim for it. Only a
 //! writer that offers the same bytes again, and finds room, has it *readmitted*.
 //!
-//! A claim can be late by any time, since a server claims its unmarked copies when it restarts. So
-//! withdrawals do not expire, and only give way to newer ones.
+//! Withdrawals give way to newer ones, and a claim can be late by any time. So the sessions of silent
+//! servers end then, and a copy from an earlier session commits nothing under a quota.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use chunkcast_wire::{Chunk, Digest, REPLICAS, codec};
+use chunkcast_wire::{Chunk, ChunkId, Digest, REPLICAS, codec};
 use serde::{Deserialize, Serialize};
 
 use super::StateMachine;
+use crate::Notice;
 
 /// Each takes about 14 bytes in a checkpoint.
 pub(super) const MAX_WITHDRAWALS: usize = 65_536;
@@ -50,13 +51,29 @@ impl StateMachine {
         self.withdrawals.0.get(&key(chunk)).copied()
     }
 
-    pub(super) fn withdraw(&mut self, chunk: &Chunk) {
+    pub(super) fn may_have_forgotten_refusal_of(&self, id: &ChunkId) -> bool {
+        !self.withdrawals.0.is_empty() && self.quotas.have_ever_bound(id)
+    }
+
+    pub(super) fn withdraw(&mut self, chunk: &Chunk, notices: &mut Vec<Notice>) {
+        if self.withdrawals.0.len() >= MAX_WITHDRAWALS {
+            let silent = self.silences.keys().copied().filter(|&it| self.session(it).1);
+            for server in Vec::from_iter(silent) {
+                self.expiry(server, notices);
+            }
+        }
+        self.add_withdrawal(chunk);
+    }
+
+    pub(super) fn withdraw_if_room(&mut self, chunk: &Chunk) {
+        if self.withdrawals.0.len() < MAX_WITHDRAWALS || self.silences.len() < REPLICAS {
+            self.add_withdrawal(chunk);
+        }
+    }
+
+    fn add_withdrawal(&mut self, chunk: &Chunk) {
         let all = Arc::make_mut(&mut self.withdrawals.0);
         if all.len() >= MAX_WITHDRAWALS {
-            // They may return with enough claims for an old one. The writer waits meanwhile.
-            if self.silences.len() >= REPLICAS {
-                return;
-            }
             let mut ages = Vec::from_iter(all.values().copied());
             let (_, &mut through, _) = ages.select_nth_unstable(FORGOTTEN_AT_ONCE);
             all.retain(|_, withdrawn_at| *withdrawn_at > through);

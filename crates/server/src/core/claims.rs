@@ -109,7 +109,9 @@ impl OpenClaims {
             return Some(open.chunk);
         }
         let pause = match open.kind {
-            ClaimKind::Holds | ClaimKind::Replaces(_) => timeouts::PENDING_CLAIM,
+            ClaimKind::Holds | ClaimKind::Leftover | ClaimKind::Replaces(_) => {
+                timeouts::PENDING_CLAIM
+            }
             // The log sends no later outcome for these.
             ClaimKind::Damaged | ClaimKind::Absent | ClaimKind::Inherited { .. } => {
                 timeouts::DAMAGED_CLAIM.max(DAMAGED_CLAIM_GAP * self.numbers.len() as u32)
@@ -134,6 +136,18 @@ impl OpenClaims {
         let all = sent.chain(self.unsent.remove_where(|_| true));
         for Open { chunk, kind, disk } in all {
             self.open(chunk, kind, disk);
+        }
+    }
+
+    /// The same, when a session has begun or ended.
+    pub fn repeat_as_leftovers(&mut self) {
+        self.repeat_all();
+        for Open { chunk, kind, disk } in self.unsent.remove_where(|_| true) {
+            self.open(
+                chunk,
+                if kind == ClaimKind::Holds { ClaimKind::Leftover } else { kind },
+                disk,
+            );
         }
     }
 

@@ -98,8 +98,12 @@ impl ServerCore {
     pub(super) fn talk_to_log(&mut self, now: Time, net: &mut NetOut) {
         let session = self.session_manager.session();
         let by = (self.attachment.route_changes(), session);
-        if std::mem::replace(&mut self.log_link.claimed_by, by) != by {
-            self.copies.claims.repeat_all();
+        let earlier = std::mem::replace(&mut self.log_link.claimed_by, by);
+        if earlier != by {
+            match earlier.1 == session {
+                true => self.copies.claims.repeat_all(),
+                false => self.copies.claims.repeat_as_leftovers(),
+            }
             self.session_manager.on_route_changed();
             self.log_link.space_report.on_route_changed();
         }

@@ -10,9 +10,9 @@ use std::collections::BTreeMap;
 use chunkcast_store::{Done, Failure, Job};
 use chunkcast_wire::timeouts::REPEAT_RECOVERY_PROGRESS;
 use chunkcast_wire::{
-    ChunkId, DescribedDisk, Founding, Location, MAX_PAGE_COPIES, MAX_STRANGERS, MapUpdate, Member,
-    Message, NetOut, Record, RecoveryReply, RecoveryRequest, Refusal, Reply, Run, ServerId,
-    ServerSites, StreamId, Time,
+    ChunkId, ClusterMap, DescribedDisk, Drains, Founding, Location, MAX_PAGE_COPIES, MAX_STRANGERS,
+    MapUpdate, Member, Message, NetOut, Record, RecoveryReply, RecoveryRequest, Refusal, Reply,
+    Run, ServerId, ServerSites, StreamId, Time,
 };
 
 use super::handover::Handover;
@@ -42,6 +42,8 @@ pub struct Reporting {
     sites: BTreeMap<ServerId, ServerSites>,
     /// The successor that has last shown these mounts for each server.
     confirmed_by: BTreeMap<ServerId, Founding>,
+    drains: Drains,
+    former_drains: Drains,
     /// For the shell.
     pub effect: Option<ServerEffect>,
 }
@@ -49,6 +51,19 @@ pub struct Reporting {
 impl Reporting {
     pub fn remember<'a>(&mut self, members: impl Iterator<Item = &'a Member>) {
         self.known.extend(members.map(|member| (member.location.server, member.location)));
+    }
+
+    pub fn follow_drains(&mut self, map: &ClusterMap) {
+        if (self.drains.log, self.drains.map_version) == (map.founding, map.version) {
+            return;
+        }
+        let servers = map.members.values().filter(|it| it.draining).map(|it| it.location.server);
+        let drains =
+            Drains { log: map.founding, map_version: map.version, servers: servers.collect() };
+        let earlier = std::mem::replace(&mut self.drains, drains);
+        if earlier.log != map.founding {
+            self.former_drains = earlier;
+        }
     }
 
     /// Returns whether any store lies elsewhere now. Sessions rise across recoveries too.
@@ -94,6 +109,7 @@ impl ServerCore {
                     map: Box::new(map),
                     disks: self.custody.log_bindings.disks().into_iter().map(describe).collect(),
                     known_sites: self.reporting.sites(),
+                    former_drains: self.reporting.former_drains.clone(),
                 })
             }
             RecoveryRequest::Succeed { map, from_table } => self.succeed(now, map, from_table, net),

@@ -6,7 +6,8 @@ use std::time::Duration;
 use chunkcast_placement::{Command, Records};
 use chunkcast_wire::{
     Chunk, ChunkId, Location, Message, NetOut, Receipt, RecoveryReply, RecoveryRequest,
-    RecoveryStep, Refusal, Reply, Request, Retirement, Run, ServerId, ServerSites, Session, Time,
+    RecoveryStage, RecoveryStep, Refusal, Reply, Request, Retirement, Run, RunStage, ServerId,
+    ServerSites, Session, Time,
 };
 
 use super::VoterCore;
@@ -89,13 +90,34 @@ impl VoterCore {
             return asker.reply(Reply::Refused(Refusal::Unavailable), net);
         }
         page.retain(|it| !matches!(records.has_reached(it), Ok(true)));
-        if !page.is_empty() && !state_machine.inherits_from(server) {
-            let targets = page.into_iter().map(|it| it.target).collect();
-            return asker.reply(Reply::Recovery(RecoveryReply::Overtaken(targets)), net);
-        }
         // One server's word cannot show that an admin gave an order before being dismissed.
         let (verifier, restrictions) = (&self.config.verifier, &self.proposer.restrictions);
-        page.retain(|it| verifier.verify(it) && !restrictions.dismisses(&it.certificate, verifier));
+        let (mut page, unverified): (Vec<_>, Vec<_>) = page.into_iter().partition(|it| {
+            verifier.verify(it) && !restrictions.dismisses(&it.certificate, verifier)
+        });
+        // An eviction is the only record of its run's chunks, so the report waits until it can be judged.
+        let is_eviction = |it: &Retirement| it.target.stage() == RunStage::Evicted;
+        let must_wait = if state_machine.inherits_from(server) {
+            let is_forgotten = |it: &Retirement| {
+                let mark = Retirement::unsigned(it.target.mark_of_forgetting());
+                matches!(records.has_reached(&mark), Ok(true))
+            };
+            state_machine.recovery_stage() != RecoveryStage::Complete
+                && unverified.iter().any(|it| is_eviction(it) && !is_forgotten(it))
+        } else {
+            let has_eviction = page.iter().any(is_eviction);
+            // These names have been free. An order that is passed on with no signature is overtaken.
+            let is_void = |it: &mut Retirement| match it.target.stage() {
+                RunStage::Evicted => !records.totals(&it.target).is_ok_and(|it| it.is_empty()),
+                stage => stage == RunStage::Retired,
+            };
+            let void = Vec::from_iter(page.extract_if(.., is_void).chain(unverified));
+            page.extend(void.into_iter().map(|it| Retirement::unsigned(it.target)));
+            has_eviction && state_machine.awaits_later_marks_than(server)
+        };
+        if must_wait {
+            return asker.reply(Reply::Refused(Refusal::Unavailable), net);
+        }
         self.queries.await_majority(asker, Request::Recovery(RecoveryRequest::Inherit(page)));
     }
 

@@ -5,21 +5,10 @@
 //! name follows from the order. Every server archives that beside the order itself.
 
 use anyhow::Result;
-use chunkcast_client::{Client, Run, RunStage, RunStep};
-use chunkcast_wire::{Digest, MAX_PAGE_RETIREMENTS, Retirable, codec};
+use chunkcast_client::{Client, RunStage};
+use chunkcast_wire::{MAX_PAGE_RETIREMENTS, Retirable};
 
 use super::{Inherited, submit};
-
-const MARKS: &str = ".chunkcast-forgotten/";
-
-pub fn is_mark(order: &Retirable) -> bool {
-    order.stage() == RunStage::Sealed && order.name().starts_with(MARKS)
-}
-
-fn mark_of(order: &Retirable) -> Retirable {
-    let name = format!("{MARKS}{}", Digest::of(&codec::encode(order)));
-    Retirable::Step(RunStep::Seal(Run::new(&name).expect("it is short")).into())
-}
 
 impl Inherited {
     /// Marks the evictions that have no valid signature, and the steps that led to them.
@@ -29,16 +18,19 @@ impl Inherited {
         let names = std::collections::BTreeSet::from_iter(evictions.map(Retirable::name));
         let void =
             steps.filter(|it| Retirable::names_covering(it.name()).any(|it| names.contains(it)));
-        self.sign_marks(client, void.map(mark_of).collect())
+        self.sign_marks(client, void.map(Retirable::mark_of_forgetting).collect())
     }
 
     /// Leaves out the orders that an earlier `recover` has marked. An open log may still be offered them,
     /// since it knows whether their runs have new chunks.
     pub fn heed_marks(&mut self, client: &Client, is_open: bool) -> Result<()> {
-        let is_void = |it: &Retirable| !is_open && self.marks.contains(&mark_of(it));
+        let is_void = |it: &Retirable| !is_open && self.marks.contains(&it.mark_of_forgetting());
         let void = self.unverified.extract_if(.., is_void);
         self.overtaken.extend(void.filter(|it| it.stage() == RunStage::Evicted));
-        self.sign_marks(client, self.unverified.iter().filter(|it| is_mark(it)).cloned().collect())
+        self.sign_marks(
+            client,
+            self.unverified.iter().filter(|it| it.is_mark_of_forgetting()).cloned().collect(),
+        )
     }
 
     fn sign_marks(&mut self, client: &Client, marks: Vec<Retirable>) -> Result<()> {

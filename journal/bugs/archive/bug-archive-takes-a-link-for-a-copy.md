@@ -1,0 +1,13 @@
+# `archive` took a symbolic link for a copy
+
+Found by an independent test of recovery and archives.
+
+**How it showed.** The destination had a link to the scratch file that was put. `archive` copied nothing, and `evict` freed the copies. The frame went with the scratch file.
+
+**Cause.** Reading an object back followed links.
+
+**Fix.** Verifying fails if a link leads out of the archive's place. Reads of evicted runs still follow it.
+
+**Cost.** An archive whose folders are links to another disk must be named by its real path before `archive`, `evict` or `archived verify`.
+
+**Test.** `scripts/repro/archive-takes-a-link-for-a-copy`.
