@@ -16,6 +16,9 @@ The checker allows 6.9 s from the end of the outage, and the writes take 7.9 to 
 
 **Tried.** For 12003929, a busy server admitted one transfer of a writer that it had refused a second before, if others had got in since. That seed then passed, but its workload failed on 7 of seeds 1 to 32, against 2 without. It was dropped.
 
+[Fewer writes at once in a crowd](bug-flushing-writers-settle-nothing.md) changed little here. The workloads of 11000726, 16000500 and 12006166 failed on 1, 5 and 1 of 8 seeds, with it and without.
+Making transfers take turns at every busy port as well gave 1, 5 and 0, with longest waits that were no shorter. That was dropped.
+
 With the first two fixes, seed 13001420 failed, and it had passed before. Its workload failed about as often with them as without (6 and 7 of 16 seeds), and showed the same low estimates. The seed passes since ec3dd85; the others of its workload were not run again.
 
 At 7589fd6, 1,498 of the 1,500 seeds from 16,000,000 passed. One failure was [the checker's](../placement/bug-drained-chunk-that-was-retired.md). Seed 16000500 is like 12006166, and fails on 97fe7f1 too: in 4 s, 64 writers offer 169 MB to eight ports of 100 Mb/s.

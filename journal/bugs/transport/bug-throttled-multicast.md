@@ -54,9 +54,13 @@ Someone who had not written the rule then ran the transfer's test network with a
 
 The count of repairs is the group's, so a sound keeper that lacks a piece at that moment can be dropped for another's repairs. That costs a stand-in and 2 s of avoidance. It was not seen to do harm.
 
+## A write never ended at 70% loss
+
+With or without that rule, a lone write of 4 MB did not end in 300 s if every port lost 70% of all data. Three windows in a row are then often lost by chance, so every keeper was called deaf before it was whole, by unicast too, and its stand-in began again: 1,900 times.
+A member that gains pieces by unicast is now never deaf. The write takes 6 to 14 s, and under 30 s at 80%. `a_large_write_ends_although_every_port_loses_most_data` shows it.
+
 ## Still open
 
-With or without that rule, a lone write of 4 MB does not end in 300 s if every port loses 70% of all data, or one of only three servers loses 90%. At 60% it takes 6.8 s. All end once the loss does.
 With four ports of eight throttled, one seed of three still had a write of 7.1 s, down from 10.8 s.
 
 A writer uses groups or unicast, and does not split its load between them. If three copies fill three quarters of its link, about 1 seed in 40 has a write of just over 2 s. If they overfill it, writes fall behind.

@@ -25,6 +25,10 @@ const MAX_SENDING_SMALL: (usize, usize) = (32, 256 << 10);
 /// A machine with fewer lanes gets its part of that: four cores lost 40% of their rate with so many.
 const QUEUED_PER_SENDING: usize = 8;
 const MAX_SENDING_BEHIND: usize = 64;
+/// While ports usually have more than this many transfers, a writer sends as many writes at once as its
+/// share of one port carries in so many seconds. With less, ports idle while a server is frozen.
+const CROWD: f64 = 3.0;
+const SENDING_SECONDS_IN_A_CROWD: f64 = 2.0;
 
 /// Why no write was opened, and when to try again if nothing else happens.
 pub type Wait = (Hold, Time);
@@ -135,7 +139,8 @@ impl Sender {
     fn may_send_another(&mut self, now: Time, net: &NetOut) -> bool {
         let sending = || self.sending.iter().map(|number| &self.writes[number]);
         let lanes = net.backlog.busy_lanes;
-        let most = (MAX_SENDING + lanes).min(self.shared.chunks_sent + 1);
+        let most =
+            (MAX_SENDING + lanes).min(self.shared.chunks_sent + 1).min(self.most_in_a_crowd());
         let for_queue = if lanes > 0 { self.queue.len() / QUEUED_PER_SENDING } else { 0 };
         let held_up = sending().filter(|write| write.is_held_up(now)).count().min(2 * most);
         let held_up = if self.shared.peers.own_queue(now).is_zero() { held_up } else { 0 };
@@ -146,6 +151,17 @@ impl Sender {
         let most_behind = MAX_SENDING_BEHIND * net.backlog.lanes / MAX_LANES;
         count < (most + held_up).max(for_queue.min(most_behind))
             || (count < MAX_SENDING_SMALL.0 && bytes < most_bytes)
+    }
+
+    /// Where a crowd fills the ports, further writes only slow everybody's oldest one. Each writer's
+    /// would all end together, after seconds in which it had nothing settled.
+    fn most_in_a_crowd(&self) -> usize {
+        let peers = &self.shared.peers;
+        let Some(oldest) = self.sending.first().filter(|_| peers.crowd > CROWD) else {
+            return usize::MAX;
+        };
+        let bytes = self.writes[oldest].payload.total_bytes();
+        ((SENDING_SECONDS_IN_A_CROWD * peers.usual_share() / bytes as f64) as usize).max(1)
     }
 
     /// Makes a write of the batcher's oldest chunks, if they are due and nothing in the queue is

@@ -147,7 +147,9 @@ impl<'a> Judge<'a> {
     fn is_deaf(&self, outbound: &Outbound, member: &Member) -> bool {
         let Shared { peers, fallback, .. } = self.shared;
         let stalled = member.flight.stalled;
-        if member.step > Step::Receiving {
+        // There is no better way to it than unicast, and a stand-in would begin again on a path as lossy.
+        let gains = member.have > 0 && self.now - member.gained_at < 2 * KEEPER_STARVED;
+        if member.step > Step::Receiving || (gains && !outbound.is_multicast()) {
             return false;
         }
         // Once groups have failed, one that is under way or on trial is given up sooner.

@@ -1,5 +1,6 @@
 //! Multicast that does not arrive, and servers that hear offers but no data.
 
+use chunkcast_fabric::FabricConfig;
 use chunkcast_transfer::Transport::{Fanout, Multicast};
 use chunkcast_transfer::{SenderCounters, Transport};
 use chunkcast_wire::ServerId;
@@ -178,4 +179,19 @@ fn servers_that_hear_offers_but_no_data_are_routed_around_until_they_are_mended(
 #[test]
 fn fanout_routes_around_servers_that_hear_offers_but_no_data() {
     for_each_seed(|| route_around_deaf_servers(Fanout));
+}
+
+#[test]
+fn a_large_write_ends_although_every_port_loses_most_data() {
+    for_each_seed(|| {
+        for (data_loss, servers) in [(0.7, 3), (0.7, 8), (0.8, 8)] {
+            let fabric = FabricConfig { data_loss, ..links(1000, 1000, 4096, 100) };
+            let mut world = World::new(Setup { fabric, in_flight: 1, ..Setup::idle(servers) });
+            let ends = (0..60).any(|_| {
+                world.run(ms(1000));
+                world.servers.iter().map(|server| server.kept).sum::<u64>() >= 3
+            });
+            assert!(ends, "with {servers} servers and a loss of {data_loss}");
+        }
+    });
 }
