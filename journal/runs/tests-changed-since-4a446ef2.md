@@ -3,7 +3,7 @@
 An independent review read the changes to existing tests, judges and promises from 4a446ef2 to b07afaa4, inline test modules included. It built and ran nothing.
 No seed and no file in `workloads/` changed. Seven checks were weakened.
 
-Four have been restored as it advised: the power cuts, the waking leader, the returning voters and the checker's excuse. The drawn seeds, the void stamp and `retired_total` have not.
+All seven have been restored as it advised.
 
 ## Weakened
 

@@ -80,10 +80,19 @@ pub fn draw(seed: u64) -> Workload {
         theme => Dice(SmallRng::seed_from_u64(mix(&[seed, 21]))).add_theme(theme, &mut workload),
     }
     workload.faults.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
-    // No simulated admin runs `resume`, for which a log beside two empty voters waits otherwise.
-    let may_empty = |it: &FaultSpec| matches!(it.kind, FaultKind::Wipe | FaultKind::Rollback);
-    workload.cluster.copysets = workload.faults.iter().any(may_empty);
+    workload.cluster.copysets = may_need_resume(&workload);
     workload
+}
+
+/// By default a log beside two empty voters, or one of three, waits for `resume`. No simulated admin
+/// runs that.
+fn may_need_resume(workload: &Workload) -> bool {
+    let is_wiped = |&number: &u16| {
+        let mut wipes = workload.faults.iter().filter(|it| it.kind == FaultKind::Wipe);
+        wipes.any(|it| it.target.0.contains(&Target::Host(Host::Server(number))))
+    };
+    let founders = workload.cluster.servers.min(5);
+    (0..founders).filter(is_wiped).count() >= if founders == 3 { 1 } else { 2 }
 }
 
 /// A quarter of the seeds have no hazards.
