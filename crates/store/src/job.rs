@@ -37,7 +37,7 @@ pub enum Job {
     /// never one that is stored under a later incarnation. If it fails for want of room, copies may
     /// have been destroyed to make some, so it must be repeated.
     Retire(Run),
-    /// Ends in [`Done::Measured`], or in [`Done::Advancing`].
+    /// Ends in [`Done::Measured`], or in [`Done::Advancing`] or [`Done::LacksRetirements`].
     Measure,
     /// Ends in [`Done::Read`], with verified bytes.
     Read(Chunk),
@@ -128,6 +128,8 @@ pub enum Done {
     Archive(ArchivePage),
     /// A job whose length grows with the disk is under way, and has advanced since the last `Measure`.
     Advancing,
+    /// A scrub has found the archive of retirements damaged. It takes them anew, from the first.
+    LacksRetirements,
     /// The identity is not saved, because the disk lacks copies that the log counts under it. The
     /// disk must register again, with no incarnation.
     Disowned,

@@ -1,13 +1,13 @@
 //! Which log this disk belongs to, and the retirements that it has heard of.
 //!
 //! `standing` is a small file that is replaced whole. `retirements` is appended to. Only
-//! a recovery reads it back: it is there so that retired runs stay retired if the voters' disks
+//! a recovery needs it: it is there so that retired runs stay retired if the voters' disks
 //! are lost. A record in it is a CRC-32C, a length (u16), and the target, signature and certificate.
 //! The certificate is left out if it is that of the record before.
 
 use std::io;
 
-use chunkcast_disk::{Access, Disk};
+use chunkcast_disk::{Access, Disk, is_damage};
 use chunkcast_wire::{ArchivePage, ArchivedRetirement, Digest, Founding, Retirement, codec};
 use serde::{Deserialize, Serialize};
 
@@ -68,7 +68,7 @@ impl SavedLogBinding {
     }
 
     /// Appends those of `retirements`, numbered from `first`, that the archive lacks, unless that
-    /// would leave a gap. Then saves `log_binding`. If it fails, nothing has changed.
+    /// would leave a gap. Then saves `log_binding`. If it fails, a sound archive has not changed.
     pub fn save(
         &mut self,
         disk: &dyn Disk,
@@ -76,6 +76,10 @@ impl SavedLogBinding {
         first: u64,
         retirements: &[Retirement],
     ) -> io::Result<()> {
+        let is_refetched = first == 0 && self.archived == 0 && !retirements.is_empty();
+        if is_refetched && self.has_damaged_archive(disk)? {
+            self.clear_archive(disk)?;
+        }
         let mut next = *self;
         if log_binding.founding != self.log_binding.founding {
             next.archived = 0;
@@ -101,6 +105,31 @@ impl SavedLogBinding {
         label::replace(disk, LOG_BINDING_FILE, &content)?;
         *self = next;
         Ok(())
+    }
+
+    /// Reads all of it from the device.
+    pub fn has_damaged_archive(&self, disk: &dyn Disk) -> io::Result<bool> {
+        if self.archive_bytes == 0 {
+            return Ok(false);
+        }
+        let read = disk.open_read_only(ARCHIVE_FILE, Access::Buffered).and_then(|file| {
+            file.drop_cache()?;
+            (0..self.archive_bytes).step_by(PAGE_BYTES as usize).try_fold(0, |sum, offset| {
+                let mut bytes = vec![0; (self.archive_bytes - offset).min(PAGE_BYTES) as usize];
+                file.read_at(offset, &mut bytes).map(|()| crc32c::crc32c_append(sum, &bytes))
+            })
+        });
+        match read {
+            Err(error) if is_damage(&error) || error.kind() == io::ErrorKind::NotFound => Ok(true),
+            read => Ok(read? != self.archive_checksum),
+        }
+    }
+
+    /// Has the archive start over with the log's first page. Until that comes, a recovery may need what
+    /// is left of it.
+    pub fn refetch_archive(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        self.archived = 0;
+        self.save(disk, self.log_binding, 0, &[])
     }
 
     /// If it fails, nothing has changed.

@@ -24,6 +24,9 @@ impl ServerCore {
         }
         finished.append(&mut self.disks.finished);
         self.disks.finished = finished;
+        if std::mem::take(&mut self.disks.lacks_retirements) {
+            self.custody.log_bindings.on_archive_cleared();
+        }
         for disk in self.disks.dropped.drain(..) {
             self.session_manager.on_disk_dropped(disk);
             self.copies.on_disk_dropped(disk);

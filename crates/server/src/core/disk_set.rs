@@ -45,6 +45,7 @@ pub struct DiskSet {
     /// For the server, with the disk that gave the outcome.
     pub finished: Vec<(u64, DiskNumber, Outcome)>,
     pub dropped: Vec<DiskNumber>,
+    pub lacks_retirements: bool,
     /// The marks that disks have reached by freeing copies.
     pub freed_marks: Vec<(DiskNumber, Mark)>,
 }
@@ -74,6 +75,7 @@ impl DiskSet {
             to_run: Vec::new(),
             finished: Vec::new(),
             dropped: Vec::new(),
+            lacks_retirements: false,
             freed_marks: Vec::new(),
         }
     }
@@ -172,6 +174,10 @@ impl DiskSet {
             (Some(health), Err(failure)) => health.on_failure(failure),
             (Some(health), Ok(Done::Measured(space))) => health.on_measured(now, *space),
             (Some(health), Ok(Done::Advancing)) => health.on_advancing(),
+            (Some(health), Ok(Done::LacksRetirements)) => {
+                health.on_not_measured();
+                self.lacks_retirements = true;
+            }
             (Some(_), Ok(Done::Freed { mark })) => self.freed_marks.push((disk, *mark)),
             _ => {}
         }

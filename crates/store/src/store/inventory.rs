@@ -1,6 +1,7 @@
 //! Checking that a restart would find what the running store knows.
 //!
-//! Measurements check the names and lengths of files. A scrub also reads the index and the journal.
+//! Measurements check the names and lengths of files. A scrub also reads the index, the journal and
+//! the retirements.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -48,6 +49,7 @@ impl Store {
         self.check_metadata_files().map_err(|error| self.fail(error))?;
         let job = self.long_job();
         self.index.table().verify(&|| job.advance()).map_err(|error| self.fail(error))?;
+        self.scrub_retirements()?;
         if self.journal_soundness()? == Soundness::Whole {
             return Ok(());
         }
@@ -60,6 +62,17 @@ impl Store {
             }
             Soundness::OneBlockLeft | Soundness::Whole => self.check_writable(),
         }
+    }
+
+    fn scrub_retirements(&self) -> Result<(), Failure> {
+        let mut saved = lock(&self.log_binding);
+        if saved.has_damaged_archive(&*self.disk).map_err(|error| self.fail(error))? {
+            tracing::error!("the file of retirements is damaged, and will be fetched again");
+            // A failure is remembered. On a full disk, a restart leaves it to the next scrub.
+            drop(saved.refetch_archive(&*self.disk).map_err(|error| self.fail_unless_full(error)));
+            self.lacks_retirements.store(true, Relaxed);
+        }
+        Ok(())
     }
 
     fn journal_soundness(&self) -> Result<Soundness, Failure> {

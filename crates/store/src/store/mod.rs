@@ -58,6 +58,8 @@ pub struct Store {
     maintenance_requested: AtomicBool,
     /// Whether a copy has come or gone since compaction last looked.
     copies_changed: AtomicBool,
+    /// For the next `Measure` to tell.
+    lacks_retirements: AtomicBool,
     next_file_to_check: AtomicU32,
     /// The last of the [`Segments::idle_periods`] in which the other files were checked.
     metadata_checked_in: AtomicU64,
@@ -261,6 +263,9 @@ impl Store {
                 self.check_writable()?;
                 if self.config.pulse.take() {
                     return Ok(Done::Advancing);
+                }
+                if self.lacks_retirements.swap(false, Relaxed) {
+                    return Ok(Done::LacksRetirements);
                 }
                 self.segments.on_tick();
                 self.check_some_files().map_err(|error| self.fail(error))?;

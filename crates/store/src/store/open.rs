@@ -155,6 +155,7 @@ impl Store {
             has_lost_copies: AtomicBool::new(false),
             maintenance_requested: AtomicBool::new(false),
             copies_changed: AtomicBool::new(false),
+            lacks_retirements: false.into(),
             next_file_to_check: 0.into(),
             compactor: Mutex::default(),
             stuck: Mutex::default(),

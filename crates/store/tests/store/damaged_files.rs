@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use chunkcast_disk::RealDisk;
 use chunkcast_store::OpenError;
+use chunkcast_wire::{Retirable, SimulatedAdmin};
 use rustix::io::Errno;
 use tempfile::TempDir;
 
@@ -213,5 +214,28 @@ fn no_error_of_any_file_costs_a_copy_once_it_has_passed() {
             one(&store, Job::SaveIdentity(Identity { incarnation: 2, ..identity(3) })).unwrap();
             assert!(passes_a_scrub(&store, &frames), "{name} {errno} {is_stopped}");
         }
+    }
+}
+
+#[test]
+fn a_scrub_has_damaged_retirements_fetched_again() {
+    let retire = |n| Retirable::from_name(&format!("old{n}/")).unwrap();
+    let retirements =
+        Vec::from_iter((0..3).map(|n| SimulatedAdmin.retire(ClusterId(1), retire(n))));
+    let save = Job::SaveLogBinding { log_binding: Default::default(), first: 0, retirements };
+    for harm in [Harm::Delete, Harm::Cut, Harm::FlipFront, Harm::FlipEnd] {
+        let (folder, store, frames) = filled();
+        one(&store, save.clone()).unwrap();
+        let whole = one(&store, Job::ReadArchive { offset: 0 });
+        harm.apply(&folder.path().join("retirements"));
+        assert!(passes_a_scrub(&store, &frames));
+        assert!(
+            (0..2).any(|_| one(&store, Job::Measure) == Ok(Done::LacksRetirements)),
+            "{harm:?}"
+        );
+        drop(store);
+        let (store, recovered) = open_real(&folder).unwrap();
+        one(&store, save.clone()).unwrap();
+        assert_eq!((recovered.archived, one(&store, Job::ReadArchive { offset: 0 })), (0, whole));
     }
 }
