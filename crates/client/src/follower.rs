@@ -4,6 +4,7 @@ mod evicted_runs;
 mod quiet;
 
 use std::collections::VecDeque;
+use std::pin::Pin;
 
 use chunkcast_wire::{
     ChunkId, Commit, Cursor, FollowPage, Founding, GroupReply, GroupRequest, Reply, Request,
@@ -14,6 +15,8 @@ use self::quiet::Quiet;
 use crate::core::Call;
 use crate::{Client, Error};
 
+type Question = Pin<Box<dyn Future<Output = Result<Reply, Error>> + Send + Sync>>;
+
 /// Gives each chunk under a prefix once, in the order in which the log committed them.
 ///
 /// Every voter numbers commits alike, so a follower goes on across any change of leader, and a new
@@ -23,6 +26,8 @@ pub struct Follower {
     client: Client,
     prefix: String,
     place: Place,
+    /// The question that turns [`Cursor::Newest`] into a number. It outlives a cancelled call.
+    opening: Option<Question>,
     ready: VecDeque<Commit>,
     caught_up: bool,
     quiet: Quiet,
@@ -36,6 +41,10 @@ pub struct Follower {
 
 impl Client {
     /// Follows the chunks whose IDs start with `prefix`. Nothing is asked until the first call.
+    ///
+    /// [`Cursor::Newest`] is the moment at which the cluster answers that call, even if it is cancelled.
+    /// If it fails, no such moment is known. The follower then goes on from the oldest chunk, and
+    /// [says so](Follower::may_repeat). Make a new one to begin at a later moment.
     pub fn follow(&self, prefix: &str, from: Cursor) -> Follower {
         let (client, prefix, ready) = (self.clone(), prefix.into(), VecDeque::new());
         let place = Place::new(from);
@@ -43,6 +52,7 @@ impl Client {
             client,
             prefix,
             place,
+            opening: None,
             ready,
             caught_up: false,
             quiet: Quiet::default(),
@@ -92,7 +102,7 @@ impl Follower {
             Cursor::At(from) if self.caught_up => Request::FollowWhenNew { prefix, from },
             from => Request::Follow { prefix, from, after: self.place.after.clone() },
         };
-        let reply = self.client.reply_to(Call::AskVoter(request)).await;
+        let reply = self.ask(request).await;
         match reply.inspect_err(|_| self.quiet = Quiet::default())? {
             Reply::Followed(mut page) => {
                 if self.first_asked.is_none()
@@ -119,6 +129,21 @@ impl Follower {
             Reply::CursorInFuture { newest } => Err(Error::CursorInFuture { newest }),
             _ => Err(Error::Unavailable),
         }
+    }
+
+    async fn ask(&mut self, request: Request) -> Result<Reply, Error> {
+        let client = self.client.clone();
+        let question = async move { client.reply_to(Call::AskVoter(request)).await };
+        if self.place.cursor != Cursor::Newest {
+            return question.await;
+        }
+        let reply = self.opening.get_or_insert_with(|| Box::pin(question)).await;
+        self.opening = None;
+        self.place = match &reply {
+            Ok(Reply::Followed(page)) => Place::new(Cursor::At(page.from)),
+            _ => Place::starting_over(),
+        };
+        reply
     }
 
     /// `None` if it has no more to give.
@@ -208,6 +233,10 @@ impl Place {
         Place { cursor, after: None, sought, may_repeat: false }
     }
 
+    fn starting_over() -> Place {
+        Place { may_repeat: true, ..Place::new(Cursor::Oldest) }
+    }
+
     /// Moves past the page, and leaves in it only what the follower has not had.
     fn advance(&mut self, page: &mut FollowPage) {
         (self.cursor, self.after) = (Cursor::At(page.next), page.after.take());
@@ -215,7 +244,7 @@ impl Place {
         self.pass_sought(&mut page.commits);
         if self.sought.is_some() && self.after.is_none() {
             // The chunk has been retired, and with it went the only sign of where the follower was.
-            *self = Place { may_repeat: true, ..Place::new(Cursor::Oldest) };
+            *self = Place::starting_over();
             page.more = true;
         }
     }

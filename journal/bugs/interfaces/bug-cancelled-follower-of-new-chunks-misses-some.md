@@ -1,4 +1,4 @@
-# A Rust follower of new chunks misses some if its first call is cancelled (open)
+# A Rust follower of new chunks misses some if its first call is cancelled
 
 ## How it showed
 
@@ -6,14 +6,18 @@ Found by an independent test of earlier tests' leads. A Rust follower from `Curs
 
 The servers pause for half a second during the first `next`, which the caller has wrapped in a timeout.
 
-## Cause, by reading
+## Cause
 
 The cursor stays `Newest` until a page is taken (follower.rs). `Files::follow`, and so C and Python, ask at once.
 
 ## Fix
 
-Open. No fix has been tried.
+The first question outlives a cancelled call, so its answer fixes the cursor. If it fails, no moment is known, and the follower goes on from the oldest chunk with `may_repeat` set.
+
+## Cost
+
+A follower whose first call has failed gives old chunks too.
 
 ## Test
 
-`scripts/repro/cancelled-follower-of-new-chunks-misses-some` is expected to fail. CI leaves it out, since it builds a program with Cargo.
+`a_follower_of_new_chunks_misses_none_if_its_first_call_is_cancelled_or_fails`, and `scripts/repro/cancelled-follower-of-new-chunks-misses-some`.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use chunkcast_client::{Client, Commit, Cursor, Error, Follower};
 use chunkcast_console::block_on;
 use chunkcast_groups::{Item, Options, Worker};
+use futures_util::FutureExt;
 
 use crate::archives::store;
 use crate::archives_at_risk::{NINE_SERVERS, lose};
@@ -162,4 +163,25 @@ fn a_cursor_from_after_a_backup_is_refused_once_that_is_put_back() {
         let answer = block_on(follow(cursor).next_batch());
         assert!(matches!(answer, Err(Error::CursorInFuture { .. })), "{answer:?}");
     }
+}
+
+#[test]
+fn a_follower_of_new_chunks_misses_none_if_its_first_call_is_cancelled_or_fails() {
+    let lab = &Lab::up("--servers 3");
+    let client = connect(lab);
+    lab.put("run/old", b"x");
+    block_on(client.list("", None)).unwrap();
+    let mut cancelled = client.follow("run/", Cursor::Newest);
+    let _ = cancelled.next_batch().now_or_never();
+    // The voter answers this after the follower's question.
+    block_on(client.list("", None)).unwrap();
+    lab.put("run/first", b"x");
+    assert_eq!(ids([catch_up(&mut cancelled), catch_up(&mut cancelled)].concat()), ["run/first"]);
+
+    let mut failed = client.with_timeout(Duration::from_secs(2)).follow("run/", Cursor::Newest);
+    lab.run(&format!("dev fault . pause {}", SERVERS.join(","))).ok();
+    assert!(block_on(failed.next_batch()).is_err());
+    lab.run("dev heal .").ok();
+    lab.put("run/second", b"x");
+    assert!(ids(catch_up(&mut failed)).contains(&"run/second".into()) && failed.may_repeat());
 }
