@@ -29,7 +29,7 @@ Turns are numbered, so a repeat gets the same answer. The rule reads no clock. A
 Workers propose where to cut, and the log takes the first cut beyond its frontier, so racing workers all succeed at once. A frame of a series belongs to the commit that made it whole, which every worker works out alike.
 A late frame is then simply a later commit.
 
-A worker that starts before the detector cannot know that the run will be a series. When it is dealt one of the series' chunks, it leaves without acknowledging that, and joins the group of frames. The chunk then moves the next worker.
+A worker that starts before the detector cannot know that the run will be a series. When it is dealt one of the series' chunks, the log renames its group to one of frames. Positions are the same in both, so every worker keeps what it holds.
 
 ## What the model found
 

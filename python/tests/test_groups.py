@@ -403,3 +403,32 @@ def test_a_childs_worker_keeps_its_acknowledgements(cluster, client, run, ending
             done.append(frame.id)
             frame.ack()
     assert sorted(done) == ids
+
+
+@pytest.mark.parametrize("first_worker_sees_it", [False, True])
+def test_files_from_before_a_series_are_dealt_until_they_are_acknowledged(
+    client, run, first_worker_sees_it
+) -> None:
+    files = put_chunks(client, run, range(3))
+    with client.follow(run, group="g") as worker:
+        assert next(worker).id in files
+        with Series.create(client, run).writer() as writer:
+            client.put(f"{run}/master", b"")
+            writer.put(0, part(0, 0))
+        if first_worker_sees_it:
+            assert [next(worker).number for _ in range(3)] == [None, None, 0]
+    with client.follow(run, group="g") as heir, client.follow(run, group="later") as later:
+        assert Counter(it.id or it.number for it in drain(heir)) == Counter([*files, 0])
+        assert [it.number for it in drain(later)] == [0]
+    assert client.groups(run) == [
+        chunkcast.Group(run, name, True, 0, 0, False) for name in ["g", "later"]
+    ]
+
+
+def test_a_worker_that_has_not_seen_the_series_takes_on_within_a_pack(client, run) -> None:
+    with client.follow(run, group="g") as first, client.follow(run, group="g") as second:
+        assert first.poll() is None and second.poll() is None
+        with Series.create(client, run, shape=(1,)).writer() as writer:
+            writer.put_block(0, memoryview(bytes(100)).cast("B", (100, 1)))
+        dealt = [next(first), *drain(second), *drain(first)]
+        assert sorted(it.number for it in dealt) == list(range(100))

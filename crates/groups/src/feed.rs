@@ -24,11 +24,16 @@ pub(crate) struct Feed {
     /// For a series. It must be told of every commit, and has been up to this position.
     pub arrivals: Option<Arrivals>,
     noted: FeedPosition,
+    /// Whether files are dealt. Of a series, those are the ones from before it.
+    pub has_files: bool,
+    /// How many pages have reached the newest commit.
+    pub catch_ups: u64,
 }
 
 impl Feed {
-    pub fn new(client: &Client, prefix: &str, arrivals: Option<Arrivals>) -> Feed {
-        let prefix = arrivals.as_ref().map_or(prefix.into(), Arrivals::prefix);
+    pub fn new(client: &Client, prefix: &str, arrivals: Option<Arrivals>, has_files: bool) -> Feed {
+        let prefix =
+            arrivals.as_ref().filter(|_| !has_files).map_or(prefix.into(), Arrivals::prefix);
         Feed {
             client: client.clone(),
             follower: client.follow(&prefix, Cursor::Oldest).with_lost_runs_first(),
@@ -38,6 +43,8 @@ impl Feed {
             unordered: Vec::new(),
             arrivals,
             noted: 0,
+            has_files,
+            catch_ups: 0,
         }
     }
 
@@ -61,6 +68,7 @@ impl Feed {
     pub async fn hear(&mut self) -> Result<bool, Error> {
         let mut page = self.follower.next_batch().await?;
         let has_news = !page.is_empty();
+        self.catch_ups += u64::from(self.is_caught_up());
         for commit in page.iter_mut().filter(|it| it.cursor == 0) {
             *commit = Commit::unordered(commit.id.clone());
         }
@@ -82,9 +90,11 @@ impl Feed {
             if start < from {
                 continue;
             }
+            let (order, is_file) =
+                (order_at(start), self.has_files && !chunkcast_files::is_internal(&id));
             let may_deliver = match &mut self.arrivals {
-                Some(arrivals) => arrivals.note(&id, order_at(start)),
-                None => !chunkcast_files::is_internal(&id),
+                Some(it) => it.note(&id, order) || is_file && it.is_earlier_file(&id, order),
+                None => is_file,
             };
             if may_deliver && start >= self.known.start {
                 self.commits.push_back((start, id));

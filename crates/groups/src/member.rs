@@ -22,8 +22,6 @@ pub const MAX_OPEN_TICKETS: usize = 1 << 20;
 
 pub struct Member {
     group: GroupName,
-    /// It joins this one when it has left that.
-    next_group: Option<GroupName>,
     rng: SmallRng,
     only_new: bool,
     /// A worker that is silent for so many of our own heartbeats is expelled. While the log is out of
@@ -49,6 +47,9 @@ struct Life {
     due_at: Option<Time>,
     founding: Option<Founding>,
     is_refused: bool,
+    /// It has joined a group of chunks, and the log has yet to make that one of frames.
+    is_renaming: bool,
+    has_awaited_series: bool,
     held: Spans,
     unread: Spans,
     is_redelivery: bool,
@@ -64,7 +65,6 @@ impl Member {
         let mut rng = SmallRng::seed_from_u64(seed);
         Member {
             group,
-            next_group: None,
             life: Life { worker: rng.random(), ..Life::default() },
             rng,
             only_new,
@@ -95,7 +95,7 @@ impl Member {
                 done: done.iter().take(MAX_HELD_SPANS).collect(),
                 takes_back: life.wish.is_some(),
                 cuts: life.wish.take().into_iter().flatten().take(MAX_CUTS).map(distance).collect(),
-                leaves: self.is_leaving || self.next_group.is_some(),
+                leaves: self.is_leaving,
             }
         });
         Ok(GroupRequest::Turn(self.group.clone(), turn.clone().into()))
@@ -107,7 +107,10 @@ impl Member {
         let Some(turn) = life.sent.take() else { return };
         let index = match reply {
             GroupReply::Lease(lease) if life.turns == 0 || lease.founding == life.founding => {
-                let Lease { founding, index, held, granted, is_redelivery, .. } = *lease;
+                let Lease { founding, index, held, granted, is_redelivery, progress } = *lease;
+                life.has_awaited_series = progress.has_awaited_series;
+                life.is_renaming &= !life.has_awaited_series;
+                life.due_at.take_if(|_| life.is_renaming);
                 if !granted.is_empty() {
                     (life.unread, life.is_redelivery) = (life.unread.with(&granted), is_redelivery);
                 }
@@ -120,9 +123,6 @@ impl Member {
                 let (worker, first_ticket) = (self.rng.random(), self.next_ticket);
                 self.life = Life { worker, first_ticket, ..Life::default() };
                 self.lives += 1;
-                if let Some(next) = self.next_group.take() {
-                    self.group = next;
-                }
                 return;
             }
         };
@@ -143,9 +143,9 @@ impl Member {
 
     /// Whether it is in the group, and has its answer to [`Self::take`].
     pub fn is_settled(&self) -> bool {
-        let Life { turns, wish, sent, .. } = &self.life;
+        let Life { turns, wish, sent, is_renaming, .. } = &self.life;
         *turns > 0
-            && self.next_group.is_none()
+            && !is_renaming
             && wish.is_none()
             && !sent.as_ref().is_some_and(|it| it.takes_back)
     }
@@ -212,8 +212,15 @@ impl Member {
         std::mem::take(&mut self.has_lost_deliveries)
     }
 
-    pub fn move_to(&mut self, group: GroupName) {
-        (self.next_group, self.life.due_at) = (Some(group), None);
+    /// The run has become a series. The member keeps what it holds.
+    pub fn turn_to_frames(&mut self) {
+        self.group.of_series = true;
+        (self.life.is_renaming, self.life.due_at) = (self.life.turns > 0, None);
+    }
+
+    /// Whether its group dealt chunks, and now deals frames.
+    pub fn has_awaited_series(&self) -> bool {
+        self.life.has_awaited_series
     }
 
     pub fn leave(&mut self) {

@@ -47,8 +47,16 @@ pub(crate) async fn read(
     let most = if feed.arrivals.is_some() { MAX_BATCH_PACKS } else { MAX_BATCH_FRAMES };
     let end = feed.cover(span, most).await?;
     let end = feed.commits().nth(most).map_or(end, |next| next.0.min(end));
+    // A batch has files or frames, and ends where the other kind begins.
+    let arrivals_of = |(at, id): &(FeedPosition, ChunkId)| {
+        feed.arrivals.as_ref().filter(|it| !it.is_earlier_file(id, order_at(*at)))
+    };
+    let arrivals = feed.commits().next().and_then(arrivals_of);
+    let other =
+        feed.commits().take(most).find(|it| arrivals_of(it).is_some() != arrivals.is_some());
+    let end = other.map_or(end, |it| it.0.min(end));
     let commits = Vec::from_iter(feed.commits().take_while(|it| it.0 < end));
-    if let Some(arrivals) = &feed.arrivals {
+    if let Some(arrivals) = arrivals {
         return read_frames(arrivals, &commits, span.start..end, pace).await;
     }
     let within = commits.into_iter().filter(|it| it.0 >= span.start);

@@ -59,8 +59,8 @@ pub struct Worker {
     series: Option<Series>,
     acks: Acks,
     pace: Pace,
-    /// All below is of this life of the member.
-    life: u64,
+    /// All below is of this life of the member, and is made anew if there is none.
+    life: Option<u64>,
     feed: Feed,
     ready: VecDeque<Delivery>,
     frontier: FeedPosition,
@@ -85,15 +85,15 @@ impl Worker {
     /// Joins a run's group of this name, or founds it. The run need not exist yet.
     ///
     /// If the run is a series, or becomes one, the group deals its frames, each when it has all its
-    /// modules. Otherwise it deals the IDs of its chunks and files, and of those in inner runs.
+    /// modules. Otherwise it deals the IDs of its chunks and files, and of those in inner runs. A group that
+    /// is older than its series deals the files from before that too.
     pub async fn join(
         client: &Client,
         run: &Run,
         name: &str,
         options: Options,
     ) -> Result<Worker, Error> {
-        let (client, series) = (client.clone(), series_of(client, run).await?);
-        let group = GroupName { run: run.clone(), name: name.into(), of_series: series.is_some() };
+        let mut group = GroupName { run: run.clone(), name: name.into(), of_series: false };
         if !group.is_valid() {
             return Err(Error::Invalid(format!(
                 "name the group with 1 to {MAX_GROUP_NAME_BYTES} bytes, and no control character"
@@ -102,6 +102,14 @@ impl Worker {
         if !PATIENCE.contains(&options.patience) {
             return Err(Error::Invalid("set a group's patience from 2 seconds to a day".into()));
         }
+        let (client, mut series) = (client.clone(), Series::of_run(client, run).await?);
+        // A group from before the series is joined under that name, and then renamed.
+        if series.is_some()
+            && crate::list(&client, Some(run)).await?.iter().any(|it| it.group == group)
+        {
+            series = None;
+        }
+        group.of_series = series.is_some();
         // Not the thread's generator, which the children of a fork share.
         let seed = SmallRng::from_os_rng().random();
         let (member, now) =
@@ -109,8 +117,8 @@ impl Worker {
         let worker = Worker {
             acks: Acks::start(client.clone(), member)?,
             pace: Pace::new(series.as_ref().map_or(1, |it| it.description().block_frames)),
-            life: 0,
-            feed: Feed::new(&client, run.prefix(), series.as_ref().map(Series::arrivals)),
+            life: None,
+            feed: Feed::new(&client, run.prefix(), None, true),
             ready: VecDeque::new(),
             frontier: 0,
             end: End::Unknown,
@@ -158,7 +166,7 @@ impl Worker {
     pub fn try_next(&mut self) -> Option<Delivery> {
         self.ready
             .pop_front()
-            .filter(|_| self.acks.with(|it| it.lives() == self.life && !it.is_leaving()))
+            .filter(|_| self.acks.with(|it| Some(it.lives()) == self.life && !it.is_leaving()))
     }
 
     /// Whether the last call found the run sealed or the series at its end, and nothing left to deal.
@@ -170,11 +178,13 @@ impl Worker {
     async fn fill(&mut self, timeout: Option<Duration>) -> Result<(), Error> {
         let began = Instant::now();
         let is_late = || timeout.is_some_and(|timeout| began.elapsed() >= timeout);
-        self.has_ended = false;
+        (self.has_ended, self.feed.catch_ups) = (false, 0);
         loop {
             match self.step().await {
                 Ok(_) if !self.ready.is_empty() || self.has_ended => return Ok(()),
-                Ok(is_idle) if is_idle && is_late() => return Ok(()),
+                // Commits that give it nothing may come for ever. Between two pages that catch up, all of
+                // the first has been dealt.
+                Ok(is_idle) if (is_idle || self.feed.catch_ups > 1) && is_late() => return Ok(()),
                 Ok(_) => {}
                 Err(error) if error.is_transient() && !is_late() => {
                     sleep(PAUSE_AFTER_FAILURE).await
@@ -187,12 +197,23 @@ impl Worker {
     /// Returns whether there was nothing to do.
     async fn step(&mut self) -> Result<bool, Error> {
         self.acks.settled().await?;
-        let (life, unread, open) =
-            self.acks.with(|it| (it.lives(), it.unread(), it.open_tickets()));
-        if std::mem::replace(&mut self.life, life) != life {
+        let (life, unread, open, has_awaited_series) = self
+            .acks
+            .with(|it| (it.lives(), it.unread(), it.open_tickets(), it.has_awaited_series()));
+        let is_new_life = self.life != Some(life);
+        // It looks after joining, so no worker takes from a group of chunks that is younger than the series.
+        if (is_new_life || has_awaited_series && self.ready.is_empty())
+            && self.turn_to_series().await?
+        {
+            return Ok(false);
+        }
+        let has_files = self.series.is_none() || has_awaited_series;
+        let deals = (self.feed.arrivals.is_some(), self.feed.has_files);
+        if is_new_life || deals != (self.series.is_some(), has_files) {
             let arrivals = self.series.as_ref().map(Series::arrivals);
-            self.feed = Feed::new(&self.client, self.group.run.prefix(), arrivals);
-            (self.ready, self.frontier, self.end) = (VecDeque::new(), 0, End::Unknown);
+            self.feed = Feed::new(&self.client, self.group.run.prefix(), arrivals, has_files);
+            (self.life, self.ready) = (Some(life), VecDeque::new());
+            (self.frontier, self.end) = (0, End::Unknown);
         }
         if !self.ready.is_empty() {
             return Ok(false);
@@ -206,20 +227,39 @@ impl Worker {
         }
     }
 
+    /// Returns whether the run has become a series.
+    async fn turn_to_series(&mut self) -> Result<bool, Error> {
+        if self.series.is_some() {
+            return Ok(false);
+        }
+        let Some(series) = Series::of_run(&self.client, &self.group.run).await? else {
+            return Ok(false);
+        };
+        self.acks.with(Member::turn_to_frames);
+        self.pace = Pace::new(series.description().block_frames);
+        (self.group.of_series, self.series) = (true, Some(series));
+        Ok(true)
+    }
+
     async fn read(&mut self, span: Range<FeedPosition>, is_redelivery: bool) -> Result<(), Error> {
-        let Batch { end, positions, items, bytes, malformed } =
+        let Batch { end, mut positions, mut items, bytes, malformed } =
             reading::read(&mut self.feed, &span, &mut self.pace).await?;
-        let run = &self.group.run;
-        if items.iter().any(|it| matches!(it, Item::Chunk(id) if Series::may_own(run, id)))
-            && let Some(series) = series_of(&self.client, run).await?
-        {
-            // This span goes back, and moves the next worker in the same way.
-            self.acks.with(|it| it.move_to(GroupName { of_series: true, ..self.group.clone() }));
-            self.pace = Pace::new(series.description().block_frames);
-            (self.group.of_series, self.series) = (true, Some(series));
+        // The span may begin within a pack, which then is no item.
+        let commits = self.feed.commits().take_while(|it| it.0 < end && self.series.is_none());
+        let own =
+            Vec::from_iter(commits.filter(|it| Series::may_own(&self.group.run, &it.1)).cloned());
+        if !own.is_empty() && self.turn_to_series().await? {
             return Ok(());
         }
-        let tickets = self.acks.with(|member| match member.lives() == self.life {
+        for (position, id) in own {
+            if let Ok(place) = positions.binary_search(&position)
+                && Series::is_end(&self.client, &self.group.run, &id).await?
+            {
+                positions.remove(place);
+                items.remove(place);
+            }
+        }
+        let tickets = self.acks.with(|member| match Some(member.lives()) == self.life {
             true => member.on_read(span.start..end, &positions),
             false => 0..0,
         });
@@ -263,8 +303,7 @@ impl Worker {
             if self.misses > 1 {
                 self.take_at = Instant::now() + rand::random_range(GIVING_WAY);
             }
-            // Others may take all that comes, for ever.
-            return Ok(self.misses > 2);
+            return Ok(false);
         }
         if self.feed.is_caught_up() && cuts.is_empty() && progress.frontier == self.frontier {
             // Two that waited for each other's acknowledgements would never give their own.
@@ -322,14 +361,6 @@ impl Worker {
 
     async fn is_sealed(&self) -> Result<bool, Error> {
         Ok(self.client.run_state(self.group.run.clone()).await?.summary.stage != RunStage::Open)
-    }
-}
-
-/// An ordinary run may have a file with the name of a description.
-async fn series_of(client: &Client, run: &Run) -> Result<Option<Series>, Error> {
-    match Series::open(client, run.clone()).await {
-        Err(Error::NotFound(_) | Error::Invalid(_) | Error::Malformed { .. }) => Ok(None),
-        opened => opened.map(Some),
     }
 }
 

@@ -65,6 +65,8 @@ struct Group {
     /// The positions below this were passed over, since the group began with only new commits.
     #[serde(skip)]
     start: FeedPosition,
+    #[serde(skip)]
+    has_awaited_series: bool,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -136,7 +138,10 @@ impl FollowerGroups {
             GroupRequest::Turn(name, _)
             | GroupRequest::Peek(name)
             | GroupRequest::Forget(name, _) => {
-                self.groups.get_key_value(name).map(summary).into_iter().collect()
+                let renamed = || {
+                    self.groups.get_key_value(&twin_of(name)).filter(|it| it.1.has_awaited_series)
+                };
+                self.groups.get_key_value(name).or_else(renamed).map(summary).into_iter().collect()
             }
         };
         GroupReply::Groups { more: groups.len() == MAX_PAGE_GROUPS, groups }
@@ -146,13 +151,9 @@ impl FollowerGroups {
     /// and the new one must not get the old one's progress.
     pub(crate) fn end_log(&mut self) {
         for name in Vec::from_iter(self.groups.keys().cloned()) {
-            let Group { founder, born, start, .. } =
-                *self.remove(&name).expect("it was just listed");
+            let group = Arc::unwrap_or_clone(self.remove(&name).expect("it was just listed"));
             let (frontier, workers, returned) = Default::default();
-            self.insert(
-                name,
-                Arc::new(Group { founder, born, frontier, workers, returned, start }),
-            );
+            self.insert(name, Arc::new(Group { frontier, workers, returned, ..group }));
         }
     }
 
@@ -201,6 +202,7 @@ impl FollowerGroups {
         turn: &WorkerTurn,
         at: LogMoment,
     ) -> GroupReply {
+        let name = &self.group_for(name, turn);
         let mut group = match self.remove(name) {
             Some(group) => group,
             None if turn.number > 0 => return GroupReply::NoMember,
@@ -219,6 +221,7 @@ impl FollowerGroups {
                     workers: BTreeMap::new(),
                     returned: Vec::new(),
                     start,
+                    has_awaited_series: false,
                 })
             }
         };
@@ -226,6 +229,23 @@ impl FollowerGroups {
         let reply = Arc::make_mut(&mut group).take_turn(turn, at, max_weight);
         self.insert(name.clone(), group);
         reply
+    }
+
+    /// The group that a turn is for. The first worker of a group of chunks that calls it one of frames
+    /// renames it, and all keep what they hold. If there is such a group already, that one alone stays.
+    fn group_for(&mut self, name: &GroupName, turn: &WorkerTurn) -> GroupName {
+        let twin = twin_of(name);
+        if !self.groups.get(&twin).is_some_and(|it| it.workers.contains_key(&turn.worker)) {
+            return name.clone();
+        }
+        if twin.of_series {
+            return twin;
+        }
+        let group = Arc::unwrap_or_clone(self.remove(&twin).expect("it was just seen"));
+        if !self.groups.contains_key(name) {
+            self.insert(name.clone(), Arc::new(Group { has_awaited_series: true, ..group }));
+        }
+        name.clone()
     }
 
     /// Whether the group was founded before its run became a series. Every frame is then new to it.
@@ -258,6 +278,10 @@ impl FollowerGroups {
     }
 }
 
+fn twin_of(name: &GroupName) -> GroupName {
+    GroupName { of_series: !name.of_series, ..name.clone() }
+}
+
 impl GroupChanges {
     pub fn to_changes(&self) -> Changes {
         let row = |(name, group): &(GroupName, Option<Arc<Group>>)| {
@@ -268,21 +292,20 @@ impl GroupChanges {
 }
 
 impl Group {
-    /// A row ends with `start` unless that is 0.
+    /// A row ends with `start` and `has_awaited_series`, as far as they are set.
     fn to_row(&self) -> Vec<u8> {
-        match self.start {
-            0 => codec::encode(self),
-            start => codec::encode(&(self, start)),
+        match (self.start, self.has_awaited_series) {
+            (0, false) => codec::encode(self),
+            (start, false) => codec::encode(&(self, start)),
+            (start, true) => codec::encode(&(self, start, true)),
         }
     }
 
     fn from_row(row: &[u8]) -> Result<Group, codec::DecodeError> {
-        match codec::decode(row) {
-            Err(codec::DecodeError::Trailing(_)) => {
-                codec::decode(row).map(|(group, start)| Group { start, ..group })
-            }
-            whole => whole,
-        }
+        let (group, start, has_awaited_series) = (codec::decode(row).map(|it| (it, 0, false)))
+            .or_else(|_| codec::decode(row).map(|(group, start)| (group, start, false)))
+            .or_else(|_| codec::decode(row))?;
+        Ok(Group { start, has_awaited_series, ..group })
     }
 
     fn weight(&self) -> usize {
@@ -296,6 +319,7 @@ impl Group {
             workers: self.workers.len() as u32,
             busy_workers: self.workers.values().filter(|it| !it.held.is_empty()).count() as u32,
             has_returned: !self.returned.is_empty(),
+            has_awaited_series: self.has_awaited_series,
         }
     }
 

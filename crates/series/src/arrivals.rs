@@ -6,30 +6,52 @@
 
 use std::collections::BTreeMap;
 
-use chunkcast_client::{ChunkId, Error as ClusterError, Run};
+use chunkcast_client::{ChunkId, Client, Error as ClusterError, Run};
+use chunkcast_files::Files;
 use futures_util::future::try_join_all;
-use futures_util::{StreamExt, stream};
 
-use crate::core::{Block, Extent, Slots};
-use crate::{Error, Frame, Series};
+use crate::core::{Block, Layout, Slots};
+use crate::reader::Readable;
+use crate::{Error, Frame, Series, format};
 
-const SLOTS_AT_ONCE: usize = 8;
+/// No end of a series is longer.
+const MAX_END_BYTES: u64 = 1024;
 
 pub struct Arrivals {
     series: Series,
     /// Each pack's place in the order of commits. It takes about 50 bytes.
     packs: BTreeMap<(Block, u32), u64>,
     has_end: bool,
+    described_at: Option<u64>,
 }
 
 impl Series {
     pub fn arrivals(&self) -> Arrivals {
-        Arrivals { series: self.clone(), packs: BTreeMap::new(), has_end: false }
+        Arrivals {
+            series: self.clone(),
+            packs: BTreeMap::new(),
+            has_end: false,
+            described_at: None,
+        }
     }
 
     /// Whether the ID is named like a chunk of a series in this run.
     pub fn may_own(run: &Run, id: &ChunkId) -> bool {
         id.as_str().strip_prefix(run.prefix()).is_some_and(|name| name.starts_with("series."))
+    }
+
+    /// Whether it is named exactly like a pack or the end, whatever the description.
+    pub fn names_pack_or_end(run: &Run, id: &ChunkId) -> bool {
+        Layout::may_be_pack_of(run, id) || Layout::is_end_of(run, id)
+    }
+
+    /// Whether this stored chunk is the end of a series, which in a copy may come before the description.
+    pub async fn is_end(client: &Client, run: &Run, id: &ChunkId) -> Result<bool, Error> {
+        if !Layout::is_end_of(run, id) {
+            return Ok(false);
+        }
+        let start = Files::new(client.clone()).open_range(id.clone(), 0..MAX_END_BYTES).await?;
+        Ok(format::decode_end(id, &start.all().await?).is_ok())
     }
 }
 
@@ -44,11 +66,20 @@ impl Arrivals {
     pub fn note(&mut self, id: &ChunkId, order: u64) -> bool {
         let Some((block, link)) = self.series.layout.parse(id) else {
             self.has_end |= *id == self.series.layout.end_id();
+            if Layout::description_id(self.series.run()).is_ok_and(|it| it == *id) {
+                self.described_at.get_or_insert(order);
+            }
             return false;
         };
         self.packs.entry((block, link)).or_insert(order);
         let had_come = |pack| self.packs.get(&pack).is_some_and(|&it| it <= order);
         had_come((block, link.saturating_sub(1))) && self.modules(block).all(|it| had_come((it, 0)))
+    }
+
+    /// Whether this commit, of which it has been told, is a file from before the run became a series.
+    pub fn is_earlier_file(&self, id: &ChunkId, order: u64) -> bool {
+        self.described_at.is_none_or(|it| order < it)
+            && !Series::names_pack_or_end(self.series.run(), id)
     }
 
     /// Whether [`Series::end`] was among the commits.
@@ -63,10 +94,11 @@ impl Arrivals {
         let Some((block, _)) = layout.parse(id) else { return Ok(Vec::new()) };
         let slots = 0..layout.description().block_frames as u16;
         let all = Slots::from_iter(slots.clone());
-        let found = try_join_all(self.modules(block).map(|it| self.readable(it, all))).await?;
+        let found =
+            try_join_all(self.modules(block).map(|it| self.series.find_readable(it, all))).await?;
         // By slot: its parts, their bytes, and when the last arrived.
         let mut frames = vec![(0, 0, 0); slots.len()];
-        for (block, (extents, _)) in self.modules(block).zip(&found) {
+        for (block, Readable { extents, .. }) in self.modules(block).zip(&found) {
             let arrivals = self.arrivals_of_links(block);
             for extent in extents {
                 let link = layout.parse(&extent.record.chunk.id).map(|(_, link)| link as usize);
@@ -80,28 +112,11 @@ impl Arrivals {
         }
         let whole = slots.zip(frames).filter(|(_, it)| (it.0, it.2) == (found.len(), order));
         let whole = Vec::from_iter(whole.map(|(slot, it)| (layout.number(block, slot), it.1)));
-        found.into_iter().find_map(|it| it.1).filter(|_| whole.is_empty()).map_or(Ok(whole), Err)
-    }
-
-    /// The frames that no malformed pack may have, and the error of the others.
-    async fn readable(
-        &self,
-        block: Block,
-        slots: Slots,
-    ) -> Result<(Vec<Extent>, Option<Error>), Error> {
-        let malformed = match self.series.find(block, slots, None).await {
-            Err(error @ Error::Malformed { .. }) => error,
-            found => return Ok((found?.extents, None)),
-        };
-        let find = |slot| self.series.find(block, Slots::from_iter([slot]), None);
-        let mut each = stream::iter(Vec::from_iter(slots.iter())).map(find).buffered(SLOTS_AT_ONCE);
-        let mut extents = Vec::new();
-        while let Some(found) = each.next().await {
-            if !matches!(found, Err(Error::Malformed { .. })) {
-                extents.extend(found?.extents);
-            }
-        }
-        Ok((extents, Some(malformed)))
+        found
+            .into_iter()
+            .find_map(|it| it.malformed)
+            .filter(|_| whole.is_empty())
+            .map_or(Ok(whole), Err)
     }
 
     /// Frames that are known to be whole.

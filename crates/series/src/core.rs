@@ -9,6 +9,7 @@ mod chain;
 mod view;
 mod writer;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -24,6 +25,7 @@ pub use crate::format::{Block, Index, Layout, Slots};
 pub enum Call {
     Put(ChunkId, Bytes),
     Get(ChunkId),
+    GetRange(ChunkId, Range<u64>),
     /// One page.
     List {
         prefix: String,

@@ -3,18 +3,20 @@
 //! A commit only says which block to look at again. Bytes are fetched once a frame has all the
 //! modules that are followed, so no bytes pile up behind a dead module.
 //!
-//! No read stays open between calls. Nothing would poll it, and it would keep its place among the
-//! client's open reads from all others.
+//! No read stays open between calls, but on a thread of its own. Nothing would poll it, and it would
+//! keep its place among the client's open reads from all others.
+
+mod retries;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
-use std::pin::pin;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
-use chunkcast_client::Cursor;
+use chunkcast_client::{Commit, Cursor};
 use futures_util::future::{join_all, try_join_all};
 
+use self::retries::Retries;
 use crate::core::{Block, Slots};
 use crate::given::Given;
 use crate::{Error, Series};
@@ -24,9 +26,6 @@ const BATCH_BYTES: usize = 16 << 20;
 const BATCHES_AHEAD: usize = 8;
 /// No more commits are asked for while so many blocks wait to be read.
 const MAX_CHANGED_BLOCKS: usize = 4096;
-/// A block that cannot be read takes about a tenth of the time from those that can.
-const RETRY_GIVES_WAY_AFTER: Duration = Duration::from_millis(100);
-const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// A frame, with a part for each module that is followed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,9 +42,7 @@ pub struct Follower {
     commits: chunkcast_client::Follower,
     /// Blocks, by their first frames, that have had a commit since they were last read.
     changed: BTreeSet<u64>,
-    /// Those whose last read failed, in the order of their next tries.
-    failed: VecDeque<u64>,
-    retry_at: Instant,
+    failed: Retries<Result<Batch, Error>>,
     /// Those of which `recover` has given up a pack.
     with_lost_links: BTreeSet<u64>,
     batches: VecDeque<(u64, Result<Batch, Error>)>,
@@ -67,6 +64,8 @@ struct Batch {
     /// Whether the block has more frames to give.
     more: bool,
     has_lost_link: bool,
+    /// Why some of the wanted frames can never be read.
+    malformed: Option<Error>,
 }
 
 impl Series {
@@ -88,8 +87,7 @@ impl Series {
             patience: self.client.timeout(),
             commits: self.client.follow(&self.layout.prefix(), Cursor::Oldest),
             changed: BTreeSet::new(),
-            failed: VecDeque::new(),
-            retry_at: Instant::now(),
+            failed: Retries::default(),
             with_lost_links: BTreeSet::new(),
             batches: VecDeque::new(),
             given: Given::new(self.layout.clone(), from),
@@ -106,7 +104,7 @@ impl Series {
         wanted: Slots,
     ) -> Result<Batch, Error> {
         let blocks = || modules.clone().map(|module| Block { first, module });
-        let found = try_join_all(blocks().map(|block| self.find(block, wanted, None))).await?;
+        let found = try_join_all(blocks().map(|block| self.find_readable(block, wanted))).await?;
         let mut parts = vec![(0, 0); self.description().block_frames as usize];
         for (slot, range) in found.iter().flat_map(|it| &it.extents).flat_map(|it| &it.frames) {
             let (count, bytes) = &mut parts[usize::from(*slot)];
@@ -131,7 +129,9 @@ impl Series {
             }
             frames.iter_mut().zip(parts).for_each(|(frame, (_, bytes))| frame.modules.push(bytes));
         }
-        Ok(Batch { slots, frames, more, has_lost_link: found.iter().any(|it| it.has_lost_link) })
+        let has_lost_link = found.iter().any(|it| it.has_lost_link);
+        let malformed = found.into_iter().find_map(|it| it.malformed).filter(|_| !more);
+        Ok(Batch { slots, frames, more, has_lost_link, malformed })
     }
 }
 
@@ -145,7 +145,7 @@ impl Follower {
 
     /// Waits for the next frame. `None` means that the series has ended, and that every frame has been
     /// given or the patience is used up. It may be cancelled, or called again after an error or
-    /// `None`, with nothing lost. Only a block that gave [`Error::Malformed`] is not tried again.
+    /// `None`, with nothing lost. [`Error::Malformed`] follows the other frames of that pack's block.
     pub async fn next(&mut self) -> Result<Option<Frame>, Error> {
         while self.ready.is_empty() {
             let Some(frames) = self.next_batch().await? else { break };
@@ -159,19 +159,29 @@ impl Follower {
         if !self.ready.is_empty() {
             return Ok(Some(std::mem::take(&mut self.ready).into()));
         }
+        while let Some(first) = self.failed.next_due() {
+            self.failed.start(first, self.read(first));
+        }
         let is_idle = self.batches.is_empty() && self.changed.is_empty();
         if is_idle || !self.commits.is_caught_up() && self.changed.len() < MAX_CHANGED_BLOCKS {
-            self.hear_commits().await?;
+            tokio::select! {
+                commits = self.commits.next_batch() => self.note_commits(commits?),
+                () = self.failed.until_one_ends() => {}
+            }
         }
         if self.batches.is_empty() && self.commits.take_return() {
             let lost = std::mem::take(&mut self.with_lost_links);
-            self.changed.extend(lost.into_iter().filter(|it| !self.failed.contains(it)));
+            self.changed.extend(lost.into_iter().filter(|it| !self.failed.contains(*it)));
         }
         if self.end == End::Committed {
             self.end = self.series.ended().await?.map_or(End::Unknown, End::At);
         }
-        if self.batches.is_empty() && self.retry_at <= Instant::now() {
-            self.retry().await?;
+        if self.batches.is_empty()
+            && let Some((first, batch)) = self.failed.take_ended()
+        {
+            // It may have had a commit during this read.
+            self.changed.insert(first);
+            self.batches.push_back((first, batch));
         }
         if self.batches.is_empty() {
             self.read_changed().await;
@@ -189,10 +199,13 @@ impl Follower {
             Ok(_) | Err(Error::Malformed { .. }) => {}
             Err(_) => {
                 self.changed.remove(&first);
-                self.failed.push_back(first);
+                self.failed.add(first);
             }
         }
-        let Batch { slots, frames, has_lost_link, .. } = batch?;
+        let Batch { slots, frames, has_lost_link, malformed, .. } = batch?;
+        if let Some(error) = malformed {
+            self.batches.push_front((first, Err(error)));
+        }
         self.with_lost_links.extend(has_lost_link.then_some(first));
         self.given.note(first, slots);
         Ok(Some(frames))
@@ -214,56 +227,32 @@ impl Follower {
         self.ready.iter().map(|frame| frame.number).fold(self.given.complete_below(), u64::min)
     }
 
-    async fn hear_commits(&mut self) -> Result<(), Error> {
+    fn note_commits(&mut self, commits: Vec<Commit>) {
         let layout = &self.series.layout;
         let end = layout.end_id();
-        for commit in self.commits.next_batch().await? {
+        for commit in commits {
             if let Some((Block { first, module }, _)) = layout.parse(&commit.id)
                 && self.modules.contains(&module)
                 && !self.given.wanted(first).is_empty()
-                && !self.failed.contains(&first)
+                && !self.failed.contains(first)
             {
                 self.changed.insert(first);
             } else if commit.id == end {
                 self.end = End::Committed;
             }
         }
-        Ok(())
     }
 
-    fn read(&self, first: u64) -> impl Future<Output = (u64, Result<Batch, Error>)> + use<> {
+    fn read(&self, first: u64) -> impl Future<Output = Result<Batch, Error>> + use<> {
         let (series, modules) = (self.series.clone(), self.modules.clone());
         let wanted = self.given.wanted(first);
-        async move { (first, series.read_whole(first, modules, wanted).await) }
+        async move { series.read_whole(first, modules, wanted).await }
     }
 
     async fn read_changed(&mut self) {
         let blocks = Vec::from_iter(self.changed.iter().copied().take(BATCHES_AHEAD));
-        self.batches = join_all(blocks.iter().map(|&first| self.read(first))).await.into();
+        let batches = join_all(blocks.iter().map(|&first| self.read(first))).await;
+        self.batches = blocks.iter().copied().zip(batches).collect();
         blocks.iter().for_each(|first| _ = self.changed.remove(first));
-    }
-
-    /// Tries one of the failed blocks again, until others have waited for too long.
-    async fn retry(&mut self) -> Result<(), Error> {
-        let (began, Some(&first)) = (Instant::now(), self.failed.front()) else { return Ok(()) };
-        let mut read = pin!(self.read(first));
-        while self.changed.is_empty() || began.elapsed() < RETRY_GIVES_WAY_AFTER {
-            tokio::select! {
-                batch = &mut read => {
-                    match batch.1 {
-                        // It may have had a commit during this read.
-                        Ok(_) => _ = self.changed.insert(first),
-                        Err(_) => self.retry_at = Instant::now() + RETRY_PAUSE,
-                    }
-                    self.failed.pop_front();
-                    self.batches.push_back(batch);
-                    return Ok(());
-                }
-                heard = self.hear_commits() => heard?,
-            }
-        }
-        self.failed.rotate_left(1);
-        self.retry_at = Instant::now() + RETRY_PAUSE;
-        Ok(())
     }
 }

@@ -110,6 +110,14 @@ impl Series {
         }
     }
 
+    /// `None` if the run is no series. An ordinary run may have a file with the name of a description.
+    pub async fn of_run(client: &Client, run: &Run) -> Result<Option<Series>, Error> {
+        match Series::open(client, run.clone()).await {
+            Err(Error::NotFound(_) | Error::Invalid(_) | Error::Malformed { .. }) => Ok(None),
+            opened => opened.map(Some),
+        }
+    }
+
     fn new(client: &Client, layout: Layout) -> Series {
         Series { client: client.clone(), layout: Arc::new(layout), views: Arc::new(Views::new()) }
     }

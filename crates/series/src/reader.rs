@@ -23,6 +23,7 @@ const VIEW_CACHE_BYTES: u64 = 64 << 20;
 /// How many blocks one call reads at once, and how many ranges of each.
 pub(crate) const BLOCKS_AT_ONCE: usize = 32;
 const RANGES_AT_ONCE: usize = 32;
+const SLOTS_AT_ONCE: usize = 8;
 /// Frames that lie closer than this are fetched as one range, which costs less than two requests.
 const MAX_GAP_BYTES: usize = 32 << 10;
 
@@ -72,6 +73,13 @@ pub(crate) struct Found {
     asked_voter: bool,
     pub has_lost_link: bool,
     view: SharedView,
+}
+
+/// The frames that no malformed pack may have, and the error of the others.
+pub(crate) struct Readable {
+    pub extents: Vec<Extent>,
+    pub has_lost_link: bool,
+    pub malformed: Option<Error>,
 }
 
 fn exactly(length: usize, read: Result<Bytes, ClusterError>) -> Result<Bytes, Error> {
@@ -212,6 +220,33 @@ impl Series {
     ) -> Result<Slots, Error> {
         let extents = self.find(block, wanted, listed).await?.extents;
         Ok(extents.iter().flat_map(|extent| &extent.frames).map(|&(slot, _)| slot).collect())
+    }
+
+    /// Like [`Self::find`], but a malformed pack takes no other pack's frames with it.
+    pub(crate) async fn find_readable(
+        &self,
+        block: Block,
+        wanted: Slots,
+    ) -> Result<Readable, Error> {
+        let malformed = match self.find(block, wanted, None).await {
+            Ok(Found { extents, has_lost_link, .. }) => {
+                return Ok(Readable { extents, has_lost_link, malformed: None });
+            }
+            Err(error @ Error::Malformed { .. }) => Some(error),
+            Err(error) => return Err(error),
+        };
+        let find = |slot| self.find(block, Slots::from_iter([slot]), None);
+        let mut each =
+            stream::iter(Vec::from_iter(wanted.iter())).map(find).buffered(SLOTS_AT_ONCE);
+        let mut readable = Readable { extents: Vec::new(), has_lost_link: false, malformed };
+        while let Some(found) = each.next().await {
+            if !matches!(found, Err(Error::Malformed { .. })) {
+                let found = found?;
+                readable.extents.extend(found.extents);
+                readable.has_lost_link |= found.has_lost_link;
+            }
+        }
+        Ok(readable)
     }
 
     /// Where the wanted frames lie. The others were absent at some time during the call, or else

@@ -298,7 +298,7 @@ impl Shared {
 
     async fn call(self: Arc<Self>, token: u64, call: Call, waited: Duration, timeout: Duration) {
         let mut reply = self.call_patiently(call.clone(), waited, timeout).await;
-        if let (Call::Get(id), Err(error)) = (call, &mut reply)
+        if let (Call::Get(id) | Call::GetRange(id, _), Err(error)) = (call, &mut reply)
             && error.is_transient()
             && self.options.outlast_refusals
         {
@@ -383,6 +383,7 @@ async fn perform(files: &Files, call: Call) -> Result<Reply, ClusterError> {
     Ok(match call {
         Call::Put(id, bytes) => Reply::Placed(files.put(id, bytes).await?),
         Call::Get(id) => Reply::Bytes(links::get(files, id).await?),
+        Call::GetRange(id, range) => Reply::Bytes(files.open_range(id, range).await?.all().await?),
         Call::List { prefix, after } => {
             let records = files.client().list(&prefix, after).await?.records;
             let links = links::describe(files, records).await?;

@@ -216,10 +216,15 @@ impl World {
             return Err(error.clone());
         }
         match call {
-            Call::Get(id) | Call::Put(id, _) if Some(id) == self.withheld.as_ref() => {
+            Call::Get(id) | Call::GetRange(id, _) | Call::Put(id, _)
+                if Some(id) == self.withheld.as_ref() =>
+            {
                 Err(ClusterError::Unavailable)
             }
             Call::Get(id) => Ok(Reply::Bytes(self.chunks[id].clone())),
+            Call::GetRange(id, at) => {
+                Ok(Reply::Bytes(self.chunks[id].slice(at.start as usize..at.end as usize)))
+            }
             Call::List { prefix, after } => Ok(Reply::Listed(self.list(prefix, after))),
             Call::Put(id, bytes) => match self.chunks.entry(id.clone()).or_insert(bytes.clone()) {
                 stored if stored == bytes => Ok(Reply::Placed(placement(0))),
@@ -556,6 +561,42 @@ fn a_replay_over_many_small_packs_does_not_time_out_while_it_advances() {
         (0..2 * world.calls.len()).for_each(|_| world.step_call(0));
     }
     assert_eq!(world.count("acknowledged"), 6);
+}
+
+#[test]
+fn a_late_frame_reads_only_the_indexes_of_later_packs_and_has_time_for_each() {
+    let mut world = World::new(0, Description::default(), 1);
+    put_unevenly(&mut world, 1..100);
+    world.kill(0);
+    world.put(0, (0, 0), "late".into());
+    world.event(0, WriterCore::flush);
+    while let Some(open) = world.calls.first() {
+        assert!(!matches!(open.call, Call::Get(_)), "a whole pack is read");
+        world.now += TIMEOUT / 8;
+        world.step_call(0);
+    }
+    assert_eq!(world.count("acknowledged"), 100);
+}
+
+#[test]
+fn a_pause_that_is_well_within_the_timeout_fails_no_frame_on_a_link_that_keeps_up() {
+    let (step, frame) = (Duration::from_millis(50), Bytes::from(vec![0; 100_000]));
+    for (pause, bytes_per_step) in [(60..190, 170_000), (60..220, 120_000), (0..130, 170_000)] {
+        let (mut world, mut sent) = (World::new(0, Description::default(), 1), 0);
+        for number in 0..400 {
+            world.put(0, (0, number), frame.clone());
+            world.pass(step);
+            sent += if pause.contains(&number) { 0 } else { bytes_per_step };
+            while let Some(Call::Put(_, pack)) = world.calls.first().map(|it| &it.call)
+                && pack.len() <= sent
+            {
+                sent -= pack.len();
+                (0..2).for_each(|_| world.step_call(0));
+            }
+            sent *= world.calls.len();
+        }
+        assert_eq!(world.count("failed"), 0, "with the pause {pause:?}");
+    }
 }
 
 #[test]

@@ -35,7 +35,8 @@ pub fn cursor_at(position: FeedPosition) -> u64 {
 pub struct GroupName {
     pub run: Run,
     pub name: String,
-    /// Whether it deals the frames of a series, rather than chunks.
+    /// Whether it deals the frames of a series, rather than chunks. A group of chunks becomes one of frames
+    /// when one of its workers calls it so.
     pub of_series: bool,
 }
 
@@ -141,6 +142,8 @@ pub struct GroupProgress {
     pub busy_workers: u32,
     /// Whether former workers have left positions that nobody holds.
     pub has_returned: bool,
+    /// Whether it was a group of chunks until its run became a series. It still deals the earlier files.
+    pub has_awaited_series: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-# `groups` shows returned work for a group that has finished (open)
+# `groups` shows returned work for a group that has finished
 
 ## How it showed
 
@@ -6,14 +6,14 @@ Found by an independent test of series. `groups` says for ever that work was lef
 
 The worker joins before the series is created. It gets every frame, acknowledges it and ends.
 
-## Cause, by reading
+## Cause
 
 It first joins the group of the run's chunks. When it is dealt series.json, it leaves that unacknowledged to move the next worker (crates/groups/src/worker.rs). Nothing ever takes that span, and `groups` lists the group as it is (crates/cli/src/groups.rs).
 
 ## Fix
 
-Open. No fix has been tried.
+[The group of chunks becomes the group of frames](bug-worker-is-told-it-was-dead-when-a-series-begins.md), so none is left behind. One that an earlier release left goes when the next worker joins.
 
 ## Test
 
-`scripts/repro/finished-group-shows-returned-work` is expected to fail.
+`scripts/repro/finished-group-shows-returned-work`.

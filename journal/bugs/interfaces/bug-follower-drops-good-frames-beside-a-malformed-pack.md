@@ -1,4 +1,4 @@
-# A follower drops good frames beside a malformed pack (open)
+# A follower drops good frames beside a malformed pack
 
 ## How it showed
 
@@ -6,14 +6,14 @@ Found by an independent test of earlier tests' leads. A series' follower gives u
 
 A stray chunk under the name of a block's next pack.
 
-## Cause, by reading
+## Cause
 
 `read_whole` fails for the whole block, and `next_batch` (crates/series/src/follower.rs) never tries it again.
 
 ## Fix
 
-Open. No fix has been tried.
+Followers find frames as workers do, through `find_readable`. A block's good frames come first, and then the error.
 
 ## Test
 
-`scripts/repro/follower-drops-good-frames-beside-a-malformed-pack` is expected to fail.
+`scripts/repro/follower-drops-good-frames-beside-a-malformed-pack`.

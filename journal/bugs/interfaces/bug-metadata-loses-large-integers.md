@@ -1,4 +1,4 @@
-# A series' metadata loses integers of over 64 bits (open)
+# A series' metadata loses integers of over 64 bits
 
 ## How it showed
 
@@ -6,14 +6,14 @@ Found by an independent test of series. A series' metadata is stored with other 
 
 An integer of over 64 bits, such as `uuid.UUID.int`.
 
-## Cause, by reading
+## Cause
 
 It is parsed into a `serde_json::Value`, which makes it a float (crates/series/src/format/description.rs).
 
 ## Fix
 
-Open. No fix has been tried.
+Such an integer is refused, with the advice to give it as a string. Keeping it needs `serde_json`'s `arbitrary_precision`, which would change how every crate reads numbers, and how stored descriptions compare.
 
 ## Test
 
-`scripts/repro/metadata-loses-large-integers` is expected to fail.
+`only_an_integer_that_would_be_rounded_is_refused`, and `scripts/repro/metadata-loses-large-integers`.

@@ -1,4 +1,4 @@
-# A short pause of the servers fails a series' frames (open)
+# A short pause of the servers fails a series' frames
 
 ## How it showed
 
@@ -6,14 +6,14 @@ Found by an independent test of the clients. After a pause of the servers that i
 
 20 frames of 150 kB a second, 60% of the writer's bound. The servers are paused for 6.5 s; the timeout is 10 s.
 
-## Cause, by reading
+## Cause
 
-A pack that is stored and has waited 0.5 s for an earlier link is put again, and a link whose put failed is taken by the next pack (crates/series/src/core/chain.rs). Both join the back of the backlog.
+The put that sat out the pause became the estimate of how long a put takes (crates/series/src/core/chain.rs). So frames with under 5 s left were taken for hopeless, and went last. And the backlog left as one pack of 16 MiB, which its oldest frames had no time for.
 
 ## Fix
 
-Open. That cause was read before writers [stopped sending packs ahead](bug-refused-frames-are-stored.md). Since then one run handed back 33 of 600 frames, where it was 51 to 55. The rest has not been traced.
+The writer goes by the shorter of its last two puts. The oldest frames of a backlog are joined only by those that came within half of the time that they have left.
 
 ## Test
 
-`scripts/repro/short-pause-fails-a-series-frames` is expected to fail.
+`a_pause_that_is_well_within_the_timeout_fails_no_frame_on_a_link_that_keeps_up`, and `scripts/repro/short-pause-fails-a-series-frames`.

@@ -1,4 +1,4 @@
-# A worker is dealt `series.end` as if it were a frame (open)
+# A worker is dealt `series.end` as if it were a frame
 
 ## How it showed
 
@@ -6,14 +6,14 @@ Found by an independent test of series. A worker that waits for a series which i
 
 The chunks are copied in the order of their listing, in which series.end comes before series.json.
 
-## Cause, by reading
+## Cause
 
 With no description yet, `series_of` gives None, and the worker delivers the ID although it has a series' name (crates/groups/src/worker.rs). `number` is then None, and in C `modules` is empty.
 
 ## Fix
 
-Open. No fix has been tried.
+A worker reads a chunk of that name, and passes over it if it holds the end of a series.
 
 ## Test
 
-`scripts/repro/worker-is-dealt-a-series-end` is expected to fail.
+`scripts/repro/worker-is-dealt-a-series-end`.

@@ -159,6 +159,9 @@ impl World {
                     let call = match call {
                         series::Call::Put(id, bytes) => put(id, bytes),
                         series::Call::Get(id) => Call::Get(id),
+                        series::Call::GetRange(id, range) => {
+                            Call::GetPart(id, Wanted { range, ..Wanted::ALL })
+                        }
                         series::Call::List { prefix, after } => {
                             Call::AskVoter(Request::List { prefix, after, limit: MAX_PAGE_RECORDS })
                         }

@@ -20,6 +20,8 @@ use crate::format::{Block, Index, LINK_LIMIT, Layout, Pack, Slots};
 
 /// A chain has one put under way, so this bounds the bytes that one block takes in a round trip.
 const MAX_JOINED_BYTES: usize = 16 << 20;
+/// A pack of this size takes hardly longer than any smaller one.
+const SMALL_PACK_BYTES: usize = 256 << 10;
 /// During a recovery a new run takes writes, but nothing is listed. So after this long, in which a lost
 /// majority would have shown, the links are read instead.
 const LISTING_PATIENCE: Duration = Duration::from_secs(3);
@@ -72,8 +74,11 @@ enum Link {
     Sending(Slots),
     /// Another pack has it.
     Taken,
-    /// The same, and that pack has no slot after this one.
-    UpTo(u16),
+    /// The same, and that pack has no slot after `last`.
+    UpTo {
+        last: u16,
+        size: Option<u32>,
+    },
     Has(Slots),
     Malformed {
         last: u16,
@@ -86,7 +91,7 @@ impl Link {
         match self {
             Link::Sending(slots) | Link::Has(slots) => !(*slots & wanted).is_empty(),
             Link::Taken => true,
-            Link::UpTo(last) | Link::Malformed { last, .. } => wanted.first() <= Some(*last),
+            Link::UpTo { last, .. } | Link::Malformed { last, .. } => wanted.first() <= Some(*last),
         }
     }
 }
@@ -111,6 +116,8 @@ struct OpenCall {
     token: u64,
     link: u32,
     is_put: bool,
+    /// The size of the pack, if only its index is read.
+    index_of: Option<u32>,
     began_at: Time,
     ends_at: Time,
 }
@@ -148,12 +155,21 @@ impl Parcel {
     /// The call is about the link reached.
     fn start(&mut self, call: Call, ends_at: Time, cx: &mut Context) {
         let token = cx.calls.new_token();
-        if matches!(call, Call::Get(_)) {
+        if matches!(call, Call::Get(_) | Call::GetRange(..)) {
             cx.calls.reads.insert(token, cx.now);
         }
         cx.calls.blocks.insert(token, cx.block);
         let is_put = matches!(call, Call::Put(..));
-        self.call = Some(OpenCall { token, link: self.reached, is_put, began_at: cx.now, ends_at });
+        let index_of =
+            if let Call::GetRange(_, tail) = &call { Some(tail.end as u32) } else { None };
+        self.call = Some(OpenCall {
+            token,
+            link: self.reached,
+            is_put,
+            index_of,
+            began_at: cx.now,
+            ends_at,
+        });
         let (waited, timeout) = (cx.now - self.life.start, ends_at - cx.now);
         cx.out.push(Effect::Call { token, call, waited, timeout });
     }
@@ -199,8 +215,9 @@ pub(super) struct Chain {
     reads_links: bool,
     /// The error of the last call, if it may pass. Parcels whose time runs out get it.
     trouble: Option<ClusterError>,
-    /// How long the last put took that succeeded.
-    put_time: Duration,
+    /// How long the last two puts took that succeeded. One alone may have sat out a pause. One that
+    /// took less time than its frames took to come counts as none.
+    put_times: [Duration; 2],
     /// How many parcels one put may join, once a put has failed. A large pack is slower than a rival's
     /// small one, and more likely to be refused.
     most_joined: Option<usize>,
@@ -234,7 +251,7 @@ impl Chain {
 
     pub fn on_reply(&mut self, token: u64, reply: Result<Reply, ClusterError>, cx: &mut Context) {
         let Some(parcel) = self.parcels.iter().find(|it| it.has_call(token)) else { return };
-        let OpenCall { link, is_put, began_at, ends_at, .. } =
+        let OpenCall { link, is_put, index_of, began_at, ends_at, .. } =
             parcel.call.expect("it has the call");
         let may_ask_again = !is_put && cx.now < parcel.life.end;
         let was_refused_early = may_ask_again || cx.now < ends_at;
@@ -254,7 +271,11 @@ impl Chain {
         let is_caller = |parcel: &Parcel| parcel.has_call(token);
         match reply {
             Ok(Reply::Placed(placement)) => {
-                self.put_time = cx.now - began_at;
+                let starts =
+                    || self.parcels.iter().filter(|it| is_caller(it)).map(|it| it.life.start);
+                let span = starts().max().zip(starts().min()).map(|(last, first)| last - first);
+                let took = Some(cx.now - began_at).filter(|&took| Some(took) > span);
+                self.put_times = [self.put_times[1], took.unwrap_or_default()];
                 self.finish(is_caller, Ok(placement), cx);
             }
             Err(ClusterError::Conflict) => {
@@ -269,17 +290,20 @@ impl Chain {
                     let Some((_, link)) = cx.layout.parse(&chunk.id) else { continue };
                     if matches!(self.links.get(&link), None | Some(Link::Taken)) {
                         let known = match (chunk.digest, chunk.size) {
-                            (WITHHELD_DIGEST, _) => Link::UpTo(u16::MAX),
+                            (WITHHELD_DIGEST, _) => Link::UpTo { last: u16::MAX, size: None },
                             (_, 0) => Link::Has(Slots::default()),
-                            (_, size) => Link::UpTo(cx.layout.last_slot(size)),
+                            (_, size) => {
+                                Link::UpTo { last: cx.layout.last_slot(size), size: Some(size) }
+                            }
                         };
                         self.links.insert(link, known);
                     }
                 }
             }
             Ok(Reply::Bytes(bytes)) => {
-                let size = bytes.len() as u32;
+                let size = index_of.unwrap_or(bytes.len() as u32);
                 let known = match Index::decode(cx.layout, (cx.block, link), size, &bytes) {
+                    Ok(index) if index_of.is_some() => self.learn(link, &index, cx),
                     Ok(index) => self.compare(link, &Pack { bytes, index }, cx),
                     Err(_) if size == 0 => Link::Has(Slots::default()),
                     Err(error) => Link::Malformed { last: cx.layout.last_slot(size), error },
@@ -364,6 +388,14 @@ impl Chain {
         self.parcels.extend(ahead);
     }
 
+    /// A late frame may have to pass a thousand links in turn, and each has its own time.
+    fn learn(&mut self, link: u32, index: &Index, cx: &Context) -> Link {
+        for parcel in self.parcels.iter_mut().filter(|it| it.reached == link) {
+            parcel.life.end = cx.now + cx.timeout;
+        }
+        Link::Has(*index.slots())
+    }
+
     fn compare(&mut self, link: u32, theirs: &Pack, cx: &mut Context) -> Link {
         let there = self.parcels.iter_mut().filter(|parcel| {
             let is_that_pack = parcel.call.is_some_and(|call| call.is_put && call.link == link);
@@ -410,7 +442,16 @@ impl Chain {
                     let (prefix, after) = cx.layout.listing(cx.block, link);
                     return self.inquire(parcel, Call::List { prefix, after }, cx);
                 }
-                Some(Link::Taken | Link::UpTo(_) | Link::Has(_)) => {
+                Some(&Link::UpTo { last, size: Some(size) }) if !parcel.slots.contains(last) => {
+                    let (id, tail) =
+                        (cx.layout.pack_id(cx.block, link), Index::tail(cx.layout, size));
+                    return self.inquire(
+                        parcel,
+                        Call::GetRange(id, tail.start as u64..size.into()),
+                        cx,
+                    );
+                }
+                Some(Link::Taken | Link::UpTo { .. } | Link::Has(_)) => {
                     return self.inquire(parcel, Call::Get(cx.layout.pack_id(cx.block, link)), cx);
                 }
             }
@@ -436,14 +477,20 @@ impl Chain {
         // A put that gave up with the oldest of a backlog would never have the time to end.
         let Some(ends_at) = ready.iter().map(|it| it.life.end).max() else { return false };
         // Nor may a backlog be served only just too late, so those that can still make it go first.
-        let in_time = cx.now + (2 * self.put_time).min(cx.timeout / 2);
+        let put_time = self.put_times[0].min(self.put_times[1]);
+        let in_time = cx.now + (2 * put_time).min(cx.timeout / 2);
         ready.sort_by_key(|it| it.life.end < in_time);
+        // A link that keeps up sends frames in no more time than they took to come. So the first of a
+        // backlog is not joined by more than it has the time for.
+        let first = &ready[0].life;
+        let sealed_by = first.start + ((first.end - cx.now) / 2).max(2 * put_time);
 
         let (link, mut slots, mut bytes) = (ready[0].reached, Slots::default(), 0);
         // One that stays behind keeps later puts of its frames behind too.
         ready.retain(|it| {
             let is_apart = it.reached == link && (slots & it.slots).is_empty();
-            let fits = bytes == 0 || (is_apart && bytes + it.pack.bytes.len() <= MAX_JOINED_BYTES);
+            let most = if it.life.start <= sealed_by { MAX_JOINED_BYTES } else { SMALL_PACK_BYTES };
+            let fits = bytes == 0 || (is_apart && bytes + it.pack.bytes.len() <= most);
             it.slots.iter().for_each(|slot| slots.insert(slot));
             bytes += if fits { it.pack.bytes.len() } else { 0 };
             fits

@@ -77,8 +77,13 @@ impl Description {
 
     /// From an object with any of the fields.
     pub fn from_json(json: &str) -> Result<Description, Error> {
-        serde_json::from_str(json)
+        parse_exactly(json)
             .map_err(|why| Error::Invalid(format!("this is no description of a series: {why}")))
+    }
+
+    /// For [`Self::metadata`], from an object.
+    pub fn metadata_from_json(json: &str) -> Result<Map<String, Value>, Error> {
+        parse_exactly(json).map_err(Error::Invalid)
     }
 
     pub fn to_json(&self) -> String {
@@ -140,6 +145,24 @@ impl Description {
     }
 }
 
+/// Refuses an integer of over 64 bits, which `serde_json` would round to a float.
+fn parse_exactly<T: DeserializeOwned>(json: &str) -> Result<T, String> {
+    let parsed = serde_json::from_str(json).map_err(|why| why.to_string())?;
+    let unescaped = json.replace(r"\\", "").replace(r#"\""#, "");
+    let outside_strings = unescaped.split('"').step_by(2);
+    let mut words =
+        outside_strings.flat_map(|it| it.split([',', ':', '[', ']', '{', '}'])).map(str::trim);
+    let is_rounded = |word: &&str| {
+        let digits = word.strip_prefix('-').unwrap_or(word);
+        let is_integer = !digits.is_empty() && digits.bytes().all(|it| it.is_ascii_digit());
+        is_integer && word.parse::<i64>().is_err() && word.parse::<u64>().is_err()
+    };
+    match words.find(is_rounded) {
+        Some(number) => Err(format!("the integer {number} has over 64 bits; give it as a string")),
+        None => Ok(parsed),
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct End {
@@ -177,4 +200,22 @@ fn decode<T: DeserializeOwned>(id: &ChunkId, bytes: &[u8]) -> Result<T, Error> {
         None => format!("it lacks the key {VERSION_KEY}"),
     };
     Err(Error::malformed(id, why))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_integer_that_would_be_rounded_is_refused() {
+        let parses =
+            |it| Description::from_json(&format!(r#"{{"metadata": {{"a": {it}}}}}"#)).is_ok();
+        let exact = [
+            "[18446744073709551615, -9223372036854775808, 1e30, 0.18446744073709551616]",
+            r#""\", 18446744073709551616""#,
+        ];
+        assert_eq!(exact.map(parses), [true; 2]);
+        let rounded = ["18446744073709551616", r#"["\\", {"b": -9223372036854775809 }]"#];
+        assert_eq!(rounded.map(parses), [false; 2]);
+    }
 }

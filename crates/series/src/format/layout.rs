@@ -129,6 +129,10 @@ impl Layout {
         id(format!("{}end", self.prefix()))
     }
 
+    pub(crate) fn is_end_of(run: &Run, id: &ChunkId) -> bool {
+        id.as_str().strip_prefix(run.prefix()).and_then(|it| it.strip_prefix(PREFIX)) == Some("end")
+    }
+
     pub(crate) fn packs_prefix(&self) -> String {
         Layout::packs_prefix_of(&self.run)
     }
