@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import time
 
 import pytest
 from test_s3 import connect, gateway, upload_parts
@@ -58,6 +59,16 @@ def test_an_input_that_is_no_whole_number_of_frames_binds_none(
     assert [bytes(it) for it in series.read(range(7, 10))] == FRAMES[:3]
 
 
+def test_a_long_and_slow_pipe_that_is_refused_binds_no_frame(cluster, client, run) -> None:
+    series = chunkcast.Series.create(client, run, shape=(1_000_000,))
+    line = [cluster.binary, "series", "put", run, "0", "-", "--timeout", "60"]
+    for header, outcome in [(b"header", (2, None)), (b"", (0, 69))]:
+        with subprocess.Popen(line, env=cluster.env, stdin=subprocess.PIPE) as command:
+            command.stdin.write(header + bytes(70_000_000))
+            time.sleep(1.5)
+        assert (command.returncode, series.newest()) == outcome
+
+
 def test_a_file_that_is_still_written_becomes_no_frame(cluster, client, run, tmp_path):
     series, path = chunkcast.Series.create(client, run), tmp_path / "frame"
     with path.open("wb", buffering=0) as file:
@@ -87,7 +98,7 @@ def test_a_command_that_outlives_its_worker_gets_the_whole_frame(cluster, client
 
 def test_a_live_pipe_that_breaks_off_keeps_its_whole_frames(cluster, client, run):
     series = chunkcast.Series.create(client, run, shape=(1000,))
-    line = [cluster.binary, "series", "put", run, "0", "-", "--timeout", "60"]
+    line = [cluster.binary, "series", "put", run, "0", "-", "--live", "--timeout", "60"]
     with subprocess.Popen(line, env=cluster.env, stdin=subprocess.PIPE, bufsize=0) as command:
         command.stdin.write(FRAMES[0])
         next(series.follow())

@@ -106,12 +106,14 @@ impl Put {
             quota::warn(files.client(), run.prefix());
             return Ok(());
         };
-        let written =
-            local_files::upload(&files, self.id.clone(), input, None).inspect_err(|error| {
-                if error.downcast_ref().is_some_and(Error::is_transient) {
-                    output::note("The write may still take effect. The same put again settles it.");
-                }
-            });
+        let written = local_files::upload(&files, self.id.clone(), input, |size| {
+            folders::timeout_for(size, &options)
+        })
+        .inspect_err(|error| {
+            if error.downcast_ref().is_some_and(Error::is_transient) {
+                output::note("The write may still take effect. The same put again settles it.");
+            }
+        });
         let Written { size, digest, placement } = written?;
         quota::warn(files.client(), self.id.as_str());
         if json {

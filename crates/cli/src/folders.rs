@@ -3,17 +3,17 @@
 //! A file's path within the folder follows the run in its ID. The same command again resumes: `get`
 //! leaves the files that it has already, and `put` comes to those that the cluster has last.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use chunkcast_client::{ChunkId, Error, Options, Run};
+use chunkcast_client::{ChunkId, Client, Error, Options, Run};
 use chunkcast_console::block_on;
 use chunkcast_files::{Entry, FileInfo, Files, Reader, Writer, Written};
-use chunkcast_wire::MAX_CHUNK_BYTES;
+use chunkcast_wire::{MAX_CHUNK_BYTES, ServerId};
 use futures_util::future::join_all;
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 use rustix::process::{Resource, getrlimit};
@@ -59,7 +59,12 @@ fn files_in(folder: &Path, run: &Run) -> Result<Vec<LocalFile>> {
     let mut files = Vec::new();
     for entry in WalkDir::new(folder).follow_links(true).sort_by_file_name() {
         let entry = entry.map_err(bad_input)?;
-        if entry.file_type().is_file() {
+        if chunkcast_sys::Draft::may_have_name(entry.file_name()) {
+            let path = entry.path().display();
+            return Err(bad_input(format_args!(
+                "{path} is from a `get` that has not finished; delete it"
+            )));
+        } else if entry.file_type().is_file() {
             let stamp = Stamp::of(&entry.metadata().map_err(bad_input)?);
             let id = id_of(run, entry.path().strip_prefix(folder)?)?;
             files.push(LocalFile { id, path: entry.into_path(), stamp });
@@ -198,8 +203,7 @@ impl Upload<'_> {
     }
 
     fn write_at_once(&self, files: &[&LocalFile]) -> Result<Vec<Result<Written, Error>>> {
-        let to_send = time_to_send(files.iter().map(|it| it.stamp.size).sum(), self.options);
-        let timeout = self.options.timeout.saturating_add(to_send);
+        let timeout = timeout_for(files.iter().map(|it| it.stamp.size).sum(), self.options);
         let store = Files::new(self.store.client().with_timeout(timeout));
         let read = |LocalFile { id, path, .. }: &&LocalFile| {
             let seen = self.looks.get(id).copied();
@@ -212,9 +216,11 @@ impl Upload<'_> {
 }
 
 /// The user's own limit must not make a file time out. It may be sent to each holder by itself.
-fn time_to_send(size: u64, options: &Options) -> Duration {
+pub fn timeout_for(size: u64, options: &Options) -> Duration {
     let bits = 3 * 8 * size.min(MAX_CHUNK_BYTES as u64);
-    Duration::from_millis(options.rate_limit_bits.map_or(0, |rate| 1000 * bits / rate))
+    let to_send =
+        Duration::from_millis(options.rate_limit_bits.map_or(0, |rate| 1000 * bits / rate));
+    options.timeout.saturating_add(to_send)
 }
 
 pub fn get(store: &Files, run: &Run, folder: &Path, how: &Parallel, json: bool) -> Result<()> {
@@ -254,8 +260,9 @@ pub fn get(store: &Files, run: &Run, folder: &Path, how: &Parallel, json: bool) 
         copying.summary.count(file.size, was_copied);
         Ok(())
     };
+    let outage = Outage { client: store.client(), down: Mutex::default() };
     let copy = |entry: &Entry, fetched| -> Result<()> {
-        let Some(file) = entry.file() else {
+        let Some(file) = entry.file().filter(|it| !(outage.hid(it) && outage.hides(it))) else {
             leave_out(unreadable(entry.id()));
             return Ok(());
         };
@@ -263,6 +270,9 @@ pub fn get(store: &Files, run: &Run, folder: &Path, how: &Parallel, json: bool) 
             Ok(name) => match read(file, fetched, &name) {
                 Err(clash) if clash.is::<Clash>() => {
                     leave_out(bad_input(format_args!("{} {clash}; get it by itself", file.id())));
+                }
+                Err(error) if is_unavailable(&error) && outage.hides(file) => {
+                    leave_out(unreadable(file.id()))
                 }
                 other => other.with_context(|| output.path_of(&name).display().to_string())?,
             },
@@ -301,7 +311,10 @@ pub fn get(store: &Files, run: &Run, folder: &Path, how: &Parallel, json: bool) 
     let mut copy_all = |linked: bool| {
         let wanted = listed().filter(|it| it.iter().all(|entry| passes_a_link(entry) == linked));
         let groups = groups(wanted, most, size).map(Result::<VecDeque<_>>::from_iter);
-        for_each(groups, &mut copying.jobs, copy_group)
+        for_each_or_skip(groups, &mut copying.jobs, copy_group, |group, error| {
+            let entry = group.pop_front_if(|_| is_unavailable(error) && outage.ask());
+            entry.map(|it| leave_out(unreadable(it.id()))).is_some()
+        })
     };
     let outcome = copy_all(false)
         .and_then(|()| if has_links.load(Relaxed) { copy_all(true) } else { Ok(()) })
@@ -309,6 +322,36 @@ pub fn get(store: &Files, run: &Run, folder: &Path, how: &Parallel, json: bool) 
     copying.report(outcome, json)?;
     note_retired(store.client(), run.prefix())?;
     lock(&unfit).take().map_or(Ok(()), Err)
+}
+
+fn is_unavailable(error: &anyhow::Error) -> bool {
+    error.downcast_ref() == Some(&Error::Unavailable)
+}
+
+/// Spares each file whose holders are all down the wait for its timeout.
+struct Outage<'a> {
+    client: &'a Client,
+    down: Mutex<BTreeSet<ServerId>>,
+}
+
+impl Outage<'_> {
+    /// Returns whether the cluster has answered.
+    fn ask(&self) -> bool {
+        let status = block_on(self.client.status()).ok().filter(|it| it.leader.is_some());
+        let down = status.iter().flat_map(|it| &it.servers).filter(|it| !it.up);
+        *lock(&self.down) = down.map(|it| it.member.location.server).collect();
+        status.is_some()
+    }
+
+    /// As of the last question.
+    fn hid(&self, file: &FileInfo) -> bool {
+        let down = lock(&self.down);
+        file.record.placement.servers().iter().all(|it| down.contains(it))
+    }
+
+    fn hides(&self, file: &FileInfo) -> bool {
+        self.ask() && self.hid(file)
+    }
 }
 
 /// S3 tools mark a folder with an empty object whose name ends with a slash.
@@ -325,10 +368,21 @@ pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 /// Jobs share a link while each one's timeout runs, so they can make each other fail. Such failures
 /// are repeated with fewer jobs, until an item fails although it had the link to itself.
 fn for_each<T: Send>(
-    mut items: impl Iterator<Item = Result<T>> + Send,
+    items: impl Iterator<Item = Result<T>> + Send,
     jobs: &mut usize,
     work: impl Fn(&mut T) -> Result<()> + Sync,
 ) -> Result<()> {
+    for_each_or_skip(items, jobs, work, |_, _| false)
+}
+
+/// The same, but it goes on with all its jobs if `skip` takes out of that item what has failed.
+fn for_each_or_skip<T: Send>(
+    mut items: impl Iterator<Item = Result<T>> + Send,
+    jobs: &mut usize,
+    work: impl Fn(&mut T) -> Result<()> + Sync,
+    skip: impl Fn(&mut T, &anyhow::Error) -> bool,
+) -> Result<()> {
+    let all_jobs = *jobs;
     let is_overload = |error: &anyhow::Error| {
         matches!(error.downcast_ref(), Some(Error::Busy | Error::Unavailable))
     };
@@ -363,13 +417,17 @@ fn for_each<T: Send>(
         if failures.is_empty() {
             return Ok(());
         }
-        for (item, error) in failures {
-            match item {
-                Some(item) if is_overload(&error) && !was_alone => again.push(item),
-                _ => return Err(error),
-            }
-        }
         *jobs = if done == 0 { 1 } else { jobs.div_ceil(2) };
+        for (item, error) in failures {
+            let Some(mut item) = item.filter(|_| is_overload(&error)) else { return Err(error) };
+            if was_alone {
+                if !skip(&mut item, &error) {
+                    return Err(error);
+                }
+                *jobs = all_jobs;
+            }
+            again.push(item);
+        }
     }
 }
 
@@ -439,8 +497,6 @@ fn path_of(run: &Run, id: &ChunkId) -> Result<PathBuf> {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
 
     #[test]

@@ -5,6 +5,9 @@
 //! are a grid, with one side for each number that varies, and every hole in it is a gap. One of
 //! those numbers is the frame's index, and the others tell one series from another.
 
+mod packed;
+
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
@@ -14,6 +17,7 @@ use chunkcast_files::Files;
 use serde::Serialize;
 use serde_json::json;
 
+use self::packed::PackedSeries;
 use crate::exit::bad_input;
 use crate::listing::{no_such_run, note_retired, pages, unreadable};
 use crate::series::parse_range;
@@ -45,15 +49,17 @@ struct Gap {
 
 /// Prints the gaps, and fails with `not-found` if there are any or if the run does not exist.
 pub fn report(files: &Files, run: &Run, expectation: &Expectation, json: bool) -> Result<()> {
-    match chunkcast_console::block_on(chunkcast_series::Series::open(files.client(), run.clone())) {
-        Ok(_) if expectation.expect.is_some() || expectation.pattern.is_some() => {
+    let own = packed::survey(files.client(), run)?;
+    if let Some((series, survey)) = &own {
+        if expectation.expect.is_some() || expectation.pattern.is_some() {
             let why = format!("{run} is a series, whose end says what to expect; give no options");
             return Err(bad_input(why));
         }
-        Ok(series) => return crate::series::report_missing(&series, json),
-        Err(chunkcast_series::Error::Cluster(error)) => return Err(error.into()),
-        Err(_) => {}
+        if !survey.missing().is_empty() {
+            return crate::series::report_missing(series, survey, json);
+        }
     }
+    let inner = RefCell::new(PackedSeries::default());
     let conflict = std::cell::OnceCell::new();
     let for_each_name = |visit: &mut dyn FnMut(&str)| {
         let mut is_empty = true;
@@ -61,6 +67,12 @@ pub fn report(files: &Files, run: &Run, expectation: &Expectation, json: bool) -
             for record in page? {
                 is_empty = false;
                 let name = &record.chunk.id.as_str()[run.prefix().len()..];
+                // Only its end says what a series should have.
+                if own.is_some() && !name.contains('/')
+                    || inner.borrow_mut().accounts_for(files.client(), run, &record.chunk.id)?
+                {
+                    continue;
+                }
                 match is_conflict(name) {
                     true => drop(conflict.set(record.chunk.id.clone())),
                     false => visit(name),
@@ -70,7 +82,8 @@ pub fn report(files: &Files, run: &Run, expectation: &Expectation, json: bool) -
         if is_empty { Err(no_such_run(files, run)) } else { Ok(()) }
     };
     let gap_scan = find_series(for_each_name, expectation)?;
-    let gaps = gaps_of(&gap_scan);
+    let (mut gaps, mut inner) = (gaps_of(&gap_scan), inner.into_inner());
+    gaps.append(&mut inner.gaps);
     let lost_files::Found { lost, unchecked } = lost_files::find(files.client(), run.prefix())?;
     note_retired(files.client(), run.prefix())?;
     unchecked.iter().for_each(|id| output::note(format_args!("{}.", unreadable(id))));
@@ -81,7 +94,10 @@ pub fn report(files: &Files, run: &Run, expectation: &Expectation, json: bool) -
         if let Some(id) = unchecked.first() {
             return Err(Error::Unavailable).context(format!("the parts of {id} were not checked"));
         }
-        if gap_scan.series.is_empty() {
+        if let Some((series, survey)) = &own {
+            return crate::series::report_missing(series, survey, json);
+        }
+        if gap_scan.series.is_empty() && (!inner.has_any || expectation.pattern.is_some()) {
             return Err(bad_input(match &expectation.pattern {
                 Some(pattern) => format!("no name in {run} matches {pattern}; check the pattern"),
                 None => format!("no name in {run} has a number, so nothing could be checked"),
@@ -95,7 +111,9 @@ pub fn report(files: &Files, run: &Run, expectation: &Expectation, json: bool) -
         }
     }
     let describe = |Gap { series: name, first, last }: &Gap| {
-        let is_only = gap_scan.series.keys().all(|(pattern, _)| pattern == name);
+        let is_only = !inner.has_any
+            && own.is_none()
+            && gap_scan.series.keys().all(|(pattern, _)| pattern == name);
         let name = if is_only { String::new() } else { format!("{name}\t") };
         if first == last { format!("{name}{first}\n") } else { format!("{name}{first}-{last}\n") }
     };
@@ -115,6 +133,9 @@ pub fn report(files: &Files, run: &Run, expectation: &Expectation, json: bool) -
             output::note("If the series are meant to differ, give a --pattern that matches one.");
         }
         return Err(Error::NotFound).context(format!("{run} has gaps"));
+    }
+    if let Some(series) = inner.without_end {
+        output::note(format_args!("The series {series} has no end, so more frames may be due."));
     }
     if expectation.expect.is_none() {
         output::note("No gaps. Only --expect can show that the first or last frames are missing.");

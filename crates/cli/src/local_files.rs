@@ -5,7 +5,7 @@ use std::io::{self, Read, Seek, Write};
 use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use chunkcast_client::{Bytes, ChunkId, Error};
@@ -32,12 +32,21 @@ pub fn open(path: &Path) -> Result<File> {
 }
 
 /// Stores the rest of `input`. A plain file that changes meanwhile or is still open for writing is
-/// refused, and its ID stays free. Files that were all `seen` earlier share one wait for unseen writers.
-pub fn upload(files: &Files, id: ChunkId, input: File, seen: Option<Look>) -> Result<Written> {
-    Ok(run_tasks(read_in(files, id, input, seen)?.finish())?)
+/// refused, and its ID stays free. `timeout` goes by how many bytes are to be sent.
+pub fn upload(
+    files: &Files,
+    id: ChunkId,
+    input: File,
+    timeout: impl Fn(u64) -> Duration,
+) -> Result<Written> {
+    let in_parts = Files::new(files.client().with_timeout(timeout(u64::MAX)));
+    Ok(run_tasks(
+        read_in(&in_parts, id, input, None)?.with_timeout_for_one_chunk(timeout).finish(),
+    )?)
 }
 
-/// All of [`upload`] but finishing the writer.
+/// All of [`upload`] but finishing the writer. Files that were all `seen` earlier share one wait for
+/// unseen writers.
 pub fn read_in(files: &Files, id: ChunkId, mut input: File, seen: Option<Look>) -> Result<Writer> {
     let mut watch = Watch::begin(&mut input).map_err(unreadable)?;
     let mut writer = files.writer(id)?;

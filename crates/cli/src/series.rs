@@ -1,20 +1,22 @@
 //! `series`: numbered frames with a description.
 
 mod input;
+mod window;
 
 use std::ops::{Range, RangeInclusive};
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc;
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use chunkcast_client::{Bytes, Run};
 use chunkcast_console::block_on;
 use chunkcast_files::saving::Source;
-use chunkcast_series::{Description, Error, Series, WriterOptions};
+use chunkcast_series::{Description, Error, Series, Survey, WriterOptions};
 use serde_json::{Map, Value, json};
 
 use self::input::Input;
+use self::window::Window;
 use crate::connection::{Connection, Patience};
 use crate::exit::bad_input;
 use crate::{local_files, output};
@@ -62,7 +64,10 @@ impl Command {
             Command::Get(it) => it.run(connection),
             Command::End(it) => Ok(block_on(it.target.open(connection)?.end(it.frames))?),
             Command::Show(it) => show(&it.open(connection)?, json),
-            Command::Missing(it) => report_missing(&it.open(connection)?, json),
+            Command::Missing(it) => {
+                let series = it.open(connection)?;
+                report_missing(&series, &block_on(series.survey())?, json)
+            }
             Command::Follow(it) => it.run(connection, json),
         }
     }
@@ -94,12 +99,8 @@ pub struct Create {
     #[arg(long, default_value_t = 0, hide_default_value = true)]
     block_frames: u32,
     /// Any JSON object
-    #[arg(long, value_name = "JSON", value_parser = parse_object)]
+    #[arg(long, value_name = "JSON", value_parser = Description::metadata_from_json)]
     metadata: Option<Map<String, Value>>,
-}
-
-fn parse_object(text: &str) -> serde_json::Result<Map<String, Value>> {
-    serde_json::from_str(text)
 }
 
 impl Create {
@@ -136,6 +137,10 @@ pub struct Put {
     /// From one frame's number to the next
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     step: u64,
+    /// Store a pipe's frames as they come, and keep them even if it ends in mid-frame
+    /// [default: gather it under TMPDIR, and store nothing unless it has whole frames]
+    #[arg(long)]
+    live: bool,
 }
 
 impl Put {
@@ -143,19 +148,35 @@ impl Put {
         let file = local_files::open(&self.file)?;
         let series = self.target.open(connection)?;
         let size = series.description().frame_bytes();
-        let mut input = Input::new(file, size)?;
+        let mut input = Input::new(file, size, self.live)?;
         let number_of = |index: u64| self.number.saturating_add(self.step.saturating_mul(index));
         let last = number_of(input.count().unwrap_or(0).saturating_sub(1));
         series.check_frame(self.module, last, size.unwrap_or(0) as usize)?;
-        let has_failed = Arc::new(AtomicBool::new(false));
-        let failing = has_failed.clone();
+        // It is emptied before each frame, so the packs under way bound it.
+        let (sender, answers) = mpsc::channel();
         let options = WriterOptions { outlast_refusals: false, ..WriterOptions::default() };
         let writer = series.writer_with(options, move |it| {
-            _ = failing.fetch_or(it.result.is_err(), Ordering::Relaxed)
+            _ = sender.send(it.result.map(|_| (Instant::now(), it.frames.len() as u64)))
         })?;
-        let (mut frames, mut has_more) = (0, Ok(true));
-        while matches!(has_more, Ok(true)) && !has_failed.load(Ordering::Relaxed) {
+        let mut window = Window::new(series.description(), self.target.patience.timeout);
+        let (mut frames, mut has_more, mut has_failed) = (0, Ok(true), false);
+        while matches!(has_more, Ok(true)) && !has_failed {
             has_more = input.give(|frame| {
+                while !has_failed {
+                    // A detector cannot wait, so its frames may fill the writer's memory.
+                    let answer = match self.live || window.admits(Instant::now(), frames) {
+                        true => answers.try_recv().ok(),
+                        false => answers.recv().ok(),
+                    };
+                    match answer {
+                        Some(Ok((at, count))) => window.on_stored(at, count),
+                        Some(Err(_)) => has_failed = true,
+                        None => break,
+                    }
+                }
+                if has_failed {
+                    return Ok(());
+                }
                 let number = number_of(frames);
                 writer
                     .put(self.module, number, frame, 0)
@@ -274,8 +295,8 @@ fn show(series: &Series, json: bool) -> Result<()> {
 }
 
 /// Prints the gaps, and fails with `not-found` if there are any.
-pub fn report_missing(series: &Series, json: bool) -> Result<()> {
-    let (survey, modules) = (block_on(series.survey())?, series.description().modules);
+pub fn report_missing(series: &Series, survey: &Survey, json: bool) -> Result<()> {
+    let modules = series.description().modules;
     let gaps_of = |module| survey.missing_of(module).into_iter().map(move |gap| (module, gap));
     let gaps = Vec::from_iter((0..modules).flat_map(gaps_of));
     let line = |(module, Range { start, end }): &(u16, Range<u64>)| {

@@ -47,15 +47,12 @@ pub fn save<S: Source>(source: &mut S, path: &Path) -> Result<(), SaveError<S::E
         target => target.map_err(SaveError::Output)?,
     };
     // The draft of a file that may be private is private until it is finished.
-    let mode = Mode::from(if target.exists() { 0o600 } else { 0o666 });
-    let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
-    let create = |path: &Path| Ok(File::from(rustix::fs::open(path, flags, mode)?));
-    let draft = tempfile::Builder::new().prefix(".chunkcast-").make_in(folder_of(&target), create);
-    let mut draft = draft.map_err(SaveError::Output)?;
+    let mode = if target.exists() { 0o600 } else { 0o666 };
+    let mut draft = chunkcast_sys::Draft::unnamed(&target, mode).map_err(SaveError::Output)?;
     while let Some(bytes) = source.next().map_err(SaveError::Source)? {
-        write_behind(draft.as_file_mut(), &bytes).map_err(SaveError::Output)?;
+        write_behind(draft.file(), &bytes).map_err(SaveError::Output)?;
     }
-    replace(&target, draft.path()).map_err(SaveError::Output)
+    inherit_access(&target, draft.file()).and_then(|()| draft.commit()).map_err(SaveError::Output)
 }
 
 /// Has the disk write while more bytes are fetched, and not only in the sync at the end.
@@ -190,10 +187,7 @@ fn resolve(path: &Path) -> io::Result<Resolved> {
 /// new one is open to the same people, or to fewer where that cannot be arranged.
 pub fn replace(target: &Path, draft: &Path) -> io::Result<()> {
     let file = File::open(draft)?;
-    match fs::metadata(target) {
-        Err(error) if error.kind() == ErrorKind::NotFound => {}
-        old => copy_access(target, &old?, &file)?,
-    }
+    inherit_access(target, &file)?;
     // Durably, since the run may be retired next.
     chunkcast_sys::rename_durably(&file, draft, target)
 }
@@ -203,6 +197,13 @@ pub fn publish_new(target: &Path, draft: &Path) -> io::Result<()> {
     File::open(draft)?.sync_all()?;
     tempfile::TempPath::try_from_path(draft)?.persist_noclobber(target)?;
     File::open(target.parent().unwrap_or(target))?.sync_all()
+}
+
+fn inherit_access(target: &Path, draft: &File) -> io::Result<()> {
+    match fs::metadata(target) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        old => copy_access(target, &old?, draft),
+    }
 }
 
 fn copy_access(old_path: &Path, old: &Metadata, file: &File) -> io::Result<()> {
@@ -280,6 +281,21 @@ mod tests {
             assert_eq!(io::read_to_string(&mut file).unwrap(), "new");
         }
         assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 1);
+    }
+
+    #[test]
+    fn a_process_that_is_killed_while_it_saves_leaves_no_file() {
+        struct Looking<'a>(&'a Path);
+        impl Source for Looking<'_> {
+            type Error = ();
+
+            fn next(&mut self) -> Result<Option<Bytes>, ()> {
+                assert_eq!(fs::read_dir(self.0).unwrap().count(), 0);
+                Ok(None)
+            }
+        }
+        let dir = tempfile::tempdir_in("/dev/shm").unwrap();
+        save(&mut Looking(dir.path()), &dir.path().join("file")).unwrap();
     }
 
     #[test]

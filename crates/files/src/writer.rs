@@ -1,6 +1,7 @@
 //! Writing a file whose bytes come bit by bit, in bounded memory.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use chunkcast_client::{ChunkId, Error, Hashed, Placement};
 use chunkcast_wire::{Digest, MAX_CHUNK_BYTES};
@@ -34,6 +35,14 @@ impl Writer {
         if let Some(held) = &mut self.held {
             held.reserve_exact(bytes.min((MAX_CHUNK_BYTES - held.len()) as u64) as usize);
         }
+    }
+
+    /// If what has been written fits one chunk, sets the timeout by its size.
+    pub fn with_timeout_for_one_chunk(mut self, timeout: impl FnOnce(u64) -> Duration) -> Writer {
+        if let Some(held) = &self.held {
+            self.files = Files::new(self.files.client.with_timeout(timeout(held.len() as u64)));
+        }
+        self
     }
 
     pub async fn write(&mut self, bytes: &[u8]) -> Result<(), Error> {

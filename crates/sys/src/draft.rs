@@ -2,63 +2,123 @@
 //!
 //! Stores and logs use `chunkcast_disk::replace` instead, which also runs on a simulated disk.
 
-use std::fs::{DirBuilder, File, Permissions};
+use std::ffi::{CString, OsStr};
+use std::fs::{DirBuilder, File};
 use std::io::{self, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use tempfile::NamedTempFile;
+use tempfile::TempPath;
+
+const PREFIX: &str = ".chunkcast-";
+const RANDOM_LETTERS: usize = 6;
 
 /// The new content of a file, in a file beside it. It is removed if it is dropped unused.
 pub struct Draft {
-    file: NamedTempFile,
+    file: File,
+    name: Option<TempPath>,
     target: PathBuf,
 }
 
 impl Draft {
     /// An empty draft with a hidden, random name. The umask applies to `mode`.
     pub fn new(target: &Path, mode: u32) -> io::Result<Draft> {
-        Draft::create(tempfile::Builder::new().prefix(".chunkcast-"), target, mode)
+        Draft::create(&random_name(), target, mode)
     }
 
-    /// The same with the target's name and this extension. It fails if that file exists.
+    /// The same for a draft that takes long to write. Where the file system allows, it has no name until
+    /// it is used, so a process that is killed leaves nothing.
+    pub fn unnamed(target: &Path, mode: u32) -> io::Result<Draft> {
+        let target = std::path::absolute(target)?;
+        match File::options()
+            .write(true)
+            .mode(mode)
+            .custom_flags(libc::O_TMPFILE)
+            .open(folder(&target))
+        {
+            Ok(file) if Path::new(&descriptor_path(&file)).exists() => {
+                Ok(Draft { file, name: None, target })
+            }
+            _ => Draft::new(&target, mode),
+        }
+    }
+
+    /// One with the target's name and this extension. It fails if that file exists.
     pub fn with_extension(target: &Path, mode: u32, extension: &str) -> io::Result<Draft> {
         let name = Path::new(target.file_name().unwrap_or_default()).with_extension(extension);
         Draft::create(tempfile::Builder::new().prefix(&name).rand_bytes(0), target, mode)
     }
 
-    fn create(builder: &mut tempfile::Builder, target: &Path, mode: u32) -> io::Result<Draft> {
+    /// Whether [`Self::new`] gives such names.
+    pub fn may_have_name(name: &OsStr) -> bool {
+        let letters = name.as_bytes().strip_prefix(PREFIX.as_bytes()).unwrap_or_default();
+        letters.len() == RANDOM_LETTERS && letters.iter().all(u8::is_ascii_alphanumeric)
+    }
+
+    fn create(builder: &tempfile::Builder, target: &Path, mode: u32) -> io::Result<Draft> {
         let target = std::path::absolute(target)?;
-        let file =
-            builder.permissions(Permissions::from_mode(mode)).tempfile_in(folder(&target))?;
-        Ok(Draft { file, target })
+        let create = |path: &Path| {
+            File::options().read(true).write(true).create_new(true).mode(mode).open(path)
+        };
+        let (file, name) = builder.make_in(folder(&target), create)?.into_parts();
+        Ok(Draft { file, name: Some(name), target })
     }
 
     pub fn file(&mut self) -> &mut File {
-        self.file.as_file_mut()
+        &mut self.file
     }
 
     /// Replaces the target. A power cut may undo that, or leave the target empty.
     pub fn publish(&mut self) -> io::Result<()> {
-        std::fs::rename(self.file.path(), &self.target)?;
-        self.file.disable_cleanup(true);
-        Ok(())
+        self.finish(|_, draft, target| std::fs::rename(draft, target))
     }
 
     /// Replaces the target durably.
     pub fn commit(&mut self) -> io::Result<()> {
-        rename_durably(self.file.as_file(), self.file.path(), &self.target)?;
-        self.file.disable_cleanup(true);
-        Ok(())
+        self.finish(rename_durably)
     }
 
     /// Leaves the draft under its own name.
     pub fn keep(mut self) -> io::Result<()> {
-        self.file().sync_all()?;
-        self.file.disable_cleanup(true);
+        self.finish(|file, _, _| file.sync_all())
+    }
+
+    fn finish(
+        &mut self,
+        how: impl FnOnce(&File, &Path, &Path) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let name = match &mut self.name {
+            Some(name) => name,
+            None => {
+                // The long wait comes while it has no name.
+                self.file.sync_all()?;
+                let linked =
+                    random_name().make_in(folder(&self.target), |it| link(&self.file, it))?;
+                self.name.insert(linked.into_temp_path())
+            }
+        };
+        how(&self.file, name, &self.target)?;
+        name.disable_cleanup(true);
         Ok(())
     }
+}
+
+fn random_name() -> tempfile::Builder<'static, 'static> {
+    tempfile::Builder::new().prefix(PREFIX).rand_bytes(RANDOM_LETTERS).clone()
+}
+
+fn descriptor_path(file: &File) -> String {
+    format!("/proc/self/fd/{}", file.as_raw_fd())
+}
+
+fn link(file: &File, name: &Path) -> io::Result<()> {
+    let (from, to) =
+        (CString::new(descriptor_path(file))?, CString::new(name.as_os_str().as_bytes())?);
+    let (here, flags) = (libc::AT_FDCWD, libc::AT_SYMLINK_FOLLOW);
+    // SAFETY: both paths end with a zero, and outlive the call.
+    crate::checked(unsafe { libc::linkat(here, from.as_ptr(), here, to.as_ptr(), flags) }).map(drop)
 }
 
 /// Replaces a file durably with one that has `content`, and the mode of any new file.

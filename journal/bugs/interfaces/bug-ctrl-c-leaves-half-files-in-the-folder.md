@@ -1,4 +1,4 @@
-# Ctrl-C during `get` leaves half-written hidden files (open)
+# Ctrl-C during `get` leaves half-written hidden files
 
 ## How it showed
 
@@ -6,14 +6,14 @@ Found by an independent test of the command line. Ctrl-C during `get` leaves hal
 
 Ctrl-C during `get -r RUN -o FOLDER`, and then the same command again, which exits 0.
 
-## Cause, by reading
+## Cause
 
 `save` in crates/files/src/saving.rs writes to `.chunkcast-XXXXXX`, which only its destructor removes. `get` handles no signal, the name is random, and the next run looks for no old drafts. `files_in` in crates/cli/src/folders.rs takes them for the user's files.
 
 ## Fix
 
-Open. No fix has been tried.
+A draft has no name until it is whole and synced (`O_TMPFILE`), so even SIGKILL leaves nothing. A file system that lacks this, such as NFS, still gets a named draft. So `put` refuses a folder that has one, and names it.
 
 ## Test
 
-`scripts/repro/ctrl-c-leaves-half-files-in-the-folder` is expected to fail.
+`a_process_that_is_killed_while_it_saves_leaves_no_file`, and `scripts/repro/ctrl-c-leaves-half-files-in-the-folder`.

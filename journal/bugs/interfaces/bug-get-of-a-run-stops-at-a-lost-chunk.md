@@ -1,4 +1,4 @@
-# `get -r` never gets past a chunk with no good copy (open)
+# `get -r` never gets past a chunk with no good copy
 
 ## How it showed
 
@@ -6,14 +6,14 @@ Found by an independent test of the command line. `get -r` never gets past a chu
 
 The three holders of some chunks of the run are down, beside a majority.
 
-## Cause, by reading
+## Cause
 
 `get` in crates/cli/src/folders.rs leaves out only an `Entry::Unreadable`, which is a chunk of exactly 261 bytes. `unavailable` for any other chunk, or for a part, is taken for overload by `for_each`: it is tried first, with ever fewer jobs, and then ends the command. The next run stops at the same file.
 
 ## Fix
 
-Open. No fix has been tried.
+A file is left out if its holders are all down, or if it is `unavailable` although it had the link to itself and the cluster answers. The others are copied, and the command then fails.
 
 ## Test
 
-`scripts/repro/get-of-a-run-stops-at-a-lost-chunk` is expected to fail.
+`scripts/repro/get-of-a-run-stops-at-a-lost-chunk`.

@@ -12,12 +12,13 @@ Frames were put before the size of the last was known.
 
 ## Fix
 
-A file's size is checked first. A pipe's first frames are held for up to 1 s or 64 MiB. Holding all of a pipe would leave a live detector's frames in memory, so a long pipe with a header still binds its early frames.
+A file's size is checked first. A pipe is gathered to its end, and then checked in the same way.
+Holding only a pipe's first second was not enough: a long pipe with a header still bound its early frames. No reader can tell such a pipe from a detector's stream, so `--live` must say that frames are to be stored as they come.
 
 ## Cost
 
-A pipe's first frames may wait 1 s.
+A pipe of over 64 MiB needs room under `TMPDIR`. A detector's pipe needs `--live`.
 
 ## Test
 
-`test_an_input_that_is_no_whole_number_of_frames_binds_none` in `python/tests/test_series_routes.py`.
+`test_an_input_that_is_no_whole_number_of_frames_binds_none` and `test_a_long_and_slow_pipe_that_is_refused_binds_no_frame` in `python/tests/test_series_routes.py`.

@@ -1,4 +1,4 @@
-# `series put` of a large file over a slow link says `busy` (open)
+# `series put` of a large file over a slow link says `busy`
 
 ## How it showed
 
@@ -6,14 +6,18 @@ Found by an independent test of the clients. `series put` of a file that takes t
 
 200 MB over 100 Mb/s, into an idle cluster.
 
-## Cause, by reading
+## Cause
 
 It reads up to `memory_bytes` (256 MiB to 2 GiB) ahead, and each pack's time starts when it is read (crates/cli/src/series.rs, crates/series/src/core/writer.rs).
 
 ## Fix
 
-Open. No fix has been tried.
+The command keeps no more frames under way than were stored in the last quarter of the timeout, and one pack (crates/cli/src/series/window.rs).
+
+## Cost
+
+It begins with one pack, and doubles that with each round trip.
 
 ## Test
 
-`scripts/repro/series-put-of-a-large-file-says-busy` is expected to fail. CI leaves it out, since it takes about a minute.
+`it_fills_a_link_of_any_rate_and_no_frame_waits_for_half_its_time`, and `scripts/repro/series-put-of-a-large-file-says-busy`.

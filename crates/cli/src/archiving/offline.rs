@@ -171,7 +171,7 @@ impl Reader {
         let is_saved =
             |path: &Path| content.map_or(Ok(false), |it| local_files::is_saved(it, path));
         let write = |path: &Path| {
-            let mut draft = chunkcast_sys::Draft::new(path, 0o666)?;
+            let mut draft = chunkcast_sys::Draft::unnamed(path, 0o666)?;
             self.copy_file(file, draft.file())?;
             Ok(draft.commit()?)
         };

@@ -1,21 +1,20 @@
 //! Cutting the input of `series put` into frames.
 //!
-//! A frame keeps its bytes for ever. So a plain file is checked whole before its first frame is given,
-//! and a pipe's first frames are held back for a moment, in case its end shows that they are none.
+//! A frame keeps its bytes for ever. So the input is checked whole before its first frame is given,
+//! unless it is a live pipe.
 
 use std::fs::File;
-use std::io::{ErrorKind, Read};
-use std::time::{Duration, Instant};
+use std::io::{ErrorKind, Read, Seek, Write};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use chunkcast_series::MAX_FRAME_BYTES;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use tempfile::SpooledTempFile;
 
 use crate::exit::bad_input;
 use crate::local_files::{FinishedFile, unreadable};
+use crate::output;
 
-/// A pipe may bring a detector's live frames, which must not wait for its end.
-const HOLD_FOR: Duration = Duration::from_secs(1);
+/// A longer pipe is gathered in a file.
 const MAX_HELD_BYTES: usize = 64 << 20;
 const READ_BYTES: usize = 64 << 10;
 
@@ -23,35 +22,59 @@ pub struct Input {
     source: Source,
     /// With `None`, all of the input is one frame.
     frame_bytes: Option<usize>,
+    /// Of the whole input, if that is known.
+    size: Option<u64>,
     held: Vec<u8>,
-    has_given: bool,
     has_ended: bool,
 }
 
 enum Source {
     File(Box<FinishedFile>),
-    Pipe(File),
+    Stream(Box<dyn Read>),
 }
 
 impl Input {
-    pub fn new(file: File, frame_bytes: Option<u64>) -> Result<Input> {
-        let source = match file.metadata().map_err(unreadable)?.is_file() {
-            true => Source::File(Box::new(FinishedFile::check(file)?)),
-            false => Source::Pipe(file),
+    pub fn new(file: File, frame_bytes: Option<u64>, is_live: bool) -> Result<Input> {
+        let (size, source) = match file.metadata().map_err(unreadable)?.is_file() {
+            true => {
+                FinishedFile::check(file).map(|it| (Some(it.size()), Source::File(it.into())))?
+            }
+            false => (None, Source::Stream(Box::new(file))),
         };
         let frame_bytes = frame_bytes.filter(|&it| it > 0).map(|it| it as usize);
-        let input =
-            Input { source, frame_bytes, held: Vec::new(), has_given: false, has_ended: false };
-        if let Source::File(file) = &input.source {
-            input.check_size(file.size())?;
+        let mut input = Input { source, frame_bytes, size, held: Vec::new(), has_ended: false };
+        if size.is_none() && frame_bytes.is_some() && !is_live {
+            input.gather()?;
         }
+        input.check_size(input.size.unwrap_or(0))?;
         Ok(input)
     }
 
-    /// How many frames there are, unless it is a pipe.
+    fn gather(&mut self) -> Result<()> {
+        let (mut gathered, mut size) = (SpooledTempFile::new(MAX_HELD_BYTES), 0);
+        while !self.has_ended {
+            self.read()?;
+            let was_in_memory = !gathered.is_rolled();
+            gathered.write_all(&self.held).context(
+                "cannot gather the input in a temporary folder, so nothing is stored; set TMPDIR, or use --live",
+            )?;
+            if was_in_memory && gathered.is_rolled() {
+                output::note(
+                    "No frame is stored until the input ends. For a detector's stream, use --live.",
+                );
+            }
+            size += self.held.len() as u64;
+            self.held.clear();
+        }
+        gathered.rewind()?;
+        (self.source, self.size, self.has_ended) =
+            (Source::Stream(Box::new(gathered)), Some(size), false);
+        Ok(())
+    }
+
+    /// How many frames there are, if that is known.
     pub fn count(&self) -> Option<u64> {
-        let Source::File(file) = &self.source else { return None };
-        Some(self.frame_bytes.map_or(1, |each| file.size() / each as u64))
+        self.frame_bytes.map_or(Some(1), |each| Some(self.size? / each as u64))
     }
 
     /// Calls `put` for each of the next few frames. Returns whether more may follow.
@@ -63,22 +86,12 @@ impl Input {
             return std::iter::once(&self.held[..]).try_for_each(put).map(|()| false);
         };
         self.read()?;
-        let until = Instant::now() + HOLD_FOR;
-        while !self.has_given
-            && !self.has_ended
-            && self.held.len() < MAX_HELD_BYTES
-            && self.pipe_has_more(until)?
-        {
-            self.read()?;
+        let ready = self.held.len() / each * each;
+        self.held[..ready].chunks_exact(each).try_for_each(put)?;
+        self.held.drain(..ready);
+        if self.has_ended {
+            self.check_size(self.held.len() as u64)?;
         }
-        let ending = if self.has_ended { self.check_size(self.held.len() as u64) } else { Ok(()) };
-        if self.has_given || ending.is_ok() {
-            let ready = self.held.len() / each * each;
-            self.held[..ready].chunks_exact(each).try_for_each(put)?;
-            self.held.drain(..ready);
-            self.has_given |= ready > 0;
-        }
-        ending?;
         Ok(!self.has_ended)
     }
 
@@ -91,19 +104,11 @@ impl Input {
         }
     }
 
-    fn pipe_has_more(&self, until: Instant) -> Result<bool> {
-        let Source::Pipe(pipe) = &self.source else { return Ok(false) };
-        let Some(left) = until.checked_duration_since(Instant::now()) else { return Ok(false) };
-        let left = Timespec::try_from(left)?;
-        let wait = || poll(&mut [PollFd::new(pipe, PollFlags::IN)], Some(&left));
-        Ok(rustix::io::retry_on_intr(wait)? > 0)
-    }
-
     fn read(&mut self) -> Result<()> {
         let before = self.held.len();
         match &mut self.source {
             Source::File(file) => self.held.extend_from_slice(&file.read_next()?),
-            Source::Pipe(pipe) => {
+            Source::Stream(pipe) => {
                 let mut buffer = [0; READ_BYTES];
                 match pipe.read(&mut buffer) {
                     Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(()),
