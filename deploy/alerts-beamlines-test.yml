@@ -70,3 +70,14 @@ tests:
       - expr: count(ALERTS{alertstate="firing",alertname=~"ChunkcastReceiver(LostFrames|Stalled)"})
         eval_time: 30m
         exp_samples: [{ labels: "{}", value: 2 }]
+
+  - name: a short series that stays in the spool fires
+    interval: 15s
+    input_series:
+      - { series: 'chunkcast_ingest_spooled_total', values: 0 20x119 }
+      - { series: 'chunkcast_ingest_spool_messages', values: 0 20x119 }
+      - { series: 'chunkcast_ingest_acknowledged_total', values: 500x120 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{ labels: '{alertname="ChunkcastReceiverSpoolStuck"}', value: 1 }]

@@ -47,6 +47,13 @@ groups:
         annotations:
           summary: "The cluster does not take the frames of {{ $labels.instance }}, and its spool is filling."
           runbook: A receiver is spooling
+      - alert: ChunkcastReceiverSpoolStuck
+        expr: chunkcast_ingest_spool_messages > 0 and increase(chunkcast_ingest_acknowledged_total[1m]) == 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} frames are only in the spool of {{ $labels.instance }}, and none is leaving it."
+          runbook: A receiver is spooling
       - alert: ChunkcastReceiverRefused
         expr: rate(chunkcast_ingest_over_quota_total[1m]) + rate(chunkcast_ingest_denied_total[1m]) > 0
         labels: { severity: page }

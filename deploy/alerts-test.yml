@@ -75,3 +75,14 @@ tests:
         exp_samples: []
       - { expr: *tier, eval_time: 55m, exp_samples: [{ labels: "{}", value: 2 }] }
       - { expr: *tier, eval_time: 100m, exp_samples: [{ labels: "{}", value: 3 }] }
+
+  - name: a log that waits for an operator pages, although it has a leader
+    interval: 15s
+    input_series:
+      - { series: chunkcast_cluster_has_leader, values: 1x20 }
+      - { series: 'chunkcast_cluster_refusing{state="log-went-back"}', values: 1x20 }
+      - { series: 'chunkcast_cluster_refusing{state="full"}', values: 0x20 }
+    promql_expr_test:
+      - expr: count by (state) (ALERTS{alertstate="firing",severity="page"})
+        eval_time: 2m
+        exp_samples: [{ labels: '{state="log-went-back"}', value: 1 }]

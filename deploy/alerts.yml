@@ -9,6 +9,12 @@ groups:
         annotations:
           summary: No leader answers, so nothing can be written.
           runbook: The majority is lost
+      - alert: ChunkcastWritesRefused
+        expr: max by (state) (chunkcast_cluster_refusing) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The cluster refuses writes: {{ $labels.state }}. Run `chunkcast status`, and follow that state's runbook."
       - alert: ChunkcastChunksUnavailable
         expr: max(chunkcast_cluster_short_chunks{copies="0"}) > 0
         labels: { severity: page }

@@ -4,12 +4,13 @@ from __future__ import annotations
 
 import atexit
 import contextlib
+import functools
 import os
 import sys
 import threading
 import time
 import weakref
-from typing import Any
+from typing import Any, NoReturn
 
 from . import _native
 from ._errors import Closed, Error
@@ -37,6 +38,7 @@ def watch(owner: object, writer: _native.Writer) -> None:
             if not pending and _writers.pop(other, None) is not None:
                 _report(other, failed)
     _writers[writer] = weakref.ref(owner)
+    _watch_os_exit()
     _watch_process(writer)
 
 
@@ -66,6 +68,22 @@ def _watch_process(native: _native.Writer | _native.Worker) -> None:
         has_begun |= util.is_exiting()
 
 
+@functools.cache
+def _watch_os_exit() -> None:
+    """A forked child leaves by `os._exit`, which runs no handler and ignores a failed flush."""
+    leave = os._exit
+
+    @functools.wraps(leave)
+    def finish_and_leave(status: int) -> NoReturn:
+        try:
+            # Any other status says that the program has failed, and may be a watchdog's.
+            _settle_writers(may_wait=status == 0)
+        finally:
+            leave(status or (_DROPPED_STATUS if _has_dropped else 0))
+
+    os._exit = finish_and_leave
+
+
 def _watch_child(_: object = None) -> None:
     from multiprocessing import util
 
@@ -80,7 +98,8 @@ def forget(writer: _native.Writer) -> None:
     _writers.pop(writer, None)
 
 
-def _finish() -> None:
+def _settle_writers(*, may_wait: bool) -> bool:
+    """Reports the frames that are dropped, and returns whether it has waited for all."""
     global has_begun
     has_begun = True
     # A frame that is handed back from now on counts as dropped, since its thread may be cut short.
@@ -91,21 +110,24 @@ def _finish() -> None:
     is_settled = False
     # Ctrl-C ends the wait.
     with contextlib.suppress(KeyboardInterrupt, SystemExit):
-        for writer in before:
+        for writer in before if may_wait else ():
             writer.settle()
-        is_settled = True
-        for worker in list(workers):
-            with contextlib.suppress(Error):
-                worker.close()
+        is_settled = may_wait
     for writer, handed_back in before.items():
         if not is_settled:
             writer.abandon()
         _report(writer, writer.failures()[0] - handed_back)
         forget(writer)
+    return is_settled
+
+
+def _finish() -> None:
+    if _settle_writers(may_wait=True):
+        with contextlib.suppress(KeyboardInterrupt, SystemExit):
+            for worker in list(workers):
+                with contextlib.suppress(Error):
+                    worker.close()
     if _set_status():
-        # A forked child of multiprocessing leaves by this, and ignores a failed flush.
-        leave = os._exit
-        os._exit = lambda status: leave(status or _DROPPED_STATUS)
         deadline = time.monotonic() + _GRACE_SECONDS
         for thread in threading.enumerate():
             # Some cannot be joined, such as this one.

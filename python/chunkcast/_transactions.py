@@ -90,7 +90,9 @@ class Member:
     def open_draft(self, path: str) -> BinaryIO | None:
         """None if the cluster has the answer."""
         with _process.changed:
-            if transaction := self._running():
+            if transaction := self._seen():
+                if path in transaction.removed and not transaction.is_at_work_here():
+                    return None
                 if draft := transaction.drafts.get(path):
                     return draft.local.open("rb")
                 if path in transaction.removed:
@@ -100,11 +102,14 @@ class Member:
     def changes(self, prefix: str) -> dict[str, int | None]:
         """The sizes of the drafts under a prefix, and None for stored files that were removed."""
         with _process.changed:
-            if not (transaction := self._running()):
+            if not (transaction := self._seen()):
                 return {}
             removed = dict.fromkeys(path for path in transaction.removed if path.startswith(prefix))
             drafts = transaction.drafts.copy().items()
-            return removed | {path: it.size for path, it in drafts if path.startswith(prefix)}
+            sizes = {path: it.size for path, it in drafts if path.startswith(prefix)}
+            if transaction.is_at_work_here():
+                return removed | sizes
+            return {path: size for path, size in sizes.items() if path not in removed}
 
     def create(self, path: str, mode: str) -> Target:
         upload = Upload(self.client, path)  # It refuses a bad name.
@@ -157,6 +162,12 @@ class Member:
         """That of its own key, or else any on its cluster."""
         running = [it for it in self._latest() if it.is_running]
         return max(running, key=lambda it: it.key == self._key, default=None)
+
+    def _seen(self) -> Transaction | None:
+        """The transaction whose drafts this thread's read finds."""
+        running = self._running()
+        is_outside = running and self._stays_out_of(running) and not running.is_at_work_here()
+        return None if is_outside else running
 
     def _latest(self) -> list[Transaction]:
         latest = _process.transactions.copy().items()
@@ -237,6 +248,11 @@ class Transaction:
     @property
     def is_running(self) -> bool:
         return self.state in ("open", "storing")
+
+    def is_at_work_here(self) -> bool:
+        """For any other caller, a stored file stays as it is, though the block has removed it."""
+        origin = current_origin.get()
+        return self in origin.blocks or origin.worker in self.workers
 
     def failed_unseen_by(self, origin: Origin) -> bool:
         return self.state == "failed" and origin.left_at < self._ended_at

@@ -12,6 +12,7 @@ import xarray
 import zarr
 
 import chunkcast
+from chunkcast._transactions import Draft
 
 
 @pytest.fixture
@@ -197,3 +198,18 @@ def test_a_limited_key_sees_its_own_folder_and_no_other(fs, cluster, run):
     for path in [f"{run}/other", f"{run}/other/0"]:
         with pytest.raises(chunkcast.Denied):
             limited.exists(path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log commits one ID at a time")
+def test_a_block_that_loses_a_race_stores_nothing(fs, client, run, monkeypatch):
+    check = Draft.check
+
+    def check_and_meet_a_rival(draft):
+        check(draft)
+        if draft.path.endswith("zarr.json"):
+            client.put(draft.path, b"the rival's")
+
+    monkeypatch.setattr(Draft, "check", check_and_meet_a_rival)
+    with pytest.raises(FileExistsError), fs.transaction:
+        fs.pipe({f"{run}/c/0": b"x", f"{run}/zarr.json": b"x"})
+    assert not fs.exists(f"{run}/c/0")

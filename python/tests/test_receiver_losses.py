@@ -102,6 +102,16 @@ def test_a_second_signal_leaves_a_stream_that_never_pauses_and_keeps_what_was_ta
     assert len(list(client.list(f"{run}/1-X/"))) == int(taken)
 
 
+def test_a_hangup_is_a_clean_stop(line):  # noqa: F811
+    # The receiver would inherit a hangup that is ignored here, as under `nohup`.
+    before = signal.signal(signal.SIGHUP, lambda *_: None)
+    with line.receiving() as receiver:
+        signal.signal(signal.SIGHUP, before)
+        send(line.push, series(1, 200))
+        receiver.process.send_signal(signal.SIGHUP)
+        assert (receiver.process.wait(), receiver.verdict()["images"]) == (0, 200)
+
+
 def test_a_detectors_heartbeats_are_answered(cluster, run, tmp_path):
     with (
         socket.create_server(("127.0.0.1", 0)) as listener,

@@ -1,10 +1,12 @@
 """A file gets the answer that a chunk would, by whichever route it comes again."""
 
+import itertools
 import os
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from botocore.exceptions import ClientError
 from test_s3 import MIB, connect, gateway, refusal, upload_parts
 
 
@@ -55,3 +57,36 @@ def test_an_abort_and_a_completion_never_both_succeed(s3, run):
             abort = pool.submit(s3.abort_multipart_upload, **at, UploadId=upload["UploadId"])
         is_stored = s3.list_objects_v2(Bucket=run, Prefix=at["Key"])["KeyCount"] == 1
         assert (not completion.exception(), not abort.exception()) == (is_stored, not is_stored)
+
+
+@pytest.mark.parametrize("route", ["whole", "conditional", "in parts"])
+@pytest.mark.parametrize("then", ["same", "bare", "other"])
+def test_an_upload_is_whole_or_absent_whichever_inner_write_fails(s3, cluster, run, route, then):
+    """The room grows by less than an inner chunk, so the quota refuses each of them in turn."""
+
+    def send(at, data, metadata):
+        if route == "in parts":
+            upload = upload_parts(s3, at, data[:40], data[40:], Metadata=metadata)
+            s3.complete_multipart_upload(**upload)
+        else:
+            condition = {"IfNoneMatch": "*"} if route == "conditional" else {}
+            s3.put_object(**at, **condition, Body=data, Metadata=metadata)
+
+    for room in itertools.count(0, 30):
+        at, data, metadata = {"Bucket": run, "Key": f"{room}/0"}, os.urandom(80), {"a": "b" * 30}
+        cluster.command("quota", "set", f"{run}/{room}", "--bytes", room)
+        try:
+            send(at, data, metadata)
+            is_refused = False
+        except ClientError as error:
+            is_refused = True
+            assert error.response["Error"]["Code"] == "QuotaExceeded"
+            assert refusal(s3.head_object, **at)[0] == 404
+            cluster.command("quota", "remove", f"{run}/{room}")
+            data = os.urandom(80) if then == "other" else data
+            metadata = metadata if then == "same" else {}
+            send(at, data, metadata)
+        read = s3.get_object(**at)
+        assert (read["Body"].read(), read["Metadata"]) == (data, metadata)
+        if not is_refused:
+            break

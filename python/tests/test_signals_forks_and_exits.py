@@ -309,10 +309,26 @@ def test_a_later_exit_handler_does_not_undo_the_status(python, client, run):
     assert "DROPPED 1" in python(NEW_STDERR, status=120)
 
 
-@pytest.mark.xfail(strict=True, reason="the buffer is in memory, and `os._exit` runs no handler")
 def test_frames_outlast_os_exit(python, client, run):
     put = "chunkcast.Client(rate_limit_mbit=1).writer().put(f'{run}/0', bytes(30 << 20))"
     assert python(f"{put}; os._exit(0)") or list(client.list(f"{run}/"))
+
+
+SLOW_PUT = (
+    "chunkcast.Client(rate_limit_mbit=1, timeout=60).writer().put(f'{run}/0', bytes(1 << 18))"
+)
+
+
+def test_os_exit_waits_for_frames_only_after_success(python, client, run):
+    assert "DROPPED 1" in python(f"{SLOW_PUT}; os._exit(3)", status=3)
+    python(f"{SLOW_PUT}; os._exit(0)")
+    assert client.get(f"{run}/0") == bytes(1 << 18)
+
+
+@pytest.mark.xfail(strict=True, reason="the buffer is in memory, and SIGKILL runs no handler")
+def test_frames_outlast_sigkill(python, client, run):
+    put = "chunkcast.Client(rate_limit_mbit=1).writer().put(f'{run}/0', bytes(30 << 20))"
+    assert python(f"{put}; os.kill(os.getpid(), 9)", status=-9) or list(client.list(f"{run}/"))
 
 
 FULL_BUFFER = """

@@ -5,6 +5,7 @@ mod limits;
 mod network;
 mod presence;
 mod setup;
+mod writes;
 
 use std::fmt::Display;
 use std::path::PathBuf;
@@ -15,6 +16,7 @@ use chunkcast_console::block_on;
 use serde::Serialize;
 
 pub use self::presence::{Probed, ask_for_failed_disks, confirm_servers};
+pub use self::writes::bars_to_writes;
 use crate::connection::{Connection, Patience};
 use crate::examiner::Examiner;
 use crate::output;
@@ -99,6 +101,8 @@ impl Doctor {
             let client = connection.connect(self.patience.timeout)?;
             let servers = Vec::from_iter(vitals.iter().map(|it| it.server));
             findings.push(presence::reads(&client, &servers, presence::STREAM_WITHIN).0);
+            // With no leader to answer, the check of the voters has failed already.
+            findings.extend(block_on(client.status()).ok().as_ref().and_then(writes::examine));
         }
         findings.extend(limits::of_servers(&vitals, file.mtu));
         let link_bits = examiner.addr.and_then(|it| chunkcast_sys::link_bits((*it.ip()).into()));

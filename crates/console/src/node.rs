@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 
 use anyhow::Result;
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 #[derive(clap::Args)]
@@ -31,9 +31,15 @@ pub fn stop_on_signal() -> Result<mpsc::Receiver<()>> {
 /// The same for a program that heeds `count` signals before the next one ends it.
 pub fn stop_on_signals(count: usize) -> Result<mpsc::Receiver<()>> {
     let mut signals = Signals::new([SIGTERM, SIGINT])?;
+    // A terminal that goes away must not cost what is in memory. Under `nohup` it stops nothing.
+    if !chunkcast_sys::is_ignored(SIGHUP) {
+        signals.add_signal(SIGHUP)?;
+    }
     let (stop, stopped) = mpsc::channel();
     std::thread::spawn(move || {
-        let mut signals = signals.forever();
+        // One hangup brings several signals, and none of them asks for haste.
+        let counts = |(number, signal)| (number == 0 || signal != SIGHUP).then_some(signal);
+        let mut signals = signals.forever().enumerate().filter_map(counts);
         for _ in signals.by_ref().take(count) {
             let _ = stop.send(());
         }

@@ -404,11 +404,7 @@ impl Delivery {
     }
 
     /// If the ID holds other bytes, the message is kept beside them, and its series is marked by that.
-    async fn write(&self, id: &ChunkId, message: &Bytes, note: Option<&Note>) -> Result<(), Error> {
-        if let Some(note) = note {
-            let kept = note.keep(self.files.client()).await;
-            kept.inspect_err(|error| self.counters.count_write(Some(error), 0))?;
-        }
+    pub async fn put_in_series(&self, id: &ChunkId, message: &Bytes) -> Result<(), Error> {
         let mut outcome = self.files.put(id.clone(), message.clone()).await.map(drop);
         if outcome == Err(Error::Conflict) {
             let beside = ChunkId::new(&format!("{id}{CONFLICT_MARK}{}", short_hash(message)))?;
@@ -420,6 +416,15 @@ impl Delivery {
                 self.counters.conflicts.fetch_add(1, Relaxed);
             }
         }
+        outcome
+    }
+
+    async fn write(&self, id: &ChunkId, message: &Bytes, note: Option<&Note>) -> Result<(), Error> {
+        if let Some(note) = note {
+            let kept = note.keep(self.files.client()).await;
+            kept.inspect_err(|error| self.counters.count_write(Some(error), 0))?;
+        }
+        let mut outcome = self.put_in_series(id, message).await;
         if let Some(refusal) = outcome.clone().err().filter(is_closed) {
             let diverted = self.divert(id, message, note).await;
             if diverted.as_ref().err().is_none_or(is_closed) {

@@ -1,7 +1,7 @@
 //! Sending what receivers of other runs have left in the spool's root, as after a change of `--run`.
 //!
-//! The files stay where they are, so their own receiver can take them at any time. Each is stored under
-//! its own ID or not at all, and goes only once it is acknowledged, and only if that receiver has not come.
+//! The files stay where they are, so their own receiver can take them at any time. Each is stored in
+//! its own series or not at all, and goes only once it is acknowledged, and only if that receiver has not come.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -61,7 +61,7 @@ impl Delivery {
         let Some(line) = self.on_disk(path, unclaimed_line).await else { return };
         let series = parent(&line);
         if !lock(outcomes).refused.contains(series) {
-            let error = match self.store_unchanged(path).await {
+            let error = match self.store_foreign(path).await {
                 None => return,
                 Some(Ok(())) => {
                     lock(outcomes).stored.insert(series.into());
@@ -94,11 +94,11 @@ impl Delivery {
     }
 
     /// `None` if the file is gone, damaged or taken, which leaves it to its own receiver.
-    async fn store_unchanged(&self, path: &Path) -> Option<Result<(), Error>> {
+    async fn store_foreign(&self, path: &Path) -> Option<Result<(), Error>> {
         let (id, message) = self.on_disk(path, |it| read_message(it).ok()).await?;
         for failures in 0.. {
-            match self.files.put(id.clone(), message.clone()).await {
-                Ok(_) => break,
+            match self.put_in_series(&id, &message).await {
+                Ok(()) => break,
                 Err(error) if error.is_transient() && !is_closed(&error) => pause(failures).await,
                 Err(error) => return Some(Err(error)),
             }

@@ -173,6 +173,8 @@ pub enum Control {
     ShowCertificate,
     /// Answers that. It states the key's [`Grant`](crate::Grant).
     Certificate(Bytes),
+    /// From a client that has denied a write by itself, so that the server's metrics show it.
+    WriteDenied,
 }
 
 impl Control {

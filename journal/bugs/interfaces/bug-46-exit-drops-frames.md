@@ -19,10 +19,13 @@ the program, because `multiprocessing` then drops the finalizers that it has: al
 An exit handler that ran later and replaced `sys.stderr` undid the status. It is now set again when `atexit` frees its handlers' arguments, after the last handler
 (`test_a_later_exit_handler_does_not_undo_the_status`).
 
+The first writer also wraps `os._exit`, which then waits if its status is 0. With another status it may be a watchdog's, so it only reports the frames
+(`test_os_exit_waits_for_frames_only_after_success`).
+
 ## What stays open
 
-SIGKILL and `os._exit` run no code of ours, and the buffer is in memory, so frames that were not yet acknowledged die with the process. Only a `put` that waits for a disk could keep them, which is `Client.put`.
-`test_frames_outlast_os_exit` is expected to fail. SIGTERM is [handled in children of `multiprocessing`](../python/bug-pool-block-drops-frames.md) alone.
+SIGKILL runs no code of ours, and the buffer is in memory, so frames that were not yet acknowledged die with the process. Only a `put` that waits for a disk could keep them, which is `Client.put`.
+`test_frames_outlast_sigkill` is expected to fail. SIGTERM is [handled in children of `multiprocessing`](../python/bug-pool-block-drops-frames.md) alone.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# No alert pages while the log waits for an operator (open)
+# No alert pages while the log waits for an operator
 
 ## How it showed
 
@@ -6,14 +6,14 @@ Found by an independent test of the operator's tools. The log waits for an opera
 
 The voters' folders are put back from a backup, so `status` says `log-went-back`. Prometheus runs with deploy/alerts.yml and alerts-beamlines.yml unchanged. An alert that is only pending counts too.
 
-## Cause, by reading
+## Cause
 
-crates/cli/src/status/page.rs (`metrics`) exports nothing of `custody` or `log_is_full`, and `doctor` never asks the log.
+The status page exported nothing of the states that refuse writes, and `doctor` never asked the log.
 
 ## Fix
 
-Open. No fix has been tried.
+crates/cli/src/doctor/writes.rs lists those states for both. `doctor` fails its check `writes`, and `ChunkcastWritesRefused` pages on `chunkcast_cluster_refusing`.
 
 ## Test
 
-`scripts/repro/nothing-pages-while-the-log-refuses-writes` is expected to fail. CI leaves it out, since it needs Prometheus.
+`scripts/repro/nothing-pages-while-the-log-refuses-writes`, which CI leaves out since it needs Prometheus, and the last case of deploy/alerts-test.yml.

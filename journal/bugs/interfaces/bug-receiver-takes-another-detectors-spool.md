@@ -12,7 +12,7 @@ Every folder that was not locked was taken over.
 
 ## Fix
 
-Each folder is labelled with its run. In one without a label, each file's first line says whose it is. Another run's messages are still sent, so that a change of `--run` strands none, but from where they lie, and only under their own IDs.
+Each folder is labelled with its run. In one without a label, each file's first line says whose it is. Another run's messages are still sent, so that a change of `--run` strands none, but from where they lie, and only into their own series.
 
 ## Cost
 

@@ -11,6 +11,8 @@ Drafts were stored before the others' conflicts were known.
 ## Fix
 
 Every draft is first compared with what its name holds. A rival that writes between that check and the uploads still leaves the block stored in part, with an error.
+The log commits one ID at a time and deletes none, so no order of uploads prevents that. A lock on the array would not stop a rival outside a transaction, and would refuse blocks that fill its regions side by side.
+`test_a_block_that_loses_a_race_stores_nothing` is expected to fail.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# No alert fires for a key whose writes are denied (open)
+# No alert fires for a key whose writes are denied
 
 ## How it showed
 
@@ -6,14 +6,18 @@ Found by an independent test of what the product assumes of other systems. Chunk
 
 A beamline's writer keeps writing to a prefix that its key lacks. Then its key is revoked, and it writes to its own.
 
-## Cause, by reading
+## Cause
 
-The rule needs chunkcast_beamline_refused_total to keep rising for five minutes. Servers count there only the offers that they refuse, and these writes end as `denied` before that.
+Servers counted only the offers that they refuse, and the client ends these writes as `denied` before any offer.
 
 ## Fix
 
-Open. No fix has been tried.
+The client tells one server, with the datagram `WriteDenied`, ten times a second at most.
+
+## Cost
+
+One more kind of datagram.
 
 ## Test
 
-`scripts/repro/refused-key-raises-no-alert` is expected to fail.
+`scripts/repro/refused-key-raises-no-alert`.

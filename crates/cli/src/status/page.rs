@@ -20,7 +20,7 @@ use super::beamlines::{Beamlines, Observer};
 use super::space::ClusterSpace;
 use super::{probe, progress, state, to_json};
 use crate::connection::{Connection, listen};
-use crate::doctor::Probed;
+use crate::doctor::{Probed, bars_to_writes};
 use crate::examiner::{Examiner, Persistence, Target};
 use crate::output;
 
@@ -223,6 +223,8 @@ impl View {
         };
         let states = ["up", "draining", "down", "fenced"].map(count);
         sheet.gauges("cluster_servers", "Servers by state", "state", states);
+        let bars = bars_to_writes(status).map(|(state, holds)| (state, holds.into()));
+        sheet.gauges("cluster_refusing", "Whether this state refuses writes", "state", bars);
         let faults = self.probed.network_faults.len() as u64;
         sheet.gauge("cluster_network_faults", "Probes that fail: large packets, multicast", faults);
         let absent = status.absent_voters.len() as u64;

@@ -366,6 +366,11 @@ impl ClientCore {
         };
         let is_denied = self.standing.denies(open.task.id())
             || (majority_lost || now >= turn.deadline) && self.attachment.denied();
+        if matches!(*open.task, Task::Put(_)) && (is_denied || !self.may_write) {
+            for (to, word) in self.standing.report_denied_write(now, token, self.attachment.map()) {
+                context.sender.tell(now, to, word, context.net);
+            }
+        }
         let ending = match &mut *open.task {
             Task::Put(put) if is_denied && put.was_sent() => Ending::Now(Err(Error::KeyLapsed)),
             _ if is_denied => Ending::Now(Err(Error::Denied)),

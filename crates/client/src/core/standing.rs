@@ -2,15 +2,17 @@
 //! servers and voters do not rely on it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_wire::{
-    ChunkId, ClusterMap, Control, Grant, Lapse, Message, NetOut, Role, ServerId, Source,
-    StreamEvent, StreamId,
+    ChunkId, ClusterMap, Control, Grant, Lapse, Location, Message, NetOut, Role, ServerId, Source,
+    StreamEvent, StreamId, Time,
 };
 
 /// Enough for a server's voter, its map and its reads.
 const STREAMS_PER_SERVER: usize = 4;
+const REPORT_DENIAL_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Standing {
@@ -21,6 +23,7 @@ pub struct Standing {
     refused_by: BTreeSet<ServerId>,
     /// The newest streams to each server.
     streams: BTreeMap<ServerId, VecDeque<StreamId>>,
+    report_denial_at: Time,
 }
 
 impl Standing {
@@ -69,6 +72,21 @@ impl Standing {
         if !std::mem::replace(&mut self.has_lapsed, true) {
             tracing::error!("this key has {why}; ask the cluster's admin for another");
         }
+    }
+
+    /// No server sees a write that is denied here, so one is told this, or no alert could fire.
+    pub fn report_denied_write(
+        &mut self,
+        now: Time,
+        token: u64,
+        map: &ClusterMap,
+    ) -> Vec<(Location, Control)> {
+        let seat = map.seats.get(token as usize % map.seats.len().max(1));
+        let to = seat.and_then(|it| map.location(it.server));
+        let Some(to) = to.filter(|_| now >= self.report_denial_at) else { return Vec::new() };
+        self.report_denial_at = now + REPORT_DENIAL_EVERY;
+        let certificate = self.grant.iter().map(|(_, it)| Control::Certificate(it.clone()));
+        certificate.chain([Control::WriteDenied]).map(|control| (to, control)).collect()
     }
 
     pub fn show_certificate(&self, to: Source, net: &mut NetOut) {

@@ -102,6 +102,7 @@ impl ServerCore {
                 return self.on_certificate(now, from.key, certificate, net);
             }
             Control::Offer(offer) => rights.allows(from.key, offer.chunks.iter().map(|it| &it.id)),
+            Control::WriteDenied => false,
             Control::Ask(id) => rights.allows(from.key, [id]),
             Control::Verify(chunk) => rights.allows(from.key, [&chunk.id]),
             Control::Examine { .. } | Control::Bounce { .. } => rights.allows(from.key, []),
@@ -123,6 +124,7 @@ impl ServerCore {
                 net.control(from.addr, from.key, Control::ShowCertificate);
             }
             Control::Offer(offer) => self.data_path.refuse(from, &offer, Refusal::Denied),
+            Control::WriteDenied => self.data_path.count_refusal(from),
             Control::Ask(id) => self.send_answer(from, id, Holding::Nothing, net),
             Control::Verify(chunk) => self.send_answer(from, chunk.id, Holding::Nothing, net),
             _ => {}

@@ -107,8 +107,12 @@ impl DataPath {
     }
 
     pub fn refuse(&mut self, from: Source, offer: &Offer, refusal: Refusal) {
-        self.metrics.of(from.key.beamline()).refused += 1;
+        self.count_refusal(from);
         self.receiver.refuse(from, offer, refusal);
+    }
+
+    pub fn count_refusal(&mut self, from: Source) {
+        self.metrics.of(from.key.beamline()).refused += 1;
     }
 
     /// See [`chunkcast_wire::Core::on_receive_time`].

@@ -1,0 +1,17 @@
+# A receiver that is dealt no message never ends (open)
+
+## How it showed
+
+Found by an independent test of the receiver. Of four receivers with `--series 1` and a series of one image, one gave no verdict and ran on.
+
+## Cause
+
+A receiver knows only the series of which it has had a message.
+
+## Fix
+
+Open. It could count the series that appear in its run. But one of another detector or from an old spool would then make it leave before its own series, and lose that.
+
+## Test
+
+`scripts/repro/idle-receiver-never-ends` is expected to fail.
