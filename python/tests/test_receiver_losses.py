@@ -5,6 +5,7 @@ import json
 import os
 import random
 import re
+import signal
 import socket
 import time
 from contextlib import ExitStack, suppress
