@@ -309,9 +309,9 @@ def test_a_later_exit_handler_does_not_undo_the_status(python, client, run):
     assert "DROPPED 1" in python(NEW_STDERR, status=120)
 
 
-def test_frames_outlast_os_exit(python, client, run):
+def test_os_exit_reports_the_frames_that_time_out(python):
     put = "chunkcast.Client(rate_limit_mbit=1).writer().put(f'{run}/0', bytes(30 << 20))"
-    assert python(f"{put}; os._exit(0)") or list(client.list(f"{run}/"))
+    assert "DROPPED 1" in python(f"{put}; os._exit(0)", status=120)
 
 
 SLOW_PUT = (
