@@ -20,9 +20,7 @@ from ._errors import BadInput, Closed
 from ._native import Spoiling
 from ._unwinding import (
     failing_blocks,
-    is_closing_a_cached_file,
     is_leaving_a_block,
-    is_wrapping_text,
 )
 from ._values import snapshot
 
@@ -79,7 +77,7 @@ class NewFile(io.BufferedIOBase):
 
     def seekable(self) -> bool:
         # A text wrapper begins with a byte order mark only if it may ask for the position.
-        return self._raw.seekable() or is_wrapping_text(sys._getframe(1))
+        return self._raw.seekable() or self.tell() == 0
 
     def tell(self) -> int:
         return self._raw.tell() + len(self._buffer)
@@ -248,17 +246,6 @@ class NewTextFile(io.TextIOWrapper):
 
     def __del__(self) -> None:
         """Unlike its base, it does not close the file."""
-
-
-def is_cut_short_in_a_cache(path: str) -> bool:
-    """fsspec's caches upload a file however it is closed. This judges that as `close` would."""
-    if sys.exc_info()[1] is None or not is_closing_a_cached_file():
-        return False
-    words = f"{path} was closed during an exception, and so is NOT stored"
-    if not is_leaving_a_block() or isinstance(sys.exc_info()[1], GeneratorExit):
-        raise BadInput(f"{words}; write it again")
-    warnings.warn(words, RuntimeWarning, stacklevel=2)
-    return True
 
 
 def wrap_codecs() -> None:

@@ -5,7 +5,6 @@ from __future__ import annotations
 import contextlib
 import dis
 import inspect
-import io
 import sys
 import traceback
 from itertools import pairwise
@@ -31,24 +30,6 @@ def is_leaving_a_block() -> bool:
 def failing_blocks() -> int:
     """How many `with` blocks are passing an exception to their `__exit__`."""
     return sum(map(_is_failing_a_block, _stack())) if sys.exc_info()[1] else 0
-
-
-def is_closing_a_cached_file() -> bool:
-    """Whether a cache of fsspec's is uploading a file, unless that file's block has ended well."""
-    is_uploading = False
-    for frame in _stack():
-        module, name = frame.f_globals.get("__name__", ""), frame.f_code.co_name
-        is_uploading |= module == "fsspec.implementations.cached" and name.startswith("commit")
-        if is_uploading and module.startswith("fsspec.") and name == "__exit__":
-            names, rest, _, values = inspect.getargvalues(frame)
-            given = (*(values[it] for it in names), *values.get(rest or "", ()))
-            return any(isinstance(it, BaseException) for it in given)
-    return is_uploading
-
-
-def is_wrapping_text(caller: FrameType) -> bool:
-    is_constructor = caller.f_code.co_name == "__init__"
-    return is_constructor and isinstance(caller.f_locals.get("self"), io.TextIOWrapper)
 
 
 def _stack() -> list[FrameType]:

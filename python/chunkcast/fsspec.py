@@ -9,6 +9,8 @@ import copy
 import errno
 import os
 import shutil
+import sys
+import traceback
 import warnings
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, suppress
@@ -19,12 +21,14 @@ from typing import Any
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
 from fsspec.core import get_compression
+from fsspec.generic import rsync
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem, make_instance
 from fsspec.utils import isfilelike, tokenize
 
 from . import BadInput, Client, Denied, NotFound, Record, Retired
+from ._caches import wrap_caches
 from ._drafts import draft_of
-from ._new_files import NewFile, NewTextFile, is_cut_short_in_a_cache, wrap_codecs
+from ._new_files import NewFile, NewTextFile, wrap_codecs
 from ._origins import claim_for_this_thread
 from ._sources import read_steadily
 from ._transactions import Member, absent
@@ -67,6 +71,7 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if not asynchronous:
             claim_for_this_thread()
         self._member = Member(self.client)
+        wrap_caches()
 
     # The storage options may leave the cluster to the environment, so only the client knows it.
     @property
@@ -103,13 +108,12 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
         strict: bool = True,
         **options: Any,
     ) -> Any:
-        """A mirror asks for folders and details, and deletes what is left out. So that raises
-        `Retired` if a run within `path` is."""
+        """It leaves retired runs out, and so raises `Retired` if a mirror would delete them."""
         found = super().find(path, maxdepth, withdirs, detail, strict=strict, **options)
-        if strict and withdirs and detail and not self.isfile(path):
+        if withdirs and self._strip_protocol(path) in self._strip_protocol(_mirrored_folders()):
             prefix = f"{self._strip_protocol(path)}/".lstrip("/")
             if run := self.client._open().first_retired_run(prefix):
-                raise Retired(f"{run} is retired; to leave such runs out, pass `strict=False`")
+                raise Retired(f"{run} is retired; `delete_missing` would delete its last copy")
         return found
 
     def glob(self, path: str, maxdepth: int | None = None, **options: Any) -> Any:
@@ -255,7 +259,7 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
         **options: Any,
     ) -> None:
         """Like `Client.upload`, it refuses a file that is still being written."""
-        if os.path.isdir(lpath) or is_cut_short_in_a_cache(rpath):
+        if os.path.isdir(lpath):
             return
         mode = "xb" if mode == "create" else "wb"
         with open(lpath, "rb") as source, self.open(rpath, mode, **options) as target:
@@ -386,6 +390,13 @@ class _StoredFile(AbstractBufferedFile):  # type: ignore[misc]
 
     def _fetch_range(self, start: int, end: int) -> bytes:
         return bytes(self.fs.cat_file(self.path, start, end))
+
+
+def _mirrored_folders() -> list[str]:
+    """The sources of the calls of fsspec's `rsync` that delete. It lists them in another thread."""
+    stacks = map(traceback.walk_stack, sys._current_frames().values())
+    calls = (it.f_locals for stack in stacks for it, _ in stack if it.f_code is rsync.__code__)
+    return [it["source"] for it in calls if it["delete_missing"]]
 
 
 def _file(record: Record) -> dict[str, Any]:

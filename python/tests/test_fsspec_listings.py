@@ -23,6 +23,9 @@ def test_a_mirror_keeps_a_retired_run(fs, client, run, tmp_path):
         rsync(f"chunkcast://{run}", f"file://{tmp_path}", delete_missing=True)
     assert (tmp_path / "old/0").read_bytes() == b"old"
     assert fs.find(run) == fs.glob(f"{run}/*/0") == [f"{run}/new/0"]
+    (tmp_path / "old").rename(tmp_path / "newer")
+    rsync(f"file://{tmp_path}", f"chunkcast://{run}")
+    assert fs.cat(f"{run}/newer/0") == b"old"
 
 
 @pytest.mark.parametrize("name", ["/1", "./1", "../1"])

@@ -6,8 +6,9 @@ Found by an independent test of the clients and connectors.
 
 **Cause.** fsspec's caches upload their local file however it is closed, and `put_file` took that for a user's upload.
 
-**Fix.** `put_file` sees from the stack that a cache calls it, and judges the closing as for any other file. Refusing every upload from a failed block's `__exit__` would also refuse a program's own upload of its log there.
+**Fix.** The caches hand out the driver's own kind of file, which lets them upload only if it is closed whole.
+A first fix had `put_file` judge the closing from the stack. An independent attempt to break it found that it dropped whole files which were written in a cleanup, and missed unclosed files and the cache's transaction.
 
-**Cost and limits.** The driver does not see a failed write to the cache's local file that the program catches.
+**Cost and limits.** Such a file cannot be pickled while it is open.
 
-**Test.** `test_a_cache_stores_only_a_file_whose_block_ended_well`
+**Test.** `test_a_cache_stores_only_a_file_whose_block_ended_well`, `scripts/repro/cache-still-stores-half-a-file` and `scripts/repro/cached-report-is-dropped-in-a-cleanup`

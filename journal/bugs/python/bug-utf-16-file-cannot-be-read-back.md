@@ -6,6 +6,6 @@ Found by an independent test of the clients and connectors.
 
 **Cause.** Python's text wrapper writes that mark only to a file that can seek.
 
-**Fix.** An upload says that it can, but only to a text wrapper that is being made. Saying so to all would mislead those that do seek.
+**Fix.** An upload says that it can while it is empty. A seek still raises. Saying so only to a wrapper that could be seen on the stack missed pandas, as an independent attempt to break it found.
 
-**Test.** `test_text_begins_with_its_byte_order_mark`
+**Test.** `test_text_begins_with_its_byte_order_mark`, `scripts/repro/pandas-utf-16-cannot-be-read-back`
