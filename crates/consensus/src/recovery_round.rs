@@ -190,6 +190,19 @@ impl RecoveryRound {
         BTreeSet::from_iter(silent.map(|(_, server)| *server)).into_iter().collect()
     }
 
+    /// When enough voters had last answered, while the round may only be listening for more.
+    pub fn sufficed_at(&self, now: Time, own: &Report, timing: &Timing) -> Option<Time> {
+        if now - self.started > 2 * timing.long_grace {
+            return None;
+        }
+        let electorates = self.electorates(own);
+        let suffice = |since: &Time| {
+            let has_answered = |seat, _: &Report| self.heard.get(&seat) >= Some(since);
+            !electorates.is_empty() && electorates.iter().all(|it| self.suffices(it, has_answered))
+        };
+        self.heard.values().copied().filter(suffice).max()
+    }
+
     pub fn conclude(&mut self, now: Time, own: &Report, timing: &Timing) -> Option<Finding> {
         let electorates = self.electorates(own);
         if matches!(&self.fence, Fence::Asked { electorates: old, .. } if *old != electorates) {

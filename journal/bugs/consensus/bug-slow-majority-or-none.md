@@ -7,6 +7,7 @@ A new client meets it first, as it needs a handshake before its first answer, bu
 so it answers the same. The first run must say `no-majority` by then, and the second must not. An accepted TCP connection does not tell them apart, since a proxy or a frozen host's kernel accepts one too.
 
 Where there is no sign at all, we keep the promise of the minority, since an operator must hear of a cut. Both errors can be retried, and neither says that the write failed. The writer decides at 1.4 to 1.7 s, and leaves the rest of the 2 s for its own host.
+The error's message names both causes.
 That margin is a choice: the argument covers only a silence of 2 s.
 Where there is a sign of slowness, [it says `busy`](bug-76-no-majority-behind-slow-voters.md), [even if a cut has just come](bug-busy-in-a-slow-minority.md).
 

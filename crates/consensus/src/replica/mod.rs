@@ -382,6 +382,12 @@ impl Replica {
         self.leading.as_ref().map_or(self.election.proven_at, |leading| leading.proof.dated())
     }
 
+    /// How long ago enough voters answered, if this one is starting and will soon go on by itself.
+    pub fn age_of_enough_answers(&self) -> Option<Duration> {
+        let RecoveryState::Asking(recovery_round) = &self.recovery_state else { return None };
+        Some(self.now() - recovery_round.sufficed_at(self.now(), &self.report(), &self.timing)?)
+    }
+
     pub fn commit_index(&self) -> u64 {
         self.raft.raft_log.committed
     }

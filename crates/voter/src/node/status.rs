@@ -173,7 +173,12 @@ impl VoterCore {
         }
         contacts.sort_by(|a, b| b.cmp(a));
         let direct = contacts.get(seats.majority() - 1).copied().flatten();
-        direct.max(self.replica.leader_proven_at())
+        // Beside empty folders, voters that start listen for 2 s before any can vote.
+        let starting = self
+            .replica
+            .age_of_enough_answers()
+            .map(|age| Time(now.0.saturating_sub(age.as_nanos() as u64)));
+        direct.max(starting).max(self.replica.leader_proven_at())
     }
 
     /// What to answer when the log has not confirmed a request in time.

@@ -70,6 +70,21 @@ fn beside_two_empty_voters_a_newcomer_that_any_voter_has_seen_is_awaited() {
     }
 }
 
+#[test]
+fn voters_that_listen_beside_two_empty_ones_vouch_for_a_majority_until_one_is_paused() {
+    let mut cluster = Cluster::start(5, 1);
+    cluster.write(0..1, &[0, 1, 2]);
+    (0..5).for_each(|voter| cluster.stop_voter(voter));
+    (0..3).for_each(|voter| cluster.open_voter(voter));
+    let proof_age = |cluster: &mut Cluster| {
+        (0..8).for_each(|_| say_empty(cluster, [3, 4]));
+        cluster.voters[&0].core.majority_proven_at(cluster.now).map(|at| cluster.now - at)
+    };
+    assert!(proof_age(&mut cluster).is_some_and(|age| age < SECOND / 2));
+    cluster.paused.insert(2);
+    assert!(proof_age(&mut cluster).is_none_or(|age| age > SECOND / 2));
+}
+
 /// Takes a tenth of a second.
 fn say_empty(cluster: &mut Cluster, servers: [u16; 2]) {
     for voter in Vec::from_iter(cluster.voters.keys().copied()) {
