@@ -10,6 +10,7 @@ import sys
 import threading
 import time
 import weakref
+from collections.abc import Callable
 from typing import Any, NoReturn
 
 from . import _native
@@ -38,7 +39,6 @@ def watch(owner: object, writer: _native.Writer) -> None:
             if not pending and _writers.pop(other, None) is not None:
                 _report(other, failed)
     _writers[writer] = weakref.ref(owner)
-    _watch_os_exit()
     _watch_process(writer)
 
 
@@ -50,6 +50,7 @@ def watch_worker(worker: _native.Worker) -> None:
 
 def _watch_process(native: _native.Writer | _native.Worker) -> None:
     global _watched_child, has_begun
+    _watch_os_exit()
     if "multiprocessing" not in sys.modules:
         return
     from multiprocessing import parent_process, util
@@ -77,7 +78,8 @@ def _watch_os_exit() -> None:
     def finish_and_leave(status: int) -> NoReturn:
         try:
             # Any other status says that the program has failed, and may be a watchdog's.
-            _settle_writers(may_wait=status == 0)
+            if _settle_writers(may_wait=status == 0):
+                _settle_workers(_native.Worker.close)
         finally:
             leave(status or (_DROPPED_STATUS if _has_dropped else 0))
 
@@ -121,12 +123,19 @@ def _settle_writers(*, may_wait: bool) -> bool:
     return is_settled
 
 
+def _settle_workers(settle: Callable[[_native.Worker], None]) -> None:
+    with contextlib.suppress(KeyboardInterrupt, SystemExit):
+        for worker in list(workers):
+            with contextlib.suppress(Error):
+                settle(worker)
+
+
 def _finish() -> None:
     if _settle_writers(may_wait=True):
-        with contextlib.suppress(KeyboardInterrupt, SystemExit):
-            for worker in list(workers):
-                with contextlib.suppress(Error):
-                    worker.close()
+        # A child of multiprocessing waits for its threads only after this, and then ends as usual.
+        others = set(threading.enumerate()) - {threading.current_thread()}
+        is_alone = all(thread.daemon for thread in others)
+        _settle_workers(_native.Worker.close if is_alone else _native.Worker.flush)
     if _set_status():
         deadline = time.monotonic() + _GRACE_SECONDS
         for thread in threading.enumerate():

@@ -47,6 +47,8 @@ _UNKNOWN = Origin()
 current_origin = ContextVar("origin", default=_UNKNOWN)
 # The tick at which the item that this thread last took from a `queue.Queue` was put there, or 0.
 queued_at = ContextVar("queued_at", default=0)
+# Once a queue has brought it a block's item, no other counts. Others may hold results or buffers.
+_work_queue = ContextVar[object]("work_queue", default=None)
 
 
 def claim_for_this_thread() -> None:
@@ -89,12 +91,16 @@ def _date_items(kind: Any) -> None:
         if not self._qsize():
             ticks.clear()
         plain_put(self, item)
-        ticks.setdefault(id(item), deque()).append(tick())
+        ticks.setdefault(id(item), deque()).append((tick(), bool(current_origin.get().blocks)))
 
     def get(self: Any) -> object:
         item, ticks = plain_get(self), vars(self).get("_chunkcast_ticks", {})
         own = ticks.pop(id(item), None)
-        queued_at.set(own.popleft() if own else 0)
+        put_at, is_of_a_block = own.popleft() if own else (0, False)
+        if is_of_a_block:
+            _work_queue.set(self)
+        if _work_queue.get() in (None, self):
+            queued_at.set(put_at)
         if own:
             ticks[id(item)] = own
         return item

@@ -98,6 +98,7 @@ impl Ingest {
             // While the cluster is away there is no verdict to give, and the log says why.
             let _ = receiver.verdicts(|verdict| report.add(verdict));
             if arguments.series.is_some_and(|it| report.count >= it) && !receiver.is_resending() {
+                receiver.want_no_more_series();
                 break;
             }
         }

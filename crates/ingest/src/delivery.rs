@@ -24,12 +24,13 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::counters::Counters;
 use crate::disk::{Disk, Job};
+use crate::foreign::ForeignSeries;
 use crate::message::short_hash;
 use crate::naming::{late, parent};
 use crate::note::{Mark, Note, is_closed};
 use crate::series::{Pending, Tracker, Unread};
 use crate::spool::{Entry, Spool};
-use crate::verdict::{CONFLICT_MARK, Verdict};
+use crate::verdict::CONFLICT_MARK;
 
 /// For messages on their way from the detector, and for those on their way from the spool.
 pub const LIVE_MEMORY_BYTES: u32 = 512 << 20;
@@ -81,8 +82,8 @@ pub struct Delivery {
     tidying: Arc<()>,
     /// The task that sends the messages of other runs holds a clone.
     forwarding: Arc<()>,
-    /// On the incomplete series among those, until they are reported. Their notes bound them.
-    pub foreign_verdicts: Mutex<Vec<Verdict>>,
+    /// Their series, until each is complete. Their notes bound them.
+    pub foreign_series: Mutex<Vec<ForeignSeries>>,
 }
 
 /// A message in the spool that the cluster may still lack.
@@ -147,7 +148,7 @@ impl Delivery {
             unreadable: Arc::default(),
             tidying: Arc::default(),
             forwarding: Arc::default(),
-            foreign_verdicts: Mutex::default(),
+            foreign_series: Mutex::default(),
         });
         delivery.writers.spawn(delivery.clone().resend_all(queue));
         delivery.start_upkeep();

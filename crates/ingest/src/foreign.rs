@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use chunkcast_client::Error;
 use tokio::task::JoinSet;
@@ -17,6 +18,7 @@ use crate::folder::{MESSAGE, NOTE, first_line, has_extension, remove_file, while
 use crate::lock;
 use crate::naming::parent;
 use crate::note::is_closed;
+use crate::series::{FIRST_CHECK_AFTER, GRACE, LONGEST_BETWEEN_CHECKS};
 use crate::spool::{Spool, read_message};
 use crate::verdict::{Announced, Found, Verdict, look};
 
@@ -28,6 +30,44 @@ const SENDERS: usize = 8;
 struct Outcomes {
     refused: BTreeSet<String>,
     stored: BTreeSet<String>,
+}
+
+/// A series whose spooled messages this receiver has stored. Its note stays for its own receiver.
+pub struct ForeignSeries {
+    found: Verdict,
+    announced: Announced,
+    changed_at: Instant,
+    check_at: Instant,
+    reported: Option<Verdict>,
+}
+
+impl ForeignSeries {
+    fn new(series: String) -> ForeignSeries {
+        let (found, now) = (Verdict { series, ..Verdict::default() }, Instant::now());
+        ForeignSeries {
+            found,
+            announced: Announced::new(),
+            changed_at: now,
+            check_at: now,
+            reported: None,
+        }
+    }
+
+    /// Gives the verdict if it is news: a gap that has lasted, or its closing.
+    fn judge(&mut self, found: Verdict, stopping: bool) -> Option<Verdict> {
+        let now = Instant::now();
+        if std::mem::replace(&mut self.found, found.clone()) != found {
+            self.changed_at = now;
+        }
+        let unchanged_for = now - self.changed_at;
+        self.check_at = now + (unchanged_for / 4).clamp(FIRST_CHECK_AFTER, LONGEST_BETWEEN_CHECKS);
+        let is_due = match found.complete {
+            true => self.reported.is_some(),
+            false => stopping || unchanged_for >= GRACE,
+        };
+        (is_due && self.reported.replace(found.clone()).as_ref() != Some(&found))
+            .then_some(Verdict { is_inherited: true, ..found })
+    }
 }
 
 impl Delivery {
@@ -49,7 +89,7 @@ impl Delivery {
         for note in notes {
             let Some(series) = self.on_disk(&note, unclaimed_line).await else { continue };
             if stored.contains(&series) && !refused.contains(&series) {
-                self.judge_foreign(&series).await;
+                lock(&self.foreign_series).push(ForeignSeries::new(series));
             } else {
                 let run = parent(&series);
                 tracing::warn!("{series} awaits its verdict from a receiver with --run {run}");
@@ -77,19 +117,27 @@ impl Delivery {
         self.counters.foreign.fetch_add(has_extension(path, MESSAGE).into(), Relaxed);
     }
 
-    /// Its own receiver may never come, so a gap is reported here. The note stays for that receiver.
-    async fn judge_foreign(&self, series: &str) {
-        for failures in 0.. {
-            return match look(&self.files, series, &Announced::new(), false).await {
-                Ok(Some(Found { verdict, .. })) if verdict.complete => tracing::info!("{verdict}"),
-                Ok(found) => lock(&self.foreign_verdicts)
-                    .extend(found.map(|it| Verdict { is_inherited: true, ..it.verdict })),
-                Err(error) if error.is_transient() => {
-                    pause(failures).await;
-                    continue;
+    /// Their own receiver may never come, so a gap in these series is reported here.
+    pub async fn check_foreign(&self, stopping: bool, report: &mut impl FnMut(Verdict)) {
+        let (all, mut is_answered) = (std::mem::take(&mut *lock(&self.foreign_series)), true);
+        for mut it in all {
+            if is_answered && (stopping || Instant::now() >= it.check_at) {
+                match look(&self.files, &it.found.series, &it.announced, false).await {
+                    Ok(found) => found
+                        .and_then(|Found { verdict, .. }| it.judge(verdict, stopping))
+                        .into_iter()
+                        .for_each(&mut *report),
+                    Err(error) => {
+                        tracing::warn!("cannot check {}, of another run: {error}", it.found.series);
+                        (it.check_at, is_answered) =
+                            (Instant::now() + LONGEST_BETWEEN_CHECKS, false);
+                    }
                 }
-                Err(error) => tracing::error!("cannot check {series}, of another run: {error}"),
-            };
+            }
+            match it.found.complete {
+                true => tracing::info!("{}", it.found),
+                false => lock(&self.foreign_series).push(it),
+            }
         }
     }
 

@@ -209,14 +209,18 @@ impl Receiver {
             }
             report(verdict);
         };
-        let foreign = std::mem::take(&mut *lock(&self.delivery.foreign_verdicts));
-        foreign.into_iter().for_each(&mut report);
+        self.runtime.block_on(self.delivery.check_foreign(is_stopping, &mut report));
         loop {
             self.runtime.block_on(tracker.check(&self.files, is_stopping, &mut report))?;
             if !is_stopping || tracker.has_judged_all() || self.delivery.is_resending() {
                 return Ok(());
             }
         }
+    }
+
+    /// Lets [`Receiver::stop`] take a short gap between two series for a pause.
+    pub fn want_no_more_series(&self) {
+        self.departure.has_enough.store(true, Relaxed);
     }
 
     /// Leaves the detector, and returns when every message is acknowledged or synced in the spool,

@@ -6,6 +6,7 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpStream, ToSocketAddrs};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -42,20 +43,24 @@ const PROMPT_ANSWER: Duration = SHORTEST_PAUSE;
 
 /// When a receiver that is to leave must do so, even if the stream has not paused.
 #[derive(Clone, Default)]
-pub struct Departure(Arc<Mutex<Option<Instant>>>);
+pub struct Departure {
+    deadline: Arc<Mutex<Option<Instant>>>,
+    /// It has had the series that it was to take.
+    pub has_enough: Arc<AtomicBool>,
+}
 
 impl Departure {
     pub fn within(&self, patience: Duration) {
-        let (mut deadline, new) = (lock(&self.0), Instant::now() + patience);
+        let (mut deadline, new) = (lock(&self.deadline), Instant::now() + patience);
         *deadline = Some(deadline.map_or(new, |old| old.min(new)));
     }
 
     pub fn is_wanted(&self) -> bool {
-        lock(&self.0).is_some()
+        lock(&self.deadline).is_some()
     }
 
     fn is_due(&self) -> bool {
-        lock(&self.0).is_some_and(|deadline| deadline <= Instant::now())
+        lock(&self.deadline).is_some_and(|deadline| deadline <= Instant::now())
     }
 }
 
@@ -100,6 +105,7 @@ pub struct Link<'a> {
     /// this process did not run is no part of it.
     gap: Duration,
     is_between_series: bool,
+    last_gap_between_series: Duration,
     /// After a cut, how much longer the detector's TCP may wait before it sends again.
     retransmission_wait: Duration,
 }
@@ -143,6 +149,7 @@ impl<'a> Link<'a> {
             ping: None,
             gap: Duration::ZERO,
             is_between_series: false,
+            last_gap_between_series: Duration::ZERO,
             retransmission_wait: Duration::ZERO,
         })
     }
@@ -153,7 +160,9 @@ impl<'a> Link<'a> {
         self.last_gap = if is_drained { gap } else { Duration::ZERO };
         let more = self.slow_messages.saturating_add(1);
         self.slow_messages = if self.last_gap >= SLOW_GAP { more } else { 0 };
-        self.is_between_series = ends_series;
+        if std::mem::replace(&mut self.is_between_series, ends_series) {
+            self.last_gap_between_series = gap;
+        }
         self.ping.iter_mut().for_each(|ping| ping.is_overtaken = true);
         if self.departure.is_due() {
             self.leave_regardless();
@@ -162,10 +171,12 @@ impl<'a> Link<'a> {
         }
     }
 
-    /// For a command between two messages.
+    /// `is_drained` says that no message is under way, and no byte of the next has come.
     pub fn after_command(&mut self, command: &[u8], is_drained: bool) -> io::Result<()> {
         let answered = self.ping.take_if(|_| zmtp::is_pong(command));
-        let is_proof = |it: Ping| !it.is_overtaken && it.sent_at.elapsed() < PROMPT_ANSWER;
+        // In a short gap, a slow answer would put the leaving off until the next message is due.
+        let prompt = if self.gap >= SHORTEST_PAUSE { PROMPT_ANSWER } else { QUEUE_SHOWS_WITHIN };
+        let is_proof = |it: Ping| !it.is_overtaken && it.sent_at.elapsed() < prompt;
         if !is_drained {
             return Ok(());
         }
@@ -226,7 +237,9 @@ impl<'a> Link<'a> {
     }
 
     fn leave_in_a_pause(&mut self, silence: Duration) -> io::Result<()> {
-        let pause = match self.is_between_series {
+        // What is sent in the instant of leaving is lost, so that must be well before the next series.
+        let is_early = self.is_between_series && self.last_gap_between_series >= SLOW_GAP * 3 / 2;
+        let pause = match is_early && self.departure.has_enough.load(Relaxed) {
             true => SLOW_GAP,
             false => (self.last_gap * 3 / 2).clamp(SHORTEST_PAUSE, LONGEST_PAUSE),
         };

@@ -30,9 +30,9 @@ const MAX_WATCHED_SERIES: usize = 256;
 const MAX_ENDED_SERIES: usize = 16;
 /// Other receivers may still be writing when the `end` is stored. A series is called incomplete
 /// only once it has not grown for this long, and is watched even after that.
-const GRACE: Duration = Duration::from_secs(5);
-const FIRST_CHECK_AFTER: Duration = Duration::from_millis(200);
-const LONGEST_BETWEEN_CHECKS: Duration = Duration::from_secs(60);
+pub const GRACE: Duration = Duration::from_secs(5);
+pub const FIRST_CHECK_AFTER: Duration = Duration::from_millis(200);
+pub const LONGEST_BETWEEN_CHECKS: Duration = Duration::from_secs(60);
 
 /// The series of which this receiver has seen a message, and those that it has inherited.
 pub struct Tracker {

@@ -143,6 +143,7 @@ impl Reader {
                     if count == 0 {
                         return Ok(Taken::Command(command));
                     }
+                    link.get_mut().after_command(&command, false)?;
                     continue;
                 }
             };

@@ -7,7 +7,8 @@
 //! Such a *draft* may be left from an upload of the same bytes that failed, or is still under way. So
 //! once the object is stored, each upload also writes a *final* chunk, whose name holds only the object's
 //! ID. The first of those stays, and readers prefer it. Earlier releases kept metadata and tags only there.
-//! An upload that has none of a kind, and finds a draft of it, writes an empty final chunk.
+//! An upload that has none of a kind, and finds a draft of it, first writes a *denial*. That hides
+//! the draft, whose upload may have failed, and leaves the final chunk to one that is still under way.
 
 use std::time::Duration;
 
@@ -35,6 +36,7 @@ pub struct SideChunk {
 }
 
 struct Final {
+    kind: Kind,
     name: ChunkId,
     bytes: Bytes,
     /// Whether the draft has the same bytes.
@@ -67,6 +69,13 @@ impl Kind {
         internal_id(object, Digest::of(name.as_bytes()))
     }
 
+    fn denial_id(self, object: &ChunkId, digest: Digest) -> Result<ChunkId, BadChunk> {
+        internal_id(
+            object,
+            Digest::of(format!("S3 no {} {digest} {object}", self.name()).as_bytes()),
+        )
+    }
+
     fn final_id(self, object: &ChunkId) -> Result<ChunkId, BadChunk> {
         internal_id(object, Digest::of(format!("S3 {} {object}", self.name()).as_bytes()))
     }
@@ -85,11 +94,15 @@ pub async fn save_with<T>(
     let lacking =
         Kind::ALL.into_iter().filter(|&kind| side_chunks.iter().all(|it| it.kind != kind));
     let denials =
-        try_join_all(Vec::from_iter(lacking.map(|kind| denial_of(files, id, digest, kind))));
-    let (denials, ()) =
-        tokio::try_join!(denials, check_room(files, id, unstored_bytes, &side_chunks))
-            .map_err(to_s3)?;
-    let mut finals = Vec::from_iter(denials.into_iter().flatten());
+        try_join_all(Vec::from_iter(lacking.map(|kind| deny_draft(files, id, digest, kind))));
+    tokio::try_join!(denials, check_room(files, id, unstored_bytes, &side_chunks))
+        .map_err(to_s3)?;
+    let mut finals = Vec::new();
+    let is_hidden = async |kind| {
+        S3Result::<bool>::Ok(
+            write == IfPresent::Succeed && is_denied(files, id, digest, kind).await?,
+        )
+    };
     for SideChunk { kind, bytes } in side_chunks {
         let (Ok(name), Ok(final_name)) = (kind.draft_id(id, digest, write), kind.final_id(id))
         else {
@@ -100,26 +113,29 @@ pub async fn save_with<T>(
             ));
         };
         match files.put_for(id, name.clone(), Hashed::new(bytes.clone())).await {
-            Ok(true) => finals.push(Final { name: final_name, bytes, is_drafted: true }),
+            Ok(true) => finals.push(Final { kind, name: final_name, bytes, is_drafted: true }),
             // The object keeps what it has, and its bytes alone decide the answer.
             Ok(false) => {}
             Err(Error::Conflict) => finals.push(match client.locate(id.clone()).await {
-                Ok(_) => Final {
+                Ok(_) if !is_hidden(kind).await? => Final {
+                    kind,
                     name: final_name,
                     bytes: client.get(name).await.map_err(to_s3)?,
                     is_drafted: true,
                 },
-                Err(Error::NotFound) => Final { name: final_name, bytes, is_drafted: false },
+                Ok(_) | Err(Error::NotFound) => {
+                    Final { kind, name: final_name, bytes, is_drafted: false }
+                }
                 Err(error) => return Err(to_s3(error)),
             }),
             Err(error) => return Err(to_s3(error)),
         }
     }
     commit.await.map_err(to_s3)?;
-    for Final { name, bytes, is_drafted } in finals {
+    for Final { kind, name, bytes, is_drafted } in finals {
         match client.put(name, bytes).await.map_err(|it| it.error) {
             Ok(_) | Err(Error::Conflict) => {}
-            Err(Error::Sealed | Error::OverQuota) if is_drafted => {}
+            Err(Error::Sealed | Error::OverQuota) if is_drafted && !is_hidden(kind).await? => {}
             // These would say that nothing was stored.
             Err(refusal @ (Error::Sealed | Error::OverQuota)) => {
                 return Err(s3_error!(
@@ -134,20 +150,19 @@ pub async fn save_with<T>(
     Ok(())
 }
 
-/// The final chunk which says that the object has none of this kind, if a failed upload's draft would
-/// say otherwise. An object that is there already keeps what it has.
-async fn denial_of(
-    files: &Files,
-    id: &ChunkId,
-    digest: Digest,
-    kind: Kind,
-) -> Result<Option<Final>, Error> {
-    let (Ok(draft), Ok(name)) = (kind.draft_id(id, digest, IfPresent::Succeed), kind.final_id(id))
-    else {
-        return Ok(None);
-    };
-    let is_needed = exists(files, &draft).await? && !exists(files, id).await?;
-    Ok(is_needed.then(|| Final { name, bytes: Bytes::new(), is_drafted: false }))
+/// An object that is there already keeps what it has.
+async fn deny_draft(files: &Files, id: &ChunkId, digest: Digest, kind: Kind) -> Result<(), Error> {
+    if let Ok(draft) = kind.draft_id(id, digest, IfPresent::Succeed)
+        && exists(files, &draft).await?
+        && !exists(files, id).await?
+    {
+        files.put_for(id, kind.denial_id(id, digest)?, Hashed::new(Bytes::new())).await?;
+    }
+    Ok(())
+}
+
+async fn is_denied(files: &Files, id: &ChunkId, digest: Digest, kind: Kind) -> S3Result<bool> {
+    async { exists(files, &kind.denial_id(id, digest)?).await }.await.map_err(to_s3)
 }
 
 /// A draft cannot be removed, so none is written for an object that its quota is about to refuse.
@@ -188,7 +203,13 @@ pub async fn load(files: &Files, file: &FileInfo, kind: Kind) -> S3Result<Option
     // A folder whose name is too long for side chunks can still hold objects.
     let mut names = Vec::from_iter(names.into_iter().flatten());
     names.dedup();
-    let reads = join_all(names.into_iter().map(|name| files.client().get(name))).await;
-    let first = reads.into_iter().find(|read| *read != Err(Error::NotFound));
-    Ok(first.transpose().map_err(to_s3)?.filter(|bytes| !bytes.is_empty()))
+    let reads = join_all(names.clone().into_iter().map(|name| files.client().get(name))).await;
+    let first = names.into_iter().zip(reads).find(|(_, read)| *read != Err(Error::NotFound));
+    let Some((name, read)) = first else { return Ok(None) };
+    if Ok(name) == of_write(IfPresent::Succeed)
+        && is_denied(files, file.id(), file.digest, kind).await?
+    {
+        return Ok(None);
+    }
+    read.map(Some).map_err(to_s3)
 }

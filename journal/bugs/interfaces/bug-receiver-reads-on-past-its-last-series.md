@@ -10,7 +10,7 @@ Only 350 ms of silence counted as a pause. That came with [the fix for a stop](b
 
 ## Fix
 
-After an `end`, 50 ms do. So the receiver finishes the series that is under way at its last verdict, and leaves. With no gap at all it still reads on, since leaving would lose images.
+At that ending, 50 ms after an `end` do, if [the last gap was longer](bug-stop-between-series-drops-the-next.md). So the receiver finishes the series that is under way at its last verdict, and leaves. With no gap at all it still reads on, since leaving would lose images.
 
 ## Test
 

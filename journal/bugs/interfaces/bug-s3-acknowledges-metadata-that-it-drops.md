@@ -14,7 +14,7 @@ Metadata was written after the object, and a refusal of it counted as success. M
 
 `side_chunks.rs` has one rule for all three. They are written first, named by the object's digest and a conditional write's token. What has no room for its name is refused.
 
-A name with the digest alone would give a lock the metadata of a writer that lost it, and give an upload that of an earlier refused one. The token and a final chunk after the object prevent those. An upload with no metadata looks for that of a failed upload of the same bytes, and overrides it with an empty final chunk.
+A name with the digest alone would give a lock the metadata of a writer that lost it, and give an upload that of an earlier refused one. The token and a final chunk after the object prevent those. An upload with no metadata looks for that of a failed upload of the same bytes, and hides it.
 
 ## Cost
 

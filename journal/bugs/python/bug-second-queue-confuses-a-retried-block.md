@@ -1,0 +1,17 @@
+# A second queue confused a retried transaction
+
+## How it showed
+
+Found by an independent test of the fixes for Python. A failed block's task was stored if it used Dask, and a retry's was refused if it took a buffer from a queue.
+
+## Cause
+
+[A thread's work](bug-failed-blocks-thread-changes-the-retried-array.md) was dated by its last item from any queue.
+
+## Fix
+
+Once a queue has brought the thread an item of a block, only that queue dates its work.
+
+## Test
+
+`scripts/repro/second-queue-confuses-a-retried-block`.
