@@ -91,14 +91,21 @@ pub struct Recover {
 
 impl Recover {
     pub fn run(mut self, connection: &Connection, json: bool) -> Result<()> {
-        while self.run_with_one_census(connection, json)?.is_continue() {
+        let mut failed_founders = BTreeSet::new();
+        while self.run_with_one_census(connection, json, &mut failed_founders)?.is_continue() {
             self.force = false;
         }
         Ok(())
     }
 
-    /// Continues if more servers have started meanwhile. They may know of evictions, servers and mounts.
-    fn run_with_one_census(&self, connection: &Connection, json: bool) -> Result<ControlFlow<()>> {
+    /// Continues if the founder has failed, or more servers have started meanwhile. Those may know of
+    /// evictions, servers and mounts.
+    fn run_with_one_census(
+        &self,
+        connection: &Connection,
+        json: bool,
+        failed_founders: &mut BTreeSet<ServerId>,
+    ) -> Result<ControlFlow<()>> {
         let seed = connection.file()?.seed_map();
         let mut census = Census::take(&connection.connect(self.timeout)?, seed)?;
         self.lost.iter().for_each(|loss| census.confirm(loss.server));
@@ -106,6 +113,7 @@ impl Recover {
         if let Ok(examiner) = Examiner::connect(connection, &connection.file()?) {
             census.examine(examiner);
         }
+        census.pass_over(failed_founders);
         self.check_count(&census)?;
         let mut keyed = keyed_strangers(&connection.file()?.keys, &census)?;
         let (given_up, named): (Vec<Loss>, Vec<Loss>) =
@@ -124,7 +132,20 @@ impl Recover {
         let seats = census.map.seats.iter().filter(|seat| live.is_none() && seat.joining.is_none());
         let former_voters = Vec::from_iter(seats.map(|seat| seat.server));
         let (founding, heard) = match live {
-            None => self.found_successor(&client, &census, &lost)?,
+            None => match self.found_successor(&client, &census, &lost) {
+                // One with a table may have the last record of some chunks, so the operator decides.
+                Err(error)
+                    if error.is::<FounderFailed>()
+                        && let (founder, false) = census.choose_founder()
+                        && failed_founders.insert(founder) =>
+                {
+                    output::note(format_args!(
+                        "{founder} did not start the new log; trying another"
+                    ));
+                    return Ok(ControlFlow::Continue(()));
+                }
+                founded => founded?,
+            },
             Some(status) if status.custody.recovery.is_some() || !self.lost.is_empty() => {
                 output::note("The log has a leader; carrying on with it");
                 (census.founding, census.servers.keys().copied().collect())
@@ -351,6 +372,10 @@ async fn switch(
     }
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("{0} did not start the new log; its own log says why. Mend or stop it, and repeat this")]
+struct FounderFailed(ServerId);
+
 fn await_founder(client: &Client, map: &ClusterMap, founder: ServerId) -> Result<()> {
     let addr = map.members[&founder].location.voter_addr();
     let (began, mut last_told) = (Instant::now(), Instant::now());
@@ -364,9 +389,7 @@ fn await_founder(client: &Client, map: &ClusterMap, founder: ServerId) -> Result
             ));
         }
         if began.elapsed() > LEADER_WITHIN {
-            bail!(
-                "{founder} did not start the new log; its own log says why. Mend or stop it, and repeat this"
-            );
+            bail!(FounderFailed(founder));
         }
         std::thread::sleep(POLL_EVERY);
     }

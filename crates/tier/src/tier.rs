@@ -10,6 +10,7 @@ use std::time::{Duration, SystemTime};
 
 use chunkcast_archive::{Place, Presence, Store};
 use chunkcast_client::{Archived, Client, ClusterStatus, Run, RunStage, RunSummary};
+use chunkcast_wire::{MAX_CHUNK_BYTES, QuotaUse};
 use chunkcast_wire::{REPLICAS, ServerStatus, Space};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -64,10 +65,26 @@ struct Service {
     term: u64,
 }
 
+/// The last survey in which a quota may have been refusing writes.
+struct FullQuota {
+    seen_at: Instant,
+    /// Since the last commit under it.
+    idle_for: Duration,
+}
+
+impl FullQuota {
+    /// Whether a run of this age has been quiet for long enough neither before the quota filled, nor since.
+    fn may_hold_up(&self, rule: &Rule, age: Duration, now: Instant) -> bool {
+        let since = now.saturating_duration_since(self.seen_at);
+        since.max(age.saturating_sub(since + self.idle_for)) < rule.archive_after
+    }
+}
+
 pub struct Tier {
     client: Client,
     policy: Policy,
     metrics: Arc<Metrics>,
+    full_quotas: BTreeMap<Run, FullQuota>,
     /// As of the last survey, oldest first.
     candidates: Vec<Candidate>,
     /// What must yet be evicted for the cluster's fullness, counting each chunk once.
@@ -89,6 +106,7 @@ impl Tier {
             client,
             policy,
             metrics,
+            full_quotas: BTreeMap::new(),
             candidates: Vec::new(),
             excess_bytes: 0,
             is_freeing: false,
@@ -151,6 +169,11 @@ impl Tier {
         self.candidates = found.into_values().collect();
         self.candidates.sort_by_key(|it| std::cmp::Reverse(it.age));
 
+        for QuotaUse { run, .. } in self.client.quotas("").await?.into_iter().filter(may_refuse) {
+            let youngest = self.candidates.iter().rfind(|it| overlap(&run, &it.summary.run));
+            let idle_for = youngest.map_or(Duration::ZERO, |it| it.age);
+            self.full_quotas.insert(run, FullQuota { seen_at: began_at, idle_for });
+        }
         let status = self.client.status().await?;
         // Nor is anything known of a time in which this process was paused.
         let unbroken = self.service.filter(|it| {
@@ -184,8 +207,12 @@ impl Tier {
         match summary.stage {
             RunStage::Open => {
                 let Service { since, until, is_full, .. } = self.service?;
-                has_ended(rule, *age, until - since, is_full.then_some(youngest..oldest))
-                    .then_some(Step::Archive)
+                let may_be_held_up = |(quota, full): (&Run, &FullQuota)| {
+                    overlap(quota, &summary.run) && full.may_hold_up(rule, *age, until)
+                };
+                (has_ended(rule, *age, until - since, is_full.then_some(youngest..oldest))
+                    && !self.full_quotas.iter().any(may_be_held_up))
+                .then_some(Step::Archive)
             }
             RunStage::Sealed => Some(Step::Archive),
             RunStage::Archived if *age >= rule.evict_after || self.excess_bytes > 0 => {
@@ -255,6 +282,16 @@ impl Tier {
             candidate.summary.stage = stage;
         }
     }
+}
+
+fn overlap(one: &Run, other: &Run) -> bool {
+    one.prefix().starts_with(other.prefix()) || other.prefix().starts_with(one.prefix())
+}
+
+/// Whether it is mostly used, and some chunk would not fit.
+fn may_refuse(QuotaUse { quota, used_bytes, .. }: &QuotaUse) -> bool {
+    let room = quota.bytes.map(|limit| limit.saturating_sub(*used_bytes));
+    room.is_some_and(|room| room < (MAX_CHUNK_BYTES as u64).min(*used_bytes))
 }
 
 /// A run also has no commits while the cluster is down or full, and its writers then hold frames for it.

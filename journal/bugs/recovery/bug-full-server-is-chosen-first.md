@@ -18,9 +18,7 @@
 1. A server that does not know its space is asked again, for up to 5 s. If it still does not know, or does not answer, it ranks between those with room and the full ones.
 2. A learner whose server has no room, and which has been silent for a second, gives way as soon as a server with room is free and has not failed. One that answers stays: its voter may have a disk of its own.
 
-## What stays open
-
-By reading, not by a run: a founder whose `voter_data` alone is full still looks fit. `recover` then gives up after 60 s, and chooses another when it is repeated.
+A founder whose `voter_data` alone is full still looks fit. If it has no table, `recover` turns to another after 60 s: see `scripts/repro/founders-full-voter-disk-fails-recover`.
 
 ## Test
 

@@ -28,14 +28,17 @@ After the loss of three servers, the writes that were in flight need `--adopt`, 
 
 ## What cannot be fixed
 
-An independent audit found that this holds only in part. After three lost disks, `recover` could seal each older run that it knows, and say `unavailable` for its unknown IDs. That has not been tried.
-
 An ID of which no copy and no record is left can take other bytes.
 
 1. The ID was never written. The voters are lost, and `recover` runs.
 2. The ID had a chunk. Its three holders are lost with the voters, and `recover` runs.
 
 Let the same servers be lost in both. The disks that are left are then the same. In the first a write of the ID must be taken (B8), so it is in the second, be it a new one or the retry of one that was refused.
+
+To wait in both would mean taking no ID ever again, since a whole run can vanish too. `--lost` is the operator's word that ends that wait.
+
+An independent audit proposed sealing each older run that is still known, with `unavailable` for its unknown IDs. That was weighed and not built. It would stop every run in progress, and forbid putting a lost file again.
+And readers of series and arrays, which rely on `not-found`, could read none of those runs.
 
 ## With fewer than three losses
 

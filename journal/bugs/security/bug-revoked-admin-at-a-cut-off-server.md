@@ -59,5 +59,7 @@ The tests are `recover_heeds_a_dismissal_that_the_false_logs_server_lacks` and `
 
 ## What stays open
 
-A `recover` that reaches no server with the dismissal takes the false log for the cluster's.
+A false log opens only if it [reaches most servers' machines](../recovery/bug-recover-takes-the-operators-word.md#both-sides-of-a-cut), so the servers that know better must be stopped or few.
+A `recover` that reaches no server with the dismissal takes the false log for the cluster's. It hears just what it would if the key were good.
+`scripts/repro/recover-at-a-false-logs-server-inherits-its-retirement` is expected to fail.
 A client or a server that meets the false log before either has heard of the dismissal follows it. That was not staged.

@@ -269,6 +269,12 @@ impl Census {
         }
     }
 
+    pub fn pass_over(&mut self, founders: &BTreeSet<ServerId>) {
+        for &id in founders {
+            self.servers.entry(id).and_modify(|server| server.fitness = Fitness::Unfit);
+        }
+    }
+
     pub fn any_still_answers(&self, client: &Client, servers: &[ServerId]) -> bool {
         let locations = servers.iter().filter_map(|&server| self.map.location(server));
         let answers = ask_each(locations, |at| {

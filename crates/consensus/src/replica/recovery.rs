@@ -57,6 +57,10 @@ impl Replica {
         self.is_copy && self.basis == Basis::NoCover
     }
 
+    pub fn is_copy(&self) -> bool {
+        self.is_copy
+    }
+
     /// For a voter that starts on an operator's word. It moves to a random term, as a recovery round does that
     /// rests on trust.
     pub fn skip_forgotten_terms(&mut self) {

@@ -176,6 +176,7 @@ impl Copy {
                 ClaimKind::Inherited { marked: Some(placement.servers()), damaged }
             }
             (Some(Inherited::Unmarked), false) => ClaimKind::Inherited { marked: None, damaged },
+            (None, false) if self.is_found && self.tickets.is_empty() => ClaimKind::Leftover,
             (None, false) => self.suspects.map_or(ClaimKind::Holds, ClaimKind::Replaces),
             (_, true) if self.is_absent => ClaimKind::Absent,
             (_, true) => ClaimKind::Damaged,

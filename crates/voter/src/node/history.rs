@@ -110,8 +110,9 @@ impl VoterCore {
         let (doubts, state_machine) = (&mut self.doubts, &self.applier.state_machine);
         let basis = self.replica.basis();
         if std::mem::replace(&mut doubts.raised_for, basis) < basis {
-            let is_grave =
-                basis > Basis::Trust || !(self.config.copysets || self.config.trust_disk);
+            // The operator's word is not enough for a folder that is plainly a copy.
+            let is_vouched_for = self.config.trust_disk && !self.replica.is_copy();
+            let is_grave = basis > Basis::Trust || !(self.config.copysets || is_vouched_for);
             let needs_admin = self.replica.is_uncovered_copy()
                 || basis == Basis::NoCover && !self.config.copysets;
             let doubt = random_name(self.config.seed, 0, basis as u64 - Basis::Trust as u64);
