@@ -184,7 +184,8 @@ impl Recover {
         } else if stage.is_some_and(|it| it != RecoveryStage::Complete) {
             inherited.check_evictions()?;
         }
-        if stage == Some(RecoveryStage::InheritingRetirements) {
+        // An earlier successor may have opened without such an order, and so freed its name.
+        if stage == Some(RecoveryStage::InheritingRetirements) && founding.recoveries == 1 {
             inherited.recall(&client, &census, outlived)?;
         }
         let listed = BTreeSet::from_iter(status.servers.iter().map(|it| it.member.location.server));

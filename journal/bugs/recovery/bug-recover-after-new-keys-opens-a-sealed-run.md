@@ -13,7 +13,7 @@ Servers keep the admin's signed orders, and the new authority cannot verify thos
 A seal or a retirement that most servers have archived has come from the log, so `recover` has the successor recall it, as a table would have kept it (`cli/src/recover/archives/recalling.rs`).
 It is not signed anew, since a thief may have made it up, and so it deletes no copy.
 
-A retirement is only named if a server that has it also has a copy under it, which shows that it was never carried out. So it is if a successor has marked such a copy, since the name may have been free.
+A retirement is only named if a server that has it also has a copy under it, which shows that it was never carried out. So is every order in [a cluster that was recovered before](bug-old-retirement-takes-a-later-evicted-run.md), since its name may have been free.
 A run that was archived stays sealed, and must be archived again.
 
 ## Cost

@@ -38,7 +38,7 @@ impl Inherited {
         orders.retain(|it, spread| spread.reaches_most && it.is_valid() && candidates.contains(it));
 
         // A server carries out a true retirement as soon as it has it. So a copy beside the order shows
-        // that its signature was forged, and a successor's mark that its name may have been free since.
+        // that its signature was forged.
         let is_signed =
             |it: &Retirement| !it.signature.is_empty() && orders.contains_key(&it.target);
         let signed = spread_of(client, census, outlived, is_signed)?;
@@ -46,10 +46,8 @@ impl Inherited {
         let servers = census.servers.values().map(|it| it.location);
         for (id, copies) in kept::under(client, servers, retired.collect())? {
             for target in Retirable::names_covering(id.as_str()).filter_map(Retirable::from_name) {
-                let refutes = |copy: &Kept| {
-                    copy.mark.is_some_and(|it| it.is_of_a_successor())
-                        || signed.get(&target).is_some_and(|it| it.reaches(copy.server))
-                };
+                let refutes =
+                    |copy: &Kept| signed.get(&target).is_some_and(|it| it.reaches(copy.server));
                 if copies.iter().any(refutes) {
                     orders.remove(&target);
                 }
