@@ -34,6 +34,10 @@ impl File for SimFile {
         let mut state = self.disk.state();
         state.check(self.process)?;
         state.maybe_fail()?;
+        let wanted = offset..offset.saturating_add(buffer.len() as u64);
+        if state.bad_sector.is_some_and(|(inode, at)| inode == self.inode && wanted.contains(&at)) {
+            return Err(rustix::io::Errno::IO.into());
+        }
         state.counters.bytes_read += buffer.len() as u64;
         let inode = &state.contents.inodes[&self.inode];
         if !buffer.is_empty() && offset.saturating_add(buffer.len() as u64) > inode.size() {

@@ -127,6 +127,12 @@ impl SimDisk {
         self.restore(&Snapshot(Contents::default()));
     }
 
+    /// Each read that covers this byte fails with `EIO`.
+    pub fn set_bad_sector(&self, name: &str, offset: u64) {
+        let mut state = self.state();
+        state.bad_sector = Some((state.contents.names[name], offset));
+    }
+
     /// Not every file system can.
     pub fn set_punches_holes(&self, punches_holes: bool) {
         self.state().punches_holes = punches_holes;

@@ -60,6 +60,8 @@ pub(super) struct State {
     pub fail_next_sync: bool,
     pub read_only: bool,
     pub punches_holes: bool,
+    /// An inode and an offset in it.
+    pub bad_sector: Option<(u64, u64)>,
 }
 
 impl State {
@@ -79,6 +81,7 @@ impl State {
             fail_next_sync: false,
             read_only: false,
             punches_holes: true,
+            bad_sector: None,
         }
     }
 

@@ -28,7 +28,7 @@ use self::allocator::{Allocator, Grant, OpenSegment};
 pub(crate) use self::budget::Budget;
 use self::budget::Taken;
 pub(crate) use self::reservation::Reservation;
-pub(crate) use self::scan::{Scanned, scan};
+pub(crate) use self::scan::{Scanned, TRIES_OF_A_SECTOR, scan};
 use crate::buffer::{Buffer, Buffers, LARGE_BYTES};
 use crate::record::{
     Content, Extent, Layout, SUBTREES_OFFSET, SegmentId, decode_header, directory_of,

@@ -3,13 +3,15 @@
 use std::io;
 use std::ops::Range;
 
-use chunkcast_disk::{Aligned, BLOCK_BYTES, File};
+use chunkcast_disk::{Aligned, BLOCK_BYTES, File, is_unreadable};
 use chunkcast_wire::Chunk;
 
 use crate::BLOCK;
 use crate::record::{Extent, MAGIC_START, decode_header};
 
 const WINDOW_BYTES: u64 = 16 * BLOCK;
+/// An error may pass, and a record that a scan has missed may be overwritten.
+pub(crate) const TRIES_OF_A_SECTOR: usize = 5;
 
 #[derive(Default)]
 pub(crate) struct Scanned {
@@ -28,7 +30,7 @@ pub(crate) fn scan(file: &dyn File, number: u32, range: Range<u64>) -> io::Resul
     while at < range.end.min(size) {
         let start = at / BLOCK * BLOCK;
         let window = &mut window[..WINDOW_BYTES.min(size - start) as usize];
-        file.read_at(start, window)?;
+        read_around_bad_sectors(file, start, window)?;
         // A header is shorter than a block, so those that start before the last one are whole.
         let end = range.end.min(size).min(start + WINDOW_BYTES - BLOCK);
         while at < end {
@@ -45,4 +47,20 @@ pub(crate) fn scan(file: &dyn File, number: u32, range: Range<u64>) -> io::Resul
         }
     }
     Ok(Scanned { records, next: at.max(range.end) })
+}
+
+/// A block that stays unreadable is given as zeros. If most do, it is the device that has failed.
+fn read_around_bad_sectors(file: &dyn File, start: u64, window: &mut [u8]) -> io::Result<()> {
+    let error = match file.read_at(start, window) {
+        Err(error) if is_unreadable(&error) => error,
+        read => return read,
+    };
+    let mut bad_bytes = 0;
+    for (at, block) in (start..).step_by(BLOCK_BYTES).zip(window.chunks_mut(BLOCK_BYTES)) {
+        if (0..TRIES_OF_A_SECTOR).all(|_| file.read_at(at, block).is_err()) {
+            block.fill(0);
+            bad_bytes += BLOCK_BYTES;
+        }
+    }
+    if 2 * bad_bytes <= window.len() { Ok(()) } else { Err(error) }
 }

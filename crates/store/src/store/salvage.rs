@@ -11,12 +11,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 
+use chunkcast_disk::is_unreadable;
 use chunkcast_wire::{Chunk, Record};
 
 use super::{Change, Store};
 use crate::index::Occupancy;
 use crate::record::{Extent, SegmentId};
-use crate::segments::{Pin, Scanned, file_name};
+use crate::segments::{Pin, Scanned, TRIES_OF_A_SECTOR, file_name};
 use crate::{BLOCK, Copy, Failure, Identity, lock};
 
 /// So much of a file is read at a time.
@@ -186,8 +187,22 @@ impl Store {
     ) -> Result<Vec<Chunk>, Failure> {
         let extents = Vec::from_iter(records.iter().map(|&(_, extent)| extent));
         let Some(file) = extents.first().map(|it| it.segment.file) else { return Ok(Vec::new()) };
-        let payloads = self.segments.make_durable(file, &extents);
-        let payloads = payloads.and_then(|()| self.segments.read_all(file, &extents));
+        let read = |extents: &[Extent]| {
+            self.segments.make_durable(file, extents)?;
+            self.segments.read_all(file, extents)
+        };
+        // A bad sector costs only its own record, which then fails its digest.
+        let read_alone = |&extent: &Extent| {
+            match (0..TRIES_OF_A_SECTOR).any(|_| self.segments.read_record(extent).is_ok()) {
+                true => Ok(read(&[extent])?.remove(0)),
+                // This fails if it is the device that has.
+                false => self.segments.scan(file, 0..BLOCK).map(|_| Default::default()),
+            }
+        };
+        let payloads = match self.segments.read_all(file, &extents) {
+            Err(error) if is_unreadable(&error) => extents.iter().map(read_alone).collect(),
+            _ => read(&extents),
+        };
         let payloads = payloads.map_err(|error| self.fail_unless_full(error))?;
         let mut adopted = Vec::new();
         for ((Copy { chunk, noted }, extent), bytes) in records.into_iter().zip(payloads) {

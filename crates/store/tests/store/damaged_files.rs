@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use chunkcast_disk::RealDisk;
+use chunkcast_disk::{Access, Disk, RealDisk};
 use chunkcast_store::OpenError;
 use chunkcast_wire::{Retirable, SimulatedAdmin};
 use rustix::io::Errno;
@@ -237,5 +237,29 @@ fn a_scrub_has_damaged_retirements_fetched_again() {
         let (store, recovered) = open_real(&folder).unwrap();
         one(&store, save.clone()).unwrap();
         assert_eq!((recovered.archived, one(&store, Job::ReadArchive { offset: 0 })), (0, whole));
+    }
+}
+
+#[test]
+fn a_bad_sector_costs_a_store_with_no_journal_only_the_copy_that_it_is_in() {
+    // In the first header, just after it, and deep in the first payload.
+    for (offset, keeps_file) in
+        [0, 9000, 90_000].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let (disk, frames) = (SimDisk::new(0), [0, 1, 2].map(|n| Frame::new(n, 100_000)));
+        let (store, _) = open(&disk);
+        one(&store, Job::SaveIdentity(identity(1))).unwrap();
+        frames.iter().for_each(|frame| drop(one(&store, frame.keep()).unwrap()));
+        disk.kill();
+        match keeps_file {
+            true => disk.open(JOURNAL, Access::Buffered).unwrap().write_at(8192, &[&[0; 3 * 8192]]),
+            false => disk.remove(JOURNAL),
+        }
+        .unwrap();
+        disk.set_bad_sector(SEGMENT, offset);
+        let (store, _) = open(&disk);
+        one(&store, Job::SaveIdentity(Identity { incarnation: 2, ..identity(2) })).unwrap();
+        let are_read = frames.map(|frame| frame.read(&store).is_ok());
+        assert_eq!(are_read, [false, true, true], "{offset} {keeps_file}");
     }
 }
