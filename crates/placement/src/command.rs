@@ -15,7 +15,8 @@ use crate::{Condition, Entry, Move};
 /// Any command may be lost, repeated or delayed on its way to the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
-    Claims(Claims),
+    /// `Claims`, of which a draining server's may commit a chunk. Old logs have it.
+    ClaimsEvenIfDraining(Claims),
     Register(Registration),
     /// Stop counting on a silent server, unless it has opened a newer session since.
     Fence {
@@ -156,6 +157,9 @@ pub enum Command {
     WentBack,
     /// A writer is about to be told `over-quota`, so no claim may commit this chunk.
     Withdraw(Chunk),
+    Claims(Claims),
+    /// Any three servers will do as witnesses of the proposed copysets.
+    WaiveCopysetQuorum,
 }
 
 /// What a roll call awaits, besides the log's own servers, if the voters have too many bad disks.
@@ -177,7 +181,9 @@ impl Command {
     /// Shows `visit` each ID whose record, or whose runs, the rule may read for this command.
     pub fn for_each_id(&self, mut visit: impl FnMut(&ChunkId)) {
         match self {
-            Command::Claims(batch) => batch.claims.iter().for_each(|claim| visit(&claim.chunk.id)),
+            Command::Claims(batch) | Command::ClaimsEvenIfDraining(batch) => {
+                batch.claims.iter().for_each(|claim| visit(&claim.chunk.id))
+            }
             Command::Proven(chunk)
             | Command::Recover(RecoveryStep::ReturnLink(chunk, _) | RecoveryStep::AddLink(chunk)) => {
                 visit(&chunk.id)
@@ -228,6 +234,7 @@ impl Command {
             | Command::WithdrawIfRoom(_)
             | Command::Readmit { .. }
             | Command::WentBack
+            | Command::WaiveCopysetQuorum
             | Command::Reserved => {}
         }
     }

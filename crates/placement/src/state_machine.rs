@@ -282,6 +282,7 @@ impl StateMachine {
             Command::WentBack => self.history.close(),
             Command::ForgetCopysets { through } => self.forget_copysets(through),
             Command::RenewCopysets { narrow } => self.renew_copysets(narrow),
+            Command::WaiveCopysetQuorum => self.waive_copyset_quorum(),
             Command::Saved { server, position } => self.on_saved(server, position),
             Command::Succeeded(server) => self.on_succeeded(server),
             Command::Suspect(id, server) => self.suspected.add(&id, server, self.index),
@@ -292,7 +293,14 @@ impl StateMachine {
             Command::Readmit { chunk, withdrawn_at } => self.readmit(&chunk, withdrawn_at),
             Command::Spread { as_of } => self.on_spread(as_of),
             Command::Proven(chunk) => self.on_proven(chunk, records, notices)?,
-            Command::Claims(claims) => self.claims(claims, records, notices)?,
+            Command::Claims(claims) => {
+                let is_draining =
+                    self.map().members.get(&claims.server).is_some_and(|it| it.draining);
+                self.claims(claims, is_draining, records, notices)?
+            }
+            Command::ClaimsEvenIfDraining(claims) => {
+                self.claims(claims, false, records, notices)?
+            }
             // The server asks again.
             Command::Register(_) | Command::RegisterAt(..)
                 if self.recovery_stage() == RecoveryStage::InheritingRetirements => {}

@@ -66,7 +66,7 @@ impl Leader {
             listed_racks: listed.map(|(&server, it)| (server, it.location.rack)).collect(),
             lag_causes: LagCauses::new(now),
             choked_since: None,
-            copysets: CopysetRenewal::new(now),
+            copysets: CopysetRenewal::new(now, config.copysets),
             last_tick: now,
             milestones: VecDeque::new(),
         }
@@ -101,7 +101,9 @@ impl Leader {
         // These bypass the intake, which would hand them to the next leader when they are stale.
         let mut batch = Vec::new();
         let [renewal, forget] = self.copysets.due(now, state_machine, !self.is_rationed);
-        let upkeep = [expiry, renewal, forget, state_machine.excuse_beside_drained_servers()];
+        let waiver = self.copysets.waiver(now, state_machine);
+        let upkeep =
+            [expiry, waiver, renewal, forget, state_machine.excuse_beside_drained_servers()];
         let commands =
             self.fences_and_silences(now, state_machine).chain(upkeep.into_iter().flatten());
         commands.for_each(|command| command.append_to(&mut batch));

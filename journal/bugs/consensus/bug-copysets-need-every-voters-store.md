@@ -16,6 +16,14 @@ It waits no longer for whole racks that are off, since their voters' servers are
 
 `two_racks_take_writes_although_one_of_their_three_voters_has_no_working_store` fails without it.
 
+## With the setting off
+
+Writes still waited in a smaller rack, although by default no roll call goes by the copysets. So unless `copysets` is on, the leader lets any three servers do for a change that has waited for a second. That is a new command of the log.
+A start with `--trust-disk` on a backup from before such a change can then miss it, until one of those servers answers.
+
+`without_the_setting_three_voters_take_writes_although_one_has_no_working_store` fails without it.
+
 ## What stays open
 
-Writes still wait if no copyset is left, only three voters run, and one of them has neither a working store nor three working servers in its rack that are half of it.
+With `copysets` on, writes still wait if no copyset is left, only three voters run, and one of them has neither a working store nor three working servers in its rack that are half of it.
+`with_the_setting_three_voters_take_writes_although_one_has_no_working_store` is expected to fail.

@@ -18,6 +18,7 @@ impl StateMachine {
     pub(super) fn claims(
         &mut self,
         batch: Claims,
+        is_draining: bool,
         records: &mut impl Records,
         notices: &mut Vec<Notice>,
     ) -> io::Result<()> {
@@ -33,7 +34,11 @@ impl StateMachine {
         account.witness(disk, mark);
         claims.retain(|claim| account.accept(claim.number));
         let in_doubt = self.is_in_doubt() || self.history.is_ahead(server);
-        for Claim { number, chunk, kind } in claims {
+        for Claim { number, chunk, mut kind } in claims {
+            // It may have been called drained, so it takes no sound holder's place.
+            if is_draining && matches!(kind, ClaimKind::Replaces(it) if !it.contains(server)) {
+                kind = ClaimKind::Holds;
+            }
             if in_doubt {
                 let outcome = self.outcome_in_doubt(&chunk, holder, kind, records)?;
                 if matches!(outcome, Outcome::Holder { .. }) {
@@ -88,6 +93,10 @@ impl StateMachine {
                 // Otherwise a claim that comes after the refusal would keep its copy until it expires.
                 _ if !contested && self.quotas.bar(&id, size, records)? => {
                     Outcome::Barred(Bar::OverQuota)
+                }
+                _ if is_draining => {
+                    self.pending.withdraw(&id, server, content);
+                    Outcome::Expired
                 }
                 _ if !contested && self.pending.chunks() >= MAX_PENDING_CHUNKS => Outcome::Expired,
                 (None, ClaimKind::Holds | ClaimKind::Leftover | ClaimKind::Replaces(_)) => {

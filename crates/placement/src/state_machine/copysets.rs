@@ -275,13 +275,17 @@ impl Copysets {
         let Some(mut proposal) = self.proposal.take_if(|it| saved >= it.index) else { return };
         proposal.saved_by.insert(server);
         if is_quorum(&self.current, &proposal.saved_by) {
-            let replaced = self.current.replace(proposal.family);
-            self.remember(index, replaced);
-            self.witnessed_retirements = self.witnessed_retirements.max(proposal.retirements);
-            self.widenings += u64::from(proposal.has_deferred_claims);
+            self.adopt(index, proposal);
         } else {
             self.proposal = Some(proposal);
         }
+    }
+
+    fn adopt(&mut self, index: u64, proposal: Proposal) {
+        let replaced = self.current.replace(proposal.family);
+        self.remember(index, replaced);
+        self.witnessed_retirements = self.witnessed_retirements.max(proposal.retirements);
+        self.widenings += u64::from(proposal.has_deferred_claims);
     }
 }
 
@@ -341,6 +345,20 @@ impl StateMachine {
         if self.keeps_copysets() {
             let layout = Layout::of(self.map(), &self.accounts);
             self.copysets.renew(self.index, layout, narrow);
+        }
+    }
+
+    /// Whether [`Command::WaiveCopysetQuorum`](crate::Command::WaiveCopysetQuorum) would be heeded.
+    pub fn can_waive_copyset_quorum(&self) -> bool {
+        let proposal = self.copysets.proposal.as_ref();
+        proposal.is_some_and(|it| is_quorum(&None, &it.saved_by)) && !self.is_in_doubt()
+    }
+
+    pub(super) fn waive_copyset_quorum(&mut self) {
+        if self.can_waive_copyset_quorum()
+            && let Some(proposal) = self.copysets.proposal.take()
+        {
+            self.copysets.adopt(self.index, proposal);
         }
     }
 

@@ -199,7 +199,9 @@ impl RecordStore {
 
     /// The same, for the links that the rule reads besides, if the command reports packs of a series.
     pub fn fetch_earlier_links(&mut self, command: &Command, log: &StateMachine) -> bool {
-        let Command::Claims(batch) = command else { return true };
+        let (Command::Claims(batch) | Command::ClaimsEvenIfDraining(batch)) = command else {
+            return true;
+        };
         let reported =
             batch.claims.iter().filter(|it| matches!(it.kind, ClaimKind::Inherited { .. }));
         let is_claimed = |entry: Entry| entry.was_claimed_since(log.first_generation());

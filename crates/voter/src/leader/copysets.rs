@@ -7,8 +7,14 @@ use chunkcast_wire::Time;
 
 /// Copysets that no placement has needed for one such span are given up at its end.
 const NARROW_EVERY: Duration = Duration::from_secs(5);
+/// Servers that work save a position well within this time.
+const WAIVE_QUORUM_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) struct CopysetRenewal {
+    /// Whether roll calls go by the copysets without an operator's word.
+    are_relied_on: bool,
+    /// The change that waits for servers, and since when.
+    waiting: Option<(u64, Time)>,
     map_version: Option<u64>,
     narrow_at: Time,
     /// Whether it has proposed to forget the former copysets that the log still has.
@@ -16,8 +22,14 @@ pub(crate) struct CopysetRenewal {
 }
 
 impl CopysetRenewal {
-    pub fn new(now: Time) -> CopysetRenewal {
-        CopysetRenewal { map_version: None, narrow_at: now + NARROW_EVERY, is_forgetting: false }
+    pub fn new(now: Time, are_relied_on: bool) -> CopysetRenewal {
+        CopysetRenewal {
+            are_relied_on,
+            waiting: None,
+            map_version: None,
+            narrow_at: now + NARROW_EVERY,
+            is_forgetting: false,
+        }
     }
 
     /// Until a log has its first copysets, a power cut has it wait for any three servers. So once all
@@ -52,6 +64,14 @@ impl CopysetRenewal {
         }
         let narrow = is_time && state_machine.has_wide_copysets();
         (is_stale || narrow).then_some(Command::RenewCopysets { narrow })
+    }
+
+    pub fn waiver(&mut self, now: Time, state_machine: &StateMachine) -> Option<Command> {
+        let index = state_machine.index_to_save().filter(|_| !self.are_relied_on)?;
+        self.waiting.take_if(|(waiting, _)| *waiting != index);
+        let (_, since) = *self.waiting.get_or_insert((index, now));
+        (now - since >= WAIVE_QUORUM_AFTER && state_machine.can_waive_copyset_quorum())
+            .then_some(Command::WaiveCopysetQuorum)
     }
 
     pub fn on_refused(&mut self) {

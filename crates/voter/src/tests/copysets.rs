@@ -9,8 +9,7 @@ const VOTERS: [u16; 5] = [0, 1, 2, 3, 4];
 const RACK: [u16; 4] = [5, 11, 17, 23];
 
 fn start(seed: u64) -> Cluster {
-    let mut cluster = Cluster::start_with(24, seed, HOUR);
-    cluster.copysets = true;
+    let mut cluster = Cluster::start_with_copysets(24, seed, HOUR, true);
     cluster.run(SECOND);
     cluster
 }
@@ -261,4 +260,29 @@ fn servers_that_were_drained_and_taken_away_do_not_count_among_the_silent() {
     cluster.until_status("the fences", |status| upkeep::fenced(status) == [21, 22]);
     cluster.write(0..1, &triple(&cluster, false));
     assert_eq!(awaited_after_a_power_cut(&mut cluster, &RACK), 0);
+}
+
+/// Three voters run, and one of them has no working store. The other servers that run are in two racks.
+fn writes_beside_a_voter_with_no_store(copysets: bool) -> bool {
+    let mut cluster = Cluster::start_with_copysets(24, 1, HOUR, copysets);
+    cluster.run(SECOND * 2);
+    cluster.paused.extend((3..24).filter(|it| ![6, 7].contains(it)));
+    cluster.deaf.insert(2);
+    for server in [0, 6, 7] {
+        cluster.connection(server).claim(chunk(0), ClaimKind::Holds);
+    }
+    cluster.run(SECOND * 10);
+    cluster.status().chunks == 1
+}
+
+#[test]
+fn without_the_setting_three_voters_take_writes_although_one_has_no_working_store() {
+    assert!(writes_beside_a_voter_with_no_store(false));
+}
+
+// Known issue: a roll call could do without all who know. See journal/bugs/consensus/bug-copysets-need-every-voters-store.md.
+#[test]
+#[should_panic(expected = "the write waits")]
+fn with_the_setting_three_voters_take_writes_although_one_has_no_working_store() {
+    assert!(writes_beside_a_voter_with_no_store(true), "the write waits");
 }
