@@ -111,7 +111,7 @@ STAGES = [
     Stage(
         "outside-check",
         'CHUNKCAST_PYTHON="$VENV/python" scripts/outside-check/run --records "$LOGS/records" '
-        # No system can keep this rule when a cut overtakes the news of a commit. The proof is in
+        # An open bug breaks this rule when a cut overtakes the news of a commit. See
         # journal/bugs/consensus/bug-unacknowledged-chunk-in-a-minority.md.
         "--known-issue 'B10 holder-serves-committed' crashes one-old-voter",
         Load.CLUSTERS,

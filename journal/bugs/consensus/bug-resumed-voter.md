@@ -40,7 +40,7 @@ Older notes still vouch for the disk, but their counts are dropped. A voter whos
 
 ## What stays open
 
-An independent audit found that a fix is possible at a cost in availability: elect with four of five, and else wait for `resume`. That has not been tried.
+An independent audit proposed to elect with four of five. That was tried, and undone. It ends the loss in the scenario below, but `a_process_that_restarts_on_its_intact_disk_goes_on_with_two_voters_dead` then fails: killed processes alone would stop the log.
 
 Without the hypervisor's counter, a voter that has heard nothing from or of the resumed one since its snapshot, or only in the first 400 ms, cannot know. If that is so of two, and the other two are out of reach, commits are lost. No rule can prevent that and still let any majority write. Take two histories, in
 which B and C are cut off and the snapshot of A is then taken:

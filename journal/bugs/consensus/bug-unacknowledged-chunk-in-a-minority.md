@@ -18,7 +18,7 @@ An ID has one content for ever, so the record's digest shows that these are the 
 
 A voter that may be on an old disk still says nothing until it has caught up.
 
-## Why the rest cannot be fixed
+## What stays open
 
 Server H stores bytes B under an ID, sends its claim, and is cut off with a reader. Nobody on that side has heard more. There are two runs:
 
@@ -27,6 +27,9 @@ Server H stores bytes B under an ID, sends its claim, and is cut off with a read
 
 Everything on the minority's side is the same in both, for as long as the cut lasts, so it answers the same. Serving B in the second run gives an ID two contents.
 So it must refuse in the first. Telling H of the commit earlier does not help, as the cut can come just before that message. This is why the acknowledgement waits for H's note.
+
+That proves nothing for a chunk that some call has shown, as an independent audit found. `get`, `locate`, listings, followers and `conflict` could wait for the holders' notes too.
+This has not been tried. The log would have to learn of every note, and a chunk whose writer and one holder have died would stay hidden until that holder is replaced.
 
 ## Cost
 

@@ -589,7 +589,7 @@ fault = [
 ]"#;
 
 // Known issue: nobody on the reader's side can tell these chunks from ones that were never committed.
-// journal/bugs/consensus/bug-unacknowledged-chunk-in-a-minority.md has the proof.
+// See journal/bugs/consensus/bug-unacknowledged-chunk-in-a-minority.md.
 #[test]
 #[should_panic(expected = "a minority refused a committed chunk that it holds")]
 fn a_minority_serves_a_committed_chunk_although_nobody_there_has_heard_of_the_commit() {
