@@ -17,9 +17,12 @@ A false `full` in the last tenth is still excused, which the first checker refus
 `writes_beside_a_full_rack_stop_only_when_their_copies_have_filled_the_other_servers` in lab/sim/tests/seeds.rs demands every write while there is room. `writes_go_on_beside_a_full_rack_after_other_disks_were_full_for_a_moment` runs the seed.
 `servers_that_call_themselves_full_at_four_fifths_of_their_space_are_caught` fails with the bound of three quarters.
 
-**Still open.** The seed passes by its timing. With its workload and other seeds, the checker still calls this silence a breach in 5 runs of 150 at c94502b9. In each of the five, under three servers had lasting room,
-and one that lacked it came to only 84 to 90% by the checker's count. What took the rest of its space was not looked at. A lower bound would come close to the 80% that must be caught,
-so the mend is for the simulator to record what each store holds.
-With a draft of the choice of servers of f42c31fd, it was 9 runs of 60, this seed among them. In each, one or two servers had lasting room.
+## The store left segments half empty
 
-Counting the copies that each store really holds was tried on a failing run of this seed, and did not explain it: one server had no room with 1.88 MB of live copies, of about 2.5 MB. So the store may be at fault, and not the checker.
+With that workload, 4 seeds of 80 still failed. In one, a server refused writes with 1.89 MB of live copies in 2.5 MB, and three of its 15 segments were closed with 40 to 60% unused.
+A directory's segment was closed as soon as one chunk did not fit, however much room it had for smaller ones. On real disks that takes chunks of many megabytes among small ones.
+
+Such a segment now stays open if a quarter of it is left (crates/store/src/segments/allocator.rs). No format changed.
+`large_chunks_among_small_ones_leave_no_segments_half_empty` in crates/store shows it.
+
+**Still open.** One of those 80 seeds, 69, fails with the fix. It was not traced.

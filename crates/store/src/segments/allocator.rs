@@ -24,6 +24,8 @@ use crate::record::{SegmentId, end_after, shared_directory};
 /// A file grows by half its size within these bounds, so that a small store stays small.
 const MIN_GROWTH_BYTES: u64 = 256 << 10;
 const MAX_GROWTH_BYTES: u64 = 64 << 20;
+/// A segment that one chunk does not fit stays open for smaller ones, if this fraction of it is left.
+const WORTHWHILE_TAIL: u64 = 4;
 /// Under [`Flaw::ClaimBeforeFsync`], about a second's worth of writes share one late sync.
 const WRITES_PER_LATE_SYNC: u64 = 64;
 
@@ -172,11 +174,16 @@ impl Allocator {
     ) -> Option<OpenSegment> {
         // The most recently used comes first, so that a store with little to do fills one segment.
         let is_own = |open: &OpenSegment| open.directory == directory && open.writer == writer;
-        while let Some(place) = self.idle.iter().rposition(is_own) {
-            let own = self.idle.remove(place);
-            if fits(self.size(own.id.file), own.end) {
-                return Some(own);
+        let mut untried = self.idle.len();
+        while let Some(place) = self.idle[..untried].iter().rposition(is_own) {
+            let (size, end) = (self.size(self.idle[place].id.file), self.idle[place].end);
+            if fits(size, end) {
+                return Some(self.idle.remove(place));
             }
+            if size.saturating_sub(end) < size / WORTHWHILE_TAIL {
+                self.idle.remove(place);
+            }
+            untried = place;
         }
         if self.idle.len() + self.busy < max_open {
             return self.start(allowance, fits).or_else(|| self.take_over(directory, fits));

@@ -70,6 +70,18 @@ fn a_retired_runs_space_can_be_written_again_however_its_chunks_were_named() {
 }
 
 #[test]
+fn large_chunks_among_small_ones_leave_no_segments_half_empty() {
+    let store = small_store(&SimDisk::new(0));
+    // These have too little padding for compaction to pack them later.
+    let sizes = (0..).map(|n| (n, if n % 5 == 4 { 250_000 } else { 40_700 }));
+    let is_kept = |&(n, size): &(usize, usize)| {
+        one(&store, Frame::named(&format!("run/{n}"), size).keep()).is_ok()
+    };
+    let kept_bytes: usize = sizes.take_while(is_kept).map(|(_, size)| size).sum();
+    assert!(kept_bytes as u64 > CAPACITY * 8 / 10, "{kept_bytes} of {CAPACITY}");
+}
+
+#[test]
 fn retiring_a_run_costs_a_few_writes_and_its_files_are_overwritten_in_place() {
     let disk = SimDisk::new(0);
     let store = small_store(&disk);
