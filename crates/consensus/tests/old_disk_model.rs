@@ -845,7 +845,6 @@ fn seven_voters_go_on_with_two_old_disks_while_a_third_stays_off() {
 }
 
 #[test]
-#[ignore = "takes a minute and gigabytes, for 5 million states"]
 fn seven_voters_survive_two_old_disks_whoever_is_silent() {
     verify_rule(Rule { restarts_together: true, asks_in_turn: true, ..narrow_rule([7, 2, 2, 2]) });
 }
@@ -913,7 +912,6 @@ fn a_damaged_folder_may_open_again_but_counts_as_a_bad_disk() {
 }
 
 #[test]
-#[ignore = "takes a minute and gigabytes, for 9 million states"]
 fn a_damaged_folder_may_open_again_among_five_voters() {
     use Disk::*;
     verify_rule(mix_rule(5, &[Damaged, AsFounded]));
