@@ -115,7 +115,7 @@ impl Recover {
         }
         census.pass_over(failed_founders);
         self.check_count(&census)?;
-        let mut keyed = keyed_strangers(&connection.file()?.keys, &census)?;
+        let mut keyed = keyed_strangers(&connection.file()?.keys, &census);
         let (given_up, named): (Vec<Loss>, Vec<Loss>) =
             self.lost.iter().partition(|it| keyed.contains(&it.server));
         keyed.retain(|server| given_up.iter().all(|it| it.server != *server));
@@ -318,9 +318,15 @@ impl Recover {
 }
 
 /// The servers that have been given keys in this folder, and that neither the cluster file nor a map names.
-fn keyed_strangers(keys: &Path, census: &Census) -> Result<Vec<ServerId>> {
-    let keyed = chunkcast_net::keys::issued_servers(keys)?.into_iter();
-    Ok(keyed.filter(|it| !census.map.members.contains_key(it)).collect())
+fn keyed_strangers(keys: &Path, census: &Census) -> Vec<ServerId> {
+    // An admin with a key of their own may not be allowed in there.
+    let keyed = chunkcast_net::keys::issued_servers(keys).inspect_err(|_| {
+        let keys = keys.display();
+        output::note(format_args!(
+            "{keys} cannot be read, so servers that only it knows of are not waited for."
+        ))
+    });
+    keyed.into_iter().flatten().filter(|it| !census.map.members.contains_key(it)).collect()
 }
 
 /// A server can join without a change to the cluster file, but only through three voters, whose

@@ -1,10 +1,14 @@
-//! Bringing back what servers return with too late for the log: a pack whose link was given up, or a
-//! chunk of a run that has been evicted.
+//! Bringing back what servers return with too late for the log: a pack whose link was given up or taken
+//! by another, or a chunk of a run that has been evicted.
+
+use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use chunkcast_client::{Archived, ChunkId, Client, ClusterStatus, Error, Record};
+use chunkcast_client::{Archived, ChunkId, Client, ClusterStatus, Error, Record, ServerId};
 use chunkcast_console::block_on;
+use chunkcast_series::Series;
 use chunkcast_tier::Returned;
+use chunkcast_wire::Placement;
 
 use super::kept::{self, Kept};
 use super::report::find;
@@ -18,8 +22,9 @@ pub fn put_back(client: &Client, status: &ClusterStatus, prefix: &str) -> Result
     let links = find(client, prefix, is_given_up)?.into_iter().map(|it| it.chunk.id);
     let names = links.chain(evicted.iter().map(|it| it.run.first_id())).collect();
     let servers = status.servers.iter().filter(|it| it.up).map(|it| it.member.location);
-    let copies = kept::under(client, servers, names)?.into_iter();
-    let copies = copies.filter(|(id, _)| id.as_str().starts_with(prefix));
+    let mut copies = superseded_packs(client, status, prefix)?;
+    copies.extend(kept::under(client, servers, names)?);
+    let copies = copies.into_iter().filter(|(id, _)| id.as_str().starts_with(prefix));
     let mut returned = Vec::from_iter(copies.filter_map(|(id, it)| agreed(status, id, it)));
     // One that fails must not keep the others out.
     let mut results = Vec::new();
@@ -28,11 +33,37 @@ pub fn put_back(client: &Client, status: &ClusterStatus, prefix: &str) -> Result
         let added = add_to_archive(client, archived, own.collect());
         results.push(added.with_context(|| format!("cannot add to the archive of {run}")));
     }
-    for pack in returned {
+    // Other IDs may start with a link's name.
+    for pack in returned.into_iter().filter(|it| Series::run_of_pack(&it.id).is_some()) {
         let put = returned_packs::put_back(client, &pack);
         results.push(put.with_context(|| format!("cannot put {} back", pack.id)));
     }
     results.into_iter().collect()
+}
+
+/// The last packs of a chain leave no gap when they are lost, so a writer may have given their links to others.
+fn superseded_packs(
+    client: &Client,
+    status: &ClusterStatus,
+    prefix: &str,
+) -> Result<BTreeMap<ChunkId, Vec<Kept>>> {
+    let servers = status.servers.iter().filter(|it| it.up).map(|it| it.member.location);
+    let keepers = Vec::from_iter(servers.filter(|at| keeps_unexplained(status, at.server)));
+    if keepers.is_empty() {
+        return Ok(BTreeMap::new());
+    }
+    let packs = find(client, prefix, |it| Series::run_of_pack(&it.chunk.id).is_some())?;
+    let names = packs.into_iter().map(|it| it.chunk.id).collect();
+    let mut found = kept::under(client, keepers.into_iter(), names)?;
+    found.retain(|id, copies| {
+        copies.retain(|it| it.mark == Some(Placement::SUPERSEDED));
+        !copies.is_empty() && Series::run_of_pack(id).is_some()
+    });
+    Ok(found)
+}
+
+fn keeps_unexplained(status: &ClusterStatus, server: ServerId) -> bool {
+    status.custody.unexplained.iter().any(|(at, _)| *at == server)
 }
 
 /// Marked copies go before the others. One with no mark counts only on a server that keeps what the log
@@ -40,8 +71,7 @@ pub fn put_back(client: &Client, status: &ClusterStatus, prefix: &str) -> Result
 fn agreed(status: &ClusterStatus, id: ChunkId, mut copies: Vec<Kept>) -> Option<Returned> {
     copies.retain(|it| !returned_packs::is_stand_in(&it.chunk));
     let has_mark = copies.iter().any(|it| it.mark.is_some());
-    let keeps = |it: &Kept| status.custody.unexplained.iter().any(|(at, _)| *at == it.server);
-    copies.retain(|it| it.mark.is_some() || !has_mark && keeps(it));
+    copies.retain(|it| it.mark.is_some() || !has_mark && keeps_unexplained(status, it.server));
     let copy = copies.first()?.chunk.clone();
     if copies.iter().any(|other| other.chunk != copy) {
         leave_out(&id, "the servers differ about its bytes");
@@ -59,7 +89,11 @@ fn add_to_archive(client: &Client, archived: &Archived, returned: Vec<Returned>)
     for it in returned {
         match archived_record(client, &it.id) {
             Ok(None) => lacked.push(it),
-            Ok(Some(record)) if is_given_up(&record) => packs.push(it),
+            Ok(Some(record))
+                if record.chunk != it.copy && Series::run_of_pack(&it.id).is_some() =>
+            {
+                packs.push(it)
+            }
             Ok(Some(record)) if record.chunk != it.copy => {
                 leave_out(&it.id, "the archive has other bytes for it")
             }

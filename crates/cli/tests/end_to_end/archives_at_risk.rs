@@ -221,7 +221,8 @@ fn an_eviction_under_replaced_keys_outlasts_the_loss_of_every_voter() {
     lab.run("get gone/0 --timeout 2").exits(4);
     lab.run(&format!("{recover} --archive tape")).fails(4, "elsewhere");
     let report = lab.run(&format!("{recover} --forget-evictions")).ok().stderr;
-    assert!(report.contains("run (sealed)") && report.contains("doubted (evicted)"), "{report}");
+    assert!(!report.contains("run (sealed)") && report.contains("doubted (evicted)"), "{report}");
+    lab.feed("put run/new - --timeout 60", b"frame").fails(10, "sealed");
     assert!(!report.contains("retirements of") && !report.contains("gone ("), "{report}");
     lab.assert_holds("gone/0", b"frame");
     lab.feed("put gone/0 - --timeout 60", b"other").fails(7, "conflict");

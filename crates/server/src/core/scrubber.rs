@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use chunkcast_store::{Copy, Job};
-use chunkcast_wire::{Advance, AdvanceMeter, Chunk, Space, Time};
+use chunkcast_wire::{Advance, AdvanceMeter, Chunk, Placement, Space, Time};
 
 use super::copies::{Copies, Want};
 use super::jobs::{Jobs, Purpose};
@@ -267,7 +267,8 @@ impl Scrubber {
                     (Want::Reclaim, rates.urgent_bytes_per_s)
                 }
                 ScrubReason::Report { .. } => {
-                    let Some(placement) = noted else {
+                    // The log settles a superseded copy only after this walk, as it does an unmarked one.
+                    let Some(placement) = noted.filter(|it| *it != Placement::SUPERSEDED) else {
                         // The walk must not wait for it, since the log settles marked copies first.
                         copies.report_unmarked(chunk, jobs);
                         continue;
