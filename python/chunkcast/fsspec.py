@@ -22,6 +22,7 @@ from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
 from fsspec.core import get_compression
 from fsspec.generic import rsync
+from fsspec.implementations.local import LocalFileSystem
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem, make_instance
 from fsspec.utils import isfilelike, tokenize
 
@@ -250,6 +251,21 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
             options |= {"cache_type": "blockcache", "cache_options": {"maxblocks": _CACHED_BLOCKS}}
         return _StoredFile(self, path, mode, block_size or _BLOCK_BYTES, **options)
 
+    def put(
+        self, lpath: Any, rpath: Any, recursive: bool = False, *more: Any, **options: Any
+    ) -> None:
+        """fsspec walks only the links that `lpath` names, and hands inner ones over like files."""
+        if recursive and lpath and not isinstance(rpath, list):
+            options["_roots"] = set(LocalFileSystem().expand_path(lpath))
+        super().put(lpath, rpath, recursive, *more, **options)
+
+    def _put_linked_folder(self, link: Path, rpath: str, **options: Any) -> None:
+        if link.resolve() in [it.resolve() for it in link.parents]:
+            raise OSError(errno.ELOOP, "it links to a folder above it", str(link))
+        for folder, folders, files in os.walk(link, onerror=_raise):
+            for path in (Path(folder, name) for name in folders + files):
+                self.put_file(str(path), f"{rpath}/{path.relative_to(link)}", _roots=(), **options)
+
     def put_file(
         self,
         lpath: str,
@@ -259,7 +275,10 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
         **options: Any,
     ) -> None:
         """Like `Client.upload`, it refuses a file that is still being written."""
+        is_inner = lpath not in options.pop("_roots", [lpath])
         if os.path.isdir(lpath):
+            if is_inner and os.path.islink(lpath):
+                self._put_linked_folder(Path(lpath), rpath, mode=mode, **options)
             return
         mode = "xb" if mode == "create" else "wb"
         with open(lpath, "rb") as source, self.open(rpath, mode, **options) as target:
@@ -410,3 +429,7 @@ def _folder(path: str) -> dict[str, Any]:
 
 def _draft(path: str, size: int) -> dict[str, Any]:
     return {"name": path, "type": "file", "size": size}
+
+
+def _raise(error: OSError) -> None:
+    raise error

@@ -213,3 +213,17 @@ def test_a_block_that_loses_a_race_stores_nothing(fs, client, run, monkeypatch):
     with pytest.raises(FileExistsError), fs.transaction:
         fs.pipe({f"{run}/c/0": b"x", f"{run}/zarr.json": b"x"})
     assert not fs.exists(f"{run}/c/0")
+
+
+@pytest.mark.parametrize("source", ["scan", "scan/", "latest", "latest/"])
+def test_put_follows_links_to_folders_but_no_loop(fs, run, tmp_path, source):
+    (tmp_path / "raw/deep").mkdir(parents=True)
+    (tmp_path / "raw/deep/0").write_bytes(b"x")
+    (tmp_path / "scan").mkdir()
+    (tmp_path / "scan/frames").symlink_to(tmp_path / "raw")
+    (tmp_path / "latest").symlink_to(tmp_path / "scan")
+    fs.put(f"{tmp_path}/{source}", run, recursive=True)
+    assert fs.find(run) == [f"{run}/frames/deep/0"]
+    (tmp_path / "raw/loop").symlink_to(tmp_path / "scan")
+    with pytest.raises(OSError, match="above it"):
+        fs.put(f"{tmp_path}/{source}", f"{run}/again", recursive=True)

@@ -195,7 +195,11 @@ pub fn replace(target: &Path, draft: &Path) -> io::Result<()> {
 /// Like [`replace`], but it fails with `AlreadyExists` if any file has that name by now.
 pub fn publish_new(target: &Path, draft: &Path) -> io::Result<()> {
     File::open(draft)?.sync_all()?;
-    tempfile::TempPath::try_from_path(draft)?.persist_noclobber(target)?;
+    if let Err(refused) = tempfile::TempPath::try_from_path(draft)?.persist_noclobber(target) {
+        // Some mounts have neither such a rename nor hard links. There an empty file takes the name.
+        File::create_new(target)?;
+        refused.path.persist(target).inspect_err(|_| drop(fs::remove_file(target)))?;
+    }
     File::open(target.parent().unwrap_or(target))?.sync_all()
 }
 

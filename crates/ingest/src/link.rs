@@ -32,6 +32,8 @@ const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(30);
 /// The bounds of the silence that counts as a pause of the stream. Neither is a usual frame time.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(350);
 const LONGEST_PAUSE: Duration = Duration::from_millis(3500);
+/// By then TCP has sent again whatever was lost in a cut that ended before the first probe.
+const SHORTEST_PAUSE_WITHOUT_PING: Duration = Duration::from_millis(1800);
 /// A stream that has kept the receiver waiting this long for each of [`SLOW_MESSAGES`] messages has
 /// nothing queued just after one.
 const SLOW_GAP: Duration = POLL_EVERY;
@@ -252,8 +254,12 @@ impl<'a> Link<'a> {
             Awaited::NextMessage if self.answers_pings => self.send_ping(),
             // Only TCP's probes can tell, and the detector must have had time to send again.
             _ => {
-                let is_heard = chunkcast_sys::tcp_silence(&self.socket)? < PROBE_EVERY / 4;
-                if is_heard && silence >= LONGEST_PAUSE && self.retransmission_wait.is_zero() {
+                let unheard = chunkcast_sys::tcp_silence(&self.socket)?;
+                let is_first_probe = silence < 2 * PROBE_EVERY;
+                let is_heard = unheard < if is_first_probe { PROBE_EVERY } else { PROBE_EVERY / 4 };
+                let is_whole = self.awaited == Awaited::NextMessage;
+                let pause = if is_whole { SHORTEST_PAUSE_WITHOUT_PING } else { LONGEST_PAUSE };
+                if is_heard && silence >= pause && self.retransmission_wait.is_zero() {
                     self.leave();
                 }
             }
@@ -288,7 +294,7 @@ impl Read for Link<'_> {
             let began = Instant::now();
             let outcome = self.socket.read(into);
             if self.awaited == Awaited::NextMessage {
-                self.gap += began.elapsed().min(POLL_EVERY);
+                self.gap += began.elapsed().min(POLL_EVERY * 5 / 4);
             }
             match outcome {
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}

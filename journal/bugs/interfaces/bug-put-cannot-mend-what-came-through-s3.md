@@ -14,7 +14,7 @@ A write that met the same bytes in other parts renewed those by reading them fro
 
 If that fails, crates/files/src/mending.rs writes them from the new bytes. The manifest and the list may be lost too, so it looks for the size of part that gives the digest in the log.
 
-That cannot find a lost manifest of an upload with parts of several sizes, or with `If-None-Match`, whose token is random.
+That cannot find a lost manifest of an upload with parts of several sizes, or with `If-None-Match`, whose token is random. `scripts/repro/put-cannot-mend-a-conditional-upload` is expected to fail.
 
 ## Cost
 

@@ -14,7 +14,7 @@ The receiver left after 350 ms without data, although the detector's TCP only wa
 
 In a pause the receiver sends a ZeroMQ ping, whose answer comes behind all that the detector has sent. It leaves only on a prompt answer with no message before it, and then reads until the detector closes.
 
-ZeroMQ before 4.2 has no ping. There it needs 3.5 s of silence, a fresh answer to a TCP probe, and after a cut as long again as the cut lasted.
+ZeroMQ before 4.2 has no ping. There it needs 1.8 s of silence, an answer to a TCP probe, and after a cut as long again as the cut lasted.
 
 ## Cost
 
