@@ -244,3 +244,40 @@ fn an_overloaded_reader_goes_on_at_about_its_links_rate() {
         assert_eq!(untrue, None, "in {case:?}");
     }
 }
+
+// Known issue: see journal/bugs/transport/bug-large-read-sheds-small-ones.md.
+#[test]
+#[should_panic(expected = "a read was shed")]
+fn a_large_read_has_no_smaller_ones_shed() {
+    let mut rig = Rig::new(160_000, 60_000_000);
+    // The reader learns its link's pace from these.
+    for _ in 0..8 {
+        rig.get(10_000);
+        rig.finish();
+    }
+    rig.get(10_000);
+    (0..500).for_each(|_| rig.step());
+    rig.reply_bytes = 300_000;
+    for _ in 0..20 {
+        rig.get(2000);
+        (0..200).for_each(|_| rig.step());
+    }
+    rig.finish();
+    assert!(rig.ended.iter().all(|(_, error)| error.is_none()), "a read was shed");
+}
+
+// Known issue: see journal/bugs/transport/bug-short-pause-sheds-reads.md.
+#[test]
+#[should_panic(expected = "a read was shed")]
+fn a_pause_has_no_read_shed_that_still_has_the_time() {
+    let mut rig = Rig::new(1_000_000, 4_000_000);
+    (0..48).for_each(|_| rig.get(10_000));
+    (0..500).for_each(|_| rig.step());
+    rig.now += 5000;
+    // A process that wakes reads its sockets first.
+    for (&stream, _) in rig.streams.iter().filter(|(_, it)| !it.events.is_empty()) {
+        rig.core.on_arriving(ms(rig.now), stream, 1);
+    }
+    rig.finish();
+    assert!(rig.ended.iter().all(|(_, error)| error.is_none()), "a read was shed");
+}

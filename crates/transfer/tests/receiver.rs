@@ -393,3 +393,16 @@ fn a_writer_hears_of_a_window_that_it_needs_and_of_a_disk_that_lags() {
     let steps = [(420, Progress::Writing), (1120, Progress::Stored), (3120, Progress::Decided)];
     assert_eq!(told[2..], steps);
 }
+
+// Known issue: see journal/bugs/storage/bug-large-chunks-take-every-write-lane.md.
+#[test]
+#[should_panic(expected = "a small chunk was refused")]
+fn a_large_chunk_that_is_slow_on_the_disk_shuts_out_no_small_one() {
+    let (mut receiver, later) = (receiver(0, 1), Time::ZERO + Duration::from_secs(1));
+    receiver.on_control(Time::ZERO, source(1, true), Control::Offer(offer(1, 400)));
+    (0..400).for_each(|index| receiver.on_data(Time::ZERO, source(1, true), piece(index)));
+    assert!(receiver.next_keep().is_some());
+    receiver.on_control(later, source(2, true), Control::Offer(offer(1, 1)));
+    receiver.on_data(later, source(2, true), piece(0));
+    assert!(receiver.next_keep().is_some(), "a small chunk was refused");
+}

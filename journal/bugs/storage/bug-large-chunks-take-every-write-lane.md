@@ -32,3 +32,4 @@ b8b348cc gave small chunks lanes of their own. That ends the wait in the store, 
 
 The second row is worse, for a reason that was not found, so those lanes and their test were removed. Meanwhile a `put` with a short timeout ends as `busy`.
 By the code, a server refuses chunks of every size once any has waited 750 ms for its disk (`refusal_for`). Not tried: a refusal that names the largest size that is still taken.
+`a_large_chunk_that_is_slow_on_the_disk_shuts_out_no_small_one` in crates/transfer shows that refusal, and is expected to fail.

@@ -37,3 +37,5 @@ With 12 servers on ports of 100 Mb/s, and a chunk of 1.2 MB every 3.3 s, a slow 
 the slowest write took 12 to 24 s, and some attempts were not acknowledged. Without that change it was none of 22, but the host's load varied, and the 16 runs of each that were made side by side had no such wait. Every acknowledged chunk could be read.
 
 Before the second change, the simulator showed no write of over 2.7 s at this rate, on 40 seeds with each of four settings of buffer and jitter.
+
+In 12 later runs of the script, the slowest write took 2.5 to 3.0 s. That is too few to call it gone.

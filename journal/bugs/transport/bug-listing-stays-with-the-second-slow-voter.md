@@ -1,0 +1,17 @@
+# A listing stays with the second slow voter (open)
+
+## How it showed
+
+Found by an independent test of [an earlier fix](bug-listing-never-ends-on-a-slow-link.md), which brought it in. Two followers' links carry 300 kb/s. About one `ls` in 30 then ended as `busy`, beside three fast voters.
+
+## Cause
+
+After leaving one voter in the midst of a message, a client took its own link for the cause, and stayed with the next.
+
+## Fix
+
+Open.
+
+## Test
+
+`scripts/repro/listing-stays-with-the-second-slow-voter`.

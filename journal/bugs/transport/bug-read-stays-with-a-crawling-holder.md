@@ -1,0 +1,17 @@
+# A read stays with a crawling holder (open)
+
+## How it showed
+
+Found by an independent test of [an earlier fix](bug-readers-cut-each-other-off.md), which brought it in. A reader's link is congested for 3 s, and then the holder that was ahead crawls. The read ended as `busy` beside two idle holders.
+
+## Cause
+
+Holders that were cut short for being behind were asked again only if the leader sent no byte at all.
+
+## Fix
+
+Open.
+
+## Test
+
+`scripts/repro/read-stays-with-a-crawling-holder`.

@@ -1,0 +1,17 @@
+# Slow readers shut out the other readers of their key (open)
+
+## How it showed
+
+Found by an independent test of [an earlier fix](bug-readers-cut-each-other-off.md), which brought it in. Eight users of one key fetch 60 MB at 10 Mb/s. A ninth asked for 1 kB, and was told `unavailable` after 25 s.
+
+## Cause
+
+Two large replies used up the key's share of a holder's memory for as long as they moved. Further reads waited, with no word.
+
+## Fix
+
+Open.
+
+## Test
+
+`scripts/repro/slow-readers-shut-out-a-fast-one`.
