@@ -206,6 +206,7 @@ impl Recover {
             drains::carry_over(&client, &census, &status)?;
         }
         in_steps(&lost.disks, RecoveryStep::DeclareDisksLost).try_for_each(take)?;
+        is_counted.then_some(RecoveryStep::DoubtCount(false)).map_or(Ok(()), take)?;
         if let Some(log) = &status.custody.recovery
             && log.stage != RecoveryStage::Complete
             && lost.servers.iter().any(|it| !log.lost.contains(it))
@@ -213,7 +214,6 @@ impl Recover {
             reach::check(&census, self.timeout)?;
         }
         in_steps(&lost.servers, RecoveryStep::DeclareLost).try_for_each(take)?;
-        is_counted.then_some(RecoveryStep::DoubtCount(false)).map_or(Ok(()), take)?;
 
         let (mut last_busy, mut asked_at) = (Instant::now(), Instant::now());
         let (mut offered, mut has_latecomers) = (Offered::default(), false);
@@ -299,7 +299,9 @@ impl Recover {
             })?;
         }
         // If this is run on both sides of a cut, the smaller side's log yields.
-        let nonce = u16::from(2 * answering > all) << 15 | rand::random::<u16>() >> 1;
+        let (side, members) = (census.servers.keys().copied(), census.map.members.keys().copied());
+        let is_larger = reach::outweighs_the_rest(&side.collect(), &members.collect());
+        let nonce = u16::from(is_larger) << 15 | rand::random::<u16>() >> 1;
         let founding = census.founding.successor(nonce).context("too many recoveries")?;
         let mut map = census.map_as_of_now(client, founder)?.for_successor(founding, founder);
         map.count_is_in_doubt |= may_have_forgotten_servers(census, lost, None);

@@ -29,6 +29,7 @@ Every recovery after a lost disk needs `--lost`. Scripts that ran `recover --yes
 
 `recover` declares silent servers lost only if it reaches the machines of most servers that are not drained, or of half with the lowest number among them (`cli/src/recover/reach.rs`). Two sides of one cut never both do.
 On the other side the successor stays shut, and serves the chunks that it has found.
+At first that successor was not told the count of servers either, and of two halves it could be the one to which the other yields. The cluster then stayed shut when the cut healed. Both are mended.
 
 A machine counts if its server answers, or if it refuses the connection, since its server then does not run. Counting only running servers was weighed.
 It would make every recovery from the loss of most disks wait for empty stand-ins, and still not stop an operator who starts those on each side.

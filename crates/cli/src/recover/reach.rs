@@ -40,7 +40,7 @@ pub fn check(census: &Census, timeout: Duration) -> Result<()> {
 }
 
 /// Of two halves, the one with the lowest number does.
-fn outweighs_the_rest(side: &BTreeSet<ServerId>, all: &BTreeSet<ServerId>) -> bool {
+pub fn outweighs_the_rest(side: &BTreeSet<ServerId>, all: &BTreeSet<ServerId>) -> bool {
     let has_lowest = all.first().is_some_and(|it| side.contains(it));
     2 * side.len() + usize::from(has_lowest) > all.len()
 }
