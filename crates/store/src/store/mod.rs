@@ -234,7 +234,7 @@ impl Store {
                     self.scrub_metadata()?;
                     self.index.begin_walk();
                 }
-                self.list(after, limit, |slot| self.index.is_older_than_walk(slot))
+                self.walk(after, limit)
             }
             SoloJob::ReadArchive { offset } => {
                 let saved = *crate::lock(&self.log_binding);

@@ -2,14 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use chunkcast_wire::Run;
+use chunkcast_wire::{Chunk, Run};
 
 use super::Progress;
 use super::maintenance::tolerate;
 use super::{Change, Store};
 use crate::index::Sweep;
 use crate::record::{Extent, SegmentId};
-use crate::{Failure, lock};
+use crate::{Done, Failure, lock};
 
 /// Further ones only keep the segments that they share.
 const MAX_REFUSED_RUNS: usize = 1 << 16;
@@ -43,6 +43,31 @@ impl Store {
     pub(super) fn forget_refused_retirements(&self) {
         let _compactor = lock(&self.compactor);
         *lock(&self.refused) = Refused::default();
+    }
+
+    /// A walk passes over retired runs, whose bytes may be gone although the index still has them.
+    pub(super) fn walk(&self, mut after: Option<Chunk>, limit: usize) -> Result<Done, Failure> {
+        let mut page = Vec::new();
+        while page.len() < limit {
+            let is_old = |slot: &_| self.index.is_older_than_walk(slot);
+            let Done::Listed(copies) = self.list(after, limit, is_old)? else { break };
+            let is_last = copies.len() < limit;
+            after = copies.last().map(|it| it.chunk.clone());
+            let retiring = BTreeSet::from_iter(self.index.retiring_runs());
+            let refused = lock(&self.refused);
+            let is_retired = |id: &str| {
+                let mut runs = id.match_indices('/').map(|(slash, _)| &id[..=slash]);
+                runs.any(|run| refused.runs.contains(run) || retiring.contains(run))
+            };
+            page.extend(copies.into_iter().filter(|it| !is_retired(it.chunk.id.as_str())));
+            if is_last {
+                break;
+            } else if page.len() < limit {
+                self.config.pulse.beat();
+            }
+        }
+        page.truncate(limit);
+        Ok(Done::Listed(page))
     }
 
     /// Deletes the segments in which every copy is of some retired run, if the journal has refused a
