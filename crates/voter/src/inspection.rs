@@ -37,6 +37,8 @@ pub(crate) struct Inspection {
 pub(crate) struct Damage {
     pub table: Arc<dyn Table>,
     pub error: io::Error,
+    /// One of the table's own files is missing or cut short.
+    pub is_in_table: bool,
 }
 
 impl Inspector {
@@ -100,5 +102,5 @@ fn check_files(disk: &dyn Disk, table: &dyn Table) -> io::Result<()> {
 /// An error may pass, or come from a file that was changing just then. So it counts only if it is repeated.
 fn find_damage(table: &Arc<dyn Table>, check: impl Fn() -> io::Result<()>) -> Option<Damage> {
     let error = check().or_else(|_| check()).err().filter(|it| !chunkcast_disk::is_shortage(it))?;
-    Some(Damage { table: table.clone(), error })
+    Some(Damage { table: table.clone(), error, is_in_table: table.check_files().is_err() })
 }

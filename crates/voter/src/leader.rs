@@ -43,6 +43,7 @@ pub(crate) struct Leader {
     copysets: CopysetRenewal,
     repair_after: Duration,
     pub wanted_seats: usize,
+    pub has_sound_table: bool,
     /// The log lives on its reserve, which nothing periodic may use up.
     pub is_rationed: bool,
     listed_racks: BTreeMap<ServerId, u16>,
@@ -62,6 +63,7 @@ impl Leader {
             reconfiguration: Reconfiguration::new(replica.seat(), repair_after),
             repair_after,
             wanted_seats: config.wanted_seats(&config.configured),
+            has_sound_table: true,
             is_rationed: false,
             listed_racks: listed.map(|(&server, it)| (server, it.location.rack)).collect(),
             lag_causes: LagCauses::new(now),
@@ -126,6 +128,7 @@ impl Leader {
             short_of_space,
             listed_racks: &self.listed_racks,
             wanted_seats: self.wanted_seats,
+            has_sound_table: self.has_sound_table,
         };
         match self.reconfiguration.next_move(now, state_machine, &replica.peers(), &servers) {
             Some(Move::Change(change, joining)) => {

@@ -57,6 +57,8 @@ pub(crate) struct Servers<'a> {
     /// The racks of the cluster file. A server must not win a seat by naming an empty rack as its own.
     pub listed_racks: &'a BTreeMap<ServerId, u16>,
     pub wanted_seats: usize,
+    /// Whether the leader could give a new seat its table.
+    pub has_sound_table: bool,
 }
 
 /// What this leader has seen of a seat.
@@ -279,7 +281,7 @@ impl Reconfiguration {
             Fitness::Gone => has_room(seat.server) || !could_start_anew,
             Fitness::Damaged => {
                 let mut others = peers.iter().filter(|peer| peer.seat != seat.id);
-                !self.damaged.contains(&self.me) && others.all(|peer| peer.caught_up)
+                seat.id != self.me && servers.has_sound_table && others.all(|peer| peer.caught_up)
             }
             _ => false,
         };
@@ -394,6 +396,7 @@ mod tests {
             let founders = (0..5).map(|n| (ServerId(n), 0));
             let listed_racks = &founders.chain(listed_rack.map(|it| (ServerId(5), it))).collect();
             let servers = Servers {
+                has_sound_table: true,
                 is_up: &|_| true,
                 is_in_shortage: &|_| false,
                 has_room: &|_| true,
@@ -429,6 +432,7 @@ mod tests {
             state_machine.apply(command, records, &mut Vec::new()).unwrap();
         }
         let servers = Servers {
+            has_sound_table: true,
             is_up: &|_| true,
             is_in_shortage: &|_| false,
             has_room: &|_| true,
@@ -472,6 +476,7 @@ mod tests {
         }];
         let mut reconfiguration = Reconfiguration::new(SeatId(1), Duration::from_secs(10));
         let servers = Servers {
+            has_sound_table: true,
             is_up: &|_| true,
             is_in_shortage: &|_| false,
             has_room: &|_| true,

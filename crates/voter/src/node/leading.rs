@@ -49,6 +49,8 @@ impl VoterCore {
         let state_machine = &self.applier.state_machine;
         if may_propose {
             leader.wanted_seats = self.config.wanted_seats(state_machine.map());
+            leader.has_sound_table = !self.scrubber.is_damaged()
+                && !self.missing_files.as_ref().is_some_and(|it| it.is_in_table);
             leader.is_rationed = self.headroom.is_rationed();
             let certificates = &mut self.voter_certificates;
             leader.tick(now, state_machine, &mut self.replica, certificates, &has_room, &short);

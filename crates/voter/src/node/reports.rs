@@ -10,7 +10,8 @@ impl VoterCore {
         let alive = self.connections.servers_heard_within(now, timeouts::LIVENESS_REPORT_COVERS);
         let sessions = alive.iter().map(|&server| (server, self.connections.session_of(server)));
         self.report_sessions(now, sessions.collect(), net);
-        let damaged = self.scrubber.is_damaged().then(|| self.seat());
+        let damaged =
+            (self.scrubber.is_damaged() || self.missing_files.is_some()).then(|| self.seat());
         let shortages = Vec::from_iter(std::mem::take(&mut self.shortages));
         if let Some(leader_state) = &mut self.leader_state {
             leader_state.liveness.on_report(now, self.config.me, &alive);

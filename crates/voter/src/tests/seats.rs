@@ -35,3 +35,15 @@ fn four_voters_go_on_after_two_have_lost_their_folders() {
     let leader = cluster.leader();
     assert_eq!(cluster.list(leader).len(), 1);
 }
+
+#[test]
+fn voters_that_are_all_damaged_are_all_replaced_with_no_server_to_spare() {
+    let mut cluster = Cluster::start_with(5, 1, HOUR);
+    cluster.write(0..1, &[0, 1, 2]);
+    cluster.disks.values().for_each(|disk| disk.shared().remove(crate::SEAT_FILE).unwrap());
+    let is_new = |seat: &Seat| seat.id > SeatId(5) && seat.joining.is_none();
+    cluster.until("five new seats", |cluster| {
+        cluster.connections[&0].map.seats.iter().filter(|it| is_new(it)).count() == 5
+    });
+    assert_eq!(cluster.status().chunks, 1);
+}
