@@ -16,4 +16,4 @@ Still open: an index that is rebuilt takes such records back by their headers, a
 
 ## Test
 
-`a_walk_passes_over_the_copies_of_a_retirement_that_was_refused`, and `scripts/repro/punched-copies-are-reported-as-rot`. With `--reindex`, that script shows what is open.
+`a_walk_passes_over_the_copies_of_a_retirement_that_was_refused`, and `scripts/repro/punched-copies-are-reported-as-rot`. `scripts/repro/rebuilt-index-reports-punched-copies` is expected to fail.
