@@ -245,9 +245,7 @@ fn an_overloaded_reader_goes_on_at_about_its_links_rate() {
     }
 }
 
-// Known issue: see journal/bugs/transport/bug-large-read-sheds-small-ones.md.
 #[test]
-#[should_panic(expected = "a read was shed")]
 fn a_large_read_has_no_smaller_ones_shed() {
     let mut rig = Rig::new(160_000, 60_000_000);
     // The reader learns its link's pace from these.
@@ -266,9 +264,7 @@ fn a_large_read_has_no_smaller_ones_shed() {
     assert!(rig.ended.iter().all(|(_, error)| error.is_none()), "a read was shed");
 }
 
-// Known issue: see journal/bugs/transport/bug-short-pause-sheds-reads.md.
 #[test]
-#[should_panic(expected = "a read was shed")]
 fn a_pause_has_no_read_shed_that_still_has_the_time() {
     let mut rig = Rig::new(1_000_000, 4_000_000);
     (0..48).for_each(|_| rig.get(10_000));

@@ -418,9 +418,7 @@ impl Fetcher {
         while let Some(token) = self.stalled.pop() {
             self.ask_next(now, token, map, net);
         }
-        for size in [0, TELLING_REPLY_BYTES] {
-            self.admit(now, size, map, net);
-        }
+        self.admit(now, map, net);
         self.check_at
     }
 

@@ -1,4 +1,4 @@
-# One large read has a client's smaller ones shed (open)
+# One large read has a client's smaller ones shed
 
 ## How it showed
 
@@ -10,7 +10,7 @@ A fetch was expected to take as long as all large replies on their way, though i
 
 ## Fix
 
-Open.
+Fetches are queued and timed in four classes of size, and each is judged only by its own (crates/links/src/fetcher/admission.rs).
 
 ## Test
 

@@ -1,4 +1,4 @@
-# A reader's own pause has its queued reads shed (open)
+# A reader's own pause has its queued reads shed
 
 ## How it showed
 
@@ -10,7 +10,7 @@ The pause counted as time that replies take, and made the link seem slow.
 
 ## Fix
 
-Open.
+Only the time since bytes began to come again counts (crates/links/src/fetcher/admission.rs).
 
 ## Test
 
