@@ -427,11 +427,8 @@ impl Fetcher {
     }
 
     fn ask_next(&mut self, now: Time, token: u64, map: &ClusterMap, net: &mut NetOut) {
+        self.review_outrun(now, token);
         let Some(fetch) = self.fetches.get_mut(&token) else { return };
-        let moves = |(_, line): (u8, &Line)| line.has_moved_within(now, timeouts::HOLDER_STUCK);
-        if !fetch.open.iter().any(|&(_, server)| lines_to(&self.lines, server).any(moves)) {
-            fetch.untried.append(&mut fetch.outrun);
-        }
         fetch.forgive_if_stuck(now, &mut self.rng);
         let ranked = fetch.untried.iter().filter_map(|server| {
             let member = map.members.get(server)?;

@@ -12,12 +12,12 @@ Only a whole message counted as a voter's sign of life. Pongs wait behind the pa
 
 ## Fix
 
-Bytes that arrive are a sign of life, from a voter as from a holder. A node may leave one voter in the midst of a message, since that voter's link may be the slow one, and then closes its stream. It stays with the next while bytes keep coming (crates/links/src/attachment/long_waits.rs).
+Bytes that arrive are a sign of life, from a voter as from a holder. A node may leave a voter in the midst of a message, since that voter's link may be the slow one, and then closes its stream. Once most have been as slow, it stays while bytes keep coming (crates/links/src/attachment/long_waits.rs).
 A request that runs out of time beside a working log, or that a server refuses as busy, is `busy`.
 
 ## Cost
 
-On a slow link, up to a second of each page is sent twice.
+On a slow link, each page takes up to 2 s longer than its bytes need.
 
 ## Test
 

@@ -1,4 +1,4 @@
-# A listing stays with the second slow voter (open)
+# A listing stays with the second slow voter
 
 ## How it showed
 
@@ -10,7 +10,7 @@ After leaving one voter in the midst of a message, a client took its own link fo
 
 ## Fix
 
-Open.
+It stays only once most voters have been as slow, and goes back to none of them meanwhile. On a slow link of its own, that costs up to a second more for each page.
 
 ## Test
 

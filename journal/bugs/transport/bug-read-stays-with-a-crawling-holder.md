@@ -1,4 +1,4 @@
-# A read stays with a crawling holder (open)
+# A read stays with a crawling holder
 
 ## How it showed
 
@@ -10,7 +10,7 @@ Holders that were cut short for being behind were asked again only if the leader
 
 ## Fix
 
-Open.
+They are asked again after 1.5 s if the leader will miss the deadline, and else every 6 s (`review_outrun` in crates/links/src/fetcher/waste.rs).
 
 ## Test
 

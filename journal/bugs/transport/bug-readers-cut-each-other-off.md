@@ -16,7 +16,7 @@ The driver tells the core when a peer takes bytes (`Core::on_leaving`), and that
 
 ## Cost
 
-A slow reader keeps its reply's memory for as long as it takes bytes. Further readers of that key wait meanwhile, or turn to another holder.
+A slow reader keeps its reply's memory for as long as it takes bytes. Further large reads of that key turn to another holder meanwhile, or are `busy`.
 
 ## Test
 

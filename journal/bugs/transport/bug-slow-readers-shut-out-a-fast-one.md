@@ -1,4 +1,4 @@
-# Slow readers shut out the other readers of their key (open)
+# Slow readers shut out the other readers of their key
 
 ## How it showed
 
@@ -10,7 +10,7 @@ Two large replies used up the key's share of a holder's memory for as long as th
 
 ## Fix
 
-Open.
+Smaller reads may use what large ones leave of the key's bound. A read that would wait for slow readers is refused as `busy`. `slow_readers_leave_room_for_small_reads_and_have_large_ones_refused` in crates/server covers both.
 
 ## Test
 

@@ -11,8 +11,6 @@ const MAX_DOUBLINGS: u32 = 6;
 
 #[derive(Default)]
 pub(super) struct LongWaits {
-    /// The last voter was left in the midst of a message, and no long one has come whole since.
-    pub has_left_a_message: bool,
     /// The route on which a request was last overdue, and when.
     overdue: Option<(u64, Time)>,
     /// On how many routes in a row one was.
@@ -35,14 +33,16 @@ impl Attachment {
         // A map comes before the first pong, and before what was asked again.
         let was_long = connection.arriving_at.take().is_some() && connection.status.is_some();
         if was_long && Some(connection.stream) == self.current {
-            self.long_waits.has_left_a_message = false;
+            self.links.iter_mut().for_each(|link| link.was_left_in_a_message = false);
         }
     }
 
-    /// Whether the voter in use is the second in a row to be slow over a message, whose bytes keep
-    /// coming. Its pongs wait behind that, so others vouch for the majority meanwhile.
-    pub(super) fn awaits_rest_of_message(&self, now: Time) -> bool {
-        self.long_waits.has_left_a_message && self.is_receiving(now)
+    /// Whether a message is arriving that the voter at `index` would send no sooner: it was slow over
+    /// one itself, or most voters have been. Pongs wait behind it, so others vouch for the majority.
+    pub(super) fn awaits_rest_of_message(&self, now: Time, index: usize) -> bool {
+        let left = self.links.iter().filter(|link| link.was_left_in_a_message).count();
+        (self.links[index].was_left_in_a_message || left >= self.links.len() / 2)
+            && self.is_receiving(now)
     }
 
     /// Whether a message from the voter in use is in the midst of arriving.

@@ -70,7 +70,7 @@ impl Attachment {
         let mut connections = self.links.iter().filter_map(|link| link.connection.as_ref());
         let hears_some = connections.any(|it| it.status.is_some() && now < it.suspect_at());
         let stuck_after = match self.own_server {
-            _ if self.majority.is_slow(now) || self.awaits_rest_of_message(now) => {
+            _ if self.majority.is_slow(now) || self.awaits_rest_of_message(now, index) => {
                 timeouts::STANDBY_STUCK
             }
             // A server with a seat may be the one that restarted voters wait to hear from.
@@ -159,7 +159,7 @@ impl Attachment {
         if let Some(Connection { stream, arriving_at, .. }) = link.connection.take() {
             net.close(stream);
             let was_in_use = self.current.take_if(|current| *current == stream).is_some();
-            self.long_waits.has_left_a_message |= was_in_use && arriving_at.is_some();
+            link.was_left_in_a_message |= was_in_use && arriving_at.is_some();
         }
     }
 

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use chunkcast_wire::timeouts::{READ_WINDOW_DELAY, REPLY_PACE};
+use chunkcast_wire::timeouts::{HOLDER_SLOW, HOLDER_STUCK, READ_WINDOW_DELAY, REPLY_PACE};
 use chunkcast_wire::{NetOut, Time};
 
 use super::Fetcher;
@@ -31,6 +31,23 @@ impl Fetcher {
             }
         }
         self.drop_line(now, id).into_iter().for_each(|line| net.close(line.stream));
+    }
+
+    /// The holder that was ahead may since have stopped, or slowed. So those that it outran get another
+    /// chance: soon if it will miss the deadline, and else now and then.
+    pub(super) fn review_outrun(&mut self, now: Time, token: u64) {
+        let Some(fetch) = self.fetches.get_mut(&token).filter(|it| !it.outrun.is_empty()) else {
+            return;
+        };
+        let asked = fetch.open.iter().flat_map(|&(_, server)| lines_to(&self.lines, server));
+        let moving = asked.filter(|(_, line)| line.has_moved_within(now, HOLDER_STUCK));
+        let is_too_slow = |line| time_until(now, line, token) > Some(fetch.deadline - now);
+        let patience = moving
+            .map(|(_, line)| if is_too_slow(line) { HOLDER_STUCK } else { HOLDER_SLOW })
+            .max();
+        if Some(now - fetch.asked_at) >= patience {
+            fetch.untried.append(&mut fetch.outrun);
+        }
     }
 
     fn is_wasteful(&self, now: Time, line: &Line) -> bool {

@@ -18,6 +18,8 @@ use crate::core::jobs::Read;
 const MAX_WAITING: usize = 12_288;
 /// What a read is charged at least, which bounds the number of small ones.
 const MIN_CHARGE_BYTES: usize = 64 << 10;
+/// A key that is over its share may start only reads that are this many times smaller than what it has left.
+const SMALLER_BY: usize = 4;
 
 pub struct ReadQueue {
     memory_bytes: usize,
@@ -38,6 +40,8 @@ struct Account {
     closed: bool,
     /// When the stream last got a reply to take, or took some of one.
     moved_at: Time,
+    /// When it last got or finished a whole one.
+    replied_at: Time,
 }
 
 fn charge(size: usize) -> usize {
@@ -58,9 +62,10 @@ impl ReadQueue {
         }
     }
 
-    /// False if the reader has too many waiting.
+    /// False if the reader has too many waiting, or would wait for slow readers, which may take minutes.
     pub fn push(&mut self, read: Read) -> bool {
-        let room = self.waiting_shares.has_room(read.from);
+        let room = self.waiting_shares.has_room(read.from)
+            && !(self.is_shut_out(&read) && self.is_held_by_slow_readers());
         if room {
             self.waiting_shares.add(read.from, 1);
             self.waiting.push(read.from, read);
@@ -83,7 +88,7 @@ impl ReadQueue {
         let (from, cost) = (read.from, charge(read.slice.encoded_bytes()));
         self.waiting_shares.remove(from, 1);
         self.charged.add(from, cost);
-        let new = Account { from, reading: 0, closed: false, moved_at: now };
+        let new = Account { from, reading: 0, closed: false, moved_at: now, replied_at: now };
         self.accounts.entry(from.stream).or_insert(new).reading += cost;
         Some(read)
     }
@@ -94,7 +99,7 @@ impl ReadQueue {
         let Some(account) = self.accounts.get_mut(&stream) else { return false };
         if account.reading == self.charged.of_stream(stream) {
             // Until now the stream had nothing to take, so the wait was not the reader's fault.
-            account.moved_at = now;
+            (account.moved_at, account.replied_at) = (now, now);
         }
         account.reading -= charge(size);
         let open = !account.closed;
@@ -112,7 +117,7 @@ impl ReadQueue {
     /// A read of `size` bytes was sent or refused.
     pub fn release(&mut self, now: Time, stream: StreamId, size: usize) {
         if let Some(account) = self.accounts.get_mut(&stream).filter(|account| !account.closed) {
-            account.moved_at = now;
+            (account.moved_at, account.replied_at) = (now, now);
             self.free(stream, charge(size));
         }
     }
@@ -135,13 +140,21 @@ impl ReadQueue {
         }
     }
 
+    fn is_shut_out(&self, read: &Read) -> bool {
+        self.charged.of_stream(read.from.stream) == 0
+            && !may_start(read, &self.charged, self.memory_bytes)
+    }
+
+    /// Whether all who hold memory have been taking one reply for long, so none will soon end or be closed.
+    fn is_held_by_slow_readers(&self) -> bool {
+        self.accounts
+            .values()
+            .all(|it| it.moved_at - it.replied_at >= timeouts::STALLED_READER_IN_THE_WAY)
+    }
+
     /// A stream that should be closed, because it holds memory and takes nothing.
     pub fn stalled_stream(&self, now: Time) -> Option<StreamId> {
-        let is_shut_out = |read: &Read| {
-            self.charged.of_stream(read.from.stream) == 0
-                && !may_start(read, &self.charged, self.memory_bytes)
-        };
-        let limit = match self.waiting.heads().any(is_shut_out) {
+        let limit = match self.waiting.heads().any(|read| self.is_shut_out(read)) {
             true => timeouts::STALLED_READER_IN_THE_WAY,
             false => timeouts::STALLED_READER,
         };
@@ -155,7 +168,11 @@ fn may_start(read: &Read, charged: &Shares, memory: usize) -> bool {
     let (of_stream, of_key) = (charged.of_stream(read.from.stream), charged.of_key(read.from.key));
     if of_stream == 0 {
         // One key's last read may be of the largest size, and must still leave some reserve.
-        return of_key < memory * 3 / 2 && charged.total() < 2 * memory + MAX_CHUNK_BYTES;
+        // What a smaller one leaves of that is for smaller ones still, which slow readers must not shut out.
+        let excess = MAX_CHUNK_BYTES.min(memory);
+        let needed = (SMALLER_BY * charge(read.slice.encoded_bytes())).min(excess);
+        return of_key + needed < memory * 3 / 2 + excess
+            && charged.total() < 2 * memory + MAX_CHUNK_BYTES;
     }
     let fits = charged.total() + charge(read.slice.encoded_bytes()) <= memory;
     fits && of_stream < memory / 4 && of_key < memory * 3 / 4
@@ -253,5 +270,20 @@ mod tests {
         queue.on_leaving(now, StreamId::Accepted(1));
         assert_eq!(queue.stalled_stream(now), None);
         assert!(queue.stalled_stream(now + timeouts::STALLED_READER_IN_THE_WAY).is_some());
+    }
+
+    #[test]
+    fn slow_readers_leave_room_for_small_reads_and_have_large_ones_refused() {
+        let mut queue = ReadQueue::new(MEMORY);
+        let now = Time::ZERO + timeouts::STALLED_READER_IN_THE_WAY;
+        for stream in 0..2 {
+            assert!(queue.push(read(1, stream, 60_000_000)));
+            queue.start_next(Time::ZERO, |_| false).unwrap();
+            queue.on_read(Time::ZERO, StreamId::Accepted(stream), 60_000_000);
+            queue.on_leaving(now, StreamId::Accepted(stream));
+        }
+        assert!(!queue.push(read(1, 2, 60_000_000)));
+        assert!(queue.push(read(1, 3, 4_000_000)));
+        assert_eq!(queue.start_next(now, |_| false), Some(read(1, 3, 4_000_000)));
     }
 }
