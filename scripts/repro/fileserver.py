@@ -69,6 +69,8 @@ def put_while_it_is_filled(cluster, prepare=lambda path: None, refuses_direct=Fa
     put = cluster.cli("put", "movie", folder / "movie", "--timeout", 60)
     if put.returncode == BAD_INPUT and b"changed while it was read" in put.stderr:
         cluster.must("put", "movie", folder / "movie")
+    elif refuses_direct and put.returncode == BAD_INPUT and b"no direct reads" in put.stderr:
+        cluster.must("put", "movie", "-", input=WHOLE)
     elif put.returncode:
         raise Setup(f"put: {outcome(put)}")
     if cluster.must("get", "movie") != WHOLE:

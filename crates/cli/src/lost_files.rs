@@ -3,6 +3,8 @@
 //! A listing shows a file as long as its manifest has a record. After `recover`, a part may have no
 //! record at all, and then nothing else counts it as missing.
 
+use std::collections::BTreeSet;
+
 use chunkcast_client::{ChunkId, Client, Error, Located, Record};
 use chunkcast_files::{Files, is_internal, resume_after};
 use chunkcast_wire::{Holder, Member, ServerMap};
@@ -15,7 +17,7 @@ const LOOKUPS_IN_FLIGHT: usize = 32;
 
 #[derive(Default)]
 pub struct Found {
-    /// These need a chunk that has no record, or no copy.
+    /// These need a chunk that has no record, or no good copy.
     pub lost: Vec<ChunkId>,
     /// The manifests or part lists of these are out of reach.
     pub unchecked: Vec<ChunkId>,
@@ -24,7 +26,12 @@ pub struct Found {
 /// Goes through the files whose IDs start with `prefix`. It reads no part, only its record.
 pub fn find(client: &Client, prefix: &str) -> Result<Found, Error> {
     run_tasks(async {
-        let mut search = Search { files: Files::new(client.clone()), members: ServerMap::new() };
+        let mut search = Search {
+            files: Files::new(client.clone()),
+            members: ServerMap::new(),
+            rotten: BTreeSet::new(),
+        };
+        search.find_rotten(prefix).await?;
         let (mut found, mut after) = (Found::default(), None);
         loop {
             let page = client.list_held(prefix, after).await?;
@@ -66,9 +73,27 @@ impl Found {
 struct Search {
     files: Files,
     members: ServerMap<Member>,
+    /// The chunks of which every copy that is left is known to be damaged.
+    rotten: BTreeSet<ChunkId>,
 }
 
 impl Search {
+    async fn find_rotten(&mut self, prefix: &str) -> Result<(), Error> {
+        let mut after = None;
+        loop {
+            let page = self.files.client().damaged(prefix, after).await?;
+            after = page.records.last().map(|it| it.chunk.id.clone());
+            for record in page.records {
+                if !self.has_copy(&record).await? {
+                    self.rotten.insert(record.chunk.id);
+                }
+            }
+            if !page.more {
+                return Ok(());
+            }
+        }
+    }
+
     async fn is_whole(&mut self, record: Record) -> Result<bool, Error> {
         if !self.has_copy(&record).await? {
             return Ok(false);
@@ -101,7 +126,7 @@ impl Search {
             let servers = self.files.client().status().await?.servers.into_iter();
             self.members = servers.map(|it| (it.member.location.server, it.member)).collect();
         }
-        Ok(self.knows_a_holder(record))
+        Ok(self.knows_a_holder(record) && !self.rotten.contains(&record.chunk.id))
     }
 
     fn knows_a_holder(&self, record: &Record) -> bool {

@@ -21,6 +21,7 @@
 //! ```
 
 mod feed;
+mod joining;
 pub mod member;
 mod pace;
 mod reading;

@@ -14,7 +14,7 @@ use chunkcast_wire::{
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-pub const HEARTBEAT: Duration = Duration::from_secs(1);
+pub const HEARTBEAT: Duration = chunkcast_wire::GROUP_HEARTBEAT;
 /// An acknowledgement waits this long for a turn that is needed anyway.
 const ACK_DELAY: Duration = Duration::from_millis(100);
 /// The most deliveries that a worker has not acknowledged.
@@ -24,6 +24,8 @@ pub struct Member {
     group: GroupName,
     rng: SmallRng,
     only_new: bool,
+    /// The group is known not to need the positions below this.
+    start: Option<FeedPosition>,
     /// A worker that is silent for so many of our own heartbeats is expelled. While the log is out of
     /// reach there are none, so an outage expels nobody.
     patience_beats: usize,
@@ -68,12 +70,27 @@ impl Member {
             life: Life { worker: rng.random(), ..Life::default() },
             rng,
             only_new,
+            start: None,
             patience_beats: patience.div_duration_f64(HEARTBEAT).ceil() as usize,
             lives: 0,
             next_ticket: 0,
             has_lost_deliveries: false,
             is_leaving: false,
         }
+    }
+
+    /// To be asked before the first turn.
+    pub fn outlook(&self) -> GroupRequest {
+        GroupRequest::Outlook {
+            group: self.group.clone(),
+            patience_beats: self.patience_beats as u32,
+        }
+    }
+
+    /// Its first turn expels those whose silence a voter has seen. If that turn founds a group of new
+    /// commits, it begins no later than at `latest_start`.
+    pub fn prepare(&mut self, expel_through: u64, latest_start: Option<FeedPosition>) {
+        (self.life.expel_through, self.start) = (expel_through, latest_start);
     }
 
     /// The turn to send, or else when the next is due.
@@ -92,7 +109,10 @@ impl Member {
                 // A group that has lost its progress must not pass over anything.
                 only_new: self.only_new && self.lives == 0,
                 expel_through: life.expel_through,
-                done: done.iter().take(MAX_HELD_SPANS).collect(),
+                done: match life.turns {
+                    0 => self.start.iter().map(|&start| 0..start).collect(),
+                    _ => done.iter().take(MAX_HELD_SPANS).collect(),
+                },
                 takes_back: life.wish.is_some(),
                 cuts: life.wish.take().into_iter().flatten().take(MAX_CUTS).map(distance).collect(),
                 leaves: self.is_leaving,
@@ -108,6 +128,7 @@ impl Member {
         let index = match reply {
             GroupReply::Lease(lease) if life.turns == 0 || lease.founding == life.founding => {
                 let Lease { founding, index, held, granted, is_redelivery, progress } = *lease;
+                self.start = Some(progress.start);
                 life.has_awaited_series = progress.has_awaited_series;
                 life.is_renaming &= !life.has_awaited_series;
                 life.due_at.take_if(|_| life.is_renaming);

@@ -8,7 +8,7 @@ use chunkcast_client::{Client, Error as ClusterError, Run};
 use chunkcast_series::Series;
 use chunkcast_wire::{
     FeedPosition, GroupName, GroupProgress, GroupReply, GroupRequest, MAX_CUTS,
-    MAX_GROUP_NAME_BYTES, RunStage,
+    MAX_GROUP_NAME_BYTES, MAX_GROUP_PATIENCE, RunStage,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -21,7 +21,7 @@ use crate::pace::Pace;
 use crate::reading::{self, Batch, Item};
 use crate::session::{Acks, PAUSE_AFTER_FAILURE, too_many_open};
 
-const PATIENCE: RangeInclusive<Duration> = Duration::from_secs(2)..=Duration::from_secs(86_400);
+const PATIENCE: RangeInclusive<Duration> = Duration::from_secs(2)..=MAX_GROUP_PATIENCE;
 /// Having taken all that there was, a worker lets more gather for this long.
 const GATHERING: Duration = Duration::from_millis(10);
 /// New commits wake every idle worker. All but the one that took the last wait about this long, and
@@ -30,7 +30,8 @@ const GIVING_WAY: Range<Duration> = Duration::from_millis(15)..Duration::from_mi
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
-    /// If the group does not exist yet, it passes over all that is committed now.
+    /// If the group does not exist yet, it passes over all that is committed now. But see
+    /// [`Worker::replaces_lost_group`].
     pub only_new: bool,
     /// This worker takes another for dead when that has been silent for so long, from 2 s to a day.
     /// A worker that is merely slow is never silent. The default is 10 s.
@@ -67,6 +68,7 @@ pub struct Worker {
     /// Whether more can come, as last found out.
     end: End,
     has_ended: bool,
+    replaces_lost_group: bool,
     /// When the last batch came, and its frames and bytes, until the worker comes back for more.
     last_batch: Option<(Instant, usize, usize)>,
     /// How often new commits have come since it last got any.
@@ -112,9 +114,12 @@ impl Worker {
         group.of_series = series.is_some();
         // Not the thread's generator, which the children of a fork share.
         let seed = SmallRng::from_os_rng().random();
-        let (member, now) =
+        let (mut member, now) =
             (Member::new(group.clone(), seed, options.only_new, options.patience), Instant::now());
+        let replaces_lost_group =
+            crate::joining::prepare(&client, &group, options.only_new, &mut member).await?;
         let worker = Worker {
+            replaces_lost_group,
             acks: Acks::start(client.clone(), member)?,
             pace: Pace::new(series.as_ref().map_or(1, |it| it.description().block_frames)),
             life: None,
@@ -140,6 +145,12 @@ impl Worker {
             sleep(PAUSE_AFTER_FAILURE).await;
         }
         Ok(worker)
+    }
+
+    /// Whether it was to found a group of new chunks, but `recover` may have lost one of that name. The
+    /// group then begins with the first chunk that the lost one may have had yet to deal.
+    pub fn replaces_lost_group(&self) -> bool {
+        self.replaces_lost_group
     }
 
     pub fn acks(&self) -> &Acks {

@@ -111,6 +111,15 @@ impl Entry {
         is_awaited.then_some(self.placement.holders[0].server)
     }
 
+    pub(crate) fn without_damaged_copies(mut self) -> Entry {
+        for (place, holder) in self.placement.holders.iter_mut().enumerate() {
+            if self.damaged & (1 << place) != 0 {
+                holder.incarnation = 0;
+            }
+        }
+        self
+    }
+
     pub(crate) fn has_damage(&self) -> bool {
         self.damaged & DAMAGE_BITS != 0
     }

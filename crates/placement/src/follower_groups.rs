@@ -137,6 +137,7 @@ impl FollowerGroups {
                 .collect(),
             GroupRequest::Turn(name, _)
             | GroupRequest::Peek(name)
+            | GroupRequest::Outlook { group: name, .. }
             | GroupRequest::Forget(name, _) => {
                 let renamed = || {
                     self.groups.get_key_value(&twin_of(name)).filter(|it| it.1.has_awaited_series)
@@ -211,7 +212,11 @@ impl FollowerGroups {
             }
             None => {
                 let start = match turn.only_new && !self.has_awaited_its_series(name) {
-                    true => positions_of(at.newest).end,
+                    true => turn
+                        .done
+                        .iter()
+                        .map(|it| it.end)
+                        .fold(positions_of(at.newest).end, u128::min),
                     false => 0,
                 };
                 Arc::new(Group {
@@ -316,6 +321,7 @@ impl Group {
     fn progress(&self) -> GroupProgress {
         GroupProgress {
             frontier: self.frontier,
+            start: self.start,
             workers: self.workers.len() as u32,
             busy_workers: self.workers.values().filter(|it| !it.held.is_empty()).count() as u32,
             has_returned: !self.returned.is_empty(),
@@ -328,7 +334,9 @@ impl Group {
         if last == turn.number.checked_sub(1) {
             // In a successor `start` may be that of a forgotten group, so the first worker decides.
             match self.frontier < self.start {
-                true if turn.only_new => self.frontier = self.start,
+                true if turn.only_new || turn.done.contains(&(0..self.start)) => {
+                    self.frontier = self.start
+                }
                 true => self.start = 0,
                 false => {}
             }
@@ -499,6 +507,19 @@ mod tests {
             group.take_turn(&WorkerTurn { cuts: vec![u128::MAX], ..by(2, 1) }, at, MAX_WEIGHT);
             let held = Vec::from_iter(group.workers[&2].held.iter().map(|it| (it.start, it.end)));
             assert_eq!(held, [(start, positions_of(2000).end)]);
+        }
+    }
+
+    #[test]
+    fn a_successor_goes_on_from_its_start_only_for_a_worker_that_knew_the_same_one() {
+        let start = positions_of(AT.newest).end;
+        for (known, frontier) in [(start, start), (start - 1024, 0)] {
+            let groups = &mut FollowerGroups::default();
+            turn(groups, WorkerTurn { only_new: true, ..by(1, 0) });
+            groups.end_log();
+            let lease =
+                turn(groups, WorkerTurn { done: std::iter::once(0..known).collect(), ..by(2, 0) });
+            assert_eq!(lease.unwrap().progress.frontier, frontier);
         }
     }
 

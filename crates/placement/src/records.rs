@@ -66,6 +66,10 @@ pub trait Records {
     fn announce_return(&mut self, _number: u64, _run: &Run) -> bool {
         false
     }
+    /// Whether any inner run may be retired.
+    fn has_retired_within(&self, _run: &Run) -> io::Result<bool> {
+        Ok(true)
+    }
     /// An epoch begins, and no commit has these numbers. There may be none.
     fn pass_over(&mut self, _numbers: Range<u64>) {}
     /// That of exactly this [name](Retirable::name).

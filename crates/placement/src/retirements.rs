@@ -106,6 +106,20 @@ impl RetirementChanges {
     }
 }
 
+/// Whether the table has any retired name that starts with `prefix`.
+pub(crate) fn has_saved_retired_within(table: &dyn View, prefix: &str) -> io::Result<bool> {
+    const NAMES_AT_ONCE: usize = 1024;
+    let mut from = Some(String::new());
+    while let Some(name) = from {
+        let page = RetirementRows::default().runs(table, prefix, &name, NAMES_AT_ONCE)?;
+        if !page.runs.is_empty() {
+            return Ok(true);
+        }
+        from = page.next;
+    }
+    Ok(false)
+}
+
 impl RetirementRows {
     /// With no number, the name is retired but servers are not told.
     pub(crate) fn add(&mut self, number: Option<u64>, retirement: &Retirement) {
@@ -290,6 +304,13 @@ impl RetirementRows {
     pub fn has_recent_within(&self, prefix: &str) -> bool {
         let keys = prefix_range(&name_key(prefix));
         [&self.unsaved, &self.saving].iter().any(|rows| rows.range(keys.clone()).next().is_some())
+    }
+
+    pub fn has_lately_retired_within(&self, prefix: &str) -> bool {
+        let keys = prefix_range(&name_key(prefix));
+        let rows = [&self.unsaved, &self.saving].into_iter().flat_map(|it| it.range(keys.clone()));
+        let mut names = rows.filter_map(|(key, _)| str::from_utf8(&key[name_key("").len()..]).ok());
+        names.any(|name| self.recent_milestone(name).is_some_and(is_retirement))
     }
 
     /// The caller knows that the log has a retirement of this number.

@@ -35,7 +35,7 @@ pub use self::view::{RecordView, Scope};
 use crate::feed::{Jumps, Origin};
 use crate::fingerprint::fingerprint;
 use crate::follower_groups::{FollowerGroups, GroupChanges};
-use crate::retirements::{RetirementChanges, RetirementRows};
+use crate::retirements::{RetirementChanges, RetirementRows, has_saved_retired_within};
 use crate::rows::{FIRST_RECORD_KEY, TableEdit, damaged, record_row, saved_entry, scan_records};
 use crate::state_machine::{
     Adoptions, Copysets, NewRuns, UnmarkedBytes, Withdrawals, format3, format4, format14,
@@ -362,6 +362,19 @@ impl RecordStore {
         Ok(())
     }
 
+    /// For [`chunkcast_wire::Request::Damaged`].
+    pub fn damaged(
+        &self,
+        prefix: &str,
+        after: Option<&ChunkId>,
+        limit: usize,
+    ) -> io::Result<(Vec<Record>, bool)> {
+        let (mut entries, more) = self.entries(prefix, after, limit)?;
+        let last = entries.pop();
+        let wanted = entries.into_iter().filter(|it| it.1.has_damage()).chain(last);
+        Ok((wanted.map(|(id, entry)| entry.without_damaged_copies().record(id)).collect(), more))
+    }
+
     /// As [`Records::list`].
     fn entries(
         &self,
@@ -450,6 +463,12 @@ impl Records for RecordStore {
             self.groups.deal_again(run);
         }
         self.jumps.have_begun()
+    }
+
+    fn has_retired_within(&self, run: &Run) -> io::Result<bool> {
+        let saved = self.caches.retired_within.get(run.prefix());
+        Ok(self.retirements.has_lately_retired_within(run.prefix())
+            || saved.map_or_else(|| has_saved_retired_within(&*self.rows, run.prefix()), Ok)?)
     }
 
     fn pass_over(&mut self, numbers: Range<u64>) {

@@ -5,11 +5,12 @@
 
 use std::io;
 use std::os::fd::{AsRawFd, RawFd};
+use std::time::Duration;
 
 use bytes::Bytes;
 
 use crate::checked;
-use crate::writers::may_be_remote;
+use crate::writers::{may_be_remote, may_change_elsewhere};
 
 /// Of a direct read's memory, offset and length. It suits any size of sector or page.
 const ALIGNMENT: usize = 64 << 10;
@@ -17,11 +18,14 @@ const ALIGNMENT: usize = 64 << 10;
 const DIRECT_READ_BYTES: usize = 8 << 20;
 const CACHED_READ_BYTES: usize = 1 << 20;
 const LEAST_READ_BYTES: u64 = 4 << 10;
+const DROPS_TRIED: u32 = 10;
+const DROP_PAUSE: Duration = Duration::from_millis(40);
 
 /// The next bytes of a plain file from `offset`, or none at its end. Its position does not move.
 pub fn read_fresh(file: &impl AsRawFd, offset: u64) -> io::Result<Bytes> {
     let file = file.as_raw_fd();
-    if may_be_remote(&file) {
+    let is_remote = may_be_remote(&file);
+    if is_remote {
         match read_direct(file, offset) {
             // This file system has no direct reads. `is_still_written` drops what it can of its cache.
             Err(error) if error.raw_os_error() == Some(libc::EINVAL) => {}
@@ -30,7 +34,43 @@ pub fn read_fresh(file: &impl AsRawFd, offset: u64) -> io::Result<Bytes> {
     }
     let mut buffer = vec![0; worth_reading(file, offset, CACHED_READ_BYTES)?];
     let count = read_at(file, &mut buffer, offset)?;
+    if is_remote
+        && count == 0
+        && offset > 0
+        && may_change_elsewhere(file)
+        && stays_cached(file, offset as usize)
+    {
+        return Err(io::Error::other(
+            "its file system has no direct reads, and this machine may keep old bytes of it; \
+             close the programs that map it, or pipe it in if it is finished",
+        ));
+    }
     Ok(Bytes::from(buffer).slice(..count))
+}
+
+/// Whether any page cannot be dropped. The kernel says so of every file that is not ours to write.
+fn stays_cached(file: RawFd, size: usize) -> bool {
+    // SAFETY: the kernel chooses a free address, and nothing touches the memory.
+    let start = unsafe {
+        libc::mmap(std::ptr::null_mut(), size, libc::PROT_NONE, libc::MAP_SHARED, file, 0)
+    };
+    if start == libc::MAP_FAILED {
+        return false;
+    }
+    let mut pages = vec![0u8; size.div_ceil(LEAST_READ_BYTES as usize)];
+    // Pages that are being read or written back go a little later.
+    let stays = (0..DROPS_TRIED).all(|tries| {
+        std::thread::sleep(DROP_PAUSE * tries);
+        // SAFETY: the range is mapped, and `pages` has a byte for each of its pages.
+        let asked = unsafe {
+            libc::posix_fadvise(file, 0, 0, libc::POSIX_FADV_DONTNEED);
+            libc::mincore(start, size, pages.as_mut_ptr())
+        };
+        asked != 0 || pages.iter().any(|it| it & 1 == 1)
+    });
+    // SAFETY: it was mapped above, and nothing refers to it.
+    unsafe { libc::munmap(start, size) };
+    stays
 }
 
 fn read_direct(file: RawFd, offset: u64) -> io::Result<Bytes> {

@@ -18,7 +18,7 @@ const WAIT: Duration = Duration::from_millis(20);
 pub fn is_mapped_for_writing(file: RawFd) -> bool {
     let searches = Searches::of_this_process();
     let too_early = searches.begun.load(SeqCst);
-    let Some(own) = own_mapping(file) else { return false };
+    let Some((own, identity)) = own_mapping(file) else { return false };
     let mut latest = searches.latest.lock().unwrap_or_else(PoisonError::into_inner);
     // It must have begun after this call did. Threads that wait for one search share the next.
     if latest.number <= too_early {
@@ -28,6 +28,7 @@ pub fn is_mapped_for_writing(file: RawFd) -> bool {
     }
     let alike = latest.shared.iter().filter(|it| it.file == own.file);
     let alike = alike.filter(|it| !it.is_of_another_file(file, &own));
+    let alike = alike.filter(|it| !it.is_of_another_deleted_file(identity));
     let alike = alike.map(|it| (it.task, it.clone())).collect();
     latest.has_writer(alike)
 }
@@ -37,6 +38,7 @@ pub fn is_mapped_for_writing(file: RawFd) -> bool {
 struct Mapping {
     task: u32,
     start: usize,
+    end: usize,
     is_writable: bool,
     is_shared: bool,
     /// A device and an inode.
@@ -47,10 +49,11 @@ struct Mapping {
 impl Mapping {
     fn parse(task: u32, line: &str) -> Option<Mapping> {
         let mut fields = line.splitn(6, ' ');
-        let ((start, _), access) = (fields.next()?.split_once('-')?, fields.next()?);
+        let ((start, end), access) = (fields.next()?.split_once('-')?, fields.next()?);
         Some(Mapping {
             task,
             start: usize::from_str_radix(start, 16).ok()?,
+            end: usize::from_str_radix(end, 16).ok()?,
             is_writable: access.contains('w'),
             is_shared: access.ends_with('s'),
             file: (fields.nth(1)?.to_owned(), fields.next()?.parse().ok()?),
@@ -69,6 +72,18 @@ impl Mapping {
             && both().is_some_and(|(theirs, ours)| theirs != ours)
     }
 
+    fn is_of_another_deleted_file(&self, own: Option<(u64, u64)>) -> bool {
+        self.path.ends_with(" (deleted)")
+            && own.is_some_and(|own| self.identity().is_some_and(|it| it != own))
+    }
+
+    /// What `stat` says of the file, even if it has no name. Only root is told.
+    fn identity(&self) -> Option<(u64, u64)> {
+        let Mapping { task, start, end, .. } = self;
+        let file = fs::metadata(format!("/proc/{task}/map_files/{start:x}-{end:x}")).ok()?;
+        Some((file.dev(), file.ino()))
+    }
+
     /// A writer may protect its mapping between writes. It then still has the flag "may write".
     fn may_write(&self) -> bool {
         let has_flag = || {
@@ -85,19 +100,20 @@ impl Mapping {
 
 /// On overlayfs, the numbers in a map need not be those that `stat` gives. They depend on the
 /// layers and on the kernel, so this maps the file and looks how that is listed.
-fn own_mapping(file: RawFd) -> Option<Mapping> {
+fn own_mapping(file: RawFd) -> Option<(Mapping, Option<(u64, u64)>)> {
     // SAFETY: the kernel chooses a free address, and nothing touches the memory.
     let start =
         unsafe { libc::mmap(ptr::null_mut(), 1, libc::PROT_NONE, libc::MAP_PRIVATE, file, 0) };
     if start == libc::MAP_FAILED {
         return None;
     }
-    let maps = fs::read("/proc/self/maps");
+    let maps = fs::read("/proc/self/maps").unwrap_or_default();
+    let maps = String::from_utf8_lossy(&maps);
+    let mut mappings = maps.lines().filter_map(|line| Mapping::parse(process::id(), line));
+    let own = mappings.find(|it| it.start == start as usize).map(|it| (it.clone(), it.identity()));
     // SAFETY: it was mapped just above, and nothing refers to it.
     unsafe { libc::munmap(start, 1) };
-    let maps = String::from_utf8_lossy(maps.as_ref().ok()?);
-    let mut mappings = maps.lines().filter_map(|line| Mapping::parse(0, line));
-    mappings.find(|it| it.start == start as usize)
+    own
 }
 
 #[derive(Default)]

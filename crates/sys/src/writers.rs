@@ -18,6 +18,8 @@ const REMOTE_FILE_SYSTEMS: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
 /// another machine writes the file, and overlayfs while a writer has only a mapping.
 const LOCAL_FILE_SYSTEMS: [u32; 6] =
     [0xef53, 0x5846_5342, 0x9123_683e, 0xf2f5_2010, 0x2fc1_2fc1, 0x0102_1994];
+/// ramfs, SquashFS, EROFS and ISO 9660.
+const UNSHARED_FILE_SYSTEMS: [u32; 4] = [0x8584_58f6, 0x7371_7368, 0xe0f5_e1e2, 0x9660];
 const OVERLAYFS: u32 = 0x794c_7630;
 
 /// Whether some program keeps this plain file open for writing. If that cannot be told, it waits
@@ -61,6 +63,11 @@ fn refresh_metadata(file: RawFd) {
 pub fn may_be_remote(file: &impl AsRawFd) -> bool {
     let is_local = |system| system == OVERLAYFS || LOCAL_FILE_SYSTEMS.contains(&system);
     !file_system(file.as_raw_fd()).is_some_and(is_local)
+}
+
+/// For a file that [may be remote](may_be_remote).
+pub(crate) fn may_change_elsewhere(file: RawFd) -> bool {
+    !file_system(file).is_some_and(|it| UNSHARED_FILE_SYSTEMS.contains(&it))
 }
 
 /// For a file system on which [`read_fresh`](crate::read_fresh) cannot go past the cache.

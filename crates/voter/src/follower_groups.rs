@@ -5,7 +5,8 @@ use std::io;
 
 use chunkcast_placement::{Command, LogMoment, Records};
 use chunkcast_wire::{
-    GroupRequest, KeyFingerprint, NetOut, Refusal, Reply, Shares, Time, timeouts,
+    GROUP_HEARTBEAT, GroupReply, GroupRequest, KeyFingerprint, MAX_GROUP_PATIENCE, NetOut, Refusal,
+    Reply, Shares, Time, timeouts,
 };
 
 use crate::applier::Applier;
@@ -14,6 +15,9 @@ use crate::queries::Asker;
 
 /// One key gets at most half, which is about 1 MB of the log.
 const MAX_WAITING: usize = 4096;
+
+const MAX_BEATS: usize =
+    1 + (MAX_GROUP_PATIENCE.as_millis() / GROUP_HEARTBEAT.as_millis()) as usize;
 
 /// A large request counts as several.
 fn weight(request: &GroupRequest) -> usize {
@@ -26,11 +30,20 @@ pub(crate) struct GroupOrders {
     /// Oldest first, each with its deadline from the next poll on.
     waiting: VecDeque<(Asker, GroupRequest, Option<Time>)>,
     shares: Shares,
+    /// The applied index at each heartbeat since the log last could take no turn, the oldest first.
+    beats: VecDeque<u64>,
+    /// When the next is due, and the index that must be applied by then.
+    next_beat: (Time, u64),
 }
 
 impl Default for GroupOrders {
     fn default() -> GroupOrders {
-        GroupOrders { waiting: VecDeque::new(), shares: Shares::new(MAX_WAITING) }
+        GroupOrders {
+            waiting: VecDeque::new(),
+            shares: Shares::new(MAX_WAITING),
+            beats: VecDeque::new(),
+            next_beat: (Time::ZERO, 0),
+        }
     }
 }
 
@@ -49,6 +62,27 @@ impl GroupOrders {
         let key = asker.from.key.beamline().0;
         intake.push(&Command::FollowerGroup { key, request: request.clone() });
         self.waiting.push_back((asker, request, None));
+    }
+
+    /// Keeps count as a worker does, for those that live too briefly to see another's silence.
+    pub fn beat(&mut self, now: Time, takes_turns: bool, applied: u64, last_index: u64) {
+        let (due_at, due_index) = self.next_beat;
+        let has_stalled = now >= due_at + GROUP_HEARTBEAT || now >= due_at && applied < due_index;
+        if !takes_turns || has_stalled {
+            self.beats.clear();
+        }
+        if now >= due_at {
+            self.next_beat = (now + GROUP_HEARTBEAT, last_index);
+            self.beats.push_back(applied);
+            self.beats.drain(..self.beats.len().saturating_sub(MAX_BEATS));
+        }
+    }
+
+    pub fn outlook(&self, patience_beats: u32, applier: &Applier) -> Reply {
+        Reply::FollowerGroup(GroupReply::Outlook {
+            expel_through: self.beats.iter().nth_back(patience_beats as usize).map_or(0, |it| *it),
+            newest_inherited: applier.state_machine.newest_inherited_commit(),
+        })
     }
 
     /// The voter's ticks call it often enough for the deadlines.

@@ -94,7 +94,7 @@ impl Lookahead {
                     .commands
                     .iter()
                     .flatten()
-                    .all(|it| records.fetch_earlier_links(it, state_machine))
+                    .all(|it| records.fetch_beside_ids(it, state_machine))
         })?;
         self.bytes -= next.bytes.len();
         Some((replica.next_committed().expect("the log has it"), next.commands))

@@ -4,6 +4,7 @@
 //! frames at the same positions, from the order of commits.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +20,8 @@ pub const MAX_GROUP_WORKERS: usize = 1024;
 /// The most separate spans that one worker holds.
 pub const MAX_HELD_SPANS: usize = 256;
 pub const MAX_CUTS: usize = 64;
+pub const GROUP_HEARTBEAT: Duration = Duration::from_secs(1);
+pub const MAX_GROUP_PATIENCE: Duration = Duration::from_secs(86_400);
 
 /// The positions of the commit with this cursor. [Unordered](crate::Commit::unordered) ones come first.
 pub fn positions_of(cursor: u64) -> Range<FeedPosition> {
@@ -56,13 +59,18 @@ pub enum GroupRequest {
     List { within: Option<Run>, after: Option<GroupName> },
     /// Drops a group and its progress, if it has this [`GroupSummary::born`].
     Forget(GroupName, u64),
+    /// What the voter has seen, and a worker that is about to join has not.
+    Outlook { group: GroupName, patience_beats: u32 },
 }
 
 impl GroupRequest {
     /// A key needs the right to read all IDs that start with this.
     pub fn prefix(&self) -> &str {
         match self {
-            Self::Turn(group, _) | Self::Peek(group) | Self::Forget(group, _) => group.run.prefix(),
+            Self::Turn(group, _)
+            | Self::Peek(group)
+            | Self::Forget(group, _)
+            | Self::Outlook { group, .. } => group.run.prefix(),
             Self::List { within, .. } => within.as_ref().map_or("", Run::prefix),
         }
     }
@@ -78,7 +86,9 @@ impl GroupRequest {
             Self::Turn(group, turn) => {
                 group.is_valid() && turn.done.len() <= MAX_HELD_SPANS && turn.cuts.len() <= MAX_CUTS
             }
-            Self::Peek(group) | Self::Forget(group, _) => group.is_valid(),
+            Self::Peek(group) | Self::Forget(group, _) | Self::Outlook { group, .. } => {
+                group.is_valid()
+            }
             Self::List { after, .. } => after.iter().all(GroupName::is_valid),
         }
     }
@@ -95,6 +105,8 @@ pub struct WorkerTurn {
     pub only_new: bool,
     /// Workers that have had no turn since this log index lose what they hold.
     pub expel_through: u64,
+    /// In turn 0, the positions that the group is known not to need. With `only_new`, no more are passed
+    /// over. Without, a successor log passes over them if its group began there too.
     pub done: Vec<Range<FeedPosition>>,
     /// Asks for what others have lost or left.
     pub takes_back: bool,
@@ -117,6 +129,12 @@ pub enum GroupReply {
         groups: Vec<GroupSummary>,
         more: bool,
     },
+    Outlook {
+        /// The log's index so many heartbeats ago, if it has taken turns ever since. Otherwise 0.
+        expel_through: u64,
+        /// The cursor of the newest commit that this log has adopted from a lost one.
+        newest_inherited: Option<u64>,
+    },
 }
 
 /// A worker's standing after its turn.
@@ -137,6 +155,8 @@ pub struct Lease {
 pub struct GroupProgress {
     /// All below it is done, unless it is held or returned.
     pub frontier: FeedPosition,
+    /// All below it was passed over.
+    pub start: FeedPosition,
     pub workers: u32,
     /// How many of them hold anything.
     pub busy_workers: u32,

@@ -61,6 +61,7 @@ impl Grant {
             | Request::Follow { prefix, .. }
             | Request::FollowWhenNew { prefix, .. }
             | Request::Quotas { prefix }
+            | Request::Damaged { prefix, .. }
             | Request::EvictedRun { prefix, .. }
             | Request::RetiredRuns { prefix, .. } => self.narrow(prefix),
             Request::RunState(run) | Request::ArchivedRun { within: run, .. } => {

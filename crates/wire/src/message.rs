@@ -362,6 +362,12 @@ pub enum Request {
     },
     /// To a server, from an admin.
     StandingOrders,
+    /// Of a page of `List`, the last record and those with a damaged copy. The holder of such a copy has
+    /// the incarnation 0, which no disk has.
+    Damaged {
+        prefix: String,
+        after: Option<ChunkId>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,23 +11,16 @@ The flag is set on the open descriptor for the length of each read, since standa
 
 Python's `upload` reads a path or a plain open file in the same way. Any other object, such as a `GzipFile`, reads through the cache by itself. So its file is hashed through the cache beforehand and directly afterwards, and is refused if the two differ.
 
-**Limits.** Only FUSE was tried, not NFS, SMB or Lustre. A file system that refuses `O_DIRECT` gets the first fix alone. One that answers a direct read from a cache of its own shows nothing of its writer, which is [the case of a writer that pauses](bug-paused-writer.md#why-no-reader-can-tell).
+**Limits.** Only FUSE was tried, not NFS, SMB or Lustre. A file system that answers a direct read from a cache of its own shows nothing of its writer, which is [the case of a writer that pauses](bug-paused-writer.md#why-no-reader-can-tell).
 
 **Cost.** Such a file crosses the network twice, and a third time in `put` of a folder, even if it fits in memory. Direct reads have no read-ahead, so each takes 8 MiB.
 
-## What cannot be fixed
+## With no direct reads
 
-Let a file system refuse `O_DIRECT`, and a viewer on this machine have the file mapped, so that its pages stay cached.
-
-1. The file is finished.
-2. It has the same bytes at first. A writer on the server goes on to fill it through a mapping, which changes no size and no time.
-
-Every reading comes from the viewer's pages, so each call of `put` has the same answer in both. It stores the first, so it stores the second.
-To refuse both, it would have to know that the pages stayed. `mincore` tells that only to those who own the file or may write it, and `/proc` hides other users' mappings. So it would have to refuse every file of another user there, which at a beamline is most.
-
-An independent audit found that this is a cost and no proof: `put` could refuse such files unless the user says that they are finished. That has not been tried.
+If the file system refuses `O_DIRECT`, a viewer's mapping keeps old pages in the cache, and both readings see those. So at the file's end its pages are dropped, and the file is refused if `mincore` says that any has stayed.
+The kernel says so of every file that the user neither owns nor may write. On such a file system those must be piped in.
 
 ## Test
 
 `scripts/repro/file-servers-bytes-are-cached` and `file-servers-bytes-are-mapped`, and `python/tests/test_remote_files.py`. Each was seen to fail without its fix.
-For what stays open, `scripts/repro/file-server-refuses-direct-reads` is expected to fail.
+`scripts/repro/file-server-refuses-direct-reads` has the case with no direct reads.

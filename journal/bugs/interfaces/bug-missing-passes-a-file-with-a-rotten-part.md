@@ -1,4 +1,4 @@
-# `ls --missing` passes a file with a part that has no good copy (open)
+# `ls --missing` passes a file with a part that has no good copy
 
 ## How it showed
 
@@ -6,14 +6,18 @@ Found by an independent test of the command line. `ls --missing` passes a run in
 
 All three copies of one part rot, and `scrub` has told the log so: `status` counts it as lost.
 
-## Cause, by reading
+## Cause
 
 `has_copy` in crates/cli/src/lost_files.rs asks only whether some holder's disk is still in the cluster.
 
 ## Fix
 
-Open. No fix has been tried.
+It first asks the voters which copies under the run are known to be damaged, and counts none of those. That holds for small files too.
+
+## Cost
+
+A new request, and one more pass over the run's records on a voter.
 
 ## Test
 
-`scripts/repro/missing-passes-a-file-with-a-rotten-part` is expected to fail.
+`scripts/repro/missing-passes-a-file-with-a-rotten-part`.

@@ -56,8 +56,7 @@ A pause of more than 2 s looks like the end, as any pause does if the writer clo
 
 On overlayfs, a writer that has only a mapping is not seen if `/proc` hides it, as it does another user's or another container's, or if it hangs with its map locked. Such a file is watched for 2 s, like any whose writers cannot be seen.
 
-If a mapped file has the same numbers as a finished one and is deleted, or its writer has other mounts, its path proves nothing. The finished file is then refused, and must be piped in.
-`scripts/repro/deleted-twin-gets-a-file-refused` is expected to fail.
+If a mapped file has the same numbers as a finished one and is deleted, or its writer has other mounts, its path proves nothing. Root tells a deleted one apart through `/proc/PID/map_files`, as `scripts/repro/deleted-twin-gets-a-file-refused` shows. The kernel tells no other user, so for them the finished file is refused, and must be piped in.
 
 ## Test
 

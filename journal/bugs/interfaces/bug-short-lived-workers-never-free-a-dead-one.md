@@ -1,4 +1,4 @@
-# Short-lived workers never take over a dead worker's frames (open)
+# Short-lived workers never take over a dead worker's frames
 
 ## How it showed
 
@@ -6,14 +6,18 @@ Found by an independent test of series. A killed worker keeps its frames for eve
 
 Workers that do what there is and leave, as batch jobs do. One of them is killed while it holds a frame.
 
-## Cause, by reading
+## Cause
 
 Only a worker that has itself had `patience` heartbeats asks for expulsions, and each begins with none (crates/groups/src/member.rs). The group keeps no count of how long others have seen a worker silent.
 
 ## Fix
 
-Open. No fix has been tried.
+Each voter notes the log's index once a second, and forgets those notes whenever the log can take no turn. A worker asks for the one of `patience` ago, and its first turn expels all who have been silent since. The log's rule is unchanged, and an outage still expels nobody.
+
+## Cost
+
+One more request to join, and up to 1 MB in each voter.
 
 ## Test
 
-`scripts/repro/short-lived-workers-never-free-a-dead-one` is expected to fail.
+`a_newcomer_expels_a_worker_that_was_silent_only_while_the_log_took_turns`, and `scripts/repro/short-lived-workers-never-free-a-dead-one`.

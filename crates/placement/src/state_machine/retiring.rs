@@ -159,7 +159,7 @@ impl StateMachine {
         self.counters.chunks -= removed.chunks;
         self.counters.bytes -= removed.bytes;
         if let Some(archive) = target.archive()
-            && self.may_bring_chunks_back(archive, removed)
+            && self.may_bring_chunks_back(archive, removed, records)?
         {
             self.announce_return(&archive.run, records);
         }
@@ -172,12 +172,31 @@ impl StateMachine {
     }
 
     /// Whether followers of this log may lack chunks that the archive has. Those of a log that is still
-    /// shut will look at every evicted run anyway. The count of evicted chunks proves nothing, since it
-    /// includes those that were retired afterwards.
-    fn may_bring_chunks_back(&self, archive: &Archived, held: Totals) -> bool {
-        self.founding().is_some_and(|it| it.recoveries > 0)
-            && self.recovery_stage() == RecoveryStage::Complete
-            && (held.chunks, held.bytes, held.evicted_chunks) != (archive.chunks, archive.bytes, 0)
+    /// shut will look at every evicted run anyway. The count of evicted chunks includes those that were
+    /// retired afterwards, so it proves nothing once an inner run is retired.
+    fn may_bring_chunks_back(
+        &self,
+        archive: &Archived,
+        held: Totals,
+        records: &impl Records,
+    ) -> io::Result<bool> {
+        if self.founding().is_none_or(|it| it.recoveries == 0)
+            || self.recovery_stage() != RecoveryStage::Complete
+        {
+            return Ok(false);
+        }
+        let known = (
+            held.chunks.wrapping_add(held.evicted_chunks),
+            held.bytes.wrapping_add(held.evicted_bytes),
+        );
+        Ok(match held.evicted_chunks {
+            0 => (held.chunks, held.bytes) != (archive.chunks, archive.bytes),
+            _ if self.edition < Edition::RemembersLosses => true,
+            _ => {
+                known != (archive.chunks, archive.bytes)
+                    || records.has_retired_within(&archive.run)?
+            }
+        })
     }
 }
 

@@ -14,7 +14,9 @@ use super::RecordStore;
 use super::layer::Layer;
 use super::row_cache::RowCache;
 use crate::fingerprint::fingerprint;
-use crate::retirements::{RetirementRows, SHALLOW_NAMES, has_saved_within, saved_milestone};
+use crate::retirements::{
+    RetirementRows, SHALLOW_NAMES, has_saved_retired_within, has_saved_within, saved_milestone,
+};
 use crate::rows::saved_entry;
 use crate::state_machine::links_before;
 use crate::vacancies::Gap;
@@ -33,6 +35,8 @@ pub(super) struct Caches {
     /// Whether a deep run has no chunk and no retirement in it. An ID may lie in 255 runs, and those
     /// within an empty one need no rows.
     empty_runs: RowCache<Box<str>, bool>,
+    /// For a run that is being evicted: whether an inner one is retired.
+    pub retired_within: RowCache<Box<str>, bool>,
     /// Awaited, and in no [`Fetch`] yet, by ID. The rows of all its runs lie side by side.
     wanted: VecDeque<Vec<Row>>,
     pub evictions: u64,
@@ -45,6 +49,7 @@ enum Row {
     Milestone(Box<str>, Option<Milestone>),
     Totals(Box<str>, Totals),
     IsEmpty(Box<str>, bool),
+    HasRetired(Box<str>, bool),
 }
 
 impl Caches {
@@ -56,6 +61,8 @@ impl Caches {
         self.entries.on_saved(|id| layer.get(id, fingerprint(id)).map(Some));
         self.milestones.on_saved(|name| retirements.recent_milestone(name).map(Some));
         self.totals.on_saved(|run| layer.totals.get(run).copied());
+        self.retired_within
+            .on_saved(|run| retirements.has_lately_retired_within(run).then_some(true));
         self.empty_runs.on_saved(|run| {
             (layer.totals.contains_key(run) || retirements.has_recent_within(run)).then_some(false)
         });
@@ -130,6 +137,7 @@ impl Fetch {
                 }
                 Row::Milestone(name, milestone) => *milestone = saved_milestone(table, name)?,
                 Row::Totals(run, totals) => *totals = totals::read_saved(table, run)?,
+                Row::HasRetired(run, has) => *has = has_saved_retired_within(table, run)?,
                 Row::IsEmpty(run, is_empty) => {
                     *is_empty = totals::read_saved(table, run)?.chunks == 0
                         && !has_saved_within(table, run)?
@@ -194,11 +202,24 @@ impl RecordStore {
     pub fn fetch_for(&mut self, command: &Command) -> bool {
         let mut has_all = true;
         command.for_each_id(|id| has_all &= self.fetch(id));
+        if let Command::Retire(order) | Command::Inherit(order) = command
+            && let (run, RunStage::Evicted) = (order.target.name(), order.target.stage())
+            && self.caches.retired_within.get(run).is_none()
+        {
+            has_all = false;
+            if self.caches.retired_within.begin_read(run.into()) {
+                self.caches.wanted.push_back(vec![Row::HasRetired(run.into(), false)]);
+            }
+        }
         has_all
     }
 
-    /// The same, for the links that the rule reads besides, if the command reports packs of a series.
-    pub fn fetch_earlier_links(&mut self, command: &Command, log: &StateMachine) -> bool {
+    /// The same, for what the rule reads beside the IDs: the links before reported packs, or an evicted
+    /// run's inner ones.
+    pub fn fetch_beside_ids(&mut self, command: &Command, log: &StateMachine) -> bool {
+        if matches!(command, Command::Retire(_) | Command::Inherit(_)) {
+            return self.fetch_for(command);
+        }
         let (Command::Claims(batch) | Command::ClaimsEvenIfDraining(batch)) = command else {
             return true;
         };
@@ -262,6 +283,7 @@ impl RecordStore {
             totals.forget_all();
             empty_runs.forget_all();
             *evictions += 1;
+            self.caches.retired_within.forget_all();
         }
     }
 
@@ -284,6 +306,7 @@ impl RecordStore {
                 Row::Entry { id, entry, .. } => self.caches.entries.end_read(id, entry),
                 Row::Milestone(name, milestone) => self.caches.milestones.end_read(name, milestone),
                 Row::Totals(run, totals) => self.caches.totals.end_read(run, totals),
+                Row::HasRetired(run, has) => self.caches.retired_within.end_read(run, has),
                 Row::IsEmpty(run, is_empty) => self.caches.empty_runs.end_read(run, is_empty),
             }
         }

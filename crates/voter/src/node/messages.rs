@@ -327,6 +327,9 @@ impl VoterCore {
             Request::FollowerGroup(GroupRequest::List { .. }) => {
                 return self.queries.await_majority(asker, request);
             }
+            Request::FollowerGroup(GroupRequest::Outlook { patience_beats, .. }) => {
+                return asker.reply(self.group_orders.outlook(patience_beats, &self.applier), net);
+            }
             Request::FollowerGroup(order) => {
                 return self.group_orders.add(asker, order, &mut self.intake, net);
             }
@@ -343,6 +346,7 @@ impl VoterCore {
             | Request::RunState(_)
             | Request::EvictedRun { .. }
             | Request::ArchivedRun { .. }
+            | Request::Damaged { .. }
             | Request::Follow { .. }
             | Request::Drain { .. }
             | Request::FindRetirable(_)

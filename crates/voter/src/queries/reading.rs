@@ -61,6 +61,11 @@ impl QueryBatch {
                 Request::List { prefix, after, limit } => {
                     widen(Scope::List { prefix, after: after.as_ref(), limit: page_limit(*limit) })
                 }
+                Request::Damaged { prefix, after } => widen(Scope::List {
+                    prefix,
+                    after: after.as_ref(),
+                    limit: page_limit(u32::MAX),
+                }),
                 Request::Follow { prefix, from, after } => {
                     let own = knowledge.commit_numbers.clone();
                     widen(Scope::Follow { own, prefix, from: *from, after: after.as_ref() })
@@ -127,6 +132,7 @@ pub(super) fn is_in_memory(records: &RecordStore, request: &Request) -> bool {
 pub(super) fn expected_cost(request: &Request) -> usize {
     match request {
         Request::List { limit, .. } => 1 + page_limit(*limit),
+        Request::Damaged { .. } => page_limit(u32::MAX),
         // Each run takes a seek and a lookup.
         Request::Runs { .. } => 2 * MAX_PAGE_RUNS,
         Request::RetiredRuns { .. } => MAX_PAGE_RETIRED_NAMES,
@@ -248,6 +254,11 @@ fn look_up(
         }
         Request::EvictedRun { prefix, after } if knowledge.knows_every_commit => {
             Reply::EvictedRun(records.evicted_run(prefix, after.as_ref())?)
+        }
+        Request::Damaged { prefix, after } => {
+            *cost += page_limit(u32::MAX);
+            let (records, more) = records.damaged(prefix, after.as_ref(), page_limit(u32::MAX))?;
+            Reply::Listed { records, more }
         }
         Request::ArchivedRun { within, after } => {
             Reply::ArchivedRun(records.archived_run(within, after)?)

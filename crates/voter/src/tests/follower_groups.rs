@@ -67,3 +67,24 @@ fn a_readers_progress_outlasts_snapshots_and_restarts_and_goes_with_its_run() {
     restart_all(cluster);
     (0..5).for_each(|voter| assert_eq!(listed(cluster, voter), 0));
 }
+
+#[test]
+fn a_newcomer_expels_a_worker_that_was_silent_only_while_the_log_took_turns() {
+    let cluster = &mut Cluster::start_with(9, 3, 600 * SECOND);
+    let dead = WorkerTurn { worker: 1, ..WorkerTurn::default() };
+    turn(cluster, 0, &dead);
+    let join = |cluster: &mut Cluster, worker| {
+        let outlook = ask(cluster, 0, GroupRequest::Outlook { group: group(), patience_beats: 10 });
+        let Reply::FollowerGroup(GroupReply::Outlook { expel_through, .. }) = outlook else {
+            panic!()
+        };
+        turn(cluster, 0, &WorkerTurn { worker, expel_through, ..dead.clone() }).progress.workers
+    };
+    (1..4).for_each(|voter| cluster.stop_voter(voter));
+    cluster.run(15 * SECOND);
+    (1..4).for_each(|voter| cluster.open_voter(voter));
+    cluster.run(5 * SECOND);
+    assert_eq!(join(cluster, 2), 2);
+    cluster.run(13 * SECOND);
+    assert_eq!(join(cluster, 3), 1);
+}

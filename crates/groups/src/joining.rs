@@ -1,0 +1,52 @@
+//! What a worker finds out before its first turn.
+
+use chunkcast_client::{Client, Commit, Cursor, Error as ClusterError};
+use chunkcast_wire::{FeedPosition, Founding, GroupName, GroupReply, positions_of};
+
+use crate::Error;
+use crate::member::Member;
+
+/// Returns whether a group of new commits will be dealt older ones too. `recover` may have lost a group
+/// of its name, and no one can tell which of the chunks that it adopted had been dealt.
+pub(crate) async fn prepare(
+    client: &Client,
+    group: &GroupName,
+    only_new: bool,
+    member: &mut Member,
+) -> Result<bool, Error> {
+    let successor = client.founding().filter(|it| only_new && it.recoveries > 0);
+    let is_it = |other: &GroupName| (&other.run, &other.name) == (&group.run, &group.name);
+    let mut first = None;
+    if successor.is_some()
+        && !crate::list(client, Some(&group.run)).await?.iter().any(|it| is_it(&it.group))
+    {
+        first = first_commit_in_a_successor(client, group).await?;
+    }
+    let GroupReply::Outlook { expel_through, newest_inherited } =
+        client.ask_about_group(member.outlook()).await?
+    else {
+        return Err(ClusterError::Unavailable.into());
+    };
+    let inherited = newest_inherited.max(successor.map(Founding::first_cursor));
+    let latest_start = first.filter(|&(cursor, _)| Some(cursor) <= inherited).map(|it| it.1);
+    member.prepare(expel_through, latest_start);
+    Ok(latest_start.is_some())
+}
+
+/// Its cursor and position. The run's earlier commits come from a table, so any lost group is younger.
+async fn first_commit_in_a_successor(
+    client: &Client,
+    group: &GroupName,
+) -> Result<Option<(u64, FeedPosition)>, Error> {
+    let mut follower = client.follow(group.run.prefix(), Cursor::Oldest).with_lost_runs_first();
+    while !follower.is_caught_up() {
+        for Commit { cursor, .. } in follower.next_batch().await? {
+            if cursor == 0 {
+                return Ok(Some((0, 0)));
+            } else if !Commit::is_unordered_cursor(cursor) && Founding::cursor_base_of(cursor) > 0 {
+                return Ok(Some((cursor, positions_of(cursor).start)));
+            }
+        }
+    }
+    Ok(None)
+}
