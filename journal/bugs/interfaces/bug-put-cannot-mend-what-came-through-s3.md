@@ -22,4 +22,4 @@ Such a put first waits for the lost chunk, and may read the new parts back sever
 
 ## Test
 
-`scripts/repro/put-cannot-mend-what-came-through-s3`.
+`scripts/repro/put-cannot-mend-what-came-through-s3`, and `put-cannot-mend-a-lost-manifest` beside it.
