@@ -1,8 +1,9 @@
 /* The C interface of chunkcast. chunkcast.hpp wraps it for C++.
  *
  * Threads may share a client. Strings are UTF-8, end with a zero byte, and are copied. A function
- * writes its results only if it returns CHUNKCAST_OK. The library installs no signal handler, and its
- * threads block signals. After fork, the child gets CHUNKCAST_BAD_INPUT from its parent's handles.
+ * writes its results only if it returns CHUNKCAST_OK, but a failed read may have used its buffer.
+ * The library installs no signal handler, and its threads block signals.
+ * After fork, the child gets CHUNKCAST_BAD_INPUT from its parent's handles.
  */
 #ifndef CHUNKCAST_H
 #define CHUNKCAST_H

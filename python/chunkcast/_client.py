@@ -46,7 +46,7 @@ class Client:
 
     A pickled client holds its settings and the path of its key, never the key itself, so it can be
     sent to the workers of dask or multiprocessing. A copy connects at its first call. The clients
-    in a process share one connection, if they differ in nothing but their timeouts.
+    in a process share one connection, if they have no rate limit and differ only in timeouts.
 
     Calls retry by themselves until their timeout, release the GIL, and answer Ctrl-C.
 

@@ -36,7 +36,7 @@ class Sealed(Error):
 
 
 class OverQuota(Error):
-    """The ID is new, and its bytes would exceed a quota. Nothing was stored."""
+    """The ID is new, and its bytes would exceed a quota. Nothing was stored under it."""
 
 
 class Malformed(Error):
