@@ -381,7 +381,7 @@ Two scenarios did not get through their faults. `new-runs-during-recover` met [a
 | D7 | **2** | `multicast` and `recover-on-both-sides`: a writer of frames got none through for over 4 s after a power cut; see below |
 | D7 | **1** | `strangers`, by a fault of the judge, which is unchanged. The client writes every 2 s, and its one write in that span was rightly told `retired` |
 | B10 | **26** | `multicast-minority` and `upgrade`: nine chunks that were committed at a cut and [never acknowledged](../bugs/consensus/bug-unacknowledged-chunk-in-a-minority.md) |
-| B10 | **1** | `overloaded-readers`: `unavailable` for an acknowledged chunk, to a reader that [asks for many times what its link carries](../bugs/transport/bug-overloaded-reader-is-told-unavailable.md#still-open) |
+| B10 | **1** | `overloaded-readers`: `unavailable` for an acknowledged chunk, to a reader that [asks for many times what its link carries](../bugs/transport/bug-overloaded-reader-is-told-unavailable.md) |
 | B10 | **4** | `seven-voters` and `restored-voters-and-an-emptied-holder`: reads of acknowledged chunks said `busy` after 2 s, on full cores. One client had stalled for 1.9 s. The other had for 0.5 s, while all voters were paused, so its cause is not proved |
 | B11 | **4** | `starved`: new clients were told `no-majority`, [as when voters give no sign for 1.4 s](../bugs/consensus/bug-slow-majority-or-none.md) |
 | D6, D15 | **23, 129** | Late answers in eight scenarios, all in the processes that make a client for each call. Wherever it was looked up, the cores were idle for at most 0.2%, and those processes stalled for up to 5 s |

@@ -21,9 +21,7 @@ def trust_old_disks(cluster: Cluster, resumes: bool) -> str:
     for n in OLD:
         shutil.rmtree(cluster.data(n))
         (cluster.dir / f"backup-{n}").rename(cluster.data(n))
-        cluster.spawn(
-            f"server-{n}", [BINARY, "server", cluster.config(n), "--trust-disk"]
-        )
+        cluster.spawn(f"server-{n}", [BINARY, "server", cluster.config(n), "--trust-disk"])
     if resumes:
         within(20, lambda: cluster.status().get("leader"))
         cluster.cli("resume", "--yes")
