@@ -14,18 +14,19 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A hung archive stopped reads of the others](archive/bug-hung-archive-stops-reads-of-other-archives.md)
 - [A killed `archive` filled its disk](archive/bug-killed-archive-fills-its-disk.md)
 - [A new archive hid chunks that `recover` had lost](archive/bug-new-archive-hides-chunks-that-recover-lost.md)
-- [A pack that returns after its run was archived cannot enter the archive (open)](archive/bug-returned-pack-and-archives.md)
-- [A retired file without its parts stops `archived unpack` (open)](archive/bug-half-dropped-retired-file-stops-unpack.md)
+- [A pack that returns after its run was archived cannot enter the archive](archive/bug-returned-pack-and-archives.md)
+- [A retired file without its parts stopped `archived unpack`](archive/bug-half-dropped-retired-file-stops-unpack.md)
 - [A second `archive` dropped a retired inner run](archive/bug-second-archive-drops-a-retired-inner-run.md)
 - [A second `recover` evicted new chunks](archive/bug-second-recover-evicts-new-chunks.md)
-- [After `recover`, an eviction leaves unexplained copies on a server that was killed (open)](archive/bug-eviction-after-recover-leaves-unexplained-copies.md)
-- [After `recover`, batches of `follow` never pass an evicted run (open)](archive/bug-batches-never-pass-an-evicted-run.md)
-- [An archive can still go beneath a missing mount (open)](archive/bug-archive-still-goes-beneath-a-mount-that-has-served.md)
+- [After `recover`, an eviction leaves unexplained copies on a server that was killed](archive/bug-eviction-after-recover-leaves-unexplained-copies.md)
+- [After `recover`, batches of `follow` never pass an evicted run (partly open)](archive/bug-batches-never-pass-an-evicted-run.md)
+- [An archive still went beneath a mount that had served](archive/bug-archive-still-goes-beneath-a-mount-that-has-served.md)
+- [An archive that was out of reach kept unrelated parts from being retired](archive/bug-dead-archive-keeps-parts-from-being-retired.md)
 - [An archive was made beneath a missing mount](archive/bug-archive-beneath-a-missing-mount.md)
 - [An archive was open to every account](archive/bug-archive-is-open-to-every-account.md)
 - [An evicted run's only copy can rot unnoticed (open)](archive/bug-rotten-archive-goes-unnoticed.md)
 - [An eviction changed the answers about inner runs](archive/bug-eviction-changes-answers-about-inner-runs.md)
-- [An eviction deals a finished series again (open)](archive/bug-eviction-deals-a-finished-series-again.md)
+- [An eviction deals a finished series again (partly open)](archive/bug-eviction-deals-a-finished-series-again.md)
 - [An eviction deleted a late server's last copies](archive/bug-eviction-deletes-a-late-servers-last-copies.md)
 - [An open series denied frames that an eviction had brought back](archive/bug-open-series-denies-frames-that-evict-brought-back.md)
 - [An overtaken `archive` took over an evicted run](archive/bug-overtaken-archive-takes-over-an-evicted-run.md)
@@ -36,6 +37,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [Small ranges of an evicted run took gigabytes](archive/bug-s3-small-ranges-of-an-evicted-run-exhaust-memory.md)
 - [`archive` hid another cluster's archive](archive/bug-archive-hides-another-clusters-archive.md)
 - [`archive` needed hard links](archive/bug-archive-needs-hard-links.md)
+- [`archive` took a symbolic link for a copy](archive/bug-archive-takes-a-link-for-a-copy.md)
 - [`archive` waited for ever for a place that hung](archive/bug-archive-waits-for-ever.md)
 - [`archived get` wrote part of a file](archive/bug-archived-get-writes-part-of-a-file.md)
 - [`archived unpack` left empty files after a power cut](archive/bug-unpack-leaves-empty-files-after-a-power-cut.md)
@@ -46,7 +48,9 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [`evict` verified the page cache](archive/bug-evict-verifies-the-page-cache.md)
 - [`runs` gave an inner run its outer run's name](archive/bug-runs-gives-an-inner-run-its-outer-runs-name.md)
 - [`tier` evicted fresh runs after an upgrade](archive/bug-tier-evicts-fresh-runs-after-an-upgrade.md)
+- [`tier` never freed the runs of a dead archive](archive/bug-tier-never-frees-runs-of-a-dead-archive.md)
 - [`tier` sealed a run during an outage](archive/bug-tier-seals-a-run-during-an-outage.md)
+- [`tier` sealed a series that waited for its quota](archive/bug-tier-seals-a-series-that-waits-for-its-quota.md)
 
 ## Consensus
 
@@ -74,20 +78,20 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A voter that missed half a minute of log had to copy the whole table](consensus/bug-54-returned-voter-stalls-the-majority.md)
 - [A voter that was only cut off lost its seat, with no successor](consensus/bug-cut-off-voter-loses-its-seat.md)
 - [A voter that went back without starting lost commits](consensus/bug-resumed-voter.md)
-- [A voter whose disk hangs keeps its readers (open)](consensus/bug-hung-voter-keeps-its-readers.md)
+- [A voter whose disk hung kept its readers](consensus/bug-hung-voter-keeps-its-readers.md)
 - [A voter with a bad sector in its table was never replaced](consensus/bug-58-voter-table-bad-sector.md)
 - [After a `chown`, a voter's folder passes for a copy](consensus/bug-chown-passes-for-a-copy.md)
 - [After a power cut, voters waited 3.5 s for a wiped one](consensus/bug-slow-restart-beside-a-wiped-voter.md)
 - [After a restore, a voter that got its own folder back denied chunks](consensus/bug-two-leaders-after-a-restore.md)
 - [After a wrong `--trust-disk`, the voters that returned reopened the log](consensus/bug-two-leaders-after-wrong-trust.md)
 - [An old folder with a former seat stayed silent](consensus/bug-old-folder-with-a-former-seat-stays-silent.md)
-- [Another container's server makes a restart pass for a reboot (open)](consensus/bug-other-containers-server-voids-a-restart.md)
+- [Another container's server makes a restart pass for a reboot](consensus/bug-other-containers-server-voids-a-restart.md)
 - [Bug 76: a majority behind slow links was called `no-majority`](consensus/bug-76-no-majority-behind-slow-voters.md)
 - [Bug 77: a cluster that was short of processor time said `no-majority` and `unavailable`, and collapsed](consensus/bug-77-starved-host-says-no-majority.md)
 - [Claims used up the log's reserve before the leader rationed it](consensus/bug-claims-outrun-the-rationing.md)
-- [Drained servers that are gone hold up a roll call (open)](consensus/bug-drained-servers-hold-up-a-roll-call.md)
+- [Drained servers that are gone hold up a roll call](consensus/bug-drained-servers-hold-up-a-roll-call.md)
 - [Equally starved voters handed the lead over](consensus/bug-starved-voters-hand-over.md)
-- [Former voters that are restored from a backup open a second log (open)](consensus/bug-restored-former-voters-revive-the-old-log.md)
+- [Former voters that are restored from a backup open a second log](consensus/bug-restored-former-voters-revive-the-old-log.md)
 - [Founders with different cluster files kept different tables](consensus/bug-founders-with-different-files-diverge.md)
 - [Healing stopped while the voters were full](consensus/bug-09-no-healing-while-voters-full.md)
 - [Nothing noticed that the log had gone back](consensus/bug-03-the-log-went-back.md)
@@ -101,16 +105,18 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [Two old voter disks made the log forget chunks](consensus/bug-02-two-old-voter-disks.md)
 - [Two voters were a majority while the fourth was given a new seat](consensus/bug-reseating-leaves-two-a-majority.md)
 - [Voters of two histories passed for a majority, and `status` said `busy` for good](consensus/bug-diverged-voters-pass-for-a-majority.md)
+- [Voters that all missed a file were never replaced](consensus/bug-damaged-voters-are-never-replaced-if-all-are.md)
 - [Voters that returned to three resumed ones denied chunks](consensus/bug-return-to-three-resumed-voters.md)
 - [With a low limit on open files, the stores took the voter's descriptors](consensus/bug-stores-take-the-voters-descriptors.md)
 - [With a rack off, one dead disk stops all writes](consensus/bug-copysets-need-every-voters-store.md)
 - [With no leader, running servers were called down, and too many voters were blamed](consensus/bug-untrue-words-with-no-leader.md)
-- [`scrub` passes voters that cannot restart (open)](consensus/bug-scrub-passes-voters-that-cannot-restart.md)
-- [`status` says `healthy` of three voters that are all needed (open)](consensus/bug-healthy-though-all-three-voters-are-needed.md)
+- [Writes said `no-majority` while restarted voters listened](consensus/bug-listening-voters-say-no-majority.md)
+- [`scrub` passes voters that cannot restart](consensus/bug-scrub-passes-voters-that-cannot-restart.md)
+- [`status` says `healthy` of three voters that are all needed](consensus/bug-healthy-though-all-three-voters-are-needed.md)
 
 ## Interfaces
 
-- [A Rust follower of new chunks misses some if its first call is cancelled (open)](interfaces/bug-cancelled-follower-of-new-chunks-misses-some.md)
+- [A Rust follower of new chunks misses some if its first call is cancelled](interfaces/bug-cancelled-follower-of-new-chunks-misses-some.md)
 - [A bucket in the host's name bound the wrong ID](interfaces/bug-s3-bucket-in-the-hosts-name.md)
 - [A buffered writer in a minority handed its frames back as `busy`](interfaces/bug-last-try-says-busy.md)
 - [A call outlived its timeout while it waited for its turn](interfaces/bug-59-call-outlives-its-timeout.md)
@@ -122,14 +128,15 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A file that had lost its part list could not be retired](interfaces/bug-file-with-no-part-list-stays.md)
 - [A file that was being written through a mapping got no wait](interfaces/bug-mapped-writer-gets-no-wait.md)
 - [A file was called stored although a part had been retired during its upload](interfaces/bug-part-retired-during-its-upload.md)
-- [A follower drops good frames beside a malformed pack (open)](interfaces/bug-follower-drops-good-frames-beside-a-malformed-pack.md)
+- [A follower drops good frames beside a malformed pack](interfaces/bug-follower-drops-good-frames-beside-a-malformed-pack.md)
 - [A form's file was stored under the name `${filename}`](interfaces/bug-48-form-ignores-filename.md)
-- [A gateway with no free descriptor drops all its access keys (open)](interfaces/bug-s3-drops-all-keys-at-its-descriptor-limit.md)
+- [A gateway with no free descriptor drops all its access keys](interfaces/bug-s3-drops-all-keys-at-its-descriptor-limit.md)
 - [A group of followers passed over frames, or could not be joined](interfaces/bug-groups-pass-over-frames.md)
 - [A group's last worker did not wait for a late frame](interfaces/bug-worker-ends-without-waiting-for-a-late-frame.md)
+- [A hangup killed a receiver, and its unit left it down](interfaces/bug-hangup-kills-a-receiver.md)
 - [A killed receiver lost the images of its last second](interfaces/bug-41-unspooled-images.md)
 - [A large file was acknowledged with holders that had long been dead](interfaces/bug-large-file-acknowledged-with-long-dead-holders.md)
-- [A late frame's writer must read the rest of its block (open)](interfaces/bug-late-frame-must-read-its-whole-block.md)
+- [A late frame's writer must read the rest of its block](interfaces/bug-late-frame-must-read-its-whole-block.md)
 - [A late mount hid spooled images](interfaces/bug-late-mount-hides-spooled-images.md)
 - [A limited key was not shown all its runs, quotas and groups](interfaces/bug-limited-keys-miss-their-own.md)
 - [A line with no secret got the gateway's own rights](interfaces/bug-s3-line-without-a-secret-gets-all-rights.md)
@@ -137,18 +144,22 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A log that hung stopped a receiver](interfaces/bug-hung-log-stops-a-receiver.md)
 - [A malformed pack kept a group from ending](interfaces/bug-malformed-pack-keeps-a-group-from-ending.md)
 - [A minority cannot read evicted runs, or many frames of a series (open)](interfaces/bug-minority-serves-only-plain-chunks.md)
-- [A power cut just after `configure` loses the servers' files and keys (open)](interfaces/bug-early-power-cut-loses-the-servers-files.md)
+- [A power cut just after `configure` loses the servers' files and keys](interfaces/bug-early-power-cut-loses-the-servers-files.md)
 - [A power cut lost seconds of the spool](interfaces/bug-power-cut-loses-seconds-of-the-spool.md)
 - [A presigned form could last for ten years](interfaces/bug-s3-form-outlasts-seven-days.md)
 - [A receiver gave up messages that its spool had failed to sync](interfaces/bug-spool-that-fails-to-sync.md)
-- [A receiver reads on past its `--series` (open)](interfaces/bug-receiver-reads-on-past-its-last-series.md)
+- [A receiver missed the pauses of a detector with no ping](interfaces/bug-older-zeromq-keeps-a-receiver-reading.md)
+- [A receiver reads on past its `--series`](interfaces/bug-receiver-reads-on-past-its-last-series.md)
 - [A receiver stayed down if its address came late](interfaces/bug-receiver-stays-down-after-a-late-address.md)
-- [A receiver that is stopping takes a cut link for a pause (open)](interfaces/bug-stop-takes-a-cut-link-for-a-pause.md)
+- [A receiver that is dealt no message never ends (open)](interfaces/bug-idle-receiver-never-ends.md)
+- [A receiver that is stopping takes a cut link for a pause](interfaces/bug-stop-takes-a-cut-link-for-a-pause.md)
 - [A receiver that was killed beside a hung disk kept its share of the frames](interfaces/bug-killed-receiver-keeps-its-share.md)
 - [A receiver that was short of processor time spooled images seconds late](interfaces/bug-starved-receiver-spools-late.md)
 - [A receiver that was told to stop first sent its whole spool](interfaces/bug-stop-waits-for-the-spool.md)
 - [A receiver took another detector's spool](interfaces/bug-receiver-takes-another-detectors-spool.md)
-- [A receiver's clean restart can split a series, or leave it with no verdict (open)](interfaces/bug-clean-restart-spoils-a-verdict.md)
+- [A receiver with a new run called a whole series incomplete](interfaces/bug-new-run-calls-a-whole-series-incomplete.md)
+- [A receiver with a new run mixed two series, and left no mark](interfaces/bug-new-run-mixes-two-series-unmarked.md)
+- [A receiver's clean restart can split a series, or leave it with no verdict](interfaces/bug-clean-restart-spoils-a-verdict.md)
 - [A removed access key outlived an unreadable file](interfaces/bug-s3-removed-key-outlives-an-unreadable-file.md)
 - [A replay used up a quota](interfaces/bug-replay-uses-up-the-quota.md)
 - [A retired file was a folder on a mount](interfaces/bug-retired-file-is-a-folder-on-a-mount.md)
@@ -158,7 +169,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A sealed series lent its verdict to a new one of the same name](interfaces/bug-sealed-series-takes-a-new-ones-verdict.md)
 - [A sealed series refused retries of stored frames](interfaces/bug-sealed-series-refuses-retries.md)
 - [A second lost series raised no alert](interfaces/bug-second-lost-series-raises-no-alert.md)
-- [A sender's heartbeats keep a receiver from stopping (open)](interfaces/bug-heartbeats-keep-a-receiver-from-stopping.md)
+- [A sender's heartbeats keep a receiver from stopping](interfaces/bug-heartbeats-keep-a-receiver-from-stopping.md)
 - [A series said `busy` for too long in a minority](interfaces/bug-series-says-busy-in-a-minority.md)
 - [A series that awaited its trigger was called incomplete](interfaces/bug-armed-series-is-given-up.md)
 - [A series that was copied through S3 denied its large frames](interfaces/bug-s3-copy-of-a-series-loses-large-frames.md)
@@ -166,48 +177,53 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A series that was sealed midway got no verdict](interfaces/bug-series-sealed-midway-gets-no-verdict.md)
 - [A series was called complete before its spooled messages were read](interfaces/bug-series-is-judged-before-its-spooled-messages.md)
 - [A series with no `end` got no verdict if the next one was short](interfaces/bug-aborted-series-gets-no-verdict.md)
-- [A series' metadata loses integers of over 64 bits (open)](interfaces/bug-metadata-loses-large-integers.md)
+- [A series' metadata loses integers of over 64 bits](interfaces/bug-metadata-loses-large-integers.md)
 - [A series' pack waits for room although its frames would fit (open)](interfaces/bug-pack-waits-for-room-that-frames-have.md)
 - [A series' replay said `unavailable` in a minority](interfaces/bug-replay-says-unavailable-in-a-minority.md)
 - [A shared writer's `flush` succeeded for frames that had failed](interfaces/bug-shared-writers-flush-says-ok-for-lost-frames.md)
-- [A short pause of the servers fails a series' frames (open)](interfaces/bug-short-pause-fails-a-series-frames.md)
+- [A short pause of the servers fails a series' frames](interfaces/bug-short-pause-fails-a-series-frames.md)
+- [A short series that stayed in the spool raised no alert](interfaces/bug-short-series-in-the-spool-raises-no-alert.md)
 - [A short series that was evicted made every later receiver exit 4](interfaces/bug-evicted-series-fails-every-later-receiver.md)
 - [A spool disk that hung stopped a receiver](interfaces/bug-hung-spool-stops-a-receiver.md)
 - [A spool that was slow to open split a Stream V1 series](interfaces/bug-slow-spool-splits-a-v1-series.md)
 - [A stalled receiver left a slow stream with messages queued](interfaces/bug-stalled-receiver-leaves-a-slow-stream-at-once.md)
 - [A step of the clock kept the receiver from its detector](interfaces/bug-clock-step-keeps-a-receiver-from-its-detector.md)
 - [A stop beside a full spool lost all that was in memory](interfaces/bug-stop-beside-a-full-spool-loses-memory.md)
+- [A stop between two series dropped the second](interfaces/bug-stop-between-series-drops-the-next.md)
 - [A stopped worker fed its command a part of a frame](interfaces/bug-stopped-worker-feeds-its-command-part-of-a-frame.md)
 - [A stopping receiver called a series incomplete, and then completed it](interfaces/bug-stale-last-verdict.md)
 - [A stored file was refused by a seal or a quota](interfaces/bug-stored-file-is-refused-by-a-seal-or-quota.md)
 - [A stray message split the next Stream V1 series](interfaces/bug-stray-message-splits-the-next-v1-series.md)
 - [A transaction of fsspec stored half a file](interfaces/bug-transaction-stores-half-a-file.md)
-- [A worker is dealt `series.end` as if it were a frame (open)](interfaces/bug-worker-is-dealt-a-series-end.md)
-- [A worker is told that it was taken for dead when its run becomes a series (open)](interfaces/bug-worker-is-told-it-was-dead-when-a-series-begins.md)
+- [A worker is dealt `series.end` as if it were a frame](interfaces/bug-worker-is-dealt-a-series-end.md)
+- [A worker is told that it was taken for dead when its run becomes a series](interfaces/bug-worker-is-told-it-was-dead-when-a-series-begins.md)
 - [A worker that was polled once a second never ended](interfaces/bug-polled-worker-never-ends.md)
-- [A worker's `poll` outlasts its timeout (open)](interfaces/bug-worker-poll-outlasts-its-timeout.md)
-- [After a cut, a series' follower withholds frames until the detector stops (open)](interfaces/bug-live-follower-never-rereads-a-failed-block.md)
+- [A worker's `patience` does not protect its own frames (open)](interfaces/bug-workers-patience-is-not-its-own.md)
+- [A worker's `poll` outlasts its timeout](interfaces/bug-worker-poll-outlasts-its-timeout.md)
+- [After a cut, a series' follower withholds frames until the detector stops](interfaces/bug-live-follower-never-rereads-a-failed-block.md)
 - [After one protocol error the receiver never connected again](interfaces/bug-40-receiver-never-reconnects.md)
 - [An aborted upload took its key](interfaces/bug-s3-aborted-upload-takes-its-key.md)
+- [An answer within an image kept a receiver from stopping](interfaces/bug-pong-within-an-image-keeps-a-receiver.md)
 - [An idle receiver read a series' `start` again and again](interfaces/bug-short-series-is-read-again.md)
 - [An outage ended a series' followers early](interfaces/bug-outage-ends-series-followers-early.md)
 - [An overloaded series' writer stopped acknowledging](interfaces/bug-overloaded-series-writer-collapses.md)
 - [An s3fs-fuse mount showed a folder as an empty file](interfaces/bug-s3-mount-shows-a-folder-as-an-empty-file.md)
 - [An upload got `QuotaExceeded` and was stored](interfaces/bug-s3-stores-an-upload-that-it-refuses.md)
 - [An upload that got 412 changed an object's parts](interfaces/bug-s3-refused-upload-changes-an-objects-parts.md)
+- [An upload with no metadata erased that of a rival](interfaces/bug-s3-plain-upload-erases-a-rivals-metadata.md)
 - [Any local account could read the receiver's spool](interfaces/bug-35-spool-readable-by-any-user.md)
 - [Behind a TLS proxy, boto3's uploads got 411](interfaces/bug-50-streamed-uploads.md)
-- [Ctrl-C during `get` leaves half-written hidden files (open)](interfaces/bug-ctrl-c-leaves-half-files-in-the-folder.md)
+- [Ctrl-C during `get` leaves half-written hidden files](interfaces/bug-ctrl-c-leaves-half-files-in-the-folder.md)
 - [Ctrl-C in `close()` lost the frames that it was handing back](interfaces/bug-47-ctrl-c-loses-failed-frames.md)
 - [Files that had lost a part passed every check after `recover`](interfaces/bug-25-files-with-lost-parts.md)
 - [Frames of a series waited for others](interfaces/bug-series-frames-wait-for-others.md)
 - [Frames that were told `over-quota` were stored](interfaces/bug-refused-frames-are-stored.md)
-- [In a minority, a GET of a plain object's first part gets 503 (open)](interfaces/bug-s3-part-read-fails-in-a-minority.md)
+- [In a minority, a GET of a plain object's first part gets 503](interfaces/bug-s3-part-read-fails-in-a-minority.md)
 - [Messages of an evicted series stopped the receiver](interfaces/bug-evicted-series-wedges-receiver.md)
 - [Metadata changed after its acknowledgement](interfaces/bug-s3-metadata-changes-after-its-acknowledgement.md)
 - [Metadata that could not be read counted as none](interfaces/bug-s3-hides-metadata-it-cannot-read.md)
 - [NXmx files were wrong, and the export exited 0](interfaces/bug-nxmx-has-wrong-geometry.md)
-- [No alert pages while the log waits for an operator (open)](interfaces/bug-nothing-pages-while-the-log-refuses-writes.md)
+- [No alert pages while the log waits for an operator](interfaces/bug-nothing-pages-while-the-log-refuses-writes.md)
 - [No bug: `status` says `healthy` while a large file lacks a part](interfaces/bug-healthy-with-a-lost-part.md)
 - [One bad file kept the whole spool shut](interfaces/bug-one-bad-file-shuts-the-spool.md)
 - [One dead server of three ended a series' followers early](interfaces/bug-one-dead-server-ends-series-followers-early.md)
@@ -218,36 +234,36 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [Python exited with 0 and dropped a writer's frames in silence](interfaces/bug-46-exit-drops-frames.md)
 - [Python's `download` replaced links and pipes, and opened private files](interfaces/bug-download-replaces-links-and-pipes.md)
 - [S3 refused the retry of a multipart upload in a sealed run](interfaces/bug-s3-refuses-retries-when-sealed-or-at-quota.md)
-- [Short-lived workers never take over a dead worker's frames (open)](interfaces/bug-short-lived-workers-never-free-a-dead-one.md)
+- [Short-lived workers never take over a dead worker's frames](interfaces/bug-short-lived-workers-never-free-a-dead-one.md)
 - [Stream V1 images joined the wrong series, or none](interfaces/bug-stream-v1-joins-the-wrong-series.md)
 - [The Rust client's defaults ended it on a unicast cluster](interfaces/bug-63-default-client-without-multicast.md)
 - [The gateway answered 200 to writes that it did not carry out](interfaces/bug-44-s3-ignored-requests.md)
-- [The gateway takes a list in `If-Match` for one tag (open)](interfaces/bug-s3-if-match-list-gets-412.md)
+- [The gateway takes a list in `If-Match` for one tag](interfaces/bug-s3-if-match-list-gets-412.md)
 - [The receiver never found a detector that had lost power](interfaces/bug-receiver-is-deaf-after-a-detectors-power-cut.md)
-- [The same bytes do not mend a lost file that came by a multipart upload (open)](interfaces/bug-put-cannot-mend-what-came-through-s3.md)
+- [The same bytes do not mend a lost file that came by a multipart upload](interfaces/bug-put-cannot-mend-what-came-through-s3.md)
 - [Two answers of the S3 gateway were not well-formed XML](interfaces/bug-s3-malformed-xml.md)
-- [Two receivers send one spool, and one reports stored messages as lost (open)](interfaces/bug-two-receivers-send-one-spool.md)
+- [Two receivers send one spool, and one reports stored messages as lost](interfaces/bug-two-receivers-send-one-spool.md)
 - [Uploads got 200 and lost their metadata](interfaces/bug-s3-acknowledges-metadata-that-it-drops.md)
-- [Uploads that a quota refuses use it up (open)](interfaces/bug-s3-refused-uploads-use-up-the-quota.md)
+- [Uploads that a quota refuses use it up](interfaces/bug-s3-refused-uploads-use-up-the-quota.md)
 - [Valid form uploads got 400](interfaces/bug-49-form-refuses-binary-files.md)
 - [While the log waited for servers, the client's error did not say so](interfaces/bug-errors-name-no-command.md)
-- [With Signature Version 2, the body's SHA-256 is not checked (open)](interfaces/bug-s3-version-2-ignores-the-bodys-sha256.md)
+- [With Signature Version 2, the body's SHA-256 is not checked](interfaces/bug-s3-version-2-ignores-the-bodys-sha256.md)
 - [With two threads on one Python writer, `flush()` returned with nothing stored](interfaces/bug-38-shared-flush-says-saved.md)
 - [`follow` gave only part of a run, and saved cursors expired](interfaces/bug-follow-forgets.md)
 - [`get -o /dev/stdout >> FILE` wiped the file](interfaces/bug-get-to-stdout-wipes-an-appended-file.md)
 - [`get -r` merged files that differ in case](interfaces/bug-get-merges-files-that-differ-in-case.md)
-- [`get -r` never gets past a chunk with no good copy (open)](interfaces/bug-get-of-a-run-stops-at-a-lost-chunk.md)
+- [`get -r` never gets past a chunk with no good copy](interfaces/bug-get-of-a-run-stops-at-a-lost-chunk.md)
 - [`get -r` wrote one scan over another through a link](interfaces/bug-get-of-a-run-writes-two-ids-to-one-file.md)
 - [`get` of a run stopped at `a` and `a/b`, and did not sync its folders](interfaces/bug-get-of-a-run.md)
-- [`groups` shows returned work for a group that has finished (open)](interfaces/bug-finished-group-shows-returned-work.md)
+- [`groups` shows returned work for a group that has finished](interfaces/bug-finished-group-shows-returned-work.md)
 - [`ls --missing --pattern` passed a run that lacked a whole series](interfaces/bug-pattern-hides-an-absent-series.md)
 - [`ls --missing` made up gaps from a conflict](interfaces/bug-missing-makes-up-gaps-from-a-conflict.md)
 - [`ls --missing` passed a grid scan that lacked frames](interfaces/bug-36-gaps-in-a-grid.md)
 - [`ls --missing` passed a scan with one frame](interfaces/bug-missing-passes-a-scan-with-one-frame.md)
-- [`ls --missing` passes a file with a part that has no good copy (open)](interfaces/bug-missing-passes-a-file-with-a-rotten-part.md)
-- [`ls --missing` passes a run whose inner series has gaps (open)](interfaces/bug-outer-run-hides-gaps-of-a-series.md)
+- [`ls --missing` passes a file with a part that has no good copy](interfaces/bug-missing-passes-a-file-with-a-rotten-part.md)
+- [`ls --missing` passes a run whose inner series has gaps](interfaces/bug-outer-run-hides-gaps-of-a-series.md)
 - [`open_array` gave the frames of two series as one](interfaces/bug-45-array-mixes-two-series.md)
-- [`put --rate-limit` of one large file says `busy` (open)](interfaces/bug-rate-limited-put-of-one-file-says-busy.md)
+- [`put --rate-limit` of one large file says `busy`](interfaces/bug-rate-limited-put-of-one-file-says-busy.md)
 - [`put` of a changing file stored bytes that it never held](interfaces/bug-39-put-of-a-changing-file.md)
 - [`put` of a folder panicked under limits that f7c1d65 had fitted](interfaces/bug-folder-jobs-exceed-ulimit.md)
 - [`put` of a folder started over each time](interfaces/bug-51-folder-put-never-resumes.md)
@@ -256,16 +272,16 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [`rsync --delete` from a mount deleted the mirror of a retired run](interfaces/bug-rsync-from-an-s3-mount-deletes-a-retired-run.md)
 - [`series put -` dropped a second of whole frames](interfaces/bug-stopped-series-put-drops-held-frames.md)
 - [`series put` kept part of a file that it refused](interfaces/bug-series-put-keeps-part-of-a-refused-file.md)
-- [`series put` of a large file over a slow link says `busy` (open)](interfaces/bug-series-put-of-a-large-file-says-busy.md)
+- [`series put` of a large file over a slow link says `busy`](interfaces/bug-series-put-of-a-large-file-says-busy.md)
 - [`series put` stored a file that was still being written](interfaces/bug-series-put-stores-a-half-written-file.md)
-- [s3fs-fuse cannot mount a bucket whose first run is retired (open)](interfaces/bug-retired-first-run-stops-an-s3-mount.md)
+- [s3fs-fuse cannot mount a bucket whose first run is retired](interfaces/bug-retired-first-run-stops-an-s3-mount.md)
 
 ## Laboratory
 
 - [A server's pause voided a run with `disk.discard`](laboratory/bug-a-pause-voids-a-discarding-run.md)
 - [On tmpfs, `bench` can report the wrong peak of a server's memory](laboratory/bug-mapped-files-hide-a-peak.md)
 - [Open: the checker demands writes that the cluster has reason to refuse](laboratory/bug-checker-demands-impossible-writes.md)
-- [Some tests and judges fail now and then with no fault of the product (open)](laboratory/bug-tests-that-fail-now-and-then.md)
+- [Some tests and judges fail now and then with no fault of the product (partly open)](laboratory/bug-tests-that-fail-now-and-then.md)
 - [The `slow_disk` fault could outlast its end by a minute](laboratory/bug-slow-disk-fault-outlasts-heal.md)
 - [The checker demanded a chunk of a server that had handed it on](laboratory/bug-checker-blames-a-former-holder.md)
 - [The checker knew of no roll call](laboratory/bug-checker-knew-of-no-roll-call.md)
@@ -294,47 +310,58 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A process whose session was replaced kept its successor's copies counted](placement/bug-13-replaced-process-counts-as-up.md)
 - [A put was acknowledged with one living copy](placement/bug-01-dead-holders.md)
 - [A server carried out a retirement before it saved the log's position](placement/bug-freed-before-the-position-is-saved.md)
-- [A server that is refused again and again is never fenced (open)](placement/bug-refused-server-is-never-fenced.md)
+- [A server that is refused again and again is never fenced](placement/bug-refused-server-is-never-fenced.md)
 - [A server that was resumed from a snapshot of its memory went back unnoticed](placement/bug-resumed-server.md)
 - [A server's key could take a holder's place with no copy](placement/bug-claim-displaces-a-holder.md)
 - [A write that was told `over-quota` could land as the quota rose](placement/bug-refused-write-lands-as-a-quota-rises.md)
 - [After `recover`, a last copy was `unavailable` until the healer came to it](placement/bug-last-copies-wait-their-turn.md)
-- [After many refusals, a put beyond its quota says `busy` (open)](placement/bug-many-refusals-end-over-quota.md)
+- [After many refusals, a put beyond its quota says `busy`](placement/bug-many-refusals-end-over-quota.md)
 - [An acknowledgement can name a holder that was just replaced (open)](placement/bug-acknowledgement-names-a-replaced-holder.md)
-- [Last copies are rebuilt last if their holder restarts (open)](placement/bug-last-copies-go-last-after-a-restart.md)
+- [Last copies are rebuilt last if their holder restarts](placement/bug-last-copies-go-last-after-a-restart.md)
 - [The checker expected a drained server to serve a chunk that it had given up](placement/bug-drained-chunk-that-was-retired.md)
 - [The checker expected writes on servers that had filled beside a full rack](placement/bug-writes-wait-beside-a-full-rack.md)
 - [`drain --wait` returned while a claim of the server could still commit](placement/bug-drain-ignores-pending-claims.md)
-- [`drain` leaves fewer than three servers, and `status` says `healthy` (open)](placement/bug-drain-leaves-too-few-servers.md)
+- [`drain` leaves fewer than three servers, and `status` says `healthy`](placement/bug-drain-leaves-too-few-servers.md)
 - [`status` said `healthy` for a server that had just been emptied](placement/bug-06-healthy-after-emptying.md)
 
 ## Python
 
-- [A Python follower ignores its client's timeout (open)](python/bug-python-follower-ignores-its-clients-timeout.md)
+- [A Python follower ignores its client's timeout](python/bug-python-follower-ignores-its-clients-timeout.md)
+- [A cached URL stored half a file](python/bug-cached-url-stores-half-a-file.md)
 - [A child that was forked beside a writer hung](python/bug-fork-beside-a-writer-hangs.md)
 - [A child's thread dropped its frames](python/bug-childs-thread-drops-frames.md)
+- [A child's worker was closed under its thread](python/bug-childs-worker-is-closed-under-its-thread.md)
 - [A close in a context manager's except clause dropped the file](python/bug-close-in-a-context-managers-except-drops-the-file.md)
 - [A close in an except clause dropped the file](python/bug-close-in-a-handler-drops-the-file.md)
 - [A compressed file was never stored](python/bug-compressed-file-is-never-stored.md)
+- [A failed `to_zarr` leaves a dataset of zeros (open)](python/bug-failed-to-zarr-leaves-zeros.md)
 - [A failed block barred a pool's threads](python/bug-failed-block-bars-a-pools-threads.md)
 - [A failed block dropped the Zarr chunks of a thread with its own file system](python/bug-transaction-drops-a-private-threads-zarr-chunks.md)
 - [A failed block's late task changed the retried array](python/bug-failed-blocks-thread-changes-the-retried-array.md)
 - [A failed fs.get left half a file](python/bug-failed-fsspec-get-leaves-half-a-file.md)
 - [A failed transaction could not be repeated](python/bug-failed-transaction-cannot-be-repeated.md)
+- [A file in UTF-16 could not be read back](python/bug-utf-16-file-cannot-be-read-back.md)
 - [A forked child aborted at its exit](python/bug-forked-child-aborts-at-exit.md)
 - [A full disk stored a cut draft](python/bug-full-tmpdir-stores-a-cut-draft.md)
+- [A pickled file system changed its cluster](python/bug-pickled-file-system-changes-its-cluster.md)
+- [A recursive `fs.put` left out a linked folder](python/bug-fsspec-put-skips-a-linked-folder.md)
 - [A refused transaction changed an array](python/bug-refused-transaction-changes-an-array.md)
 - [A region of a masked array lost its pixels](python/bug-masked-view-loses-its-pixels.md)
+- [A second queue confused a retried transaction](python/bug-second-queue-confuses-a-retried-block.md)
 - [A series' writer exceeded its buffer](python/bug-series-writer-exceeds-its-buffer.md)
+- [A text file was stored after a failed write](python/bug-text-file-is-stored-after-a-failed-write.md)
 - [A transaction deleted another thread's files](python/bug-transaction-drops-another-threads-files.md)
+- [A transaction gave another thread's reader zeros](python/bug-transaction-gives-a-private-reader-zeros.md)
 - [A transaction stored an unclosed file](python/bug-transaction-stores-an-unclosed-file.md)
 - [A transaction that was broken off stored chunks](python/bug-aborted-transaction-stores-chunks.md)
-- [A worker in a child of `multiprocessing` loses its last acknowledgements (open)](python/bug-childs-worker-loses-its-acknowledgements.md)
+- [A worker in a child of `multiprocessing` loses its last acknowledgements](python/bug-childs-worker-loses-its-acknowledgements.md)
 - [An array picked one of two frames with one index](python/bug-array-picks-one-of-two-frames-with-one-index.md)
 - [An array that was made again kept old chunks](python/bug-zarr-overwrite-keeps-old-chunks.md)
 - [An empty key in C took the admin's](python/bug-empty-key-in-c-takes-the-admins.md)
+- [An exception that was raised again stored half a file](python/bug-reraised-error-stores-half-a-file.md)
 - [An export called lost frames present](python/bug-export-across-recover-calls-lost-frames-present.md)
-- [An export replaces a file although `overwrite` is false (open)](python/bug-export-replaces-a-file-without-overwrite.md)
+- [An export failed on a mount with no hard links](python/bug-export-fails-on-a-mount-without-links.md)
+- [An export replaces a file although `overwrite` is false](python/bug-export-replaces-a-file-without-overwrite.md)
 - [An export to a full disk crashed](python/bug-export-to-a-full-disk-crashes.md)
 - [An unclosed text file was stored](python/bug-unclosed-text-file-is-stored.md)
 - [C calls panicked in exit handlers](python/bug-c-calls-panic-at-exit.md)
@@ -345,21 +372,23 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [Strided records stored stray memory](python/bug-strided-records-store-stray-memory.md)
 - [The archive's threads took a C program's signals](python/bug-archive-threads-take-a-programs-signals.md)
 - [The end of a Pool block dropped frames](python/bug-pool-block-drops-frames.md)
+- [`ignore` with one name dropped the pixel mask](python/bug-nxmx-ignore-of-one-name-drops-the-mask.md)
 - [`savetxt` to a binary file was refused](python/bug-savetxt-to-a-binary-file-is-refused.md)
 - [fs.put stored half of a growing file](python/bug-fsspec-put-of-a-growing-file.md)
 - [fsspec denied a key its own folder](python/bug-fsspec-denies-a-key-its-own-folder.md)
+- [fsspec hid IDs with two slashes](python/bug-fsspec-hides-ids-with-two-slashes.md)
 - [fsspec omitted stored files in an outage](python/bug-fsspec-omits-stored-files-in-an-outage.md)
+- [fsspec's `rsync` deleted the mirror of a retired run](python/bug-fsspec-rsync-deletes-a-retired-run.md)
 - [get_many ignored Ctrl-C](python/bug-get-many-ignores-ctrl-c.md)
 
 ## Recovery
 
-- [## Fix](recovery/bug-shut-successors-generation.md)
 - [A `recover` that was killed and repeated did not ask how many servers there are](recovery/bug-killed-recover-skips-the-count.md)
 - [A cursor skipped chunks of a cluster that was put back from a backup](recovery/bug-restored-cluster-makes-a-cursor-skip.md)
 - [A disk that was mounted under a running server was overwritten](recovery/bug-04-late-mount.md)
-- [A failed write is adopted once the log has forgotten a loss (partly open)](recovery/bug-failed-write-is-adopted-once-a-loss-is-forgotten.md)
+- [A failed write is adopted once the log has forgotten a loss](recovery/bug-failed-write-is-adopted-once-a-loss-is-forgotten.md)
 - [A foreign server that lacked a disk called that disk's IDs free](recovery/bug-foreign-server-lacks-a-disk.md)
-- [A frame changes its bytes at the next `recover` (open)](recovery/bug-frame-changes-its-bytes-at-the-next-recover.md)
+- [A frame changes its bytes at the next `recover`](recovery/bug-frame-changes-its-bytes-at-the-next-recover.md)
 - [A full disk that had once crashed in a write could not register with a successor log](recovery/bug-full-disk-after-a-crash-holds-up-recover.md)
 - [A lost server that now had fewer disks kept the log shut](recovery/bug-lost-server-with-fewer-disks-keeps-the-log-shut.md)
 - [A map that could not be saved was not saved again](recovery/bug-map-is-not-saved-again.md)
@@ -368,40 +397,50 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A report from a full disk could forget a committed copy, or undo a retirement](recovery/bug-report-from-a-full-disk-forgets-too-much.md)
 - [A restored log went on taking IDs although a server had shown that it went back](recovery/bug-late-witnesses.md)
 - [A retirement was undone, and later deleted new chunks](recovery/bug-24-retirement-undone.md)
-- [A returned pack is lost at the next `recover` (open)](recovery/bug-returned-pack-is-lost-at-the-next-recover.md)
-- [A returned pack reads as empty in a minority (open)](recovery/bug-returned-pack-reads-empty-in-a-minority.md)
-- [A running client never writes to a cluster that was restored (open)](recovery/bug-running-client-never-writes-to-a-restored-cluster.md)
+- [A returned pack is lost at the next `recover`](recovery/bug-returned-pack-is-lost-at-the-next-recover.md)
+- [A returned pack reads as empty in a minority](recovery/bug-returned-pack-reads-empty-in-a-minority.md)
+- [A running client never writes to a cluster that was restored](recovery/bug-running-client-never-writes-to-a-restored-cluster.md)
 - [A second `init` denied a chunk and changed it](recovery/bug-22-second-init-changes-a-chunk.md)
 - [A series stalled in a new run during `recover`](recovery/bug-series-stalls-in-a-new-run.md)
 - [A server that missed `recover` and new keys never joined](recovery/bug-late-server-is-never-adopted-after-new-keys.md)
 - [A server's report counted although one of its disks was missing](recovery/bug-18-report-without-a-disk.md)
 - [A successor could give a disk the incarnation that its sibling had given it](recovery/bug-sibling-repeats-an-incarnation.md)
+- [A successor opened without the evictions of an admin whose key was revoked since](recovery/bug-late-evictions-of-a-former-admin-are-dropped.md)
 - [A successor that was still shut acknowledged retries and retirements](recovery/bug-shut-successor-acknowledges.md)
 - [A successor that was still shut confirmed placements](recovery/bug-shut-successor-confirms-placements.md)
 - [A successor was open with one voter](recovery/bug-23-successor-with-one-voter.md)
+- [A superseded copy kept the next `recover` from ending](recovery/bug-superseded-copies-hang-the-next-recover.md)
 - [A voter whose own disk was mounted late never started](recovery/bug-late-mount-of-the-voters-disk.md)
-- [After `recover`, `runs` gives untrue times of commits (open)](recovery/bug-recover-makes-up-commit-times.md)
+- [After `recover`, `runs` gives untrue times of commits](recovery/bug-recover-makes-up-commit-times.md)
 - [After `recover`, a group of new chunks is dealt the old ones (partly open)](recovery/bug-new-group-is-dealt-old-frames-after-recover.md)
 - [After `recover`, an ID that lost every copy read as a rival's bytes](recovery/bug-recover-adopts-a-rival.md)
 - [After `recover`, intact frames of a series were `not-found` and took other bytes](recovery/bug-recover-breaks-a-chain.md)
 - [After a disk had failed, `recover` could name the wrong disk as not mounted](recovery/bug-recover-names-the-wrong-disk.md)
+- [After new keys, a successor opened without an eviction that only later servers had](recovery/bug-late-evictions-are-dropped-after-new-keys.md)
+- [An eviction that only lost servers knew was void when they returned](recovery/bug-returning-servers-eviction-is-void.md)
 - [Chunks under a name that `recover` had freed were deleted](recovery/bug-20-freed-name-swallows-chunks.md)
 - [During `recover`, a rival could beat a last copy whose disk is not mounted](recovery/bug-rival-beats-an-unmounted-disk.md)
 - [During `recover`, lookups could keep new runs shut](recovery/bug-lookups-use-up-the-open-runs.md)
+- [Fix](recovery/bug-shut-successors-generation.md)
 - [Frames that were dealt again after `recover` had no mark](recovery/bug-frames-dealt-again-after-recover-are-unmarked.md)
-- [IDs that `recover` withholds count against a quota (open)](recovery/bug-withheld-ids-fill-a-quota.md)
+- [IDs that `recover` withholds count against a quota](recovery/bug-withheld-ids-fill-a-quota.md)
 - [One completely full disk could keep a successor log shut](recovery/bug-full-disk-after-a-retirement-holds-up-recover.md)
 - [One slow disk kept a successor from seating its voters](recovery/bug-slow-learner-holds-up-recover.md)
+- [Rivals that returned under an earlier release can still change an ID (open)](recovery/bug-upgraded-rivals-change-an-id-at-the-next-recover.md)
 - [The marked copies of returning disks were withheld](recovery/bug-returning-disks-marked-copies-are-withheld.md)
 - [Two successors of one log both stayed live](recovery/bug-19-two-successors.md)
+- [`--forget-evictions` forgot those of a named archive that was out of reach](recovery/bug-named-archive-is-forgotten-when-it-is-down.md)
 - [`drain --wait` called a server drained whose last copies the log did not know](recovery/bug-drained-before-its-report.md)
 - [`init` was accepted beside a recovered cluster](recovery/bug-21-init-beside-a-recovered-cluster.md)
+- [`recover --adopt` passed over the returned last pack of a chain](recovery/bug-returned-last-pack-is-never-put-back.md)
 - [`recover --force` forgot a drain](recovery/bug-recover-forgets-a-drain.md)
 - [`recover` after new keys dropped every quota](recovery/bug-recover-after-new-keys-drops-quotas.md)
-- [`recover` after new keys opens a sealed run (open)](recovery/bug-recover-after-new-keys-opens-a-sealed-run.md)
+- [`recover` after new keys opens a sealed run](recovery/bug-recover-after-new-keys-opens-a-sealed-run.md)
+- [`recover` brought back a void retirement, over a later run of that name](recovery/bug-old-retirement-takes-a-later-evicted-run.md)
 - [`recover` chose a full server to found the log, or to be its second voter](recovery/bug-full-server-is-chosen-first.md)
 - [`recover` denied the chunks of a server that was switched off](recovery/bug-17-recover-denies-an-absent-servers-chunks.md)
 - [`recover` did not wait for servers that no answering server knew](recovery/bug-26-servers-that-nobody-knows.md)
+- [`recover` failed for an admin who may not read the keys folder](recovery/bug-recover-needs-to-list-the-keys-folder.md)
 - [`recover` failed once the map had about 2,000 names](recovery/bug-27-recover-with-many-names.md)
 - [`recover` revived a forgotten group](recovery/bug-recover-revives-a-forgotten-group.md)
 - [`recover` skipped a disk that its server's file omitted](recovery/bug-recover-skips-a-disk-that-the-file-omits.md)
@@ -409,7 +448,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [`recover` took an empty folder for a lost disk, and must take `--lost` on trust](recovery/bug-recover-takes-the-operators-word.md)
 - [`recover` undoes a retirement that no survivor has heard of (open)](recovery/bug-recover-undoes-an-unheard-retirement.md)
 - [`recover` waited while fewer than four servers had room for a voter](recovery/bug-full-disks-leave-too-few-voters.md)
-- [`recover` with no voter's table loses every group (open)](recovery/bug-recover-loses-a-group.md)
+- [`recover` with no voter's table loses every group (partly open)](recovery/bug-recover-loses-a-group.md)
 
 ## Security
 
@@ -419,7 +458,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A revoked admin could give orders through a server that missed the revocation](security/bug-revoked-admin-at-a-cut-off-server.md)
 - [A revoked admin's void orders still had effects](security/bug-void-orders-still-acted.md)
 - [A revoked key reads from a server that missed the revocation (open)](security/bug-revoked-key-reads-in-a-minority.md)
-- [A revoked key's uploads take all of a gateway's memory (open)](security/bug-s3-revoked-key-shuts-out-other-beamlines.md)
+- [A revoked key's uploads take all of a gateway's memory](security/bug-s3-revoked-key-shuts-out-other-beamlines.md)
 - [A stolen server's key can destroy chunks, and cannot be revoked (open)](security/bug-stolen-server-key.md)
 - [After `recover`, readers put one receipt into the log many times](security/bug-repeated-proofs.md)
 - [An expired key was told `no-majority`](security/bug-expired-key-is-told-no-majority.md)
@@ -433,9 +472,9 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [Bug 33: a second's burst from a writer wedged a server for minutes](security/bug-33-repeated-wrong-chunk.md)
 - [Bug 34: a writer held all of a server's memory with one poll a second](security/bug-34-stalled-transfers-hold-memory.md)
 - [Floods, reflected answers and cloned machines are not guarded against (open)](security/bug-floods-and-clones.md)
-- [Frames that are told `denied` can be stored (open)](security/bug-denied-frames-are-stored.md)
+- [Frames that are told `denied` can be stored](security/bug-denied-frames-are-stored.md)
 - [Idle connections failed a disk until the next restart](security/bug-32-strangers-use-up-descriptors.md)
-- [No alert fires for a key whose writes are denied (open)](security/bug-refused-key-raises-no-alert.md)
+- [No alert fires for a key whose writes are denied](security/bug-refused-key-raises-no-alert.md)
 - [One server's key could give a reader false bytes](security/bug-false-record-for-a-reader.md)
 - [The default writer's key sent frames in the clear](security/bug-default-key-writes-in-the-clear.md)
 - [What one server's key can do to a `recover`](security/bug-lies-to-a-successor.md)
@@ -451,6 +490,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A chunk could stay on two disks of one server for good](storage/bug-68-duplicates-on-two-disks.md)
 - [A disk that failed and then hung held up its server's reads for ever](storage/bug-failed-disk-that-then-hangs.md)
 - [A disk that hung at the start kept the whole server down](storage/bug-62-hung-disk-stops-the-start.md)
+- [A disk with no journal page left freed no segment that runs share](storage/bug-full-disk-keeps-shared-segments.md)
 - [A large disk that was being searched was taken for hung](storage/bug-18-large-disks-taken-for-hung.md)
 - [A lost end of the journal and a second fault cost copies, some unnoticed](storage/bug-lost-journal-end-and-a-second-fault.md)
 - [A mapping on tmpfs does not notice a new hole](storage/bug-mapping-misses-a-new-hole.md)
@@ -459,27 +499,30 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A new disk replayed every retirement before its server freed anything](storage/bug-new-disk-replays-retirements.md)
 - [A restart hid a damaged index](storage/bug-restart-hides-a-damaged-index.md)
 - [A retirement that was lost with the journal's end was never carried out](storage/bug-retirement-lost-with-the-journals-end.md)
-- [A retry leaves a copy on two disks of one server (open)](storage/bug-retry-leaves-a-copy-on-two-disks.md)
+- [A retry leaves a copy on two disks of one server](storage/bug-retry-leaves-a-copy-on-two-disks.md)
 - [A retry was acknowledged on pending copies that had rotted](storage/bug-14-rotten-pending-copies.md)
 - [A retry was confirmed from a deleted segment](storage/bug-retry-confirmed-from-a-deleted-segment.md)
 - [A rotten header pinned a segment](storage/bug-rotten-header-pins-a-segment.md)
 - [A scrub hung when the disk failed](storage/bug-scrub-hangs-when-the-disk-fails.md)
 - [A scrub missed rot in the index](storage/bug-scrub-misses-rot-in-the-index.md)
+- [A scrub of a full disk did not end after retirements](storage/bug-scrub-of-a-full-disk-never-ends.md)
 - [A scrub verified the page cache](storage/bug-scrub-verifies-the-page-cache.md)
 - [A server whose disk had failed was not fenced](storage/bug-11-failed-disk-never-fenced.md)
 - [A zeroed end of the journal made the store delete intact copies](storage/bug-10-zeroed-end-after-compaction.md)
-- [Adding disks to servers that have `disk_gb` stops all writes (open)](storage/bug-added-disk-stops-all-writes.md)
+- [Adding disks to servers that have `disk_gb` stops all writes](storage/bug-added-disk-stops-all-writes.md)
 - [An archive's only copy could be replaced, hidden or forgotten](storage/bug-archives-lose-only-copies.md)
 - [An empty chunk counted as a copy although its record was gone](storage/bug-empty-chunk-without-a-record.md)
 - [Disks with no inodes were called healthy](storage/bug-no-inodes-but-healthy.md)
 - [Merging open segments could loop for ever](storage/bug-61-packing-never-ends.md)
+- [One bad sector stopped the rebuilding of an index](storage/bug-bad-sector-stops-the-rebuilding-of-an-index.md)
 - [One full disk stopped retirements and writes on a server's other disks](storage/bug-56-one-full-disk-stops-the-others.md)
 - [One server's hung disk kept the other voters of its machine from starting](storage/bug-hung-disk-stops-its-neighbours.md)
 - [Open: on slow disks, small writes wait behind very large chunks](storage/bug-large-chunks-take-every-write-lane.md)
-- [Partly open: a disk with no journal page left freed no segment that runs share](storage/bug-full-disk-keeps-shared-segments.md)
 - [Receipts for old copies used up the reserve of a full disk](storage/bug-receipts-use-a-full-disks-reserve.md)
+- [Retired copies on a full disk were reported as rot](storage/bug-punched-copies-are-reported-as-rot.md)
+- [Rot in a server's file of retirements was never found](storage/bug-scrub-misses-rot-in-the-retirements.md)
 - [The probe for conditional writes missed uploads in parts](storage/bug-probe-misses-uploads-in-parts.md)
-- [Two data folders on one disk count its space twice (open)](storage/bug-folders-on-one-disk-count-its-space-twice.md)
+- [Two data folders on one disk count its space twice](storage/bug-folders-on-one-disk-count-its-space-twice.md)
 - [Under steady writes no scrub ever ended](storage/bug-08-scrub-never-ends.md)
 - [With no `disk_gb`, files and descriptors grew with a server's age](storage/bug-files-grow-with-age.md)
 - [With only three servers, one whose fsyncs took 3 s stopped writes](storage/bug-slow-disk-among-three-servers.md)
@@ -495,17 +538,21 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A greedy newcomer made steady beamlines lose frames](transport/bug-newcomer-shuts-out-steady-beamlines.md)
 - [A keeper that got nothing held its trio for five seconds](transport/bug-starved-keeper-holds-its-trio.md)
 - [A keeper whose port crawled was never replaced](transport/bug-crawling-keeper-paces-its-group.md)
-- [A listing never ends on a slow link (open)](transport/bug-listing-never-ends-on-a-slow-link.md)
+- [A listing never ended on a slow link](transport/bug-listing-never-ends-on-a-slow-link.md)
+- [A listing stays with the second slow voter](transport/bug-listing-stays-with-the-second-slow-voter.md)
 - [A put was acknowledged with copies that were known to be lost](transport/bug-put-acknowledged-with-copies-known-lost.md)
-- [A read does not go back to a restarted holder while another hangs (open)](transport/bug-restarted-holder-is-not-asked-again.md)
+- [A read did not go back to a restarted holder while another hung](transport/bug-restarted-holder-is-not-asked-again.md)
 - [A read over a slow link failed, with time to spare](transport/bug-read-over-a-slow-link.md)
+- [A read stays with a crawling holder](transport/bug-read-stays-with-a-crawling-holder.md)
+- [A reader's own pause has its queued reads shed](transport/bug-short-pause-sheds-reads.md)
 - [A server that answered a survey late was flooded](transport/bug-late-answer-to-a-survey-floods-a-port.md)
+- [A small put was `busy` after 5 s](transport/bug-small-put-is-busy-after-five-seconds.md)
 - [A small read stayed with a frozen holder for 6 s](transport/bug-small-read-stays-with-a-frozen-holder.md)
 - [A small read waited 5 s behind large ones, and ended as `busy`](transport/bug-small-reads-wait-behind-large-ones.md)
 - [A writer that was paused in a transfer then trickled for seconds](transport/bug-unconfirmed-repairs-after-a-pause.md)
 - [A writer took its own stalls for a queue at the voters, and lost frames](transport/bug-writer-holds-back-for-its-own-stalls.md)
 - [An old stamp passed for a queue](transport/bug-old-stamp-passes-for-a-queue.md)
-- [An overloaded reader gets nothing (open)](transport/bug-overloaded-reader-gets-nothing.md)
+- [An overloaded reader got nothing](transport/bug-overloaded-reader-gets-nothing.md)
 - [An overloaded reader was told `unavailable`](transport/bug-overloaded-reader-is-told-unavailable.md)
 - [Behind full uplinks, sound ports passed for crawling ones](transport/bug-widening-behind-full-uplinks.md)
 - [Behind uplinks of 200 Mb/s, goodput is below unicast's](transport/bug-narrow-uplinks-fall-below-unicast.md)
@@ -528,21 +575,23 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [On a few heavy seeds a writer waits for seconds (open)](transport/bug-slow-writers-on-heavy-seeds.md)
 - [One chunk that no server would take cost every frame in its batch](transport/bug-one-chunk-fails-its-batch.md)
 - [One false finding of deafness made a writer flood its crawling link](transport/bug-false-deafness-floods-a-crawling-link.md)
+- [One large read has a client's smaller ones shed](transport/bug-large-read-sheds-small-ones.md)
 - [One lost probe passed for a dead server](transport/bug-lost-probe-passes-for-a-dead-server.md)
 - [One writer's slow link put off the repairs of the others](transport/bug-anothers-queue-delays-repairs.md)
 - [Overload ended writes with `unavailable`](transport/bug-70-overload-says-unavailable.md)
 - [Overloaded holders were sent their chunks again](transport/bug-slow-holders-are-sent-chunks-again.md)
-- [Partly open: a small put was `busy` after 5 s](transport/bug-small-put-is-busy-after-five-seconds.md)
 - [Ports share a full uplink unequally (partly open)](transport/bug-ports-share-an-uplink-unequally.md)
 - [Ports starved behind an uplink, and writers herded after stalls](transport/bug-ports-starve-and-writers-herd.md)
-- [Readers of one key cut each other off (open)](transport/bug-readers-cut-each-other-off.md)
+- [Readers of one key cut each other off](transport/bug-readers-cut-each-other-off.md)
 - [Repeated offers filled a slow listener's link](transport/bug-repeats-fill-a-slow-listeners-link.md)
 - [Sending more while behind slows a small machine, which then loses frames](transport/bug-sending-more-slows-a-small-machine.md)
 - [Servers that heard offers but no data were not routed around](transport/bug-75-deaf-to-data.md)
-- [Small chunks exceed a writer's rate bound (open)](transport/bug-small-chunks-exceed-the-rate-bound.md)
-- [Too many clients of one key are told `no-majority` (open)](transport/bug-many-clients-are-told-no-majority.md)
+- [Slow readers shut out the other readers of their key](transport/bug-slow-readers-shut-out-a-fast-one.md)
+- [Small chunks exceeded a writer's rate bound](transport/bug-small-chunks-exceed-the-rate-bound.md)
+- [Too many clients of one key were told `no-majority`](transport/bug-many-clients-are-told-no-majority.md)
 - [Under storm control, a writer flooded its link with repairs](transport/bug-throttled-multicast.md)
 - [With dozens of writers, an overload fed itself for half a minute](transport/bug-questions-crowd-out-writes.md)
 - [With multicast lost, writers did not stay with unicast](transport/bug-74-multicast-lost.md)
 - [With one server dead, a writer with no rate bound lost half of its goodput](transport/bug-unbounded-writer-floods-its-link.md)
+- [Writers that flushed together had nothing settled for seconds](transport/bug-flushing-writers-settle-nothing.md)
 - [`status` said `healthy` while multicast or large packets were lost](transport/bug-healthy-without-multicast.md)
