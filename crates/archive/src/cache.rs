@@ -183,8 +183,9 @@ impl Archives {
         timeout: Duration,
         work: impl FnOnce(Opened) -> F + Clone + Send + 'static,
     ) -> Result<T, Error> {
-        let failure = |why: String| Error::Store { object: archived.place.clone(), why };
-        let (runtime, caches) = self.start().map_err(|error| failure(error.to_string()))?;
+        let failure =
+            |why, timed_out| Error::Store { object: archived.place.clone(), why, timed_out };
+        let (runtime, caches) = self.start().map_err(|error| failure(error.to_string(), false))?;
         let archived = archived.clone();
         let work = async move {
             loop {
@@ -198,8 +199,9 @@ impl Archives {
             }
         };
         let task = runtime.spawn(async move { tokio::time::timeout(timeout, work).await });
-        let ended = AbortOnDropHandle::new(task).await.map_err(|it| failure(it.to_string()))?;
-        ended.map_err(|_| failure("it did not answer in time".into()))?
+        let ended =
+            AbortOnDropHandle::new(task).await.map_err(|it| failure(it.to_string(), false))?;
+        ended.map_err(|_| failure("it did not answer in time".into(), true))?
     }
 
     fn start(&self) -> std::io::Result<(Handle, Arc<Caches>)> {

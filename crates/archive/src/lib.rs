@@ -31,7 +31,7 @@ pub enum Error {
     BadPlace(String),
     /// The store has failed, or is out of reach.
     #[error("{object}: {why}")]
-    Store { object: String, why: String },
+    Store { object: String, why: String, timed_out: bool },
     #[error("{0} is missing")]
     Missing(String),
     #[error("{0} is damaged")]

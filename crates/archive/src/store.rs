@@ -7,7 +7,6 @@ mod medium;
 mod patience;
 mod threads;
 
-use std::fmt::Display;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -110,6 +109,12 @@ impl Store {
         self.call("", folder.run(|it| it.presence())).await
     }
 
+    /// The same place, by a path that leads through no link.
+    pub async fn resolved_place(&self) -> Result<Place, Error> {
+        let Backend::Folder(folder) = &self.backend else { return Ok(self.place().clone()) };
+        self.call("", folder.run(|it| Ok(Place::Folder(it.resolved_root())))).await
+    }
+
     /// Whether one missing mount may hide both this place and `other`.
     pub async fn may_be_hidden_with(&self, other: &Place) -> Result<bool, Error> {
         let (Backend::Folder(folder), Place::Folder(other)) = (&self.backend, other.clone()) else {
@@ -176,8 +181,9 @@ impl Store {
         Error::Damaged(self.place.name_of(key))
     }
 
-    fn failure(&self, key: &str, why: impl Display) -> Error {
-        Error::Store { object: self.place.name_of(key), why: why.to_string() }
+    fn failure(&self, key: &str, why: io::Error) -> Error {
+        let timed_out = why.kind() == io::ErrorKind::TimedOut;
+        Error::Store { object: self.place.name_of(key), why: why.to_string(), timed_out }
     }
 }
 

@@ -20,12 +20,25 @@ pub async fn check(client: &Client, store: &Store) -> Result<(), Error> {
         }
         Presence::Unprepared | Presence::Absent => {}
     }
+    // Many places may lie on one mount that hangs, and each would cost a timeout.
+    let mut one_hangs = false;
     for (name, recorded) in archives_by_place(client).await? {
         let place = Place::parse(&name)?;
-        if !store.may_be_hidden_with(&place).await? {
+        if !matches!(place, Place::Folder(_)) {
             continue;
         }
-        match is_in_use(&Store::open(place.clone(), client.timeout())?, &recorded).await {
+        let other = Store::open(place.clone(), client.timeout())?;
+        let mut is_near = store.may_be_hidden_with(&place).await?;
+        if !is_near && !one_hangs {
+            match other.resolved_place().await {
+                Ok(real) => is_near = real != place && store.may_be_hidden_with(&real).await?,
+                Err(_) => one_hangs = true,
+            }
+        }
+        if !is_near {
+            continue;
+        }
+        match is_in_use(&other, &recorded).await {
             Ok(false) => {
                 return Err(refusal(format!("{name} lacks the archive of {}", recorded[0].run)));
             }

@@ -124,23 +124,14 @@ impl Folder {
         })
     }
 
-    /// Beneath a bare mount point there are no folders but those that were made on the way to a place.
+    pub fn resolved_root(&self) -> PathBuf {
+        mount_table::resolve(&self.root)
+    }
+
+    /// It follows no link in `other`, whose file system may hang.
     pub fn may_be_hidden_with(&self, other: &Path) -> io::Result<bool> {
-        let existing = || self.root.ancestors().filter(|it| it.exists());
-        let around_both = existing().find(|it| other.starts_with(it));
-        let Some((nearest, around_both)) = existing().next().zip(around_both) else {
-            return Ok(false);
-        };
-        let leads_elsewhere = |entry: fs::DirEntry| {
-            let path = entry.path();
-            entry.file_type().is_ok_and(|it| it.is_dir())
-                && !self.root.starts_with(&path)
-                && !other.starts_with(&path)
-        };
-        let is_bare = fs::read_dir(around_both).is_ok_and(|it| !it.flatten().any(leads_elsewhere))
-            && !is_mounted(around_both)?;
-        Ok(self.root.starts_with(other)
-            || is_bare && nearest.metadata()?.dev() == around_both.metadata()?.dev())
+        Ok(may_both_be_hidden(&self.root, other)?
+            || may_both_be_hidden(&self.resolved_root(), other)?)
     }
 
     pub fn prepare(&self) -> io::Result<()> {
@@ -209,6 +200,25 @@ impl Folder {
         }
         Ok(())
     }
+}
+
+/// Beneath a bare mount point there are no folders but those that were made on the way to a place.
+fn may_both_be_hidden(root: &Path, other: &Path) -> io::Result<bool> {
+    let existing = || root.ancestors().filter(|it| it.exists());
+    let around_both = existing().find(|it| other.starts_with(it));
+    let Some((nearest, around_both)) = existing().next().zip(around_both) else {
+        return Ok(false);
+    };
+    let leads_elsewhere = |entry: fs::DirEntry| {
+        let path = entry.path();
+        entry.file_type().is_ok_and(|it| it.is_dir())
+            && !root.starts_with(&path)
+            && !other.starts_with(&path)
+    };
+    let is_bare = fs::read_dir(around_both).is_ok_and(|it| !it.flatten().any(leads_elsewhere))
+        && !is_mounted(around_both)?;
+    Ok(root.starts_with(other)
+        || is_bare && nearest.metadata()?.dev() == around_both.metadata()?.dev())
 }
 
 fn is_mounted(folder: &Path) -> io::Result<bool> {

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use chunkcast_archive::Error::{Damaged, Missing};
+use chunkcast_archive::Error::{self as ArchiveError, Damaged, Missing};
 use chunkcast_archive::{Archive, Entry, Place, Source, Store, is_plain};
 use chunkcast_client::{ChunkId, Error, Run};
 use chunkcast_files::{Part, is_internal, list_of_manifest};
@@ -102,7 +102,7 @@ fn unpack(which: Which, folder: PathBuf) -> Result<()> {
                 true => "cannot be a file's name".to_owned(),
                 false => match reader.unpack_file(entry, Path::new(name), &output) {
                     Err(clash) if clash.is::<Clash>() => clash.to_string(),
-                    Err(error) if is_damage(&error) => {
+                    Err(error) if reader.is_damage(&error) => {
                         output::note(format_args!("{id:?} cannot be read: {error:#}"));
                         damaged += 1;
                         return Ok(());
@@ -126,12 +126,6 @@ fn unpack(which: Which, folder: PathBuf) -> Result<()> {
         }
         _ => Err(Error::Unavailable).context(format!("{} files are left out", damaged + left_out)),
     }
-}
-
-/// Of one file, so that the others may still be read.
-fn is_damage(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(Missing(_) | Damaged(_)))
-        || error.downcast_ref() == Some(&Error::Unavailable)
 }
 
 impl Which {
@@ -176,6 +170,19 @@ impl Reader {
             Ok(draft.commit()?)
         };
         output.save(name, is_saved, write).map(drop)
+    }
+
+    /// Of one file, so that the others may still be read. A place that hangs, or that no longer gives
+    /// the index either, would fail slowly for each of them.
+    fn is_damage(&self, error: &anyhow::Error) -> bool {
+        let can_be_read = |page| run_tasks(self.archive.page(page, Source::Any)).is_ok();
+        match error.downcast_ref() {
+            Some(Missing(_) | Damaged(_)) => true,
+            Some(ArchiveError::Store { timed_out: false, .. }) => {
+                self.archive.manifest.pages.first().is_some_and(can_be_read)
+            }
+            _ => error.downcast_ref() == Some(&Error::Unavailable),
+        }
     }
 
     /// Unpacking in place must not write over an only copy.

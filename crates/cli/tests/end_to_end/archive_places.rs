@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::net::TcpListener;
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 
 use crate::archives::Background;
 use crate::archives_replaced::{run_all, with_chunks};
@@ -43,6 +43,22 @@ fn no_archive_is_made_beside_those_that_a_missing_mount_hides() {
     fs::remove_dir_all(&point).unwrap();
     fs::rename(&away, &point).unwrap();
     lab.run("archive new mnt/2027").ok();
+}
+
+#[test]
+fn a_link_leads_no_archive_beneath_a_missing_mount() {
+    for (recorded, dest) in [("mnt/tape", "link"), ("link", "mnt/tape")] {
+        let lab = &with_chunks(&["old/0", "new/0"]);
+        let (point, away) = (lab.dir().join("mnt/tape"), lab.dir().join("away"));
+        fs::create_dir_all(&point).unwrap();
+        symlink(&point, lab.dir().join("link")).unwrap();
+        lab.run(&format!("archive old {recorded}")).ok();
+        fs::rename(&point, &away).unwrap();
+        fs::create_dir(&point).unwrap();
+        lab.run(&format!("archive new {dest}")).fails(4, "mounted");
+        fs::rename(&away, &point).unwrap();
+        lab.run(&format!("archive new {dest}")).ok();
+    }
 }
 
 #[test]

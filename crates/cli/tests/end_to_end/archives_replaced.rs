@@ -260,6 +260,20 @@ fn unpacking_goes_on_past_a_damaged_or_missing_file_and_then_fails() {
 }
 
 #[test]
+fn unpacking_goes_on_past_a_file_whose_read_fails() {
+    let lab = &with_chunks(&["run/0", "run/1"]);
+    lab.run("archive run tape").ok();
+    let unreadable = lab.dir().join("tape/run/0");
+    fs::remove_file(&unreadable).unwrap();
+    // Unlike a file's mode, this stops root too.
+    fs::create_dir(&unreadable).unwrap();
+    let unpacked = lab.run("archived unpack run tape out");
+    let names = fs::read_dir(lab.dir().join("out")).unwrap().map(|it| it.unwrap().file_name());
+    assert_eq!(Vec::from_iter(names), ["1"]);
+    unpacked.fails(4, "1 files");
+}
+
+#[test]
 fn a_retired_file_whose_bytes_were_deleted_leaves_the_archive_altogether() {
     let lab = &with_chunks(&["run/kept/0"]);
     lab.put("run/gone/movie", &crate::lab::frame(1, 66 << 20));
