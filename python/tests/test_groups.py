@@ -396,7 +396,7 @@ def test_a_childs_worker_keeps_its_acknowledgements(cluster, client, run, ending
     for id in ids:
         client.put(id, b"x")
     cluster.command("seal", run)
-    line = [sys.executable, "-c", CHILDREN, run, ending]
+    line = [sys.executable, "-I", "-c", CHILDREN, run, ending]
     done = subprocess.check_output(line, env=cluster.env, text=True).split()
     with client.follow(run, group="spots", patience=5) as worker:
         for frame in worker:

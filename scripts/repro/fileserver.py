@@ -21,9 +21,10 @@ signal.pause()
 
 
 def map_for_reading(cluster, path):
-    cluster.spawn("reader", [sys.executable, "-c", READER, path])
+    reader = cluster.spawn("reader", [sys.executable, "-c", READER, path])
     if not within(60, lambda: (cluster.dir / "reader.log").read_text().startswith("mapped")):
         raise Setup("the reader did not map the file")
+    return reader
 
 
 def serve(device, refuses_direct=False):
@@ -65,12 +66,14 @@ def put_while_it_is_filled(cluster, prepare=lambda path: None, refuses_direct=Fa
     cluster.mounts.append(folder)
     threading.excepthook = lambda _: None  # The last read fails, when the folder is unmounted.
     threading.Thread(target=serve, args=(device, refuses_direct), daemon=True).start()
-    prepare(folder / "movie")
+    reader = prepare(folder / "movie")
     put = cluster.cli("put", "movie", folder / "movie", "--timeout", 60)
+    if refuses_direct and put.returncode == BAD_INPUT and b"no direct reads" in put.stderr:
+        reader.kill()
+        reader.wait()
+        put = cluster.cli("put", "movie", folder / "movie", "--timeout", 60)
     if put.returncode == BAD_INPUT and b"changed while it was read" in put.stderr:
         cluster.must("put", "movie", folder / "movie")
-    elif refuses_direct and put.returncode == BAD_INPUT and b"no direct reads" in put.stderr:
-        cluster.must("put", "movie", "-", input=WHOLE)
     elif put.returncode:
         raise Setup(f"put: {outcome(put)}")
     if cluster.must("get", "movie") != WHOLE:

@@ -23,7 +23,7 @@ pub struct Window {
 impl Window {
     pub fn new(description: &Description, timeout: Duration) -> Window {
         let fitting = PACK_BYTES / description.frame_bytes().unwrap_or(1).max(1);
-        let pack_frames = fitting.clamp(1, description.block_frames.into());
+        let pack_frames = fitting.min(description.block_frames.into()).max(1);
         let span = (timeout / 4).min(MAX_SPAN);
         Window { span, pack_frames, stored: 0, answers: VecDeque::new() }
     }
