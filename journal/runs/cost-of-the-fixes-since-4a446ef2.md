@@ -21,4 +21,20 @@ These ran in the same way, with `--fabric multicast --dir /dev/shm`. No run lost
 
 The peak is unchanged, and a series of small frames is 4% slower. A series of large frames was not measured.
 
+## At 2cf2e3c9
+
+The same three cases, three times in turn, with no warm-up. No run broke a promise. A frame is lost if it is not acknowledged within 2 s.
+
+| | 4a446ef2 | 2cf2e3c9 |
+|---|---|---|
+| A lone write's median, ms | 3.12 / 3.09 / 2.85 | 2.81 / 3.01 / 2.94 |
+| Its longest wait, ms | 30 / 24 / 27 | 56 / 40 / 30 |
+| `peak-with-faults`, MB/s | 1,087 / 3,485 / 3,404 | 3,420 / 3,297 / 3,417 |
+| Its CPU s/GB | 23.65 / 7.75 / 7.91 | 7.92 / 8.18 / 7.92 |
+| `series`, MB/s | 1,956 / 3,302 / 3,601 | 3,354 / 3,339 / 3,665 |
+| Its p99, ms | 6,507 / 1,504 / 957 | 3,373 / 1,723 / 1,097 |
+| Its lost frames, of 5 million | 2,824,099 / 401 / 0 | 685,728 / 819 / 0 |
+
+The first runs were slow on both commits, perhaps since the machine's memory was new. No cost stands out from the spread, which could hide a few percent.
+
 Each bug's own file has its other costs, such as a wait for an operator.

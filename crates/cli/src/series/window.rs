@@ -1,7 +1,7 @@
 //! How far `series put` reads ahead of its answers.
 //!
 //! A frame's time runs from when it is read. So no more are under way than were stored within the last
-//! quarter of that time, which doubles with each round trip until the link is full.
+//! sixth of that time, which doubles with each round trip until the link is full.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -24,7 +24,7 @@ impl Window {
     pub fn new(description: &Description, timeout: Duration) -> Window {
         let fitting = PACK_BYTES / description.frame_bytes().unwrap_or(1).max(1);
         let pack_frames = fitting.min(description.block_frames.into()).max(1);
-        let span = (timeout / 4).min(MAX_SPAN);
+        let span = (timeout / 6).min(MAX_SPAN);
         Window { span, pack_frames, stored: 0, answers: VecDeque::new() }
     }
 

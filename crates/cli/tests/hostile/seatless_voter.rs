@@ -7,7 +7,7 @@ const THIEF: ServerId = ServerId(5);
 /// `VoterMessage::Raft(PeerMessage { from, to, boot, term, body: Body::Removed, commit })`, whose types
 /// are private. The sender's seat is one that was never issued.
 fn removed(seat: SeatId) -> Message {
-    let (version, raft, removed) = (7u8, 3u8, 13u8);
+    let (version, raft, removed) = (8u8, 3u8, 13u8);
     let (from, boot, term, commit) = (SeatId(1000), 1u64, 1u64, (0u64, 0u64, 0u32));
     Message::Voter(codec::encode(&(version, raft, from, seat, boot, term, removed, commit)).into())
 }
