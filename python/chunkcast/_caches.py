@@ -10,6 +10,8 @@ from fsspec.implementations import cached
 from ._new_files import NewFile, wrap_codecs
 
 _LocalTempFile = cached.LocalTempFile
+# No file of a cache has this suffix.
+_LOST = ".was-not-closed-whole"
 
 
 def wrap_caches() -> None:
@@ -22,7 +24,8 @@ class _AnyCachedFile(_LocalTempFile):  # type: ignore[misc, valid-type]
         driver = fs
         while getattr(driver, "fs", None) is not None:
             driver = driver.fs
-        if driver.protocol != "chunkcast" or "b" not in options.get("mode", "wb"):
+        # The last may be no driver of fsspec's, but a file system that one wraps.
+        if getattr(driver, "protocol", None) != "chunkcast" or "b" not in options.get("mode", "wb"):
             return super().__new__(cls)
         wrap_codecs()
         return _CachedFile(_LocalTempFile(fs, *arguments, **options))
@@ -50,13 +53,25 @@ class _Cached:
         self._local, self.raw = local, local.fh.raw
 
     def commit(self) -> None:
-        self._local.close()
+        local = self._local
+        local.close()
+        if "w" in local.mode:
+            self._withdraw(local.fn + _LOST)
 
     def discard(self, *, is_known: bool) -> None:
         local = self._local
         os.remove(local.fn)
         # Otherwise the transaction fails for want of the file.
-        if is_known and not local.autocommit and local.fs._intrans:
-            waiting = local.fs.transaction.files
-            for file in [it for it in waiting if it.fn == local.fn]:
-                waiting.remove(file)
+        if is_known and len(openings := self._withdraw(local.fn)) > 1:
+            # What was closed earlier has gone too. It comes first, so that nothing is stored.
+            openings[0].fn += _LOST
+            local.fs.transaction.files.insert(0, openings[0])
+
+    def _withdraw(self, name: str) -> list[Any]:
+        """Takes each opening of a local file out of the cache's transaction, if there is one."""
+        if self._local.autocommit or not self._local.fs._intrans:
+            return []
+        waiting = self._local.fs.transaction.files
+        for file in (openings := [it for it in waiting if it.fn == name]):
+            waiting.remove(file)
+        return openings

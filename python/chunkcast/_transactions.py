@@ -60,6 +60,7 @@ class Member:
         self._home, self._made_at = _process.name, tick()
         self._maker = current_origin.get().thread or threading.current_thread()
         self._was_pickled_in_a_block = False
+        self._made_by = current_origin.get().blocks
         # The block that it was made in, until a later one takes it up.
         self._made_in = self._running()
         # The last block that it was part of and that failed.
@@ -91,7 +92,7 @@ class Member:
         """None if the cluster has the answer."""
         with _process.changed:
             if transaction := self._seen():
-                if path in transaction.removed and not transaction.is_at_work_here():
+                if path in transaction.removed and not self._sees_removals(transaction):
                     return None
                 if draft := transaction.drafts.get(path):
                     return draft.local.open("rb")
@@ -107,7 +108,7 @@ class Member:
             removed = dict.fromkeys(path for path in transaction.removed if path.startswith(prefix))
             drafts = transaction.drafts.copy().items()
             sizes = {path: it.size for path, it in drafts if path.startswith(prefix)}
-            if transaction.is_at_work_here():
+            if self._sees_removals(transaction):
                 return removed | sizes
             return {path: size for path, size in sizes.items() if path not in removed}
 
@@ -168,6 +169,10 @@ class Member:
         running = self._running()
         is_outside = running and self._stays_out_of(running) and not running.is_at_work_here()
         return None if is_outside else running
+
+    def _sees_removals(self, transaction: Transaction) -> bool:
+        """What a block has opened keeps the block's view, whichever thread it is handed to."""
+        return transaction in self._made_by or transaction.is_at_work_here()
 
     def _latest(self) -> list[Transaction]:
         latest = _process.transactions.copy().items()
@@ -250,7 +255,7 @@ class Transaction:
         return self.state in ("open", "storing")
 
     def is_at_work_here(self) -> bool:
-        """For any other caller, a stored file stays as it is, though the block has removed it."""
+        """Whether the caller began within the block, or has written in it."""
         origin = current_origin.get()
         return self in origin.blocks or origin.worker in self.workers
 

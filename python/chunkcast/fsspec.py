@@ -255,6 +255,8 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
         self, lpath: Any, rpath: Any, recursive: bool = False, *more: Any, **options: Any
     ) -> None:
         """fsspec walks only the links that `lpath` names, and hands inner ones over like files."""
+        if isinstance(lpath, Iterator):
+            lpath = list(lpath)
         if recursive and lpath and not isinstance(rpath, list):
             options["_roots"] = set(LocalFileSystem().expand_path(lpath))
         super().put(lpath, rpath, recursive, *more, **options)

@@ -1,7 +1,7 @@
 """New files in the hands of libraries and context managers."""
 
 import io
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 
 import fsspec
 import numpy as np
@@ -114,6 +114,31 @@ def test_a_cache_stores_only_a_file_whose_block_ended_well(client, run, chain, m
         with opened(client, f"{run}/whole", mode, chain) as file:
             file.write(half * 2)
     assert [it.id for it in client.list(run)] == [f"{run}/whole"]
+
+
+@pytest.mark.parametrize("then", [None, "ab", "wb"])
+def test_a_failed_append_fails_a_caches_transaction_until_a_rewrite(fs, run, tmp_path, then):
+    cache = fsspec.filesystem("simplecache", fs=fs, cache_storage=str(tmp_path))
+    with nullcontext() if then == "wb" else pytest.raises(FileNotFoundError), cache.transaction:
+        for name in "ab":
+            with cache.open(f"{run}/{name}", "wb") as file:
+                file.write(b"whole")
+        with suppress(KeyError), cache.open(f"{run}/b", "ab"):
+            raise KeyError
+        if then:
+            with cache.open(f"{run}/b", then) as file:
+                file.write(b"again")
+    assert [fs.cat(it) for it in fs.find(run)] == ([b"whole", b"again"] if then == "wb" else [])
+
+
+@pytest.mark.usefixtures("fs")
+def test_a_cache_writes_to_a_driver_that_wraps_a_foreign_file_system(tmp_path):
+    other = fsspec.filesystem("file", skip_instance_cache=True)
+    other.fs = object()
+    cache = fsspec.filesystem("simplecache", fs=other, cache_storage=str(tmp_path / "cache"))
+    with cache.open(str(tmp_path / "a"), "wb") as file:
+        file.write(b"x")
+    assert (tmp_path / "a").read_bytes() == b"x"
 
 
 def test_the_exception_that_was_handled_at_the_opening_fails_a_block_too(client, run):

@@ -1,5 +1,6 @@
 //! `ingest dectris`: stores a detector's stream.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::mem::replace;
 use std::net::SocketAddr;
@@ -78,7 +79,12 @@ impl Ingest {
         let mut report = Report::new(json);
         let (mut refused, mut is_retired) = (0, false);
         let (mut late, mut is_sealed) = (0, false);
-        while stop.recv_timeout(CHECK_EVERY).is_err() && !receiver.has_stopped() {
+        let signals = Cell::new(0);
+        let signals_after = |wait| {
+            signals.set(signals.get() + usize::from(stop.recv_timeout(wait).is_ok()));
+            signals.get()
+        };
+        while signals_after(CHECK_EVERY) == 0 && !receiver.has_stopped() {
             let progress = receiver.progress();
             report.show_progress(progress);
             if Instant::now() >= look_at_quotas {
@@ -103,7 +109,7 @@ impl Ingest {
             }
         }
         let patience = if is_retired || is_sealed { READ_ON_IN_VAIN_FOR } else { READ_ON_FOR };
-        receiver.stop(patience, || stop.try_recv().is_ok());
+        receiver.stop(patience, || signals_after(Duration::ZERO) > 1);
         let (checked, closed, progress) = loop {
             let was_in_spool = receiver.progress().in_spool;
             let checked = receiver.verdicts(|verdict| report.add(verdict));

@@ -37,8 +37,12 @@ pub fn stop_on_signals(count: usize) -> Result<mpsc::Receiver<()>> {
     }
     let (stop, stopped) = mpsc::channel();
     std::thread::spawn(move || {
-        // One hangup brings several signals, and none of them asks for haste.
-        let counts = |(number, signal)| (number == 0 || signal != SIGHUP).then_some(signal);
+        // One hangup brings several SIGHUPs and perhaps a SIGTERM, in any order. That is one stop.
+        let mut others = 0;
+        let counts = |(number, signal)| {
+            others += usize::from(signal != SIGHUP);
+            (number == 0 || (signal != SIGHUP && others > 1)).then_some(signal)
+        };
         let mut signals = signals.forever().enumerate().filter_map(counts);
         for _ in signals.by_ref().take(count) {
             let _ = stop.send(());

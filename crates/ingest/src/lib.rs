@@ -242,8 +242,8 @@ impl Receiver {
             }
             if explain_after.take_if(|it| began.elapsed() > *it).is_some() {
                 tracing::info!(
-                    "reading on until the stream pauses, for {patience:?} at most; another signal \
-                     makes it leave now, which may lose images"
+                    "reading on until the stream pauses, for {patience:?} at most; a second \
+                     SIGTERM or Ctrl-C makes it leave now, which may lose images"
                 );
             }
             thread::sleep(POLL_EVERY);

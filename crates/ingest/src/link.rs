@@ -177,7 +177,14 @@ impl<'a> Link<'a> {
     pub fn after_command(&mut self, command: &[u8], is_drained: bool) -> io::Result<()> {
         let answered = self.ping.take_if(|_| zmtp::is_pong(command));
         // In a short gap, a slow answer would put the leaving off until the next message is due.
-        let prompt = if self.gap >= SHORTEST_PAUSE { PROMPT_ANSWER } else { QUEUE_SHOWS_WITHIN };
+        // Leaving takes two round trips, which may use half of the usual gap.
+        let prompt = if self.gap >= SHORTEST_PAUSE {
+            PROMPT_ANSWER
+        } else if self.is_between_series {
+            QUEUE_SHOWS_WITHIN
+        } else {
+            (self.last_gap / 4).clamp(QUEUE_SHOWS_WITHIN, PROMPT_ANSWER)
+        };
         let is_proof = |it: Ping| !it.is_overtaken && it.sent_at.elapsed() < prompt;
         if !is_drained {
             return Ok(());

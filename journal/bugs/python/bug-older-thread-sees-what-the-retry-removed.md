@@ -1,0 +1,19 @@
+# An older thread sees what a retry removed (open)
+
+## How it showed
+
+Found by an independent test of the fixes for Python. A block opened a stored Zarr group with `mode="w"`, and queued it for an older thread. That got `ContainsArrayError` at every retry.
+
+## Cause
+
+Until its first write, an older thread counts as a mere reader, for whom stored files stay.
+
+## Fix
+
+A file system that the block made shows its removals to any thread. So a group that is handed over works.
+
+It is open for a thread that is handed only the name. Hiding files from each thread that gets a block's item would give a viewer zeros for a stored array.
+
+## Test
+
+`scripts/repro/older-thread-sees-what-the-retry-removed` passes. `scripts/repro/older-thread-opens-what-the-retry-removed` is expected to fail.
