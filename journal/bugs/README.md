@@ -51,6 +51,9 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [`tier` never freed the runs of a dead archive](archive/bug-tier-never-frees-runs-of-a-dead-archive.md)
 - [`tier` sealed a run during an outage](archive/bug-tier-seals-a-run-during-an-outage.md)
 - [`tier` sealed a series that waited for its quota](archive/bug-tier-seals-a-series-that-waits-for-its-quota.md)
+- [An archive with a linked folder takes no more runs (open)](archive/bug-linked-folder-in-an-archive-is-refused.md)
+- [A small write under a full quota had `tier` seal a waiting series](archive/bug-small-write-has-tier-seal-a-waiting-series.md)
+- [`tier` never freed a full quota](archive/bug-tier-never-frees-a-full-quota.md)
 
 ## Consensus
 
@@ -418,6 +421,9 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [After a disk had failed, `recover` could name the wrong disk as not mounted](recovery/bug-recover-names-the-wrong-disk.md)
 - [After new keys, a successor opened without an eviction that only later servers had](recovery/bug-late-evictions-are-dropped-after-new-keys.md)
 - [An eviction that only lost servers knew was void when they returned](recovery/bug-returning-servers-eviction-is-void.md)
+- [After new keys, a repeated first `recover` opens a sealed run (open)](recovery/bug-repeated-first-recover-opens-a-sealed-run.md)
+- [A run that was written again cannot be archived once lost servers return (open)](recovery/bug-returned-archive-wedges-a-rewritten-run.md)
+- [Lost servers that return bring a retired run back (open)](recovery/bug-returning-server-revives-a-retired-run.md)
 - [Chunks under a name that `recover` had freed were deleted](recovery/bug-20-freed-name-swallows-chunks.md)
 - [During `recover`, a rival could beat a last copy whose disk is not mounted](recovery/bug-rival-beats-an-unmounted-disk.md)
 - [During `recover`, lookups could keep new runs shut](recovery/bug-lookups-use-up-the-open-runs.md)

@@ -25,6 +25,8 @@ const MAX_PAUSE_FACTOR: u32 = 16;
 
 /// After an outage, writers get one over this of `archive_after` to show that their runs go on.
 const RETURN_SHARE: u32 = 10;
+/// Under a full quota, a run must be quiet for this many times `archive_after`.
+const FULL_QUOTA_FACTOR: u32 = 3;
 /// A survey that begins later than this may have missed an outage.
 const MAX_LATENESS: Duration = Duration::from_secs(2);
 
@@ -65,26 +67,12 @@ struct Service {
     term: u64,
 }
 
-/// The last survey in which a quota may have been refusing writes.
-struct FullQuota {
-    seen_at: Instant,
-    /// Since the last commit under it.
-    idle_for: Duration,
-}
-
-impl FullQuota {
-    /// Whether a run of this age has been quiet for long enough neither before the quota filled, nor since.
-    fn may_hold_up(&self, rule: &Rule, age: Duration, now: Instant) -> bool {
-        let since = now.saturating_duration_since(self.seen_at);
-        since.max(age.saturating_sub(since + self.idle_for)) < rule.archive_after
-    }
-}
-
 pub struct Tier {
     client: Client,
     policy: Policy,
     metrics: Arc<Metrics>,
-    full_quotas: BTreeMap<Run, FullQuota>,
+    /// The last survey in which each may have been refusing writes.
+    full_quotas: BTreeMap<Run, Instant>,
     /// As of the last survey, oldest first.
     candidates: Vec<Candidate>,
     /// What must yet be evicted for the cluster's fullness, counting each chunk once.
@@ -170,9 +158,7 @@ impl Tier {
         self.candidates.sort_by_key(|it| std::cmp::Reverse(it.age));
 
         for QuotaUse { run, .. } in self.client.quotas("").await?.into_iter().filter(may_refuse) {
-            let youngest = self.candidates.iter().rfind(|it| overlap(&run, &it.summary.run));
-            let idle_for = youngest.map_or(Duration::ZERO, |it| it.age);
-            self.full_quotas.insert(run, FullQuota { seen_at: began_at, idle_for });
+            self.full_quotas.insert(run, began_at);
         }
         let status = self.client.status().await?;
         // Nor is anything known of a time in which this process was paused.
@@ -207,8 +193,9 @@ impl Tier {
         match summary.stage {
             RunStage::Open => {
                 let Service { since, until, is_full, .. } = self.service?;
-                let may_be_held_up = |(quota, full): (&Run, &FullQuota)| {
-                    overlap(quota, &summary.run) && full.may_hold_up(rule, *age, until)
+                let may_be_held_up = |(quota, &full_at): (&Run, &Instant)| {
+                    overlap(quota, &summary.run)
+                        && may_await_quota(rule, *age, until.saturating_duration_since(full_at))
                 };
                 (has_ended(rule, *age, until - since, is_full.then_some(youngest..oldest))
                     && !self.full_quotas.iter().any(may_be_held_up))
@@ -292,6 +279,12 @@ fn overlap(one: &Run, other: &Run) -> bool {
 fn may_refuse(QuotaUse { quota, used_bytes, .. }: &QuotaUse) -> bool {
     let room = quota.bytes.map(|limit| limit.saturating_sub(*used_bytes));
     room.is_some_and(|room| room < (MAX_CHUNK_BYTES as u64).min(*used_bytes))
+}
+
+/// A run's writers may hold frames for it until some time after its quota has room again.
+/// But only an eviction may ever make that room, so the wait is bounded.
+fn may_await_quota(rule: &Rule, age: Duration, has_had_room_for: Duration) -> bool {
+    has_had_room_for.max(age / FULL_QUOTA_FACTOR) < rule.archive_after
 }
 
 /// A run also has no commits while the cluster is down or full, and its writers then hold frames for it.
@@ -437,6 +430,16 @@ mod tests {
         assert!(!has_ended(900, 900, Some(9)), "the cluster is only just back");
         assert!(!has_ended(900, 890, None) && has_ended(900, 800, None), "it is full");
         assert!(has_ended(950, 890, None), "it is full of runs that were open");
+    }
+
+    #[test]
+    fn a_full_quota_holds_a_run_open_but_not_for_ever() {
+        let policy = "[[rule]]\nruns = '*'\narchive = 'tape'\narchive_after_s = 100";
+        let rule = &Policy::parse(policy, "/".as_ref()).unwrap().rules[0];
+        let seconds = Duration::from_secs;
+        let waits = |age, room_for| may_await_quota(rule, seconds(age), seconds(room_for));
+        assert!(waits(299, 0) && !waits(300, 0));
+        assert!(waits(200, 99) && !waits(200, 100));
     }
 
     #[test]
