@@ -37,10 +37,6 @@ pub struct Follower {
     searched_at: u64,
     has_lost_runs_first: bool,
     has_passed_return: bool,
-    /// Whether the detour's chunks get [cursors of their own](Commit::in_archive).
-    is_detour_resumable: bool,
-    /// Such a cursor, after which it resumes.
-    sought_in_archive: Option<u64>,
 }
 
 impl Client {
@@ -51,10 +47,7 @@ impl Client {
     /// [says so](Follower::may_repeat). Make a new one to begin at a later moment.
     pub fn follow(&self, prefix: &str, from: Cursor) -> Follower {
         let (client, prefix, ready) = (self.clone(), prefix.into(), VecDeque::new());
-        let (place, sought_in_archive) = match from {
-            Cursor::At(it) if Commit::is_archive_cursor(it) => (Place::starting_over(), Some(it)),
-            _ => (Place::new(from), None),
-        };
+        let place = Place::new(from);
         Follower {
             client,
             prefix,
@@ -68,8 +61,6 @@ impl Client {
             searched_at: 0,
             has_lost_runs_first: false,
             has_passed_return: false,
-            is_detour_resumable: false,
-            sought_in_archive,
         }
     }
 
@@ -120,17 +111,13 @@ impl Follower {
                 {
                     return Err(Error::Retired);
                 }
-                self.first_asked.get_or_insert(self.sought_in_archive.unwrap_or(page.from));
+                self.first_asked.get_or_insert(page.from);
                 if let Some(cursor) = self.search_before(&page) {
                     self.detour = Some(Box::new(Detour::AllRuns { cursor, search: None }));
                     self.has_passed_return = true;
-                    // To resume from one of those is to go on from the oldest commit.
-                    self.is_detour_resumable =
-                        !self.has_lost_runs_first && (cursor == 0 || page.may_repeat);
                     (self.searched_at, self.caught_up) = (page.newest, false);
                     return Box::pin(self.next_batch()).await;
                 }
-                self.sought_in_archive = None;
                 self.has_passed_return |= page.ends_at_return;
                 self.detour = self.detour_after(&mut page).map(Box::new);
                 self.place.advance(&mut page);
@@ -164,19 +151,11 @@ impl Follower {
         let Some(detour) = &mut self.detour else { return Ok(None) };
         self.quiet = Quiet::default();
         let Some(mut commits) = detour.step(&self.client, &self.prefix).await? else {
-            (self.detour, self.is_detour_resumable) = (None, false);
-            if self.sought_in_archive.take().is_some() {
-                // That chunk has been retired, so all are searched again.
-                self.searched_at = 0;
-            }
+            self.detour = None;
             return Ok(None);
         };
-        if self.is_detour_resumable {
-            commits = commits.into_iter().map(|it| Commit::unordered(it.id).in_archive()).collect();
-            pass_sought(&mut self.sought_in_archive, &mut commits);
-        }
         if matches!(**detour, Detour::InScan(_)) {
-            pass_sought(&mut self.place.sought, &mut commits);
+            self.place.pass_sought(&mut commits);
         }
         self.place.may_repeat |= detour.may_repeat() && !commits.is_empty();
         Ok(Some(commits))
@@ -262,24 +241,24 @@ impl Place {
     fn advance(&mut self, page: &mut FollowPage) {
         (self.cursor, self.after) = (Cursor::At(page.next), page.after.take());
         self.may_repeat |= page.may_repeat;
-        pass_sought(&mut self.sought, &mut page.commits);
+        self.pass_sought(&mut page.commits);
         if self.sought.is_some() && self.after.is_none() {
             // The chunk has been retired, and with it went the only sign of where the follower was.
             *self = Place::starting_over();
             page.more = true;
         }
     }
-}
 
-/// Drops the unordered chunks up to the one after which the follower resumes.
-fn pass_sought(sought: &mut Option<u64>, commits: &mut Vec<Commit>) {
-    let Some(cursor) = *sought else { return };
-    match commits.iter().position(|it| it.cursor == cursor) {
-        Some(position) => {
-            commits.drain(..=position);
-            *sought = None;
+    /// Drops the unordered chunks up to the one after which the follower resumes.
+    fn pass_sought(&mut self, commits: &mut Vec<Commit>) {
+        let Some(sought) = self.sought else { return };
+        match commits.iter().position(|it| it.cursor == sought) {
+            Some(position) => {
+                commits.drain(..=position);
+                self.sought = None;
+            }
+            None => commits.clear(),
         }
-        None => commits.clear(),
     }
 }
 

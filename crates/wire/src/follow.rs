@@ -35,16 +35,6 @@ impl Commit {
         Commit { id, cursor: 1 << UNORDERED_SHIFT | hash >> (u64::BITS - UNORDERED_SHIFT) }
     }
 
-    /// For an [unordered](Self::unordered) chunk that only an archive names, and that comes before all
-    /// commits. Only followers know such a cursor, whose three highest bits are 0, 0 and 1.
-    pub fn in_archive(self) -> Commit {
-        Commit { cursor: self.cursor >> 1, ..self }
-    }
-
-    pub fn is_archive_cursor(cursor: u64) -> bool {
-        cursor >> (UNORDERED_SHIFT - 1) == 1
-    }
-
     pub fn is_unordered_cursor(cursor: u64) -> bool {
         cursor >> UNORDERED_SHIFT == 1
     }
