@@ -7,13 +7,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use chunkcast_client::{ChunkId, Client, Error, Options, Run};
 use chunkcast_console::block_on;
 use chunkcast_files::{Entry, FileInfo, Files, Reader, Writer, Written};
-use chunkcast_wire::{MAX_CHUNK_BYTES, ServerId};
+use chunkcast_wire::{MAX_CHUNK_BYTES, ServerId, Wait};
 use futures_util::future::join_all;
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 use rustix::process::{Resource, getrlimit};
@@ -62,7 +62,7 @@ fn files_in(folder: &Path, run: &Run) -> Result<Vec<LocalFile>> {
         if chunkcast_sys::Draft::may_have_name(entry.file_name()) {
             let path = entry.path().display();
             return Err(bad_input(format_args!(
-                "{path} is from a `get` that has not finished; delete it"
+                "{path} is from a `get` or an export that has not finished; delete it"
             )));
         } else if entry.file_type().is_file() {
             let stamp = Stamp::of(&entry.metadata().map_err(bad_input)?);
@@ -260,7 +260,11 @@ pub fn get(store: &Files, run: &Run, folder: &Path, how: &Parallel, json: bool) 
         copying.summary.count(file.size, was_copied);
         Ok(())
     };
-    let outage = Outage { client: store.client(), down: Mutex::default() };
+    let outage = Outage {
+        client: store.client(),
+        down: Mutex::default(),
+        archive_failing_since: Mutex::default(),
+    };
     let copy = |entry: &Entry, fetched| -> Result<()> {
         let Some(file) = entry.file().filter(|it| !(outage.hid(it) && outage.hides(it))) else {
             leave_out(unreadable(entry.id()));
@@ -274,7 +278,13 @@ pub fn get(store: &Files, run: &Run, folder: &Path, how: &Parallel, json: bool) 
                 Err(error) if is_unavailable(&error) && outage.hides(file) => {
                     leave_out(unreadable(file.id()))
                 }
-                other => other.with_context(|| output.path_of(&name).display().to_string())?,
+                Err(error) if outage.may_be_one_archived_file(&error) => {
+                    leave_out(error.context(format!("{} is unreadable in the archive", file.id())));
+                }
+                Err(error) => {
+                    return Err(error.context(output.path_of(&name).display().to_string()));
+                }
+                Ok(()) => *lock(&outage.archive_failing_since) = None,
             },
             Err(_) if is_folder_marker(file) => {}
             Err(error) => leave_out(error),
@@ -332,6 +342,8 @@ fn is_unavailable(error: &anyhow::Error) -> bool {
 struct Outage<'a> {
     client: &'a Client,
     down: Mutex<BTreeSet<ServerId>>,
+    /// When an archive first failed after the last file that was saved.
+    archive_failing_since: Mutex<Option<Instant>>,
 }
 
 impl Outage<'_> {
@@ -351,6 +363,13 @@ impl Outage<'_> {
 
     fn hides(&self, file: &FileInfo) -> bool {
         self.ask() && self.hid(file)
+    }
+
+    /// An archive that has only failed for a whole timeout is taken to be out of reach.
+    fn may_be_one_archived_file(&self, error: &anyhow::Error) -> bool {
+        error.downcast_ref() == Some(&Error::Waiting(Wait::Archive))
+            && lock(&self.archive_failing_since).get_or_insert_with(Instant::now).elapsed()
+                < self.client.timeout()
     }
 }
 

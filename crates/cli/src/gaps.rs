@@ -59,7 +59,7 @@ pub fn report(files: &Files, run: &Run, expectation: &Expectation, json: bool) -
             return crate::series::report_missing(series, survey, json);
         }
     }
-    let inner = RefCell::new(PackedSeries::default());
+    let inner = RefCell::new(PackedSeries::new(expectation));
     let conflict = std::cell::OnceCell::new();
     let for_each_name = |visit: &mut dyn FnMut(&str)| {
         let mut is_empty = true;
@@ -81,14 +81,19 @@ pub fn report(files: &Files, run: &Run, expectation: &Expectation, json: bool) -
         }
         if is_empty { Err(no_such_run(files, run)) } else { Ok(()) }
     };
-    let gap_scan = find_series(for_each_name, expectation)?;
-    let (mut gaps, mut inner) = (gaps_of(&gap_scan), inner.into_inner());
+    let mut gap_scan = find_series(for_each_name, expectation)?;
+    let mut inner = inner.into_inner();
+    inner.add_names_to(&mut gap_scan)?;
+    let mut gaps = gaps_of(&gap_scan);
     gaps.append(&mut inner.gaps);
     let lost_files::Found { lost, unchecked } = lost_files::find(files.client(), run.prefix())?;
     note_retired(files.client(), run.prefix())?;
     unchecked.iter().for_each(|id| output::note(format_args!("{}.", unreadable(id))));
     if let Some(id) = conflict.get() {
         output::note(format_args!("{run} may be a mixture of two series; see {id}."));
+    }
+    for series in &inner.without_end {
+        output::note(format_args!("The series {series} has no end, so more frames may be due."));
     }
     if gaps.is_empty() && lost.is_empty() {
         if let Some(id) = unchecked.first() {
@@ -97,7 +102,7 @@ pub fn report(files: &Files, run: &Run, expectation: &Expectation, json: bool) -
         if let Some((series, survey)) = &own {
             return crate::series::report_missing(series, survey, json);
         }
-        if gap_scan.series.is_empty() && (!inner.has_any || expectation.pattern.is_some()) {
+        if gap_scan.series.is_empty() && inner.names.is_empty() {
             return Err(bad_input(match &expectation.pattern {
                 Some(pattern) => format!("no name in {run} matches {pattern}; check the pattern"),
                 None => format!("no name in {run} has a number, so nothing could be checked"),
@@ -133,9 +138,6 @@ pub fn report(files: &Files, run: &Run, expectation: &Expectation, json: bool) -
             output::note("If the series are meant to differ, give a --pattern that matches one.");
         }
         return Err(Error::NotFound).context(format!("{run} has gaps"));
-    }
-    if let Some(series) = inner.without_end {
-        output::note(format_args!("The series {series} has no end, so more frames may be due."));
     }
     if expectation.expect.is_none() {
         output::note("No gaps. Only --expect can show that the first or last frames are missing.");
@@ -260,24 +262,32 @@ fn find_series(
     if let Some(pattern) = pattern {
         return find_by_pattern(for_each_name, pattern, expect);
     }
-    let mut grids = BTreeMap::<String, Grid>::new();
-    for_each_name(&mut |name| {
-        let name = Name::parse(name);
-        grids.entry(name.shape()).or_default().add(&name);
-    })?;
     let mut gap_scan = GapScan::default();
-    for_each_name(&mut |name| {
-        let name = Name::parse(name);
-        // A shape that is new since the first pass belongs to chunks that are newer than the check.
-        if let Some(grid) = grids.get(&name.shape()) {
-            place(&mut gap_scan, &name, grid, expect.as_ref());
-        }
-    })?;
+    place_all(&mut gap_scan, for_each_name, expect.as_ref())?;
     if let Some(expected) = expect.clone().filter(|_| gap_scan.series.is_empty()) {
         let series = Series { indices: Indices::default(), expected };
         gap_scan.series.insert((IRREGULAR.into(), String::new()), series);
     }
     Ok(gap_scan)
+}
+
+fn place_all(
+    gap_scan: &mut GapScan,
+    for_each_name: impl Fn(&mut dyn FnMut(&str)) -> Result<()>,
+    expect: Option<&RangeInclusive<u64>>,
+) -> Result<()> {
+    let mut grids = BTreeMap::<String, Grid>::new();
+    for_each_name(&mut |name| {
+        let name = Name::parse(name);
+        grids.entry(name.shape()).or_default().add(&name);
+    })?;
+    for_each_name(&mut |name| {
+        let name = Name::parse(name);
+        // A shape that is new since the first pass belongs to chunks that are newer than the check.
+        if let Some(grid) = grids.get(&name.shape()) {
+            place(gap_scan, &name, grid, expect);
+        }
+    })
 }
 
 /// A detector's receiver gives such a name to a second message for one ID. Its hash is no index.

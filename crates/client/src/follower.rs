@@ -31,6 +31,8 @@ pub struct Follower {
     ready: VecDeque<Commit>,
     caught_up: bool,
     quiet: Quiet,
+    /// Only commits whose IDs start with this end the quiet.
+    news_prefix: String,
     first_asked: Option<u64>,
     detour: Option<Box<Detour>>,
     /// The log's newest cursor when the follower last began to search every evicted run.
@@ -56,6 +58,7 @@ impl Client {
             ready,
             caught_up: false,
             quiet: Quiet::default(),
+            news_prefix: String::new(),
             first_asked: None,
             detour: None,
             searched_at: 0,
@@ -122,7 +125,8 @@ impl Follower {
                 self.detour = self.detour_after(&mut page).map(Box::new);
                 self.place.advance(&mut page);
                 self.caught_up = !page.more && self.detour.is_none();
-                self.quiet.on_answer(chunkcast_net::now(), !page.commits.is_empty());
+                let is_news = |it: &Commit| it.id.as_str().starts_with(&self.news_prefix);
+                self.quiet.on_answer(chunkcast_net::now(), page.commits.iter().any(is_news));
                 Ok(page.commits)
             }
             Reply::Retired => Err(Error::Retired),

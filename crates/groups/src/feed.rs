@@ -36,7 +36,7 @@ impl Feed {
             arrivals.as_ref().filter(|_| !has_files).map_or(prefix.into(), Arrivals::prefix);
         Feed {
             client: client.clone(),
-            follower: client.follow(&prefix, Cursor::Oldest).with_lost_runs_first(),
+            follower: follow(client, &prefix, arrivals.as_ref(), Cursor::Oldest),
             prefix,
             commits: VecDeque::new(),
             known: 0..0,
@@ -56,7 +56,7 @@ impl Feed {
         if start < self.known.start || from > self.known.end && cursor.is_some() {
             let cursor = cursor.map_or(Cursor::Oldest, |it| Cursor::At(it.saturating_sub(1)));
             (self.follower, self.known.end) =
-                (self.client.follow(&self.prefix, cursor).with_lost_runs_first(), from);
+                (follow(&self.client, &self.prefix, self.arrivals.as_ref(), cursor), from);
             self.commits.clear();
             self.unordered.clear();
         }
@@ -64,17 +64,21 @@ impl Feed {
         self.commits.drain(..self.commits.partition_point(|it| it.0 < start));
     }
 
-    /// Reads a page, which may take one short wait. Returns whether it had any commit.
+    /// Reads a page, which may take one short wait. Returns whether it had any commit. Once a series
+    /// has ended, only its own count.
     pub async fn hear(&mut self) -> Result<bool, Error> {
         let mut page = self.follower.next_batch().await?;
-        let has_news = !page.is_empty();
+        let ended = self.arrivals.as_ref().filter(|it| it.has_end());
+        let own = ended.map(Arrivals::prefix).unwrap_or_default();
+        let mut has_news = page.iter().any(|it| it.id.as_str().starts_with(&own));
         self.catch_ups += u64::from(self.is_caught_up());
         for commit in page.iter_mut().filter(|it| it.cursor == 0) {
             *commit = Commit::unordered(commit.id.clone());
         }
         self.unordered.extend(page.extract_if(.., |it| Commit::is_unordered_cursor(it.cursor)));
         if self.unordered.len() > MAX_UNORDERED_COMMITS {
-            self.follower = self.client.follow(&self.prefix, Cursor::Oldest).with_lost_runs_first();
+            self.follower =
+                follow(&self.client, &self.prefix, self.arrivals.as_ref(), Cursor::Oldest);
             self.unordered = Vec::new();
             return Err(Error::Invalid(format!(
                 "the order of over {MAX_UNORDERED_COMMITS} chunks here is lost; follow a narrower prefix"
@@ -98,6 +102,7 @@ impl Feed {
             };
             if may_deliver && start >= self.known.start {
                 self.commits.push_back((start, id));
+                has_news = true;
             }
             (self.known.end, self.noted) = (end, self.noted.max(end));
         }
@@ -136,6 +141,12 @@ impl Feed {
     pub fn is_caught_up(&self) -> bool {
         self.follower.is_caught_up()
     }
+}
+
+/// The wait for a series' missing frames runs whatever else is written in its run.
+fn follow(client: &Client, prefix: &str, arrivals: Option<&Arrivals>, from: Cursor) -> Follower {
+    let own = arrivals.map(Arrivals::prefix).unwrap_or_default();
+    client.follow(prefix, from).with_lost_runs_first().with_news_under(own)
 }
 
 /// Rises from each commit to the next.

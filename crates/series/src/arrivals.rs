@@ -45,6 +45,11 @@ impl Series {
         Layout::may_be_pack_of(run, id) || Layout::is_end_of(run, id)
     }
 
+    /// The same for the description or the end.
+    pub fn names_description_or_end(run: &Run, id: &ChunkId) -> bool {
+        Layout::description_id(run).is_ok_and(|it| it == *id) || Layout::is_end_of(run, id)
+    }
+
     /// Whether this stored chunk is the end of a series, which in a copy may come before the description.
     pub async fn is_end(client: &Client, run: &Run, id: &ChunkId) -> Result<bool, Error> {
         if !Layout::is_end_of(run, id) {

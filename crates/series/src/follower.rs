@@ -43,6 +43,8 @@ pub struct Follower {
     /// Blocks, by their first frames, that have had a commit since they were last read.
     changed: BTreeSet<u64>,
     failed: Retries<Result<Batch, Error>>,
+    /// The next call then belongs to the other blocks, or many failed ones would take every call.
+    has_retry_failed: bool,
     /// Those of which `recover` has given up a pack.
     with_lost_links: BTreeSet<u64>,
     batches: VecDeque<(u64, Result<Batch, Error>)>,
@@ -88,6 +90,7 @@ impl Series {
             commits: self.client.follow(&self.layout.prefix(), Cursor::Oldest),
             changed: BTreeSet::new(),
             failed: Retries::default(),
+            has_retry_failed: false,
             with_lost_links: BTreeSet::new(),
             batches: VecDeque::new(),
             given: Given::new(self.layout.clone(), from),
@@ -162,11 +165,12 @@ impl Follower {
         while let Some(first) = self.failed.next_due() {
             self.failed.start(first, self.read(first));
         }
+        let takes_retry = !std::mem::take(&mut self.has_retry_failed);
         let is_idle = self.batches.is_empty() && self.changed.is_empty();
         if is_idle || !self.commits.is_caught_up() && self.changed.len() < MAX_CHANGED_BLOCKS {
             tokio::select! {
                 commits = self.commits.next_batch() => self.note_commits(commits?),
-                () = self.failed.until_one_ends() => {}
+                () = self.failed.until_one_ends(), if takes_retry => {}
             }
         }
         if self.batches.is_empty() && self.commits.take_return() {
@@ -177,8 +181,10 @@ impl Follower {
             self.end = self.series.ended().await?.map_or(End::Unknown, End::At);
         }
         if self.batches.is_empty()
+            && takes_retry
             && let Some((first, batch)) = self.failed.take_ended()
         {
+            self.has_retry_failed = batch.is_err();
             // It may have had a commit during this read.
             self.changed.insert(first);
             self.batches.push_back((first, batch));

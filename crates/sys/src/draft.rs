@@ -14,6 +14,8 @@ use tempfile::TempPath;
 
 const PREFIX: &str = ".chunkcast-";
 const RANDOM_LETTERS: usize = 6;
+/// Python's `tempfile` takes so many letters, digits and underscores.
+const PYTHON_LETTERS: usize = 8;
 
 /// The new content of a file, in a file beside it. It is removed if it is dropped unused.
 pub struct Draft {
@@ -51,10 +53,16 @@ impl Draft {
         Draft::create(tempfile::Builder::new().prefix(&name).rand_bytes(0), target, mode)
     }
 
-    /// Whether [`Self::new`] gives such names.
+    /// Whether [`Self::new`] gives such names, or the Python package does to its folders of drafts.
     pub fn may_have_name(name: &OsStr) -> bool {
         let letters = name.as_bytes().strip_prefix(PREFIX.as_bytes()).unwrap_or_default();
-        letters.len() == RANDOM_LETTERS && letters.iter().all(u8::is_ascii_alphanumeric)
+        match letters.len() {
+            RANDOM_LETTERS => letters.iter().all(u8::is_ascii_alphanumeric),
+            PYTHON_LETTERS => {
+                letters.iter().all(|it| matches!(it, b'a'..=b'z' | b'0'..=b'9' | b'_'))
+            }
+            _ => false,
+        }
     }
 
     fn create(builder: &tempfile::Builder, target: &Path, mode: u32) -> io::Result<Draft> {

@@ -31,6 +31,11 @@ impl Quiet {
 }
 
 impl Follower {
+    /// Only commits under this prefix count as new for [`Self::has_been_quiet_for`].
+    pub fn with_news_under(self, news_prefix: String) -> Follower {
+        Follower { news_prefix, ..self }
+    }
+
     /// Whether the cluster has had nothing new for so long, while it answered and had the servers to
     /// take a write. Call it after each empty batch. A pause between batches counts for a second at most.
     pub async fn has_been_quiet_for(&mut self, patience: Duration) -> Result<bool, Error> {
