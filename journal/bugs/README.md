@@ -19,7 +19,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A second `archive` dropped a retired inner run](archive/bug-second-archive-drops-a-retired-inner-run.md)
 - [A second `recover` evicted new chunks](archive/bug-second-recover-evicts-new-chunks.md)
 - [After `recover`, an eviction leaves unexplained copies on a server that was killed](archive/bug-eviction-after-recover-leaves-unexplained-copies.md)
-- [After `recover`, batches of `follow` never pass an evicted run (partly open)](archive/bug-batches-never-pass-an-evicted-run.md)
+- [After `recover`, batches of `follow` never pass an evicted run (open)](archive/bug-batches-never-pass-an-evicted-run.md)
 - [An archive still went beneath a mount that had served](archive/bug-archive-still-goes-beneath-a-mount-that-has-served.md)
 - [An archive that was out of reach kept unrelated parts from being retired](archive/bug-dead-archive-keeps-parts-from-being-retired.md)
 - [An archive was made beneath a missing mount](archive/bug-archive-beneath-a-missing-mount.md)
@@ -54,6 +54,10 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [An archive with a linked folder takes no more runs (open)](archive/bug-linked-folder-in-an-archive-is-refused.md)
 - [A small write under a full quota had `tier` seal a waiting series](archive/bug-small-write-has-tier-seal-a-waiting-series.md)
 - [`tier` never freed a full quota](archive/bug-tier-never-frees-a-full-quota.md)
+- [A cursor within an archive skipped chunks](archive/bug-archive-cursor-skips-chunks.md)
+- [An archive goes beneath a missing mount whose runs are retired (open)](archive/bug-archive-goes-beneath-a-mount-whose-runs-are-retired.md)
+- [An archive went through a link beneath a missing mount](archive/bug-archive-goes-through-a-link-beneath-a-missing-mount.md)
+- [An unreadable file stopped `archived unpack`](archive/bug-unpack-stops-at-an-unreadable-file.md)
 
 ## Consensus
 
@@ -278,6 +282,14 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [`series put` of a large file over a slow link says `busy`](interfaces/bug-series-put-of-a-large-file-says-busy.md)
 - [`series put` stored a file that was still being written](interfaces/bug-series-put-stores-a-half-written-file.md)
 - [s3fs-fuse cannot mount a bucket whose first run is retired](interfaces/bug-retired-first-run-stops-an-s3-mount.md)
+- [A distant detector kept a receiver reading](interfaces/bug-distant-detector-keeps-a-receiver-reading.md)
+- [A group that is older than its series never ends beside other writes](interfaces/bug-early-group-never-ends-beside-other-writes.md)
+- [Failed blocks starve a follower's good ones](interfaces/bug-failed-blocks-starve-a-followers-good-ones.md)
+- [`get -r` of an evicted run stops at a lost file](interfaces/bug-get-of-an-evicted-run-stops-at-a-lost-file.md)
+- [`ls --missing` misapplies its options to inner series](interfaces/bug-missing-misapplies-options-to-inner-series.md)
+- [`ls --missing` passes a scan with no frames](interfaces/bug-missing-passes-a-scan-with-no-frames.md)
+- [One stop counted as a second signal](interfaces/bug-one-stop-counts-as-a-second-signal.md)
+- [`put` stores the draft of a stopped export](interfaces/bug-put-stores-the-draft-of-a-stopped-export.md)
 
 ## Laboratory
 
@@ -383,6 +395,12 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [fsspec omitted stored files in an outage](python/bug-fsspec-omits-stored-files-in-an-outage.md)
 - [fsspec's `rsync` deleted the mirror of a retired run](python/bug-fsspec-rsync-deletes-a-retired-run.md)
 - [get_many ignored Ctrl-C](python/bug-get-many-ignores-ctrl-c.md)
+- [A cache failed for other drivers](python/bug-cache-fails-for-other-drivers.md)
+- [A cache's transaction dropped a whole file](python/bug-cache-transaction-drops-a-whole-file.md)
+- [A new file says that it can seek (open)](python/bug-new-file-says-it-can-seek.md)
+- [An older thread sees what a retry removed (open)](python/bug-older-thread-sees-what-the-retry-removed.md)
+- [`fs.put` found no files in a generator](python/bug-put-of-a-glob-generator-fails.md)
+- [A recycled buffer confuses a retried transaction (open)](python/bug-recycled-buffer-confuses-a-retried-block.md)
 
 ## Recovery
 
@@ -455,6 +473,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [`recover` undoes a retirement that no survivor has heard of (open)](recovery/bug-recover-undoes-an-unheard-retirement.md)
 - [`recover` waited while fewer than four servers had room for a voter](recovery/bug-full-disks-leave-too-few-voters.md)
 - [`recover` with no voter's table loses every group (partly open)](recovery/bug-recover-loses-a-group.md)
+- [After `recover`, a group of new chunks needs old archives (open)](recovery/bug-new-group-needs-an-old-archive.md)
 
 ## Security
 
@@ -601,3 +620,4 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [With one server dead, a writer with no rate bound lost half of its goodput](transport/bug-unbounded-writer-floods-its-link.md)
 - [Writers that flushed together had nothing settled for seconds](transport/bug-flushing-writers-settle-nothing.md)
 - [`status` said `healthy` while multicast or large packets were lost](transport/bug-healthy-without-multicast.md)
+- [Second chances spoil a slow read (open)](transport/bug-second-chances-spoil-a-slow-read.md)
