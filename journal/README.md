@@ -161,6 +161,7 @@ Measurements and checks of past commits.
 - [What the fixes between fcecef5 and f7c1d65 cost](runs/cost-of-the-fixes.md)
 - [Tests that the fixes since 4a446ef2 changed](runs/tests-changed-since-4a446ef2.md)
 - [Tests that the fixes since 546d61ff changed](runs/tests-changed-since-546d61ff.md)
+- [Independent tests since 546d61ff](runs/independent-tests-since-546d61ff.md)
 - [What the fixes since 4a446ef2 cost](runs/cost-of-the-fixes-since-4a446ef2.md)
 - [What the placement log can take](runs/log.md)
 - [When a server fails](runs/tails.md)
