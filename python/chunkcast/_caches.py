@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import os
 from typing import Any
 
@@ -14,18 +15,39 @@ _LocalTempFile = cached.LocalTempFile
 _LOST = ".was-not-closed-whole"
 
 
+@functools.cache
 def wrap_caches() -> None:
     """Has the caches give a new file of ours. Their own is uploaded however it is closed."""
     cached.LocalTempFile = _AnyCachedFile
+    kind = cached.WholeFileCacheFileSystem
+    plain_open, plain_commit = kind.open_many, kind.commit_many
+
+    # For `fsspec.open_files`, a cache would upload each file before it has flushed or closed it.
+    def open_many(cache: Any, open_files: Any, **options: Any) -> Any:
+        if "r" in open_files.mode or not _is_ours(cache):
+            return plain_open(cache, open_files, **options)
+        return [it.open() for it in open_files]
+
+    def commit_many(cache: Any, open_files: Any) -> None:
+        if _is_ours(cache):
+            for file in open_files:
+                file.close()
+        else:
+            plain_commit(cache, open_files)
+
+    kind.open_many, kind.commit_many = open_many, commit_many
+
+
+def _is_ours(driver: Any) -> bool:
+    while getattr(driver, "fs", None) is not None:
+        driver = driver.fs
+    # The last may be no driver of fsspec's, but a file system that one wraps.
+    return getattr(driver, "protocol", None) == "chunkcast"
 
 
 class _AnyCachedFile(_LocalTempFile):  # type: ignore[misc, valid-type]
     def __new__(cls, fs: Any, *arguments: Any, **options: Any) -> Any:
-        driver = fs
-        while getattr(driver, "fs", None) is not None:
-            driver = driver.fs
-        # The last may be no driver of fsspec's, but a file system that one wraps.
-        if getattr(driver, "protocol", None) != "chunkcast" or "b" not in options.get("mode", "wb"):
+        if not _is_ours(fs) or "b" not in options.get("mode", "wb"):
             return super().__new__(cls)
         wrap_codecs()
         return _CachedFile(_LocalTempFile(fs, *arguments, **options))

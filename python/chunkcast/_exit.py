@@ -83,6 +83,8 @@ def _watch_os_exit() -> None:
         finally:
             leave(status or (_DROPPED_STATUS if _has_dropped else 0))
 
+    # Pickle finds a function by its module and name.
+    finish_and_leave.__module__ = "os"
     os._exit = finish_and_leave
 
 

@@ -6,15 +6,19 @@ writes that all returned. Any other `close` raises, unless an exception is alrea
 
 from __future__ import annotations
 
+import functools
 import io
 import os
+import shutil
 import sys
+import tempfile
 import warnings
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from typing import Any, Protocol
 
 from fsspec.compression import compr
+from fsspec.core import PickleableTextIOWrapper
 
 from ._errors import BadInput, Closed
 from ._native import Spoiling
@@ -25,6 +29,7 @@ from ._unwinding import (
 from ._values import snapshot
 
 _BUFFER_BYTES = 64 << 10
+_COPY_BYTES = 4 << 20
 
 
 class Target(Protocol):
@@ -44,7 +49,7 @@ class NewFile(io.BufferedIOBase):
 
     # For `__del__`, if Ctrl-C ends `__init__`.
     _has_ended, _has_failed, _owes_an_error = True, False, False
-    _is_refusing_a_type = False
+    _is_refusing_a_type = _is_getting_our_wrapper = False
 
     def __init__(self, path: str, mode: str, target: Target) -> None:
         self.path, self.mode, self._target, self._raw = path, mode, target, target.raw
@@ -76,8 +81,13 @@ class NewFile(io.BufferedIOBase):
         return True
 
     def seekable(self) -> bool:
-        # A text wrapper begins with a byte order mark only if it may ask for the position.
-        return self._raw.seekable() or self.tell() == 0
+        """An empty file must say yes, or a text wrapper would leave out the byte order mark."""
+        if self._raw.seekable() or self._is_getting_our_wrapper:
+            return True
+        if self.tell() == 0 and not self._has_ended:
+            staged = _Staged(self._target)
+            self._target, self._raw = staged, staged.raw
+        return self._raw.seekable()
 
     def tell(self) -> int:
         return self._raw.tell() + len(self._buffer)
@@ -219,7 +229,12 @@ class NewTextFile(io.TextIOWrapper):
 
     def __init__(self, file: NewFile, **options: Any) -> None:
         self._file = file
+        file._is_getting_our_wrapper = True
         super().__init__(file, write_through=True, **options)  # type: ignore[arg-type]
+        file._is_getting_our_wrapper = False
+
+    def seekable(self) -> bool:
+        return self._file.seekable()
 
     @property
     def _is_spoiled(self) -> bool:
@@ -246,6 +261,35 @@ class NewTextFile(io.TextIOWrapper):
 
     def __del__(self) -> None:
         """Unlike its base, it does not close the file."""
+
+
+class _Staged:
+    """A local file that can seek, before a target that cannot."""
+
+    def __init__(self, target: Target) -> None:
+        self._target = target
+        self.raw = tempfile.TemporaryFile(buffering=0, prefix="chunkcast-")  # noqa: SIM115
+
+    def commit(self) -> None:
+        with self.raw:
+            self.raw.seek(0)
+            shutil.copyfileobj(self.raw, self._target.raw, _COPY_BYTES)
+        self._target.commit()
+
+    def discard(self, *, is_known: bool) -> None:
+        self._target.discard(is_known=is_known)
+
+
+@functools.cache
+def wrap_text_files() -> None:
+    """Has `fsspec.open` give a text file of ours. Its own keeps errors of encoding to itself."""
+
+    def new(kind: type[io.TextIOWrapper], buffer: Any, *arguments: Any, **options: Any) -> Any:
+        if isinstance(buffer, NewFile) and not arguments:
+            return NewTextFile(buffer, **options)
+        return io.TextIOWrapper.__new__(kind)
+
+    PickleableTextIOWrapper.__new__ = staticmethod(new)
 
 
 def wrap_codecs() -> None:

@@ -49,6 +49,13 @@ current_origin = ContextVar("origin", default=_UNKNOWN)
 queued_at = ContextVar("queued_at", default=0)
 # Once a queue has brought it a block's item, no other counts. Others may hold results or buffers.
 _work_queue = ContextVar[object]("work_queue", default=None)
+# For each queue, the blocks that put the item which this thread last took, unless they are stored.
+_held = ContextVar[tuple[tuple[object, "Transaction"], ...]]("held", default=())
+
+
+def holds_failed_item() -> bool:
+    """Nothing says which queue brings a thread its work, so the last item of each may be that."""
+    return any(block.state == "failed" for _, block in _held.get())
 
 
 def claim_for_this_thread() -> None:
@@ -91,13 +98,15 @@ def _date_items(kind: Any) -> None:
         if not self._qsize():
             ticks.clear()
         plain_put(self, item)
-        ticks.setdefault(id(item), deque()).append((tick(), bool(current_origin.get().blocks)))
+        ticks.setdefault(id(item), deque()).append((tick(), current_origin.get().blocks))
 
     def get(self: Any) -> object:
         item, ticks = plain_get(self), vars(self).get("_chunkcast_ticks", {})
         own = ticks.pop(id(item), None)
-        put_at, is_of_a_block = own.popleft() if own else (0, False)
-        if is_of_a_block:
+        put_at, blocks = own.popleft() if own else (0, ())
+        others = (it for it in _held.get() if it[0] is not self and it[1].state != "stored")
+        _held.set((*others, *((self, block) for block in blocks)))
+        if blocks:
             _work_queue.set(self)
         if _work_queue.get() in (None, self):
             queued_at.set(put_at)

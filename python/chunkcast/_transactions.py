@@ -19,13 +19,20 @@ from typing import Any, BinaryIO, Literal
 from ._client import Client
 from ._errors import BadInput, Closed, Conflict, NotFound
 from ._new_files import Target
-from ._origins import Origin, current_origin, pass_origins_to_threads, queued_at, tick
+from ._origins import (
+    Origin,
+    current_origin,
+    holds_failed_item,
+    pass_origins_to_threads,
+    queued_at,
+    tick,
+)
 
 _READ_BYTES = 4 << 20
 _UPLOAD_THREADS = 32
 # The end of a block waits so long for other threads to close their files, and then fails.
 _CLOSING_SECONDS = 10.0
-_ZARR_METADATA = ("zarr.json", ".zarray", ".zgroup", ".zmetadata")
+_ZARR_METADATA = ("zarr.json", ".zarray", ".zgroup", ".zattrs", ".zmetadata")
 
 
 class _Process:
@@ -192,8 +199,8 @@ class Member:
             transaction = None
         if self._is_stray(transaction):
             raise Closed(
-                "this write belongs to a transaction that failed, and none of its files is stored; "
-                "write them again in a new one, which starts threads or uses a pool or a Queue"
+                "this write may belong to a transaction that failed, none of whose files is "
+                "stored; write them again in a new one, which starts its threads or uses a pool"
             )
         if transaction:
             transaction.members.add(self)
@@ -274,9 +281,8 @@ class Transaction:
         """The same after a later block has begun, whose own work must not be refused."""
         thread = origin.thread or threading.current_thread()
         is_known = origin.submitter is not None or thread is threading.main_thread()
-        return (
-            not is_known and queued_at.get() < self._ended_at and self.left_behind(member, origin)
-        )
+        may_be_late = queued_at.get() < self._ended_at or holds_failed_item()
+        return not is_known and may_be_late and self.left_behind(member, origin)
 
     def forget(self, path: str) -> bool:
         """Deletes a draft, and says whether there was one."""
@@ -307,7 +313,7 @@ class Transaction:
         _in_threads(Draft.check, self.drafts.values())
         turns: dict[float, list[Draft]] = {}
         for path, draft in self.drafts.items():
-            is_metadata = path.rpartition("/")[2] in _ZARR_METADATA
+            is_metadata = is_zarr_metadata(path)
             turns.setdefault(path.count("/") if is_metadata else float("inf"), []).append(draft)
         for turn in sorted(turns, reverse=True):
             _in_threads(Draft.store, turns[turn])
@@ -411,6 +417,10 @@ class Upload(io.RawIOBase):
 
     def discard(self, *, is_known: bool) -> None:
         del self._writer
+
+
+def is_zarr_metadata(path: str) -> bool:
+    return path.rpartition("/")[2] in _ZARR_METADATA
 
 
 def absent(path: str) -> FileNotFoundError:

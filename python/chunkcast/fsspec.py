@@ -16,6 +16,7 @@ from collections.abc import Iterator
 from contextlib import AbstractContextManager, suppress
 from datetime import datetime, timezone
 from pathlib import Path
+from types import FrameType
 from typing import Any
 
 from fsspec.callbacks import DEFAULT_CALLBACK
@@ -29,10 +30,10 @@ from fsspec.utils import isfilelike, tokenize
 from . import BadInput, Client, Denied, NotFound, Record, Retired
 from ._caches import wrap_caches
 from ._drafts import draft_of
-from ._new_files import NewFile, NewTextFile, wrap_codecs
+from ._new_files import NewFile, NewTextFile, wrap_codecs, wrap_text_files
 from ._origins import claim_for_this_thread
 from ._sources import read_steadily
-from ._transactions import Member, absent
+from ._transactions import Member, Upload, absent, is_zarr_metadata
 
 __all__ = ["ChunkcastFileSystem"]
 
@@ -73,6 +74,7 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
             claim_for_this_thread()
         self._member = Member(self.client)
         wrap_caches()
+        wrap_text_files()
 
     # The storage options may leave the cluster to the environment, so only the client knows it.
     @property
@@ -244,7 +246,13 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
             if mode[0] != "w" and path not in self._member.changes(path) and self.isfile(path):
                 raise FileExistsError(errno.EEXIST, "a stored file never changes", path)
             wrap_codecs()
-            return NewFile(path, mode, self._member.create(path, mode))
+            target = self._member.create(path, mode)
+            if isinstance(target, Upload) and _is_xarrays_metadata(path) and not self.isfile(path):
+                raise BadInput(
+                    f"{path} is NOT stored: call `to_zarr` within `with fs.transaction:`, since "
+                    "xarray writes its metadata before the data, and then rewrites it"
+                )
+            return NewFile(path, mode, target)
         if draft := self._member.open_draft(path):
             return draft
         if "cache_type" not in options:
@@ -415,9 +423,29 @@ class _StoredFile(AbstractBufferedFile):  # type: ignore[misc]
 
 def _mirrored_folders() -> list[str]:
     """The sources of the calls of fsspec's `rsync` that delete. It lists them in another thread."""
-    stacks = map(traceback.walk_stack, sys._current_frames().values())
-    calls = (it.f_locals for stack in stacks for it, _ in stack if it.f_code is rsync.__code__)
+    calls = (it.f_locals for it in _running_calls() if it.f_code is rsync.__code__)
     return [it["source"] for it in calls if it["delete_missing"]]
+
+
+def _is_xarrays_metadata(path: str) -> bool:
+    """Whether it lies in the store of a running `to_zarr`. Zarr writes it in another thread."""
+    return is_zarr_metadata(path) and any(
+        path.startswith(f"{_root_of(it.f_locals.get('store'))}/")
+        for it in _running_calls()
+        if it.f_code.co_name == "to_zarr" and it.f_globals.get("__package__") == "xarray.core"
+    )
+
+
+def _root_of(store: Any) -> str:
+    """The path of a URL, of a mapper, or of one of Zarr's stores."""
+    store = getattr(store, "store", store)
+    root = getattr(store, "path", None) or getattr(store, "root", store)
+    return str(root).rpartition("chunkcast://")[2].rstrip("/")
+
+
+def _running_calls() -> Iterator[FrameType]:
+    stacks = map(traceback.walk_stack, sys._current_frames().values())
+    return (call for stack in stacks for call, _ in stack)
 
 
 def _file(record: Record) -> dict[str, Any]:

@@ -152,3 +152,27 @@ def test_a_pool_takes_new_work_after_a_failed_block(fs, run):
         pool.submit(fs.pipe, f"{run}/1", b"x").result()
         pool.submit(lambda: fsspec.filesystem("chunkcast").pipe(f"{run}/2", b"x")).result()
     assert fs.find(run) == [f"{run}/1", f"{run}/2"]
+
+
+@pytest.mark.parametrize("is_during_retry", [False, True])
+def test_a_buffer_of_the_retry_does_not_excuse_a_failed_blocks_task(fs, run, is_during_retry):
+    work, buffers, go = Queue(), Queue(), threading.Event()
+
+    def serve():
+        go.wait(60)
+        with suppress(chunkcast.Closed):
+            fs.pipe(work.get(), buffers.get())
+
+    (thread := threading.Thread(target=serve)).start()
+    with pytest.raises(EOFError), fs.transaction:
+        work.put(f"{run}/late")
+        raise EOFError
+    with fs.transaction:
+        buffers.put(b"x")
+        fs.pipe(f"{run}/new", b"x")
+        if is_during_retry:
+            go.set()
+            thread.join()
+    go.set()
+    thread.join()
+    assert fs.find(run) == [f"{run}/new"]

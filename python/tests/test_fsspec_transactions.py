@@ -227,3 +227,24 @@ def test_put_follows_links_to_folders_but_no_loop(fs, run, tmp_path, source):
     (tmp_path / "raw/loop").symlink_to(tmp_path / "scan")
     with pytest.raises(OSError, match="above it"):
         fs.put(f"{tmp_path}/{source}", f"{run}/again", recursive=True)
+
+
+@pytest.mark.parametrize("options", [{}, {"consolidated": False}, {"zarr_format": 2}])
+@pytest.mark.parametrize("route", ["url", "mapper", "store"])
+def test_to_zarr_outside_a_block_is_refused_before_it_stores(fs, run, url, route, options):
+    routes = {"url": str, "mapper": fs.get_mapper, "store": zarr.storage.FsspecStore.from_url}
+    scan = xarray.Dataset({"counts": ("frame", [1, 2], {"units": "photons"})}).chunk(frame=1)
+    with pytest.raises(chunkcast.BadInput, match="fs.transaction"):
+        scan.to_zarr(routes[route](url), **options)
+    assert fs.find(run) == []
+    with fs.transaction:
+        scan.to_zarr(routes[route](url), **options)
+    assert xarray.open_zarr(url, **options).identical(scan)
+
+
+def test_to_zarr_fills_a_region_outside_a_block(fs, url):
+    scan = xarray.Dataset({"counts": ("frame", [1, 2])}).chunk(frame=1)
+    with fs.transaction:
+        scan.to_zarr(url, compute=False)
+    scan.to_zarr(url, region={"frame": slice(0, 2)})
+    assert xarray.open_zarr(url).identical(scan)

@@ -176,3 +176,40 @@ def test_text_begins_with_its_byte_order_mark(fs, client, run, encoding):
     with opened(client, f"{run}/b", "w", encoding=encoding) as file:
         file.writelines(["a", ",b"])
     assert fs.cat(f"{run}/a") == fs.cat(f"{run}/b") == "a,b".encode(encoding)
+
+
+@pytest.mark.parametrize("codec", [None, "gzip"])
+@pytest.mark.parametrize("chain", ["", "simplecache::"])
+def test_a_url_that_lacks_a_line_is_not_stored(fs, client, run, chain, codec):
+    url = opened(client, f"{run}/a", "w", chain, encoding="ascii", compression=codec)
+    with pytest.raises(chunkcast.BadInput), url as file, suppress(UnicodeError):
+        file.write("0.97 \u00c5")
+    assert not fs.exists(run)
+
+
+@pytest.mark.parametrize("codec", [None, "gzip"])
+def test_a_file_that_says_it_can_seek_can(fs, run, codec):
+    with fs.open(f"{run}/a", "wb", compression=codec) as file:
+        assert file.seekable()
+        file.write(b"????data")
+        file.seek(0)
+        file.write(b"0004")
+    assert fs.open(f"{run}/a", compression=codec).read() == b"0004data"
+    with suppress(EOFError), fs.open(f"{run}/cut", "wb", compression=codec) as file:
+        assert file.seekable()
+        raise EOFError
+    assert fs.find(run) == [f"{run}/a"]
+
+
+@pytest.mark.parametrize("mode", ["wb", "w"])
+@pytest.mark.parametrize("chain", ["simplecache::", "filecache::"])
+def test_a_cache_stores_many_files_only_if_their_block_ended_well(fs, client, run, chain, mode):
+    for name in "cut", "whole":
+        url = f"{chain}chunkcast://{run}/{name}-*"
+        many = fsspec.open_files(url, mode, num=2, **storage(client, chain))
+        with suppress(EOFError), many as files:
+            for file in files:
+                file.write(b"x" if "b" in mode else "x")
+            if name == "cut":
+                raise EOFError
+    assert fs.cat(fs.find(run)) == {f"{run}/whole-0": b"x", f"{run}/whole-1": b"x"}

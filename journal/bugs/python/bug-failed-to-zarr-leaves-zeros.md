@@ -1,11 +1,13 @@
-# A failed `to_zarr` leaves a dataset of zeros (open)
+# A failed `to_zarr` left a dataset of zeros
 
 Found by an independent test of the clients and connectors.
 
-**How it showed.** `to_zarr` of a dataset of Dask arrays, outside a transaction, raises. It leaves a dataset that opens and reads as zeros, and that no transaction can mend.
+**How it showed.** `to_zarr` of a dataset of Dask arrays, outside a transaction, raised. It left a dataset that read as zeros, and that no transaction could mend.
 
-**Cause.** xarray stores each array's metadata, and then fails to rewrite the root's before Dask has written a chunk. Zarr takes an absent chunk for fill values.
+**Cause.** xarray stores metadata, and then fails to rewrite it before a chunk is written. Zarr takes an absent chunk for fill values.
 
-**Fix.** Open. When the metadata comes, the driver cannot tell this from `zarr.create_array`, whose chunks follow. Refusing a group's metadata outside a transaction would break programs that write Zarr groups directly. Neither was built.
+**Fix.** Outside a transaction, the driver refuses new Zarr metadata within the store of a running `to_zarr`, which it finds on the threads' stacks. Nothing is stored. Zarr's own calls, and regions of a stored dataset, work as before.
 
-**Test.** `scripts/repro/failed-to-zarr-leaves-zeros` is expected to fail.
+**Cost.** A `to_zarr` that happened to rewrite nothing now needs a transaction too.
+
+**Test.** `test_to_zarr_outside_a_block_is_refused_before_it_stores`, and `scripts/repro/failed-to-zarr-leaves-zeros`.

@@ -1,4 +1,4 @@
-# A new file says that it can seek (open)
+# A new file says that it can seek
 
 ## How it showed
 
@@ -10,8 +10,10 @@ Python's text wrapper writes UTF-16's byte order mark only to a file that says s
 
 ## Fix
 
-Open, and none was tried. Saying no would silently drop that mark wherever a library adds its own wrapper.
+An empty file that is asked moves to `$TMPDIR`, where it can seek, and is uploaded when it is closed. Saying no would silently drop that mark wherever a library adds its own wrapper.
+
+Such a file needs room there, as does one under a library's own text wrapper. The driver's text files are still streamed.
 
 ## Test
 
-`scripts/repro/new-file-says-it-can-seek` is expected to fail.
+`test_a_file_that_says_it_can_seek_can`, and `scripts/repro/new-file-says-it-can-seek`.

@@ -10,8 +10,10 @@ Found by an independent test of the fixes for Python. An older thread took tasks
 
 ## Fix
 
-Open, and none was tried. Nothing says which queue holds the work. Keeping to the first would fail a thread that takes its buffer first, or has a new queue for each try.
+Nothing says which queue holds the work. So a thread gets `Closed` while the last item that it took from any queue is a failed block's, and the late file is no longer stored.
+
+The retry's own task is still refused if its buffer came from the failed block, and now also if each try has a new queue. Keeping to the first would fail a thread that takes its buffer first.
 
 ## Test
 
-`scripts/repro/recycled-buffer-confuses-a-retried-block` is expected to fail.
+`test_a_buffer_of_the_retry_does_not_excuse_a_failed_blocks_task` passes. `scripts/repro/recycled-buffer-confuses-a-retried-block` is expected to fail.

@@ -6,8 +6,8 @@ Found by an independent test of the clients and connectors.
 
 **Cause.** Only the binary `write` spoiled a file.
 
-**Fix.** A text file's `write`, and both kinds of `writelines`, do too.
+**Fix.** A text file's `write`, and both kinds of `writelines`, do too. `fsspec.open` gives that text file in place of its own wrapper.
 
-**Cost and limits.** `fsspec.open` adds a text wrapper of its own, whose errors of encoding the driver does not see.
+**Cost and limits.** Each write of text is a call in Python. A text wrapper that the program or a cache's own `open` adds still keeps its errors of encoding to itself.
 
-**Test.** `test_a_file_that_lacks_a_line_is_not_stored`
+**Test.** `test_a_file_that_lacks_a_line_is_not_stored` and `test_a_url_that_lacks_a_line_is_not_stored`.
