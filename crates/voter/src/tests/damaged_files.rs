@@ -1,9 +1,9 @@
 //! Each file of a real folder is deleted, cut short or flipped, under a running voter or a stopped one.
 
-use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::{fs, io};
 
 use chunkcast_disk::RealDisk;
 use tempfile::TempDir;
@@ -22,12 +22,24 @@ enum Harm {
 }
 
 impl Harm {
-    fn apply(self, path: &Path) {
-        let file = fs::File::options().write(true).open(path).unwrap();
-        match (self, fs::read(path).unwrap().first()) {
-            (Harm::Delete, _) => fs::remove_file(path).unwrap(),
-            (Harm::Cut, _) | (Harm::Flip, None) => file.set_len(0).unwrap(),
-            (Harm::Flip, Some(byte)) => file.write_all_at(&[byte ^ 1], 0).unwrap(),
+    fn apply(self, path: &Path) -> io::Result<()> {
+        let file = fs::File::options().write(true).open(path)?;
+        match (self, fs::read(path)?.first()) {
+            (Harm::Delete, _) => fs::remove_file(path),
+            (Harm::Cut, _) | (Harm::Flip, None) => file.set_len(0),
+            (Harm::Flip, Some(byte)) => file.write_all_at(&[byte ^ 1], 0),
+        }
+    }
+
+    /// Returns the file, or nothing if the folder has too few. Until a voter is dropped, its
+    /// table's compactor can remove a file that was just listed.
+    fn apply_to_file(self, folder: &TempDir, number: usize) -> Option<PathBuf> {
+        loop {
+            let file = files_under(folder.path()).into_iter().nth(number)?;
+            match self.apply(&file) {
+                Ok(()) => return Some(file),
+                Err(error) => assert_eq!(error.kind(), io::ErrorKind::NotFound, "{file:?}"),
+            }
         }
     }
 }
@@ -130,16 +142,16 @@ fn files_under(path: &Path) -> Vec<PathBuf> {
     files
 }
 
-fn each_case(harms: &[Harm], check: impl Fn(&TempDir, LoneVoter, &Path, Harm)) {
+/// Goes through the numbers of the files, until `check` finds that there is none.
+fn each_case(harms: &[Harm], check: impl Fn(&TempDir, LoneVoter, usize, Harm) -> Option<()>) {
     for &harm in harms {
         for number in 0.. {
             let (folder, mut voter) = LoneVoter::found();
             assert!(voter.passes_a_scrub() && voter.has_every_record());
-            let Some(file) = files_under(folder.path()).into_iter().nth(number) else {
+            if check(&folder, voter, number, harm).is_none() {
                 assert!(number >= 6, "only {number} files");
                 break;
-            };
-            check(&folder, voter, &file, harm);
+            }
         }
     }
 }
@@ -150,36 +162,39 @@ fn starts_whole(folder: &TempDir) -> bool {
 
 #[test]
 fn after_a_voters_scrub_either_the_damage_is_known_or_a_restart_reads_everything() {
-    each_case(&[Harm::Delete, Harm::Cut, Harm::Flip], |folder, mut voter, file, harm| {
-        harm.apply(file);
+    each_case(&[Harm::Delete, Harm::Cut, Harm::Flip], |folder, mut voter, number, harm| {
+        let file = harm.apply_to_file(folder, number)?;
         let is_known = !voter.passes_a_scrub();
         drop(voter);
         assert!(is_known || starts_whole(folder), "{file:?} {harm:?}");
+        Some(())
     });
 }
 
 #[test]
 fn a_voter_misses_a_file_without_a_scrub() {
-    each_case(&[Harm::Delete, Harm::Cut], |folder, mut voter, file, harm| {
-        harm.apply(file);
+    each_case(&[Harm::Delete, Harm::Cut], |folder, mut voter, number, harm| {
+        let file = harm.apply_to_file(folder, number)?;
         voter.run(Out::default());
         let is_known = !voter.passes_for_sound();
         drop(voter);
         assert!(is_known || starts_whole(folder), "{file:?} {harm:?}");
+        Some(())
     });
 }
 
 /// After any other error its server would stay silent, and the others would wait for it after a power cut.
 #[test]
 fn a_voter_that_starts_on_a_damaged_folder_says_so_or_has_everything() {
-    each_case(&[Harm::Delete, Harm::Cut, Harm::Flip], |folder, voter, file, harm| {
+    each_case(&[Harm::Delete, Harm::Cut, Harm::Flip], |folder, voter, number, harm| {
         drop(voter);
-        harm.apply(file);
+        let file = harm.apply_to_file(folder, number)?;
         let is_right = match LoneVoter::open(folder) {
             Ok(mut voter) => !voter.passes_a_scrub() || voter.has_every_record(),
             Err(OpenError::Io(error)) => is_damage(&error),
             Err(error) => matches!(error, OpenError::Damaged(_) | OpenError::NoSeat),
         };
         assert!(is_right, "{file:?} {harm:?}");
+        Some(())
     });
 }
