@@ -18,7 +18,7 @@ from test_receiver_faults import (
     series,
     with_library,
 )
-from test_stream_v1 import part
+from test_stream_v1 import is_whole_but_resumed, part
 
 
 def v1_series(number, images, pixels=b"pixels"):
@@ -246,7 +246,9 @@ def test_a_header_takes_first_images_from_the_next_receiver_only_after_a_clean_s
         receiver.await_log("connected")
         send_v1(line.push, [*images, end])
         await_acknowledged(receiver, 5)
-        assert any(it["complete"] for it in last_verdicts(receiver)) == (ending == "stopped")
+        verdicts = last_verdicts(receiver)
+    assert any(map(is_whole_but_resumed, verdicts)) == (ending == "stopped")
+    assert not any(it["complete"] for it in verdicts)
 
 
 def test_a_late_image_0_joins_its_series_after_a_clean_restart(line):
@@ -257,10 +259,9 @@ def test_a_late_image_0_joins_its_series_after_a_clean_restart(line):
             send_v1(line.push, share)
             await_acknowledged(receiver, len(share))
             verdicts = last_verdicts(receiver)
-    assert verdicts[-1]["complete"] and len({it["series"] for it in verdicts}) == 1
+    assert is_whole_but_resumed(verdicts[-1]) and len({it["series"] for it in verdicts}) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="the messages are those of one series that paused")
 def test_images_join_no_series_from_before_a_restart_that_no_receiver_saw(
     cluster,
     run,
@@ -296,7 +297,7 @@ def test_a_series_goes_on_beside_a_spool_that_is_slow_to_open(line, cluster, run
         await_true(lambda: receiver.metric("received_total"))
         disk.suffer("")
         await_acknowledged(receiver, 3)
-        assert last_verdicts(receiver)[-1]["complete"]
+        assert is_whole_but_resumed(last_verdicts(receiver)[-1])
 
 
 def test_missing_takes_no_conflict_for_a_frame_and_names_all_that_a_bare_start_lacks(

@@ -89,6 +89,11 @@ END = [part("dseries_end", series=1)]
 PIXELS = [0, 0x101, 0x202, 0x303]
 
 
+def is_whole_but_resumed(verdict: dict[str, Any]) -> bool:
+    is_whole = verdict["images"] == verdict["expected"] and not verdict["conflicts"]
+    return is_whole and verdict.get("resumed", False) and not verdict["complete"]
+
+
 @pytest.mark.parametrize(
     ("detail", "encoding"), [("basic", "<"), ("basic", "lz4<"), ("all", "bs16-lz4<")]
 )
@@ -169,7 +174,7 @@ def test_a_series_outlasts_an_outage_and_a_crash(
         receiver.await_metric("received_total", 3)
         own_cluster.dev("up")
         verdict = receiver.verdict()
-        assert (verdict["complete"], receiver.process.wait()) == (True, 0)
+        assert (is_whole_but_resumed(verdict), receiver.process.wait()) == (True, 3)
     with own_cluster.connect() as client:
         assert list(open_array(client, verdict["series"])[:, 0, 0]) == PIXELS
 
@@ -192,8 +197,8 @@ def test_a_series_goes_on_after_its_receiver_was_stopped(
         for parts in [image(1), image(2), image(3), END]:
             push.send_multipart(parts)
         verdict = receiver.verdict()
-        assert (verdict["series"], verdict["complete"]) == (series, True)
-        assert receiver.process.wait() == 0
+        assert (verdict["series"], is_whole_but_resumed(verdict)) == (series, True)
+        assert receiver.process.wait() == 3
 
 
 def test_a_detector_that_counts_from_1_again_spoils_no_series(
@@ -285,7 +290,8 @@ def test_a_series_outlasts_a_receiver_that_got_none_of_it(
             receiver.await_metric("acknowledged_total", len(share))
             status = receiver.stop()
     [series] = {it.id.rpartition("/")[0] for it in client.list(f"{run}/1-v1-")}
-    assert (status, list(open_array(client, series)[:, 0, 0])) == (0, PIXELS)
+    assert status == (0 if taken == 4 else 3)
+    assert list(open_array(client, series)[:, 0, 0]) == PIXELS
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])

@@ -30,7 +30,7 @@ use crate::naming::{late, parent};
 use crate::note::{Mark, Note, is_closed};
 use crate::series::{Pending, Tracker, Unread};
 use crate::spool::{Entry, Spool};
-use crate::verdict::CONFLICT_MARK;
+use crate::verdict::{CONFLICT_MARK, RESUMED_MARK};
 
 /// For messages on their way from the detector, and for those on their way from the spool.
 pub const LIVE_MEMORY_BYTES: u32 = 512 << 20;
@@ -433,7 +433,9 @@ impl Delivery {
             }
             outcome = diverted.map(drop);
         }
-        self.counters.count_write(outcome.as_ref().err(), message.len());
+        if id.as_str().rsplit('/').next() != Some(RESUMED_MARK) {
+            self.counters.count_write(outcome.as_ref().err(), message.len());
+        }
         self.is_cluster_silent.fetch_and(outcome.is_err(), Relaxed);
         outcome
     }

@@ -13,6 +13,7 @@ use crate::counters::Counters;
 use crate::header::{Header, Kind};
 use crate::message::short_hash;
 use crate::series::{MALFORMED_FOLDER, Pending, Tracker};
+use crate::verdict::RESUMED_MARK;
 
 pub struct Naming<'a> {
     pub tracker: &'a Tracker,
@@ -31,15 +32,20 @@ impl Naming<'_> {
         self.made_up_for(header).is_some()
     }
 
-    pub fn name(&self, header: &Header) -> (ChunkId, Pending) {
+    /// Also gives the ID of a [`RESUMED_MARK`], if that must be stored with the message.
+    pub fn name(&self, header: &Header) -> (ChunkId, Pending, Option<ChunkId>) {
         let series = self.series_of(header);
+        let resumes = matches!(header.kind, Kind::Image { .. })
+            && !(header.is_unique || self.is_shared)
+            && self.tracker.is_only_inherited(&series);
+        let mark = resumes.then(|| id_in(&series, RESUMED_MARK));
         if header.kind == (Kind::Start { images: None }) {
             tracing::warn!(
                 "{series} announces no number of images, so it cannot be called complete; \
                  set the stream's `header_detail` to `basic` or `all`"
             );
         }
-        (id_in(&series, &header.name()), self.tracker.hear(&series, &header.kind))
+        (id_in(&series, &header.name()), self.tracker.hear(&series, &header.kind), mark)
     }
 
     pub fn name_malformed(&self, name: &str, why: &dyn std::fmt::Display) -> (ChunkId, Pending) {

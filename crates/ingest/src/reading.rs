@@ -14,6 +14,9 @@ use crate::message::{self, short_hash};
 use crate::naming::Naming;
 use crate::stream::{Arrival, Stream};
 
+const RESUMED_TEXT: &str =
+    "The detector may have restarted between two receivers of this series.\n";
+
 /// Returns when the receiver has left the detector, and every message is in the delivery's charge.
 pub async fn read(stream: Stream, is_shared: bool, delivery: &Arc<Delivery>) {
     let (counters, tracker) = (&delivery.counters, &delivery.tracker);
@@ -41,7 +44,11 @@ pub async fn read(stream: Stream, is_shared: bool, delivery: &Arc<Delivery>) {
                             while awaits_notes(&header) {
                                 sleep(POLL_EVERY).await;
                             }
-                            naming.name(&header)
+                            let (id, pending, mark) = naming.name(&header);
+                            if let Some(mark) = mark {
+                                delivery.accept(mark, RESUMED_TEXT.into(), pending.clone()).await;
+                            }
+                            (id, pending)
                         }
                         Err(why) => naming.name_malformed(&short_hash(&message), &why),
                     };

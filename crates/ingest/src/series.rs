@@ -83,7 +83,7 @@ enum Source {
 }
 
 /// Lives as long as one message is neither acknowledged nor given up.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Pending {
     _count: Arc<()>,
     /// No verdict waits for a malformed message, or for an `end` that has come before.
@@ -232,6 +232,11 @@ impl Tracker {
         // A receiver that was killed may have taken the header of the series that this image begins.
         let may_begin = watched.heard_at.is_some() || watched.stage == Stage::Armed;
         (may_begin || *kind != Kind::Image { index: 0 }).then(|| series.clone())
+    }
+
+    /// Whether all that came of it so far came to earlier receivers.
+    pub fn is_only_inherited(&self, series: &str) -> bool {
+        self.lock().get(series).is_some_and(|it| it.heard_at.is_none())
     }
 
     pub fn ended_with_prefix(&self, prefix: &str) -> Option<String> {

@@ -15,6 +15,9 @@ use crate::note::{Mark, exists, is_closed};
 
 /// Follows the name of a message whose own ID held other bytes.
 pub const CONFLICT_MARK: &str = ".conflict-";
+/// The name of a file in a Stream V1 series to which a later receiver has added images. Nothing in
+/// that stream tells a series that paused from another of its number, after a restart of the detector.
+pub const RESUMED_MARK: &str = "resumed";
 
 /// What the cluster holds of a series.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -34,6 +37,9 @@ pub struct Verdict {
     /// what it held by then, which may be an earlier series of the same name.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub diverted: bool,
+    /// It went on with another receiver, so it is a mixture of two if the detector restarted meanwhile.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub resumed: bool,
     /// It was retired, or evicted to an archive that cannot be read here, so nothing was counted.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub unchecked: bool,
@@ -59,6 +65,9 @@ impl fmt::Display for Verdict {
         }
         if self.diverted {
             write!(f, "; more messages came for it than it could take")?;
+        }
+        if self.resumed {
+            write!(f, "; it is two series if the detector restarted between its receivers")?;
         }
         match conflicts {
             0 => Ok(()),
@@ -129,8 +138,10 @@ async fn count(files: &Files, series: &str, announced: &Announced) -> Result<Ver
         after = page.next;
         if after.is_none() {
             let has_gap = last.is_some_and(|it| it >= verdict.images + verdict.extra);
-            verdict.complete =
-                expected == Some(verdict.images) && !has_gap && verdict.conflicts == 0;
+            verdict.complete = expected == Some(verdict.images)
+                && !has_gap
+                && verdict.conflicts == 0
+                && !verdict.resumed;
             return Ok(verdict);
         }
     }
@@ -149,6 +160,7 @@ fn count_images(records: &[Record], verdict: &mut Verdict) -> Option<u64> {
             None => {}
         }
         last = last.max(index);
+        verdict.resumed |= name == RESUMED_MARK;
         verdict.conflicts += u64::from(name.contains(CONFLICT_MARK));
     }
     last

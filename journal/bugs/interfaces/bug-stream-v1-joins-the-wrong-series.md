@@ -20,7 +20,16 @@ The spool also names the series that ended last, so an `end` that comes again to
 
 **Test.** `test_images_join_no_series_from_before_the_detectors_restart` and the three tests after it, in `python/tests/test_receiver_verdicts.py`.
 
-## Still open
+## A restart that no receiver saw
 
 The detector restarts while no receiver runs, and the new series has the same number, and loses its header and exactly the images that the old one has. The next receiver then sees what it would see of one series that paused.
-Never carrying a series on would close this, but would split a series at every restart of a receiver. Its test is expected to fail.
+A series that lost its image 0 also stays armed, and takes that of the next.
+
+No message can tell the two apart. So a receiver that adds an image to an earlier one's series also stores `SERIES/resumed`, through the spool like a message, and such a series is not called complete.
+Never carrying a series on was rejected, since it would split a series at every restart of a receiver.
+
+**Cost.** A whole series that spans a restart of its receiver is called incomplete, with `resumed`, and the receiver exits 3.
+
+**Limits.** The images still share a name, and the export does not refuse them. The mark can be lost in a killed receiver's last 100 ms. With `--shared`, only a new `--run` keeps such series apart.
+
+**Test.** `test_images_join_no_series_from_before_a_restart_that_no_receiver_saw`
