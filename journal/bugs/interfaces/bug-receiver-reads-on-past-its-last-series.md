@@ -14,4 +14,4 @@ At that ending, 50 ms after an `end` do, if [the last gap was longer](bug-stop-b
 
 ## Test
 
-`scripts/repro/receiver-reads-on-past-its-last-series`.
+`scripts/repro/receiver-reads-on-past-its-last-series` passes. `scripts/repro/receiver-reads-on-with-no-gap` is expected to fail.
