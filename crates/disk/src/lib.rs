@@ -219,4 +219,6 @@ pub trait Table: View {
     fn changes_committed(&self) -> u64 {
         0
     }
+    /// Waits until no file is being written in the background, so that a test can harm them.
+    fn settle(&self) {}
 }

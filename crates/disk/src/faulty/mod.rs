@@ -245,6 +245,10 @@ impl Table for FaultyTable {
     fn changes_committed(&self) -> u64 {
         self.inner.changes_committed()
     }
+
+    fn settle(&self) {
+        self.inner.settle();
+    }
 }
 
 #[cfg(test)]

@@ -75,6 +75,8 @@ struct Shared {
 struct CompactorState {
     /// There was a commit since the compactor last looked for work.
     has_news: bool,
+    /// Its last round found no work, or failed.
+    is_idle: bool,
     stopping: bool,
     /// Why the last round of compaction failed, if it did.
     failure: Option<(io::ErrorKind, String)>,
@@ -148,12 +150,13 @@ impl Shared {
             let mut state = lock(&self.compactor);
             state.failure =
                 round.as_ref().err().map(|error| (crate::kind_of(error), error.to_string()));
-            self.changed.notify_all();
             let pause = *round.as_ref().unwrap_or(&IDLE_PAUSE);
+            state.is_idle = !pause.is_zero();
+            self.changed.notify_all();
             let rests = |state: &mut CompactorState| !state.stopping && !state.has_news;
             let waited = self.changed.wait_timeout_while(state, pause, rests);
             let (mut state, _) = waited.unwrap_or_else(PoisonError::into_inner);
-            state.has_news = false;
+            (state.has_news, state.is_idle) = (false, false);
             if state.stopping {
                 return;
             }
@@ -241,6 +244,11 @@ impl Table for LsmTable {
 
     fn changes_committed(&self) -> u64 {
         self.changes_committed.load(Relaxed)
+    }
+
+    fn settle(&self) {
+        let is_busy = |state: &mut CompactorState| state.has_news || !state.is_idle;
+        drop(self.shared.changed.wait_while(lock(&self.shared.compactor), is_busy));
     }
 }
 

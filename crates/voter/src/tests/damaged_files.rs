@@ -148,6 +148,8 @@ fn each_case(harms: &[Harm], check: impl Fn(&TempDir, LoneVoter, usize, Harm) ->
         for number in 0.. {
             let (folder, mut voter) = LoneVoter::found();
             assert!(voter.passes_a_scrub() && voter.has_every_record());
+            // A file that is still being written counts only for the scrub after this one.
+            voter.core.table().settle();
             if check(&folder, voter, number, harm).is_none() {
                 assert!(number >= 6, "only {number} files");
                 break;
