@@ -263,3 +263,52 @@ fn a_bad_sector_costs_a_store_with_no_journal_only_the_copy_that_it_is_in() {
         assert_eq!(are_read, [false, true, true], "{offset} {keeps_file}");
     }
 }
+
+/// A stopped store with one copy, and a `standing` file.
+fn stopped_with_a_copy() -> (SimDisk, Frame) {
+    let (disk, frame) = (SimDisk::new(0), Frame::new(0, 1000));
+    let (store, _) = open(&disk);
+    let bind =
+        Job::SaveLogBinding { log_binding: Default::default(), first: 0, retirements: Vec::new() };
+    for job in [Job::SaveIdentity(identity(1)), bind, frame.keep()] {
+        one(&store, job).unwrap();
+    }
+    disk.kill();
+    disk.revive();
+    (disk, frame)
+}
+
+// Known issue: see journal/bugs/storage/bug-unreadable-standing-stops-a-store.md.
+#[test]
+#[should_panic(expected = "a bad sector in `standing` keeps the store shut")]
+fn a_bad_sector_in_the_standing_file_costs_no_copy() {
+    let (disk, frame) = stopped_with_a_copy();
+    disk.set_bad_sector("standing", 0);
+    let opened = Store::open(disk.shared(), config());
+    let (store, _) = opened.expect("a bad sector in `standing` keeps the store shut");
+    frame.read(&store).unwrap();
+}
+
+// Known issue: see journal/bugs/storage/bug-full-disk-cannot-rebuild-its-index.md.
+#[test]
+#[should_panic(expected = "a rebuild with no room keeps the store shut")]
+fn a_full_disk_serves_its_copies_although_its_index_must_be_rebuilt() {
+    let (disk, frame) = stopped_with_a_copy();
+    disk.open("reindexing", Access::Buffered).unwrap();
+    // Something else takes whatever the old index and journal give back.
+    disk.set_capacity(0);
+    let opened = Store::open(disk.shared(), config());
+    let (store, _) = opened.expect("a rebuild with no room keeps the store shut");
+    frame.read(&store).unwrap();
+}
+
+#[test]
+fn a_rebuild_that_found_no_room_ends_once_there_is_some() {
+    let (disk, frame) = stopped_with_a_copy();
+    disk.open("reindexing", Access::Buffered).unwrap();
+    disk.set_capacity(0);
+    drop(Store::open(disk.shared(), config()));
+    disk.kill();
+    disk.set_full(false);
+    frame.read(&open(&disk).0).unwrap();
+}
