@@ -7,7 +7,9 @@ use chunkcast_client::{ChunkId, Client, Run};
 use chunkcast_console::block_on;
 use chunkcast_series::{Series, Survey};
 
-use super::{Expectation, Gap, GapScan, Name, place_all};
+use super::name::Name;
+use super::scan::{GapScan, place_all};
+use super::{Expectation, Gap};
 
 /// `None` if the run is no series.
 pub fn survey(client: &Client, run: &Run) -> Result<Option<(Series, Survey)>> {
