@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -131,8 +131,8 @@ impl Series {
 impl Writer {
     /// Copies one module's part of a frame into its pack. Its answer will carry `tag`.
     ///
-    /// It waits while the writer's memory is full, and is `busy` if that outlasts the timeout. After
-    /// an error the frame was not taken, and gets no answer.
+    /// It waits while the writer's memory is full, and is `busy` or `no-majority` if that outlasts the
+    /// timeout. After an error the frame was not taken, and gets no answer.
     pub fn put(&self, module: u16, number: u64, bytes: &[u8], tag: u64) -> Result<(), Error> {
         self.shared.take(self.admit()?, module, tag, [(number, bytes)])
     }
@@ -221,7 +221,16 @@ impl Writer {
 
     fn admit(&self) -> Result<MutexGuard<'_, State>, Error> {
         let state = self.wait_until(self.shared.client.timeout(), |state| self.has_room(state));
-        if self.has_room(&state) { Ok(state) } else { Err(ClusterError::Busy.into()) }
+        if self.has_room(&state) {
+            return Ok(state);
+        }
+        drop(state);
+        // A caller within async code may not block on a runtime.
+        let (shared, (answer, refusal)) = (self.shared.clone(), mpsc::sync_channel(1));
+        self.shared
+            .runtime
+            .spawn(async move { answer.send(shared.lost_majority(shared.client.timeout()).await) });
+        Err(refusal.recv().ok().flatten().unwrap_or(ClusterError::Busy).into())
     }
 
     fn wait_until(
@@ -298,17 +307,13 @@ impl Shared {
 
     async fn call(self: Arc<Self>, token: u64, call: Call, waited: Duration, timeout: Duration) {
         let mut reply = self.call_patiently(call.clone(), waited, timeout).await;
-        if let (Call::Get(id) | Call::GetRange(id, _), Err(error)) = (call, &mut reply)
+        // A read does not tell whether the majority is lost, and the core's probe outlasts it.
+        if let (Call::Get(_) | Call::GetRange(..), Err(error)) = (call, &mut reply)
             && error.is_transient()
             && self.options.outlast_refusals
+            && let Some(refusal) = self.lost_majority(waited + timeout).await
         {
-            // A read does not tell whether the majority is lost, and the core's probe outlasts it.
-            let client = self.client.with_timeout(LAST_QUESTION).having_waited(waited + timeout);
-            if let Err(refusal) = client.list(id.as_str(), None).await
-                && refusal.kind() == ErrorKind::NoMajority
-            {
-                *error = refusal;
-            }
+            *error = refusal;
         }
         let mut state = self.state();
         let founding = self.client.founding();
@@ -320,6 +325,13 @@ impl Shared {
             core.on_reply(now, token, reply, out);
         });
         self.progress.notify_all();
+    }
+
+    /// The error for a wait that has run out, if the majority is lost.
+    async fn lost_majority(&self, waited: Duration) -> Option<ClusterError> {
+        let client = self.client.with_timeout(LAST_QUESTION).having_waited(waited);
+        let refusal = client.list(self.layout.end_id().as_str(), None).await.err();
+        refusal.filter(|it| it.kind() == ErrorKind::NoMajority)
     }
 
     async fn call_patiently(
