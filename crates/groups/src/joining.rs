@@ -22,14 +22,14 @@ pub(crate) async fn prepare(
     {
         first = first_commit_in_a_successor(client, group).await?;
     }
-    let GroupReply::Outlook { expel_through, newest_inherited } =
+    let GroupReply::Outlook { expel_through, silences, newest_inherited } =
         client.ask_about_group(member.outlook()).await?
     else {
         return Err(ClusterError::Unavailable.into());
     };
     let inherited = newest_inherited.max(successor.map(Founding::first_cursor));
     let latest_start = first.filter(|&(cursor, _)| Some(cursor) <= inherited).map(|it| it.1);
-    member.prepare(expel_through, latest_start);
+    member.prepare(expel_through, silences, latest_start);
     Ok(latest_start.is_some())
 }
 

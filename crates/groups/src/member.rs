@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use chunkcast_wire::{
     FeedPosition, Founding, GroupName, GroupReply, GroupRequest, Lease, MAX_CUTS, MAX_HELD_SPANS,
-    Spans, Time, WorkerTurn,
+    Silence, Spans, Time, WorkerPatience, WorkerTurn,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -26,9 +26,9 @@ pub struct Member {
     only_new: bool,
     /// The group is known not to need the positions below this.
     start: Option<FeedPosition>,
-    /// A worker that is silent for so many of our own heartbeats is expelled. While the log is out of
-    /// reach there are none, so an outage expels nobody.
-    patience_beats: usize,
+    /// The worker is expelled once it is silent for so many of another's heartbeats. While the log is out
+    /// of reach there are none, so an outage expels nobody.
+    patience_beats: u32,
     life: Life,
     /// How often it has had to join anew.
     lives: u64,
@@ -60,6 +60,23 @@ struct Life {
     /// The time and log index of the last heartbeats.
     beats: VecDeque<(Time, u64)>,
     expel_through: u64,
+    silences: Vec<Silence>,
+}
+
+impl Life {
+    /// The log has answered at this index.
+    fn count_beat(&mut self, now: Time, index: u64, own_patience: u32, others: &[u32]) {
+        // Replies to heartbeats come a little early as often as late.
+        if self.beats.back().is_none_or(|last| now >= last.0 + HEARTBEAT * 19 / 20) {
+            self.beats.push_back((now, index));
+        }
+        let longest = others.iter().copied().fold(own_patience, u32::max) as usize;
+        self.beats.drain(..self.beats.len().saturating_sub(longest + 1));
+        let silence =
+            |beats| Some(Silence { index: self.beats.iter().nth_back(beats as usize)?.1, beats });
+        self.expel_through = silence(own_patience).map_or(self.expel_through, |it| it.index);
+        self.silences = others.iter().copied().filter_map(silence).collect();
+    }
 }
 
 impl Member {
@@ -71,7 +88,7 @@ impl Member {
             rng,
             only_new,
             start: None,
-            patience_beats: patience.div_duration_f64(HEARTBEAT).ceil() as usize,
+            patience_beats: patience.div_duration_f64(HEARTBEAT).ceil() as u32,
             lives: 0,
             next_ticket: 0,
             has_lost_deliveries: false,
@@ -81,16 +98,19 @@ impl Member {
 
     /// To be asked before the first turn.
     pub fn outlook(&self) -> GroupRequest {
-        GroupRequest::Outlook {
-            group: self.group.clone(),
-            patience_beats: self.patience_beats as u32,
-        }
+        GroupRequest::Outlook { group: self.group.clone(), patience_beats: self.patience_beats }
     }
 
     /// Its first turn expels those whose silence a voter has seen. If that turn founds a group of new
     /// commits, it begins no later than at `latest_start`.
-    pub fn prepare(&mut self, expel_through: u64, latest_start: Option<FeedPosition>) {
-        (self.life.expel_through, self.start) = (expel_through, latest_start);
+    pub fn prepare(
+        &mut self,
+        expel_through: u64,
+        silences: Vec<Silence>,
+        latest_start: Option<FeedPosition>,
+    ) {
+        (self.life.expel_through, self.life.silences) = (expel_through, silences);
+        self.start = latest_start;
     }
 
     /// The turn to send, or else when the next is due.
@@ -118,16 +138,26 @@ impl Member {
                 leaves: self.is_leaving,
             }
         });
-        Ok(GroupRequest::Turn(self.group.clone(), turn.clone().into()))
+        let patience =
+            WorkerPatience { beats: self.patience_beats, silences: life.silences.clone() };
+        Ok(GroupRequest::PatientTurn(self.group.clone(), turn.clone().into(), patience.into()))
     }
 
     /// To the last turn.
     pub fn on_reply(&mut self, now: Time, reply: GroupReply) {
         let life = &mut self.life;
         let Some(turn) = life.sent.take() else { return };
-        let index = match reply {
+        let (index, other_patiences) = match reply {
             GroupReply::Lease(lease) if life.turns == 0 || lease.founding == life.founding => {
-                let Lease { founding, index, held, granted, is_redelivery, progress } = *lease;
+                let Lease {
+                    founding,
+                    index,
+                    held,
+                    granted,
+                    is_redelivery,
+                    other_patiences,
+                    progress,
+                } = *lease;
                 self.start = Some(progress.start);
                 life.has_awaited_series = progress.has_awaited_series;
                 life.is_renaming &= !life.has_awaited_series;
@@ -136,9 +166,9 @@ impl Member {
                     (life.unread, life.is_redelivery) = (life.unread.with(&granted), is_redelivery);
                 }
                 (life.turns, life.founding, life.held) = (turn.number + 1, founding, held);
-                index
+                (index, other_patiences)
             }
-            GroupReply::Full { index } => index,
+            GroupReply::Full { index } => (index, Vec::new()),
             _ => {
                 self.has_lost_deliveries |= !turn.leaves && life.held != life.unread;
                 let (worker, first_ticket) = (self.rng.random(), self.next_ticket);
@@ -148,13 +178,7 @@ impl Member {
             }
         };
         life.is_refused = life.turns == 0;
-        // Replies to heartbeats come a little early as often as late.
-        if life.beats.back().is_none_or(|last| now >= last.0 + HEARTBEAT * 19 / 20) {
-            life.beats.push_back((now, index));
-        }
-        if life.beats.len() > self.patience_beats {
-            life.expel_through = life.beats.pop_front().map_or(0, |(_, index)| index);
-        }
+        life.count_beat(now, index, self.patience_beats, &other_patiences);
     }
 
     /// Asks for returned positions, or else for those up to the first of these rising cuts that is free.

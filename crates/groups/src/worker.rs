@@ -33,7 +33,7 @@ pub struct Options {
     /// If the group does not exist yet, it passes over all that is committed now. But see
     /// [`Worker::replaces_lost_group`].
     pub only_new: bool,
-    /// This worker takes another for dead when that has been silent for so long, from 2 s to a day.
+    /// The others take this worker for dead when it has been silent for so long, from 2 s to a day.
     /// A worker that is merely slow is never silent. The default is 10 s.
     pub patience: Duration,
 }

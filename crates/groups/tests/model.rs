@@ -125,9 +125,8 @@ fn name() -> GroupName {
     GroupName { run: "run".parse().unwrap(), name: "spots".into(), of_series: true }
 }
 
-/// Returns how many deliveries were repeats.
-fn run(seed: u64, trouble: Trouble) -> u32 {
-    let mut world = World {
+fn world(seed: u64) -> World {
+    World {
         rng: SmallRng::seed_from_u64(seed),
         now: Time::ZERO,
         log: FollowerGroups::default(),
@@ -138,7 +137,12 @@ fn run(seed: u64, trouble: Trouble) -> u32 {
         acknowledged: BTreeSet::new(),
         flushed: BTreeSet::new(),
         delivered_as_new: BTreeSet::new(),
-    };
+    }
+}
+
+/// Returns how many deliveries were repeats.
+fn run(seed: u64, trouble: Trouble) -> u32 {
+    let mut world = world(seed);
     let mut workers = Vec::from_iter((0..=seed % 5).map(|_| world.worker()));
     for step in 0.. {
         assert!(step < 30 * TROUBLED_STEPS, "seed {seed}: the work never ends");
@@ -199,4 +203,23 @@ fn each_frame_is_delivered_exactly_once_if_no_worker_fails() {
 #[test]
 fn no_frame_is_lost_and_none_that_was_flushed_is_dealt_again_when_workers_fail() {
     assert!(seeds().map(|seed| run(seed, Trouble::Workers)).max() > Some(0));
+}
+
+#[test]
+fn a_silent_worker_is_expelled_after_its_own_patience_whatever_the_others_have() {
+    for witness_patience in [2, 10, 100] {
+        let mut world = world(0);
+        let member = |seed, seconds| Member::new(name(), seed, false, Duration::from_secs(seconds));
+        for seconds in [3, 10, 60] {
+            world.apply(&member(seconds, seconds).turn(Time::ZERO).unwrap());
+        }
+        let (mut witness, mut expelled_at) = (member(0, witness_patience), Vec::new());
+        for second in 0..70 {
+            let now = Time::ZERO + Duration::from_secs(second);
+            let reply = world.apply(&witness.turn(now).unwrap());
+            witness.on_reply(now, reply);
+            expelled_at.resize(4 - world.progress().unwrap().workers as usize, second);
+        }
+        assert_eq!(expelled_at, [3, 10, 60], "beside a patience of {witness_patience}");
+    }
 }

@@ -14,8 +14,8 @@ use std::sync::Arc;
 use chunkcast_disk::{Changes, View, prefix_range};
 use chunkcast_wire::{
     FeedPosition, Founding, GroupName, GroupProgress, GroupReply, GroupRequest, GroupSummary,
-    KeyFingerprint, Lease, MAX_GROUP_WORKERS, MAX_HELD_SPANS, Run, Spans, WorkerTurn, codec,
-    positions_of,
+    KeyFingerprint, Lease, MAX_GROUP_WORKERS, MAX_HELD_SPANS, MAX_SILENCES, Run, Silence, Spans,
+    WorkerPatience, WorkerTurn, codec, positions_of,
 };
 use serde::{Deserialize, Serialize};
 
@@ -78,6 +78,24 @@ struct Worker {
     /// These two answer a repeat of that turn.
     granted: Spans,
     is_redelivery: bool,
+    /// A worker of an earlier release has none, and is judged by that of each other worker.
+    #[serde(skip)]
+    patience_beats: Option<u32>,
+}
+
+impl Worker {
+    /// Whether another worker's turn shows that it has been silent for all of its patience.
+    fn is_overdue(&self, turn: &WorkerTurn, witness: Option<&WorkerPatience>) -> bool {
+        let Some((own, witness)) = self.patience_beats.zip(witness) else {
+            return self.heard_at <= turn.expel_through;
+        };
+        let first = Silence { index: turn.expel_through, beats: witness.beats };
+        witness
+            .silences
+            .iter()
+            .chain([&first])
+            .any(|it| self.heard_at <= it.index && own <= it.beats)
+    }
 }
 
 impl FollowerGroups {
@@ -111,7 +129,10 @@ impl FollowerGroups {
         at: LogMoment,
     ) -> GroupReply {
         match request {
-            GroupRequest::Turn(name, turn) => self.take_turn(key.0, name, turn, at),
+            GroupRequest::Turn(name, turn) => self.take_turn(key.0, name, turn, None, at),
+            GroupRequest::PatientTurn(name, turn, patience) => {
+                self.take_turn(key.0, name, turn, Some(patience), at)
+            }
             GroupRequest::Forget(name, born) => {
                 if self.groups.get(name).is_some_and(|group| group.born == *born) {
                     self.remove(name);
@@ -136,6 +157,7 @@ impl FollowerGroups {
                 .map(summary)
                 .collect(),
             GroupRequest::Turn(name, _)
+            | GroupRequest::PatientTurn(name, ..)
             | GroupRequest::Peek(name)
             | GroupRequest::Outlook { group: name, .. }
             | GroupRequest::Forget(name, _) => {
@@ -146,6 +168,11 @@ impl FollowerGroups {
             }
         };
         GroupReply::Groups { more: groups.len() == MAX_PAGE_GROUPS, groups }
+    }
+
+    /// What [`Lease::other_patiences`] would be for a worker that has yet to join.
+    pub fn other_patiences(&self, name: &GroupName, own: u32) -> Vec<u32> {
+        self.groups.get(name).map(|it| it.other_patiences(Some(own))).unwrap_or_default()
     }
 
     /// Every group starts over. The table may be from before a group was forgotten and founded again,
@@ -201,6 +228,7 @@ impl FollowerGroups {
         key: u64,
         name: &GroupName,
         turn: &WorkerTurn,
+        patience: Option<&WorkerPatience>,
         at: LogMoment,
     ) -> GroupReply {
         let name = &self.group_for(name, turn);
@@ -231,7 +259,7 @@ impl FollowerGroups {
             }
         };
         let max_weight = self.room_for(group.founder);
-        let reply = Arc::make_mut(&mut group).take_turn(turn, at, max_weight);
+        let reply = Arc::make_mut(&mut group).take_turn(turn, patience, at, max_weight);
         self.insert(name.clone(), group);
         reply
     }
@@ -297,9 +325,13 @@ impl GroupChanges {
 }
 
 impl Group {
-    /// A row ends with `start` and `has_awaited_series`, as far as they are set.
+    /// A row ends with `start`, `has_awaited_series` and the workers' patiences, as far as they are set.
     fn to_row(&self) -> Vec<u8> {
+        let patiences = Vec::from_iter(self.workers.values().map(|it| it.patience_beats));
         match (self.start, self.has_awaited_series) {
+            tail if patiences.iter().any(Option::is_some) => {
+                codec::encode(&(self, tail, patiences))
+            }
             (0, false) => codec::encode(self),
             (start, false) => codec::encode(&(self, start)),
             (start, true) => codec::encode(&(self, start, true)),
@@ -307,9 +339,15 @@ impl Group {
     }
 
     fn from_row(row: &[u8]) -> Result<Group, codec::DecodeError> {
-        let (group, start, has_awaited_series) = (codec::decode(row).map(|it| (it, 0, false)))
-            .or_else(|_| codec::decode(row).map(|(group, start)| (group, start, false)))
-            .or_else(|_| codec::decode(row))?;
+        let ((mut group, start, has_awaited_series), patiences): ((Group, _, _), Vec<_>) =
+            (codec::decode(row).map(|it| (it, 0, false)))
+                .or_else(|_| codec::decode(row).map(|(group, start)| (group, start, false)))
+                .or_else(|_| codec::decode(row))
+                .map(|head| (head, Vec::new()))
+                .or_else(|_| codec::decode(row))?;
+        for (worker, beats) in group.workers.values_mut().zip(patiences) {
+            worker.patience_beats = beats;
+        }
         Ok(Group { start, has_awaited_series, ..group })
     }
 
@@ -329,7 +367,22 @@ impl Group {
         }
     }
 
-    fn take_turn(&mut self, turn: &WorkerTurn, at: LogMoment, max_weight: usize) -> GroupReply {
+    /// If there are too many, the longest stands for those that are left out.
+    fn other_patiences(&self, own: Option<u32>) -> Vec<u32> {
+        let all = self.workers.values().map(|it| it.patience_beats).filter(|&it| it != own);
+        let mut distinct = BTreeSet::from_iter(all.flatten());
+        let longest = distinct.pop_last();
+        distinct.into_iter().take(MAX_SILENCES - 1).chain(longest).collect()
+    }
+
+    fn take_turn(
+        &mut self,
+        turn: &WorkerTurn,
+        patience: Option<&WorkerPatience>,
+        at: LogMoment,
+        max_weight: usize,
+    ) -> GroupReply {
+        let patience_beats = patience.map(|it| it.beats);
         let last = self.workers.get(&turn.worker).map(|it| it.turn);
         if last == turn.number.checked_sub(1) {
             // In a successor `start` may be that of a forgotten group, so the first worker decides.
@@ -340,17 +393,17 @@ impl Group {
                 true => self.start = 0,
                 false => {}
             }
-            let is_silent =
-                |id, it: &Worker| id != turn.worker && it.heard_at <= turn.expel_through;
-            self.dismiss(is_silent);
+            self.dismiss(|id, it| id != turn.worker && it.is_overdue(turn, patience));
             let room = max_weight.saturating_sub(self.weight());
             let worker = match self.workers.remove(&turn.worker) {
                 Some(worker) => Some(self.advance(worker.held, turn, at, room)),
                 None => self.admit(room),
             };
             let Some(worker) = worker else { return GroupReply::Full { index: at.index } };
-            self.workers
-                .insert(turn.worker, Worker { turn: turn.number, heard_at: at.index, ..worker });
+            self.workers.insert(
+                turn.worker,
+                Worker { turn: turn.number, heard_at: at.index, patience_beats, ..worker },
+            );
             self.dismiss(|id, _| id == turn.worker && turn.leaves);
         }
         let Some(worker) = self.workers.get(&turn.worker).filter(|it| it.turn == turn.number)
@@ -365,6 +418,7 @@ impl Group {
             held,
             granted,
             is_redelivery,
+            other_patiences: self.other_patiences(patience_beats),
             progress,
         }))
     }
@@ -503,8 +557,13 @@ mod tests {
             groups.end_log();
             let mut group = Group::from_row(&groups.groups[&name("g")].to_row()).unwrap();
             let at = LogMoment { newest: 2000, newest_inherited: Some(2000), ..AT };
-            group.take_turn(&WorkerTurn { only_new, ..by(2, 0) }, at, MAX_WEIGHT);
-            group.take_turn(&WorkerTurn { cuts: vec![u128::MAX], ..by(2, 1) }, at, MAX_WEIGHT);
+            group.take_turn(&WorkerTurn { only_new, ..by(2, 0) }, None, at, MAX_WEIGHT);
+            group.take_turn(
+                &WorkerTurn { cuts: vec![u128::MAX], ..by(2, 1) },
+                None,
+                at,
+                MAX_WEIGHT,
+            );
             let held = Vec::from_iter(group.workers[&2].held.iter().map(|it| (it.start, it.end)));
             assert_eq!(held, [(start, positions_of(2000).end)]);
         }
@@ -529,6 +588,18 @@ mod tests {
         let group = Group::from_row(&row).unwrap();
         assert_eq!((group.born, group.frontier, group.start), (5, 30, 0));
         assert_eq!(group.to_row(), row);
+    }
+
+    #[test]
+    fn a_row_keeps_the_patience_of_each_worker() {
+        let mut group = Group::from_row(&[1, 5, 30, 0, 0]).unwrap();
+        let patiences = [Some(60), None, Some(2)];
+        for (worker, beats) in (0..).zip(patiences) {
+            let patience = beats.map(|beats| WorkerPatience { beats, silences: Vec::new() });
+            group.take_turn(&by(worker, 0), patience.as_ref(), AT, MAX_WEIGHT);
+        }
+        let loaded = Group::from_row(&group.to_row()).unwrap();
+        assert_eq!(Vec::from_iter(loaded.workers.values().map(|it| it.patience_beats)), patiences);
     }
 
     #[test]

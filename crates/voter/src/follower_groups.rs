@@ -5,8 +5,8 @@ use std::io;
 
 use chunkcast_placement::{Command, LogMoment, Records};
 use chunkcast_wire::{
-    GROUP_HEARTBEAT, GroupReply, GroupRequest, KeyFingerprint, MAX_GROUP_PATIENCE, NetOut, Refusal,
-    Reply, Shares, Time, timeouts,
+    GROUP_HEARTBEAT, GroupName, GroupReply, GroupRequest, KeyFingerprint, MAX_GROUP_PATIENCE,
+    NetOut, Refusal, Reply, Shares, Silence, Time, timeouts,
 };
 
 use crate::applier::Applier;
@@ -21,7 +21,7 @@ const MAX_BEATS: usize =
 
 /// A large request counts as several.
 fn weight(request: &GroupRequest) -> usize {
-    let GroupRequest::Turn(_, turn) = request else { return 1 };
+    let Some((_, turn)) = request.turn() else { return 1 };
     1 + (2 * turn.done.len() + turn.cuts.len()) / 16
 }
 
@@ -78,9 +78,13 @@ impl GroupOrders {
         }
     }
 
-    pub fn outlook(&self, patience_beats: u32, applier: &Applier) -> Reply {
+    pub fn outlook(&self, group: &GroupName, patience_beats: u32, applier: &Applier) -> Reply {
+        let silence =
+            |beats| Some(Silence { index: *self.beats.iter().nth_back(beats as usize)?, beats });
+        let others = applier.records.groups.other_patiences(group, patience_beats);
         Reply::FollowerGroup(GroupReply::Outlook {
-            expel_through: self.beats.iter().nth_back(patience_beats as usize).map_or(0, |it| *it),
+            expel_through: silence(patience_beats).map_or(0, |it| it.index),
+            silences: others.into_iter().filter_map(silence).collect(),
             newest_inherited: applier.state_machine.newest_inherited_commit(),
         })
     }

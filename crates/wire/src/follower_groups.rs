@@ -20,6 +20,8 @@ pub const MAX_GROUP_WORKERS: usize = 1024;
 /// The most separate spans that one worker holds.
 pub const MAX_HELD_SPANS: usize = 256;
 pub const MAX_CUTS: usize = 64;
+/// The most [silences](Silence) in a turn.
+pub const MAX_SILENCES: usize = 16;
 pub const GROUP_HEARTBEAT: Duration = Duration::from_secs(1);
 pub const MAX_GROUP_PATIENCE: Duration = Duration::from_secs(86_400);
 
@@ -61,13 +63,23 @@ pub enum GroupRequest {
     Forget(GroupName, u64),
     /// What the voter has seen, and a worker that is about to join has not.
     Outlook { group: GroupName, patience_beats: u32 },
+    /// A `Turn` by a worker that has a patience of its own. Logs of earlier releases have only the other.
+    PatientTurn(GroupName, Box<WorkerTurn>, Box<WorkerPatience>),
 }
 
 impl GroupRequest {
+    pub fn turn(&self) -> Option<(&GroupName, &WorkerTurn)> {
+        match self {
+            Self::Turn(group, turn) | Self::PatientTurn(group, turn, _) => Some((group, turn)),
+            _ => None,
+        }
+    }
+
     /// A key needs the right to read all IDs that start with this.
     pub fn prefix(&self) -> &str {
         match self {
             Self::Turn(group, _)
+            | Self::PatientTurn(group, ..)
             | Self::Peek(group)
             | Self::Forget(group, _)
             | Self::Outlook { group, .. } => group.run.prefix(),
@@ -77,14 +89,15 @@ impl GroupRequest {
 
     /// If it may found a group, that group's run.
     pub fn run_to_join(&self) -> Option<&Run> {
-        let Self::Turn(group, turn) = self else { return None };
+        let (group, turn) = self.turn()?;
         Some(&group.run).filter(|_| turn.number == 0)
     }
 
     pub fn is_valid(&self) -> bool {
         match self {
-            Self::Turn(group, turn) => {
-                group.is_valid() && turn.done.len() <= MAX_HELD_SPANS && turn.cuts.len() <= MAX_CUTS
+            Self::Turn(group, turn) => group.is_valid() && turn.is_valid(),
+            Self::PatientTurn(group, turn, patience) => {
+                group.is_valid() && turn.is_valid() && patience.is_valid()
             }
             Self::Peek(group) | Self::Forget(group, _) | Self::Outlook { group, .. } => {
                 group.is_valid()
@@ -103,7 +116,8 @@ pub struct WorkerTurn {
     pub number: u64,
     /// If this turn founds the group: whether to pass over all that is committed.
     pub only_new: bool,
-    /// Workers that have had no turn since this log index lose what they hold.
+    /// The log's index as long ago as this worker's patience. Workers that have had no turn since lose
+    /// what they hold, unless their own patience is longer.
     pub expel_through: u64,
     /// In turn 0, the positions that the group is known not to need. With `only_new`, no more are passed
     /// over. Without, a successor log passes over them if its group began there too.
@@ -114,6 +128,33 @@ pub struct WorkerTurn {
     /// as its distance from the one before.
     pub cuts: Vec<FeedPosition>,
     pub leaves: bool,
+}
+
+impl WorkerTurn {
+    fn is_valid(&self) -> bool {
+        self.done.len() <= MAX_HELD_SPANS && self.cuts.len() <= MAX_CUTS
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerPatience {
+    /// For so many heartbeats the worker may be silent.
+    pub beats: u32,
+    /// For the workers that have another patience.
+    pub silences: Vec<Silence>,
+}
+
+impl WorkerPatience {
+    fn is_valid(&self) -> bool {
+        GROUP_HEARTBEAT * self.beats <= MAX_GROUP_PATIENCE && self.silences.len() <= MAX_SILENCES
+    }
+}
+
+/// A worker with no turn after this log index has been silent for so many heartbeats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Silence {
+    pub index: u64,
+    pub beats: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,6 +173,8 @@ pub enum GroupReply {
     Outlook {
         /// The log's index so many heartbeats ago, if it has taken turns ever since. Otherwise 0.
         expel_through: u64,
+        /// The same for the other patiences in the group.
+        silences: Vec<Silence>,
         /// The cursor of the newest commit that this log has adopted from a lost one.
         newest_inherited: Option<u64>,
     },
@@ -148,6 +191,8 @@ pub struct Lease {
     pub granted: Spans,
     /// Whether another worker has held that before, or may have in an earlier log.
     pub is_redelivery: bool,
+    /// The patiences in the group that differ from the worker's own, in heartbeats.
+    pub other_patiences: Vec<u32>,
     pub progress: GroupProgress,
 }
 

@@ -327,8 +327,9 @@ impl VoterCore {
             Request::FollowerGroup(GroupRequest::List { .. }) => {
                 return self.queries.await_majority(asker, request);
             }
-            Request::FollowerGroup(GroupRequest::Outlook { patience_beats, .. }) => {
-                return asker.reply(self.group_orders.outlook(patience_beats, &self.applier), net);
+            Request::FollowerGroup(GroupRequest::Outlook { ref group, patience_beats }) => {
+                return asker
+                    .reply(self.group_orders.outlook(group, patience_beats, &self.applier), net);
             }
             Request::FollowerGroup(order) => {
                 return self.group_orders.add(asker, order, &mut self.intake, net);
