@@ -2,6 +2,7 @@
 
 mod evicted_runs;
 mod quiet;
+mod trail;
 
 use std::collections::VecDeque;
 use std::pin::Pin;
@@ -12,6 +13,7 @@ use chunkcast_wire::{
 
 use self::evicted_runs::{Detour, RunSearch};
 use self::quiet::Quiet;
+use self::trail::Trail;
 use crate::core::Call;
 use crate::{Client, Error};
 
@@ -116,7 +118,10 @@ impl Follower {
                 }
                 self.first_asked.get_or_insert(page.from);
                 if let Some(cursor) = self.search_before(&page) {
-                    self.detour = Some(Box::new(Detour::AllRuns { cursor, search: None }));
+                    let sought = self.first_asked.filter(|&it| Commit::is_unordered_cursor(it));
+                    let trail =
+                        (cursor == 0 && !self.has_lost_runs_first).then(|| Trail::new(sought));
+                    self.detour = Some(Box::new(Detour::AllRuns { cursor, search: None, trail }));
                     self.has_passed_return = true;
                     (self.searched_at, self.caught_up) = (page.newest, false);
                     return Box::pin(self.next_batch()).await;

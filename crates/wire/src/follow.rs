@@ -30,9 +30,14 @@ impl Commit {
     /// A chunk whose place in the order an earlier release has forgotten. Such chunks come first,
     /// in order of ID, and the cursor of each is a hash of its ID.
     pub fn unordered(id: ChunkId) -> Commit {
-        let hash = Digest::of(id.as_str().as_bytes()).0;
+        Commit { cursor: Commit::unordered_cursor(id.as_str().as_bytes()), id }
+    }
+
+    /// A cursor that lies before every commit, and is a hash of these bytes.
+    pub fn unordered_cursor(bytes: &[u8]) -> u64 {
+        let hash = Digest::of(bytes).0;
         let hash = u64::from_le_bytes(*hash.first_chunk().expect("a digest has 32 bytes"));
-        Commit { id, cursor: 1 << UNORDERED_SHIFT | hash >> (u64::BITS - UNORDERED_SHIFT) }
+        1 << UNORDERED_SHIFT | hash >> (u64::BITS - UNORDERED_SHIFT)
     }
 
     pub fn is_unordered_cursor(cursor: u64) -> bool {

@@ -1,4 +1,4 @@
-# After `recover`, batches of `follow` never pass an evicted run (open)
+# After `recover`, batches of `follow` never pass an evicted run (partly open)
 
 ## How it showed
 
@@ -6,12 +6,19 @@ Found by an independent attempt to break the fixes of the store and of following
 
 ## Cause, by reading
 
-All chunks of such a run have the cursor 0 (`Detour::AllRuns` in crates/client/src/follower/evicted_runs.rs).
+All chunks of such a run had the cursor 0 (`Detour::AllRuns` in crates/client/src/follower/evicted_runs.rs).
 
 ## Fix
 
-Open. Giving each archived chunk a cursor of its own passed the script, but [skipped chunks](bug-archive-cursor-skips-chunks.md), and was undone.
+Each such chunk's cursor is a hash of all the IDs that were given up to it (crates/client/src/follower/trail.rs). A follower that resumes passes over IDs only if they have that hash. Otherwise it gives them all again.
+An earlier attempt hashed only the chunk's own ID. That [skipped chunks](bug-archive-cursor-skips-chunks.md), and was undone.
+
+Still open: chunks that come after a commit share that commit's cursor. They are those that a later eviction brings back, or that a kept table lacks. A cursor's 63 bits cannot hold both a commit's number and a hash.
+
+## Cost
+
+A follower that resumes among these chunks first goes through the records under its prefix, and the archives' listings up to its place.
 
 ## Test
 
-`scripts/repro/batches-never-pass-an-evicted-run` and `scripts/repro/batches-never-pass-returned-chunks` are expected to fail.
+`a_cursor_counts_only_after_the_very_same_chunks` and `scripts/repro/batches-never-pass-an-evicted-run`. `scripts/repro/batches-never-pass-returned-chunks` is expected to fail.

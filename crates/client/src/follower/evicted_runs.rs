@@ -8,6 +8,7 @@ use std::collections::HashSet;
 
 use chunkcast_wire::{ChunkId, Commit, Cursor, EvictedRun, Reply, Request, Run};
 
+use super::trail::Trail;
 use crate::core::Call;
 use crate::{Client, Error};
 
@@ -94,8 +95,9 @@ pub(super) enum Detour {
     /// The eviction has a number in the feed, which is the cursor from before it.
     AtEviction(RunSearch, u64),
     /// Every evicted run under the prefix, on the way into a successor's numbers. Each chunk comes with
-    /// the `cursor` from before them all, so a follower that resumes among them gets them again.
-    AllRuns { cursor: u64, search: Option<RunSearch> },
+    /// the `cursor` from before them all, so a follower that resumes among them gets them again. With a
+    /// `trail`, each has a cursor of its own.
+    AllRuns { cursor: u64, search: Option<RunSearch>, trail: Option<Trail> },
 }
 
 impl Detour {
@@ -105,25 +107,33 @@ impl Detour {
         client: &Client,
         prefix: &str,
     ) -> Result<Option<Vec<Commit>>, Error> {
-        let (search, cursor) = match self {
+        let (search, cursor, trail) = match self {
             Self::InScan(search) | Self::AtEviction(search, _) if search.is_done => {
                 return Ok(None);
             }
             Self::InScan(search) => return search.step(client).await.map(Some),
-            Self::AtEviction(search, number) => (search, *number),
-            Self::AllRuns { cursor, search } => {
+            Self::AtEviction(search, number) => (search, *number, None),
+            Self::AllRuns { cursor, search, trail } => {
                 if search.as_ref().is_none_or(|it| it.is_done) {
                     let after = search.as_ref().map(|it| it.evicted.run.clone());
                     let Some(next) = evicted_run(client, prefix, after).await? else {
-                        return Ok(None);
+                        if !trail.as_ref().is_some_and(Trail::is_seeking) {
+                            return Ok(None);
+                        }
+                        (*search, *trail) = (None, Some(Trail::default()));
+                        return Ok(Some(Vec::new()));
                     };
                     *search = Some(RunSearch::new(next, prefix, None));
                 }
-                (search.as_mut().expect("it has one now"), *cursor)
+                (search.as_mut().expect("it has one now"), *cursor, trail.as_mut())
             }
         };
-        let found = search.step(client).await?;
-        Ok(Some(found.into_iter().map(|it| Commit { cursor, ..it }).collect()))
+        let mut found = search.step(client).await?;
+        match trail {
+            Some(trail) => trail.extend(&mut found),
+            None => found.iter_mut().for_each(|it| it.cursor = cursor),
+        }
+        Ok(Some(found))
     }
 
     /// Whether the follower may have had what this gives.
