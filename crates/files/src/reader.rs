@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Instant;
 
 use chunkcast_client::{Bytes, ChunkId, Client, Error, Record};
 use chunkcast_wire::Digest;
@@ -119,8 +120,9 @@ impl Files {
 
     /// The same for a file that is not located yet. For one chunk, this costs one `get_range`.
     pub async fn open_range(&self, id: ChunkId, range: Range<u64>) -> Result<Reader, Error> {
+        let began = Instant::now();
         let bytes = self.client.get_range(id.clone(), past_a_manifest(&range)).await?;
-        self.open_range_with(id, range, bytes).await
+        self.open_range_with(id, range, bytes, began).await
     }
 
     /// The same for a file whose record a listing has given.
@@ -129,8 +131,9 @@ impl Files {
         record: &Record,
         range: Range<u64>,
     ) -> Result<Reader, Error> {
+        let began = Instant::now();
         let bytes = self.client.get_listed_range(record, past_a_manifest(&range)).await?;
-        self.open_range_with(record.chunk.id.clone(), range, bytes).await
+        self.open_range_with(record.chunk.id.clone(), range, bytes, began).await
     }
 
     async fn open_range_with(
@@ -138,9 +141,15 @@ impl Files {
         id: ChunkId,
         range: Range<u64>,
         mut bytes: Bytes,
+        began: Instant,
     ) -> Result<Reader, Error> {
         if bytes.is_empty() || range.start as usize + bytes.len() <= MANIFEST_BYTES {
-            return self.read(&self.locate(id).await.map_err(of_existing)?, range).await;
+            let file = self.with_time_left(began).locate(id.clone()).await.map_err(of_existing)?;
+            if file.has_parts() {
+                let reader = self.with_time_left(began).read(&file, range).await?;
+                // Each part has a timeout of its own.
+                return Ok(Reader { client: self.client.clone(), ..reader });
+            }
         }
         bytes.truncate(range.end.saturating_sub(range.start) as usize);
         Ok(Reader::of_chunk(self, id, bytes))

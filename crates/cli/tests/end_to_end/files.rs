@@ -455,3 +455,27 @@ fn a_writer_that_has_lost_a_part_makes_no_file() {
 fn on_one_thread(work: impl Future<Output = ()>) {
     tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(work);
 }
+
+#[test]
+fn the_steps_that_open_a_range_share_one_timeout() {
+    let lab = &Lab::up("--servers 3");
+    lab.put("run/0", b"a short file");
+    let (client, timeout) = (crate::series::connect(lab), Duration::from_secs(1));
+    let read = async |client, range| {
+        Files::new(client).open_range("run/0".parse().unwrap(), range).await?.all().await
+    };
+    for (range, bytes) in [(2..7, "short"), (8..999, "file"), (50..60, ""), (3..3, "")] {
+        assert_eq!(block_on(read(client.clone(), range)), Ok(bytes.into()));
+    }
+    eventually("no further step begins after the timeout", || {
+        block_on(async {
+            let mut reading = pin!(read(client.with_timeout(timeout), 2..7));
+            // The first answer is taken up only after the timeout, unless it comes without a wait.
+            if poll_fn(|context| Poll::Ready(reading.as_mut().poll(context).is_ready())).await {
+                return false;
+            }
+            std::thread::sleep(timeout);
+            reading.await == Err(Error::Busy)
+        })
+    });
+}
