@@ -14,7 +14,7 @@ use chunkcast_files::Files;
 use serde::Serialize;
 use serde_json::json;
 
-use self::packed::PackedSeries;
+use self::packed::{PackedSeries, not_checked};
 use self::scan::{find_series, gaps_of};
 use crate::exit::bad_input;
 use crate::listing::{no_such_run, note_retired, pages, unreadable};
@@ -90,6 +90,12 @@ pub fn report(files: &Files, run: &Run, expectation: &Expectation, json: bool) -
     for series in &inner.without_end {
         output::note(format_args!("The series {series} has no end, so more frames may be due."));
     }
+    let mut failures = inner.unchecked.iter().map(|(series, error)| not_checked(series, error));
+    let verdict = if gaps.is_empty() && lost.is_empty() { failures.next() } else { None };
+    failures.for_each(|failure| output::note(format_args!("chunkcast: {failure:#}")));
+    if let Some(failure) = verdict {
+        return Err(failure);
+    }
     if gaps.is_empty() && lost.is_empty() {
         if let Some(id) = unchecked.first() {
             return Err(Error::Unavailable).context(format!("the parts of {id} were not checked"));
@@ -129,7 +135,9 @@ pub fn report(files: &Files, run: &Run, expectation: &Expectation, json: bool) -
         return Err(Error::NotFound).context(format!("{run} has files that cannot be read whole"));
     }
     if !gaps.is_empty() {
-        if gap_scan.series.len() > 1 {
+        if own.is_some() {
+            output::note("The gaps are in inner runs. `series missing` checks the frames alone.");
+        } else if gap_scan.series.len() > 1 {
             output::note("If the series are meant to differ, give a --pattern that matches one.");
         }
         return Err(Error::NotFound).context(format!("{run} has gaps"));

@@ -2,20 +2,24 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result};
-use chunkcast_client::{ChunkId, Client, Run};
+use anyhow::Result;
+use chunkcast_client::{ChunkId, Client, ErrorKind, Run};
 use chunkcast_console::block_on;
-use chunkcast_series::{Series, Survey};
+use chunkcast_series::{Error, Series, Survey};
 
 use super::name::Name;
 use super::scan::{GapScan, place_all};
 use super::{Expectation, Gap};
 
 /// `None` if the run is no series.
-pub fn survey(client: &Client, run: &Run) -> Result<Option<(Series, Survey)>> {
+pub fn survey(client: &Client, run: &Run) -> Result<Option<(Series, Survey)>, Error> {
     let Some(series) = block_on(Series::of_run(client, run))? else { return Ok(None) };
     let survey = block_on(series.survey())?;
     Ok(Some((series, survey)))
+}
+
+pub fn not_checked(series: &Run, error: &Error) -> anyhow::Error {
+    anyhow::Error::new(error.clone()).context(format!("the series {series} could not be checked"))
 }
 
 pub struct PackedSeries<'a> {
@@ -28,12 +32,14 @@ pub struct PackedSeries<'a> {
     pub names: BTreeSet<String>,
     /// Those whose last frames may be missing unseen.
     pub without_end: Vec<Run>,
+    /// Those with a pack or a description that cannot be read.
+    pub unchecked: Vec<(Run, Error)>,
 }
 
 impl PackedSeries<'_> {
     pub fn new(expectation: &Expectation) -> PackedSeries<'_> {
-        let (known, gaps, names, without_end) = Default::default();
-        PackedSeries { expectation, known, has_any: false, gaps, names, without_end }
+        let (known, gaps, names, without_end, unchecked) = Default::default();
+        PackedSeries { expectation, known, has_any: false, gaps, names, without_end, unchecked }
     }
 
     /// Checks the series that the chunk belongs to, if any. Returns whether that takes care of its name.
@@ -53,11 +59,19 @@ impl PackedSeries<'_> {
             is_by_frame = index == Some(frame.numbers.len() - 1);
         }
         if !self.known.contains_key(&run) {
-            let found = survey(client, &run)
-                .with_context(|| format!("the series {run} could not be checked"))?;
-            self.known.insert(run.clone(), found.is_some());
-            if let Some((_, survey)) = found {
-                self.add(outer, &run, survey, is_by_frame);
+            let found = survey(client, &run);
+            self.known.insert(run.clone(), !matches!(found, Ok(None)));
+            match found {
+                Ok(None) => {}
+                Ok(Some((_, survey))) => self.add(outer, &run, survey, is_by_frame),
+                Err(error)
+                    if matches!(error, Error::Malformed { .. })
+                        || error.kind() == ErrorKind::Unavailable =>
+                {
+                    self.has_any = true;
+                    self.unchecked.push((run.clone(), error));
+                }
+                Err(error) => return Err(not_checked(&run, &error)),
             }
         }
         if !self.known[&run] {

@@ -1,0 +1,9 @@
+# `ls --missing` fails a whole series that has sparse inner files (open)
+
+**Found** by a review of the fixes to `ls --missing`. The series `scan` has every frame, and `scan/previews/` has the files 0 and 10. `ls scan --missing` names 1 to 9, and exits 3.
+
+**Cause.** The inner runs of a series are checked as those of any run are, since `retire` takes them along. Names cannot show that a gap is meant.
+
+**Fix.** Open. To pass such a run would also pass inner runs that have really lost files. The command now says that the gaps are in inner runs, and that `series missing` checks the frames alone.
+
+**Test.** `scripts/repro/missing-fails-a-series-with-sparse-files` is expected to fail.
