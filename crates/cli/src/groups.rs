@@ -29,8 +29,8 @@ impl Work {
         let options = Options { only_new: self.only_new, ..Options::default() };
         tokio::runtime::Builder::new_current_thread().enable_time().build()?.block_on(async {
             let mut worker = Worker::join(client, &self.run, &self.group, options).await?;
-            if worker.replaces_lost_group() {
-                output::note("`recover` may have lost a group of this name, so earlier chunks are dealt too.");
+            if let Some(warning) = worker.warning() {
+                output::note(format_args!("Warning: {warning}."));
             }
             let worked = self.work(&mut worker).await;
             match worker.acks().close().await {

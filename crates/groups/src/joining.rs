@@ -6,14 +6,35 @@ use chunkcast_wire::{FeedPosition, Founding, GroupName, GroupReply, positions_of
 use crate::Error;
 use crate::member::Member;
 
-/// Returns whether a group of new commits will be dealt older ones too. `recover` may have lost a group
-/// of its name, and no one can tell which of the chunks that it adopted had been dealt.
+/// Where a group of new commits begins, if `recover` may have lost one of its name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum DoubtfulStart {
+    /// No one can tell which of the chunks that it adopted had been dealt.
+    BeforeAdoptedChunks,
+    /// It adopted none, and the lost group would have been dealt those that came since.
+    AfterLaterChunks,
+}
+
+impl DoubtfulStart {
+    pub fn warning(self) -> &'static str {
+        match self {
+            Self::BeforeAdoptedChunks => {
+                "`recover` may have lost a group of this name, so earlier chunks are dealt too"
+            }
+            Self::AfterLaterChunks => {
+                "this group is new, and passes over chunks that came after `recover`; if one of this name \
+                 was there before that, forget the group and join it from the run's start"
+            }
+        }
+    }
+}
+
 pub(crate) async fn prepare(
     client: &Client,
     group: &GroupName,
     only_new: bool,
     member: &mut Member,
-) -> Result<bool, Error> {
+) -> Result<Option<DoubtfulStart>, Error> {
     let successor = client.founding().filter(|it| only_new && it.recoveries > 0);
     let is_it = |other: &GroupName| (&other.run, &other.name) == (&group.run, &group.name);
     let mut first = None;
@@ -30,7 +51,10 @@ pub(crate) async fn prepare(
     let inherited = newest_inherited.max(successor.map(Founding::first_cursor));
     let latest_start = first.filter(|&(cursor, _)| Some(cursor) <= inherited).map(|it| it.1);
     member.prepare(expel_through, silences, latest_start);
-    Ok(latest_start.is_some())
+    Ok(first.map(|_| match latest_start {
+        Some(_) => DoubtfulStart::BeforeAdoptedChunks,
+        None => DoubtfulStart::AfterLaterChunks,
+    }))
 }
 
 /// Its cursor and position. The run's earlier commits come from a table, so any lost group is younger.

@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Error;
 use crate::feed::Feed;
+use crate::joining::DoubtfulStart;
 use crate::member::{HEARTBEAT, Member};
 use crate::pace::Pace;
 use crate::reading::{self, Batch, Item};
@@ -68,7 +69,7 @@ pub struct Worker {
     /// Whether more can come, as last found out.
     end: End,
     has_ended: bool,
-    replaces_lost_group: bool,
+    doubtful_start: Option<DoubtfulStart>,
     /// When the last batch came, and its frames and bytes, until the worker comes back for more.
     last_batch: Option<(Instant, usize, usize)>,
     /// How often new commits have come since it last got any.
@@ -116,10 +117,10 @@ impl Worker {
         let seed = SmallRng::from_os_rng().random();
         let (mut member, now) =
             (Member::new(group.clone(), seed, options.only_new, options.patience), Instant::now());
-        let replaces_lost_group =
+        let doubtful_start =
             crate::joining::prepare(&client, &group, options.only_new, &mut member).await?;
         let worker = Worker {
-            replaces_lost_group,
+            doubtful_start,
             acks: Acks::start(client.clone(), member)?,
             pace: Pace::new(series.as_ref().map_or(1, |it| it.description().block_frames)),
             life: None,
@@ -150,7 +151,12 @@ impl Worker {
     /// Whether it was to found a group of new chunks, but `recover` may have lost one of that name. The
     /// group then begins with the first chunk that the lost one may have had yet to deal.
     pub fn replaces_lost_group(&self) -> bool {
-        self.replaces_lost_group
+        self.doubtful_start == Some(DoubtfulStart::BeforeAdoptedChunks)
+    }
+
+    /// What to tell the user, if `recover` may have lost a group of this name that began elsewhere.
+    pub fn warning(&self) -> Option<&'static str> {
+        self.doubtful_start.map(DoubtfulStart::warning)
     }
 
     pub fn acks(&self) -> &Acks {

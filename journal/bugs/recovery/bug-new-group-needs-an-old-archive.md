@@ -6,6 +6,6 @@ Found by an independent attempt to break the fixes of following and reading.
 
 **Cause.** The fix for [lost groups](bug-recover-loses-a-group.md) cannot tell a new group from one that `recover` lost, and begins both with the run's first adopted chunk.
 
-**Fix.** Open. No fix has been tried. The other fix stays, since skipping frames was worse.
+**Fix.** Open. A lost group may have had the archived chunks yet to deal, and the disks that survive are the same whether or not there was one. So any later start can skip frames, until foundings are noted on the servers' disks.
 
 **Test.** `scripts/repro/new-group-needs-an-old-archive` is expected to fail.
