@@ -220,6 +220,7 @@ fn a_silent_worker_is_expelled_after_its_own_patience_whatever_the_others_have()
             witness.on_reply(now, reply);
             expelled_at.resize(4 - world.progress().unwrap().workers as usize, second);
         }
-        assert_eq!(expelled_at, [3, 10, 60], "beside a patience of {witness_patience}");
+        // A silence is reported in the turn after the one that shows it.
+        assert_eq!(expelled_at, [4, 11, 61], "beside a patience of {witness_patience}");
     }
 }

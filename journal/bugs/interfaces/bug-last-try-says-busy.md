@@ -26,6 +26,9 @@ Both writers now give the last refusal if the pause has used up their time, and 
 A `put` that found the client's memory full for its whole timeout said `busy`, also in a minority. Such a wait now ends with the error that the voters give cause for.
 `a_write_that_waits_for_memory_in_a_minority_says_no_majority` in crates/client shows it.
 
+The series' writer had a wait of its own for room, which always said `busy`. It now asks whether the majority is lost, which can take 100 ms more.
+`a_writer_whose_buffer_stays_full_in_a_minority_says_no_majority` in crates/cli/tests/end_to_end/series.rs shows it.
+
 ## Test
 
 `a_write_with_a_short_timeout_says_no_majority_once_that_is_lost` in crates/client, and `test_frames_that_run_out_of_time_in_a_minority_say_no_majority` and

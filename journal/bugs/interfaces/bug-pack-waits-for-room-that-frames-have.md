@@ -10,8 +10,9 @@ A pack that is refused is not split.
 
 ## Fix
 
-Open. No fix has been tried.
+Open. Halving a pack whenever its put ends for want of room was written, and dropped unrun. A put ends so early only if the whole cluster is full, when no frame fits either. Otherwise it ends at its deadline, too late for a second try.
+The sender reports each single server's refusal alike, so it would first have to tell when too few have room for this chunk.
 
 ## Test
 
-None. The simulator's packs shrink with its disks, so it no longer meets this.
+`scripts/repro/pack-waits-for-room-that-frames-have` is expected to fail.

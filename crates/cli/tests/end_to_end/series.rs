@@ -438,3 +438,36 @@ fn recover_brings_back_the_frames_behind_a_pack_whose_record_is_lost() {
     let results = put(&series, 0, [(2, frame(2, 10)), (4, frame(4, 10)), (5, frame(0, 10))]);
     assert!(matches!(results[..], [Ok(()), Ok(()), Err(Error::Conflict(_))]), "{results:?}");
 }
+
+#[test]
+fn a_writer_whose_buffer_stays_full_in_a_minority_says_no_majority() {
+    let lab = &Lab::up("--servers 3");
+    let client = &connect(lab);
+    let description = Description { block_frames: 1, ..Description::default() };
+    create(client, "run", description).unwrap();
+    let (hasty, mut series) = (client.with_timeout(Duration::from_secs(3)), None);
+    eventually("the series is open", || {
+        series = open(&hasty, "run").ok();
+        series.is_some()
+    });
+    ["server:0", "server:1"].into_iter().for_each(|name| lab.kill(name));
+    eventually("the majority is lost", || {
+        block_on(hasty.list("", None)).err() == Some(ClusterError::NoMajority)
+    });
+    // Answers that the callback has not taken keep the writer full.
+    let gate = Arc::new(Mutex::new(()));
+    let (options, wait) =
+        (WriterOptions { outlast_refusals: false, ..Default::default() }, gate.clone());
+    let writer = series.unwrap().writer_with(options, move |_| drop(wait.lock())).unwrap();
+    let shut = gate.lock().unwrap();
+    let mut numbers = 0..100_000;
+    eventually("the full writer says no-majority", || {
+        let refusal = numbers.find_map(|number| {
+            std::thread::sleep(Duration::from_micros(200));
+            writer.put(0, number, b"frame", 0).err()
+        });
+        refusal == Some(ClusterError::NoMajority.into())
+    });
+    drop(shut);
+    writer.abandon();
+}
