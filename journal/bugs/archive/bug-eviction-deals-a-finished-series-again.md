@@ -14,6 +14,9 @@ Chunks that were evicted earlier count as known, unless an inner run is retired,
 
 Still open: the frames are dealt again if an inner run is retired, or if an earlier release made the recovery. That log must replay its entries by the old rule.
 
+Only a retirement within an evicted run spoils the count. An attempt to look for those made voters panic, and was undone: an entry may read only rows that were fetched for it (crates/placement/src/store/fetching.rs).
+The rule would also need a new edition.
+
 ## Cost
 
 Before an eviction is applied, the names of its inner runs are read.

@@ -15,4 +15,4 @@ The sender reports each single server's refusal alike, so it would first have to
 
 ## Test
 
-`scripts/repro/pack-waits-for-room-that-frames-have` is expected to fail.
+None. The simulator's packs shrink with its disks. Three real disks that were filled until they refused a pack of 4 MB refused a lone frame too.
