@@ -93,6 +93,7 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
         entries = list({(it["name"], it["type"]): it for it in self._within(path)}.values())
         if path and not entries:
             entries = [self.info(path)]
+        entries = [it for it in entries if it != _folder(path)]
         for odd in [it for it in entries if it["name"].rpartition("/")[2] in _NOT_NAMES]:
             words = f"IDs such as {odd['name'] + '/'!r} are not paths; use `Client.list` for them"
             if strict:
@@ -376,7 +377,10 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
         return start, None if end is None else max(end - start, 0)
 
     def _within(self, path: str) -> Iterator[dict[str, Any]]:
-        """The files and folders directly in a folder. A folder may come more than once."""
+        """The files and folders directly in a folder, and the folder itself if an ID marks it.
+
+        A folder may come more than once.
+        """
         prefix = f"{path}/" if path else ""
         self._member.check_knows_drafts()
         changes = self._member.changes(prefix)
@@ -390,7 +394,9 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
             for fields, _listed in page:
                 inner, slash, _ = fields[0][len(prefix) :].partition("/")
                 # An ID that ends with this folder's slash only marks it, as S3's clients do.
-                if (inner or slash) and fields[0] not in changes:
+                if not (inner or slash):
+                    yield _folder(path)
+                elif fields[0] not in changes:
                     yield _folder(prefix + inner) if slash else _file(Record(*fields))
             if after is None:
                 return

@@ -46,3 +46,14 @@ def test_a_pickled_file_system_keeps_its_cluster(fs, run, monkeypatch, tmp_path)
     monkeypatch.setenv("CHUNKCAST_CLUSTER", str(tmp_path / "another.toml"))
     assert pickle.loads(pickled).cat(f"{run}/0") == b"frame"
     assert pickle.loads(pickled) == fs
+
+
+def test_a_folder_with_only_its_marker_is_empty(fs, client, run, tmp_path):
+    for id, data in [("a", b"a"), ("empty/", b""), ("z/", b""), ("z/f", b"f")]:
+        client.put(f"{run}/{id}", data)
+    assert fs.isdir(f"{run}/empty")
+    assert fs.ls(f"{run}/empty") == []
+    assert fs.ls(f"{run}/z", detail=False) == [f"{run}/z/f"]
+    fs.get(run, str(tmp_path / "copy"), recursive=True)
+    assert (tmp_path / "copy/empty").is_dir()
+    assert (tmp_path / "copy/z/f").read_bytes() == b"f"
