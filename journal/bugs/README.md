@@ -19,7 +19,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A second `archive` dropped a retired inner run](archive/bug-second-archive-drops-a-retired-inner-run.md)
 - [A second `recover` evicted new chunks](archive/bug-second-recover-evicts-new-chunks.md)
 - [After `recover`, an eviction leaves unexplained copies on a server that was killed](archive/bug-eviction-after-recover-leaves-unexplained-copies.md)
-- [After `recover`, batches of `follow` never pass an evicted run (open)](archive/bug-batches-never-pass-an-evicted-run.md)
+- [After `recover`, batches of `follow` never pass an evicted run (partly open)](archive/bug-batches-never-pass-an-evicted-run.md)
 - [An archive still went beneath a mount that had served](archive/bug-archive-still-goes-beneath-a-mount-that-has-served.md)
 - [An archive that was out of reach kept unrelated parts from being retired](archive/bug-dead-archive-keeps-parts-from-being-retired.md)
 - [An archive was made beneath a missing mount](archive/bug-archive-beneath-a-missing-mount.md)
@@ -205,7 +205,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A worker is dealt `series.end` as if it were a frame](interfaces/bug-worker-is-dealt-a-series-end.md)
 - [A worker is told that it was taken for dead when its run becomes a series](interfaces/bug-worker-is-told-it-was-dead-when-a-series-begins.md)
 - [A worker that was polled once a second never ended](interfaces/bug-polled-worker-never-ends.md)
-- [A worker's `patience` does not protect its own frames (open)](interfaces/bug-workers-patience-is-not-its-own.md)
+- [A worker's `patience` did not protect its own frames](interfaces/bug-workers-patience-is-not-its-own.md)
 - [A worker's `poll` outlasts its timeout](interfaces/bug-worker-poll-outlasts-its-timeout.md)
 - [After a cut, a series' follower withholds frames until the detector stops](interfaces/bug-live-follower-never-rereads-a-failed-block.md)
 - [After one protocol error the receiver never connected again](interfaces/bug-40-receiver-never-reconnects.md)
@@ -231,7 +231,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [Metadata that could not be read counted as none](interfaces/bug-s3-hides-metadata-it-cannot-read.md)
 - [NXmx files were wrong, and the export exited 0](interfaces/bug-nxmx-has-wrong-geometry.md)
 - [No alert pages while the log waits for an operator](interfaces/bug-nothing-pages-while-the-log-refuses-writes.md)
-- [No bug: `status` says `healthy` while a large file lacks a part](interfaces/bug-healthy-with-a-lost-part.md)
+- [`status` says `healthy` while a large file lacks a part (open)](interfaces/bug-healthy-with-a-lost-part.md)
 - [One bad file kept the whole spool shut](interfaces/bug-one-bad-file-shuts-the-spool.md)
 - [One dead server of three ended a series' followers early](interfaces/bug-one-dead-server-ends-series-followers-early.md)
 - [One failed read set a spooled message aside](interfaces/bug-one-failed-read-of-the-spool.md)
@@ -290,6 +290,10 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [`ls --missing` passes a scan with no frames](interfaces/bug-missing-passes-a-scan-with-no-frames.md)
 - [One stop counted as a second signal](interfaces/bug-one-stop-counts-as-a-second-signal.md)
 - [`put` stores the draft of a stopped export](interfaces/bug-put-stores-the-draft-of-a-stopped-export.md)
+- [Putting a frame again does not mend a rotten pack (open)](interfaces/bug-frame-does-not-mend-a-rotten-pack.md)
+- [`ls --missing` fails a whole series that has sparse inner files (open)](interfaces/bug-missing-fails-a-series-with-sparse-files.md)
+- [A range read could take several timeouts](interfaces/bug-range-read-outlasts-its-timeout.md)
+- [One unreadable series kept `ls --missing` from naming any gap](interfaces/bug-unreadable-series-hides-other-gaps.md)
 
 ## Laboratory
 
@@ -305,6 +309,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [The simulated Eiger swallowed every second message](laboratory/bug-simulated-eiger-swallows-messages.md)
 - [The simulator's read-back missed a chunk that a late read had seen](laboratory/bug-read-back-misses-a-late-read.md)
 - [Two pinned seeds passed without their fixes](laboratory/bug-pinned-seeds-tested-nothing.md)
+- [The tests of a voter's damaged files raced with compaction](laboratory/bug-damaged-files-race-with-compaction.md)
 
 ## Network
 
@@ -349,7 +354,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A close in a context manager's except clause dropped the file](python/bug-close-in-a-context-managers-except-drops-the-file.md)
 - [A close in an except clause dropped the file](python/bug-close-in-a-handler-drops-the-file.md)
 - [A compressed file was never stored](python/bug-compressed-file-is-never-stored.md)
-- [A failed `to_zarr` leaves a dataset of zeros (open)](python/bug-failed-to-zarr-leaves-zeros.md)
+- [A failed `to_zarr` left a dataset of zeros](python/bug-failed-to-zarr-leaves-zeros.md)
 - [A failed block barred a pool's threads](python/bug-failed-block-bars-a-pools-threads.md)
 - [A failed block dropped the Zarr chunks of a thread with its own file system](python/bug-transaction-drops-a-private-threads-zarr-chunks.md)
 - [A failed block's late task changed the retried array](python/bug-failed-blocks-thread-changes-the-retried-array.md)
@@ -397,10 +402,13 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [get_many ignored Ctrl-C](python/bug-get-many-ignores-ctrl-c.md)
 - [A cache failed for other drivers](python/bug-cache-fails-for-other-drivers.md)
 - [A cache's transaction dropped a whole file](python/bug-cache-transaction-drops-a-whole-file.md)
-- [A new file says that it can seek (open)](python/bug-new-file-says-it-can-seek.md)
+- [A new file says that it can seek](python/bug-new-file-says-it-can-seek.md)
 - [An older thread sees what a retry removed (open)](python/bug-older-thread-sees-what-the-retry-removed.md)
 - [`fs.put` found no files in a generator](python/bug-put-of-a-glob-generator-fails.md)
 - [A recycled buffer confuses a retried transaction (open)](python/bug-recycled-buffer-confuses-a-retried-block.md)
+- [A cache uploaded many files before it flushed them](python/bug-cache-uploads-many-files-unflushed.md)
+- [An empty folder from S3 stopped fsspec's recursive reads](python/bug-empty-folder-stops-a-recursive-get.md)
+- [The wrapped `os._exit` could not be pickled](python/bug-wrapped-os-exit-cannot-be-pickled.md)
 
 ## Recovery
 
@@ -445,7 +453,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [Chunks under a name that `recover` had freed were deleted](recovery/bug-20-freed-name-swallows-chunks.md)
 - [During `recover`, a rival could beat a last copy whose disk is not mounted](recovery/bug-rival-beats-an-unmounted-disk.md)
 - [During `recover`, lookups could keep new runs shut](recovery/bug-lookups-use-up-the-open-runs.md)
-- [Fix](recovery/bug-shut-successors-generation.md)
+- [ Fix](recovery/bug-shut-successors-generation.md)
 - [Frames that were dealt again after `recover` had no mark](recovery/bug-frames-dealt-again-after-recover-are-unmarked.md)
 - [IDs that `recover` withholds count against a quota](recovery/bug-withheld-ids-fill-a-quota.md)
 - [One completely full disk could keep a successor log shut](recovery/bug-full-disk-after-a-retirement-holds-up-recover.md)
@@ -474,6 +482,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [`recover` waited while fewer than four servers had room for a voter](recovery/bug-full-disks-leave-too-few-voters.md)
 - [`recover` with no voter's table loses every group (partly open)](recovery/bug-recover-loses-a-group.md)
 - [After `recover`, a group of new chunks needs old archives (open)](recovery/bug-new-group-needs-an-old-archive.md)
+- [A failed write enters an evicted run (open)](recovery/bug-failed-write-enters-an-evicted-run.md)
 
 ## Security
 
