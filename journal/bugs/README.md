@@ -565,6 +565,8 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [`discard` said `unavailable` just after a server's start, even to a key that may never use it](storage/bug-discard-just-after-a-start.md)
 - [`failure-at-peak.toml` loses frames on a real disk, because the device slows](storage/bug-failure-at-peak-on-disk.md)
 - [`status` overstated the room, and hid a dead disk](storage/bug-status-overstates-the-room.md)
+- [A full disk cannot rebuild its index (open)](storage/bug-full-disk-cannot-rebuild-its-index.md)
+- [An unreadable `standing` file stops a store (open)](storage/bug-unreadable-standing-stops-a-store.md)
 
 ## Transport
 
