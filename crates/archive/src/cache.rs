@@ -228,7 +228,7 @@ impl Drop for Archives {
     fn drop(&mut self) {
         if let Some((runtime, _)) = self.0.get_mut().unwrap_or_else(PoisonError::into_inner).take()
         {
-            runtime.shutdown_background();
+            chunkcast_sys::drop_aside(runtime).into_iter().for_each(Runtime::shutdown_background);
         }
     }
 }

@@ -15,7 +15,7 @@ use chunkcast_console::node::stop_on_signal;
 use chunkcast_tier::{Metrics, Place, Policy, Progress, Unreadable};
 use indicatif::{DecimalBytes, HumanCount, ProgressBar, ProgressStyle};
 use serde_json::{Value, json};
-use tokio::runtime::Builder;
+use tokio::runtime::{Builder, Runtime};
 
 use crate::connection::{Connection, Patience, listen, seconds};
 use crate::deleting::confirm;
@@ -33,7 +33,7 @@ fn on_every_core<T>(work: impl Future<Output = T>) -> Result<T> {
     builder.worker_threads(threads).max_blocking_threads(chunkcast_archive::BLOCKING_THREADS);
     let runtime = builder.enable_all().build()?;
     let outcome = runtime.block_on(work);
-    runtime.shutdown_background();
+    chunkcast_sys::drop_aside(runtime).into_iter().for_each(Runtime::shutdown_background);
     Ok(outcome)
 }
 

@@ -122,7 +122,8 @@ impl Deref for Threads {
 
 impl Drop for Threads {
     fn drop(&mut self) {
-        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+        let left = self.0.take().and_then(chunkcast_sys::drop_aside);
+        left.into_iter().for_each(Runtime::shutdown_background);
     }
 }
 

@@ -246,11 +246,13 @@ impl Spool {
             }
         };
         thread::scope(|scope| {
-            for _ in 1..unsynced.len().min(MAX_SYNC_THREADS) {
-                // If the system has no thread to spare, the others do its share.
-                drop(thread::Builder::new().name("sync".into()).spawn_scoped(scope, sync_files));
-            }
+            // If the system has no thread to spare, the others do its share.
+            let start =
+                |_| thread::Builder::new().name("sync".into()).spawn_scoped(scope, sync_files);
+            let others = Vec::from_iter((1..unsynced.len().min(MAX_SYNC_THREADS)).flat_map(start));
             sync_files();
+            // The scope alone would detach them, which is not safe: see `chunkcast_sys::drop_aside`.
+            others.into_iter().for_each(|it| it.join().expect("syncing does not panic"));
         });
         let mut by_folder = unsynced.chunk_by(|one, next| Arc::ptr_eq(&one.1, &next.1));
         let named = by_folder.try_for_each(|it| it[0].1.handle.sync_all());
