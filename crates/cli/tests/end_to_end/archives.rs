@@ -41,7 +41,15 @@ pub fn store(
     size: u32,
 ) -> Vec<(String, Vec<u8>)> {
     let chunks = Vec::from_iter(ids.into_iter().zip(0..).map(|(id, n)| (id, frame(n, size))));
-    assert!(put_together(lab, &chunks, 60).iter().all(Option::is_none));
+    // A write ends with `busy` when the log stalls for two seconds, however long its timeout.
+    let mut left = chunks.clone();
+    eventually("the writes were settled", || {
+        let mut errors = put_together(lab, &left, 60).into_iter();
+        left.retain(|(id, _)| {
+            errors.next().unwrap().inspect(|it| assert!(it.is_transient(), "{id}: {it}")).is_some()
+        });
+        left.is_empty()
+    });
     chunks
 }
 

@@ -13,7 +13,7 @@ use chunkcast_console::block_on;
 use chunkcast_series::Description;
 
 use crate::archives::{MINIO_KEYS, start_minio, store};
-use crate::lab::{Lab, eventually, finish, frame, has_program};
+use crate::lab::{Lab, eventually, finish, frame, has_program, refusal};
 use crate::series::{connect, create, put};
 
 pub const NINE_SERVERS: &str = "--servers 9 --repair-after 600";
@@ -218,7 +218,7 @@ fn an_eviction_under_replaced_keys_outlasts_the_loss_of_every_voter() {
     lab.run("dev up .").ok();
     let recover = wipe_voters_and(lab, Vec::new());
     lab.run(&recover).fails(4, "--archive");
-    lab.run("get gone/0 --timeout 2").exits(4);
+    refusal(4, || lab.run("get gone/0 --timeout 2"));
     lab.run(&format!("{recover} --archive tape")).fails(4, "elsewhere");
     let report = lab.run(&format!("{recover} --forget-evictions")).ok().stderr;
     assert!(!report.contains("run (sealed)") && report.contains("doubted (evicted)"), "{report}");

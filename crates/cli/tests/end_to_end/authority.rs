@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use crate::lab::{Lab, eventually, frame};
+use chunkcast_client::ClusterFile;
+
+use crate::lab::{Lab, eventually, frame, refusal};
 
 const VOTERS: &str = "server:0,server:1,server:2,server:3,server:4";
 
@@ -25,11 +27,15 @@ fn a_second_init_deletes_nothing_on_servers_that_never_restart() {
 
 /// `fault` is what keeps the servers that do not vote from answering `init`.
 fn survives_a_second_init(fault: &str) {
-    let lab = Lab::up("--servers 9 --repair-after 1");
+    let lab = Lab::up("--servers 9 --repair-after 600");
     (0..12).for_each(|n| drop(lab.put(&format!("run/{n}"), &frame(n, 10_000))));
-    lab.run("dev down .").ok();
-    let before: Vec<_> = (5..9).map(|server| copies_on(&lab, server)).collect();
-    lab.run("dev up .").ok();
+    let mut before = Vec::new();
+    eventually("the first log has freed the spare copies", || {
+        lab.run("dev down .").ok();
+        before = Vec::from_iter((0..9).map(|server| copies_on(&lab, server)));
+        lab.run("dev up .").ok();
+        before.iter().flatten().count() == 3 * 12
+    });
 
     lab.run(&format!("dev fault . wipe {VOTERS}")).ok();
     lab.run("init server-0/server.toml").fails(2, "chunkcast recover");
@@ -40,6 +46,11 @@ fn survives_a_second_init(fault: &str) {
             drop(lab.run(&format!("dev fault . {fault} server:5,server:6,server:7,server:8")).ok())
         }
     }
+    // Only the second log is quick to fence, so the first has moved no copy from a slow server.
+    let path = lab.dir().join("cluster.toml");
+    let file = ClusterFile { repair_after_s: 1.0, ..ClusterFile::load(&path).unwrap() };
+    std::fs::remove_file(&path).unwrap();
+    file.save(path).unwrap();
     (0..5).for_each(|n| drop(lab.run(&format!("init server-{n}/server.toml")).ok()));
     lab.run("dev heal .").ok();
     std::thread::scope(|scope| {
@@ -55,12 +66,12 @@ fn survives_a_second_init(fault: &str) {
             && servers[5..].iter().all(|server| server["state"] == "fenced")
     });
     for line in ["get run/0", "get run/never", "ls run/"] {
-        lab.run(&format!("{line} --timeout 1")).exits(4);
+        refusal(4, || lab.run(&format!("{line} --timeout 1")));
     }
     lab.run("discard server:5 --yes").fails(2, "another founding");
 
     lab.run("dev down .").ok();
-    assert_eq!(Vec::from_iter((5..9).map(|server| copies_on(&lab, server))), before);
+    assert_eq!(Vec::from_iter((5..9).map(|server| copies_on(&lab, server))), before[5..]);
 }
 
 #[test]

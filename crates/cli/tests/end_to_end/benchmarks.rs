@@ -151,14 +151,15 @@ fn real_multicast_sends_each_byte_once_where_fanout_sends_it_thrice() {
 }
 
 /// The bound is low enough for any machine to reach, and high enough for the writer to start lanes.
+/// The load ends after the bytes that the bound allows in two seconds.
 #[test]
 fn the_kernels_counters_show_a_greedy_writer_within_its_bound() {
     if !has_namespaces() {
         return;
     }
     let room = Room::take();
-    let workload = "duration_s = 2\ndrain_s = 40\ncluster.servers = 3\ndisk.discard = true\n\
-                    [writers]\ncount = 1\nin_flight = 16\nrate_limit_mbit = 4000";
+    let workload = "duration_s = 20\ndrain_s = 25\ncluster.servers = 3\ndisk.discard = true\n\
+                    [writers]\ncount = 1\nin_flight = 16\nstop_after_gb = 1\nrate_limit_mbit = 4000";
     fs::write(room.dir().join("w.toml"), workload).unwrap();
     let report = all_acknowledged(&room, sound(&room, "--json --fabric multicast").json());
     let over_bound = report["rate_over_bound"].as_f64().unwrap();

@@ -55,8 +55,11 @@ impl Site {
         eventually("all were serving", || (0..3).all(|it| log(it).unwrap().contains("serving")));
         assert!(log(0).unwrap().contains(remedy), "{:?}", log(0));
         eventually("status named it", || self.run("status --timeout 0.2").stderr.contains(remedy));
-        let doctor = self.run("doctor --timeout 0.2").exits(1).text();
-        assert!(doctor.contains(remedy) && doctor.contains("3 answer datagrams"), "{doctor}");
+        eventually("doctor named it", || {
+            let doctor = self.run("doctor --timeout 0.2").exits(1).text();
+            println!("{doctor}");
+            doctor.contains(remedy) && doctor.contains("3 answer datagrams")
+        });
     }
 }
 

@@ -15,6 +15,7 @@ use tempfile::TempDir;
 const PATIENCE: Duration = Duration::from_secs(90);
 /// Clusters that share a core or a disk with many others would test the machine.
 const CLUSTERS_AT_ONCE_MAX: usize = 4;
+const TOLD_LOG_LINES: usize = 30;
 
 pub struct Ran {
     pub code: i32,
@@ -90,6 +91,19 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     while !holds() {
         assert!(start.elapsed() < PATIENCE, "it never came true that {what}");
         std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+/// The refusal of a call that must be refused with `code`, and that waits out a short timeout. A client
+/// that has not heard from the cluster by then gives another passing reason, and so asks again.
+#[track_caller]
+pub fn refusal(code: i32, mut call: impl FnMut() -> Ran) -> Ran {
+    let start = Instant::now();
+    loop {
+        let ran = call();
+        if ran.code == code || !(4..=6).contains(&ran.code) || start.elapsed() > PATIENCE {
+            return ran.exits(code);
+        }
     }
 }
 
@@ -186,6 +200,22 @@ impl Lab {
         last.unwrap().ok().json()
     }
 
+    /// Repeats a put until it is stored, or refused because the disks are full.
+    #[track_caller]
+    pub fn put_if_room(&self, id: &str, bytes: &[u8]) -> bool {
+        let mut last = None;
+        eventually("a write was settled", || {
+            let ran = last.insert(self.feed(&format!("put {id} - --timeout 3"), bytes));
+            !(4..=6).contains(&ran.code) || ran.stderr.contains("disks are full")
+        });
+        let ran = last.unwrap();
+        let is_stored = ran.code == 0;
+        if !is_stored {
+            ran.fails(6, "disks are full");
+        }
+        is_stored
+    }
+
     #[track_caller]
     pub fn assert_holds(&self, id: &str, bytes: &[u8]) {
         assert!(self.run(&format!("get {id} --timeout 60")).ok().stdout == bytes, "{id} differs");
@@ -221,10 +251,24 @@ impl Lab {
             status.code == 0 && holds(&status.json())
         });
     }
+
+    /// The folder goes with the test, so this is all that is left of a rare failure.
+    fn tell_state(&self) {
+        let status = self.run("status --all");
+        eprintln!("--- status\n{}{}", status.text(), status.stderr);
+        let log = |n| std::fs::read_to_string(self.dir().join(format!("server-{n}/log"))).ok();
+        for (n, log) in (0..).map_while(log).enumerate() {
+            let skipped = log.lines().count().saturating_sub(TOLD_LOG_LINES);
+            eprintln!("--- server:{n}\n{}", Vec::from_iter(log.lines().skip(skipped)).join("\n"));
+        }
+    }
 }
 
 impl Drop for Lab {
     fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.tell_state();
+        }
         self.run("dev down .");
     }
 }

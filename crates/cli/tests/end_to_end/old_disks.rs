@@ -8,7 +8,7 @@ use std::process::{Child, Command, Stdio};
 
 use chunkcast_net::ClusterFile;
 
-use crate::lab::{Lab, Ran, Room, command, eventually, finish, run};
+use crate::lab::{Lab, Ran, Room, command, eventually, finish, refusal, run};
 
 const NOBODY: u32 = 65_534;
 
@@ -170,7 +170,7 @@ fn after_a_power_cut_two_emptied_voters_or_one_silent_server_need_resume() {
         (0..emptied).for_each(|it| fs::remove_dir_all(lab.data(&format!("server:{it}"))).unwrap());
         (0..started).for_each(|it| drop(lab.run(&format!("dev start . server:{it}")).ok()));
         lab.await_status("it waits", |status| status["health"] == "awaiting-servers");
-        assert_eq!(lab.run("get run/none --timeout 3").code, 4);
+        refusal(4, || lab.run("get run/none --timeout 3"));
         assert!(lab.run("resume --yes").ok().stderr.contains("goes on"));
         lab.put(&format!("run/{emptied}"), b"new");
         lab.assert_holds("run/old", b"old");

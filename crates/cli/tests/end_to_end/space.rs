@@ -10,9 +10,8 @@ const SIZE: u32 = 2_000_000;
 #[test]
 fn a_full_cluster_says_so_reads_retires_and_takes_writes_again() {
     let lab = Lab::up("--servers 3 --disk-gb 0.3");
-    let put = |n| lab.feed(&format!("put old/{n} - --timeout 3"), &frame(n, SIZE));
-    let refused = (0..200).map(put).find(|ran| ran.code != 0).expect("the space is limited");
-    refused.fails(6, "disks are full");
+    let fits = |n| lab.put_if_room(&format!("old/{n}"), &frame(n, SIZE));
+    assert!(!(0..200).all(fits), "the space is not limited");
 
     lab.await_status("it is full", |it| it["health"] == "full" && it["space"]["full"] == true);
     // A patient writer is refused too, without waiting for its timeout.
@@ -43,7 +42,7 @@ fn status_counts_as_free_only_what_can_be_written() {
     });
     let free = lab.run("status --json").json()["space"]["free_bytes"].as_f64().unwrap();
 
-    let put = |&n: &u64| lab.feed(&format!("put run/{n} - --timeout 3"), &frame(n, SIZE)).code == 0;
+    let put = |&n: &u64| lab.put_if_room(&format!("run/{n}"), &frame(n, SIZE));
     let copies = 3.0 * (0..400).take_while(put).count() as f64 * f64::from(SIZE);
     // It is 4/3 if the writes happen to spread evenly.
     assert!((0.95..1.5).contains(&(copies / free)), "{free} bytes were free, and {copies} fit");

@@ -42,7 +42,8 @@ impl Cluster {
     /// Whether the server turns the key away, on a new stream and in datagrams.
     fn turns_away(&self, server: usize, key: &Credential, lapse: Lapse) -> bool {
         let (peer, at) = (self.peer(key), self.file.servers[server]);
-        peer.say(at.addr, Request::Vitals, Duration::from_secs(1))
+        assert!(within(60, || std::net::TcpStream::connect(at.addr).is_ok()), "it does not listen");
+        peer.say(at.addr, Request::Vitals, Duration::from_secs(20))
             == Some(Message::KeyLapsed { at: at.server, lapse })
             && peer.write(key, at, &["mx/late"], Naming::InOffer) == REFUSED
     }

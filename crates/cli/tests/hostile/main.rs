@@ -97,7 +97,9 @@ impl Cluster {
     fn configure(size: u16) -> Cluster {
         let room = tempfile::tempdir().unwrap();
         let network = format!("127.{}.{}", rand::random_range(64..255), rand::random::<u8>());
-        let addresses = Vec::from_iter((1..=size).map(|n| format!("{network}.{n}:27000")));
+        // Dozens of clusters draw their networks at once. The scripts in scripts/repro use port 27000.
+        let port = 2 * rand::random_range(14_000..16_000);
+        let addresses = Vec::from_iter((1..=size).map(|n| format!("{network}.{n}:{port}")));
         let line = format!("configure . {} --unicast --mtu 9000", addresses.join(" "));
         assert!(command(room.path(), &line).output().unwrap().status.success());
         let file = ClusterFile::load(room.path().join("cluster.toml")).unwrap();
