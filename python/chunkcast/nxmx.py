@@ -22,7 +22,7 @@ from . import BadInput, Client, Conflict, Error
 from ._geometry import SAMPLE_AXES, Geometry, Rotation, Site, Vector, geometry_of
 from ._start import checked
 from .dectris import Image, _choose, _decode, start_of
-from .hdf5 import Exported, _Form, _group, _list, _Plan, _plan, _write
+from .hdf5 import Exported, _Form, _group, _list, _Listing, _Plan, _plan, _write
 
 __all__ = ["Site", "export"]
 
@@ -71,15 +71,19 @@ def export(
     Args:
         frames: How many images were taken, or the range of those to write. By default, all that
             were announced and any that came beyond them.
-        ignore: Fields and axes of the `start` message that are wrong or do not matter.
+        ignore: Fields and axes of the `start` message that are wrong or do not matter. With
+            "resumed", you vouch that the detector did not restart within a series with that mark.
     """
     series, site = series.removesuffix("/"), site or Site()
     sent = start_of(client, series)
-    start = checked(f"{series}/start", sent, [ignore] if isinstance(ignore, str) else ignore)
+    ignore = [ignore] if isinstance(ignore, str) else ignore
+    start = checked(f"{series}/start", sent, ignore)
     geometry = geometry_of(start, site)
     if site.beam_center is not None:
         start["beam_center_x"], start["beam_center_y"] = site.beam_center
-    plan = _plan_series(client, series, Path(path), start, frames, missing, overwrite)
+    listing = _list(client, series)
+    _check_is_one_series(listing, ignore)
+    plan = _plan_series(listing, Path(path), start, frames, missing, overwrite)
 
     if channel is None and len(announced := start.get("channels", [])) > 1:
         raise BadInput(f"{series} has the channels {', '.join(announced)}; choose one by --channel")
@@ -112,19 +116,26 @@ def export(
     return plan.outcome()
 
 
+def _check_is_one_series(listing: _Listing, ignore: Collection[str]) -> None:
+    series = listing.run
+    if conflict := next((id for id in listing.others if ".conflict-" in id[len(series) :]), None):
+        raise Conflict(f"{series} may be a mixture of two series; see {conflict}")
+    if f"{series}/resumed" in listing.others and "resumed" not in ignore:
+        raise Conflict(
+            f"{series} is a mixture of two series if the detector restarted in its course; if it "
+            "did not, pass --ignore resumed"
+        )
+
+
 def _plan_series(
-    client: Client,
-    series: str,
+    listing: _Listing,
     path: Path,
     start: Mapping[str, Any],
     frames: int | range | None,
     missing: str,
     overwrite: bool,
 ) -> _Plan:
-    listing = _list(client, series)
-    if conflict := next((id for id in listing.others if ".conflict-" in id[len(series) :]), None):
-        raise Conflict(f"{series} may be a mixture of two series; see {conflict}")
-    taken = listing.frames[-1][0] + 1
+    series, taken = listing.run, listing.frames[-1][0] + 1
     if frames is None:
         if "number_of_images" not in start:
             raise BadInput(f"{series} announced no number of images; pass --frames COUNT")
@@ -368,7 +379,7 @@ def _parser() -> argparse.ArgumentParser:
         action="extend",
         default=[],
         metavar="FIELD",
-        help="fields or axes of the start message that are wrong or do not matter",
+        help="fields or axes of the start message that are wrong or do not matter, or `resumed`",
     )
     return parser
 

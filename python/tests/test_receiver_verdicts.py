@@ -18,7 +18,7 @@ from test_receiver_faults import (
     series,
     with_library,
 )
-from test_stream_v1 import is_whole_but_resumed, part
+from test_stream_v1 import is_whole_but_resumed, names_in, part, resumed_names
 
 
 def v1_series(number, images, pixels=b"pixels"):
@@ -232,7 +232,7 @@ def test_images_join_no_series_from_before_the_detectors_restart(
 
 @pytest.mark.parametrize("ending", ["stopped", "killed", "killed after the end"])
 def test_a_header_takes_first_images_from_the_next_receiver_only_after_a_clean_stop(
-    line, cluster, run, tmp_path, ending
+    line, cluster, client, run, tmp_path, ending
 ):
     header, *images, end = v1_series(1, 4)
     early = [header, end] if ending == "killed after the end" else [header]
@@ -249,9 +249,11 @@ def test_a_header_takes_first_images_from_the_next_receiver_only_after_a_clean_s
         verdicts = last_verdicts(receiver)
     assert any(map(is_whole_but_resumed, verdicts)) == (ending == "stopped")
     assert not any(it["complete"] for it in verdicts)
+    if ending == "stopped":
+        assert names_in(client, verdicts[-1]["series"]) == resumed_names(4)
 
 
-def test_a_late_image_0_joins_its_series_after_a_clean_restart(line):
+def test_a_late_image_0_joins_its_series_after_a_clean_restart(line, client):
     header, first, second, *rest = v1_series(1, 3)
     for share in ([header, second], [first, *rest]):
         with line.receiving() as receiver:
@@ -260,19 +262,88 @@ def test_a_late_image_0_joins_its_series_after_a_clean_restart(line):
             await_acknowledged(receiver, len(share))
             verdicts = last_verdicts(receiver)
     assert is_whole_but_resumed(verdicts[-1]) and len({it["series"] for it in verdicts}) == 1
+    assert names_in(client, verdicts[-1]["series"]) == resumed_names(3)
 
 
+HALVES = v1_series(1, 4, b"old")[:3], v1_series(1, 4, b"new")[3:]
+
+
+@pytest.fixture
+def across_a_restart(cluster, run, ports, tmp_path):  # noqa: F811
+    """Gives the verdicts on two halves. Between them the detector restarts, with no receiver."""
+
+    def receive(*options, spools=("spool", "spool")):
+        verdicts, port = [], ports[0]
+        for half, spool in zip(HALVES, spools, strict=True):
+            with (
+                booted(port) as push,
+                receiving(cluster, port, run, tmp_path / spool, *options) as it,
+            ):
+                send_v1(push, half)
+                await_acknowledged(it, 3)
+                verdicts += last_verdicts(it)
+        return verdicts
+
+    return receive
+
+
+@pytest.mark.parametrize("options", [[], ["--shared"]], ids=["alone", "shared"])
+def test_no_series_is_complete_across_a_restart_that_no_receiver_saw(across_a_restart, options):
+    verdicts = across_a_restart(*options)
+    assert is_whole_but_resumed(verdicts[-1]) and not any(it["complete"] for it in verdicts)
+
+
+OPEN_BUG = "journal/bugs/interfaces/bug-stream-v1-joins-the-wrong-series.md"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason=OPEN_BUG)
+@pytest.mark.parametrize("options", [[], ["--shared"]], ids=["alone", "shared"])
 def test_images_join_no_series_from_before_a_restart_that_no_receiver_saw(
+    across_a_restart, options
+):
+    assert max(it["images"] for it in across_a_restart(*options)) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason=OPEN_BUG)
+def test_no_shared_series_is_complete_across_a_restart_and_a_change_of_spool(across_a_restart):
+    assert not across_a_restart("--shared", spools=("one", "another"))[-1]["complete"]
+
+
+def test_no_shared_series_is_complete_across_a_restart_of_its_detector(
     cluster,
     run,
     ports,  # noqa: F811
     tmp_path,
 ):
-    for share in (v1_series(1, 4, b"old")[:3], v1_series(1, 4, b"new")[3:]):
-        with booted(ports[0]) as push, receiving(cluster, ports[0], run, tmp_path) as receiver:
-            send_v1(push, share)
-            await_acknowledged(receiver, 3)
-            assert not last_verdicts(receiver)[-1]["complete"]
+    with receiving(cluster, ports[0], run, tmp_path, "--shared") as receiver:
+        for count, half in enumerate(HALVES, 1):
+            with booted(ports[0]) as push:
+                send_v1(push, half)
+                await_acknowledged(receiver, 3 * count)
+        verdicts = last_verdicts(receiver)
+    assert is_whole_but_resumed(verdicts[-1]) and not any(it["complete"] for it in verdicts)
+
+
+def test_images_from_the_spool_bring_their_mark_with_them(line, own_cluster, run):
+    """A kill or a bad disk may leave any part of a spool. Here that is the images."""
+    with line.receiving(on=own_cluster) as receiver:
+        send_v1(line.push, HALVES[0])
+        await_acknowledged(receiver, 3)
+        receiver.stop()
+    with line.receiving("--host", "writer:0", on=own_cluster) as receiver:
+        receiver.await_log("connected")
+        own_cluster.dev("fault", "partition", "writer:0")
+        send_v1(line.push, HALVES[1][:2])
+        await_true(
+            lambda: sum(b"new" in it.read_bytes() for it in line.spool.rglob("*.message")) == 2
+        )
+    for path in line.spool.rglob("*.message"):
+        if b"dimage" not in path.read_bytes():
+            path.unlink()
+    own_cluster.dev("heal")
+    with line.receiving(on=own_cluster) as receiver:
+        await_acknowledged(receiver, 2)
+        assert is_whole_but_resumed(last_verdicts(receiver)[-1])
 
 
 def test_an_end_that_comes_again_to_the_next_receiver_is_no_series(line, run):
@@ -284,7 +355,7 @@ def test_an_end_that_comes_again_to_the_next_receiver_is_no_series(line, run):
             assert len(last_verdicts(receiver)) == 1
 
 
-def test_a_series_goes_on_beside_a_spool_that_is_slow_to_open(line, cluster, run, tmp_path):
+def test_a_series_goes_on_beside_a_spool_that_is_slow_to_open(line, cluster, client, run, tmp_path):
     disk, sent = BadDisk(tmp_path), v1_series(1, 4)
     with disk.receiving(cluster, line.port, run) as receiver:
         send_v1(line.push, sent[:3])
@@ -297,7 +368,8 @@ def test_a_series_goes_on_beside_a_spool_that_is_slow_to_open(line, cluster, run
         await_true(lambda: receiver.metric("received_total"))
         disk.suffer("")
         await_acknowledged(receiver, 3)
-        assert is_whole_but_resumed(last_verdicts(receiver)[-1])
+        verdict = last_verdicts(receiver)[-1]
+    assert is_whole_but_resumed(verdict) and names_in(client, verdict["series"]) == resumed_names(4)
 
 
 def test_missing_takes_no_conflict_for_a_frame_and_names_all_that_a_bare_start_lacks(

@@ -90,8 +90,23 @@ PIXELS = [0, 0x101, 0x202, 0x303]
 
 
 def is_whole_but_resumed(verdict: dict[str, Any]) -> bool:
-    is_whole = verdict["images"] == verdict["expected"] and not verdict["conflicts"]
+    """Only the mark keeps it from being complete. With no `extra`, the count leaves no gap."""
+    flaws = [
+        verdict["conflicts"],
+        verdict["extra"],
+        verdict.get("diverted"),
+        verdict.get("unchecked"),
+    ]
+    is_whole = verdict["images"] == verdict["expected"] and not any(flaws)
     return is_whole and verdict.get("resumed", False) and not verdict["complete"]
+
+
+def names_in(client: chunkcast.Client, series: str) -> list[str]:
+    return [it.id.removeprefix(f"{series}/") for it in client.list(f"{series}/")]
+
+
+def resumed_names(images: int) -> list[str]:
+    return [*(f"{index:06}" for index in range(images)), "end", "resumed", "start"]
 
 
 @pytest.mark.parametrize(
@@ -181,6 +196,7 @@ def test_a_series_outlasts_an_outage_and_a_crash(
 
 def test_a_series_goes_on_after_its_receiver_was_stopped(
     cluster: Cluster,
+    client: chunkcast.Client,
     run: str,
     detector: Detector,  # noqa: F811
     tmp_path: Path,
@@ -199,6 +215,11 @@ def test_a_series_goes_on_after_its_receiver_was_stopped(
         verdict = receiver.verdict()
         assert (verdict["series"], is_whole_but_resumed(verdict)) == (series, True)
         assert receiver.process.wait() == 3
+    assert names_in(client, series) == resumed_names(4)
+
+    with pytest.raises(chunkcast.Conflict, match="--ignore resumed"):
+        nxmx.export(client, series, tmp_path / "series.nxs")
+    assert nxmx.export(client, series, tmp_path / "series.nxs", ignore="resumed").frames == 4
 
 
 def test_a_detector_that_counts_from_1_again_spoils_no_series(
@@ -289,8 +310,10 @@ def test_a_series_outlasts_a_receiver_that_got_none_of_it(
                 push.send_multipart(parts)
             receiver.await_metric("acknowledged_total", len(share))
             status = receiver.stop()
+            verdicts = [json.loads(line) for line in receiver.process.stdout]
     [series] = {it.id.rpartition("/")[0] for it in client.list(f"{run}/1-v1-")}
-    assert status == (0 if taken == 4 else 3)
+    assert (status, verdicts[-1]["series"]) == (0 if taken == 4 else 3, series)
+    assert verdicts[-1]["complete"] if taken == 4 else is_whole_but_resumed(verdicts[-1])
     assert list(open_array(client, series)[:, 0, 0]) == PIXELS
 
 

@@ -28,9 +28,10 @@ use crate::foreign::ForeignSeries;
 use crate::message::short_hash;
 use crate::naming::{late, parent};
 use crate::note::{Mark, Note, is_closed};
+use crate::resumed::{Marker, stored_id};
 use crate::series::{Pending, Tracker, Unread};
 use crate::spool::{Entry, Spool};
-use crate::verdict::{CONFLICT_MARK, RESUMED_MARK};
+use crate::verdict::CONFLICT_MARK;
 
 /// For messages on their way from the detector, and for those on their way from the spool.
 pub const LIVE_MEMORY_BYTES: u32 = 512 << 20;
@@ -57,6 +58,7 @@ pub struct Delivery {
     pub disk: Disk,
     pub counters: Counters,
     pub tracker: Tracker,
+    marker: Marker,
     /// Where messages are hashed and written. The tasks that spool them run elsewhere, because they
     /// would be late behind that work.
     writers: Handle,
@@ -134,6 +136,7 @@ impl Delivery {
             disk,
             counters: Counters::default(),
             tracker,
+            marker: Marker::default(),
             writers,
             live_memory: Arc::new(Semaphore::new(LIVE_MEMORY_BYTES as usize)),
             overflow_memory: Arc::new(Semaphore::new(OVERFLOW_MEMORY_BYTES as usize)),
@@ -406,6 +409,8 @@ impl Delivery {
 
     /// If the ID holds other bytes, the message is kept beside them, and its series is marked by that.
     pub async fn put_in_series(&self, id: &ChunkId, message: &Bytes) -> Result<(), Error> {
+        self.marker.precede(&self.files, id).await?;
+        let id = stored_id(id);
         let mut outcome = self.files.put(id.clone(), message.clone()).await.map(drop);
         if outcome == Err(Error::Conflict) {
             let beside = ChunkId::new(&format!("{id}{CONFLICT_MARK}{}", short_hash(message)))?;
@@ -427,15 +432,14 @@ impl Delivery {
         }
         let mut outcome = self.put_in_series(id, message).await;
         if let Some(refusal) = outcome.clone().err().filter(is_closed) {
+            let id = &stored_id(id);
             let diverted = self.divert(id, message, note).await;
             if diverted.as_ref().err().is_none_or(is_closed) {
                 self.count_late(id, &refusal, diverted.as_ref().ok());
             }
             outcome = diverted.map(drop);
         }
-        if id.as_str().rsplit('/').next() != Some(RESUMED_MARK) {
-            self.counters.count_write(outcome.as_ref().err(), message.len());
-        }
+        self.counters.count_write(outcome.as_ref().err(), message.len());
         self.is_cluster_silent.fetch_and(outcome.is_err(), Relaxed);
         outcome
     }

@@ -16,6 +16,7 @@ mod mounts;
 mod naming;
 mod note;
 mod reading;
+mod resumed;
 mod series;
 mod spool;
 mod stream;

@@ -12,8 +12,8 @@ use chunkcast_client::{ChunkId, Run};
 use crate::counters::Counters;
 use crate::header::{Header, Kind};
 use crate::message::short_hash;
+use crate::resumed::RESUMED_SUFFIX;
 use crate::series::{MALFORMED_FOLDER, Pending, Tracker};
-use crate::verdict::RESUMED_MARK;
 
 pub struct Naming<'a> {
     pub tracker: &'a Tracker,
@@ -22,30 +22,32 @@ pub struct Naming<'a> {
 }
 
 impl Naming<'_> {
-    /// Whether the message may belong to a series whose ID an earlier receiver made up.
+    /// Whether the message may belong to a Stream V1 series that an earlier receiver left.
     pub fn needs_notes(&self, header: &Header) -> bool {
         let is_start = matches!(header.kind, Kind::Start { .. });
-        !(header.is_unique || self.is_shared || is_start || self.tracker.has_moved_on())
+        !(header.is_unique || is_start) && (self.is_shared || !self.tracker.has_moved_on())
     }
 
     pub fn knows(&self, header: &Header) -> bool {
-        self.made_up_for(header).is_some()
+        match self.is_shared {
+            true => self.tracker.watches(&self.stated(header)),
+            false => self.made_up_for(header).is_some(),
+        }
     }
 
-    /// Also gives the ID of a [`RESUMED_MARK`], if that must be stored with the message.
-    pub fn name(&self, header: &Header) -> (ChunkId, Pending, Option<ChunkId>) {
+    pub fn name(&self, header: &Header) -> (ChunkId, Pending) {
         let series = self.series_of(header);
         let resumes = matches!(header.kind, Kind::Image { .. })
-            && !(header.is_unique || self.is_shared)
-            && self.tracker.is_only_inherited(&series);
-        let mark = resumes.then(|| id_in(&series, RESUMED_MARK));
+            && !header.is_unique
+            && self.tracker.spans_a_break(&series);
+        let name = header.name() + if resumes { RESUMED_SUFFIX } else { "" };
         if header.kind == (Kind::Start { images: None }) {
             tracing::warn!(
                 "{series} announces no number of images, so it cannot be called complete; \
                  set the stream's `header_detail` to `basic` or `all`"
             );
         }
-        (id_in(&series, &header.name()), self.tracker.hear(&series, &header.kind), mark)
+        (id_in(&series, &name), self.tracker.hear(&series, &header.kind))
     }
 
     pub fn name_malformed(&self, name: &str, why: &dyn std::fmt::Display) -> (ChunkId, Pending) {
@@ -62,9 +64,13 @@ impl Naming<'_> {
         self.tracker.open_with_prefix(&prefix, kind).or_else(ended)
     }
 
+    fn stated(&self, header: &Header) -> String {
+        format!("{}/{}", self.tracker.run.stem(), header.series)
+    }
+
     fn series_of(&self, header: &Header) -> String {
         let (tracker, is_start) = (self.tracker, matches!(header.kind, Kind::Start { .. }));
-        let stated = format!("{}/{}", tracker.run.stem(), header.series);
+        let stated = self.stated(header);
         if is_start {
             tracker.close_made_up(|_| true);
         }

@@ -14,9 +14,6 @@ use crate::message::{self, short_hash};
 use crate::naming::Naming;
 use crate::stream::{Arrival, Stream};
 
-const RESUMED_TEXT: &str =
-    "The detector may have restarted between two receivers of this series.\n";
-
 /// Returns when the receiver has left the detector, and every message is in the delivery's charge.
 pub async fn read(stream: Stream, is_shared: bool, delivery: &Arc<Delivery>) {
     let (counters, tracker) = (&delivery.counters, &delivery.tracker);
@@ -44,11 +41,7 @@ pub async fn read(stream: Stream, is_shared: bool, delivery: &Arc<Delivery>) {
                             while awaits_notes(&header) {
                                 sleep(POLL_EVERY).await;
                             }
-                            let (id, pending, mark) = naming.name(&header);
-                            if let Some(mark) = mark {
-                                delivery.accept(mark, RESUMED_TEXT.into(), pending.clone()).await;
-                            }
-                            (id, pending)
+                            naming.name(&header)
                         }
                         Err(why) => naming.name_malformed(&short_hash(&message), &why),
                     };
@@ -83,7 +76,7 @@ fn take_note(event: Event, Delivery { counters, tracker, .. }: &Delivery, violat
         }
         Event::Broken(why) => {
             // A detector that has restarted uses its numbers again.
-            tracker.close_made_up(|_| true);
+            tracker.note_break();
             if counters.is_connected.swap(false, Relaxed) {
                 tracing::warn!("lost the detector, and will connect again: {why}");
             }

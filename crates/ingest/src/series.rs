@@ -19,7 +19,7 @@ use crate::lock;
 use crate::naming::parent;
 use crate::note::{self, Note, Stage};
 use crate::spool::Spool;
-use crate::stream_v1::has_made_up_id;
+use crate::stream_v1::{has_made_up_id, is_v1_series};
 use crate::verdict::{Announced, Found, Verdict, look};
 
 /// The folder, beside the series, for messages that could not be understood.
@@ -83,7 +83,7 @@ enum Source {
 }
 
 /// Lives as long as one message is neither acknowledged nor given up.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub struct Pending {
     _count: Arc<()>,
     /// No verdict waits for a malformed message, or for an `end` that has come before.
@@ -109,6 +109,8 @@ struct Watched {
     stage: Stage,
     /// An earlier receiver knew of it, and may have left messages of it in the spool.
     is_handed_down: bool,
+    /// Some of it came over an earlier connection, to this receiver or another.
+    spans_a_break: bool,
     /// Looks in a row that failed. Such a series waits behind the others, and holds none up.
     failures: u64,
     /// It has had this receiver's last verdict, and keeps its note because more of it may come.
@@ -132,6 +134,7 @@ impl Watched {
             source: Source::Note,
             stage: Stage::Going,
             is_handed_down: false,
+            spans_a_break: false,
             failures: 0,
             is_left: false,
         }
@@ -234,9 +237,19 @@ impl Tracker {
         (may_begin || *kind != Kind::Image { index: 0 }).then(|| series.clone())
     }
 
-    /// Whether all that came of it so far came to earlier receivers.
-    pub fn is_only_inherited(&self, series: &str) -> bool {
-        self.lock().get(series).is_some_and(|it| it.heard_at.is_none())
+    pub fn watches(&self, series: &str) -> bool {
+        self.lock().contains_key(series)
+    }
+
+    /// Whether the detector may have restarted since the series began.
+    pub fn spans_a_break(&self, series: &str) -> bool {
+        self.lock().get(series).is_some_and(|it| it.spans_a_break)
+    }
+
+    /// The connection broke or was refused.
+    pub fn note_break(&self) {
+        self.close_made_up(|_| true);
+        self.lock().values_mut().for_each(|watched| watched.spans_a_break = true);
     }
 
     pub fn ended_with_prefix(&self, prefix: &str) -> Option<String> {
@@ -286,6 +299,7 @@ impl Tracker {
         let inherit = |watched: &mut Watched| {
             watched.is_handed_down = true;
             if watched.heard_at.is_none() {
+                watched.spans_a_break = true;
                 let is_past = has_made_up_id(series) && self.has_moved_on();
                 watched.stage = if is_past { Stage::Ended } else { stage.unwrap_or(watched.stage) };
             }
@@ -467,7 +481,8 @@ impl Tracker {
         // A made-up ID is kept until its series is over, and no longer, or it would take the images of
         // a later series with the same number.
         let is_final = is_final || is_freed || (has_made_up_id(series) && is_over);
-        let is_resumable = is_final && has_made_up_id(series) && !is_over;
+        // Only its note tells the next receiver that a Stream V1 series spans a break.
+        let is_resumable = is_final && is_v1_series(series) && !is_over;
         watched.is_left = is_resumable || (due.has_pending && !found.complete);
         let is_done = is_final && !watched.is_left;
         Some((is_new.then_some(found), is_done.then(|| all.remove(series)).flatten()))

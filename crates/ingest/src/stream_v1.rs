@@ -49,6 +49,11 @@ pub fn has_made_up_id(series: &str) -> bool {
     series.rsplit('/').next().is_some_and(|name| name.contains("-v1-"))
 }
 
+/// Whether its name alone does not tell this series from a later one of its number.
+pub fn is_v1_series(series: &str) -> bool {
+    series.ends_with("-v1") || has_made_up_id(series)
+}
+
 pub fn is_first_part(part: &[u8]) -> bool {
     serde_json::from_slice::<FirstPart>(part).is_ok()
 }

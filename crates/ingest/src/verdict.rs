@@ -12,12 +12,10 @@ use serde::Serialize;
 
 use crate::header::{Header, Kind};
 use crate::note::{Mark, exists, is_closed};
+use crate::resumed::RESUMED_MARK;
 
 /// Follows the name of a message whose own ID held other bytes.
 pub const CONFLICT_MARK: &str = ".conflict-";
-/// The name of a file in a Stream V1 series to which a later receiver has added images. Nothing in
-/// that stream tells a series that paused from another of its number, after a restart of the detector.
-pub const RESUMED_MARK: &str = "resumed";
 
 /// What the cluster holds of a series.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -37,7 +35,7 @@ pub struct Verdict {
     /// what it held by then, which may be an earlier series of the same name.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub diverted: bool,
-    /// It went on with another receiver, so it is a mixture of two if the detector restarted meanwhile.
+    /// It went on over another connection, so it is a mixture of two if the detector restarted meanwhile.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub resumed: bool,
     /// It was retired, or evicted to an archive that cannot be read here, so nothing was counted.
@@ -67,7 +65,7 @@ impl fmt::Display for Verdict {
             write!(f, "; more messages came for it than it could take")?;
         }
         if self.resumed {
-            write!(f, "; it is two series if the detector restarted between its receivers")?;
+            write!(f, "; it is two series if the detector restarted in its course")?;
         }
         match conflicts {
             0 => Ok(()),

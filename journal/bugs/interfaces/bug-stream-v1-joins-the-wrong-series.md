@@ -20,16 +20,22 @@ The spool also names the series that ended last, so an `end` that comes again to
 
 **Test.** `test_images_join_no_series_from_before_the_detectors_restart` and the three tests after it, in `python/tests/test_receiver_verdicts.py`.
 
-## A restart that no receiver saw
+## A restart that no receiver saw (open)
 
 The detector restarts while no receiver runs, and the new series has the same number, and loses its header and exactly the images that the old one has. The next receiver then sees what it would see of one series that paused.
 A series that lost its image 0 also stays armed, and takes that of the next.
 
-No message can tell the two apart. So a receiver that adds an image to an earlier one's series also stores `SERIES/resumed`, through the spool like a message, and such a series is not called complete.
-Never carrying a series on was rejected, since it would split a series at every restart of a receiver.
+No message can tell the two apart: an image's times count from its series' start. So the images either join in both cases, or split a series at every restart of a receiver, which the guide promises not to do.
 
-**Cost.** A whole series that spans a restart of its receiver is called incomplete, with `resumed`, and the receiver exits 3.
+They join, and the series gets the file `resumed`. It is then not called complete, and the export refuses it without `--ignore resumed`.
+The same holds with `--shared`, for a series that the receiver has inherited, or knew before its connection broke. Such a series keeps its note until it is over.
 
-**Limits.** The images still share a name, and the export does not refuse them. The mark can be lost in a killed receiver's last 100 ms. With `--shared`, only a new `--run` keeps such series apart.
+A review found that the mark was a message like any other, so a kill or a bad spool could keep the images and lose the mark. Now each such image has `.resumed` after its ID until it is stored, also in the spool, and whoever stores it stores the mark first (crates/ingest/src/resumed.rs).
 
-**Test.** `test_images_join_no_series_from_before_a_restart_that_no_receiver_saw`
+**Cost.** A whole series that spans a restart of a receiver is called incomplete, and the receiver exits 3. At its start, a receiver with `--shared` waits for the notes before it stores an image.
+
+**Still open.** The images share a name, and `open_array` reads them. With `--shared`, the series is called complete if the next receiver has no note of it: it has another spool, or the old series had ended.
+To mark every series whose header a receiver did not see would mark each one that is shared.
+
+**Test.** `test_no_series_is_complete_across_a_restart_that_no_receiver_saw`, `test_no_shared_series_is_complete_across_a_restart_of_its_detector` and `test_images_from_the_spool_bring_their_mark_with_them` pass.
+`test_images_join_no_series_from_before_a_restart_that_no_receiver_saw` and `test_no_shared_series_is_complete_across_a_restart_and_a_change_of_spool` are expected to fail.
