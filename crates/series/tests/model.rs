@@ -649,6 +649,51 @@ fn a_new_frame_does_not_wait_with_a_retry_for_a_pack_out_of_reach() {
 }
 
 #[test]
+fn a_replay_mends_packs_that_cannot_be_read() {
+    for seed in 0..60 {
+        let (reads_hang, is_new_writer) = (seed % 2 == 0, seed % 3 == 0);
+        let mut world = World::new(seed, Description::default(), 1);
+        put_unevenly(&mut world, 0..30);
+        let stored = world.chunks.clone();
+        if is_new_writer {
+            world.kill(0);
+        }
+        for number in 0..30 {
+            world.put(0, (0, number), content((0, number), 0));
+            world.pass(Duration::from_millis(4));
+        }
+        let is_read = |it: &OpenCall| matches!(it.call, Call::Get(_) | Call::GetRange(..));
+        for _ in 0..1000 {
+            world.pass(Duration::from_millis(50));
+            while let Some(at) = world.calls.iter().position(|it| !is_read(it)) {
+                world.step_call(at);
+            }
+            if !reads_hang && !world.calls.is_empty() {
+                world.fail_call(0, ClusterError::Unavailable);
+            }
+        }
+        assert_eq!((world.count("acknowledged"), &world.chunks), (60, &stored), "seed {seed}");
+        assert_eq!(world.writers[0].memory_bytes(), 0);
+    }
+}
+
+#[test]
+fn other_bytes_do_not_mend_a_pack() {
+    let mut world = three_stored_packs();
+    let other = content((0, 1), 1).iter().map(|byte| byte ^ 1).collect();
+    world.put(0, (0, 1), other);
+    for _ in 0..20 {
+        world.pass(Duration::from_millis(250));
+        assert!(!world.calls.iter().any(|it| matches!(it.call, Call::Put(..))));
+        while let Some(at) = world.calls.iter().position(|it| !matches!(it.call, Call::Get(_))) {
+            world.step_call(at);
+        }
+    }
+    world.settle();
+    assert_eq!(world.count("conflict"), 1);
+}
+
+#[test]
 fn a_read_of_two_frames_needs_no_pack_between_them() {
     let world = three_stored_packs();
     let mut view = ChainView::new(world.layout.clone(), world.layout.place(0, 0).unwrap().0);

@@ -6,6 +6,8 @@
 //! Nothing is put beyond a name that may be free. Such a pack would take effect whenever that name is
 //! taken, so its frames could never be refused for good.
 
+mod rebuilding;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
@@ -14,6 +16,7 @@ use bytes::Bytes;
 use chunkcast_client::Error as ClusterError;
 use chunkcast_wire::{Placement, Time, WITHHELD_DIGEST};
 
+use self::rebuilding::Records;
 use super::{Answers, Call, Effect, Reply, Ticket};
 use crate::Error;
 use crate::format::{Block, Index, LINK_LIMIT, Layout, Pack, Slots};
@@ -49,6 +52,11 @@ impl Calls {
     pub fn new_token(&mut self) -> u64 {
         self.last_token += 1;
         self.last_token
+    }
+
+    fn give_up(&mut self, token: u64) {
+        self.blocks.remove(&token);
+        self.reads.remove(&token);
     }
 }
 
@@ -116,6 +124,7 @@ struct OpenCall {
     token: u64,
     link: u32,
     is_put: bool,
+    is_read: bool,
     /// The size of the pack, if only its index is read.
     index_of: Option<u32>,
     began_at: Time,
@@ -155,7 +164,8 @@ impl Parcel {
     /// The call is about the link reached.
     fn start(&mut self, call: Call, ends_at: Time, cx: &mut Context) {
         let token = cx.calls.new_token();
-        if matches!(call, Call::Get(_) | Call::GetRange(..)) {
+        let is_read = matches!(call, Call::Get(_) | Call::GetRange(..));
+        if is_read {
             cx.calls.reads.insert(token, cx.now);
         }
         cx.calls.blocks.insert(token, cx.block);
@@ -166,6 +176,7 @@ impl Parcel {
             token,
             link: self.reached,
             is_put,
+            is_read,
             index_of,
             began_at: cx.now,
             ends_at,
@@ -209,6 +220,7 @@ fn put_for(parcels: &mut [&mut Parcel], pack: &Pack, ends_at: Time, cx: &mut Con
 #[derive(Default)]
 pub(super) struct Chain {
     links: BTreeMap<u32, Link>,
+    records: Records,
     /// The oldest first.
     parcels: VecDeque<Parcel>,
     /// Whether it learns of other packs by reading or by listing. When one fails, it tries the other.
@@ -250,8 +262,11 @@ impl Chain {
     }
 
     pub fn on_reply(&mut self, token: u64, reply: Result<Reply, ClusterError>, cx: &mut Context) {
+        if self.records.take(token, &reply, cx) {
+            return;
+        }
         let Some(parcel) = self.parcels.iter().find(|it| it.has_call(token)) else { return };
-        let OpenCall { link, is_put, index_of, began_at, ends_at, .. } =
+        let OpenCall { link, is_put, is_read, index_of, began_at, ends_at, .. } =
             parcel.call.expect("it has the call");
         let may_ask_again = !is_put && cx.now < parcel.life.end;
         let was_refused_early = may_ask_again || cx.now < ends_at;
@@ -313,8 +328,10 @@ impl Chain {
             // A read does not tell whether the majority is lost, and a listing does.
             Err(error) if is_timeout(&error) && may_ask_again => {
                 self.split_waiting();
-                self.reads_links = !self.reads_links;
-                self.links.insert(link, Link::Taken);
+                if !(is_read && self.rebuild(link, cx)) {
+                    self.reads_links = !self.reads_links;
+                    self.links.insert(link, Link::Taken);
+                }
             }
             // Only a `recover` that lost the pack can bring this about.
             Err(ClusterError::NotFound) => {
@@ -363,6 +380,7 @@ impl Chain {
     /// Every parcel begins again at link 0. Open calls are given up.
     pub fn start_over(&mut self, cx: &mut Context) {
         self.links.clear();
+        self.records.forget(cx);
         for parcel in &mut self.parcels {
             (parcel.reached, parcel.is_retry, parcel.call) = (0, false, None);
         }
@@ -372,6 +390,10 @@ impl Chain {
     /// A read is slow, and its pack may be lost.
     pub fn on_slow_read(&mut self, cx: &mut Context) {
         self.split_waiting();
+        let reads = self.parcels.iter().filter_map(|it| it.call).filter(|call| call.is_read);
+        for call in Vec::from_iter(reads) {
+            self.rebuild(call.link, cx);
+        }
         self.advance(cx);
     }
 
@@ -423,6 +445,9 @@ impl Chain {
             }
         }
         while self.send_retries(cx) || self.send(cx) {}
+        if self.is_idle() {
+            self.records.forget(cx);
+        }
     }
 
     fn walk(&mut self, parcel: &mut Parcel, cx: &mut Context) {
