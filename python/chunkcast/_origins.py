@@ -49,13 +49,41 @@ current_origin = ContextVar("origin", default=_UNKNOWN)
 queued_at = ContextVar("queued_at", default=0)
 # Once a queue has brought it a block's item, no other counts. Others may hold results or buffers.
 _work_queue = ContextVar[object]("work_queue", default=None)
-# For each queue, the blocks that put the item which this thread last took, unless they are stored.
-_held = ContextVar[tuple[tuple[object, "Transaction"], ...]]("held", default=())
 
 
-def holds_failed_item() -> bool:
+@dataclass(frozen=True)
+class _Item:
+    """What a block has put into a queue, and this thread has taken."""
+
+    # None stands for all the queues of a thread that has read too many.
+    source: object
+    block: Transaction
+    taken_at: int
+
+    @property
+    def is_in_hand(self) -> bool:
+        done_at: int = getattr(self.source, "_chunkcast_done_at", 0)
+        return self.block.state != "stored" and done_at < self.taken_at
+
+
+_MAX_HELD_ITEMS = 64
+# The item that this thread last took from each queue.
+_held = ContextVar[tuple[_Item, ...]]("held", default=())
+
+
+def _hold(source: object, blocks: tuple[Transaction, ...]) -> None:
+    """Work that began within a block is known as the block's without its items."""
+    held = [it for it in _held.get() if it.source is not source and it.is_in_hand]
+    if len(held) >= _MAX_HELD_ITEMS:
+        by_fate = {it.block.state == "failed" or it.block: it for it in held}
+        held = [replace(it, source=None) for it in by_fate.values()]
+    own = current_origin.get().blocks
+    _held.set((*held, *(_Item(source, it, tick()) for it in blocks if it not in own)))
+
+
+def blocks_in_hand() -> list[Transaction]:
     """Nothing says which queue brings a thread its work, so the last item of each may be that."""
-    return any(block.state == "failed" for _, block in _held.get())
+    return [it.block for it in _held.get() if it.is_in_hand]
 
 
 def claim_for_this_thread() -> None:
@@ -87,6 +115,7 @@ def pass_origins_to_threads() -> None:
         _wrap_submitter(ThreadPool, name)
     for kind in (queue.Queue, queue.LifoQueue, queue.PriorityQueue):
         _date_items(kind)
+    _date_finished_tasks()
 
 
 def _date_items(kind: Any) -> None:
@@ -104,8 +133,7 @@ def _date_items(kind: Any) -> None:
         item, ticks = plain_get(self), vars(self).get("_chunkcast_ticks", {})
         own = ticks.pop(id(item), None)
         put_at, blocks = own.popleft() if own else (0, ())
-        others = (it for it in _held.get() if it[0] is not self and it[1].state != "stored")
-        _held.set((*others, *((self, block) for block in blocks)))
+        _hold(self, blocks)
         if blocks:
             _work_queue.set(self)
         if _work_queue.get() in (None, self):
@@ -115,6 +143,20 @@ def _date_items(kind: Any) -> None:
         return item
 
     kind._put, kind._get = put, get
+
+
+def _date_finished_tasks() -> None:
+    """`task_done` names no item, so it counts only when all that were taken are done."""
+    plain = queue.Queue.task_done
+
+    @functools.wraps(plain)
+    def task_done(self: queue.Queue[Any]) -> None:
+        plain(self)
+        with self.mutex:
+            if self.unfinished_tasks <= self._qsize():
+                vars(self)["_chunkcast_done_at"] = tick()
+
+    queue.Queue.task_done = task_done  # type: ignore[method-assign]
 
 
 def _wrap_submitter(pool: type, name: str) -> None:

@@ -21,8 +21,8 @@ from ._errors import BadInput, Closed, Conflict, NotFound
 from ._new_files import Target
 from ._origins import (
     Origin,
+    blocks_in_hand,
     current_origin,
-    holds_failed_item,
     pass_origins_to_threads,
     queued_at,
     tick,
@@ -99,7 +99,7 @@ class Member:
         """None if the cluster has the answer."""
         with _process.changed:
             if transaction := self._seen():
-                if path in transaction.removed and not self._sees_removals(transaction):
+                if path in transaction.removed and not self._sees_removal(transaction, path):
                     return None
                 if draft := transaction.drafts.get(path):
                     return draft.local.open("rb")
@@ -115,9 +115,8 @@ class Member:
             removed = dict.fromkeys(path for path in transaction.removed if path.startswith(prefix))
             drafts = transaction.drafts.copy().items()
             sizes = {path: it.size for path, it in drafts if path.startswith(prefix)}
-            if self._sees_removals(transaction):
-                return removed | sizes
-            return {path: size for path, size in sizes.items() if path not in removed}
+            unseen = {path for path in removed if not self._sees_removal(transaction, path)}
+            return {path: size for path, size in (removed | sizes).items() if path not in unseen}
 
     def create(self, path: str, mode: str) -> Target:
         upload = Upload(self.client, path)  # It refuses a bad name.
@@ -177,9 +176,15 @@ class Member:
         is_outside = running and self._stays_out_of(running) and not running.is_at_work_here()
         return None if is_outside else running
 
-    def _sees_removals(self, transaction: Transaction) -> bool:
-        """What a block has opened keeps the block's view, whichever thread it is handed to."""
-        return transaction in self._made_by or transaction.is_at_work_here()
+    def _sees_removal(self, transaction: Transaction, path: str) -> bool:
+        """What a block has opened keeps the block's view, whichever thread it is handed to.
+
+        A thread that has only taken one of its items may be about to make an array, or be viewing
+        one. So it loses the metadata, and keeps the chunks, for which Zarr would give zeros.
+        """
+        if transaction in self._made_by or transaction.is_at_work_here():
+            return True
+        return is_zarr_metadata(path) and transaction in blocks_in_hand()
 
     def _latest(self) -> list[Transaction]:
         latest = _process.transactions.copy().items()
@@ -281,7 +286,8 @@ class Transaction:
         """The same after a later block has begun, whose own work must not be refused."""
         thread = origin.thread or threading.current_thread()
         is_known = origin.submitter is not None or thread is threading.main_thread()
-        may_be_late = queued_at.get() < self._ended_at or holds_failed_item()
+        holds_failed_item = any(it.state == "failed" for it in blocks_in_hand())
+        may_be_late = queued_at.get() < self._ended_at or holds_failed_item
         return not is_known and may_be_late and self.left_behind(member, origin)
 
     def forget(self, path: str) -> bool:

@@ -28,7 +28,7 @@ from fsspec.spec import AbstractBufferedFile, AbstractFileSystem, make_instance
 from fsspec.utils import isfilelike, tokenize
 
 from . import BadInput, Client, Denied, NotFound, Record, Retired
-from ._caches import wrap_caches
+from ._caches import unwrap, wrap_caches
 from ._drafts import draft_of
 from ._new_files import NewFile, NewTextFile, wrap_codecs, wrap_text_files
 from ._origins import claim_for_this_thread
@@ -73,6 +73,7 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if not asynchronous:
             claim_for_this_thread()
         self._member = Member(self.client)
+        self._refused_stores: set[str] = set()
         wrap_caches()
         wrap_text_files()
 
@@ -93,9 +94,11 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
         entries = list({(it["name"], it["type"]): it for it in self._within(path)}.values())
         if path and not entries:
             entries = [self.info(path)]
-        entries = [it for it in entries if it != _folder(path)]
+        # The root has no marker. There, that entry stands for IDs that begin with a slash.
+        entries = [it for it in entries if not path or it != _folder(path)]
         for odd in [it for it in entries if it["name"].rpartition("/")[2] in _NOT_NAMES]:
-            words = f"IDs such as {odd['name'] + '/'!r} are not paths; use `Client.list` for them"
+            id = odd["name"] + "/" * (odd["type"] == "directory")
+            words = f"IDs such as {id!r} are not paths; use `Client.list` for them"
             if strict:
                 raise BadInput(words)
             warnings.warn(words, RuntimeWarning, stacklevel=2)
@@ -248,7 +251,7 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
                 raise FileExistsError(errno.EEXIST, "a stored file never changes", path)
             wrap_codecs()
             target = self._member.create(path, mode)
-            if isinstance(target, Upload) and _is_xarrays_metadata(path) and not self.isfile(path):
+            if isinstance(target, Upload) and self._is_new_in_xarrays_store(path):
                 raise BadInput(
                     f"{path} is NOT stored: call `to_zarr` within `with fs.transaction:`, since "
                     "xarray writes its metadata before the data, and then rewrites it"
@@ -258,7 +261,19 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
             return draft
         if "cache_type" not in options:
             options |= {"cache_type": "blockcache", "cache_options": {"maxblocks": _CACHED_BLOCKS}}
-        return _StoredFile(self, path, mode, block_size or _BLOCK_BYTES, **options)
+        file = _StoredFile(self, path, mode, block_size or _BLOCK_BYTES, **options)
+        if file.size == 0 and file.details["type"] != "file":
+            raise FileNotFoundError(errno.ENOENT, "it is a folder, and no file", path)
+        return file
+
+    def _is_new_in_xarrays_store(self, path: str) -> bool:
+        """Whether it is such metadata. Zarr's other writes go on after one has ended `to_zarr`."""
+        if not is_zarr_metadata(path):
+            return False
+        stores = [it for it in _xarrays_stores() | self._refused_stores if path.startswith(it)]
+        if is_new := bool(stores) and not self.isfile(path):
+            self._refused_stores.update(stores)
+        return is_new
 
     def put(
         self, lpath: Any, rpath: Any, recursive: bool = False, *more: Any, **options: Any
@@ -391,19 +406,21 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
         after = None
         while True:
             page, after = self.client._open().page(prefix, after)
+            last_given = ""
             for fields, _listed in page:
                 inner, slash, _ = fields[0][len(prefix) :].partition("/")
-                # An ID that ends with this folder's slash only marks it, as S3's clients do.
-                if not (inner or slash):
+                # S3's clients mark a folder with an empty chunk whose ID ends with its slash.
+                if not (inner or slash or Record(*fields).size):
                     yield _folder(path)
                 elif fields[0] not in changes:
+                    last_given = fields[0]
                     yield _folder(prefix + inner) if slash else _file(Record(*fields))
             if after is None:
                 return
-            # An inner folder may hold millions.
+            # An inner folder may hold millions. Parts and removed files do not show that it exists.
             inner, slash, _ = after[len(prefix) :].partition("/")
             past = f"{prefix}{inner}/\U0010ffff"
-            if slash and after not in changes and len(past.encode()) <= 256:
+            if slash and last_given.startswith(past[:-1]) and len(past.encode()) <= 256:
                 after = max(after, past)
 
 
@@ -433,20 +450,24 @@ def _mirrored_folders() -> list[str]:
     return [it["source"] for it in calls if it["delete_missing"]]
 
 
-def _is_xarrays_metadata(path: str) -> bool:
-    """Whether it lies in the store of a running `to_zarr`. Zarr writes it in another thread."""
-    return is_zarr_metadata(path) and any(
-        path.startswith(f"{_root_of(it.f_locals.get('store'))}/")
+def _xarrays_stores() -> set[str]:
+    """The prefixes to which xarray is writing now. Zarr does that for it in another thread."""
+    return {
+        _prefix_of(it.f_locals.get("store"))
         for it in _running_calls()
-        if it.f_code.co_name == "to_zarr" and it.f_globals.get("__package__") == "xarray.core"
-    )
+        if it.f_code.co_name in ("to_zarr", "dump_to_store")
+        and it.f_globals.get("__package__") == "xarray.core"
+    }
 
 
-def _root_of(store: Any) -> str:
-    """The path of a URL, of a mapper, or of one of Zarr's stores."""
-    store = getattr(store, "store", store)
-    root = getattr(store, "path", None) or getattr(store, "root", store)
-    return str(root).rpartition("chunkcast://")[2].rstrip("/")
+def _prefix_of(store: Any) -> str:
+    """What the IDs begin with that a URL, a mapper, or one of xarray's or Zarr's stores holds."""
+    store = getattr(store, "zarr_group", store)
+    while (inner := getattr(store, "store", getattr(store, "_store", None))) is not None:
+        store = inner
+    _, root = unwrap(store, str(getattr(store, "path", getattr(store, "root", store))))
+    root = root.rpartition("chunkcast://")[2].rstrip("/")
+    return root and f"{root}/"
 
 
 def _running_calls() -> Iterator[FrameType]:

@@ -57,3 +57,26 @@ def test_a_folder_with_only_its_marker_is_empty(fs, client, run, tmp_path):
     fs.get(run, str(tmp_path / "copy"), recursive=True)
     assert (tmp_path / "copy/empty").is_dir()
     assert (tmp_path / "copy/z/f").read_bytes() == b"f"
+
+
+def test_a_page_that_ends_among_hidden_parts_hides_no_folder(fs, client, run):
+    """A page has 4,096 records, and the parts of a large file sort before most names."""
+    with client.writer() as writer:
+        for number in range(4095):
+            writer.put(f"{run}/a/{number}", b"")
+    client.put(f"{run}/b/large", bytes(70 << 20), timeout=240)
+    assert fs.ls(run, detail=False) == [f"{run}/a", f"{run}/b"]
+
+
+def test_bytes_under_a_folders_name_are_not_left_out_in_silence(fs, client, run, tmp_path):
+    client.put(f"{run}/dark/", b"frame")
+    with pytest.raises(chunkcast.BadInput, match=f"'{run}/dark/' are not paths"):
+        fs.get(run, str(tmp_path), recursive=True)
+
+
+def test_a_folder_cannot_be_opened(fs, client, run):
+    for id in "marked/", "scan/0":
+        client.put(f"{run}/{id}", b"")
+    for name in "marked", "scan":
+        with pytest.raises(FileNotFoundError):
+            fs.open(f"{run}/{name}")

@@ -1,6 +1,8 @@
 """Which threads and tasks share the fate of a block that fails."""
 
+import gc
 import threading
+import weakref
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from multiprocessing.pool import ThreadPool
@@ -176,3 +178,76 @@ def test_a_buffer_of_the_retry_does_not_excuse_a_failed_blocks_task(fs, run, is_
     go.set()
     thread.join()
     assert fs.find(run) == [f"{run}/new"]
+
+
+def test_a_finished_task_of_a_failed_block_holds_no_later_work_back(fs, run):
+    queues, stored = [Queue(), Queue()], Future()
+
+    def serve():
+        queues[0].get()
+        queues[0].task_done()
+        try:
+            stored.set_result(fs.pipe(queues[1].get(), b"x"))
+        except chunkcast.Closed as error:
+            stored.set_exception(error)
+
+    threading.Thread(target=serve, daemon=True).start()
+    with pytest.raises(EOFError), fs.transaction:
+        queues[0].put("nothing to write")
+        queues[0].join()
+        raise EOFError
+    with fs.transaction:
+        queues[1].put(f"{run}/new")
+        stored.result(60)
+    assert fs.find(run) == [f"{run}/new"]
+
+
+def test_an_older_thread_repeats_a_stored_array_by_name_and_a_viewer_keeps_its_data(fs, run):
+    url, work, results = f"chunkcast://{run}", Queue(), Queue()
+
+    def serve():
+        for task in iter(work.get, None):
+            try:
+                results.put(task())
+            except Exception as error:
+                results.put(error)
+
+    def call(task):
+        work.put(task)
+        return results.get(timeout=60)
+
+    def fill():
+        zarr.open_group(url).create_array("counts", shape=2, chunks=(1,), dtype="u1")[:] = 7
+
+    threading.Thread(target=serve, daemon=True).start()
+    with fs.transaction:
+        zarr.open_group(url, mode="w")
+        assert call(fill) is None
+    viewed = call(lambda: zarr.open_array(f"{url}/counts", mode="r"))
+    with fs.transaction:
+        zarr.open_group(url, mode="w")
+        assert call(lambda: viewed[:].tolist()) == [7, 7]
+        assert call(fill) is None
+    work.put(None)
+
+
+@pytest.mark.parametrize("is_older", [False, True])
+def test_a_thread_keeps_few_of_the_queues_that_it_has_read(fs, is_older):
+    work, alive, refs = Queue(), Future(), []
+
+    def read_all():
+        for _ in range(1000):
+            work.get(timeout=60).get()
+        gc.collect()
+        alive.set_result(sum(ref() is not None for ref in refs))
+
+    if is_older:
+        threading.Thread(target=read_all, daemon=True).start()
+    with fs.transaction:
+        for _ in range(1000):
+            (replies := Queue()).put("reply")
+            refs.append(weakref.ref(replies))
+            work.put(replies)
+        if not is_older:
+            read_all()
+        assert alive.result(60) < 100

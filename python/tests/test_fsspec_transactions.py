@@ -10,6 +10,8 @@ import numpy as np
 import pytest
 import xarray
 import zarr
+from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
+from fsspec.implementations.dirfs import DirFileSystem
 
 import chunkcast
 from chunkcast._transactions import Draft
@@ -230,9 +232,13 @@ def test_put_follows_links_to_folders_but_no_loop(fs, run, tmp_path, source):
 
 
 @pytest.mark.parametrize("options", [{}, {"consolidated": False}, {"zarr_format": 2}])
-@pytest.mark.parametrize("route", ["url", "mapper", "store"])
+@pytest.mark.parametrize("route", ["url", "mapper", "store", "folder", "wrapper"])
 def test_to_zarr_outside_a_block_is_refused_before_it_stores(fs, run, url, route, options):
     routes = {"url": str, "mapper": fs.get_mapper, "store": zarr.storage.FsspecStore.from_url}
+    folder, _, name = url.rpartition("/")
+    within = AsyncFileSystemWrapper(DirFileSystem(folder, fs), asynchronous=True)
+    routes["folder"] = lambda _: zarr.storage.FsspecStore(within, path=name)
+    routes["wrapper"] = lambda url: zarr.storage.WrapperStore(routes["store"](url))
     scan = xarray.Dataset({"counts": ("frame", [1, 2], {"units": "photons"})}).chunk(frame=1)
     with pytest.raises(chunkcast.BadInput, match="fs.transaction"):
         scan.to_zarr(routes[route](url), **options)
@@ -240,6 +246,23 @@ def test_to_zarr_outside_a_block_is_refused_before_it_stores(fs, run, url, route
     with fs.transaction:
         scan.to_zarr(routes[route](url), **options)
     assert xarray.open_zarr(url, **options).identical(scan)
+
+
+def test_what_zarr_still_writes_for_a_refused_to_zarr_is_refused_too(fs, run):
+    store = zarr.storage.FsspecStore(AsyncFileSystemWrapper(fs, asynchronous=True), path=run)
+    with pytest.raises(chunkcast.BadInput, match="fs.transaction"):
+        xarray.Dataset({"counts": ("frame", [1, 2])}).to_zarr(store)
+    with pytest.raises(chunkcast.BadInput, match="fs.transaction"):
+        fs.pipe(f"{run}/counts/.zarray", b"{}")
+
+
+def test_other_ways_to_write_a_dataset_outside_a_block_leave_no_array(fs, run, url):
+    scan = xarray.Dataset({"counts": ("frame", [1, 2])}).chunk(frame=1)
+    with pytest.raises(chunkcast.BadInput, match="fs.transaction"):
+        scan.to_zarr("chunkcast://", group=f"{run}/a.zarr")
+    with pytest.raises(chunkcast.BadInput, match="fs.transaction"):
+        scan.dump_to_store(xarray.backends.ZarrStore.open_group(url, mode="w"))
+    assert fs.find(run) == [f"{run}/a.zarr/zarr.json"]
 
 
 def test_to_zarr_fills_a_region_outside_a_block(fs, url):

@@ -213,3 +213,40 @@ def test_a_cache_stores_many_files_only_if_their_block_ended_well(fs, client, ru
             if name == "cut":
                 raise EOFError
     assert fs.cat(fs.find(run)) == {f"{run}/whole-0": b"x", f"{run}/whole-1": b"x"}
+
+
+@pytest.mark.parametrize("is_read_first", [False, True])
+@pytest.mark.parametrize("block", ["simplecache", "filecache", "the cache's own"])
+def test_a_cache_keeps_no_bytes_of_a_refused_block(fs, run, tmp_path, block, is_read_first):
+    kind = "filecache" if block == "filecache" else "simplecache"
+    cache = fsspec.filesystem(kind, fs=fs, cache_storage=str(tmp_path))
+    fs.pipe(f"{run}/mask", b"stored")
+    if is_read_first:
+        cache.cat(f"{run}/mask")
+    with pytest.raises(FileExistsError), (fs if block == kind else cache).transaction:
+        for name, mode in ("mask", "wb"), ("new", "wb"), ("new", "ab"):
+            with cache.open(f"{run}/{name}", mode) as file:
+                file.write(b"no")
+        assert (cache.cat(f"{run}/mask"), cache.cat(f"{run}/new")) == (b"no", b"nono")
+    assert cache.cat(f"{run}/mask") == b"stored"
+    with cache.open(f"{run}/later", "wb") as file:
+        file.write(b"x")
+    assert fs.cat(f"{run}/later") == b"x"
+    assert not list(tmp_path.glob("*.*"))
+
+
+@pytest.mark.parametrize("kind", ["simplecache", "filecache"])
+def test_a_cache_serves_no_draft_after_its_block_and_no_open_file(fs, run, tmp_path, kind):
+    cache = fsspec.filesystem(kind, fs=fs, cache_storage=str(tmp_path))
+    with suppress(EOFError), fs.transaction:
+        fs.pipe(f"{run}/a", b"draft")
+        assert cache.cat(f"{run}/a") == b"draft"
+        raise EOFError
+    with cache.open(f"{run}/a", "wb") as file:
+        file.write(b"half")
+        file.flush()
+        with pytest.raises(FileNotFoundError):
+            cache.open(f"{run}/a")
+    with cache.transaction, cache.open(f"{run}/b", "wb") as file:
+        file.write(b"b")
+    assert (cache.cat(f"{run}/a"), cache.cat(f"{run}/b")) == (b"half", b"b")

@@ -1,4 +1,4 @@
-# An older thread sees what a retry removed (open)
+# An older thread saw what a retry removed
 
 ## How it showed
 
@@ -12,8 +12,9 @@ Until its first write, an older thread counts as a mere reader, for whom stored 
 
 A file system that the block made shows its removals to any thread. So a group that is handed over works.
 
-It is open for a thread that is handed only the name. Hiding files from each thread that gets a block's item would give a viewer zeros for a stored array.
+A thread that has only taken one of the block's items from a `queue.Queue` sees the removal of Zarr's metadata, and of nothing else. Hiding the chunks too would give a viewer zeros.
+If such a thread opens a removed array, it gets the error that it would have got at the first try.
 
 ## Test
 
-`scripts/repro/older-thread-sees-what-the-retry-removed` passes. `scripts/repro/older-thread-opens-what-the-retry-removed` is expected to fail.
+`test_an_older_thread_repeats_a_stored_array_by_name_and_a_viewer_keeps_its_data`, `scripts/repro/older-thread-sees-what-the-retry-removed` and `scripts/repro/older-thread-opens-what-the-retry-removed`.

@@ -14,6 +14,8 @@ Nothing says which queue holds the work. So a thread gets `Closed` while the las
 
 The retry's own task is still refused if its buffer came from the failed block, and now also if each try has a new queue. Keeping to the first would fail a thread that takes its buffer first.
 
+A review found that this lasted for good if the thread never read that queue again. An item now stops counting once `task_done` has been called for all that were taken from its queue.
+
 ## Test
 
-`test_a_buffer_of_the_retry_does_not_excuse_a_failed_blocks_task` passes. `scripts/repro/recycled-buffer-confuses-a-retried-block` is expected to fail.
+`test_a_buffer_of_the_retry_does_not_excuse_a_failed_blocks_task` and `test_a_finished_task_of_a_failed_block_holds_no_later_work_back` pass. `scripts/repro/recycled-buffer-confuses-a-retried-block` is expected to fail.
