@@ -162,3 +162,64 @@ def test_a_minority_gives_metadata_or_says_that_it_cannot_know(tmp_path):
         assert s3.get_object(Bucket="run", Key="with")["Metadata"] == SAMPLE
         bare = s3.head_object(Bucket="run", Key="without")["ResponseMetadata"]["HTTPHeaders"]
         assert "x-chunkcast-metadata-unknown" in bare
+
+
+def test_a_reader_sees_one_set_of_metadata_while_uploads_race(s3, run):
+    def upload(at, sample):
+        s3.put_object(**at, Body=b"x", Metadata={"sample": sample})
+
+    def watch(at, uploads):
+        seen, is_over = set(), False
+        while not is_over:
+            is_over = all(it.done() for it in uploads)
+            try:
+                seen.add(s3.head_object(**at)["Metadata"].get("sample"))
+            except ClientError as error:
+                assert error.response["Error"]["Code"] == "404"
+        return seen
+
+    with ThreadPoolExecutor(8) as pool:
+        for at in ({"Bucket": run, "Key": str(number)} for number in range(40)):
+            uploads = [pool.submit(upload, at, sample) for sample in "abcd"]
+            watchers = [pool.submit(watch, at, uploads) for _ in range(4)]
+            assert [it.result() for it in uploads] == [None] * 4
+            assert len(set().union(*(it.result() for it in watchers))) == 1
+
+
+def leaves_a_draft(s3, cluster, at, sample):
+    """Has a quota refuse an upload with ever more room, until its metadata is stored."""
+    run, metadata = at["Bucket"], {"sample": sample * 50}
+    cluster.command("quota", "set", run, "--bytes", 100_000)
+    old = connect(s3.meta.endpoint_url, request_checksum_calculation="when_required")
+    upload = upload_parts(old, at, *[bytes(20)] * 50, Metadata=metadata)
+    before = used_bytes(cluster, run)
+    for room in range(before, before + 1500, 100):
+        cluster.command("quota", "set", run, "--bytes", room)
+        assert refusal(old.complete_multipart_upload, **upload)[1] == "QuotaExceeded"
+        if used_bytes(cluster, run) > before + 50:
+            return True
+    return False
+
+
+def test_an_object_never_shows_the_metadata_of_refused_uploads(s3, cluster, run):
+    at = {"Bucket": run, "Key": "0"}
+    for sample in "ab":
+        assert leaves_a_draft(s3, cluster, at, sample)
+    cluster.command("quota", "remove", run)
+    s3.put_object(**at, Body=bytes(1000), Metadata=SAMPLE)
+    assert s3.head_object(**at)["Metadata"] == SAMPLE
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log commits one ID at a time")
+def test_a_refused_upload_leaves_no_metadata(s3, cluster, run):
+    assert not leaves_a_draft(s3, cluster, {"Bucket": run, "Key": "0"}, "a")
+
+
+def test_a_lock_keeps_its_metadata_when_its_bytes_are_uploaded_again(s3, cluster, run):
+    at, first = {"Bucket": run, "Key": "0"}, {"sample": "a" * 4000}
+    cluster.command("quota", "set", run, "--bytes", 6000)
+    s3.put_object(**at, Body=b"x", Metadata=first, IfNoneMatch="*")
+    assert s3.head_object(**at)["Metadata"] == first
+    cluster.command("quota", "remove", run)
+    s3.put_object(**at, Body=b"x", Metadata=SAMPLE)
+    assert s3.head_object(**at)["Metadata"] == first

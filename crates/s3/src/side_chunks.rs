@@ -4,11 +4,14 @@
 //! side chunk is refused stores no object. Their names hold the object's digest, and the token of a
 //! conditional write, so an upload that loses its key to another tells nothing about the winner.
 //!
-//! Such a *draft* may be left from an upload of the same bytes that failed, or is still under way. So
-//! once the object is stored, each upload also writes a *final* chunk, whose name holds only the object's
-//! ID. The first of those stays, and readers prefer it. Earlier releases kept metadata and tags only there.
-//! An upload that has none of a kind, and finds a draft of it, first writes a *denial*. That hides
-//! the draft, whose upload may have failed, and leaves the final chunk to one that is still under way.
+//! Such a *draft* may be left from an upload of the same bytes that failed, or is still under way. An
+//! upload that brings something else, or nothing, *revises* it, and readers take the last revision. An
+//! empty one stands for none. What a reader has seen must stay, so the upload first writes a *challenge*,
+//! and revises only if the object is still absent after that. A reader who finds a challenge with no
+//! revision cannot know which way it goes, and settles it by repeating what stands.
+//!
+//! Once the object is stored, each upload copies what readers see to a *final* chunk, whose name holds
+//! only the object's ID. They prefer that. Earlier releases kept metadata and tags only there.
 
 use std::time::Duration;
 
@@ -22,6 +25,8 @@ use crate::errors::to_s3;
 
 /// How long a read in a minority looks for a chunk that may not exist.
 const MINORITY_PATIENCE: Duration = Duration::from_secs(2);
+/// Of one draft. Each takes a further upload of the same bytes to the same key, before any succeeds.
+const MAX_REVISIONS: u32 = 256;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Kind {
@@ -35,12 +40,14 @@ pub struct SideChunk {
     pub bytes: Bytes,
 }
 
-struct Final {
+/// One version of the draft that the unconditional uploads of some bytes share.
+#[derive(Clone, Copy)]
+struct Revision<'a> {
+    object: &'a ChunkId,
+    digest: Digest,
     kind: Kind,
-    name: ChunkId,
-    bytes: Bytes,
-    /// Whether the draft has the same bytes.
-    is_drafted: bool,
+    /// That of the draft itself is 0.
+    number: u32,
 }
 
 impl Kind {
@@ -69,15 +76,80 @@ impl Kind {
         internal_id(object, Digest::of(name.as_bytes()))
     }
 
-    fn denial_id(self, object: &ChunkId, digest: Digest) -> Result<ChunkId, BadChunk> {
-        internal_id(
-            object,
-            Digest::of(format!("S3 no {} {digest} {object}", self.name()).as_bytes()),
-        )
-    }
-
     fn final_id(self, object: &ChunkId) -> Result<ChunkId, BadChunk> {
         internal_id(object, Digest::of(format!("S3 {} {object}", self.name()).as_bytes()))
+    }
+}
+
+impl Revision<'_> {
+    fn next(self) -> Result<Self, Error> {
+        let number = self.number + 1;
+        (number <= MAX_REVISIONS).then_some(Revision { number, ..self }).ok_or(Error::Busy)
+    }
+
+    fn id(self) -> Result<ChunkId, BadChunk> {
+        match self.number {
+            0 => self.kind.draft_id(self.object, self.digest, IfPresent::Succeed),
+            1 => self.id_of("no"),
+            number => self.id_of(&format!("revision {number}")),
+        }
+    }
+
+    fn challenge_id(self) -> Result<ChunkId, BadChunk> {
+        self.id_of(&format!("challenge {}", self.number))
+    }
+
+    fn id_of(self, role: &str) -> Result<ChunkId, BadChunk> {
+        let name = format!("S3 {role} {} {} {}", self.kind.name(), self.digest, self.object);
+        internal_id(self.object, Digest::of(name.as_bytes()))
+    }
+
+    /// Has `wanted` follow this one, which has the bytes `standing`, unless the object is stored first.
+    async fn revise(
+        mut self,
+        files: &Files,
+        mut standing: Bytes,
+        wanted: Bytes,
+    ) -> Result<(), Error> {
+        loop {
+            let next = self.next()?;
+            if let Some(later) = read(files, next.id()?).await? {
+                (self, standing) = (next, later);
+                continue;
+            }
+            if standing == wanted || exists(files, self.object).await? {
+                return Ok(());
+            }
+            files.put_for(self.object, next.challenge_id()?, Hashed::new(Bytes::new())).await?;
+            let bytes = if exists(files, self.object).await? { &standing } else { &wanted };
+            match files.put_for(self.object, next.id()?, Hashed::new(bytes.clone())).await {
+                Err(Error::Conflict) => {}
+                stored => return stored.map(drop),
+            }
+        }
+    }
+
+    /// The bytes of the last one, if this has the bytes `standing`. The object must be stored.
+    async fn last(mut self, files: &Files, mut standing: Bytes) -> Result<Bytes, Error> {
+        while let Ok(next) = self.next() {
+            if let Some(later) = read(files, next.id()?).await? {
+                (self, standing) = (next, later);
+                continue;
+            }
+            if !exists(files, &next.challenge_id()?).await? {
+                break;
+            }
+            match files.client().put(next.id()?, standing.clone()).await.map_err(|it| it.error) {
+                Ok(_) | Err(Error::Conflict) => {}
+                // No revision can come any more.
+                Err(Error::Sealed) => break,
+                // The challenger, or a reader with more rights, must settle it.
+                Err(Error::Denied | Error::OverQuota) if exists(files, &next.id()?).await? => {}
+                Err(Error::Denied | Error::OverQuota) => return Err(Error::Busy),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(standing)
     }
 }
 
@@ -90,19 +162,13 @@ pub async fn save_with<T>(
     side_chunks: Vec<SideChunk>,
     commit: impl Future<Output = Result<T, Error>>,
 ) -> S3Result<()> {
-    let client = files.client();
+    let draft = |kind| Revision { object: id, digest, kind, number: 0 };
     let lacking =
         Kind::ALL.into_iter().filter(|&kind| side_chunks.iter().all(|it| it.kind != kind));
-    let denials =
-        try_join_all(Vec::from_iter(lacking.map(|kind| deny_draft(files, id, digest, kind))));
-    tokio::try_join!(denials, check_room(files, id, unstored_bytes, &side_chunks))
+    let emptied = try_join_all(Vec::from_iter(lacking.map(|kind| empty(files, draft(kind)))));
+    tokio::try_join!(emptied, check_room(files, id, unstored_bytes, &side_chunks))
         .map_err(to_s3)?;
     let mut finals = Vec::new();
-    let is_hidden = async |kind| {
-        S3Result::<bool>::Ok(
-            write == IfPresent::Succeed && is_denied(files, id, digest, kind).await?,
-        )
-    };
     for SideChunk { kind, bytes } in side_chunks {
         let (Ok(name), Ok(final_name)) = (kind.draft_id(id, digest, write), kind.final_id(id))
         else {
@@ -112,36 +178,35 @@ pub async fn save_with<T>(
                  folder of at most 207 bytes together"
             ));
         };
-        match files.put_for(id, name.clone(), Hashed::new(bytes.clone())).await {
-            Ok(true) => finals.push(Final { kind, name: final_name, bytes, is_drafted: true }),
+        let standing = match files.put_for(id, name.clone(), Hashed::new(bytes.clone())).await {
+            Ok(true) => bytes.clone(),
             // The object keeps what it has, and its bytes alone decide the answer.
-            Ok(false) => {}
-            Err(Error::Conflict) => finals.push(match client.locate(id.clone()).await {
-                Ok(_) if !is_hidden(kind).await? => Final {
-                    kind,
-                    name: final_name,
-                    bytes: client.get(name).await.map_err(to_s3)?,
-                    is_drafted: true,
-                },
-                Ok(_) | Err(Error::NotFound) => {
-                    Final { kind, name: final_name, bytes, is_drafted: false }
-                }
-                Err(error) => return Err(to_s3(error)),
-            }),
+            Ok(false) => continue,
+            Err(Error::Conflict) => files.client().get(name).await.map_err(to_s3)?,
             Err(error) => return Err(to_s3(error)),
+        };
+        if write == IfPresent::Succeed {
+            draft(kind).revise(files, standing, bytes.clone()).await.map_err(to_s3)?;
         }
+        finals.push((kind, final_name, bytes));
     }
     commit.await.map_err(to_s3)?;
-    for Final { kind, name, bytes, is_drafted } in finals {
-        match client.put(name, bytes).await.map_err(|it| it.error) {
+    if finals.is_empty() {
+        return Ok(());
+    }
+    let file = files.locate(id.clone()).await.map_err(to_s3)?;
+    for (kind, name, own) in finals {
+        let shown = load(files, &file, kind).await?;
+        let is_shown = shown.is_some();
+        match files.client().put(name, shown.unwrap_or(own)).await.map_err(|it| it.error) {
             Ok(_) | Err(Error::Conflict) => {}
-            Err(Error::Sealed | Error::OverQuota) if is_drafted && !is_hidden(kind).await? => {}
+            Err(Error::Sealed | Error::OverQuota) if is_shown => {}
             // These would say that nothing was stored.
             Err(refusal @ (Error::Sealed | Error::OverQuota)) => {
                 return Err(s3_error!(
                     PreconditionFailed,
-                    "the object is stored, but with the metadata of an earlier upload of its \
-                     bytes, which cannot be replaced ({refusal})"
+                    "the object is stored, but by an upload of its bytes that had no metadata, and \
+                     none can be added ({refusal})"
                 ));
             }
             Err(error) => return Err(to_s3(error)),
@@ -150,19 +215,20 @@ pub async fn save_with<T>(
     Ok(())
 }
 
-/// An object that is there already keeps what it has.
-async fn deny_draft(files: &Files, id: &ChunkId, digest: Digest, kind: Kind) -> Result<(), Error> {
-    if let Ok(draft) = kind.draft_id(id, digest, IfPresent::Succeed)
-        && exists(files, &draft).await?
-        && !exists(files, id).await?
-    {
-        files.put_for(id, kind.denial_id(id, digest)?, Hashed::new(Bytes::new())).await?;
+/// For an upload that has nothing of this kind.
+async fn empty(files: &Files, draft: Revision<'_>) -> Result<(), Error> {
+    let Ok(name) = draft.id() else { return Ok(()) };
+    if !exists(files, &name).await? || exists(files, draft.object).await? {
+        return Ok(());
     }
-    Ok(())
+    draft.revise(files, files.client().get(name).await?, Bytes::new()).await
 }
 
-async fn is_denied(files: &Files, id: &ChunkId, digest: Digest, kind: Kind) -> S3Result<bool> {
-    async { exists(files, &kind.denial_id(id, digest)?).await }.await.map_err(to_s3)
+async fn read(files: &Files, id: ChunkId) -> Result<Option<Bytes>, Error> {
+    match files.client().get(id).await {
+        Err(Error::NotFound) => Ok(None),
+        read => read.map(Some),
+    }
 }
 
 /// A draft cannot be removed, so none is written for an object that its quota is about to refuse.
@@ -206,10 +272,10 @@ pub async fn load(files: &Files, file: &FileInfo, kind: Kind) -> S3Result<Option
     let reads = join_all(names.clone().into_iter().map(|name| files.client().get(name))).await;
     let first = names.into_iter().zip(reads).find(|(_, read)| *read != Err(Error::NotFound));
     let Some((name, read)) = first else { return Ok(None) };
-    if Ok(name) == of_write(IfPresent::Succeed)
-        && is_denied(files, file.id(), file.digest, kind).await?
-    {
-        return Ok(None);
+    let mut bytes = read.map_err(to_s3)?;
+    if Ok(name) == of_write(IfPresent::Succeed) {
+        let draft = Revision { object: file.id(), digest: file.digest, kind, number: 0 };
+        bytes = draft.last(files, bytes).await.map_err(to_s3)?;
     }
-    read.map(Some).map_err(to_s3)
+    Ok(Some(bytes).filter(|it| !it.is_empty()))
 }

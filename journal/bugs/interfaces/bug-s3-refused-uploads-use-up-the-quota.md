@@ -10,7 +10,9 @@ The metadata [is written before the object](bug-s3-acknowledges-metadata-that-it
 
 ## Fix
 
-The gateway first asks whether the quota has room for both. Only uploads that race for the last of the room can still leave their metadata.
+The gateway first asks whether the quota has room for both. An upload can still leave its metadata if it races for the last of the room, or if its list of parts is what does not fit.
+
+The race cannot be closed. The log commits one ID at a time, reserves no room, and removes no single chunk of a run. With the metadata written second, an object would be stored without it, which is worse than up to 8 KiB of a quota. A refused upload's parts stay in the same way.
 
 ## Cost
 
@@ -18,4 +20,4 @@ One more query for an upload with metadata.
 
 ## Test
 
-`scripts/repro/s3-refused-uploads-use-up-the-quota`.
+`scripts/repro/s3-refused-uploads-use-up-the-quota`. `test_a_refused_upload_leaves_no_metadata` is expected to fail.
