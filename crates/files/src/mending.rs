@@ -2,7 +2,8 @@
 //!
 //! The log keeps the digest of every chunk, so it would refuse a wrong guess.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ops::Range;
 
 use chunkcast_client::{Bytes, ChunkId, Error, Placement};
@@ -18,6 +19,8 @@ const MAX_UPLOADED_PART_BYTES: u64 = 5 << 30;
 const MAX_LISTED_CHUNKS: usize = 1 << 20;
 /// Each takes a pass over the whole file.
 const MAX_CUTS_TRIED: usize = 16;
+/// The steps of a search for uneven parts.
+const MAX_PARTS_TRIED: usize = 1 << 18;
 
 /// The bytes of the new write.
 #[derive(Clone, Copy)]
@@ -34,6 +37,13 @@ struct Mending<'a> {
     digest: Digest,
     /// The stored one, if it can be read.
     manifest: Option<Manifest>,
+}
+
+/// The hidden chunks that the log has in the file's folder, lost or not.
+#[derive(Default)]
+struct Hidden {
+    ids: HashSet<ChunkId>,
+    sizes: BTreeSet<usize>,
 }
 
 impl Files {
@@ -68,9 +78,16 @@ impl Mending<'_> {
         if chunk.size as usize != MANIFEST_BYTES {
             return Ok(false);
         }
-        let layout = match self.guessed_layout(chunk.digest).await? {
-            None => self.stored_layout().await?,
-            guessed => guessed,
+        let hidden = self.hidden_chunks().await?;
+        let layout = match self.even_layout(&hidden, chunk.digest).await? {
+            None if self.manifest.is_none() => self.uneven_layout(&hidden, chunk.digest).await?,
+            None => match self.stored_layout().await {
+                Err(Error::Unavailable) => Some(
+                    self.uneven_layout(&hidden, chunk.digest).await?.ok_or(Error::Unavailable)?,
+                ),
+                stored => stored?,
+            },
+            even => even,
         };
         let Some((manifest, parts)) = layout else { return Ok(false) };
         let (name, mut start) = (|digest| manifest.naming.id(self.id, digest), 0);
@@ -94,44 +111,84 @@ impl Mending<'_> {
 
     /// The manifest and the list may be lost too. Tools upload parts of one size, so this looks for
     /// the size that gives the `wanted` manifest.
-    async fn guessed_layout(&self, wanted: Digest) -> Result<Option<(Manifest, Vec<Part>)>, Error> {
-        let Mending { size, digest, .. } = *self;
-        let (naming, nonce) =
-            self.manifest.map_or((Naming::for_new(self.id), 0), |it| (it.naming, it.nonce));
-        for step in self.likely_steps(naming).await? {
+    async fn even_layout(
+        &self,
+        hidden: &Hidden,
+        wanted: Digest,
+    ) -> Result<Option<(Manifest, Vec<Part>)>, Error> {
+        for step in self.likely_steps(hidden).await? {
             let parts = self.cut(step).await?;
-            let part_list = Digest::of(&Part::encode_list(&parts));
-            let manifest = Manifest { naming, size, digest, part_list, nonce };
-            if Digest::of(&manifest.encode(self.id)) == wanted {
+            if let Some(manifest) = self.manifest_if(wanted, &parts) {
                 return Ok(Some((manifest, parts)));
             }
         }
         Ok(None)
     }
 
-    /// The places where the first uploaded part may have ended, since the log has a chunk that ends
-    /// there. Most tools cut at a whole MiB, so those come first.
-    async fn likely_steps(&self, naming: Naming) -> Result<Vec<u64>, Error> {
+    /// For parts of several sizes, it goes through the file from each part's end to the next.
+    async fn uneven_layout(
+        &self,
+        hidden: &Hidden,
+        wanted: Digest,
+    ) -> Result<Option<(Manifest, Vec<Part>)>, Error> {
+        let parts_at = |start: u64| async move {
+            let bytes = self.read(start..self.size.min(start + PART_BYTES as u64)).await?;
+            self.parts_that_begin(&bytes, hidden)
+        };
+        let parts =
+            find_cut(self.size, parts_at, |it| self.manifest_if(wanted, it).is_some()).await?;
+        Ok(parts.and_then(|parts| Some((self.manifest_if(wanted, &parts)?, parts))))
+    }
+
+    fn naming(&self) -> Naming {
+        self.manifest.map_or(Naming::for_new(self.id), |it| it.naming)
+    }
+
+    /// That of these parts, if it has the `wanted` digest.
+    fn manifest_if(&self, wanted: Digest, parts: &[Part]) -> Option<Manifest> {
+        let Mending { size, digest, .. } = *self;
+        let (part_list, nonce) =
+            (Digest::of(&Part::encode_list(parts)), self.manifest.map_or(0, |it| it.nonce));
+        let manifest = Manifest { naming: self.naming(), size, digest, part_list, nonce };
+        (Digest::of(&manifest.encode(self.id)) == wanted).then_some(manifest)
+    }
+
+    async fn hidden_chunks(&self) -> Result<Hidden, Error> {
         let prefix = format!("{}{INTERNAL_PREFIX}", folder_of(self.id));
-        let (mut ids, mut sizes, mut after) = (HashSet::new(), BTreeSet::new(), None);
-        while ids.len() < MAX_LISTED_CHUNKS {
+        let (mut hidden, mut after) = (Hidden::default(), None);
+        while hidden.ids.len() < MAX_LISTED_CHUNKS {
             let page = self.files.client.list(&prefix, after).await?;
             after = page.records.last().map(|it| it.chunk.id.clone());
-            sizes.extend(page.records.iter().map(|it| it.chunk.size as usize));
-            ids.extend(page.records.into_iter().map(|it| it.chunk.id));
+            hidden.sizes.extend(page.records.iter().map(|it| it.chunk.size as usize));
+            hidden.ids.extend(page.records.into_iter().map(|it| it.chunk.id));
             if !page.more {
                 break;
             }
         }
+        Ok(hidden)
+    }
+
+    /// The hidden chunks with which these bytes begin, shortest first.
+    fn parts_that_begin(&self, bytes: &[u8], hidden: &Hidden) -> Result<Vec<Part>, Error> {
+        let (mut parts, mut hasher) = (Vec::new(), blake3::Hasher::new());
+        for &end in hidden.sizes.range(1..).take_while(|&&end| end <= bytes.len()) {
+            hasher.update(&bytes[hasher.count() as usize..end]);
+            let digest = Digest(hasher.finalize().into());
+            if hidden.ids.contains(&self.naming().id(self.id, digest)?) {
+                parts.push(Part { digest, size: end as u32 });
+            }
+        }
+        Ok(parts)
+    }
+
+    /// The places where the first uploaded part may have ended, since the log has a chunk that ends
+    /// there. Most tools cut at a whole MiB, so those come first.
+    async fn likely_steps(&self, hidden: &Hidden) -> Result<Vec<u64>, Error> {
         let mut steps = vec![PART_BYTES as u64];
         for block in blocks(0..self.size.min(MAX_UPLOADED_PART_BYTES), PART_BYTES as u64) {
-            let (bytes, mut hasher) = (self.read(block.clone()).await?, blake3::Hasher::new());
-            for &end in sizes.range(1..bytes.len()) {
-                hasher.update(&bytes[hasher.count() as usize..end]);
-                if ids.contains(&naming.id(self.id, Digest(hasher.finalize().into()))?) {
-                    steps.push(block.start + end as u64);
-                }
-            }
+            let parts = self.parts_that_begin(&self.read(block.clone()).await?, hidden)?;
+            let ends = parts.iter().map(|it| block.start + u64::from(it.size));
+            steps.extend(ends.filter(|&end| end < block.end));
         }
         steps.retain(|&step| step == PART_BYTES as u64 || self.size / step <= MAX_UPLOADED_PARTS);
         steps.sort_by_key(|step| step % (1 << 20) != 0);
@@ -170,6 +227,66 @@ impl Mending<'_> {
     }
 }
 
+/// Searches depth first, and longest part first, for parts that add up to `size` and are wanted.
+/// Bytes that repeat can be cut in countless ways, so it gives up after [`MAX_CUTS_TRIED`] passes.
+async fn find_cut<F: Future<Output = Result<Vec<Part>, Error>>>(
+    size: u64,
+    parts_at: impl Fn(u64) -> F,
+    is_wanted: impl Fn(&[Part]) -> bool,
+) -> Result<Option<Vec<Part>>, Error> {
+    let mut readable_bytes = MAX_CUTS_TRIED as u64 * size.max(PART_BYTES as u64);
+    let (mut known, mut cut, mut end) = (HashMap::<u64, Vec<Part>>::new(), Vec::new(), 0);
+    // For each part of the cut and the next, those that were not yet tried in its place.
+    let mut untried = Vec::<Vec<Part>>::new();
+    let mut hashable_parts = MAX_PARTS_TRIED * MAX_CUTS_TRIED;
+    for _ in 0..MAX_PARTS_TRIED {
+        if end == size {
+            if is_wanted(&cut) {
+                return Ok(Some(cut));
+            }
+            let Some(left) = hashable_parts.checked_sub(cut.len()) else { break };
+            hashable_parts = left;
+        } else if let Entry::Vacant(new) = known.entry(end) {
+            let read = (size - end).min(PART_BYTES as u64);
+            let Some(left) = readable_bytes.checked_sub(read) else { break };
+            readable_bytes = left;
+            new.insert(parts_at(end).await?);
+        }
+        untried.push(known.get(&end).cloned().unwrap_or_default());
+        while untried.pop_if(|it| it.is_empty()).is_some() {
+            end -= cut.pop().map_or(0, |it| u64::from(it.size));
+        }
+        let Some(part) = untried.last_mut().and_then(Vec::pop) else { break };
+        end += u64::from(part.size);
+        cut.push(part);
+    }
+    Ok(None)
+}
+
 fn blocks(range: Range<u64>, step: u64) -> impl Iterator<Item = Range<u64>> {
     range.clone().step_by(step as usize).map(move |start| start..range.end.min(start + step))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    /// Parts of each of the `sizes` begin everywhere.
+    fn search(size: u64, sizes: &[u32], wanted: &[u32]) -> bool {
+        let parts_at = |start| async move {
+            let fitting = sizes.iter().filter(|&&it| start + u64::from(it) <= size);
+            Ok(fitting.map(|&size| Part { digest: Digest([0; 32]), size }).collect())
+        };
+        let is_wanted = |cut: &[Part]| cut.iter().map(|it| &it.size).eq(wanted);
+        find_cut(size, parts_at, is_wanted).now_or_never().unwrap().unwrap().is_some()
+    }
+
+    #[test]
+    fn uneven_parts_are_found_among_others_and_the_search_ends() {
+        assert!(search(17, &[3, 4, 7, 17], &[3, 7, 4, 3]));
+        assert!(!search(17, &[3, 4, 7, 17], &[2, 15]));
+        assert!(!search(1000, &[1, 2], &[]) && !search(1 << 30, &[1, 2], &[]));
+    }
 }
