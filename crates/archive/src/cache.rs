@@ -261,7 +261,8 @@ mod tests {
 
         let archives = Archives::default();
         let lane = archives.start().unwrap().1.lane(&place).unwrap();
-        let archived = Archived { run, place, manifest, chunks: 1, bytes: 5, serial: 1 };
+        let archived =
+            Archived { run, place, mount: None, manifest, chunks: 1, bytes: 5, serial: 1 };
         let read =
             |millis| archives.read(&archived, (id.clone(), 0..1), Duration::from_millis(millis));
         let others = lane.memory.acquire_many(MAX_BYTES_IN_READS as u32 - 4).await;

@@ -19,7 +19,7 @@ pub use self::cache::Archives;
 pub use self::format::{Entry, Manifest, PAGE_CHUNKS, PageRef};
 pub use self::layout::{Layout, OWN_FOLDER, is_plain};
 pub use self::place::Place;
-pub use self::store::{Draft, Presence, Source, Store};
+pub use self::store::{Draft, Presence, Site, Source, Store};
 
 /// What a runtime should allow, so that many folders can hang and leave threads for the others.
 pub const BLOCKING_THREADS: usize = 8192;

@@ -9,6 +9,7 @@ mod threads;
 
 use std::io;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -50,7 +51,22 @@ pub enum Presence {
     Unprepared,
     Absent,
     /// It lies beneath this folder, which seems to be such a mount point.
-    Unmounted(std::path::PathBuf),
+    Unmounted(PathBuf),
+}
+
+/// Where a run's files would go on this machine now. No path in it leads through a link.
+pub struct Site {
+    pub root: PathBuf,
+    /// The run's folder, which may not exist yet.
+    pub folder: PathBuf,
+    /// The innermost mount point around that.
+    pub mount: PathBuf,
+    /// One further in, which `/etc/fstab` lists.
+    pub missing_mount: Option<PathBuf>,
+    /// The way there ends in a folder other than the root that has no folder in it.
+    pub is_bare: bool,
+    /// A link leads there from the root, and it has files but has never had the run's archive.
+    pub is_borrowed: bool,
 }
 
 impl Store {
@@ -107,6 +123,24 @@ impl Store {
     pub async fn presence(&self) -> Result<Presence, Error> {
         let Backend::Folder(folder) = &self.backend else { return Ok(Presence::Prepared) };
         self.call("", folder.run(|it| it.presence())).await
+    }
+
+    /// `None` for a bucket.
+    pub async fn site(&self, layout: &Layout) -> Result<Option<Site>, Error> {
+        let (Backend::Folder(folder), layout) = (&self.backend, layout.clone()) else {
+            return Ok(None);
+        };
+        self.call("", folder.run(move |it| Ok(Some(it.site(layout.folder()))))).await
+    }
+
+    /// Whether a link within the run's folder leads to this object, out of the place.
+    pub async fn is_linked_in(&self, layout: &Layout, key: &str) -> Result<bool, Error> {
+        let (Backend::Folder(folder), layout, name) =
+            (&self.backend, layout.clone(), key.to_owned())
+        else {
+            return Ok(false);
+        };
+        self.call(key, folder.run(move |it| it.is_linked_in(layout.folder(), &name))).await
     }
 
     /// The same place, by a path that leads through no link.

@@ -13,6 +13,7 @@ use chunkcast_client::{Archived, Error, Run, RunStage, RunState};
 use chunkcast_console::block_on;
 use chunkcast_console::node::stop_on_signal;
 use chunkcast_tier::{Metrics, Place, Policy, Progress, Unreadable};
+use chunkcast_wire::Wait;
 use indicatif::{DecimalBytes, HumanCount, ProgressBar, ProgressStyle};
 use serde_json::{Value, json};
 use tokio::runtime::{Builder, Runtime};
@@ -61,14 +62,19 @@ impl Seal {
     pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
         let (client, run) = (connection.connect(self.patience.timeout)?, self.run);
         block_on(client.seal(run.clone())).context(run.clone())?;
-        let it = block_on(client.run_state(run.clone()))?.summary;
-        let (chunks, bytes) = (it.chunks + it.evicted_chunks, it.bytes + it.evicted_bytes);
+        let size = match block_on(client.count_run(&run)) {
+            Err(Error::Waiting(Wait::Archive)) => None,
+            counted => counted
+                .map(|it| Some((it.chunks + it.evicted_chunks, it.bytes + it.evicted_bytes)))?,
+        };
         if json {
+            let (chunks, bytes) = size.unzip();
             return output::json(
                 &json!({ "sealed": run.to_string(), "chunks": chunks, "bytes": bytes }),
             );
         }
-        output::line(format_args!("{run} is sealed, with {}", size_in_words(chunks, bytes)))
+        let size = size.map(|(chunks, bytes)| format!(", with {}", size_in_words(chunks, bytes)));
+        output::line(format_args!("{run} is sealed{}", size.unwrap_or_default()))
     }
 }
 

@@ -33,6 +33,7 @@ mod kept_copies;
 mod listed;
 mod own_prefixes;
 mod restrictions;
+mod run_counts;
 mod run_life;
 mod scrubbing;
 

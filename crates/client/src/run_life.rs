@@ -34,6 +34,15 @@ impl Client {
         }
     }
 
+    /// One page of all the orders that the log has taken, from this number on. The page after the
+    /// last is empty. Needs the key of an admin of all runs.
+    pub async fn orders(&self, from: u64) -> Result<Vec<Retirable>, Error> {
+        match self.reply_to(Call::AskVoter(Request::Retirements { from })).await? {
+            Reply::Retirements { page, .. } => Ok(page.into_iter().map(|it| it.target).collect()),
+            _ => Err(Error::Unavailable),
+        }
+    }
+
     /// Returns when the run has come at least this far, or has changed so that the step is void.
     /// Needs an admin's key.
     ///

@@ -413,7 +413,7 @@ impl S3 for Gateway {
         let own = own.filter(|it| it.prefix().starts_with(start) && Some(it) > token.as_ref());
         runs.extend(own.map(|run| (run, None)));
         while prefixes.is_empty() && runs.len() <= limit {
-            let page = client.runs(None, after).await.map_err(to_s3)?;
+            let page = client.runs_as_logged(None, after).await.map_err(to_s3)?;
             let wanted = page.runs.into_iter().filter(|it| it.run.prefix().starts_with(start));
             runs.extend(wanted.map(|it| (it.run, it.first_commit)));
             after = page.next;

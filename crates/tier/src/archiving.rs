@@ -5,7 +5,7 @@ use std::sync::Arc;
 use chunkcast_archive::Error::{Damaged, Missing};
 use chunkcast_archive::{Archive, Layout, Place, Store};
 use chunkcast_client::{Archived, Client, Run, RunStage, RunState, RunStep};
-use chunkcast_wire::Digest;
+use chunkcast_wire::{Digest, MAX_PLACE_BYTES};
 
 use crate::copying::Copier;
 use crate::only_copies::{OnlyCopies, Returned};
@@ -35,7 +35,14 @@ pub async fn archive(
         return Err(chunkcast_client::Error::Denied.into());
     }
     let store = Store::open(place.clone(), client.timeout())?;
-    mounts::check(client, &store).await?;
+    let layout = Layout::of(run);
+    if let Some(site) = store.site(&layout).await? {
+        mounts::check(client, &store, &site).await?;
+        if site.is_borrowed {
+            let (folder, mark) = (site.folder, place.name_of(layout.folder()));
+            return Err(Error::Borrowed { folder, mark });
+        }
+    }
     // While the run is open, what only that archive has can still be put back.
     let state = client.run_state(run.clone()).await?;
     if state.summary.stage == RunStage::Open
@@ -112,7 +119,7 @@ async fn archive_sealed(
             && let Ok(copy) = Archive::open(store.clone(), run, old.manifest).await
             && copy.verify().await.is_ok()
         {
-            return record(client, &state, &copy, gained).await;
+            return record(client, &state, (store, &copy), gained).await;
         }
         if old.place == store.place().to_string() {
             // The place may have been emptied since, and filled by another cluster.
@@ -156,7 +163,7 @@ async fn archive_sealed(
     if has_only_copies {
         archive.verify().await?;
     }
-    record(client, &state, &archive, gained).await
+    record(client, &state, (store, &archive), gained).await
 }
 
 /// The order follows from the state in which the work began, so the log drops it if another came first.
@@ -164,17 +171,23 @@ async fn archive_sealed(
 async fn record(
     client: &Client,
     began: &RunState,
-    archive: &Archive,
+    (store, archive): (&Store, &Archive),
     gained: (u64, u64),
 ) -> Result<Archived, Error> {
+    let site = store.site(&Layout::of(&began.summary.run)).await?;
+    let mount = site.and_then(|it| it.mount.into_os_string().into_string().ok());
     let mut new = Archived {
         run: began.summary.run.clone(),
         place: archive.place().to_string(),
+        mount: mount.filter(|it| it != "/"),
         manifest: archive.digest,
         chunks: archive.manifest.chunks,
         bytes: archive.manifest.bytes,
         serial: began.archive.as_ref().map_or(0, |it| it.serial).saturating_add(1),
     };
+    if new.place_and_mount().len() > MAX_PLACE_BYTES {
+        new.mount = None;
+    }
     let is_same = |it: &Archived| {
         (it.place.clone(), it.manifest) == (archive.place().to_string(), archive.digest)
     };

@@ -103,14 +103,19 @@ impl Copier {
                 Ok(client.get_located_range(&record, 0..u64::MAX).await?)
             })
         });
-        let may_replace = async {
-            match &self.mended {
-                _ if key.starts_with(self.layout.folder()) => true,
-                Some(archive) => archive.has_in(&key, &first).await == Ok(true),
-                None => false,
-            }
+        let is_own = async || match &self.mended {
+            _ if key.starts_with(self.layout.folder()) => true,
+            Some(archive) => archive.has_in(&key, &first).await == Ok(true),
+            None => false,
         };
-        let counter = match self.keep(&key, &contents, pieces.buffered(reads), may_replace).await? {
+        let before = self.keep(&key, &contents, pieces.buffered(reads), is_own()).await?;
+        if before == Finding::Sound
+            && self.store.is_linked_in(&self.layout, &key).await?
+            && !is_own().await
+        {
+            return Err(Error::Linked(self.store.place().name_of(&key)));
+        }
+        let counter = match before {
             Finding::Sound => &self.progress.found,
             _ => &self.progress.copied,
         };

@@ -71,6 +71,17 @@ pub enum Error {
          place, run `mkdir -p -m 700 {mark}`"
     )]
     Unmounted { why: String, mark: String },
+    #[error(
+        "a symbolic link leads to {}, whose files may be those that were put. If they are the \
+         archive's own, run `mkdir -m 700 {mark}`",
+        folder.display()
+    )]
+    Borrowed { folder: std::path::PathBuf, mark: String },
+    #[error(
+        "{0} is there already, but a symbolic link leads to it, so it may be the file that was put; \
+         move it away, or choose another place"
+    )]
+    Linked(String),
     #[error("the run has changed while it was compared with its archive; try again")]
     Changed,
 }
@@ -87,6 +98,8 @@ impl Error {
             | Error::Incomplete(_)
             | Error::Unchecked { .. }
             | Error::Unmounted { .. }
+            | Error::Borrowed { .. }
+            | Error::Linked(_)
             | Error::Changed => ErrorKind::Unavailable,
             Error::InTheWay(_)
             | Error::Rivals(_)

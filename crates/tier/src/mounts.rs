@@ -1,25 +1,91 @@
 //! Refusing a folder that lies beneath a missing mount.
+//!
+//! The log records the mount point of each archive, and no archive is made beneath one on which nothing
+//! is mounted. Earlier releases recorded none, so their archives are looked for instead.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
 
 use chunkcast_archive::Error::{Damaged, Missing};
-use chunkcast_archive::{Archive, OWN_FOLDER, Place, Presence, Store};
+use chunkcast_archive::{Archive, OWN_FOLDER, Place, Presence, Site, Store};
 use chunkcast_client::{Archived, Client, RunStage};
 
 use crate::Error;
 use crate::archiving::archives_within;
 
+pub async fn check(client: &Client, store: &Store, site: &Site) -> Result<(), Error> {
+    let presence = store.presence().await?;
+    if let Presence::Unmounted(point) = presence {
+        return Err(refusal(store, format!("{} looks like a bare mount point", point.display())));
+    }
+    let is_marked = presence == Presence::Prepared;
+    let mut missing =
+        BTreeMap::from_iter(site.missing_mount.clone().map(|point| (point, BTreeSet::new())));
+    // A mark vouches for its own file system, and another may belong within the place.
+    if !is_marked || site.is_bare {
+        missing.extend(missing_mounts(client, site).await?);
+    }
+    for (point, mut places) in missing {
+        let vouching = if site.root.starts_with(&point) { &site.root } else { &point };
+        places.extend([vouching.clone(), point.clone()]);
+        if !has_a_mark(client, &point, places).await? {
+            let why = format!("nothing is mounted on {}", point.display());
+            let mark = vouching.join(OWN_FOLDER).display().to_string();
+            return Err(Error::Unmounted { why, mark });
+        }
+    }
+    if is_marked { Ok(()) } else { look_for_archives(client, store).await }
+}
+
+fn refusal(store: &Store, why: String) -> Error {
+    Error::Unmounted { why, mark: store.place().name_of(OWN_FOLDER) }
+}
+
+/// The mount points around the site that have ever taken an archive and are none now, with the places
+/// of those archives.
+async fn missing_mounts(
+    client: &Client,
+    site: &Site,
+) -> Result<BTreeMap<PathBuf, BTreeSet<PathBuf>>, Error> {
+    let (mut missing, mut read) = (BTreeMap::<_, BTreeSet<_>>::new(), 0);
+    loop {
+        let orders = client.orders(read).await?;
+        if orders.is_empty() {
+            return Ok(missing);
+        }
+        read += orders.len() as u64;
+        for Archived { place, mount, .. } in orders.iter().filter_map(|it| it.archive()) {
+            if let Some(point) = mount
+                && site.folder.starts_with(point)
+                && !site.mount.starts_with(point)
+            {
+                missing.entry(point.into()).or_default().insert(place.into());
+            }
+        }
+    }
+}
+
+/// Whether any of these places lies at or beneath `point`, and is marked. Then the files are there, as
+/// on the machine that exports them, or an operator has said that the mount is gone.
+async fn has_a_mark(
+    client: &Client,
+    point: &Path,
+    places: BTreeSet<PathBuf>,
+) -> Result<bool, Error> {
+    for place in places {
+        let store = Store::open(Place::Folder(place), client.timeout())?;
+        if matches!(store.resolved_place().await, Ok(Place::Folder(it)) if it.starts_with(point))
+            && store.presence().await? == Presence::Prepared
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// A folder with no mark is new, or an earlier release's, or not the one that is meant. The archives
 /// that the log has recorded there, and beside it, tell which.
-pub async fn check(client: &Client, store: &Store) -> Result<(), Error> {
-    let refusal = |why| Error::Unmounted { why, mark: store.place().name_of(OWN_FOLDER) };
-    match store.presence().await? {
-        Presence::Prepared => return Ok(()),
-        Presence::Unmounted(point) => {
-            return Err(refusal(format!("{} looks like a bare mount point", point.display())));
-        }
-        Presence::Unprepared | Presence::Absent => {}
-    }
+async fn look_for_archives(client: &Client, store: &Store) -> Result<(), Error> {
     // Many places may lie on one mount that hangs, and each would cost a timeout.
     let mut one_hangs = false;
     for (name, recorded) in archives_by_place(client).await? {
@@ -40,7 +106,8 @@ pub async fn check(client: &Client, store: &Store) -> Result<(), Error> {
         }
         match is_in_use(&other, &recorded).await {
             Ok(false) => {
-                return Err(refusal(format!("{name} lacks the archive of {}", recorded[0].run)));
+                let why = format!("{name} lacks the archive of {}", recorded[0].run);
+                return Err(refusal(store, why));
             }
             Err(error) if place == *store.place() => return Err(error),
             // Another place that hangs or fails is not a bare folder.
@@ -53,7 +120,7 @@ pub async fn check(client: &Client, store: &Store) -> Result<(), Error> {
 async fn archives_by_place(client: &Client) -> Result<BTreeMap<String, Vec<Archived>>, Error> {
     let (mut places, mut after) = (BTreeMap::<_, Vec<_>>::new(), None);
     loop {
-        let page = client.runs(None, after).await?;
+        let page = client.runs_as_logged(None, after).await?;
         for outer in page.runs {
             let mut recorded = archives_within(client, &outer.run).await?;
             if outer.stage >= RunStage::Archived {

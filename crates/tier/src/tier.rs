@@ -374,7 +374,7 @@ async fn runs_of(client: &Client, rule: &Rule) -> Result<Vec<RunSummary>, chunkc
             }
             let mut after = None;
             loop {
-                let page = match client.runs(within.clone(), after).await {
+                let page = match client.runs_as_logged(within.clone(), after).await {
                     Err(chunkcast_client::Error::Retired) => break,
                     page => page?,
                 };

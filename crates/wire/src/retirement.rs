@@ -101,7 +101,7 @@ impl Retirable {
         match self {
             Retirable::Run(_) => true,
             Retirable::Step(step) => {
-                step.archive().is_none_or(|it| it.place.len() <= MAX_PLACE_BYTES)
+                step.archive().is_none_or(|it| it.place_and_mount().len() <= MAX_PLACE_BYTES)
             }
             Retirable::Chunk(id) => !id.as_str().bytes().skip(1).any(|byte| byte == b'/'),
         }
@@ -132,7 +132,8 @@ impl Retirable {
             stage => stage.to_string(),
         };
         let mut text = format!("chunkcast 1 {order}\ncluster {cluster}\n{}", self.name());
-        if let Some(Archived { run: _, place, manifest, chunks, bytes, serial }) = self.archive() {
+        if let Some(it @ Archived { manifest, chunks, bytes, serial, .. }) = self.archive() {
+            let place = it.place_and_mount();
             text += &format!("\n{serial} {chunks} {bytes} {manifest} {place}");
         }
         if let Some(Comparison { log, retirements, chunks, bytes }) = self.comparison() {

@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Digest, Founding, Run, RunSummary};
 
-/// The longest path or URL of an archive.
+/// The longest path or URL of an archive, with its mount point.
 pub const MAX_PLACE_BYTES: usize = 512;
+const BEFORE_MOUNT: char = '\0';
 
 /// How far a run has come. A run only moves on, and takes the runs within it along.
 #[derive(
@@ -49,15 +50,57 @@ impl fmt::Display for RunStage {
 
 /// What the log keeps of a run's archive. It is enough to verify every byte there.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(from = "EncodedArchived", into = "EncodedArchived")]
 pub struct Archived {
     pub run: Run,
     /// An absolute path, or an `s3://` URL.
     pub place: String,
+    /// The mount point of the file system that took it. `None` for the root, for a bucket, and in
+    /// the orders of earlier releases.
+    pub mount: Option<String>,
     pub manifest: Digest,
     pub chunks: u64,
     pub bytes: u64,
     /// Counts the run's archives from 1. The log keeps the last.
     pub serial: u32,
+}
+
+impl Archived {
+    /// As it is signed and stored. No place has a control character, so an order with no mount
+    /// keeps the bytes that earlier releases gave it.
+    pub fn place_and_mount(&self) -> String {
+        match &self.mount {
+            Some(mount) => format!("{}{BEFORE_MOUNT}{mount}", self.place),
+            None => self.place.clone(),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct EncodedArchived {
+    run: Run,
+    place_and_mount: String,
+    manifest: Digest,
+    chunks: u64,
+    bytes: u64,
+    serial: u32,
+}
+
+impl From<Archived> for EncodedArchived {
+    fn from(archived: Archived) -> EncodedArchived {
+        let place_and_mount = archived.place_and_mount();
+        let Archived { run, manifest, chunks, bytes, serial, .. } = archived;
+        EncodedArchived { run, place_and_mount, manifest, chunks, bytes, serial }
+    }
+}
+
+impl From<EncodedArchived> for Archived {
+    fn from(encoded: EncodedArchived) -> Archived {
+        let EncodedArchived { run, place_and_mount, manifest, chunks, bytes, serial } = encoded;
+        let mut texts = place_and_mount.splitn(2, BEFORE_MOUNT).map(String::from);
+        let (place, mount) = (texts.next().unwrap_or_default(), texts.next());
+        Archived { run, place, mount, manifest, chunks, bytes, serial }
+    }
 }
 
 /// The log as it was when each ID of a run was found in its archive.
@@ -122,4 +165,22 @@ pub struct RunState {
 pub enum Bar {
     Sealed,
     OverQuota,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec;
+
+    #[test]
+    fn an_archive_with_no_mount_has_the_bytes_that_earlier_releases_stored() {
+        let (run, manifest) = (Run::new("run").unwrap(), Digest([7; 32]));
+        let stored = codec::encode(&(&run, "/tape/raw", manifest, 1_u64, 2_u64, 3_u32));
+        let place = "/tape/raw".into();
+        let old = Archived { run, place, mount: None, manifest, chunks: 1, bytes: 2, serial: 3 };
+        assert_eq!(codec::encode(&old), stored);
+        assert_eq!(codec::decode::<Archived>(&stored).unwrap(), old);
+        let new = Archived { mount: Some("/tape".into()), ..old };
+        assert_eq!(codec::decode::<Archived>(&codec::encode(&new)).unwrap(), new);
+    }
 }

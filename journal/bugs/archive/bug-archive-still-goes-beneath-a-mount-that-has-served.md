@@ -9,6 +9,6 @@ Found by an independent test of the fixes for archives.
 **Fix.** So do those at a place around `DEST`, and those within or beside it if the folder around both could be a bare mount point: it is not a mounted file system, and has no other folder.
 Refusing beside every missing archive was weighed. It would stop the usual repair of a lost one, which is to archive again next to it.
 
-**Cost and limits.** The first archive in a folder can wait one timeout for a neighbour that hangs. A mount that has never served and that `/etc/fstab` does not list is not noticed, unless its mount point is empty and `DEST` lies below it. Nor is one whose bare mount point has other folders, or a volatile file system.
+**Cost and limits.** The first archive in a folder can wait one timeout for a neighbour that hangs. One whose bare mount point has other folders is noticed only by [its recorded mount point](bug-archive-goes-beneath-a-mount-whose-runs-are-retired.md), and [one that has never served](bug-archive-goes-beneath-a-mount-that-never-served.md) may not be.
 
 **Test.** `no_archive_is_made_beside_those_that_a_missing_mount_hides`

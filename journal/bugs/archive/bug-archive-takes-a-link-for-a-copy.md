@@ -6,8 +6,6 @@ Found by an independent test of recovery and archives.
 
 **Cause.** Reading an object back followed links.
 
-**Fix.** Verifying fails if a link leads out of the archive's place. Reads of evicted runs still follow it.
-
-**Cost.** An archive whose folders are links to another disk must be named by its real path before `archive`, `evict` or `archived verify`.
+**Fix.** Verifying fails if a file is a link out of the archive's place. Reads of evicted runs still follow it. [Linked folders](bug-linked-folder-in-an-archive-is-refused.md) have their own rule.
 
 **Test.** `scripts/repro/archive-takes-a-link-for-a-copy`.

@@ -8,6 +8,6 @@ Found by an independent test of the archive.
 
 **Fix.** Clients ask it. The eviction's counts leave out the runs that are retired by then.
 
-**Cost and limits.** One more question for `seal`, `retire` and a new follower of a nested name. With the archive out of reach, a mistyped name is still taken. A run that is retired after the eviction is still counted, as `a_run_that_is_retired_within_an_evicted_one_is_no_longer_counted` shows.
+**Cost and limits.** One more question for `seal`, `retire` and a new follower of a nested name. With the archive out of reach, a mistyped name is still taken. [A run that is retired after the eviction](bug-runs-counts-a-run-retired-within-an-evicted-one.md) is left out when `runs` counts.
 
 **Test.** `the_runs_within_an_evicted_one_answer_as_before`

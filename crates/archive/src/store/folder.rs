@@ -16,9 +16,10 @@ use rustix::io::Errno;
 use tempfile::NamedTempFile;
 
 use super::threads::Threads;
-use super::{Presence, Source, medium};
+use super::{Presence, Site, Source, medium};
 use crate::layout::OWN_FOLDER;
 
+const FSTAB: &str = "/etc/fstab";
 const DRAFT_PREFIX: &str = "draft-";
 const MAX_UNSYNCED_FOLDERS: usize = 4096;
 /// So that no one sync of a large file takes long enough to look like a hang.
@@ -60,8 +61,8 @@ impl Folder {
         if source == Source::Any {
             return Ok((medium::read_cached(&file, range.start, wanted)?, length));
         }
-        // What a link leads to is no copy: it may be the very file that was put.
-        if !path.canonicalize()?.starts_with(self.root.canonicalize()?) {
+        // A linked file is no copy: it may be the very file that was put.
+        if path.is_symlink() && !path.canonicalize()?.starts_with(self.root.canonicalize()?) {
             return Err(io::Error::other("a symbolic link leads out of the archive's place"));
         }
         self.settle(&file, &path)?;
@@ -108,7 +109,7 @@ impl Folder {
         if self.root.join(OWN_FOLDER).try_exists()? {
             return Ok(Presence::Prepared);
         }
-        if let Some(point) = missing_mount(&self.root, "/etc/fstab".as_ref()) {
+        if let Some(point) = missing_mount(&self.root, FSTAB.as_ref()) {
             return Ok(Presence::Unmounted(point));
         }
         if self.root.try_exists()? {
@@ -122,6 +123,35 @@ impl Folder {
             true => Presence::Unmounted(nearest.into()),
             false => Presence::Absent,
         })
+    }
+
+    /// `own` is the folder of the run's manifests.
+    pub fn site(&self, own: &str) -> Site {
+        let (root, folder) = (self.resolved_root(), self.resolved_folder_around(own));
+        let entries = |path: &Path| fs::read_dir(path).into_iter().flatten().flatten();
+        let is_folder = |entry: fs::DirEntry| entry.file_type().is_ok_and(|it| it.is_dir());
+        let nearest = folder.ancestors().find(|it| it.exists());
+        Site {
+            is_bare: nearest.is_some_and(|it| it != root && !entries(it).any(is_folder)),
+            // An archiver makes `own` before any file, so that is looked for last.
+            is_borrowed: !folder.starts_with(&root)
+                && entries(&folder).next().is_some()
+                && !self.root.join(own).exists(),
+            missing_mount: missing_mount(&folder, FSTAB.as_ref()),
+            mount: mount_around(&folder),
+            folder,
+            root,
+        }
+    }
+
+    pub fn is_linked_in(&self, own: &str, key: &str) -> io::Result<bool> {
+        let real = self.root.join(key).canonicalize()?;
+        Ok(!real.starts_with(self.resolved_root())
+            && !real.starts_with(self.resolved_folder_around(own)))
+    }
+
+    fn resolved_folder_around(&self, key: &str) -> PathBuf {
+        mount_table::resolve(self.root.join(key).parent().unwrap_or(&self.root))
     }
 
     pub fn resolved_root(&self) -> PathBuf {
@@ -228,12 +258,16 @@ fn is_mounted(folder: &Path) -> io::Result<bool> {
 /// A mount point around `path` that `fstab` lists, and on which nothing is mounted.
 pub fn missing_mount(path: &Path, fstab: &Path) -> Option<PathBuf> {
     let path = mount_table::resolve(path);
-    let innermost = |table: &Path| {
-        let points = mount_table::rows(table).into_iter().filter_map(|row| row.into_iter().nth(1));
-        points.filter(|it| path.starts_with(it)).max()
-    };
-    let mounted = innermost("/proc/self/mounts".as_ref()).unwrap_or_else(|| "/".into());
-    innermost(fstab).filter(|listed| !mounted.starts_with(listed))
+    innermost_point(&path, fstab).filter(|listed| !mount_around(&path).starts_with(listed))
+}
+
+fn mount_around(path: &Path) -> PathBuf {
+    innermost_point(path, "/proc/self/mounts".as_ref()).unwrap_or_else(|| "/".into())
+}
+
+fn innermost_point(path: &Path, table: &Path) -> Option<PathBuf> {
+    let points = mount_table::rows(table).into_iter().filter_map(|row| row.into_iter().nth(1));
+    points.filter(|it| path.starts_with(it)).max()
 }
 
 /// Takes the lock, unless another has it.

@@ -87,3 +87,25 @@ fn archive_gives_up_on_a_place_that_hangs() {
         assert!(matches!(waiting.0.wait().unwrap().code(), Some(4..=6)));
     }
 }
+
+#[test]
+fn a_linked_folder_may_hold_an_archive_but_lends_it_no_file() {
+    let lab = &with_chunks(&["mx/1/0", "mx/2/0", "mx/3/0", "mx/4/sub/0"]);
+    let (linked, volume) = (lab.dir().join("tape/mx"), lab.dir().join("volume"));
+    lab.run("archive mx/1 tape").ok();
+    fs::rename(&linked, &volume).unwrap();
+    symlink(&volume, &linked).unwrap();
+    run_all(lab, &["evict mx/1 --yes", "archived verify mx/1 tape", "archive mx/2 tape"]);
+    run_all(lab, &["archive mx/2 tape", "evict mx/2 --yes", "archive mx/1 moved"]);
+
+    let scratch = lab.dir().join("scratch");
+    fs::create_dir_all(volume.join("3")).unwrap();
+    fs::write(volume.join("3/0"), "mx/3/0").unwrap();
+    fs::create_dir_all(volume.join("4/.chunkcast-archive")).unwrap();
+    fs::create_dir(&scratch).unwrap();
+    fs::write(scratch.join("0"), "mx/4/sub/0").unwrap();
+    symlink(&scratch, volume.join("4/sub")).unwrap();
+    for run in ["mx/3", "mx/3", "mx/4", "mx/4"] {
+        lab.run(&format!("archive {run} tape")).fails(4, "symbolic link");
+    }
+}

@@ -194,9 +194,7 @@ fn a_chunk_that_returns_after_its_runs_eviction_is_read() {
     assert_eq!(lab.run("runs --json").ok().json()[0]["evicted_chunks"], 200);
 }
 
-// Known issue: the log does not know the size of a run within an evicted one.
 #[test]
-#[should_panic(expected = "a retired run is counted")]
 fn a_run_that_is_retired_within_an_evicted_one_is_no_longer_counted() {
     let lab = &with_chunks(&["p/a/0", "p/b/0"]);
     run_all(lab, &["archive p tape", "evict p --yes", "retire p/a --yes"]);

@@ -27,6 +27,7 @@ mod real_machines;
 mod recovery;
 mod revoked_admins;
 mod revoking;
+mod run_counts;
 mod runs;
 #[path = "../saved/mod.rs"]
 mod saved;

@@ -314,7 +314,7 @@ impl VoterCore {
             {
                 Refusal::Denied
             }
-            Request::Retirements { .. } => Refusal::Denied,
+            Request::Retirements { .. } if role != Role::Admin => Refusal::Denied,
             Request::Scrub => return self.inspector.on_request(asker, net),
             Request::Recovery(request) => return self.on_recovery_request(asker, request, net),
             Request::FollowWhenNew { prefix, from } => {
@@ -347,6 +347,7 @@ impl VoterCore {
             | Request::RunState(_)
             | Request::EvictedRun { .. }
             | Request::ArchivedRun { .. }
+            | Request::Retirements { .. }
             | Request::Damaged { .. }
             | Request::Follow { .. }
             | Request::Drain { .. }

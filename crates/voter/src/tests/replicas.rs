@@ -43,8 +43,15 @@ impl Trial {
 
     fn advance(&mut self, run: Run) {
         let (place, manifest, serial) = ("/tape".into(), Digest([7; 32]), self.serial);
-        let archive =
-            Archived { run: run.clone(), place, manifest, chunks: 600, bytes: 3000, serial };
+        let archive = Archived {
+            run: run.clone(),
+            place,
+            mount: None,
+            manifest,
+            chunks: 600,
+            bytes: 3000,
+            serial,
+        };
         let target = match self.rng.random_range(0..4) {
             0 => Retirable::Step(RunStep::Seal(run.clone()).into()),
             1 => Retirable::Step(RunStep::Archive(archive).into()),

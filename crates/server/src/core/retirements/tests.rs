@@ -16,8 +16,15 @@ fn evict(marks: &[Founding], log: Founding) -> (Vec<Chunk>, u64) {
     let mut disk =
         BTreeMap::from_iter(marks.iter().enumerate().map(|(n, it)| (chunk(n), mark(it))));
     let (run, place) = ("run".parse().unwrap(), "/tape".into());
-    let archived =
-        Archived { run, place, manifest: Digest([7; 32]), chunks: 1, bytes: 0, serial: 1 };
+    let archived = Archived {
+        run,
+        place,
+        mount: None,
+        manifest: Digest([7; 32]),
+        chunks: 1,
+        bytes: 0,
+        serial: 1,
+    };
     let comparison = Comparison { log, retirements: 0, chunks: 1, bytes: 0 };
     let target = Retirable::Step(RunStep::EvictAsCompared(archived, comparison).into());
 

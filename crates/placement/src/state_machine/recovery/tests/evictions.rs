@@ -14,8 +14,15 @@ fn eviction(log: &Log) -> Command {
         chunks: held.chunks,
         bytes: held.bytes,
     };
-    let archived =
-        Archived { run, place, manifest: Digest([7; 32]), chunks: 9, bytes: 9, serial: 1 };
+    let archived = Archived {
+        run,
+        place,
+        mount: None,
+        manifest: Digest([7; 32]),
+        chunks: 9,
+        bytes: 9,
+        serial: 1,
+    };
     order(Retirable::Step(RunStep::EvictAsCompared(archived, comparison).into()))
 }
 

@@ -70,8 +70,15 @@ fn withheld_bytes_take_nothing_of_a_quota_until_they_are_adopted() {
 fn an_eviction_spares_copies_only_on_a_server_that_may_have_a_lost_logs() {
     let mut log = Log::successor(0..SERVERS);
     let (run, place) = (Run::new("run").unwrap(), "/tape".into());
-    let archived =
-        Archived { run, place, manifest: Digest([7; 32]), chunks: 1, bytes: 1, serial: 1 };
+    let archived = Archived {
+        run,
+        place,
+        mount: None,
+        manifest: Digest([7; 32]),
+        chunks: 1,
+        bytes: 1,
+        serial: 1,
+    };
     let eviction = Retirable::Step(RunStep::Evict(archived).into());
     log.apply(Command::Inherit(SimulatedAdmin.retire(ClusterId(1), eviction)));
     log.apply(Command::Unexplained { server: ServerId(1), copies: 1 });

@@ -15,7 +15,15 @@ fn step(step: RunStep) -> Command {
 
 fn archived(run: &Run, chunks: usize, serial: u32) -> Archived {
     let (run, place, chunks) = (run.clone(), format!("/tape/{serial}"), chunks as u64);
-    Archived { run, place, manifest: Digest([7; 32]), chunks, bytes: 9 * chunks, serial }
+    Archived {
+        run,
+        place,
+        mount: None,
+        manifest: Digest([7; 32]),
+        chunks,
+        bytes: 9 * chunks,
+        serial,
+    }
 }
 
 fn followed(voter: &Voter) -> Vec<ChunkId> {

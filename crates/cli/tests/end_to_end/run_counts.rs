@@ -1,0 +1,47 @@
+//! `runs` adds up to what a listing has, whatever was retired within evicted runs.
+
+use std::fs;
+
+use chunkcast_console::block_on;
+use serde_json::{Value, json};
+
+use crate::archives_replaced::{run_all, with_chunks};
+use crate::lab::Lab;
+use crate::series::connect;
+
+/// Each run with its evicted chunks and bytes, by the command and by the library.
+fn evicted(lab: &Lab, within: &str) -> Value {
+    let listed = lab.run(format!("runs --json {within}").trim()).ok().json();
+    let row = |it: &Value| json!([it["run"], it["evicted_chunks"], it["evicted_bytes"]]);
+    let printed = Value::from_iter(listed.as_array().unwrap().iter().map(row));
+    let page = block_on(connect(lab).runs(within.parse().ok(), None)).unwrap();
+    let rows = page.runs.iter();
+    let rows = rows.map(|it| json!([it.run.to_string(), it.evicted_chunks, it.evicted_bytes]));
+    assert_eq!(Value::from_iter(rows), printed);
+    printed
+}
+
+#[test]
+fn retired_runs_are_counted_in_no_run_around_them() {
+    let ids =
+        ["o/p/a/0", "o/p/b/0", "o/p/b/1", "o/p/c/d/0", "o/p/c/e/0", "o/q/a/0", "o/r/0", "s/0"];
+    let lab = &with_chunks(&ids);
+    for run in ["o/p", "o/q", "o/r", "s"] {
+        lab.run(&format!("archive {run} tape")).ok();
+    }
+    run_all(lab, &["retire o/p/a --yes", "evict o/p --yes", "evict o/q --yes", "evict o/r --yes"]);
+    run_all(lab, &["evict s --yes", "retire o/p/c/d --yes", "retire o/q/a --yes"]);
+    assert_eq!(evicted(lab, ""), json!([["o", 4, 28], ["s", 1, 3]]));
+    assert_eq!(evicted(lab, "o"), json!([["o/p", 3, 23], ["o/r", 1, 5]]));
+    assert_eq!(evicted(lab, "o/p"), json!([["o/p/b", 2, 14], ["o/p/c", 1, 9]]));
+    for (run, chunks) in [("o", 4), ("o/p/b", 2)] {
+        assert_eq!(lab.run(&format!("seal {run} --json")).ok().json()["chunks"], chunks);
+    }
+
+    fs::remove_dir_all(lab.dir().join("tape")).unwrap();
+    let listed = lab.run("runs --json").exits(4).json();
+    let counts = [0, 1].map(|it| listed[it]["evicted_chunks"].as_u64());
+    assert_eq!(counts, [None, Some(1)]);
+    run_all(lab, &["seal o", "retire o/p --yes", "retire o/q --yes"]);
+    assert_eq!(evicted(lab, ""), json!([["o", 1, 5], ["s", 1, 3]]));
+}
