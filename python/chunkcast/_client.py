@@ -224,7 +224,10 @@ class Client:
             warnings.warn(words, RuntimeWarning, stacklevel=2)
 
     def runs(self, within: str | None = None) -> builtins.list[Run]:
-        """The runs directly within a run, or the outermost ones. Large runs take no longer."""
+        """The runs directly within a run, or the outermost ones. Large runs take no longer.
+
+        An evicted run in which another is retired is counted from its archive.
+        """
         return [Run(*fields) for fields in self._open().runs(within or None)]
 
     @overload

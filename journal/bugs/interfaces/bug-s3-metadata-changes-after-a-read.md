@@ -10,6 +10,6 @@ Suspected from reading the code, and then shown on real processes.
 Letting the first draft win is simpler, but gives an acknowledged upload the metadata of one that was refused.
 
 **Cost.** An upload makes about six more lookups for each of metadata, tags and attributes that it has. Each revision leaves two more hidden chunks. A key that cannot write gets 503 while a challenge is open, which lasts if two uploads died at that point, until a writer reads or repeats it.
-After 256 failed uploads of the same bytes to one key, each with other metadata, that key gets 503 for those bytes. Earlier objects read as before.
+After 256 failed uploads of the same bytes to one key, each with other metadata, that key gets 503 for those bytes. An upload that another overtakes may get that one's metadata, even if that one then fails. Earlier objects read as before.
 
 **Test.** `test_a_reader_sees_one_set_of_metadata_while_uploads_race`, `test_a_lock_keeps_its_metadata_when_its_bytes_are_uploaded_again` and `test_an_object_never_shows_the_metadata_of_refused_uploads` in `python/tests/test_s3_side_chunks.py`.

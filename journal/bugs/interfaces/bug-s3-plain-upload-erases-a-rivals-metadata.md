@@ -10,7 +10,7 @@ The plain upload took the rival's draft for [a failed upload's](bug-s3-acknowled
 
 ## Fix
 
-It writes a denial under a name of its own, which hides only the draft. The rival's final chunk still counts.
+It writes an empty [revision](bug-s3-metadata-changes-after-a-read.md), which hides only the draft. The rival's final chunk still counts.
 
 ## Test
 
