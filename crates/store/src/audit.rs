@@ -37,7 +37,7 @@ pub fn audit(disk: &dyn Disk) -> Result<Audit, OpenError> {
     let index = Index::open(disk.table(index::TABLE, INDEX_MEMORY_BYTES)?)?;
     let tail = Tail::read(disk, index.head().next_page)?;
     index.replay(&tail)?;
-    let saved = SavedLogBinding::load(disk)?.identity.unwrap_or(index.head().identity);
+    let saved = SavedLogBinding::load(disk)?.overrule(index.head().identity);
     let identity = if tail.lost.is_empty() { saved } else { Identity::default() };
     let mut audit = Audit { server: Some(label.server), identity, ..Audit::default() };
 

@@ -187,6 +187,6 @@ pub struct Recovered {
     pub undecided: Vec<Chunk>,
     /// Those of them that were served to a reader.
     pub served: Vec<Chunk>,
-    /// The file system is read-only. The store serves its copies, and every change fails.
+    /// The file system is read-only, or too full for a start. The store serves its copies, and every change fails.
     pub read_only: bool,
 }

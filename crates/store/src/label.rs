@@ -108,7 +108,10 @@ pub(crate) fn replace(disk: &dyn Disk, name: &str, content: &[u8]) -> io::Result
 /// length has changed, the second half is of no use until the file is next replaced.
 fn overwrite(disk: &dyn Disk, name: &str, content: &[u8]) -> io::Result<bool> {
     let mut bytes = seal(content);
-    let length = read(disk, name)?.map_or(0, |old| old.len());
+    let length = match disk.open_read_only(name, Access::Buffered) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => 0,
+        file => file?.size()? as usize,
+    };
     if !(bytes.len() / 2..=SECTOR_BYTES).contains(&length) {
         return Ok(false);
     }

@@ -11,6 +11,7 @@ use chunkcast_disk::{Access, Disk, is_damage};
 use chunkcast_wire::{ArchivePage, ArchivedRetirement, Digest, Founding, Retirement, codec};
 use serde::{Deserialize, Serialize};
 
+use crate::segments::TRIES_OF_A_SECTOR;
 use crate::{Identity, label};
 
 const LOG_BINDING_FILE: &str = "standing";
@@ -46,12 +47,18 @@ pub(crate) struct SavedLogBinding {
     pub journal_pages: u64,
     /// One for which the journal had no page, since this file needs no room. It overrules the journal's.
     pub identity: Option<Identity>,
+    /// The file could not be made out, and has not been replaced since.
+    #[serde(skip)]
+    is_damaged: bool,
 }
 
 impl SavedLogBinding {
     pub fn load(disk: &dyn Disk) -> io::Result<SavedLogBinding> {
-        let Some(file) = label::read(disk, LOG_BINDING_FILE)? else {
-            return Ok(Default::default());
+        let read = || label::read(disk, LOG_BINDING_FILE);
+        let file = match (1..TRIES_OF_A_SECTOR).fold(read(), |it, _| it.or_else(|_| read())) {
+            Ok(None) => return Ok(Default::default()),
+            Err(error) if is_damage(&error) => Vec::new(),
+            file => file?.unwrap_or_default(),
         };
         let saved = match label::unseal(&file) {
             Some([VERSION, content @ ..]) => codec::decode(content).ok(),
@@ -63,8 +70,17 @@ impl SavedLogBinding {
         Ok(saved.unwrap_or_else(|| {
             // The server falls back on the founding in its saved map, and fetches the rest again.
             tracing::error!("the file `{LOG_BINDING_FILE}` is damaged, and will be written anew");
-            SavedLogBinding::default()
+            SavedLogBinding { is_damaged: true, ..Default::default() }
         }))
+    }
+
+    /// The identity that counts, given the journal's. A damaged file may have overruled that, so the
+    /// disk gives up its incarnation, and the next save says so.
+    pub fn overrule(&mut self, journaled: Identity) -> Identity {
+        if self.is_damaged {
+            self.identity = Some(Identity { incarnation: 0, ..journaled });
+        }
+        self.identity.unwrap_or(journaled)
     }
 
     /// Appends those of `retirements`, numbered from `first`, that the archive lacks, unless that
@@ -99,7 +115,7 @@ impl SavedLogBinding {
             next.archive_bytes += records.len() as u64;
             next.archive_checksum = crc32c::crc32c_append(self.archive_checksum, &records);
         }
-        next.log_binding = log_binding;
+        (next.log_binding, next.is_damaged) = (log_binding, false);
         let mut content = vec![VERSION];
         codec::encode_into(&next, &mut content);
         label::replace(disk, LOG_BINDING_FILE, &content)?;
@@ -142,7 +158,7 @@ impl SavedLogBinding {
 
     /// If it fails, nothing has changed.
     pub fn set_identity(&mut self, disk: &dyn Disk, identity: Option<Identity>) -> io::Result<()> {
-        if identity != self.identity {
+        if identity != self.identity || self.is_damaged {
             let mut next = SavedLogBinding { identity, ..*self };
             next.save(disk, self.log_binding, 0, &[])?;
             *self = next;

@@ -12,8 +12,8 @@ Found by an independent attempt to break the fixes of the store and the log. A s
 
 A walk passes over the runs that the store was told to retire.
 
-Still open: an index that is rebuilt takes such records back by their headers, and they are reported as rot once. No fix has been tried.
+An index that was rebuilt took such records back by their headers. It now leaves out a record whose own blocks are all zeros, unless it matches its digest. That costs a rebuild one more small read for each record of over a block.
 
 ## Test
 
-`a_walk_passes_over_the_copies_of_a_retirement_that_was_refused`, and `scripts/repro/punched-copies-are-reported-as-rot`. `scripts/repro/rebuilt-index-reports-punched-copies` is expected to fail.
+`a_walk_passes_over_the_copies_of_a_retirement_that_was_refused`, and `scripts/repro/punched-copies-are-reported-as-rot`. For a rebuild, `a_rebuilt_index_leaves_out_punched_copies_but_not_dark_frames_or_rot` and `scripts/repro/rebuilt-index-reports-punched-copies`.

@@ -5,6 +5,7 @@
 //! A retired run's rows are not removed one by one. Recycling its segments hides them, and a later
 //! checkpoint clears their whole range of keys.
 
+mod empty_table;
 mod layer;
 mod receipts;
 mod rows;
@@ -18,6 +19,7 @@ use std::sync::{Arc, Mutex};
 use chunkcast_disk::{Changes, KeyRange, Table, prefix_range};
 use chunkcast_wire::{Chunk, ChunkId, LogPosition, Run, codec};
 
+pub(crate) use self::empty_table::EmptyTable;
 use self::layer::{Changed, Layer};
 use self::receipts::{ReceiptLayer, Vouchers};
 pub(crate) use self::rows::Head;

@@ -20,7 +20,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use chunkcast_disk::{Access, Aligned, Disk, File};
+use chunkcast_disk::{Access, Aligned, BLOCK_BYTES, Disk, File};
 use chunkcast_wire::{Chunk, Subtrees};
 
 pub(crate) use self::allocator::FileState;
@@ -61,6 +61,11 @@ pub(crate) fn list(disk: &dyn Disk) -> io::Result<Vec<u32>> {
 fn blocks_of(extents: &[Extent]) -> Range<u64> {
     let (Some(first), Some(last)) = (extents.first(), extents.last()) else { return 0..0 };
     first.payload().start / BLOCK * BLOCK..last.payload().end.next_multiple_of(BLOCK)
+}
+
+/// The blocks that hold nothing but a record's payload.
+fn own_blocks(extent: Extent) -> Range<u64> {
+    extent.payload().start.next_multiple_of(BLOCK)..extent.payload().end / BLOCK * BLOCK
 }
 
 /// The payloads of records that lie close together, unchecked, with one read.
@@ -383,12 +388,27 @@ impl Segments {
 
     /// Gives back the blocks that hold only this record's payload. Its header stays, for scans.
     pub fn punch_out(&self, extent: Extent) -> io::Result<()> {
-        let (payload, file) = (extent.payload(), extent.segment.file);
-        let blocks = payload.start.next_multiple_of(BLOCK)..payload.end / BLOCK * BLOCK;
+        let (blocks, file) = (own_blocks(extent), extent.segment.file);
         if blocks.is_empty() || self.real_size(file)? < blocks.end {
             return Ok(());
         }
         self.disk.open(&file_name(file), Access::Direct)?.punch_hole(blocks)
+    }
+
+    /// Whether the record is as [`Segments::punch_out`] leaves it. One that cannot be read is not.
+    pub fn is_punched_out(&self, chunk: &Chunk, extent: Extent) -> bool {
+        let blocks = own_blocks(extent);
+        let are_zeros = |start: u64, end: u64| {
+            let mut bytes = self.buffers.take((end - start) as usize);
+            let read =
+                self.reader(extent.segment.file).and_then(|it| it.read_at(start, &mut bytes));
+            read.is_ok() && bytes.chunks(BLOCK_BYTES).all(|block| block == [0; BLOCK_BYTES])
+        };
+        // One block tells for nearly all.
+        !blocks.is_empty()
+            && are_zeros(blocks.start, blocks.start + BLOCK)
+            && are_zeros(blocks.start, blocks.end)
+            && self.read(extent).is_ok_and(|bytes| !chunk.matches(&bytes))
     }
 
     pub fn read(&self, extent: Extent) -> io::Result<Bytes> {

@@ -7,10 +7,10 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
-use chunkcast_disk::{Disk, Table, is_damage, is_shortage};
+use chunkcast_disk::{Disk, Table, is_damage, is_full, is_shortage};
 
 use super::{Change, LongJob, Store, reindex};
-use crate::index::{self, Index, Occupancy};
+use crate::index::{self, EmptyTable, Index, Occupancy};
 use crate::journal::{self, Journal, Tail};
 use crate::label::{self, Label, MAP_FILE, SCRUB_CURSOR_FILE, SERVED_FILE};
 use crate::log_binding::SavedLogBinding;
@@ -26,11 +26,13 @@ struct Loaded {
 
 impl Store {
     /// Opens the store in a folder, founding it if there is none. A full disk can be opened, and so
-    /// can a read-only one.
+    /// can a read-only one. One that lacks the room to mend itself is taken for read-only.
     pub fn open(disk: Arc<dyn Disk>, config: StoreConfig) -> Result<(Store, Recovered), OpenError> {
         let _job = LongJob(&config.pulse);
         match Store::open_writable(disk.clone(), config.clone()) {
-            Err(OpenError::Io(error)) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => {
+            Err(OpenError::Io(error))
+                if error.kind() == io::ErrorKind::ReadOnlyFilesystem || is_full(&error) =>
+            {
                 Store::open_read_only(disk, config.clone(), error)
             }
             Ok(store) => store.report(),
@@ -57,11 +59,12 @@ impl Store {
                 label.save(&*disk)?;
             }
         }
-        let Some(Loaded { store, tail, checkpointed }) = Store::load_if_sound(&disk, &config)?
+        let table = || disk.table(index::TABLE, config.index_memory_bytes);
+        let Some(Loaded { store, tail, checkpointed }) =
+            Store::load_if_sound(&disk, &config, table)?
         else {
             reindex::begin(&*disk)?;
-            let table = disk.table(index::TABLE, config.index_memory_bytes)?;
-            let Loaded { store, tail, .. } = Store::load(disk, config, table)?;
+            let Loaded { store, tail, .. } = Store::load(disk.clone(), config.clone(), table()?)?;
             store.forget_lost_retirements(&tail)?;
             store.reindex().map_err(to_io)?;
             return Ok(store);
@@ -78,6 +81,7 @@ impl Store {
     fn load_if_sound(
         disk: &Arc<dyn Disk>,
         config: &StoreConfig,
+        open_table: impl Fn() -> io::Result<Arc<dyn Table>>,
     ) -> Result<Option<Loaded>, OpenError> {
         let damaged = |cause: &dyn Display| {
             tracing::error!(%cause, "rebuilding the index; all copies will be claimed anew");
@@ -86,7 +90,7 @@ impl Store {
         if reindex::is_unfinished(&**disk)? {
             return damaged(&"the last attempt was cut short");
         }
-        let table = match disk.table(index::TABLE, config.index_memory_bytes) {
+        let table = match open_table() {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => return damaged(&error),
             table => table?,
         };
@@ -109,8 +113,18 @@ impl Store {
     ) -> Result<(Store, Recovered), OpenError> {
         let Some(label) = Label::load(&*disk)? else { return Err(error.into()) };
         label.check(&config)?;
-        let table = disk.table_read_only(index::TABLE, config.index_memory_bytes)?;
-        let store = Store::load(disk, config, table)?.store;
+        let table = || disk.table_read_only(index::TABLE, config.index_memory_bytes);
+        let store = match Store::load_if_sound(&disk, &config, table) {
+            Ok(Some(loaded)) => loaded.store,
+            Err(OpenError::Io(error)) if is_shortage(&error) => return Err(error.into()),
+            // The segments alone say where the copies are.
+            Ok(None) | Err(_) => {
+                let index = Index::open(Arc::new(EmptyTable))?;
+                let store = Store::assemble(disk, config, index, Tail::default())?.store;
+                store.reindex_in_memory().map_err(to_io)?;
+                store
+            }
+        };
         store.fail(error);
         let (store, recovered) = store.report()?;
         Ok((store, Recovered { read_only: true, ..recovered }))
@@ -122,16 +136,23 @@ impl Store {
         config: StoreConfig,
         table: Arc<dyn Table>,
     ) -> Result<Loaded, OpenError> {
-        let meter = Meter::default();
         let index = Index::open(table)?;
         let tail = Tail::read(&*disk, index.head().next_page)?;
+        Store::assemble(disk, config, index, tail)
+    }
+
+    fn assemble(
+        disk: Arc<dyn Disk>,
+        config: StoreConfig,
+        index: Index,
+        tail: Tail,
+    ) -> Result<Loaded, OpenError> {
+        let meter = Meter::default();
         let journal = Mutex::new(Journal::after(disk.clone(), meter.clone(), &tail));
         let checkpointed = index.occupancies();
         index.replay(&tail)?;
-        let log_binding = SavedLogBinding::load(&*disk)?;
-        if let Some(identity) = log_binding.identity {
-            index.set_identity(identity);
-        }
+        let mut log_binding = SavedLogBinding::load(&*disk)?;
+        index.set_identity(log_binding.overrule(index.head().identity));
         index.outdate_retirements();
         let unused_file = index.head().unused_file;
         let segments = Segments::open(disk.clone(), config.clone(), meter.clone(), unused_file)?;
@@ -222,7 +243,7 @@ impl Store {
         saved.log_binding.swept = 0;
         match saved.save(&*self.disk, saved.log_binding, 0, &[]) {
             // The server saves it with the first page of retirements.
-            Err(error) if chunkcast_disk::is_full(&error) => Ok(()),
+            Err(error) if is_full(&error) => Ok(()),
             result => result,
         }
     }
@@ -249,6 +270,7 @@ impl Store {
 fn to_io(failure: Failure) -> io::Error {
     match failure {
         Failure::Shortage => io::Error::new(io::ErrorKind::OutOfMemory, failure),
+        Failure::Full => io::Error::new(io::ErrorKind::StorageFull, failure),
         _ => io::Error::other(failure),
     }
 }

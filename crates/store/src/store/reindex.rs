@@ -8,6 +8,7 @@ use std::io;
 
 use chunkcast_disk::{Access, Disk};
 
+use super::batch::Batch;
 use super::{Change, Store};
 use crate::log_binding::SavedLogBinding;
 use crate::segments::{Pin, Scanned, file_name};
@@ -17,6 +18,8 @@ use crate::{BLOCK, Failure, index, journal};
 const MARKER_FILE: &str = "reindexing";
 /// The records of so much of a file share one sync of the journal.
 const STEP_BYTES: u64 = 64 << 20;
+/// They take about a gigabyte.
+const MAX_COPIES_IN_MEMORY: usize = 1 << 22;
 
 pub(super) fn is_unfinished(disk: &dyn Disk) -> io::Result<bool> {
     Ok(disk.list()?.iter().any(|name| name == MARKER_FILE))
@@ -35,17 +38,48 @@ pub(super) fn begin(disk: &dyn Disk) -> io::Result<()> {
 impl Store {
     /// Takes every record of each file's last segment into an empty index. It changes no segment.
     pub(super) fn reindex(&self) -> Result<(), Failure> {
+        let fail = |error| self.fail_unless_full(error);
         for (file, (size, _)) in self.segments.survey() {
-            self.reindex_file(file, size)?;
+            // The last process may have died before its sync.
+            self.disk
+                .open(&file_name(file), Access::Direct)
+                .and_then(|it| it.sync())
+                .map_err(fail)?;
+            self.reindex_file(file, size, |changes| {
+                self.commit_all(changes)?;
+                match self.checkpoint_if_due() {
+                    Ok(_) | Err(Failure::Full) => Ok(()),
+                    Err(failure) => Err(failure),
+                }
+            })?;
         }
-        let finished = self.disk.remove(MARKER_FILE).and_then(|()| self.disk.sync_names());
-        finished.map_err(|error| self.fail(error))
+        self.disk.remove(MARKER_FILE).and_then(|()| self.disk.sync_names()).map_err(fail)
     }
 
-    fn reindex_file(&self, file: u32, size: u64) -> Result<(), Failure> {
+    /// The same with no write at all, for a store that will only serve reads.
+    pub(super) fn reindex_in_memory(&self) -> Result<(), Failure> {
+        for (file, (size, _)) in self.segments.survey() {
+            if self.index.backlog() >= MAX_COPIES_IN_MEMORY {
+                tracing::error!("the disk's other copies are served once it can save its index");
+                break;
+            }
+            self.reindex_file(file, size, |changes| {
+                let mut batch = Batch::new(self, 0, changes.len());
+                changes.iter().try_for_each(|change| batch.add(change))?;
+                self.index.apply(batch.finish(), 0);
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+
+    fn reindex_file(
+        &self,
+        file: u32,
+        size: u64,
+        take: impl Fn(Vec<Change>) -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
         let fail = |error| self.fail(error);
-        // The last process may have died before its sync.
-        self.disk.open(&file_name(file), Access::Direct).and_then(|it| it.sync()).map_err(fail)?;
         let first = self.first_unknown_record(file, size, None, true).map_err(fail)?;
         let Some(first) = first else { return Ok(()) };
         let mut at = first.start;
@@ -53,8 +87,10 @@ impl Store {
             self.config.pulse.beat();
             let Scanned { mut records, next } =
                 self.segments.scan(file, at..at + STEP_BYTES).map_err(fail)?;
-            records.retain(|(_, extent)| {
-                extent.segment == first.segment && extent.end().next_multiple_of(BLOCK) <= size
+            records.retain(|(chunk, extent)| {
+                extent.segment == first.segment
+                    && extent.end().next_multiple_of(BLOCK) <= size
+                    && !self.segments.is_punched_out(chunk, *extent)
             });
             let chosen = self.choose(records, false, &BTreeSet::new())?.into_iter();
             let changes = chosen.map(|(copy, extent)| Change::Stored {
@@ -62,11 +98,8 @@ impl Store {
                 extent,
                 _pin: Pin::default(),
             });
-            self.commit_all(changes.collect())?;
-            match self.checkpoint_if_due() {
-                Ok(_) | Err(Failure::Full) => at = next,
-                Err(failure) => return Err(failure),
-            }
+            take(changes.collect())?;
+            at = next;
         }
         Ok(())
     }

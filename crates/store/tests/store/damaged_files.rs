@@ -278,9 +278,7 @@ fn stopped_with_a_copy() -> (SimDisk, Frame) {
     (disk, frame)
 }
 
-// Known issue: see journal/bugs/storage/bug-unreadable-standing-stops-a-store.md.
 #[test]
-#[should_panic(expected = "a bad sector in `standing` keeps the store shut")]
 fn a_bad_sector_in_the_standing_file_costs_no_copy() {
     let (disk, frame) = stopped_with_a_copy();
     disk.set_bad_sector("standing", 0);
@@ -289,17 +287,74 @@ fn a_bad_sector_in_the_standing_file_costs_no_copy() {
     frame.read(&store).unwrap();
 }
 
-// Known issue: see journal/bugs/storage/bug-full-disk-cannot-rebuild-its-index.md.
 #[test]
-#[should_panic(expected = "a rebuild with no room keeps the store shut")]
+fn an_identity_that_an_unreadable_standing_file_may_overrule_never_counts_again() {
+    let (disk, frame) = stopped_with_a_copy();
+    let (store, _) = open(&disk);
+    disk.set_full(true);
+    // The journal runs out of pages, so the last of these are in `standing`.
+    (2..200).for_each(|n| drop(one(&store, Job::SaveIdentity(identity(n))).unwrap()));
+    disk.kill();
+    disk.revive();
+    disk.set_full(false);
+    let hook = |name: &str| if name == "standing" { Err(Errno::IO.into()) } else { Ok(()) };
+    let (store, recovered) = Store::open(Arc::new(Hooked(disk.clone(), hook)), config()).unwrap();
+    assert!(recovered.identity.incarnation == 0 && (1..199).contains(&recovered.identity.session));
+    let next = Identity { incarnation: 2, ..identity(200) };
+    one(&store, Job::SaveIdentity(next)).unwrap();
+    disk.kill();
+    let (store, recovered) = open(&disk);
+    assert_eq!(recovered.identity, next, "the error has passed");
+    frame.read(&store).unwrap();
+}
+
+#[test]
 fn a_full_disk_serves_its_copies_although_its_index_must_be_rebuilt() {
     let (disk, frame) = stopped_with_a_copy();
     disk.open("reindexing", Access::Buffered).unwrap();
     // Something else takes whatever the old index and journal give back.
     disk.set_capacity(0);
     let opened = Store::open(disk.shared(), config());
-    let (store, _) = opened.expect("a rebuild with no room keeps the store shut");
+    let (store, recovered) = opened.expect("a rebuild with no room keeps the store shut");
     frame.read(&store).unwrap();
+    assert!(recovered.read_only && verify(&store, &frame).is_err(), "it backs no claim");
+}
+
+#[test]
+fn a_read_only_disk_serves_its_copies_whatever_has_happened_to_its_journal() {
+    for was_rebuilding in [false, true] {
+        let (disk, frame) = stopped_with_a_copy();
+        disk.remove(JOURNAL).unwrap();
+        if was_rebuilding {
+            for name in ["reindexing", JOURNAL] {
+                disk.open(name, Access::Buffered).unwrap();
+            }
+        }
+        disk.set_read_only(true);
+        frame.read(&open(&disk).0).unwrap();
+    }
+}
+
+#[test]
+fn a_rebuilt_index_leaves_out_punched_copies_but_not_dark_frames_or_rot() {
+    let disk = SimDisk::new(0);
+    let (store, _) = open(&disk);
+    one(&store, Job::SaveIdentity(identity(1))).unwrap();
+    let bytes = Bytes::from(vec![0; 30_000]);
+    let dark =
+        Frame { chunk: Chunk::of(ChunkId::new("run/dark").unwrap(), &bytes).unwrap(), bytes };
+    let frames = [Frame::new(0, 30_000), Frame::new(1, 30_000), dark];
+    frames.iter().for_each(|frame| drop(one(&store, frame.keep()).unwrap()));
+    disk.kill();
+    disk.revive();
+    // Each record begins on a block, and takes eight.
+    let segment = disk.open(SEGMENT, Access::Direct).unwrap();
+    segment.punch_hole(4096..7 * 4096).unwrap();
+    segment.punch_hole(9 * 4096..10 * 4096).unwrap();
+    disk.remove(JOURNAL).unwrap();
+    let (store, _) = open(&disk);
+    let read = frames.map(|frame| frame.read(&store));
+    assert_eq!(read, [Err(Failure::Missing), Err(Failure::Damaged), Ok(false)]);
 }
 
 #[test]
