@@ -24,6 +24,9 @@ impl ServerCore {
         }
         finished.append(&mut self.disks.finished);
         self.disks.finished = finished;
+        for chunk in self.disks.late_copies.drain(..) {
+            self.copies.want(chunk, Want::Reclaim, &mut self.jobs);
+        }
         if std::mem::take(&mut self.disks.lacks_retirements) {
             self.custody.log_bindings.on_archive_cleared();
         }

@@ -19,8 +19,9 @@ const COMPLAINT_PAUSE: Duration = Duration::from_secs(10);
 
 /// Each disk is a store of its own, and knows nothing of the others.
 ///
-/// A chunk's digest ranks the disks. It is written to the first that has room, and looked for in
-/// the same order, so no table says where it is and the first try nearly always finds it.
+/// A chunk's digest ranks the disks. It is written to the first that has room and has not stalled,
+/// and looked for in the same order, so no table says where it is and the first try nearly always
+/// finds it.
 ///
 /// A broken disk is dropped until the next start, unless it is the last. If it only refuses writes,
 /// reads still fall back on it, because it may have the last copy of a chunk.
@@ -39,12 +40,17 @@ pub struct DiskSet {
     /// Chunks that were written again, or that the walk has met on several disks. Once the log has
     /// named one disk as a holder, and that disk has noted it, the others free theirs.
     duplicates: BTreeSet<Chunk>,
+    /// The writes that a stalled disk still has although another took them over, by their own tags.
+    /// It gets no more until it answers.
+    overtaken: BTreeMap<u64, Chunk>,
     last_tag: u64,
     /// For the shell.
     pub to_run: Vec<(u64, DiskNumber, Job)>,
     /// For the server, with the disk that gave the outcome.
     pub finished: Vec<(u64, DiskNumber, Outcome)>,
     pub dropped: Vec<DiskNumber>,
+    /// What such a disk has stored after all. A claim gets the copy noted or freed.
+    pub late_copies: Vec<Chunk>,
     pub lacks_retirements: bool,
     /// The marks that disks have reached by freeing copies.
     pub freed_marks: Vec<(DiskNumber, Mark)>,
@@ -71,10 +77,12 @@ impl DiskSet {
             postponed: Vec::new(),
             complain_at: Time::ZERO,
             duplicates: BTreeSet::new(),
+            overtaken: BTreeMap::new(),
             last_tag: 0,
             to_run: Vec::new(),
             finished: Vec::new(),
             dropped: Vec::new(),
+            late_copies: Vec::new(),
             lacks_retirements: false,
             freed_marks: Vec::new(),
         }
@@ -135,12 +143,13 @@ impl DiskSet {
             Some(disk) => smallvec::smallvec![disk],
             None => self.disks.keys().copied().collect(),
         };
+        let answers = |disk| !self.disks.get(&disk).is_some_and(DiskHealth::is_stalled);
         match &job {
             Job::Keep { chunk, .. } | Job::WriteAhead { chunk, .. } if only.is_none() => {
-                untried.sort_by_key(|disk| (!self.disks[disk].is_full(), rank(chunk, *disk)));
+                untried.sort_by_key(|&it| (!self.is_disk_full(it), answers(it), rank(chunk, it)));
             }
             Job::Verify(chunk) | Job::Read(chunk) | Job::ReadSlice(chunk, _) => {
-                untried.sort_by_key(|&disk| rank(chunk, disk))
+                untried.sort_by_key(|&disk| (answers(disk), rank(chunk, disk)))
             }
             _ => {}
         }
@@ -166,6 +175,10 @@ impl DiskSet {
 
     pub fn on_done(&mut self, now: Time, own_tag: u64, outcome: Outcome) {
         let Some((disk, tag)) = self.open.remove(own_tag) else { return };
+        if let Some(chunk) = self.overtaken.remove(&own_tag).filter(|_| outcome.is_ok()) {
+            self.on_written_again(&chunk);
+            self.late_copies.push(chunk);
+        }
         match (self.disks.get_mut(&disk), &outcome) {
             (Some(health), Err(Failure::Shortage)) if tag == NO_SERVER_JOB => {
                 health.on_not_measured();
@@ -221,6 +234,29 @@ impl DiskSet {
             self.give_up_jobs_of(disk);
         }
         self.drop_broken();
+        self.overtake_stalled_writes();
+    }
+
+    /// A single chunk that waits for long makes the whole server refuse writes.
+    fn overtake_stalled_writes(&mut self) {
+        let is_stalled = |disk| self.disks.get(&disk).is_some_and(DiskHealth::is_stalled);
+        let stalled = self.open.iter().filter(|(_, (disk, _))| is_stalled(*disk));
+        for (own_tag, (disk, tag)) in Vec::from_iter(stalled.map(|(own_tag, &it)| (own_tag, it))) {
+            let is_ready = |other: &DiskNumber| {
+                self.disks.get(other).is_some_and(|it| !it.is_stalled() && !it.is_full())
+            };
+            if let Some(pending_job) = self.pending_jobs.get_mut(tag)
+                && let Job::Keep { chunk, .. } = &pending_job.job
+                && let Some(place) = pending_job.untried.iter().rposition(is_ready)
+                && let Some(open) = self.open.get_mut(own_tag)
+            {
+                *open = (disk, NO_SERVER_JOB);
+                self.overtaken.insert(own_tag, chunk.clone());
+                pending_job.untried[place..].rotate_left(1);
+                pending_job.awaited -= 1;
+                self.go_on(tag, 1);
+            }
+        }
     }
 
     fn drop_broken(&mut self) {
@@ -236,6 +272,7 @@ impl DiskSet {
 
     fn give_up_jobs_of(&mut self, disk: DiskNumber) {
         let open = self.open.remove_where(|(on, _)| *on == disk).into_iter();
+        self.overtaken.retain(|&own_tag, _| self.open.get(own_tag).is_some());
         let postponed = self.postponed.extract_if(.., |(on, _)| *on == disk);
         for (_, tag) in Vec::from_iter(open.chain(postponed)) {
             self.take_outcome(tag, disk, Err(Failure::Missing));
@@ -365,258 +402,4 @@ fn combine(
 }
 
 #[cfg(test)]
-mod tests {
-    use bytes::Bytes;
-    use chunkcast_store::Copy;
-
-    use super::*;
-    use crate::core::tests::chunk;
-
-    /// Runs one job to its end, and gives the disks that were asked and the outcome.
-    fn run(
-        disk_set: &mut DiskSet,
-        job: Job,
-        disk: impl Fn(DiskNumber) -> Outcome,
-    ) -> (Vec<DiskNumber>, Outcome) {
-        disk_set.submit(1, None, job);
-        let mut asked = Vec::new();
-        while let Some((tag, number, _)) = disk_set.to_run.pop() {
-            asked.push(number);
-            disk_set.on_done(Time::ZERO, tag, disk(number));
-        }
-        let [(_, _, outcome)] = std::mem::take(&mut disk_set.finished).try_into().unwrap();
-        (asked, outcome)
-    }
-
-    fn keep() -> Job {
-        Job::keep(chunk(1), Bytes::new())
-    }
-
-    #[test]
-    fn a_chunk_spills_from_a_full_disk_and_is_found_there() {
-        let mut disk_set = DiskSet::new(0..3);
-        let (home, _) = run(&mut disk_set, keep(), |_| Ok(Done::Saved));
-        let at_home = |failure: Failure| {
-            let home = home[0];
-            move |disk| if disk == home { Err(failure.clone()) } else { Ok(Done::Saved) }
-        };
-        let (written, _) = run(&mut disk_set, keep(), at_home(Failure::Full));
-        let (searched, found) =
-            run(&mut disk_set, Job::Verify(chunk(1)), at_home(Failure::Missing));
-        assert_eq!((written.len(), &searched, found), (2, &written, Ok(Done::Saved)));
-        assert!(!disk_set.is_full());
-    }
-
-    #[test]
-    fn failed_disks_are_dropped_but_for_the_last() {
-        let mut disk_set = DiskSet::new(0..3);
-        let (asked, outcome) = run(&mut disk_set, keep(), |_| Err(Failure::Failed("no".into())));
-        assert_eq!(disk_set.dropped, asked[..2]);
-        assert!(disk_set.is_broken() && matches!(outcome, Err(Failure::Failed(_))));
-    }
-
-    #[test]
-    fn a_read_only_disk_still_serves_reads_but_backs_no_claim() {
-        let mut disk_set = DiskSet::new(0..2);
-        disk_set.on_read_only(1);
-        let only_on_1 = |disk| if disk == 1 { Ok(Done::Saved) } else { Err(Failure::Missing) };
-        let read = run(&mut disk_set, Job::Read(chunk(1)), only_on_1);
-        assert_eq!(read, (vec![0, 1], Ok(Done::Saved)));
-        let verify = run(&mut disk_set, Job::Verify(chunk(1)), only_on_1);
-        assert_eq!(verify, (vec![0], Err(Failure::Missing)));
-    }
-
-    #[test]
-    fn a_failed_disk_that_then_hangs_holds_up_no_read_for_ever() {
-        for job in [Job::Read(chunk(1)), Job::Lookup(chunk(1).id)] {
-            let mut disk_set = DiskSet::new(0..2);
-            disk_set.on_read_only(1);
-            disk_set.submit(1, None, job.clone());
-            for now in (0..=62).map(|second| Time(second * 1_000_000_000)) {
-                while let Some((tag, disk, job)) = disk_set.to_run.pop() {
-                    let outcome = match job {
-                        _ if disk == 1 => continue,
-                        Job::Measure => Ok(Done::Measured(Space::default())),
-                        Job::Lookup(_) => Ok(Done::Found(None)),
-                        _ => Err(Failure::Missing),
-                    };
-                    disk_set.on_done(now, tag, outcome);
-                }
-                assert!(
-                    now > Time(59_000_000_000) || disk_set.finished.is_empty(),
-                    "it may be slow"
-                );
-                disk_set.on_tick(now);
-            }
-            assert!(matches!(disk_set.finished[..], [(1, _, Err(_))]), "{job:?} never ends");
-            assert_eq!((disk_set.readable(), &disk_set.dropped[..]), (1, &[1][..]));
-            disk_set.finished.clear();
-            disk_set.to_run.clear();
-            assert_eq!(run(&mut disk_set, job, |_| Err(Failure::Missing)).0, [0]);
-        }
-    }
-
-    #[test]
-    fn a_lookup_fails_if_a_disk_is_dropped_before_it_has_answered() {
-        for lost in 0..2 {
-            let mut disk_set = DiskSet::new(0..2);
-            disk_set.submit(1, None, Job::Lookup(chunk(1).id));
-            while let Some((tag, disk, _)) = disk_set.to_run.pop() {
-                match disk == lost {
-                    true => disk_set.on_read_only(disk),
-                    false => disk_set.on_done(Time::ZERO, tag, Ok(Done::Found(None))),
-                }
-            }
-            assert!(matches!(disk_set.finished[..], [(1, _, Err(_))]), "{:?}", disk_set.finished);
-        }
-    }
-
-    #[test]
-    fn a_release_fails_if_any_disk_refuses_it() {
-        for full in 0..3 {
-            let disk = |disk| if disk == full { Err(Failure::Full) } else { Ok(Done::Saved) };
-            let (_, outcome) = run(&mut DiskSet::new(0..3), Job::Free(chunk(1)), disk);
-            assert_eq!(outcome, Err(Failure::Full));
-        }
-    }
-
-    #[test]
-    fn a_disk_is_dropped_for_hanging_but_not_because_the_process_was_frozen() {
-        let mut disk_set = DiskSet::new(0..2);
-        disk_set.submit(1, None, keep());
-        let mut dropped_after = |seconds: std::ops::Range<u64>| {
-            seconds.for_each(|at| disk_set.on_tick(Time(at * 1_000_000_000)));
-            disk_set.dropped.len()
-        };
-        assert_eq!([0..1, 600..601, 601..661].map(&mut dropped_after), [0, 0, 1]);
-    }
-
-    #[test]
-    fn a_disk_is_not_hung_while_its_long_job_advances() {
-        let mut disk_set = DiskSet::new(0..2);
-        disk_set.submit(1, Some(1), Job::SaveIdentity(Default::default()));
-        let mut dropped_after = |seconds: std::ops::Range<u64>, measured: Done| {
-            for now in seconds.map(|at| Time(at * 1_000_000_000)) {
-                disk_set.on_tick(now);
-                for (tag, _, job) in std::mem::take(&mut disk_set.to_run) {
-                    if job == Job::Measure {
-                        disk_set.on_done(now, tag, Ok(measured.clone()));
-                    }
-                }
-            }
-            disk_set.dropped.len()
-        };
-        assert_eq!(dropped_after(0..600, Done::Advancing), 0);
-        assert_eq!(dropped_after(600..662, Done::Measured(Space::default())), 1);
-    }
-
-    #[test]
-    fn a_job_that_meets_a_shortage_waits_for_as_long_as_that_lasts() {
-        let mut disk_set = DiskSet::new(0..2);
-        disk_set.submit(1, None, Job::Verify(chunk(1)));
-        for second in 0..=100 {
-            assert_eq!(disk_set.finished, []);
-            let now = Time(second * 1_000_000_000);
-            disk_set.on_tick(now);
-            let outcome = if second < 100 { Err(Failure::Shortage) } else { Ok(Done::Saved) };
-            assert_eq!(disk_set.to_run.len(), 3, "the job, and a measurement of each disk");
-            for (tag, ..) in std::mem::take(&mut disk_set.to_run) {
-                disk_set.on_done(now, tag, outcome.clone());
-            }
-        }
-        assert!(matches!(disk_set.finished[..], [(1, _, Ok(_))]) && disk_set.dropped.is_empty());
-    }
-
-    /// A report to a successor log would otherwise leave out that disk's copies.
-    #[test]
-    fn a_listing_waits_for_the_one_disk_that_meets_a_shortage() {
-        for short in 0..2 {
-            let mut disk_set = DiskSet::new(0..2);
-            disk_set.submit(1, None, Job::Walk { after: None, limit: 9, begins: true });
-            let copy = Ok(Done::Listed(vec![Copy { chunk: chunk(1), noted: None }]));
-            for outcome in [Err(Failure::Shortage), copy.clone()] {
-                assert_eq!(disk_set.finished, []);
-                disk_set.on_tick(Time::ZERO);
-                disk_set.to_run.retain(|(.., job)| *job != Job::Measure);
-                for (tag, disk, _) in std::mem::take(&mut disk_set.to_run) {
-                    let none = Ok(Done::Listed(Vec::new()));
-                    let outcome = if disk == short { outcome.clone() } else { none };
-                    disk_set.on_done(Time::ZERO, tag, outcome);
-                }
-            }
-            assert!(matches!(&disk_set.finished[..], [(1, _, outcome)] if *outcome == copy));
-        }
-    }
-
-    #[test]
-    fn a_disk_that_stays_too_full_for_a_session_is_dropped_if_another_has_room() {
-        let session = Job::SaveIdentity(Default::default());
-        // A retirement holds up nothing, and a dropped disk would hold up a recovery.
-        let retirement = Job::Retire(chunkcast_wire::Run::new("run").unwrap());
-        for (job, free_bytes, dropped) in
-            [(&session, 0, vec![]), (&session, 1 << 30, vec![1]), (&retirement, 1 << 30, vec![])]
-        {
-            let mut disk_set = DiskSet::new(0..2);
-            disk_set.on_tick(Time::ZERO);
-            let space = Space { capacity_bytes: 1 << 30, free_bytes, ..Space::default() };
-            for (tag, ..) in std::mem::take(&mut disk_set.to_run) {
-                disk_set.on_done(Time::ZERO, tag, Ok(Done::Measured(space)));
-            }
-            let mut save_at = |seconds: u32, is_full: bool| {
-                let now = Time::ZERO + seconds * Duration::from_secs(1);
-                // A retirement goes to every disk, and must be repeated if one refuses it.
-                disk_set.submit(1, (!matches!(job, Job::Retire(_))).then_some(1), job.clone());
-                while let Some((tag, disk, _)) = disk_set.to_run.pop() {
-                    let is_refused = is_full && disk == 1;
-                    let outcome = if is_refused { Err(Failure::Full) } else { Ok(Done::Saved) };
-                    disk_set.on_done(now, tag, outcome);
-                }
-                (disk_set.finished.pop().unwrap().2.is_ok(), disk_set.dropped.clone())
-            };
-            assert_eq!(save_at(0, true), (false, vec![]), "a moment's fullness drops no disk");
-            assert_eq!(save_at(1, false), (true, vec![]));
-            assert_eq!(save_at(10, true), (false, vec![]));
-            assert_eq!(save_at(15, true), (false, dropped));
-        }
-    }
-
-    #[test]
-    fn a_chunk_that_lies_on_two_disks_stays_only_on_the_one_that_notes_it() {
-        let mut disk_set = DiskSet::new(0..2);
-        let listed = |disk| {
-            let held = (0..=usize::from(disk)).map(|n| Copy { chunk: chunk(n), noted: None });
-            Ok(Done::Listed(held.collect()))
-        };
-        drop(run(&mut disk_set, Job::Walk { after: None, limit: 9, begins: true }, listed));
-        let mut note_on_1 = |index, outcome: Outcome| {
-            let record = chunkcast_wire::Record::new(chunk(index), crate::core::tests::placement());
-            disk_set.submit(1, Some(1), Job::Note(record));
-            let mut others = Vec::new();
-            while let Some((tag, disk, job)) = disk_set.to_run.pop() {
-                let result = if disk == 1 { outcome.clone() } else { Err(Failure::Full) };
-                others.extend((!matches!(job, Job::Note(_))).then_some((disk, job)));
-                disk_set.on_done(Time::ZERO, tag, result);
-            }
-            assert_eq!(std::mem::take(&mut disk_set.finished), [(1, 1, outcome)]);
-            others
-        };
-        assert_eq!(note_on_1(1, Ok(Done::Saved)), []);
-        assert_eq!(note_on_1(0, Err(Failure::Missing)), []);
-        assert_eq!(note_on_1(0, Ok(Done::Saved)), [(0, Job::Free(chunk(0)))]);
-    }
-
-    #[test]
-    fn listings_merge_without_skipping_a_copy() {
-        let listed = |indices: &[usize]| {
-            Ok(Done::Listed(
-                indices.iter().map(|&n| Copy { chunk: chunk(n), noted: None }).collect(),
-            ))
-        };
-        let job = Job::List { after: None, limit: 3 };
-        let (_, page) = run(&mut DiskSet::new(0..2), job, |disk| match disk {
-            0 => listed(&[1, 2, 7]),
-            _ => listed(&[2, 5, 6]),
-        });
-        assert_eq!(page, listed(&[1, 2, 5]));
-    }
-}
+mod tests;

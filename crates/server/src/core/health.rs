@@ -10,6 +10,8 @@ use chunkcast_wire::{Space, Time};
 const FILL_RATE_WINDOW: Duration = Duration::from_secs(30);
 /// A disk that has neither finished its oldest job in this time, nor advanced, is more than slow.
 pub const HUNG_AFTER: Duration = Duration::from_secs(60);
+/// After this long, its chunks go to the server's other disks.
+const STALLED_AFTER: Duration = Duration::from_secs(2);
 /// A disk that is full for a moment must not be lost until the next start.
 const TOO_FULL_AFTER: Duration = Duration::from_secs(5);
 /// A longer gap between ticks means that the process stood still, which is no fault of the disk's.
@@ -111,6 +113,10 @@ impl DiskHealth {
     /// as long as their server shows life, so the server must fall silent and be fenced.
     pub fn is_broken(&self) -> bool {
         self.failed || self.hung
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.oldest.is_some_and(|(_, waited)| waited >= STALLED_AFTER)
     }
 
     pub fn is_hung(&self) -> bool {
