@@ -21,6 +21,7 @@ use rand::{Rng, SeedableRng};
 use self::admission::Admission;
 use self::line::{BYPASS, FIRST, Line, LineId, Owed, choose_line, lines_to};
 use self::rate::{Rate, WINDOW_BYTES_MIN};
+use self::waste::Progress;
 
 /// Beyond this many streams, each is closed as soon as it is idle. It must exceed the number of
 /// servers, or most reads pay for a handshake and leave a port in TIME-WAIT.
@@ -115,6 +116,7 @@ struct Fetch {
     redials: u32,
     /// Those that were cut short, as another was ahead.
     outrun: Vec<ServerId>,
+    progress: Option<Progress>,
     deadline: Time,
     /// The holders that have the bytes but have not heard of the commit, and so are told of it.
     undecided: Vec<ServerId>,
@@ -210,6 +212,7 @@ impl Fetcher {
             refused,
             redials: 0,
             outrun: Vec::new(),
+            progress: None,
             deadline,
             undecided,
             busy: false,

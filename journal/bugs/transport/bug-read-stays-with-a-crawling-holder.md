@@ -10,7 +10,7 @@ Holders that were cut short for being behind were asked again only if the leader
 
 ## Fix
 
-They are asked again after 1.5 s if the leader will miss the deadline, and else every 6 s (`review_outrun` in crates/links/src/fetcher/waste.rs).
+They are asked again soon if the leader will miss the deadline, and else every 6 s [while there is time to spare](bug-second-chances-spoil-a-slow-read.md) (`review_outrun` in crates/links/src/fetcher/waste.rs).
 
 ## Test
 

@@ -356,3 +356,56 @@ fn a_slow_reply_that_is_long_past_does_not_keep_a_read_with_a_frozen_holder() {
     asked(&mut fetcher, ms(10_000), net).unwrap();
     assert!(asked(&mut fetcher, ms(10_050), net).is_some());
 }
+
+/// Reads 5 MB over a link that its streams share equally, and gives the millisecond in which that ends.
+/// `pace` gives the bytes per millisecond of the link and of a stream, which it knows by its place
+/// among all that were asked. For 100 ms a closed stream's bytes are still on the link.
+fn read_over_a_link(timeout_ms: u64, pace: impl Fn(u64, usize) -> (usize, usize)) -> Option<u64> {
+    const SIZE: usize = 5_000_000;
+    let (mut fetcher, net) = (started_on(SIZE as u32), &mut NetOut::default());
+    fetcher.fetches.get_mut(&7).unwrap().deadline = ms(timeout_ms);
+    let (mut replies, mut closed_at) = (Vec::new(), BTreeMap::new());
+    for now in (0..timeout_ms).step_by(10) {
+        fetcher.poll(ms(now), &map_of(6), net);
+        for (stream, op) in net.stream_ops.drain(..) {
+            match op {
+                StreamOp::Send(Message::Request { number, .. }) => {
+                    replies.push((stream, number, 0))
+                }
+                StreamOp::Close => drop(closed_at.insert(stream, now)),
+                _ => {}
+            }
+        }
+        let is_sending = |stream| closed_at.get(&stream).is_none_or(|at| now < at + 100);
+        let sharing = replies.iter().filter(|it| is_sending(it.0)).count().max(1);
+        for (place, (stream, number, arrived)) in replies.iter_mut().enumerate() {
+            let (link, own) = pace(now, place);
+            let bytes = 10 * own.min(link / sharing);
+            fetcher.on_arriving(ms(now), *stream, bytes);
+            *arrived += bytes;
+            if *arrived >= SIZE && !closed_at.contains_key(stream) {
+                fetcher.on_stream(ms(now), *stream, reply(*number, Reply::Bytes("frame".into())));
+                return fetcher.next_fetched().unwrap().bytes.map(|_| now);
+            }
+        }
+    }
+    None
+}
+
+#[test]
+fn a_read_that_needs_nearly_all_its_time_has_the_link_to_itself() {
+    // The bytes alone take 20 s.
+    assert!(read_over_a_link(21_500, |_, _| (250, usize::MAX)).is_some());
+}
+
+#[test]
+fn a_holder_that_was_ahead_and_will_miss_the_deadline_is_left_for_one_that_it_outran() {
+    for (slows_at, crawl) in [(3000, 20), (3000, 160), (15_000, 20), (19_000, 5)] {
+        let pace = |now, place| match now < slows_at {
+            true => (250, usize::MAX),
+            false => (100_000, if place == 0 { crawl } else { usize::MAX }),
+        };
+        let ended_at = read_over_a_link(25_000, pace);
+        assert!(ended_at.is_some_and(|at| at < slows_at + 5000), "{slows_at} {crawl} {ended_at:?}");
+    }
+}
