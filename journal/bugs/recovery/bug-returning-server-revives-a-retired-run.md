@@ -1,11 +1,16 @@
-# Lost servers that return bring a retired run back (open)
+# Lost servers that returned brought a retired run back
 
 Found by an independent test of recovery and archives.
 
-**How it shows.** A run is evicted and then retired, and only servers that `recover --lost` gives up know of it. When they return, `get` gives the retired bytes. If the archive was deleted, listings around the run exit 4, while `status` says `healthy`.
+**How it showed.** A run was evicted and then retired, and only servers that `recover --lost` gave up knew of it. When they returned, `get` gave the retired bytes. If the archive was deleted, listings around the run exited 4, while `status` said `healthy`.
 
-**Cause.** `on_archive_page` in `crates/voter/src/node/recovery.rs` [inherits such a server's eviction](bug-returning-servers-eviction-is-void.md), but voids its later retirement.
+**Cause.** `on_archive_page` in `crates/voter/src/node/recovery.rs` [inherited such a server's eviction](bug-returning-servers-eviction-is-void.md), but voided its later retirement.
 
-**No fix has been tried.** The retirement could be taken too if the log has no chunk of the run. But it must not [take a later run of that name](bug-old-retirement-takes-a-later-evicted-run.md) that was evicted.
+**Fix.** The retirement is inherited too, if the log has nothing of the run but that same eviction. So it cannot [take a later run of that name](bug-old-retirement-takes-a-later-evicted-run.md).
 
-**Test.** `scripts/repro/returning-server-revives-a-retired-run` is expected to fail.
+**What is left.** The retirement is still void in two cases, and the run must be retired again.
+
+- An earlier successor was told of a loss. A later run of that name may then lie on servers that are away, and the retirement would delete it.
+- The server hands over the two orders in different pages. The log does not record whose eviction it has inherited.
+
+**Test.** `scripts/repro/returning-server-revives-a-retired-run`.

@@ -20,7 +20,8 @@ impl StateMachine {
         self.opening.as_ref().is_none_or(|it| !it.lost.is_empty() || !it.lost_disks.is_empty())
     }
 
-    pub(super) fn follows_losses(&self) -> bool {
+    /// Whether an earlier successor was told of a loss.
+    pub fn follows_losses(&self) -> bool {
         let first = self.map().losses.first_declared_in;
         self.successor_that_remembers().is_some_and(|it| (1..it.recoveries).contains(&first))
     }

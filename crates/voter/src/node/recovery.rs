@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use chunkcast_placement::{Command, Records};
+use chunkcast_placement::{Command, Milestone, Records};
 use chunkcast_wire::{
     Chunk, ChunkId, Location, Message, NetOut, Receipt, RecoveryReply, RecoveryRequest,
     RecoveryStage, RecoveryStep, Refusal, Reply, Request, Retirement, Run, RunStage, ServerId,
@@ -89,6 +89,16 @@ impl VoterCore {
         if state_machine.session(server).0 == 0 {
             return asker.reply(Reply::Refused(Refusal::Unavailable), net);
         }
+        let is_eviction = |it: &Retirement| it.target.stage() == RunStage::Evicted;
+        let is_unused = |it: &Retirement| records.totals(&it.target).is_ok_and(|it| it.is_empty());
+        // The log has nothing of these runs but this server's own eviction, so it takes their retirements
+        // too. After an earlier loss, a later run of that name may lie on servers that are away.
+        let is_logged = |it: &Retirement| {
+            records.milestone(it.target.name()).is_ok_and(|own| own == Some(Milestone::of(it)))
+        };
+        let evictions = page.iter().filter(|it| is_eviction(it) && !state_machine.follows_losses());
+        let evictions = evictions.filter(|it| is_logged(it) || is_unused(it));
+        let same_runs = BTreeSet::from_iter(evictions.map(|it| it.target.name().to_owned()));
         page.retain(|it| !matches!(records.has_reached(it), Ok(true)));
         // One server's word cannot show that an admin gave an order before being dismissed.
         let (verifier, restrictions) = (&self.config.verifier, &self.proposer.restrictions);
@@ -96,7 +106,6 @@ impl VoterCore {
             verifier.verify(it) && !restrictions.dismisses(&it.certificate, verifier)
         });
         // An eviction is the only record of its run's chunks, so the report waits until it can be judged.
-        let is_eviction = |it: &Retirement| it.target.stage() == RunStage::Evicted;
         let must_wait = if state_machine.inherits_from(server) {
             let is_forgotten = |it: &Retirement| {
                 let mark = Retirement::unsigned(it.target.mark_of_forgetting());
@@ -108,8 +117,8 @@ impl VoterCore {
             let has_eviction = page.iter().any(is_eviction);
             // These names have been free. An order that is passed on with no signature is overtaken.
             let is_void = |it: &mut Retirement| match it.target.stage() {
-                RunStage::Evicted => !records.totals(&it.target).is_ok_and(|it| it.is_empty()),
-                stage => stage == RunStage::Retired,
+                RunStage::Evicted => !is_unused(it),
+                stage => stage == RunStage::Retired && !same_runs.contains(it.target.name()),
             };
             let void = Vec::from_iter(page.extract_if(.., is_void).chain(unverified));
             page.extend(void.into_iter().map(|it| Retirement::unsigned(it.target)));
