@@ -255,7 +255,8 @@ impl Recover {
                 names(&keyed)
             ));
         }
-        report::adopt(&client, &status, &self.adopt)?;
+        let follows_a_loss = census.map.losses.first_declared_in > 0 || !self.lost.is_empty();
+        report::adopt(&client, &status, &self.adopt, follows_a_loss)?;
         report::print(&client, &status, &inherited, &census.orders.lost_quotas(&client)?, json)
             .map(ControlFlow::Break)
     }

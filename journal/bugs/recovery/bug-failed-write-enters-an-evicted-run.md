@@ -1,11 +1,13 @@
-# A failed write enters an evicted run (open)
+# A failed write entered an evicted run
 
 Found by an independent check of a record of clients' calls.
 
 **How it showed.** Puts of new IDs into an evicted run failed while the log was lost. `recover` named none of them, but `recover --adopt` added them to the run and its archive.
 
-**Cause.** By reading, `is_spared` in crates/server/src/core/copies.rs keeps unmarked copies of an evicted run too, and `--adopt` takes those for chunks that have returned.
+**Cause.** Servers keep unmarked copies of an evicted run, and `--adopt` took those for chunks that had returned, though no server had been away.
 
-**Fix.** Open. No fix has been tried.
+**Fix.** If no server or disk was ever declared lost, an archive has every committed chunk of its run. So `--adopt` then adds no unmarked copy (`crates/cli/src/recover/returned.rs`). The servers keep those until `discard`.
 
-**Test.** `scripts/repro/failed-write-enters-an-evicted-run` is expected to fail.
+**What is left.** After a loss, such a copy may be the last of a committed chunk, so `--adopt` still adds it. `recover` does not name it beforehand.
+
+**Test.** `scripts/repro/failed-write-enters-an-evicted-run`.

@@ -41,7 +41,12 @@ fn ids(records: Vec<Record>) -> Vec<ChunkId> {
 }
 
 /// Adopts the withheld chunks with these prefixes, if the log is open.
-pub fn adopt(client: &Client, status: &ClusterStatus, prefixes: &[String]) -> Result<()> {
+pub fn adopt(
+    client: &Client,
+    status: &ClusterStatus,
+    prefixes: &[String],
+    follows_a_loss: bool,
+) -> Result<()> {
     for prefix in prefixes.iter().filter(|_| unfinished_recovery(&status.custody).is_none()) {
         let withheld = ids(find(client, prefix, is_withheld)?);
         for page in withheld.chunks(MAX_STEP_IDS) {
@@ -50,7 +55,7 @@ pub fn adopt(client: &Client, status: &ClusterStatus, prefixes: &[String]) -> Re
         }
         let count = HumanCount(withheld.len() as u64);
         output::note(format_args!("Adopted {count} withheld chunks that begin with {prefix:?}."));
-        super::returned::put_back(client, status, prefix)?;
+        super::returned::put_back(client, status, prefix, follows_a_loss)?;
     }
     Ok(())
 }

@@ -16,14 +16,26 @@ use super::returned_packs::{self, is_given_up};
 use crate::connection::run_tasks;
 use crate::output;
 
-/// Does so for the IDs that start with `prefix`.
-pub fn put_back(client: &Client, status: &ClusterStatus, prefix: &str) -> Result<()> {
+/// Does so for the IDs that start with `prefix`. `follows_a_loss` if a server or a disk may ever have been
+/// declared lost.
+pub fn put_back(
+    client: &Client,
+    status: &ClusterStatus,
+    prefix: &str,
+    follows_a_loss: bool,
+) -> Result<()> {
     let evicted = block_on(client.evicted_archives(prefix))?;
     let links = find(client, prefix, is_given_up)?.into_iter().map(|it| it.chunk.id);
     let names = links.chain(evicted.iter().map(|it| it.run.first_id())).collect();
     let servers = status.servers.iter().filter(|it| it.up).map(|it| it.member.location);
     let mut copies = superseded_packs(client, status, prefix)?;
     copies.extend(kept::under(client, servers, names)?);
+    // With no loss, an archive has every committed chunk of its run. Unmarked copies are failed writes.
+    for archived in evicted.iter().filter(|_| !follows_a_loss) {
+        let from = copies.range_mut(archived.run.first_id()..);
+        from.take_while(|(id, _)| id.as_str().starts_with(archived.run.prefix()))
+            .for_each(|(_, copies)| copies.retain(|it| it.mark.is_some()));
+    }
     let copies = copies.into_iter().filter(|(id, _)| id.as_str().starts_with(prefix));
     let mut returned = Vec::from_iter(copies.filter_map(|(id, it)| agreed(status, id, it)));
     // One that fails must not keep the others out.
