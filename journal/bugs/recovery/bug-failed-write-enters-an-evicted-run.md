@@ -1,4 +1,4 @@
-# A failed write entered an evicted run
+# A failed write entered an evicted run (partly open)
 
 Found by an independent check of a record of clients' calls.
 

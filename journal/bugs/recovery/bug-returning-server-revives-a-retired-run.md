@@ -1,4 +1,4 @@
-# Lost servers that returned brought a retired run back
+# Lost servers that returned brought a retired run back (partly open)
 
 Found by an independent test of recovery and archives.
 
@@ -10,7 +10,7 @@ Found by an independent test of recovery and archives.
 
 **What is left.** The retirement is still void in two cases, and the run must be retired again.
 
-- An earlier successor was told of a loss. A later run of that name may then lie on servers that are away, and the retirement would delete it.
+- An earlier successor was told of a loss, or an earlier release kept no record of that. A later run of that name may then lie on servers that are away, and the retirement would delete it.
 - The server hands over the two orders in different pages. The log does not record whose eviction it has inherited.
 
 **Test.** `scripts/repro/returning-server-revives-a-retired-run`.

@@ -20,8 +20,14 @@ impl StateMachine {
         self.opening.as_ref().is_none_or(|it| !it.lost.is_empty() || !it.lost_disks.is_empty())
     }
 
+    /// Whether an earlier successor may have been told of a loss. Earlier releases kept no record of that.
+    pub fn may_follow_losses(&self) -> bool {
+        let has_predecessor = self.founding().is_some_and(|it| it.recoveries > 1);
+        self.follows_losses() || has_predecessor && self.successor_that_remembers().is_none()
+    }
+
     /// Whether an earlier successor was told of a loss.
-    pub fn follows_losses(&self) -> bool {
+    pub(super) fn follows_losses(&self) -> bool {
         let first = self.map().losses.first_declared_in;
         self.successor_that_remembers().is_some_and(|it| (1..it.recoveries).contains(&first))
     }

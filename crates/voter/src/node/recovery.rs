@@ -96,7 +96,8 @@ impl VoterCore {
         let is_logged = |it: &Retirement| {
             records.milestone(it.target.name()).is_ok_and(|own| own == Some(Milestone::of(it)))
         };
-        let evictions = page.iter().filter(|it| is_eviction(it) && !state_machine.follows_losses());
+        let evictions =
+            page.iter().filter(|it| is_eviction(it) && !state_machine.may_follow_losses());
         let evictions = evictions.filter(|it| is_logged(it) || is_unused(it));
         let same_runs = BTreeSet::from_iter(evictions.map(|it| it.target.name().to_owned()));
         page.retain(|it| !matches!(records.has_reached(it), Ok(true)));
