@@ -46,7 +46,8 @@ pub enum Error {
     #[error("the archive lacks {0}, which the cluster has; archive the run again")]
     Incomplete(chunkcast_client::ChunkId),
     #[error(
-        "the cluster and the archive have other bytes for {0}; `archived get` reads the archive's"
+        "the cluster and the archive have other bytes for {0}. `archived get` reads the archive's. \
+         To keep both, archive the run at another place"
     )]
     Rivals(chunkcast_client::ChunkId),
     #[error("another order for the run came first, and its archive is now at {0}")]

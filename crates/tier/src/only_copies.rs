@@ -52,6 +52,8 @@ pub async fn was_recovered(client: &Client) -> Result<bool, Error> {
 pub struct Surplus {
     retired: Vec<Entry>,
     pub lost: Vec<Entry>,
+    /// Those of the lost for which the cluster has other bytes.
+    rewritten: BTreeSet<ChunkId>,
     /// Why a page of its index was passed over.
     pub unread: Option<chunkcast_archive::Error>,
 }
@@ -59,7 +61,7 @@ pub struct Surplus {
 impl Surplus {
     pub async fn of(client: &Client, run: &Run, archive: &Archive) -> Result<Surplus, Error> {
         let (mut lacked, mut unread, mut records) = (Vec::new(), None, plan::records(client, run));
-        let mut held = records.try_next().await?;
+        let (mut held, mut rewritten) = (records.try_next().await?, BTreeSet::new());
         for page in archive.pages_from(run.prefix()) {
             let entries = match archive.page(page, Source::Any).await {
                 Err(error @ (Missing(_) | Damaged(_))) => {
@@ -75,6 +77,9 @@ impl Surplus {
                 if entry.chunk.id.as_str().starts_with(run.prefix())
                     && held.as_ref().is_none_or(|it| it.chunk != entry.chunk)
                 {
+                    let rival = held.as_ref().map(|it| &it.chunk);
+                    let rival = rival.filter(|it| it.id == entry.chunk.id && it.size > 0);
+                    rewritten.extend(rival.map(|it| it.id.clone()));
                     lacked.push(entry);
                 }
             }
@@ -85,7 +90,7 @@ impl Surplus {
         // Asked after the listing, this names every run that was left out of it.
         let runs = Retired::within(client, run).await?;
         let (retired, lost) = lacked.into_iter().partition(|it| runs.covers(&it.chunk.id));
-        Ok(Surplus { retired, lost, unread })
+        Ok(Surplus { retired, lost, rewritten, unread })
     }
 }
 
@@ -138,9 +143,10 @@ impl OnlyCopies {
         if let Some(recorded) = &state.archive
             && (was_recovered || client.first_retired_run(run.prefix()).await?.is_some())
         {
-            found.take_from_recorded(client, run, recorded).await?;
+            let is_here = recorded.place == store.place().to_string();
+            found.take_from_recorded(client, run, (recorded, is_here)).await?;
             if !was_recovered {
-                found.excuse_unchecked(recorded.place == store.place().to_string())?;
+                found.excuse_unchecked(is_here)?;
             }
         }
         let recorded = state.archive.as_ref().filter(|it| it.place == store.place().to_string());
@@ -189,7 +195,7 @@ impl OnlyCopies {
         &mut self,
         client: &Client,
         run: &Run,
-        recorded: &Archived,
+        (recorded, is_here): (&Archived, bool),
     ) -> Result<(), Error> {
         let Some((archive, surplus)) = self.compare(client, run, recorded).await? else {
             return Ok(());
@@ -205,8 +211,19 @@ impl OnlyCopies {
                 Err(error) => return Err(error),
             }
         }
+        // The cluster's bytes are those that are read. The others stay where they are.
+        if let Some(id) = surplus.rewritten.first() {
+            if is_here {
+                return Err(Error::Rivals(id.clone()));
+            }
+            let (count, place) = (surplus.rewritten.len(), &recorded.place);
+            tracing::warn!(
+                "only the archive at {place} has the former bytes of {count} IDs, such as {id}"
+            );
+        }
         let archive = Arc::new(archive);
-        surplus.lost.into_iter().for_each(|entry| self.add(&archive, entry));
+        let lost = surplus.lost.into_iter().filter(|it| !surplus.rewritten.contains(&it.chunk.id));
+        lost.for_each(|entry| self.add(&archive, entry));
         self.take_retired(&archive, surplus.retired).await
     }
 
@@ -231,7 +248,7 @@ impl OnlyCopies {
             }
             opened => Arc::new(opened?),
         };
-        let Surplus { mut retired, lost, unread } = Surplus::of(client, run, &archive).await?;
+        let Surplus { mut retired, lost, unread, .. } = Surplus::of(client, run, &archive).await?;
         self.unchecked.extend(unread.map(|_| (latest, in_the_way())));
         let is_taken =
             |it: &Entry| self.chunks.get(&it.chunk.id).map(|own| own.1[0].chunk == it.chunk);

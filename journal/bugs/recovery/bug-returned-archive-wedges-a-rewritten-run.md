@@ -1,13 +1,12 @@
-# A run that was written again cannot be archived once lost servers return (open)
+# A run that was written again could not be archived once lost servers returned
 
 Found by an independent test of recovery and archives.
 
-**How it shows.** Only servers that `recover --lost` gives up know of an eviction. The run's IDs take other bytes, and those servers return. `stage` says that the run is archived at the old place, `evict` exits 4, and `archive` exits 7. So the new bytes get no archive, and their space is not freed.
+**How it showed.** Only servers that `recover --lost` gave up knew of an eviction. The run's IDs took other bytes, and those servers returned. `evict` exited 4, and `archive` exited 7. So the new bytes got no archive, and their space was not freed.
 
-Seen once: if a new run with other IDs was archived before they returned, the old archive is dropped, and its chunks stay `not-found` after `evict`.
+**Cause.** The log inherits such a server's archive, since that is [the only record of the chunks that were not written again](bug-returning-servers-eviction-is-void.md). `archive` takes over all that the recorded archive has and the cluster lacks, and refused where the two had other bytes for one ID.
 
-**Cause.** `on_archive_page` in `crates/voter/src/node/recovery.rs` inherits such a server's archive even if the log has chunks of the run.
+**Fix.** At another place, the new archive gets the cluster's bytes, which are the ones that readers get, and the rest of the old one (`crates/tier/src/only_copies.rs`). The old archive stays as it is, and a warning says that only it has the former bytes.
+At the same place `archive` still refuses, and asks for another. `stage` names the old archive until then, and `evict` refuses it.
 
-**No fix has been tried.** To void that archive would drop [the only record of the chunks that were not written again](bug-returning-servers-eviction-is-void.md).
-
-**Test.** `scripts/repro/returned-archive-wedges-a-rewritten-run` is expected to fail.
+**Test.** `scripts/repro/returned-archive-wedges-a-rewritten-run`.
