@@ -41,7 +41,12 @@ pub(crate) async fn prepare(
     if successor.is_some()
         && !crate::list(client, Some(&group.run)).await?.iter().any(|it| is_it(&it.group))
     {
-        first = first_commit_in_a_successor(client, group).await?;
+        first = first_commit_in_a_successor(client, group).await.inspect_err(|_| {
+            tracing::warn!(
+                "`recover` may have lost a group of this name, so it must be dealt the run's earlier \
+                 chunks too, evicted or not; to do without them, name a run that began after the recovery"
+            )
+        })?;
     }
     let GroupReply::Outlook { expel_through, silences, newest_inherited } =
         client.ask_about_group(member.outlook()).await?

@@ -6,6 +6,9 @@ Found by an independent attempt to break the fixes of following and reading.
 
 **Cause.** The fix for [lost groups](bug-recover-loses-a-group.md) cannot tell a new group from one that `recover` lost, and begins both with the run's first adopted chunk.
 
-**Fix.** Open. A lost group may have had the archived chunks yet to deal, and the disks that survive are the same whether or not there was one. So any later start can skip frames, until foundings are noted on the servers' disks.
+**Why it stays.** Take two clusters that differ only in that one had this group, and had dealt it nothing. After the loss of the voters' tables their disks are the same, and so is the worker's request. A start that passes over the archived chunks skips frames in the one, so both must deal them, or wait for the archive.
+Only a note of each founding on the servers' disks would tell them apart. A reader's key may leave none there, and groups that exist have none.
+
+The worker now says why it needs the archive, and that a run which began after the recovery needs none.
 
 **Test.** `scripts/repro/new-group-needs-an-old-archive` is expected to fail.
