@@ -81,7 +81,7 @@ pub fn report(files: &Files, run: &Run, expectation: &Expectation, json: bool) -
     inner.add_names_to(&mut gap_scan)?;
     let mut gaps = gaps_of(&gap_scan);
     gaps.append(&mut inner.gaps);
-    let lost_files::Found { lost, unchecked } = lost_files::find(files.client(), run.prefix())?;
+    let lost_files::Found { lost, unchecked, .. } = lost_files::find(files.client(), run.prefix())?;
     note_retired(files.client(), run.prefix())?;
     unchecked.iter().for_each(|id| output::note(format_args!("{}.", unreadable(id))));
     if let Some(id) = conflict.get() {

@@ -3,6 +3,8 @@
 //! A listing shows a file as long as its manifest has a record. After `recover`, a part may have no
 //! record at all, and then nothing else counts it as missing.
 
+mod remembering;
+
 use std::collections::BTreeSet;
 
 use chunkcast_client::{ChunkId, Client, Error, Located, Record};
@@ -10,6 +12,8 @@ use chunkcast_files::{Files, is_internal, resume_after};
 use chunkcast_wire::{Holder, Member, ServerMap};
 use tokio::task::JoinSet;
 
+use self::remembering::Hole;
+pub use self::remembering::{remember, still_incomplete};
 use crate::connection::run_tasks;
 use crate::output;
 
@@ -21,6 +25,8 @@ pub struct Found {
     pub lost: Vec<ChunkId>,
     /// The manifests or part lists of these are out of reach.
     pub unchecked: Vec<ChunkId>,
+    /// For those of the lost that the log cannot count.
+    pub holes: Vec<Hole>,
 }
 
 /// Goes through the files whose IDs start with `prefix`. It reads no part, only its record.
@@ -38,9 +44,13 @@ pub fn find(client: &Client, prefix: &str) -> Result<Found, Error> {
             after = page.records.last().map(|record| resume_after(&record.chunk.id));
             for record in page.records.into_iter().filter(|it| !is_internal(&it.chunk.id)) {
                 let id = record.chunk.id.clone();
-                match search.is_whole(record).await {
-                    Ok(true) | Err(Error::Retired) => {}
-                    Ok(false) => found.lost.push(id),
+                match search.first_lack(record).await {
+                    Ok(None) | Err(Error::Retired) => {}
+                    Ok(Some(Lack::Copy)) => found.lost.push(id),
+                    Ok(Some(Lack::Record(chunk))) => {
+                        found.holes.push((id.clone(), chunk));
+                        found.lost.push(id)
+                    }
                     Err(Error::Unavailable | Error::Waiting(_)) => found.unchecked.push(id),
                     Err(error) => return Err(error),
                 }
@@ -70,6 +80,12 @@ impl Found {
     }
 }
 
+/// What one of a file's chunks has lost.
+enum Lack {
+    Copy,
+    Record(ChunkId),
+}
+
 struct Search {
     files: Files,
     members: ServerMap<Member>,
@@ -94,27 +110,33 @@ impl Search {
         }
     }
 
-    async fn is_whole(&mut self, record: Record) -> Result<bool, Error> {
+    async fn first_lack(&mut self, record: Record) -> Result<Option<Lack>, Error> {
         if !self.has_copy(&record).await? {
-            return Ok(false);
+            return Ok(Some(Lack::Copy));
         }
         let file = self.files.describe(Located { record, confirmed: true }).await?;
-        Ok(self.are_kept(file.part_list_id()).await?
-            && self.are_kept(self.files.internal_ids(&file).await?).await?)
+        match self.first_lack_among(file.part_list_id()).await? {
+            None => self.first_lack_among(self.files.internal_ids(&file).await?).await,
+            lack => Ok(lack),
+        }
     }
 
-    async fn are_kept(&mut self, ids: impl IntoIterator<Item = ChunkId>) -> Result<bool, Error> {
+    async fn first_lack_among(
+        &mut self,
+        ids: impl IntoIterator<Item = ChunkId>,
+    ) -> Result<Option<Lack>, Error> {
         let (mut ids, mut lookups) = (ids.into_iter(), JoinSet::new());
         loop {
             for id in ids.by_ref().take(LOOKUPS_IN_FLIGHT - lookups.len()) {
                 let client = self.files.client().clone();
-                lookups.spawn(async move { client.locate(id).await });
+                lookups.spawn(async move { (client.locate(id.clone()).await, id) });
             }
-            let Some(located) = lookups.join_next().await else { return Ok(true) };
+            let Some(located) = lookups.join_next().await else { return Ok(None) };
             match located.map_err(|_| Error::Stopped)? {
-                Ok(Located { record, .. }) if self.has_copy(&record).await? => {}
-                Ok(_) | Err(Error::NotFound | Error::Retired) => return Ok(false),
-                Err(error) => return Err(error),
+                (Ok(Located { record, .. }), _) if self.has_copy(&record).await? => {}
+                (Ok(_), _) => return Ok(Some(Lack::Copy)),
+                (Err(Error::NotFound | Error::Retired), id) => return Ok(Some(Lack::Record(id))),
+                (Err(error), _) => return Err(error),
             }
         }
     }

@@ -24,7 +24,7 @@ use self::space::{ClusterSpace, space_json};
 use crate::connection::{Connection, Patience, seconds};
 use crate::doctor::{Probed, ask_for_failed_disks, confirm_servers};
 use crate::examiner::Examiner;
-use crate::{output, quota};
+use crate::{lost_files, output, quota};
 
 /// A larger cluster shows only the servers that stand out, unless asked for all.
 const SERVERS_SHOWN_MAX: usize = 30;
@@ -99,8 +99,28 @@ fn probe(
     deadline: Instant,
 ) -> Probed {
     match health(status, &Probed::default()) {
-        "healthy" => confirm_servers((examiner, client), file, status, deadline),
+        "healthy" => {
+            let mut probed = confirm_servers((examiner, client), file, status, deadline);
+            if status.custody.recovery.is_some() {
+                look_for_incomplete_files(client, &mut probed);
+            }
+            probed
+        }
         _ => ask_for_failed_disks(examiner, status),
+    }
+}
+
+fn look_for_incomplete_files(client: &Client, probed: &mut Probed) {
+    match block_on(lost_files::still_incomplete(client)) {
+        Ok(None) | Err(Error::Denied) => {}
+        Ok(Some(file)) => {
+            probed.has_incomplete_file = true;
+            probed.notes.push(format!(
+                "{file} has lost a part in `recover`, which names all such files if it is run again. \
+                 Put them again, or evict or retire their runs."
+            ));
+        }
+        Err(why) => probed.notes.push(format!("Files may have lost parts in `recover`: {why}")),
     }
 }
 
@@ -134,7 +154,7 @@ fn health(status: &ClusterStatus, probed: &Probed) -> &'static str {
         _ if custody::unfinished_recovery(&status.custody).is_some() => "recovering",
         _ if !status.custody.foreign.is_empty() => "foreign-servers",
         _ if !status.custody.unheard.is_empty() => "founding",
-        [none, _, _] if none > 0 => "chunks-unavailable",
+        [none, _, _] if none > 0 || probed.has_incomplete_file => "chunks-unavailable",
         _ if ClusterSpace::of(status).is_full() => "full",
         _ if status.log_is_full => "voters-full",
         _ if undrained(status).count() < REPLICAS => "degraded",

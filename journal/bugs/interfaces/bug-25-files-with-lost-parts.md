@@ -11,8 +11,8 @@ Both looked only at records. A part whose copies and record are all lost is miss
 ## Fix
 
 `crates/cli/src/lost_files.rs` reads each file's part list, and looks up each part. `recover` prints the files that need a chunk with no record or no
-copy, and names those that it could not check. `ls --missing` calls them `unreadable` and exits 3, also for a small file with no copy. `status` counts
-only chunks that have records, and so [can still say `healthy`](bug-healthy-with-a-lost-part.md).
+copy, and names those that it could not check. `ls --missing` calls them `unreadable` and exits 3, also for a small file with no copy. `status`
+[shows the loss too](bug-healthy-with-a-lost-part.md).
 
 ## Cost
 

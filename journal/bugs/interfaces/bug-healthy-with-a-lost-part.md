@@ -1,22 +1,16 @@
-# `status` says `healthy` while a large file lacks a part (open)
+# `status` said `healthy` while a large file lacked a part (partly open)
 
-## How it can come about
+**How it showed.** `recover` found neither a copy nor a record of a part, and [named the file](bug-25-files-with-lost-parts.md). `get` failed, and `status` said `healthy`.
 
-A manifest is written only after each of its parts is acknowledged, so each part has had a record. A part is a chunk like any other: while it has a record and no copy, `status` says `chunks-unavailable`.
-A record goes in only two ways.
+**Cause.** `status` counted only the chunks that have records.
 
-- **It is retired.** A run takes its files and their parts together. `retire --chunk` [refuses a part that a file needs](bug-37-retire-lists-a-shared-part.md).
-  It cannot know of a file that has no manifest yet, so [that file's upload fails](bug-part-retired-during-its-upload.md). The libraries' `retire_chunk` deletes whatever chunk an admin names, unless it is pinned.
-- **`recover` finds neither a copy nor a voter's table that has it.** That takes the loss of all three holders' disks, and of the voters' too.
+**Fix.** `recover` stores a hidden chunk that names up to 256 such files, each with one chunk that it lacks (`crates/cli/src/lost_files/remembering.rs`). Before `status` says `healthy` in a recovered cluster, it looks those up.
+While one is still held and still lacks its chunk, it says `chunks-unavailable` and names the file. Putting the file again ends that, and so does evicting or retiring its run.
 
-## Why it is not fixed
+Giving the part a record with no copy was weighed. The run could then never be archived, and a lost list of parts has no known size.
 
-`healthy` says that every chunk which the log knows has its three copies, so that the next disk may be taken. That is true here. A small file that is lost in the same way leaves no trace in `status` either.
-The loss is reported where it is found: [`recover` names the file](bug-25-files-with-lost-parts.md), `ls --missing` calls it `unreadable`, and `get` fails.
+**Cost.** In a recovered cluster `status` takes one more request, and up to 512 more for each such loss. Runbooks that wait for `healthy` wait as they do for any chunk with no copy.
 
-To count it, every `status` would have to read every list of parts. It would also never say `healthy` again until the run was retired, which would stop each runbook that waits for that word.
+**Still open.** If just the named chunks come back, `status` says `healthy` although others are missing, until `recover` is run again. A key that is limited to other prefixes cannot see the hidden chunk.
 
-## Test
-
-`a_file_that_has_lost_a_part_is_named_by_recover_and_by_ls_missing` in `crates/cli/tests/end_to_end/files.rs`, and `scripts/repro/recover-hides-files-with-lost-parts`.
-`scripts/repro/healthy-with-a-lost-part` demands another word of `status`, and is expected to fail.
+**Test.** `status_shows_a_file_that_has_lost_a_part_until_it_is_mended_or_gone`, and `scripts/repro/healthy-with-a-lost-part`.

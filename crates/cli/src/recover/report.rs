@@ -98,6 +98,7 @@ pub fn print(
     let [withheld, lost] =
         if can_list { chunks_without_a_copy(client, status)? } else { Default::default() };
     let mut files = if can_list { lost_files::find(client, "")? } else { Default::default() };
+    lost_files::remember(client, &files.holes)?;
     files.lost.retain(|id| lost.binary_search(id).is_err() && withheld.binary_search(id).is_err());
     let names = |servers: &[ServerId]| Vec::from_iter(servers.iter().map(ToString::to_string));
     let (steps, retirements): (Vec<_>, Vec<_>) =
