@@ -28,9 +28,9 @@ pub fn under(
         async move { (at.server, client.kept_copies(at, &prefixes).await) }
     });
     for (server, copies) in answers {
-        for (chunk, mark) in
-            copies.with_context(|| format!("cannot ask {server} for its copies"))?
-        {
+        for (chunk, mark) in copies.with_context(|| {
+            format!("cannot ask {server} for its copies; repeat this, or stop it")
+        })? {
             all.entry(chunk.id.clone()).or_default().push(Kept { server, chunk, mark });
         }
     }

@@ -8,8 +8,9 @@ use chunkcast_client::{Archived, ChunkId, Client, ClusterStatus, Error, Record, 
 use chunkcast_console::block_on;
 use chunkcast_series::Series;
 use chunkcast_tier::Returned;
-use chunkcast_wire::Placement;
+use chunkcast_wire::{Location, Placement, Reply};
 
+use super::census::ask_each;
 use super::kept::{self, Kept};
 use super::report::find;
 use super::returned_packs::{self, is_given_up};
@@ -27,9 +28,9 @@ pub fn put_back(
     let evicted = block_on(client.evicted_archives(prefix))?;
     let links = find(client, prefix, is_given_up)?.into_iter().map(|it| it.chunk.id);
     let names = links.chain(evicted.iter().map(|it| it.run.first_id())).collect();
-    let servers = status.servers.iter().filter(|it| it.up).map(|it| it.member.location);
-    let mut copies = superseded_packs(client, status, prefix)?;
-    copies.extend(kept::under(client, servers, names)?);
+    let (servers, silent) = in_reach(client, status);
+    let mut copies = superseded_packs(client, status, &servers, prefix)?;
+    copies.extend(kept::under(client, servers.into_iter(), names)?);
     // With no loss, an archive has every committed chunk of its run. Unmarked copies are failed writes.
     for archived in evicted.iter().filter(|_| !follows_a_loss) {
         let from = copies.range_mut(archived.run.first_id()..);
@@ -50,17 +51,46 @@ pub fn put_back(
         let put = returned_packs::put_back(client, &pack);
         results.push(put.with_context(|| format!("cannot put {} back", pack.id)));
     }
+    if !silent.is_empty() {
+        results.push(Err(Error::Unavailable).context(format!(
+            "no answer from {}, whose copies the log cannot explain; start them and repeat this, or \
+             name them in --lost",
+            output::list(&silent)
+        )));
+    }
     results.into_iter().collect()
+}
+
+/// The servers to ask, and those that should have been. One that runs is not `up` after a missed heartbeat.
+fn in_reach(client: &Client, status: &ClusterStatus) -> (Vec<Location>, Vec<ServerId>) {
+    let those =
+        |up| status.servers.iter().filter(move |it| it.up == up).map(|it| it.member.location);
+    let lost = status.custody.recovery.as_ref().map_or(&[][..], |it| &it.lost);
+    let missed = those(false)
+        .filter(|at| keeps_unexplained(status, at.server) && !lost.contains(&at.server));
+    let mut servers = Vec::from_iter(those(true));
+    let mut silent = Vec::new();
+    for (at, answer) in ask_each(missed, |at| {
+        let client = client.clone();
+        async move { (at, client.describe(at.server, at.addr).await) }
+    }) {
+        match answer {
+            Ok(Reply::Recovery(_)) => servers.push(at),
+            _ => silent.push(at.server),
+        }
+    }
+    (servers, silent)
 }
 
 /// The last packs of a chain leave no gap when they are lost, so a writer may have given their links to others.
 fn superseded_packs(
     client: &Client,
     status: &ClusterStatus,
+    servers: &[Location],
     prefix: &str,
 ) -> Result<BTreeMap<ChunkId, Vec<Kept>>> {
-    let servers = status.servers.iter().filter(|it| it.up).map(|it| it.member.location);
-    let keepers = Vec::from_iter(servers.filter(|at| keeps_unexplained(status, at.server)));
+    let keepers =
+        Vec::from_iter(servers.iter().copied().filter(|at| keeps_unexplained(status, at.server)));
     if keepers.is_empty() {
         return Ok(BTreeMap::new());
     }
