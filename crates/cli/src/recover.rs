@@ -89,23 +89,33 @@ pub struct Recover {
     timeout: Duration,
 }
 
+/// Why the command takes another census.
+#[derive(PartialEq)]
+enum Again {
+    FounderFailed,
+    /// More servers have started. They may know of evictions, servers and mounts.
+    Latecomers,
+}
+
 impl Recover {
     pub fn run(mut self, connection: &Connection, json: bool) -> Result<()> {
         let mut failed_founders = BTreeSet::new();
-        while self.run_with_one_census(connection, json, &mut failed_founders)?.is_continue() {
+        while let ControlFlow::Continue(why) =
+            self.run_with_one_census(connection, json, &mut failed_founders)?
+        {
             self.force = false;
+            // The admin has not seen the evictions that those may know of.
+            self.forget_evictions &= why != Again::Latecomers;
         }
         Ok(())
     }
 
-    /// Continues if the founder has failed, or more servers have started meanwhile. Those may know of
-    /// evictions, servers and mounts.
     fn run_with_one_census(
         &self,
         connection: &Connection,
         json: bool,
         failed_founders: &mut BTreeSet<ServerId>,
-    ) -> Result<ControlFlow<()>> {
+    ) -> Result<ControlFlow<(), Again>> {
         let seed = connection.file()?.seed_map();
         let mut census = Census::take(&connection.connect(self.timeout)?, seed)?;
         self.lost.iter().for_each(|loss| census.confirm(loss.server));
@@ -142,7 +152,7 @@ impl Recover {
                     output::note(format_args!(
                         "{founder} did not start the new log; trying another"
                     ));
-                    return Ok(ControlFlow::Continue(()));
+                    return Ok(ControlFlow::Continue(Again::FounderFailed));
                 }
                 founded => founded?,
             },
@@ -185,7 +195,9 @@ impl Recover {
             inherited.check_evictions()?;
         }
         // An earlier successor may have opened without such an order, and so freed its name.
-        if stage == Some(RecoveryStage::InheritingRetirements) && founding.recoveries == 1 {
+        if stage == Some(RecoveryStage::InheritingRetirements)
+            && (founding.recoveries == 1 || census.shows_that_no_successor_opened())
+        {
             inherited.recall(&client, &census, outlived)?;
         }
         let listed = BTreeSet::from_iter(status.servers.iter().map(|it| it.member.location.server));
@@ -246,7 +258,7 @@ impl Recover {
             Err(format!("Waiting for {}", output::list(awaited)))
         })?;
         if has_latecomers {
-            return Ok(ControlFlow::Continue(()));
+            return Ok(ControlFlow::Continue(Again::Latecomers));
         }
         if !keyed.is_empty() && status.custody.recovery.iter().any(|it| it.count_is_in_doubt) {
             output::note(format_args!(

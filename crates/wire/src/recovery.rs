@@ -43,6 +43,11 @@ impl Founding {
         u32::from(self.recoveries) << COUNTER_BITS
     }
 
+    /// Whether a log that `recover` founded has given out this generation, session or incarnation.
+    pub fn is_of_a_successor(counter: u32) -> bool {
+        counter >> COUNTER_BITS > 0
+    }
+
     /// Whether a session or an incarnation is well within the range that this log counts in.
     pub fn could_have_counted_to(self, counter: u32) -> bool {
         counter.checked_sub(self.counter_base()).is_some_and(|it| it < 1 << (COUNTER_BITS - 1))
@@ -188,6 +193,8 @@ pub struct DescribedDisk {
     pub site: Option<Site>,
     /// No log has ever admitted it.
     pub is_empty: bool,
+    /// Some log that `recover` founded has.
+    pub has_served_a_successor: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use chunkcast_client::{Client, ClusterStatus, Error, ServerId};
 use chunkcast_wire::{
-    Addr, ClusterMap, DescribedDisk, DiskNumber, Founding, Location, MapUpdate, Member,
+    Addr, ClusterMap, DescribedDisk, DiskNumber, Founding, Location, MapUpdate, Member, REPLICAS,
     RecoveryReply, Reply, ServerSites, Trust,
 };
 use tokio::task::JoinSet;
@@ -225,6 +225,14 @@ impl Census {
         };
         self.founding.recoveries > 0
             && !self.servers.values().any(|it| it.is_usurped || is_signed(it))
+    }
+
+    /// Whether every successor so far has stayed shut. One that took a chunk has admitted its holders.
+    pub fn shows_that_no_successor_opened(&self) -> bool {
+        let mut disks = self.servers.values().flat_map(|it| &it.disks);
+        let witnesses = self.servers.values().filter(|it| it.disks.iter().all(|it| !it.is_empty));
+        !disks.any(|it| it.has_served_a_successor)
+            && self.map.members.len() + self.rumoured.len() < witnesses.count() + REPLICAS
     }
 
     /// The operator has named this server, so it exists or did.

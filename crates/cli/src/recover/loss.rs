@@ -110,8 +110,10 @@ mod tests {
     #[test]
     fn a_lost_server_stands_for_the_disks_that_it_no_longer_offers_too() {
         let had = |server, disks| ServerSites { server, session: 1, by_disk: vec![None; disks] };
-        let (server, offered) =
-            (ServerId(1), [DescribedDisk { number: 0, site: None, is_empty: true }]);
+        let (server, offered) = (
+            ServerId(1),
+            [DescribedDisk { number: 0, is_empty: true, ..DescribedDisk::default() }],
+        );
         let sites = [had(ServerId(0), 3), had(server, 2)];
         assert_eq!(all_disks(server, &offered, &sites), [(server, 0), (server, 1)].into());
         assert_eq!(all_disks(server, &offered, &[]), [(server, 0)].into());

@@ -104,6 +104,9 @@ impl ServerCore {
                     number,
                     site: self.config.sites.get(usize::from(number)).copied().flatten(),
                     is_empty: self.session_manager.mark(number).session == 0,
+                    has_served_a_successor: Founding::is_of_a_successor(
+                        self.session_manager.mark(number).session,
+                    ),
                 };
                 Reply::Recovery(RecoveryReply::Server {
                     map: Box::new(map),
