@@ -25,7 +25,7 @@ Ranking marks by their generations was weighed. But a successor marks the first 
 ## Cost
 
 An outlived server's last copies are read only once all other servers have reported or are declared lost. The table has format 15, and a saved map format 5.
-Rivals that returned under an earlier release keep their marks until the next `recover`, which settles them by its table if it has one.
+Rivals that returned under an earlier release are [settled after the upgrade](bug-upgraded-rivals-change-an-id-at-the-next-recover.md).
 
 ## Test
 

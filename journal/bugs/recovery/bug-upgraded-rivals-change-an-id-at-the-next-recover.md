@@ -1,4 +1,4 @@
-# Rivals that returned under an earlier release can still change an ID (open)
+# Rivals that returned under an earlier release could change an ID (partly open)
 
 Found by an independent attempt to break the fixes for recovery.
 
@@ -6,6 +6,10 @@ Found by an independent attempt to break the fixes for recovery.
 
 **Cause.** A copy is [superseded](bug-frame-changes-its-bytes-at-the-next-recover.md) when it is reported. These were reported to a log that did not do so, and that no longer names their servers as outlived.
 
-**Fix.** Open. No fix has been tried. `recover --force` from a sound table supersedes them, as one run of the script confirmed. `discard` removes them.
+**Fix.** In a successor that an earlier release founded, each server walks its index when it starts, and reports again each copy that still has an earlier log's mark (`crates/server/src/core/renewal.rs`). The log then supersedes the rivals.
 
-**Test.** `scripts/repro/upgraded-rivals-change-an-id-at-the-next-recover` is expected to fail. It needs an earlier release in `CHUNKCAST_OLD_BINARY`.
+**Cost.** In such a cluster every start reads the index once, until the next `recover`.
+
+**Still open.** If every table is lost before those servers have made that walk, nothing on their disks says that the log had refused these copies. An interrupted report leaves the same marks on last copies.
+
+**Test.** `a_copy_with_a_doubted_mark_is_reported_again`, and `scripts/repro/upgraded-rivals-change-an-id-at-the-next-recover`, which needs an earlier release in `CHUNKCAST_OLD_BINARY`.
