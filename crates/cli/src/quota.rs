@@ -13,6 +13,9 @@ use crate::connection::{Connection, Patience};
 use crate::{output, restrictions};
 
 const ASK_THE_LOG_EVERY: Duration = Duration::from_millis(20);
+/// A command that failed may have left the next serial at a server that is cut off. So the first order
+/// only uses that serial up.
+const ORDERS_PER_CHANGE: usize = 2;
 /// A warning is not worth holding up a command for.
 const PATIENCE_FOR_A_WARNING: Duration = Duration::from_millis(250);
 
@@ -65,6 +68,7 @@ impl Command {
         }
         let row = |(it, bytes): (&QuotaUse, u64)| {
             let [used, bytes] = [it.used_bytes, bytes].map(|it| DecimalBytes(it).to_string());
+            let used = if it.is_use_known { used } else { format!("at least {used}") };
             [it.run.prefix().into(), used, bytes, state(it).into()]
         };
         let rows = in_force(&quotas).map(row).collect();
@@ -73,9 +77,6 @@ impl Command {
 }
 
 /// Returns once the log goes by it. The voters take it there from their servers, after `recover` too.
-///
-/// A command that failed may have left the next serial at a server that is cut off. So each first uses
-/// that serial up on the present bound, and only then orders its own.
 fn set(
     connection: &Connection,
     run: &Run,
@@ -83,24 +84,16 @@ fn set(
     timeout: Duration,
 ) -> Result<QuotaUse> {
     let (client, file) = (connection.connect(timeout)?, connection.file()?);
-    let (mut ordered, mut is_final, mut deadline) = (None, false, None);
+    let (mut change, mut deadline) = (Change::to(bytes), None);
     loop {
         let logged = block_on(client.quotas(run.prefix()))?.into_iter().find(|it| it.run == *run);
-        match (logged, ordered) {
-            (Some(logged), Some(ordered)) if is_final && logged.quota == ordered => {
-                return Ok(logged);
-            }
-            (None, None) if bytes.is_none() => {
+        match logged {
+            Some(logged) if change.is_done(logged.quota) => return Ok(logged),
+            None if bytes.is_none() && change.orders == 0 => {
                 return Err(crate::exit::bad_input(format_args!("{run} has never had a quota")));
             }
-            // It may have been overtaken by an order that the log did not have yet.
-            (logged, _) if logged.as_ref().map(|it| it.quota) >= ordered => {
-                let present = logged.map_or(Quota { serial: 0, bytes: None }, |it| it.quota);
-                let is_first_final = !std::mem::replace(&mut is_final, ordered.is_some());
-                let serial = present.serial.saturating_add(1);
-                let bytes = if is_final { bytes } else { present.bytes };
-                deadline.take_if(|_| is_first_final);
-                let quota = *ordered.insert(Quota { serial, bytes });
+            _ if let Some(quota) = change.next_order(logged.as_ref().map(|it| it.quota)) => {
+                deadline.take_if(|_| change.orders <= ORDERS_PER_CHANGE);
                 restrictions::impose(&client, &file, &Restriction::Quota(run.clone(), quota))?;
             }
             _ => std::thread::sleep(ASK_THE_LOG_EVERY),
@@ -108,6 +101,34 @@ fn set(
         if Instant::now() > *deadline.get_or_insert(Instant::now() + timeout) {
             return Err(Error::Unavailable).context("the quota is saved, and not yet in force");
         }
+    }
+}
+
+/// The orders of one command. Each has the command's own bound, since the one that it read may be
+/// gone by the time that it arrives.
+struct Change {
+    bytes: Option<u64>,
+    last: Option<Quota>,
+    orders: usize,
+}
+
+impl Change {
+    fn to(bytes: Option<u64>) -> Change {
+        Change { bytes, last: None, orders: 0 }
+    }
+
+    fn is_done(&self, logged: Quota) -> bool {
+        self.orders >= ORDERS_PER_CHANGE && self.last == Some(logged)
+    }
+
+    /// `None` until the log has the last order, or one that has overtaken it.
+    fn next_order(&mut self, logged: Option<Quota>) -> Option<Quota> {
+        if logged < self.last {
+            return None;
+        }
+        let serial = logged.map_or(0, |it| it.serial).saturating_add(1);
+        self.orders += 1;
+        Some(*self.last.insert(Quota { serial, bytes: self.bytes }))
     }
 }
 
@@ -119,6 +140,7 @@ pub fn in_force(quotas: &[QuotaUse]) -> impl Iterator<Item = (&QuotaUse, u64)> {
 fn state(it: &QuotaUse) -> &'static str {
     match it.quota.bytes {
         Some(bytes) if it.used_bytes >= bytes => "full",
+        _ if !it.is_use_known => "unknown",
         _ if it.is_nearly_full() => "nearly-full",
         _ => "ok",
     }
@@ -167,6 +189,30 @@ fn size(text: &str) -> Result<u64, &'static str> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Takes a command to its end, and returns the bounds that the log went by meanwhile.
+    fn finish(change: &mut Change, log: &mut Option<Quota>) -> Vec<Option<u64>> {
+        let mut bounds = Vec::new();
+        while !log.is_some_and(|it| change.is_done(it)) {
+            *log = Some(change.next_order(*log).unwrap());
+            bounds.extend(log.map(|it| it.bytes));
+        }
+        bounds
+    }
+
+    #[test]
+    fn a_command_that_is_overtaken_brings_no_former_bound_back() {
+        for wanted in [None, Some(5)] {
+            let mut log = Some(Quota { serial: 2, bytes: Some(1000) });
+            let (mut quick, mut slow) = (Change::to(wanted), Change::to(Some(1 << 30)));
+            log = quick.next_order(log);
+            let delayed = slow.next_order(log);
+            assert_eq!(finish(&mut quick, &mut log), [wanted]);
+            log = log.max(delayed);
+            assert_ne!(log.unwrap().bytes, Some(1000));
+            assert_eq!(finish(&mut slow, &mut log), [Some(1 << 30)]);
+        }
+    }
 
     #[test]
     fn sizes_have_decimal_and_binary_units() {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use chunkcast_archive::{Entry, Layout, is_plain};
 use chunkcast_client::{ChunkId, Client, Error, Located, Record, Run};
 use chunkcast_files::{FileInfo, Files, is_undecided};
-use chunkcast_wire::Retirable;
+use chunkcast_wire::{Placement, Retirable, Wait};
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
@@ -185,10 +185,20 @@ fn with_offsets(records: &[Record]) -> impl Iterator<Item = (&Record, u64)> {
 
 /// `None` if the file can never be read. Its chunks are archived all the same.
 async fn parts_of(files: &Files, file: &FileInfo) -> Result<Option<Vec<Record>>, Error> {
-    let Some(parts) = files.listed_parts(file).await? else { return Ok(None) };
+    // An earlier archive answers for what `recover` has lost. That is compared elsewhere.
+    let is_held = file.record.placement != Placement::EVICTED;
+    let is_absent = |error: &Error| match error {
+        Error::Waiting(Wait::Archive) => is_held,
+        error => *error == Error::NotFound,
+    };
+    let parts = match files.listed_parts(file).await {
+        Err(error) if is_absent(&error) => None,
+        parts => parts?,
+    };
+    let Some(parts) = parts else { return Ok(None) };
     let lookups = stream::iter(parts).map(|(id, part)| async move {
         match files.client().locate(id).await {
-            Err(Error::NotFound) => Ok(None),
+            Err(error) if is_absent(&error) => Ok(None),
             located => located.map(|it| {
                 Some(it.record)
                     .filter(|it| (it.chunk.digest, it.chunk.size) == (part.digest, part.size))

@@ -56,6 +56,8 @@ pub struct QuotaUse {
     pub quota: Quota,
     /// Of the run's chunks in the cluster, counting one copy of each.
     pub used_bytes: u64,
+    /// If not, as during `recover`, the run may have more.
+    pub is_use_known: bool,
 }
 
 impl QuotaUse {

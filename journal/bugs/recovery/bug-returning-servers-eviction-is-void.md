@@ -1,4 +1,4 @@
-# An eviction that only lost servers knew was void when they returned
+# An eviction that only lost servers knew was void when they returned (partly open)
 
 Found by an independent test of recovery and archives.
 
@@ -8,6 +8,14 @@ Found by an independent test of recovery and archives.
 
 **Fix.** Such a server's seals and archives are inherited. So is its eviction, if the log has no chunk of the run once the other servers have reported. Otherwise the run counts as archived, and `evict` compares the two and brings the rest back.
 
-**Cost.** A run that was written again meanwhile is sealed when the server returns.
+Meanwhile the rest is read from the archive. A successor sends a reader there for each ID that has no record, if the run's chunks or bytes are not as many as its archive's (`crates/voter/src/queries/reading.rs`). That also serves chunks that `recover` has lost from an archived run.
 
-**Test.** `scripts/repro/returning-servers-eviction-is-void`.
+**Cost.** A run that was written again meanwhile is sealed when the server returns. In a recovered cluster, `not-found` in an archived run that differs from its archive needs that archive, also if the difference is a retired inner run.
+
+**Still open.**
+
+- Listings lack those chunks until `evict`. They cannot wait for it, since `evict` itself compares a listing.
+- The old archive is not inherited if the run was archived anew before the servers returned. The log has one archive for a name.
+- After new keys the orders are void, since a thief may have made them up.
+
+**Test.** `scripts/repro/returning-servers-eviction-is-void`, and `a_chunk_that_only_the_archive_has_is_read_before_the_eviction`.

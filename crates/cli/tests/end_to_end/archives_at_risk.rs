@@ -151,6 +151,36 @@ fn no_new_archive_hides_a_chunk_that_only_an_older_one_has() {
 }
 
 #[test]
+fn a_chunk_that_only_the_archive_has_is_read_before_the_eviction() {
+    let lab = &Lab::up(NINE_SERVERS);
+    let stored = store(lab, (0..200).map(|n| format!("run/{n}")), 100);
+    lab.run("archive run tape").ok();
+    lose(lab, "run/0");
+    stored.iter().step_by(20).for_each(|(id, bytes)| lab.assert_holds(id, bytes));
+    lab.run("get run/never --timeout 60").fails(3, "not-found");
+}
+
+#[test]
+fn adopting_does_not_succeed_without_a_server_that_keeps_returned_copies() {
+    let lab = &Lab::up("--servers 6 --repair-after 600");
+    store(lab, (0..100).map(|n| format!("run/{n}")), 100);
+    lab.kill("server:5");
+    lab.run("recover --force --yes --servers 6 --lost server:5").ok();
+    lab.run("archive run tape --timeout 60").ok();
+    lab.run("evict run --yes --timeout 60").ok();
+    lab.run("dev start . server:5").ok();
+    lab.await_status("it had counted them", |it| it["health"] == "unexplained-copies");
+    lab.kill("server:5");
+    lab.await_status("it is down", |it| it["servers"][5]["up"] == false);
+    eventually("it was missed", || {
+        let adopted = lab.run("recover --yes --adopt run/ --timeout 3");
+        assert_ne!(adopted.code, 0, "the returned server was passed over");
+        adopted.stderr.contains("no answer from server:5")
+    });
+    lab.run("recover --yes --adopt run/ --lost server:5").ok();
+}
+
+#[test]
 fn the_stand_in_for_a_lost_pack_does_not_replace_the_archived_pack() {
     let lab = &Lab::up(NINE_SERVERS);
     let open = || create(&connect(lab), "run", Description::default()).unwrap();

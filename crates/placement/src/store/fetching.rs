@@ -325,6 +325,8 @@ impl RecordStore {
         match self.stage_in_memory(id.as_str()) {
             None | Some(RunStage::Evicted) => false,
             Some(RunStage::Retired) => true,
+            // With no entry, the answer may depend on the archive.
+            Some(RunStage::Archived) => self.entry_in_memory(id).flatten().is_some(),
             Some(_) => self.entry_in_memory(id).is_some(),
         }
     }

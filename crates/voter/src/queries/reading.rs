@@ -8,8 +8,9 @@ use std::io;
 
 use chunkcast_placement::{Knowledge, RecordStore, RecordView, Records, Scope};
 use chunkcast_wire::{
-    Bar, Chunk, ChunkId, MAX_ID_BYTES, MAX_LOOKUP_IDS, MAX_PAGE_RECORDS, MAX_PAGE_RETIREMENTS,
-    RecoveryStage, Refusal, Reply, Request, Run, RunStage, RunState, ServerId,
+    Archived, Bar, Chunk, ChunkId, MAX_ID_BYTES, MAX_LOOKUP_IDS, MAX_PAGE_RECORDS,
+    MAX_PAGE_RETIREMENTS, RecoveryStage, Refusal, Reply, Request, Retirable, Run, RunStage,
+    RunState, ServerId,
 };
 
 use super::Asker;
@@ -53,6 +54,11 @@ impl QueryBatch {
         let mut widen = |scope| applier.records.widen(&mut view, scope);
         for (_, request) in &requests {
             widen(Scope::Find(ids_of(request)));
+            if let Request::Locate(id) = request
+                && knowledge.is_successor()
+            {
+                widen(Scope::RunsAround(id.as_str()));
+            }
             // For `is_retired_prefix`.
             if let Request::List { prefix, .. } | Request::Follow { prefix, .. } = request {
                 widen(Scope::List { prefix, after: None, limit: 0 });
@@ -193,11 +199,16 @@ fn look_up(
         }
         // The table may still have records of a run that the lost log had retired.
         _ if knowledge.recovery_stage == RecoveryStage::InheritingRetirements => unavailable,
-        Request::Locate(id) => locate(knowledge, records, id)?,
+        Request::Locate(id) => match locate(knowledge, records, id)? {
+            Reply::Located(None) if let Some(it) = fuller_archive(knowledge, records, id)? => {
+                Reply::Evicted(Box::new(it))
+            }
+            reply => reply,
+        },
         Request::Quotas { prefix } => {
             // No run's name is longer than an ID.
             let prefix = &prefix[..prefix.floor_char_boundary(MAX_ID_BYTES)];
-            let uses = knowledge.quotas.uses(prefix, records)?;
+            let uses = knowledge.quotas.uses(prefix, knows_every_chunk, records)?;
             *cost += uses.len();
             Reply::Quotas(uses)
         }
@@ -311,6 +322,23 @@ fn locate(knowledge: &Knowledge, records: &RecordStore, id: &ChunkId) -> io::Res
             None => not_found(knowledge.knows_every_chunk_under(id.as_str())),
         },
     })
+}
+
+/// The archive that may have this ID although its run is not evicted, since `recover` has lost the chunk
+/// or the eviction.
+fn fuller_archive(
+    knowledge: &Knowledge,
+    records: &RecordStore,
+    id: &ChunkId,
+) -> io::Result<Option<Archived>> {
+    if !knowledge.is_successor() || records.stage(id.as_str())? != RunStage::Archived {
+        return Ok(None);
+    }
+    let Some(archive) = records.archive_around(id.as_str())? else { return Ok(None) };
+    let now = records.totals(&Retirable::Run(archive.run.clone()))?;
+    let known =
+        (now.chunks.wrapping_add(now.evicted_chunks), now.bytes.wrapping_add(now.evicted_bytes));
+    Ok((known != (archive.chunks, archive.bytes)).then_some(archive))
 }
 
 /// The answer for a name that is retired or evicted.
