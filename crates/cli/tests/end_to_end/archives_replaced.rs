@@ -182,11 +182,14 @@ fn a_chunk_that_returns_after_its_runs_eviction_is_read() {
     lab.run(&format!("recover --yes --servers 9 --lost {} --adopt run/", away.join(","))).ok();
     run_all(lab, &["archive run tape", "evict run --yes --timeout 60"]);
     lab.run(&format!("dev start . {}", away[0])).ok();
-    eventually("it had reported", || lab.run(&format!("scrub {}", away[0])).code == 0);
+    lab.await_status("the log had heard of its copies", |status| {
+        status["custody"]["unexplained_copies"][&away[0]].is_u64()
+    });
     assert_eq!(lab.run("get run/0").code, 0, "a chunk with a copy is not found");
     let bytes = lab.run("get run/0").stdout;
     lab.run("get run/never").fails(3, "not-found");
 
+    eventually("it had reported", || lab.run(&format!("scrub {}", away[0])).code == 0);
     let discard = format!("discard {} --yes", away[0]);
     run_all(lab, &["recover --adopt run/ --timeout 60", &discard, "archived verify run tape"]);
     lab.assert_holds("run/0", &bytes);

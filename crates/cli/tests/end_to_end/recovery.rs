@@ -6,14 +6,17 @@ use std::io::{BufRead, BufReader, Write};
 use std::process::Stdio;
 use std::time::Duration;
 
+use chunkcast_client::{Client, ClusterFile, Options};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
+use rustix::process::Signal;
 use serde_json::Value;
+use tokio::runtime::Builder;
 
 use crate::authority::copies_on;
 use crate::batches::put_together;
-use crate::lab::{Lab, eventually, frame};
+use crate::lab::{Lab, eventually, frame, signal};
 
 const CHUNKS: u64 = 24;
 const SIZE: u32 = 10_000;
@@ -568,13 +571,25 @@ fn a_disk_that_is_only_not_mounted_is_waited_for() {
 /// Returns an ID of which only a rival's copy is left after a recovery.
 fn withhold_an_id(lab: &Lab) -> String {
     let id = chunk_held_by(lab, |holders| beyond_the_voters(holders).is_empty());
-    // A writer sends nothing until it has met a voter, which it does while it waits for its input.
-    let mut put = lab.command(&format!("put {id} - --timeout 5"));
-    let mut put = put.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
-    std::thread::sleep(Duration::from_secs(3));
+    let cluster = ClusterFile::load(lab.dir().join("cluster.toml")).unwrap();
+    let client = Client::connect(&cluster, Options::default()).unwrap();
+    let runtime = Builder::new_current_thread().enable_time().build().unwrap();
+    let name = [id.parse().unwrap()];
+    let is_kept_by = |server: usize| {
+        let at = cluster.servers[server];
+        !runtime.block_on(client.kept_copies(at, &name)).unwrap().is_empty()
+    };
+    eventually("only the holders had a copy", || !(5..8).any(is_kept_by));
+
+    // A writer sends only while it has just heard from a voter, so no command may run in between.
+    let voters = lab.servers().into_iter().take(5).map(|it| it["pid"].as_u64().unwrap() as u32);
+    let voters = Vec::from_iter(voters);
+    runtime.block_on(client.locate(name[0].clone())).unwrap();
+    voters.into_iter().for_each(|pid| signal(pid, Signal::KILL));
+    assert!(runtime.block_on(client.put(name[0].clone(), b"rival".to_vec())).is_err());
+    eventually("a server had stored the rival", || (5..8).any(is_kept_by));
+    drop(client);
     lab.run(&format!("dev fault . wipe {}", names(0..5))).ok();
-    put.stdin.take().unwrap().write_all(b"rival").unwrap();
-    assert!(!put.wait().unwrap().success());
     let recover = format!("recover --yes --timeout 3 {}", declaring(0..5, 8));
     assert_eq!(lab.run(&recover).ok().text(), format!("{id}\n"));
     id

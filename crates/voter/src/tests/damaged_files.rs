@@ -148,8 +148,6 @@ fn each_case(harms: &[Harm], check: impl Fn(&TempDir, LoneVoter, usize, Harm) ->
         for number in 0.. {
             let (folder, mut voter) = LoneVoter::found();
             assert!(voter.passes_a_scrub() && voter.has_every_record());
-            // A file that is still being written counts only for the scrub after this one.
-            voter.core.table().settle();
             if check(&folder, voter, number, harm).is_none() {
                 assert!(number >= 6, "only {number} files");
                 break;
@@ -166,6 +164,8 @@ fn starts_whole(folder: &TempDir) -> bool {
 fn after_a_voters_scrub_either_the_damage_is_known_or_a_restart_reads_everything() {
     each_case(&[Harm::Delete, Harm::Cut, Harm::Flip], |folder, mut voter, number, harm| {
         let file = harm.apply_to_file(folder, number)?;
+        // A file that is still being written is not yet one that a scrub reads.
+        voter.core.table().settle();
         let is_known = !voter.passes_a_scrub();
         drop(voter);
         assert!(is_known || starts_whole(folder), "{file:?} {harm:?}");
@@ -177,6 +177,7 @@ fn after_a_voters_scrub_either_the_damage_is_known_or_a_restart_reads_everything
 fn a_voter_misses_a_file_without_a_scrub() {
     each_case(&[Harm::Delete, Harm::Cut], |folder, mut voter, number, harm| {
         let file = harm.apply_to_file(folder, number)?;
+        voter.core.table().settle();
         voter.run(Out::default());
         let is_known = !voter.passes_for_sound();
         drop(voter);
