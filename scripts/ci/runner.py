@@ -19,7 +19,7 @@ class Load(Enum):
     USUAL = auto()
     # It keeps cores busy and minds no clock, so it gets the time that the others leave.
     BACKGROUND = auto()
-    # It runs real clusters, whose timers a busy machine would upset.
+    # It runs real clusters, whose timers a busy machine would upset. One such runs at a time.
     CLUSTERS = auto()
 
 
@@ -60,9 +60,9 @@ def with_needs(stages: Sequence[Stage], names: Sequence[str]) -> list[Stage]:
 
 
 class Runner:
-    def __init__(self, logs: Path, cluster_stages_at_once: int):
+    def __init__(self, logs: Path):
         self.logs = logs
-        self.cluster_slots = asyncio.Semaphore(cluster_stages_at_once)
+        self.clusters = asyncio.Lock()
         self.tasks: dict[str, asyncio.Task[Count]] = {}
         self.began = time.monotonic()
 
@@ -91,7 +91,7 @@ class Runner:
                 return Count(failed=1)
         for name in self.tasks.keys() & stage.behind:
             await self.tasks[name]
-        async with self.cluster_slots if stage.load is Load.CLUSTERS else contextlib.nullcontext():
+        async with self.clusters if stage.load is Load.CLUSTERS else contextlib.nullcontext():
             start = time.monotonic()
             code = await self.execute(stage)
         log = self.read_log(stage.name)

@@ -22,6 +22,8 @@ NEXTEST = (
     " --failure-output final"
 )
 DENY = "cargo deny --locked check --config .config/deny.toml"
+# A compiler takes every core, and its output holds up the fsyncs of a cluster on the same disk.
+COMPILING = ("release", "wheel", "c-build", "clippy", "product", "doc-tests")
 
 
 def needs_program(name: str) -> str:
@@ -77,7 +79,7 @@ STAGES = [
     Stage("python-lints", "scripts/test-python --step lints", Load.BACKGROUND, needs=("wheel",)),
     Stage(
         "rust-simulated",
-        f"{NEXTEST} -E '{SIMULATED}' -j {max(2, CORES * 3 // 4)}",
+        f"{NEXTEST} -E '{SIMULATED}' -j {max(2, CORES // 2)}",
         Load.BACKGROUND,
         needs=("build",),
     ),
@@ -86,18 +88,21 @@ STAGES = [
         f"{NEXTEST} -E 'not {SIMULATED}' -j {max(2, CORES * 3 // 4)}",
         Load.CLUSTERS,
         needs=("build",),
+        behind=COMPILING,
     ),
     Stage(
         "python",
         'CHUNKCAST_BIN="$TARGET/debug/chunkcast" scripts/test-python --step tests',
         Load.CLUSTERS,
         needs=("build", "wheel"),
+        behind=COMPILING,
     ),
     Stage(
         "c",
         "scripts/test-c --built",
         Load.CLUSTERS,
         needs=("c-build",),
+        behind=COMPILING,
         obstacle=needs_program("cmake") or needs_program("pkg-config"),
     ),
     Stage(
@@ -106,6 +111,7 @@ STAGES = [
         f'scripts/repro/all --ci --jobs {max(3, CORES * 3 // 8)} --logs "$LOGS/repro"',
         Load.CLUSTERS,
         needs=("release", "wheel"),
+        behind=COMPILING,
         obstacle="needs root" if os.geteuid() else "",
     ),
     Stage(
@@ -117,7 +123,7 @@ STAGES = [
         Load.CLUSTERS,
         needs=("release", "wheel"),
         # Its judge allows the cluster only seconds, under a load that fills several cores.
-        behind=("rust-simulated", "doc-tests"),
+        behind=("rust-simulated", *COMPILING),
     ),
 ]
 
@@ -135,7 +141,7 @@ async def main(names: list[str]) -> int:
         VENV=f"{TARGET}/python/venv/bin",
     )
     print(f"Running on {CORES} cores. Each stage writes to a log in {LOGS}.", flush=True)
-    runner = Runner(LOGS, cluster_stages_at_once=max(1, CORES // 6))
+    runner = Runner(LOGS)
     total = await runner.run_all(with_needs(STAGES, names or known))
     if total.failed == 0:
         mark_passed(LOGS)
