@@ -16,7 +16,7 @@ use tokio::runtime::Builder;
 
 use crate::authority::copies_on;
 use crate::batches::put_together;
-use crate::lab::{Lab, eventually, frame, signal};
+use crate::lab::{Lab, eventually, frame, refusal, signal};
 
 const CHUNKS: u64 = 24;
 const SIZE: u32 = 10_000;
@@ -200,9 +200,9 @@ fn old_voters_that_were_only_cut_off_are_shut_out() {
         lab.feed_at("writer:1", "put run/99 -", meanwhile).code == 0
     });
     assert_ne!(lab.feed("put run/99 - --timeout 2", b"other bytes").code, 0);
-    lab.run("get run/99 --timeout 2").exits(4);
-    // A refusal that took longer than this would be `unavailable` or `busy`.
-    lab.feed("put run/98 - --timeout 2", b"frame").fails(5, "no-majority");
+    refusal(4, || lab.run("get run/99 --timeout 2"));
+    // A refusal that always took longer than this would always be `unavailable` or `busy`.
+    refusal(5, || lab.feed("put run/98 - --timeout 2", b"frame")).fails(5, "no-majority");
     assert_names_the_command(lab, &["put run/98 -"], 5, "is being recovered", LOST);
     // The old log still confirms its own placements.
     assert_eq!(lab.run("locate run/00 --json").ok().json()["confirmed"], false);
@@ -345,7 +345,7 @@ fn a_disk_that_does_not_open_is_waited_for_until_it_is_back_or_declared_lost() {
         status["leader"].is_string()
             && status["custody"]["missing_disks"] == Value::from(["server:4/disk:1"])
     });
-    lab.run("get run/never --timeout 2").exits(4);
+    refusal(4, || lab.run("get run/never --timeout 2"));
     lab.run("recover --yes --lost server:4/disk:1").ok();
     lab.run("get run/never").fails(3, "not-found");
     ids.iter().for_each(|id| lab.assert_holds(id, id.as_bytes()));
@@ -433,7 +433,7 @@ fn with_one_old_server_left_the_operator_must_say_how_many_there_are() {
     start_together(lab, 0..5);
     lab.run(&format!("recover --yes --lost {}", names(0..5))).fails(4, "--servers 6");
     lab.run("recover --yes").fails(4, "--servers 6");
-    lab.run("get run/never --timeout 2").exits(4);
+    refusal(4, || lab.run("get run/never --timeout 2"));
     lab.run("recover --servers 9").fails(2, "cluster file");
     lab.run("recover --servers 6").ok();
     lab.run("get run/never").fails(3, "not-found");
@@ -453,7 +453,7 @@ fn the_operator_must_say_so_too_if_recover_was_killed_just_after_founding_the_su
     recover.kill().and_then(|()| recover.wait()).unwrap();
     lab.await_status("the successor runs", |status| status["leader"].is_string());
     lab.run("recover --yes").fails(4, "--servers 6");
-    lab.run("get run/never --timeout 2").exits(4);
+    refusal(4, || lab.run("get run/never --timeout 2"));
     lab.run("recover --yes --servers 6").fails(4, "server:4/disk:0");
     lab.run(&format!("recover --yes {}", declaring(0..5, 6))).ok();
     lab.run("get run/never").fails(3, "not-found");
@@ -611,16 +611,16 @@ fn writes_to_a_withheld_id_fail_no_other_write() {
 fn a_rivals_copy_is_kept_and_unavailable_until_the_operator_adopts_it() {
     let lab = &Lab::up("--servers 8 --repair-after 600");
     let id = withhold_an_id(lab);
-    lab.run(&format!("get {id} --timeout 2")).exits(4);
+    refusal(4, || lab.run(&format!("get {id} --timeout 2")));
     let listed = lab.run(&format!("ls {id} --json")).exits(4).json();
     assert!(listed[0]["unreadable"] == true && listed[0]["size"].is_null(), "{listed}");
 
     lab.run(&format!("dev fault . kill {}", names(5..8))).ok();
     start_together(lab, 5..8);
     lab.put("other/0", b"writes are back");
-    lab.run(&format!("get {id} --timeout 2")).exits(4);
+    refusal(4, || lab.run(&format!("get {id} --timeout 2")));
     lab.run("recover --adopt other/ --timeout 3").ok();
-    lab.run(&format!("get {id} --timeout 2")).exits(4);
+    refusal(4, || lab.run(&format!("get {id} --timeout 2")));
     assert_eq!(lab.run("recover --adopt run/ --timeout 3").ok().text(), "");
     lab.await_status("it has three copies", |status| status["healing"]["short_of_copies"] == 0);
     lab.assert_holds(&id, b"rival");
