@@ -3,15 +3,17 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::net::TcpListener;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::time::Duration;
 
-use chunkcast_client::{Error, Placement};
+use chunkcast_client::{Error, Options, Placement};
 use chunkcast_console::block_on;
 use chunkcast_series::Description;
 
 use crate::authority::copies_on;
-use crate::batches::put_together;
+use crate::batches::put_with;
 use crate::lab::{Lab, eventually, finish, frame, has_program, run};
 use crate::series::{connect, create, put};
 
@@ -35,16 +37,23 @@ fn files_in(folder: &Path) -> Vec<PathBuf> {
     entries.filter(|it| it.file_type().is_file()).map(|it| it.into_path()).collect()
 }
 
+/// A test stores this many when it needs some of them on every server.
+const CHUNKS_ON_EVERY_SERVER: RangeInclusive<usize> = 100..=250;
+
 pub fn store(
     lab: &Lab,
     ids: impl IntoIterator<Item = String>,
     size: u32,
 ) -> Vec<(String, Vec<u8>)> {
     let chunks = Vec::from_iter(ids.into_iter().zip(0..).map(|(id, n)| (id, frame(n, size))));
+    // Chunks that share a transfer share their holders.
+    let share_transfers = !CHUNKS_ON_EVERY_SERVER.contains(&chunks.len());
+    let options =
+        Options { timeout: Duration::from_secs(60), share_transfers, ..Options::default() };
     // A write ends with `busy` when the log stalls for two seconds, however long its timeout.
     let mut left = chunks.clone();
     eventually("the writes were settled", || {
-        let mut errors = put_together(lab, &left, 60).into_iter();
+        let mut errors = put_with(lab, &left, options.clone()).into_iter();
         left.retain(|(id, _)| {
             errors.next().unwrap().inspect(|it| assert!(it.is_transient(), "{id}: {it}")).is_some()
         });

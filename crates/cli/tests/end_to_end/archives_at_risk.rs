@@ -8,7 +8,7 @@ use std::sync::{Arc, RwLock, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use chunkcast_client::{Archived, Run, RunStage, RunStep};
+use chunkcast_client::{Archived, ClusterFile, Run, RunStage, RunStep};
 use chunkcast_console::block_on;
 use chunkcast_series::Description;
 
@@ -29,6 +29,16 @@ pub fn wipe_voters_and(lab: &Lab, others: Vec<String>) -> String {
 
 /// Afterwards the cluster has neither a copy nor a record of the chunk.
 pub fn lose(lab: &Lab, id: &str) {
+    let (client, name) = (connect(lab), [id.parse().unwrap()]);
+    let servers = ClusterFile::load(lab.dir().join("cluster.toml")).unwrap().servers;
+    let has_copy = |&at: &_| {
+        let copies = block_on(client.kept_copies(at, &name));
+        !copies.is_ok_and(|it| it.iter().all(|(chunk, _)| chunk.id != name[0]))
+    };
+    eventually("its spare copies were freed", || {
+        servers.iter().copied().filter(has_copy).count() == 3
+    });
+    drop(client);
     lab.run(&wipe_voters_and(lab, lab.holders(id))).ok();
 }
 

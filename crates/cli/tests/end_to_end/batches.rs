@@ -9,8 +9,11 @@ use crate::lab::{Lab, frame};
 
 /// Makes all the writes at once, through one client.
 pub fn put_together(lab: &Lab, writes: &[(String, Vec<u8>)], seconds: u64) -> Vec<Option<Error>> {
+    put_with(lab, writes, Options { timeout: Duration::from_secs(seconds), ..Options::default() })
+}
+
+pub fn put_with(lab: &Lab, writes: &[(String, Vec<u8>)], options: Options) -> Vec<Option<Error>> {
     let cluster = ClusterFile::load(lab.dir().join("cluster.toml")).unwrap();
-    let options = Options { timeout: Duration::from_secs(seconds), ..Options::default() };
     let client = Client::connect(&cluster, options).unwrap();
     let runtime = Builder::new_current_thread().enable_time().build().unwrap();
     let puts = Vec::from_iter(writes.iter().cloned().map(|(id, bytes)| {
