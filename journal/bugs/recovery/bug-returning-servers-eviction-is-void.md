@@ -18,4 +18,4 @@ Meanwhile the rest is read from the archive. A successor sends a reader there fo
 - The old archive is not inherited if the run was archived anew before the servers returned. The log has one archive for a name.
 - After new keys the orders are void, since a thief may have made them up.
 
-**Test.** `scripts/repro/returning-servers-eviction-is-void`, and `a_chunk_that_only_the_archive_has_is_read_before_the_eviction`.
+**Test.** `scripts/repro/returning-servers-eviction-is-void`, and `a_chunk_that_only_the_archive_has_is_read_before_the_eviction`. `a_chunk_that_only_the_archive_has_is_listed_before_the_eviction` is expected to fail.

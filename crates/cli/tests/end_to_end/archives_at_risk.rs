@@ -170,24 +170,43 @@ fn a_chunk_that_only_the_archive_has_is_read_before_the_eviction() {
     lab.run("get run/never --timeout 60").fails(3, "not-found");
 }
 
+// Known issue: only `evict` brings such chunks back into listings.
+#[test]
+#[should_panic(expected = "a chunk that can be read is not listed")]
+fn a_chunk_that_only_the_archive_has_is_listed_before_the_eviction() {
+    let lab = &Lab::up(NINE_SERVERS);
+    store(lab, (0..200).map(|n| format!("run/{n}")), 100);
+    lab.run("archive run tape").ok();
+    lose(lab, "run/0");
+    let listed = lab.run("ls run/ --timeout 60").ok().text();
+    assert!(listed.lines().any(|it| it == "run/0"), "a chunk that can be read is not listed");
+}
+
 #[test]
 fn adopting_does_not_succeed_without_a_server_that_keeps_returned_copies() {
     let lab = &Lab::up("--servers 6 --repair-after 600");
     store(lab, (0..100).map(|n| format!("run/{n}")), 100);
-    lab.kill("server:5");
-    lab.run("recover --force --yes --servers 6 --lost server:5").ok();
+    let away = &lab.holders("run/0")[0];
+    lab.kill(away);
+    lab.run(&format!("recover --force --yes --servers 6 --lost {away}")).ok();
     lab.run("archive run tape --timeout 60").ok();
     lab.run("evict run --yes --timeout 60").ok();
-    lab.run("dev start . server:5").ok();
+    lab.run(&format!("dev start . {away}")).ok();
     lab.await_status("it had counted them", |it| it["health"] == "unexplained-copies");
-    lab.kill("server:5");
-    lab.await_status("it is down", |it| it["servers"][5]["up"] == false);
+    lab.kill(away);
+    lab.await_status("it is down", |status| {
+        status["servers"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .any(|it| it["name"] == *away && it["up"] == false)
+    });
     eventually("it was missed", || {
         let adopted = lab.run("recover --yes --adopt run/ --timeout 3");
         assert_ne!(adopted.code, 0, "the returned server was passed over");
-        adopted.stderr.contains("no answer from server:5")
+        adopted.stderr.contains(&format!("no answer from {away}"))
     });
-    lab.run("recover --yes --adopt run/ --lost server:5").ok();
+    lab.run(&format!("recover --yes --adopt run/ --lost {away}")).ok();
 }
 
 #[test]
