@@ -101,7 +101,7 @@ fn probe(
     match health(status, &Probed::default()) {
         "healthy" => {
             let mut probed = confirm_servers((examiner, client), file, status, deadline);
-            if status.custody.recovery.is_some() {
+            if status.custody.recovery.is_some() && client.grant().is_none_or(|it| it.covers("")) {
                 look_for_incomplete_files(client, &mut probed);
             }
             probed

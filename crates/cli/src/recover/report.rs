@@ -47,6 +47,8 @@ pub fn adopt(
     prefixes: &[String],
     follows_a_loss: bool,
 ) -> Result<()> {
+    // One that fails must not keep the others out.
+    let mut results = Vec::new();
     for prefix in prefixes.iter().filter(|_| unfinished_recovery(&status.custody).is_none()) {
         let withheld = ids(find(client, prefix, is_withheld)?);
         for page in withheld.chunks(MAX_STEP_IDS) {
@@ -55,9 +57,9 @@ pub fn adopt(
         }
         let count = HumanCount(withheld.len() as u64);
         output::note(format_args!("Adopted {count} withheld chunks that begin with {prefix:?}."));
-        super::returned::put_back(client, status, prefix, follows_a_loss)?;
+        results.push(super::returned::put_back(client, status, prefix, follows_a_loss));
     }
-    Ok(())
+    results.into_iter().collect()
 }
 
 /// An adopted gap of a series is an empty chunk, which needs no copy to be written again.

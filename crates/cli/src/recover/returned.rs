@@ -54,7 +54,7 @@ pub fn put_back(
     if !silent.is_empty() {
         results.push(Err(Error::Unavailable).context(format!(
             "no answer from {}, whose copies the log cannot explain; start them and repeat this, or \
-             name them in --lost",
+             if they are gone for good, name them in --lost",
             output::list(&silent)
         )));
     }
