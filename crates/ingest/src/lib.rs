@@ -47,7 +47,7 @@ pub use self::metrics::Progress;
 use self::series::Tracker;
 use self::spool::Place;
 pub use self::stream::Stream;
-pub use self::verdict::Verdict;
+pub use self::verdict::{Verdict, is_unfinished};
 
 /// What the client must be allowed to hold, so that no message waits inside it for memory.
 pub const CLIENT_MEMORY_BYTES: usize = (LIVE_MEMORY_BYTES + RESEND_MEMORY_BYTES) as usize;

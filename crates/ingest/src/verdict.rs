@@ -108,6 +108,23 @@ pub async fn look(
     Ok(Some(Found { verdict, has_ended }))
 }
 
+/// Whether this run is a series that lacks its `start`, its `end`, or images that were announced.
+pub async fn is_unfinished(files: &Files, run: &Run) -> Result<bool, Error> {
+    let Ok(start) = ChunkId::new(&format!("{}start", run.prefix())) else { return Ok(false) };
+    if !exists(files.client(), start).await? {
+        // A quota may have refused it, and taken smaller messages.
+        let page = files.client().list(&format!("{}0", run.prefix()), None).await?;
+        let is_image = |id: &ChunkId| id.as_str()[run.prefix().len()..].parse::<u64>().is_ok();
+        let image = page.records.into_iter().map(|it| it.chunk.id).find(is_image);
+        let Some(image) = image else { return Ok(false) };
+        return Ok(Header::parse(&files.client().get(image).await?).is_ok());
+    }
+    let found = look(files, run.stem(), &Announced::new(), false).await?;
+    Ok(found.is_some_and(|Found { verdict, has_ended }| {
+        verdict.expected.is_some_and(|expected| !has_ended || verdict.images < expected)
+    }))
+}
+
 /// `None` if the run has left the cluster, and cannot be read here. Waiting may never change that.
 fn unless_freed<T>(outcome: Result<T, Error>) -> Result<Option<T>, Error> {
     match outcome {

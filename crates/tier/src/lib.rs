@@ -14,6 +14,7 @@ mod only_copies;
 mod plan;
 mod policy;
 mod tier;
+mod unfinished;
 
 use chunkcast_client::{ErrorKind, Run};
 

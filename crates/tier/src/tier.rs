@@ -16,6 +16,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use crate::policy::Rule;
+use crate::unfinished::lacks_messages;
 use crate::{Error, Metrics, Policy, Unreadable};
 
 /// For each rule and kind of step, so that an archive that hangs holds up no other.
@@ -73,6 +74,8 @@ pub struct Tier {
     metrics: Arc<Metrics>,
     /// The last survey in which each may have been refusing writes.
     full_quotas: BTreeMap<Run, Instant>,
+    /// The open runs under those, with their counts of chunks, and whether they then lacked messages.
+    examined: BTreeMap<Run, (u64, bool)>,
     /// As of the last survey, oldest first.
     candidates: Vec<Candidate>,
     /// What must yet be evicted for the cluster's fullness, counting each chunk once.
@@ -95,6 +98,7 @@ impl Tier {
             policy,
             metrics,
             full_quotas: BTreeMap::new(),
+            examined: BTreeMap::new(),
             candidates: Vec::new(),
             excess_bytes: 0,
             is_freeing: false,
@@ -160,6 +164,7 @@ impl Tier {
         for QuotaUse { run, .. } in self.client.quotas("").await?.into_iter().filter(may_refuse) {
             self.full_quotas.insert(run, began_at);
         }
+        self.examine_quiet_runs(began_at).await;
         let status = self.client.status().await?;
         // Nor is anything known of a time in which this process was paused.
         let unbroken = self.service.filter(|it| {
@@ -186,6 +191,40 @@ impl Tier {
         Ok(())
     }
 
+    /// Finds out which of the runs that a quota may be holding up have a series that is not whole.
+    async fn examine_quiet_runs(&mut self, now: Instant) {
+        let before = std::mem::take(&mut self.examined);
+        for Candidate { summary: RunSummary { run, chunks, stage, .. }, rule, age } in
+            &self.candidates
+        {
+            let rule = &self.policy.rules[*rule];
+            let [if_whole, if_not] =
+                [false, true].map(|it| self.is_held_up(rule, run, *age, now, it));
+            if *stage != RunStage::Open || if_whole == if_not {
+                continue;
+            }
+            let lacks = match before.get(run) {
+                Some(&(then, lacks)) if then == *chunks => Ok(lacks),
+                _ => lacks_messages(&self.client, run).await,
+            };
+            match lacks {
+                Ok(lacks) => _ = self.examined.insert(run.clone(), (*chunks, lacks)),
+                Err(error) => {
+                    tracing::warn!("{run} stays open, since it may not be whole: {error}")
+                }
+            }
+        }
+    }
+
+    fn is_held_up(&self, rule: &Rule, run: &Run, age: Duration, now: Instant, lacks: bool) -> bool {
+        self.full_quotas.iter().any(|(quota, &full_at)| {
+            let has_had_room_for = now.saturating_duration_since(full_at);
+            overlap(quota, run)
+                && (may_await_quota(rule, age, has_had_room_for)
+                    || lacks && series_may_await_quota(rule, age, has_had_room_for))
+        })
+    }
+
     fn due_step(&self, Candidate { summary, rule, age }: &Candidate) -> Option<Step> {
         let rule = &self.policy.rules[*rule];
         let [youngest, oldest] = [self.candidates.last(), self.candidates.first()]
@@ -193,12 +232,9 @@ impl Tier {
         match summary.stage {
             RunStage::Open => {
                 let Service { since, until, is_full, .. } = self.service?;
-                let may_be_held_up = |(quota, &full_at): (&Run, &Instant)| {
-                    overlap(quota, &summary.run)
-                        && may_await_quota(rule, *age, until.saturating_duration_since(full_at))
-                };
+                let lacks = !is_full && self.examined.get(&summary.run).is_none_or(|it| it.1);
                 (has_ended(rule, *age, until - since, is_full.then_some(youngest..oldest))
-                    && !self.full_quotas.iter().any(may_be_held_up))
+                    && !self.is_held_up(rule, &summary.run, *age, until, lacks))
                 .then_some(Step::Archive)
             }
             RunStage::Sealed => Some(Step::Archive),
@@ -285,6 +321,11 @@ fn may_refuse(QuotaUse { quota, used_bytes, .. }: &QuotaUse) -> bool {
 /// But only an eviction may ever make that room, so the wait is bounded.
 fn may_await_quota(rule: &Rule, age: Duration, has_had_room_for: Duration) -> bool {
     has_had_room_for.max(age / FULL_QUOTA_FACTOR) < rule.archive_after
+}
+
+/// A series that is not whole waits for as long as sealing it would make no room.
+fn series_may_await_quota(rule: &Rule, age: Duration, has_had_room_for: Duration) -> bool {
+    has_had_room_for < rule.archive_after && age < rule.evict_after
 }
 
 /// A run also has no commits while the cluster is down or full, and its writers then hold frames for it.
@@ -440,6 +481,16 @@ mod tests {
         let waits = |age, room_for| may_await_quota(rule, seconds(age), seconds(room_for));
         assert!(waits(299, 0) && !waits(300, 0));
         assert!(waits(200, 99) && !waits(200, 100));
+    }
+
+    #[test]
+    fn a_series_waits_for_its_quota_until_it_is_due_for_eviction() {
+        let policy =
+            "[[rule]]\nruns = '*'\narchive = 'tape'\narchive_after_s = 100\nevict_after_s = 900";
+        let rule = &Policy::parse(policy, "/".as_ref()).unwrap().rules[0];
+        let seconds = Duration::from_secs;
+        let waits = |age, room_for| series_may_await_quota(rule, seconds(age), seconds(room_for));
+        assert!(waits(899, 99) && !waits(900, 0) && !waits(500, 100));
     }
 
     #[test]

@@ -8,6 +8,6 @@ Found by an independent test of recovery and archives.
 
 **Fix.** A full quota holds a run open only until it has been quiet for three times `archive_after_s`.
 
-**Cost.** Such runs are archived that much later, and a series that waits longer is sealed.
+**Cost.** Such runs are archived that much later.
 
 **Test.** `scripts/repro/tier-never-frees-a-full-quota`, and `a_full_quota_holds_a_run_open_but_not_for_ever` in `crates/tier/src/tier.rs`.
