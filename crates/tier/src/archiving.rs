@@ -52,6 +52,17 @@ pub async fn archive(
         OnlyCopies::find(client, &state, (&store, latest)).await?;
     }
     client.seal(run.clone()).await?;
+    // The run is listed through the archives of its evicted runs, whose old places may be gone.
+    for (stage, inner) in archives_within(client, run).await? {
+        if stage == RunStage::Evicted && inner.place != place.to_string() {
+            let state = client.run_state(inner.run.clone()).await?;
+            if state.archive.as_ref() == Some(&inner)
+                && let Some(copy) = whole_copy(&store, &inner).await?
+            {
+                record(client, &state, (&store, &copy), (0, 0)).await?;
+            }
+        }
+    }
     let archived =
         archive_sealed(client, run, &store, unreadable, Vec::new(), progress.clone()).await?;
     for (stage, inner) in archives_within(client, run).await? {
@@ -96,6 +107,17 @@ async fn latest(store: &Store, run: &Run) -> Result<Option<Digest>, Error> {
     }
 }
 
+/// A whole copy of the very same archive needs nothing from the old place.
+async fn whole_copy(store: &Store, old: &Archived) -> Result<Option<Archive>, Error> {
+    if latest(store, &old.run).await? == Some(old.manifest)
+        && let Ok(copy) = Archive::open(store.clone(), &old.run, old.manifest).await
+        && copy.verify().await.is_ok()
+    {
+        return Ok(Some(copy));
+    }
+    Ok(None)
+}
+
 async fn archive_sealed(
     client: &Client,
     run: &Run,
@@ -112,12 +134,9 @@ async fn archive_sealed(
         if is_evicted && old.run != *run {
             return Err(Error::EvictedWithin { run: run.clone(), outer: old.run.clone() });
         }
-        // A whole copy of the very same archive needs nothing from the old place, which may be gone.
         if is_evicted
             && returned.is_empty()
-            && before == Some(old.manifest)
-            && let Ok(copy) = Archive::open(store.clone(), run, old.manifest).await
-            && copy.verify().await.is_ok()
+            && let Some(copy) = whole_copy(store, old).await?
         {
             return record(client, &state, (store, &copy), gained).await;
         }

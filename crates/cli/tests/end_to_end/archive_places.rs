@@ -109,3 +109,12 @@ fn a_linked_folder_may_hold_an_archive_but_lends_it_no_file() {
         lab.run(&format!("archive {run} tape")).fails(4, "symbolic link");
     }
 }
+
+#[test]
+fn an_outer_run_is_archived_beside_a_copy_of_its_evicted_runs_lost_archive() {
+    let lab = &with_chunks(&["p/scan/0", "p/other/0"]);
+    run_all(lab, &["archive p/scan first", "evict p/scan --yes"]);
+    fs::rename(lab.dir().join("first"), lab.dir().join("second")).unwrap();
+    run_all(lab, &["archive p second", "evict p --yes"]);
+    lab.assert_holds("p/scan/0", b"p/scan/0");
+}
