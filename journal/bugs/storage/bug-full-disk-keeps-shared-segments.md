@@ -37,3 +37,4 @@ It does so only if the journal has refused the retirement, or there is no room t
 `a_disk_with_no_page_left_frees_a_segment_that_retired_runs_share`, which failed before, `a_shared_segment_stays_while_one_copy_in_it_is_not_retired`, `a_retirement_that_was_refused_deletes_nothing_under_a_successor`
 and `a_power_cut_while_a_shared_segment_is_deleted_loses_no_live_chunk`. For holes, `a_disk_with_no_page_left_frees_retired_copies_that_lie_beside_a_live_one` and `a_power_cut_while_holes_are_punched_loses_no_live_chunk`.
 `a_segment_that_the_store_deletes_while_it_looks_for_missing_ones_does_not_fail_the_disk` failed before its fix.
+`retired_copies_beside_a_live_one_are_freed_although_no_holes_can_be_punched` is expected to fail.

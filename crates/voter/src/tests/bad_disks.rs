@@ -1,8 +1,9 @@
 //! Power cuts after which more voters' disks are bad than the voters alone can survive.
 
-use super::history::{HOUR, back_up, cut_power_and_empty_two, restore};
+use super::connection::Connection;
+use super::history::{HOUR, back_up, cut_power, cut_power_and_empty_two, restore};
 use super::*;
-use crate::tests::cluster::location;
+use crate::tests::cluster::{CLIENT, location};
 
 const VOTERS: [u16; 5] = [0, 1, 2, 3, 4];
 
@@ -180,4 +181,62 @@ fn three_folders_that_are_known_to_be_copies_excuse_no_server() {
     cluster.run(SECOND * 3);
     assert_denies_nothing(&mut cluster, &[7, 8]);
     assert_closes_when_all_run(&mut cluster);
+}
+
+// Known issue: it looks like a plain power cut. See journal/decisions/three-bad-disks.md.
+#[test]
+#[should_panic(expected = "a committed chunk is denied")]
+fn whole_images_deny_nothing_although_no_disk_recalls_the_silent_newcomers() {
+    let mut cluster = Cluster::start_with(5, 1, HOUR);
+    cluster.run(SECOND);
+    let backup = back_up(&cluster, &VOTERS);
+    cluster.deaf.extend(VOTERS);
+    (5..8).for_each(|server| cluster.add(server));
+    cluster.write(0..1, &[5, 6, 7]);
+    cluster.paused.extend(5..8);
+    restore(&mut cluster, backup);
+    cluster.deaf.clear();
+    cluster.run(SECOND * 5);
+    let answer = cluster.ask(0, Request::Locate(chunk(0).id));
+    assert_ne!(answer, Reply::Located(None), "a committed chunk is denied");
+}
+
+// Known issue: see journal/bugs/consensus/bug-restored-former-voters-revive-the-old-log.md.
+#[test]
+#[should_panic(expected = "a second log denies a committed chunk")]
+fn restored_former_voters_deny_nothing_while_the_real_leader_is_out_of_reach() {
+    let mut cluster = Cluster::start_with(5, 1, HOUR);
+    cluster.run(SECOND);
+    let (backup, old_map) = (back_up(&cluster, &VOTERS), cluster.connections[&0].map.clone());
+    (5..10).for_each(|server| cluster.add(server));
+    for server in VOTERS {
+        let (drain, leader) =
+            (Request::Drain { server: ServerId(server), draining: true }, cluster.leader());
+        assert_eq!(cluster.ask(leader, drain), Reply::Done);
+        cluster.until("its seat moves", |it| it.unseated.contains(&server));
+    }
+    cluster.write(0..1, &[5, 6, 7]);
+    cluster.cut.extend(VOTERS.into_iter().chain([CLIENT]));
+    for server in VOTERS {
+        cluster.kill(server);
+        cluster
+            .connections
+            .insert(server, Connection::new(Some(location(server)), old_map.clone()));
+    }
+    restore(&mut cluster, backup);
+    cluster.run(SECOND * 10);
+    let answer = cluster.ask(0, Request::Locate(chunk(0).id));
+    assert_ne!(answer, Reply::Located(None), "a second log denies a committed chunk");
+}
+
+// Known issue: the silent server may know of later commits. See journal/decisions/three-bad-disks.md.
+#[test]
+#[should_panic(expected = "the log waits for an operator")]
+fn the_log_opens_after_a_power_cut_although_a_server_stays_off() {
+    let mut cluster = Cluster::start_with(9, 1, HOUR);
+    cluster.write(0..1, &[5, 6, 7]);
+    cluster.paused.insert(8);
+    cut_power(&mut cluster);
+    cluster.run(SECOND * 10);
+    assert_eq!(cluster.status().custody.history.awaited, [], "the log waits for an operator");
 }
