@@ -160,6 +160,12 @@ pub enum Command {
     Claims(Claims),
     /// Any three servers will do as witnesses of the proposed copysets.
     WaiveCopysetQuorum,
+    /// `Drain`, if the map still has this version. It always leaves the map with a later one.
+    DrainAsOf {
+        server: ServerId,
+        draining: bool,
+        map_version: u64,
+    },
 }
 
 /// What a roll call awaits, besides the log's own servers, if the voters have too many bad disks.
@@ -204,6 +210,7 @@ impl Command {
             | Command::Fence { .. }
             | Command::Expire { .. }
             | Command::Drain { .. }
+            | Command::DrainAsOf { .. }
             | Command::Purge
             | Command::Found(_)
             | Command::FoundAnew(_)

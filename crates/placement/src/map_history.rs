@@ -95,14 +95,19 @@ impl MapHistory {
         })
     }
 
+    /// Gives the map a new version, whether or not this member has changed.
+    pub(crate) fn touch_member(&mut self, server: ServerId) {
+        self.map.version += 1;
+        self.remember(Change::Member(server));
+    }
+
     pub(crate) fn set_member(&mut self, member: Member) {
         let server = member.location.server;
         let old = self.map.members.insert(server, member);
         if old == Some(member) {
             return;
         }
-        self.map.version += 1;
-        self.remember(Change::Member(server));
+        self.touch_member(server);
         // A fence leaves the groups alone: five of six members still do, and most servers return.
         let place = |member: Member| (member.location.rack, member.draining);
         if old.map(place) != Some(place(member)) {

@@ -381,14 +381,11 @@ impl StateMachine {
                 self.map_history.add_voter_certificate(voter_certificate)
             }
             Command::Purge | Command::Reserved | Command::FollowerGroup { .. } => {}
-            Command::Drain { server, draining } => {
-                if let Some(&member) = self.map().members.get(&server) {
-                    self.set_member(Member { draining, ..member });
-                    // It was not told of the copies that moved away, and frees them by asking.
-                    if member.draining && !draining {
-                        self.expiry(server, notices);
-                    }
-                    self.review_recovery();
+            Command::Drain { server, draining } => self.drain(server, draining, notices),
+            Command::DrainAsOf { server, draining, map_version } => {
+                if map_version == self.map().version {
+                    self.drain(server, draining, notices);
+                    self.map_history.touch_member(server);
                 }
             }
         }
@@ -416,6 +413,16 @@ impl StateMachine {
     /// Likewise.
     pub(crate) fn set_commits(&mut self, commits: u64) {
         self.counters.commits = commits;
+    }
+
+    fn drain(&mut self, server: ServerId, draining: bool, notices: &mut Vec<Notice>) {
+        let Some(&member) = self.map().members.get(&server) else { return };
+        self.set_member(Member { draining, ..member });
+        // It was not told of the copies that moved away, and frees them by asking.
+        if member.draining && !draining {
+            self.expiry(server, notices);
+        }
+        self.review_recovery();
     }
 
     fn set_member(&mut self, member: Member) {

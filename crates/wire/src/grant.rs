@@ -77,6 +77,7 @@ impl Grant {
             Request::FindRetirable(target) => self.may_order(target),
             Request::Retirements { .. }
             | Request::Drain { .. }
+            | Request::DrainAsOf { .. }
             | Request::Beamlines
             | Request::Scrub
             | Request::Discard

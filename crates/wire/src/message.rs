@@ -368,6 +368,14 @@ pub enum Request {
         prefix: String,
         after: Option<ChunkId>,
     },
+    /// `Drain`, which counts only while the map has this version, so that no late copy of it undoes a
+    /// later order. The reply is the map if that has another version. It is `Done` once the map has moved
+    /// on, by this order or otherwise.
+    DrainAsOf {
+        server: ServerId,
+        draining: bool,
+        map_version: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

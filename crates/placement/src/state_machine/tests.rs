@@ -170,6 +170,18 @@ fn copies_move_off_a_draining_server_and_it_frees_them_if_it_stays() {
 }
 
 #[test]
+fn of_two_orders_to_drain_for_one_map_only_the_first_counts() {
+    for first in [false, true] {
+        let mut log = Log::with_chunk();
+        let (server, map_version) = (ServerId(1), log.state_machine.map().version);
+        for draining in [first, !first] {
+            log.apply(Command::DrainAsOf { server, draining, map_version });
+        }
+        assert_eq!(log.state_machine.map().members[&server].draining, first);
+    }
+}
+
+#[test]
 fn a_store_that_lacks_its_folders_last_mount_is_refused_unless_it_was_moved_or_vouched_for() {
     let mut log = Log::new();
     // Its stores have missed so many sessions.

@@ -95,6 +95,7 @@ impl VoterCore {
             | Command::Readmit { .. }
             | Command::VoterCertificate(_)
             | Command::Drain { .. }
+            | Command::DrainAsOf { .. }
             | Command::Unexplained { .. }
             | Command::AskAbout(_)
             | Command::LacksRuns { .. }

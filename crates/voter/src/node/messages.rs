@@ -291,6 +291,7 @@ impl VoterCore {
                 return self.on_archive_page(asker, server, page, net);
             }
             Request::Drain { .. }
+            | Request::DrainAsOf { .. }
             | Request::Retire(_)
             | Request::RetireEvenIfAbsent(_)
             | Request::FindRetirable(_)
@@ -351,6 +352,7 @@ impl VoterCore {
             | Request::Damaged { .. }
             | Request::Follow { .. }
             | Request::Drain { .. }
+            | Request::DrainAsOf { .. }
             | Request::FindRetirable(_)
             | Request::Retire(_)
             | Request::RetireEvenIfAbsent(_) => {
