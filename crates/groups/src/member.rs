@@ -71,9 +71,13 @@ impl Life {
             self.beats.push_back((now, index));
         }
         let longest = others.iter().copied().fold(own_patience, u32::max) as usize;
-        self.beats.drain(..self.beats.len().saturating_sub(longest + 1));
-        let silence =
-            |beats| Some(Silence { index: self.beats.iter().nth_back(beats as usize)?.1, beats });
+        self.beats.drain(..self.beats.len().saturating_sub(longest * 20 / 19 + 2));
+        // All the beats of a busy worker are early, so the time must have passed too.
+        let silence = |beats| {
+            let mut earlier = self.beats.iter().rev().skip(beats as usize);
+            let &(_, index) = earlier.find(|(at, _)| *at + HEARTBEAT * beats <= now)?;
+            Some(Silence { index, beats })
+        };
         self.expel_through = silence(own_patience).map_or(self.expel_through, |it| it.index);
         self.silences = others.iter().copied().filter_map(silence).collect();
     }

@@ -224,3 +224,22 @@ fn a_silent_worker_is_expelled_after_its_own_patience_whatever_the_others_have()
         assert_eq!(expelled_at, [4, 11, 61], "beside a patience of {witness_patience}");
     }
 }
+
+#[test]
+fn a_busy_worker_expels_nobody_early() {
+    let (mut world, patience) = (world(0), Duration::from_secs(60));
+    let member = |seed| Member::new(name(), seed, false, patience);
+    world.apply(&member(1).turn(Time::ZERO).unwrap());
+    let (mut witness, mut now) = (member(0), Time::ZERO);
+    loop {
+        witness.take(Vec::new());
+        let reply = world.apply(&witness.turn(now).unwrap());
+        witness.on_reply(now, reply);
+        if world.progress().unwrap().workers == 1 {
+            break;
+        }
+        now += Duration::from_millis(10);
+        assert!(now < Time::ZERO + patience + Duration::from_secs(2), "it is not expelled");
+    }
+    assert!(now - Time::ZERO >= patience, "it is expelled at {now:?}");
+}
