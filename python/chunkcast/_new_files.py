@@ -12,10 +12,11 @@ import os
 import shutil
 import sys
 import tempfile
+import threading
 import warnings
 from collections.abc import Callable, Iterable
-from contextlib import suppress
-from typing import Any, Protocol
+from contextlib import nullcontext, suppress
+from typing import Any, Protocol, TypeVar, cast
 
 from fsspec.compression import compr
 from fsspec.core import PickleableTextIOWrapper
@@ -30,6 +31,7 @@ from ._values import snapshot
 
 _BUFFER_BYTES = 64 << 10
 _COPY_BYTES = 4 << 20
+_Method = TypeVar("_Method", bound=Callable[..., Any])
 
 
 class Target(Protocol):
@@ -44,6 +46,18 @@ class Target(Protocol):
         """The loss `is_known` if an exception tells the program of it."""
 
 
+def _locked(method: _Method) -> _Method:
+    """Threads may share a file, as they may one of Python's own."""
+
+    @functools.wraps(method)
+    def call(file: NewFile, *arguments: Any, **options: Any) -> Any:
+        # The thread that held the lock at a fork is not in the child.
+        with file._lock if file._process == os.getpid() else nullcontext():
+            return method(file, *arguments, **options)
+
+    return cast(_Method, call)
+
+
 class NewFile(io.BufferedIOBase):
     """A binary file that commits its target if it is closed whole."""
 
@@ -54,7 +68,7 @@ class NewFile(io.BufferedIOBase):
     def __init__(self, path: str, mode: str, target: Target) -> None:
         self.path, self.mode, self._target, self._raw = path, mode, target, target.raw
         # Python's own buffers would be flushed a second time, by a forked child's exit.
-        self._buffer = bytearray()
+        self._buffer, self._lock = bytearray(), threading.RLock()
         self._errno: int | None = None
         self._process, self._error_at_opening = os.getpid(), sys.exc_info()[1]
         self._failing_at_opening = failing_blocks()
@@ -80,6 +94,7 @@ class NewFile(io.BufferedIOBase):
     def writable(self) -> bool:
         return True
 
+    @_locked
     def seekable(self) -> bool:
         """An empty file must say yes, or a text wrapper would leave out the byte order mark."""
         if self._raw.seekable() or self._is_getting_our_wrapper:
@@ -89,10 +104,12 @@ class NewFile(io.BufferedIOBase):
             self._target, self._raw = staged, staged.raw
         return self._raw.seekable()
 
+    @_locked
     def tell(self) -> int:
         return self._raw.tell() + len(self._buffer)
 
     @Spoiling
+    @_locked
     def write(self, data: Any) -> int:
         if self._has_ended:
             raise ValueError("write to closed file")
@@ -114,6 +131,7 @@ class NewFile(io.BufferedIOBase):
         super().writelines(lines)
 
     @Spoiling
+    @_locked
     def flush(self) -> None:
         if self._process != os.getpid():
             raise Closed("open files do not survive fork; open them in each process")
@@ -121,14 +139,17 @@ class NewFile(io.BufferedIOBase):
         self._write_all(data)
 
     @Spoiling
+    @_locked
     def truncate(self, size: int | None = None) -> int:
         self.flush()
         return self._raw.truncate(size)
 
+    @_locked
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
         self.flush()
         return self._raw.seek(offset, whence)
 
+    @_locked
     def read(self, size: int | None = -1) -> bytes:
         self.flush()
         if size is None or size < 0:
@@ -190,6 +211,7 @@ class NewFile(io.BufferedIOBase):
             if self._give_up(is_known=True):
                 self._warn("was closed by an exception")
 
+    @_locked
     def _commit(self) -> None:
         if self._is_spoiled or self._has_ended:
             return self._refuse("had a call that failed or was interrupted")

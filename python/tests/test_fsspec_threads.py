@@ -251,3 +251,22 @@ def test_a_thread_keeps_few_of_the_queues_that_it_has_read(fs, is_older):
         if not is_older:
             read_all()
         assert alive.result(60) < 100
+
+
+def test_a_write_waits_for_another_threads_write_to_the_same_file(fs, run):
+    """The second begins while the first is emptying the buffer."""
+    records = [b"a" * 10, b"b" * (1 << 20), b"c" * (1 << 20)]
+    with fs.open(f"{run}/file", "wb") as file:
+        second, plain = threading.Thread(target=file.write, args=[records[2]]), file._write_all
+
+        def write_all(data):
+            if second.ident is None:
+                second.start()
+                second.join(1)
+            plain(data)
+
+        file._write_all = write_all
+        file.write(records[0])
+        file.write(records[1])
+        second.join()
+    assert fs.cat(f"{run}/file") == b"".join(records)
