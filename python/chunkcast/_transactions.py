@@ -319,8 +319,9 @@ class Transaction:
         _in_threads(Draft.check, self.drafts.values())
         turns: dict[float, list[Draft]] = {}
         for path, draft in self.drafts.items():
-            is_metadata = is_zarr_metadata(path)
-            turns.setdefault(path.count("/") if is_metadata else float("inf"), []).append(draft)
+            # Zarr 2 takes absent attributes for none.
+            is_late = is_zarr_metadata(path) and not path.endswith("/.zattrs")
+            turns.setdefault(path.count("/") if is_late else float("inf"), []).append(draft)
         for turn in sorted(turns, reverse=True):
             _in_threads(Draft.store, turns[turn])
 

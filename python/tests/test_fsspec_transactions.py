@@ -271,3 +271,14 @@ def test_to_zarr_fills_a_region_outside_a_block(fs, url):
         scan.to_zarr(url, compute=False)
     scan.to_zarr(url, region={"frame": slice(0, 2)})
     assert xarray.open_zarr(url).identical(scan)
+
+
+def test_an_array_of_zarr_2_is_not_stored_without_its_attributes(fs, run, url, monkeypatch):
+    turns = []
+    monkeypatch.setattr(
+        "chunkcast._transactions._in_threads",
+        lambda work, drafts: work is Draft.store and turns.append({it.path for it in drafts}),
+    )
+    with fs.transaction:
+        zarr.create_array(url, shape=2, dtype="i4", zarr_format=2, attributes={"scale": 2})
+    assert turns == [{f"{run}/a.zarr/.zattrs"}, {f"{run}/a.zarr/.zarray"}]
