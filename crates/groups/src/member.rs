@@ -29,6 +29,8 @@ pub struct Member {
     /// The worker is expelled once it is silent for so many of another's heartbeats. While the log is out
     /// of reach there are none, so an outage expels nobody.
     patience_beats: u32,
+    /// How many groups the log had forgotten when it last said so.
+    forgotten: u64,
     life: Life,
     /// How often it has had to join anew.
     lives: u64,
@@ -93,6 +95,7 @@ impl Member {
             only_new,
             start: None,
             patience_beats: patience.div_duration_f64(HEARTBEAT).ceil() as u32,
+            forgotten: 0,
             lives: 0,
             next_ticket: 0,
             has_lost_deliveries: false,
@@ -144,7 +147,11 @@ impl Member {
         });
         let patience =
             WorkerPatience { beats: self.patience_beats, silences: life.silences.clone() };
-        Ok(GroupRequest::PatientTurn(self.group.clone(), turn.clone().into(), patience.into()))
+        let (group, turn) = (self.group.clone(), Box::new(turn.clone()));
+        Ok(match turn.number {
+            0 => GroupRequest::Join(group, turn, patience.into(), self.forgotten),
+            _ => GroupRequest::PatientTurn(group, turn, patience.into()),
+        })
     }
 
     /// To the last turn.
@@ -173,6 +180,10 @@ impl Member {
                 (index, other_patiences)
             }
             GroupReply::Full { index } => (index, Vec::new()),
+            GroupReply::Outdated { forgotten } => {
+                (self.forgotten, life.sent) = (forgotten, Some(turn));
+                return;
+            }
             _ => {
                 self.has_lost_deliveries |= !turn.leaves && life.held != life.unread;
                 let (worker, first_ticket) = (self.rng.random(), self.next_ticket);

@@ -243,3 +243,21 @@ fn a_busy_worker_expels_nobody_early() {
     }
     assert!(now - Time::ZERO >= patience, "it is expelled at {now:?}");
 }
+
+#[test]
+fn a_late_copy_of_a_join_does_not_revive_a_forgotten_group() {
+    let mut world = world(0);
+    for round in 0..3 {
+        let mut member = Member::new(name(), round, true, PATIENCE);
+        while !member.is_settled() {
+            let turn = member.turn(Time::ZERO).unwrap();
+            member.on_reply(Time::ZERO, world.apply(&turn));
+            world.strays.push(turn);
+        }
+        world.apply(&GroupRequest::Forget(name(), world.at.index));
+        for stray in world.strays.clone() {
+            world.apply(&stray);
+            assert_eq!(world.progress(), None, "in round {round}");
+        }
+    }
+}

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::rows::damaged;
 
 const KEYS: &[u8] = b"\0group";
+const FORGOTTEN_KEY: &[u8] = b"\0forgotten";
 const MAX_PAGE_GROUPS: usize = 128;
 /// Of all groups together. A span weighs 1 and takes 32 bytes, so this is about 128 MiB.
 const MAX_WEIGHT: usize = 1 << 22;
@@ -49,10 +50,17 @@ pub struct FollowerGroups {
     weights: BTreeMap<u64, usize>,
     weight: usize,
     unsaved: BTreeSet<GroupName>,
+    /// How many groups were forgotten since the first `Join`. Counting earlier ones would depend on how
+    /// much of the log this voter had applied before its upgrade.
+    forgotten: Option<u64>,
 }
 
-/// What a checkpoint writes. `None` removes a group.
-pub(crate) struct GroupChanges(Vec<(GroupName, Option<Arc<Group>>)>);
+/// What a checkpoint writes.
+pub(crate) struct GroupChanges {
+    /// `None` removes a group.
+    groups: Vec<(GroupName, Option<Arc<Group>>)>,
+    forgotten: Option<u64>,
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Group {
@@ -110,6 +118,11 @@ impl FollowerGroups {
             all.insert(name.map_err(damaged)?, Arc::new(group.map_err(damaged)?));
         }
         all.unsaved.clear();
+        all.forgotten = table
+            .get(FORGOTTEN_KEY)?
+            .map(|row| codec::decode(&row))
+            .transpose()
+            .map_err(damaged)?;
         Ok(all)
     }
 
@@ -118,7 +131,8 @@ impl FollowerGroups {
             let group = self.groups.get(&name).cloned();
             (name, group)
         };
-        GroupChanges(std::mem::take(&mut self.unsaved).into_iter().map(change).collect())
+        let groups = std::mem::take(&mut self.unsaved).into_iter().map(change).collect();
+        GroupChanges { groups, forgotten: self.forgotten }
     }
 
     /// For a request that is in the log.
@@ -133,9 +147,17 @@ impl FollowerGroups {
             GroupRequest::PatientTurn(name, turn, patience) => {
                 self.take_turn(key.0, name, turn, Some(patience), at)
             }
+            GroupRequest::Join(name, turn, patience, known) => {
+                let forgotten = *self.forgotten.get_or_insert(0);
+                if *known != forgotten && !self.groups.contains_key(name) {
+                    return GroupReply::Outdated { forgotten };
+                }
+                self.take_turn(key.0, name, turn, Some(patience), at)
+            }
             GroupRequest::Forget(name, born) => {
                 if self.groups.get(name).is_some_and(|group| group.born == *born) {
                     self.remove(name);
+                    self.forgotten = self.forgotten.map(|count| count + 1);
                 }
                 GroupReply::NoMember
             }
@@ -158,6 +180,7 @@ impl FollowerGroups {
                 .collect(),
             GroupRequest::Turn(name, _)
             | GroupRequest::PatientTurn(name, ..)
+            | GroupRequest::Join(name, ..)
             | GroupRequest::Peek(name)
             | GroupRequest::Outlook { group: name, .. }
             | GroupRequest::Forget(name, _) => {
@@ -320,7 +343,8 @@ impl GroupChanges {
         let row = |(name, group): &(GroupName, Option<Arc<Group>>)| {
             ([KEYS, &codec::encode(name)].concat(), group.as_deref().map(Group::to_row))
         };
-        self.0.iter().map(row).collect()
+        let count = self.forgotten.map(|it| (FORGOTTEN_KEY.to_vec(), Some(codec::encode(&it))));
+        self.groups.iter().map(row).chain(count).collect()
     }
 }
 
@@ -481,6 +505,8 @@ impl Group {
 
 #[cfg(test)]
 mod tests {
+    use chunkcast_disk::sim::SimDisk;
+
     use super::*;
 
     const AT: LogMoment =
@@ -588,6 +614,22 @@ mod tests {
         let group = Group::from_row(&row).unwrap();
         assert_eq!((group.born, group.frontier, group.start), (5, 30, 0));
         assert_eq!(group.to_row(), row);
+    }
+
+    #[test]
+    fn a_table_keeps_the_count_of_forgotten_groups() {
+        let (mut groups, key) = (FollowerGroups::default(), KeyFingerprint(0));
+        let patience = WorkerPatience { beats: 2, silences: Vec::new() };
+        let join = GroupRequest::Join(name("g"), by(1, 0).into(), patience.into(), 0);
+        // The first is a request of an earlier release, and its group is not counted.
+        for first_turn in [&GroupRequest::Turn(name("g"), by(1, 0).into()), &join] {
+            groups.apply(key, first_turn, AT);
+            groups.apply(key, &GroupRequest::Forget(name("g"), AT.index), AT);
+        }
+        let table = SimDisk::new(1).shared().table("t", 0).unwrap();
+        table.commit(groups.begin_checkpoint().to_changes()).unwrap();
+        let reply = FollowerGroups::load(&*table).unwrap().apply(key, &join, AT);
+        assert_eq!(reply, GroupReply::Outdated { forgotten: 1 });
     }
 
     #[test]

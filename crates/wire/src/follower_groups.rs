@@ -65,12 +65,17 @@ pub enum GroupRequest {
     Outlook { group: GroupName, patience_beats: u32 },
     /// A `Turn` by a worker that has a patience of its own. Logs of earlier releases have only the other.
     PatientTurn(GroupName, Box<WorkerTurn>, Box<WorkerPatience>),
+    /// Turn 0, with the number of groups that the worker knows to have been forgotten. It founds a group
+    /// only if that is all of them, so a late copy cannot undo a `Forget`.
+    Join(GroupName, Box<WorkerTurn>, Box<WorkerPatience>, u64),
 }
 
 impl GroupRequest {
     pub fn turn(&self) -> Option<(&GroupName, &WorkerTurn)> {
         match self {
-            Self::Turn(group, turn) | Self::PatientTurn(group, turn, _) => Some((group, turn)),
+            Self::Turn(group, turn)
+            | Self::PatientTurn(group, turn, _)
+            | Self::Join(group, turn, ..) => Some((group, turn)),
             _ => None,
         }
     }
@@ -80,6 +85,7 @@ impl GroupRequest {
         match self {
             Self::Turn(group, _)
             | Self::PatientTurn(group, ..)
+            | Self::Join(group, ..)
             | Self::Peek(group)
             | Self::Forget(group, _)
             | Self::Outlook { group, .. } => group.run.prefix(),
@@ -96,7 +102,7 @@ impl GroupRequest {
     pub fn is_valid(&self) -> bool {
         match self {
             Self::Turn(group, turn) => group.is_valid() && turn.is_valid(),
-            Self::PatientTurn(group, turn, patience) => {
+            Self::PatientTurn(group, turn, patience) | Self::Join(group, turn, patience, _) => {
                 group.is_valid() && turn.is_valid() && patience.is_valid()
             }
             Self::Peek(group) | Self::Forget(group, _) | Self::Outlook { group, .. } => {
@@ -177,6 +183,10 @@ pub enum GroupReply {
         silences: Vec<Silence>,
         /// The cursor of the newest commit that this log has adopted from a lost one.
         newest_inherited: Option<u64>,
+    },
+    /// The `Join` has done nothing, and is to be repeated with this number.
+    Outdated {
+        forgotten: u64,
     },
 }
 
