@@ -11,6 +11,6 @@ Giving the part a record with no copy was weighed. The run could then never be a
 
 **Cost.** In a recovered cluster `status` takes one more request, and up to 512 more for each such loss. Runbooks that wait for `healthy` wait as they do for any chunk with no copy.
 
-**Still open.** If just the named chunks come back, `status` says `healthy` although others are missing, until `recover` is run again. A key that is limited to other prefixes cannot see the hidden chunk.
+**Still open.** If just the named chunks come back, `status` says `healthy` although others are missing, until `recover` is run again. A key that is limited to some runs cannot see the hidden chunk.
 
 **Test.** `status_shows_a_file_that_has_lost_a_part_until_it_is_mended_or_gone`, and `scripts/repro/healthy-with-a-lost-part`.
