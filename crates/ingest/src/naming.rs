@@ -22,17 +22,14 @@ pub struct Naming<'a> {
 }
 
 impl Naming<'_> {
-    /// Whether the message may belong to a Stream V1 series that an earlier receiver left.
+    /// Whether the message may belong to a series whose ID an earlier receiver made up.
     pub fn needs_notes(&self, header: &Header) -> bool {
         let is_start = matches!(header.kind, Kind::Start { .. });
-        !(header.is_unique || is_start) && (self.is_shared || !self.tracker.has_moved_on())
+        !(header.is_unique || self.is_shared || is_start || self.tracker.has_moved_on())
     }
 
     pub fn knows(&self, header: &Header) -> bool {
-        match self.is_shared {
-            true => self.tracker.watches(&self.stated(header)),
-            false => self.made_up_for(header).is_some(),
-        }
+        self.made_up_for(header).is_some()
     }
 
     pub fn name(&self, header: &Header) -> (ChunkId, Pending) {
@@ -64,13 +61,9 @@ impl Naming<'_> {
         self.tracker.open_with_prefix(&prefix, kind).or_else(ended)
     }
 
-    fn stated(&self, header: &Header) -> String {
-        format!("{}/{}", self.tracker.run.stem(), header.series)
-    }
-
     fn series_of(&self, header: &Header) -> String {
         let (tracker, is_start) = (self.tracker, matches!(header.kind, Kind::Start { .. }));
-        let stated = self.stated(header);
+        let stated = format!("{}/{}", tracker.run.stem(), header.series);
         if is_start {
             tracker.close_made_up(|_| true);
         }

@@ -19,7 +19,7 @@ use crate::lock;
 use crate::naming::parent;
 use crate::note::{self, Note, Stage};
 use crate::spool::Spool;
-use crate::stream_v1::{has_made_up_id, is_v1_series};
+use crate::stream_v1::{has_made_up_id, is_shared_v1};
 use crate::verdict::{Announced, Found, Verdict, look};
 
 /// The folder, beside the series, for messages that could not be understood.
@@ -235,10 +235,6 @@ impl Tracker {
         // A receiver that was killed may have taken the header of the series that this image begins.
         let may_begin = watched.heard_at.is_some() || watched.stage == Stage::Armed;
         (may_begin || *kind != Kind::Image { index: 0 }).then(|| series.clone())
-    }
-
-    pub fn watches(&self, series: &str) -> bool {
-        self.lock().contains_key(series)
     }
 
     /// Whether the detector may have restarted since the series began.
@@ -481,8 +477,9 @@ impl Tracker {
         // A made-up ID is kept until its series is over, and no longer, or it would take the images of
         // a later series with the same number.
         let is_final = is_final || is_freed || (has_made_up_id(series) && is_over);
-        // Only its note tells the next receiver that a Stream V1 series spans a break.
-        let is_resumable = is_final && is_v1_series(series) && !is_over;
+        // Only its note keeps the next receiver from completing a shared one with another's images.
+        let may_be_completed = is_shared_v1(series) && !found.complete && !is_freed;
+        let is_resumable = is_final && (has_made_up_id(series) || may_be_completed) && !is_over;
         watched.is_left = is_resumable || (due.has_pending && !found.complete);
         let is_done = is_final && !watched.is_left;
         Some((is_new.then_some(found), is_done.then(|| all.remove(series)).flatten()))

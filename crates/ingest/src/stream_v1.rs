@@ -49,9 +49,9 @@ pub fn has_made_up_id(series: &str) -> bool {
     series.rsplit('/').next().is_some_and(|name| name.contains("-v1-"))
 }
 
-/// Whether its name alone does not tell this series from a later one of its number.
-pub fn is_v1_series(series: &str) -> bool {
-    series.ends_with("-v1") || has_made_up_id(series)
+/// Whether receivers with `--shared` named it, by its number alone.
+pub fn is_shared_v1(series: &str) -> bool {
+    series.ends_with("-v1")
 }
 
 pub fn is_first_part(part: &[u8]) -> bool {

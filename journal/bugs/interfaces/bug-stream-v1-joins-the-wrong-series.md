@@ -28,13 +28,15 @@ A series that lost its image 0 also stays armed, and takes that of the next.
 No message can tell the two apart: an image's times count from its series' start. So the images either join in both cases, or split a series at every restart of a receiver, which the guide promises not to do.
 
 They join, and the series gets the file `resumed`. It is then not called complete, and the export refuses it without `--ignore resumed`.
-The same holds with `--shared`, for a series that the receiver has inherited, or knew before its connection broke. Such a series keeps its note until it is over.
+The same holds with `--shared`, for a series that the receiver has inherited, or knew before its connection broke. Such a series keeps its note until it is over or complete.
 
 A review found that the mark was a message like any other, so a kill or a bad spool could keep the images and lose the mark. Now each such image has `.resumed` after its ID until it is stored, also in the spool, and whoever stores it stores the mark first (crates/ingest/src/resumed.rs).
 
-**Cost.** A whole series that spans a restart of a receiver is called incomplete, and the receiver exits 3. At its start, a receiver with `--shared` waits for the notes before it stores an image.
+**Cost.** A whole series that spans a restart of a receiver is called incomplete, and the receiver exits 3. A shared series that was broken off is judged again by each receiver until another series comes, as an unshared one is.
 
-**Still open.** The images share a name, and `open_array` reads them. With `--shared`, the series is called complete if the next receiver has no note of it: it has another spool, or the old series had ended.
+An independent test found two flaws in the first version for `--shared`. It waited for the notes, and spooled nothing meanwhile (`scripts/repro/shared-receiver-spools-nothing-at-its-start`). And it kept the note of a complete series (`scripts/repro/shared-receiver-fails-for-a-series-that-was-complete`).
+
+**Still open.** The images share a name, and `open_array` reads them. With `--shared`, the series is called complete if the next receiver has no note of it: it has another spool or a hung one, or the old series had ended.
 To mark every series whose header a receiver did not see would mark each one that is shared.
 
 **Test.** `test_no_series_is_complete_across_a_restart_that_no_receiver_saw`, `test_no_shared_series_is_complete_across_a_restart_of_its_detector` and `test_images_from_the_spool_bring_their_mark_with_them` pass.
