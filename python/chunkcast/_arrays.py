@@ -117,9 +117,8 @@ class FrameArray(ABC):
             return any(it.start <= self._first and stop <= it.stop for it in self._present())
         return False
 
-    @abstractmethod
     def _length_now(self) -> int:
-        """The length that it would have if it were opened again."""
+        return len(self)
 
 
 class SeriesArray(FrameArray):
@@ -129,15 +128,12 @@ class SeriesArray(FrameArray):
         super().__init__(series.run, frames, missing)
         self._series = series
         self._part_shape, self.dtype, self._encoding = pixel_form(series)
+        if self._frames is None:
+            newest = series.newest()
+            self._frames = range(max(series.ended() or 0, 0 if newest is None else newest + 1))
         modules = (series.modules,) if series.modules > 1 else ()
-        self.shape = (self._length_now(), *modules, *self._part_shape)
+        self.shape = (len(self._frames), *modules, *self._part_shape)
         self.chunks = (batch_frames(series), *self.shape[1:])
-
-    def _length_now(self) -> int:
-        if self._frames is not None:
-            return len(self._frames)
-        newest = self._series.newest()
-        return max(self._series.ended() or 0, 0 if newest is None else newest + 1)
 
     def _present(self) -> list[range]:
         _, frames, gaps = self._series._open().survey(None)

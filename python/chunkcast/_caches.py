@@ -9,10 +9,13 @@ import errno
 import functools
 import os
 import shutil
+import threading
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
+from fsspec.compression import compr
+from fsspec.core import get_compression
 from fsspec.implementations import cached
 from fsspec.implementations.dirfs import DirFileSystem
 
@@ -21,6 +24,8 @@ from ._new_files import NewFile, wrap_codecs
 _LocalTempFile = cached.LocalTempFile
 # No file of a cache has this suffix.
 _LOST = ".was-not-closed-whole"
+# Where the caches over this driver keep their copies.
+_folders: set[str] = set()
 
 
 @functools.cache
@@ -61,32 +66,74 @@ def _is_ours(cache: Any) -> bool:
     return getattr(unwrap(cache, "")[0], "protocol", None) == "chunkcast"
 
 
+def is_a_caches_copy(local: Path) -> bool:
+    return os.path.abspath(local.parent) in _folders
+
+
 def _show_drafts(kind: Any) -> None:
-    """Has a cache read a draft where it lies, and so keep no copy of it."""
-    plain = kind._check_file
+    """Has a cache keep what it reads of a draft apart from its copy of that ID."""
+    plain_check, plain_fetch = kind._check_file, kind._get_cached_file_before_open
 
     def check_file(cache: Any, path: str) -> Any:
-        draft = _draft_of(cache, cache._strip_protocol(path)) if _is_ours(cache) else None
+        draft = _draft_of(cache, path)
         if draft is None:
-            return plain(cache, path)
+            return plain_check(cache, path)
         details = {"original": path, "fn": draft, "blocks": True}
         return draft if kind is cached.SimpleCacheFileSystem else (details, draft)
 
-    kind._check_file = check_file
+    def fetch(cache: Any, path: str, **options: Any) -> None:
+        if _draft_of(cache, path) is None:
+            plain_fetch(cache, path, **options)
+
+    kind._check_file, kind._get_cached_file_before_open = check_file, fetch
 
 
 def _draft_of(cache: Any, path: str) -> str | None:
-    """Its local file, in the cache's transaction or in the driver's."""
+    """A local file with its bytes, if it is in the cache's transaction or in the driver's."""
+    if not _is_ours(cache):
+        return None
+    _folders.add(os.path.abspath(cache.storage[-1]))
+    path = cache._strip_protocol(path)
     if cache._intrans:
         for file in cache.transaction.files.copy():
             if file.path == path and os.path.exists(file.fn):
                 return str(file.fn)
-    driver, path = unwrap(cache, path)
+    driver, id = unwrap(cache, path)
+    id = driver._strip_protocol(id)
     with suppress(FileNotFoundError):
-        if draft := driver._member.open_draft(driver._strip_protocol(path)):
-            with draft:
-                return str(draft.name)
+        if draft := driver._member.open_draft(id):
+            draft.close()
+            # An older version must not replace a newer one.
+            with _copying:
+                draft = driver._member.open_draft(id)
+                return draft and _snapshot(cache, path, draft)
     return None
+
+
+def _snapshot(cache: Any, path: str, draft: Any) -> str:
+    """A draft goes when it is rewritten, so the cache has a folder of copies for each block."""
+    local = Path(cache.storage[-1], Path(draft.name).parent.name, cache._mapper(path))
+    with draft:
+        stat = os.fstat(draft.fileno())
+        version = str(local), draft.name, stat.st_size, stat.st_mtime_ns
+        if getattr(cache, "_chunkcast_snapshot", None) != version or not local.exists():
+            local.parent.mkdir(parents=True, exist_ok=True)
+            codec = get_compression(path, cache.compression)
+            copy = local.with_name(os.urandom(16).hex())
+            with copy.open("wb") as target:
+                shutil.copyfileobj(compr[codec](draft, mode="rb") if codec else draft, target)
+            copy.replace(local)
+            cache._chunkcast_snapshot = version
+    return str(local)
+
+
+def _unlock() -> None:
+    global _copying
+    _copying = threading.RLock()
+
+
+_copying = threading.RLock()
+os.register_at_fork(after_in_child=_unlock)
 
 
 def _end_transactions() -> None:
@@ -108,15 +155,17 @@ def _end_transactions() -> None:
 
 def _own_file(cache: Any, path: str, mode: str, copy: str, is_deferred: bool) -> str:
     """Where to write, beside the cache's `copy`. The openings in its transaction share one file."""
-    suffix = f".{os.urandom(8).hex()}"
+    prefix = f"new-{os.urandom(8).hex()}-"
     if is_deferred:
-        suffix = vars(cache.transaction).setdefault("_chunkcast_suffix", suffix)
+        prefix = vars(cache.transaction).setdefault("_chunkcast_prefix", prefix)
+    # A library that is given the file's name may go by its extension.
+    own = os.path.join(os.path.dirname(copy), prefix + os.path.basename(copy))
     if mode[0] != "w" and (found := cache._check_file(path)):
         if mode[0] == "x":
             raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
-        if (earlier := found[1] if isinstance(found, tuple) else found) != copy + suffix:
-            shutil.copyfile(earlier, copy + suffix)
-    return copy + suffix
+        if (earlier := found[1] if isinstance(found, tuple) else found) != own:
+            shutil.copyfile(earlier, own)
+    return own
 
 
 class _AnyCachedFile(_LocalTempFile):  # type: ignore[misc, valid-type]

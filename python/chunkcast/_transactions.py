@@ -99,7 +99,7 @@ class Member:
         """None if the cluster has the answer."""
         with _process.changed:
             if transaction := self._seen():
-                if path in transaction.removed and not self._sees_removal(transaction, path):
+                if path in transaction.removed and not self._sees_removals(transaction):
                     return None
                 if draft := transaction.drafts.get(path):
                     return draft.local.open("rb")
@@ -115,8 +115,9 @@ class Member:
             removed = dict.fromkeys(path for path in transaction.removed if path.startswith(prefix))
             drafts = transaction.drafts.copy().items()
             sizes = {path: it.size for path, it in drafts if path.startswith(prefix)}
-            unseen = {path for path in removed if not self._sees_removal(transaction, path)}
-            return {path: size for path, size in (removed | sizes).items() if path not in unseen}
+            if self._sees_removals(transaction):
+                return removed | sizes
+            return {path: size for path, size in sizes.items() if path not in removed}
 
     def create(self, path: str, mode: str) -> Target:
         upload = Upload(self.client, path)  # It refuses a bad name.
@@ -176,15 +177,9 @@ class Member:
         is_outside = running and self._stays_out_of(running) and not running.is_at_work_here()
         return None if is_outside else running
 
-    def _sees_removal(self, transaction: Transaction, path: str) -> bool:
-        """What a block has opened keeps the block's view, whichever thread it is handed to.
-
-        A thread that has only taken one of its items may be about to make an array, or be viewing
-        one. So it loses the metadata, and keeps the chunks, for which Zarr would give zeros.
-        """
-        if transaction in self._made_by or transaction.is_at_work_here():
-            return True
-        return is_zarr_metadata(path) and transaction in blocks_in_hand()
+    def _sees_removals(self, transaction: Transaction) -> bool:
+        """What a block has opened keeps the block's view, whichever thread it is handed to."""
+        return transaction in self._made_by or transaction.is_at_work_here()
 
     def _latest(self) -> list[Transaction]:
         latest = _process.transactions.copy().items()

@@ -5,6 +5,7 @@ The storage options are the arguments of `Client`, or `client`. Needs the `fsspe
 
 from __future__ import annotations
 
+import asyncio
 import copy
 import errno
 import os
@@ -28,7 +29,7 @@ from fsspec.spec import AbstractBufferedFile, AbstractFileSystem, make_instance
 from fsspec.utils import isfilelike, tokenize
 
 from . import BadInput, Client, Denied, NotFound, Record, Retired
-from ._caches import unwrap, wrap_caches
+from ._caches import is_a_caches_copy, unwrap, wrap_caches
 from ._drafts import draft_of
 from ._new_files import NewFile, NewTextFile, wrap_codecs, wrap_text_files
 from ._origins import claim_for_this_thread
@@ -73,7 +74,8 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if not asynchronous:
             claim_for_this_thread()
         self._member = Member(self.client)
-        self._refused_stores: set[str] = set()
+        # The tasks that Zarr had under way when each of xarray's stores was refused.
+        self._refused_stores: dict[str, set[asyncio.Task[Any]]] = {}
         wrap_caches()
         wrap_text_files()
 
@@ -270,10 +272,18 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
         """Whether it is such metadata. Zarr's other writes go on after one has ended `to_zarr`."""
         if not is_zarr_metadata(path):
             return False
-        stores = [it for it in _xarrays_stores() | self._refused_stores if path.startswith(it)]
-        if is_new := bool(stores) and not self.isfile(path):
-            self._refused_stores.update(stores)
-        return is_new
+        stores = [it for it in _xarrays_stores() if path.startswith(it)]
+        is_late = any(
+            path.startswith(store) and not all(task.done() for task in tasks)
+            for store, tasks in self._refused_stores.copy().items()
+        )
+        if not (stores or is_late) or self.isfile(path):
+            return False
+        loop = getattr(sys.modules.get("zarr.core.sync"), "loop", [None])[0]
+        self._refused_stores.update(
+            dict.fromkeys(stores, asyncio.all_tasks(loop) if loop else set())
+        )
+        return True
 
     def put(
         self, lpath: Any, rpath: Any, recursive: bool = False, *more: Any, **options: Any
@@ -332,6 +342,12 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
         is_stored = "blake3" in info
         if is_stored and not options.get("compression"):
             self.client.download(info["name"], local)
+        elif not is_stored and is_a_caches_copy(local):
+            # The draft has come since the cache looked for one.
+            try:
+                self.client.download(info["name"], local)
+            except NotFound:
+                raise absent(info["name"]) from None
         else:
             with (
                 self.open(rpath, **options) as source,
@@ -453,19 +469,22 @@ def _mirrored_folders() -> list[str]:
 def _xarrays_stores() -> set[str]:
     """The prefixes to which xarray is writing now. Zarr does that for it in another thread."""
     return {
-        _prefix_of(it.f_locals.get("store"))
+        prefix
         for it in _running_calls()
         if it.f_code.co_name in ("to_zarr", "dump_to_store")
         and it.f_globals.get("__package__") == "xarray.core"
+        and (prefix := _prefix_of(it.f_locals.get("store"))) is not None
     }
 
 
-def _prefix_of(store: Any) -> str:
+def _prefix_of(store: Any) -> str | None:
     """What the IDs begin with that a URL, a mapper, or one of xarray's or Zarr's stores holds."""
     store = getattr(store, "zarr_group", store)
     while (inner := getattr(store, "store", getattr(store, "_store", None))) is not None:
         store = inner
-    _, root = unwrap(store, str(getattr(store, "path", getattr(store, "root", store))))
+    fs, root = unwrap(store, str(getattr(store, "path", getattr(store, "root", store))))
+    if not (isinstance(fs, ChunkcastFileSystem) or "chunkcast://" in root):
+        return None
     root = root.rpartition("chunkcast://")[2].rstrip("/")
     return root and f"{root}/"
 

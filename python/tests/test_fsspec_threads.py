@@ -202,35 +202,6 @@ def test_a_finished_task_of_a_failed_block_holds_no_later_work_back(fs, run):
     assert fs.find(run) == [f"{run}/new"]
 
 
-def test_an_older_thread_repeats_a_stored_array_by_name_and_a_viewer_keeps_its_data(fs, run):
-    url, work, results = f"chunkcast://{run}", Queue(), Queue()
-
-    def serve():
-        for task in iter(work.get, None):
-            try:
-                results.put(task())
-            except Exception as error:
-                results.put(error)
-
-    def call(task):
-        work.put(task)
-        return results.get(timeout=60)
-
-    def fill():
-        zarr.open_group(url).create_array("counts", shape=2, chunks=(1,), dtype="u1")[:] = 7
-
-    threading.Thread(target=serve, daemon=True).start()
-    with fs.transaction:
-        zarr.open_group(url, mode="w")
-        assert call(fill) is None
-    viewed = call(lambda: zarr.open_array(f"{url}/counts", mode="r"))
-    with fs.transaction:
-        zarr.open_group(url, mode="w")
-        assert call(lambda: viewed[:].tolist()) == [7, 7]
-        assert call(fill) is None
-    work.put(None)
-
-
 @pytest.mark.parametrize("is_older", [False, True])
 def test_a_thread_keeps_few_of_the_queues_that_it_has_read(fs, is_older):
     work, alive, refs = Queue(), Future(), []

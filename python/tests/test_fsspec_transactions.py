@@ -1,8 +1,10 @@
 """Transactions beside threads and processes, and copies to and from local files."""
 
+import asyncio
 import contextvars
 import multiprocessing
 import threading
+import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 import fsspec
@@ -250,10 +252,21 @@ def test_to_zarr_outside_a_block_is_refused_before_it_stores(fs, run, url, route
 
 def test_what_zarr_still_writes_for_a_refused_to_zarr_is_refused_too(fs, run):
     store = zarr.storage.FsspecStore(AsyncFileSystemWrapper(fs, asynchronous=True), path=run)
+    go, loop = threading.Event(), zarr.core.sync._get_loop()
+
+    def write_late():
+        go.wait(60)
+        fs.pipe(f"{run}/counts/.zarray", b"{}")
+
+    late = asyncio.run_coroutine_threadsafe(asyncio.to_thread(write_late), loop)
     with pytest.raises(chunkcast.BadInput, match="fs.transaction"):
         xarray.Dataset({"counts": ("frame", [1, 2])}).to_zarr(store)
+    go.set()
     with pytest.raises(chunkcast.BadInput, match="fs.transaction"):
-        fs.pipe(f"{run}/counts/.zarray", b"{}")
+        late.result(60)
+    while asyncio.all_tasks(loop):
+        time.sleep(0.01)
+    fs.pipe(f"{run}/counts/.zarray", b"{}")
 
 
 def test_other_ways_to_write_a_dataset_outside_a_block_leave_no_array(fs, run, url):

@@ -232,7 +232,7 @@ def test_a_cache_keeps_no_bytes_of_a_refused_block(fs, run, tmp_path, block, is_
     with cache.open(f"{run}/later", "wb") as file:
         file.write(b"x")
     assert fs.cat(f"{run}/later") == b"x"
-    assert not list(tmp_path.glob("*.*"))
+    assert not list(tmp_path.glob("new-*"))
 
 
 @pytest.mark.parametrize("kind", ["simplecache", "filecache"])
@@ -250,3 +250,19 @@ def test_a_cache_serves_no_draft_after_its_block_and_no_open_file(fs, run, tmp_p
     with cache.transaction, cache.open(f"{run}/b", "wb") as file:
         file.write(b"b")
     assert (cache.cat(f"{run}/a"), cache.cat(f"{run}/b")) == (b"half", b"b")
+
+
+def test_a_cache_copes_with_a_draft_that_comes_or_changes_during_a_read(fs, run, tmp_path):
+    """It first looks for its copy, and then fetches or opens that."""
+    cache, id = fsspec.filesystem("simplecache", fs=fs, cache_storage=str(tmp_path)), f"{run}/a"
+    with fs.transaction:
+        assert not cache._check_file(id)
+        fs.pipe(id, b"draft")
+        with pytest.raises(FileNotFoundError):
+            fs.get_file(id, str(tmp_path / cache._mapper(id)))
+        found = cache._check_file(id)
+        fs.pipe(id, b"final")
+        with open(found, "rb") as file:
+            assert file.read() == b"draft"
+        assert cache.cat(id) == b"final"
+    assert cache.cat(id) == b"final"

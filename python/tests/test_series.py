@@ -14,7 +14,6 @@ import h5py
 import hdf5plugin
 import numpy as np
 import pytest
-import zarr
 
 import chunkcast
 from chunkcast import Series, hdf5
@@ -198,14 +197,3 @@ writer = chunkcast.Series.create(chunkcast.Client(timeout=60), "{run}").writer()
 writer.put(7, b"frame")"""
     subprocess.run([sys.executable, "-I", "-c", program], env=cluster.env, check=True)
     assert Series(client, run).get(7) == b"frame"
-
-
-def test_a_store_that_is_opened_again_has_the_frames_that_came_since(client, run) -> None:
-    frames, series = pixels(6, 4, 8), Series.create(client, run, shape=(4, 8), dtype=np.uint16)
-    with series.writer() as writer:
-        writer.put_block(0, frames[:2])
-    growing, fixed = open_array(client, run), open_array(client, run, frames=2)
-    with series.writer() as writer:
-        writer.put_block(2, frames[2:])
-    assert np.array_equal(zarr.open_array(growing.store, path="data", mode="r")[:], frames)
-    assert zarr.open_array(fixed.store, path="data", mode="r").shape == growing.shape == (2, 4, 8)

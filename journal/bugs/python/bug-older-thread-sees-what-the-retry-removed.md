@@ -1,4 +1,4 @@
-# An older thread saw what a retry removed
+# An older thread sees what a retry removed (open)
 
 ## How it showed
 
@@ -12,9 +12,10 @@ Until its first write, an older thread counts as a mere reader, for whom stored 
 
 A file system that the block made shows its removals to any thread. So a group that is handed over works.
 
-A thread that has only taken one of the block's items from a `queue.Queue` sees the removal of Zarr's metadata, and of nothing else. Hiding the chunks too would give a viewer zeros.
-If such a thread opens a removed array, it gets the error that it would have got at the first try.
+It is open for a thread that is handed only the name. Hiding files from each thread that gets a block's item would give a viewer zeros for a stored array.
+
+Hiding only Zarr's metadata from such a thread was tried, and undone. It mended this, but xarray then gave a viewer a stored dataset with no variables and no error, which is worse.
 
 ## Test
 
-`test_an_older_thread_repeats_a_stored_array_by_name_and_a_viewer_keeps_its_data`, `scripts/repro/older-thread-sees-what-the-retry-removed` and `scripts/repro/older-thread-opens-what-the-retry-removed`.
+`scripts/repro/older-thread-sees-what-the-retry-removed` and `scripts/repro/progress-message-hides-a-stored-dataset` pass. `scripts/repro/older-thread-opens-what-the-retry-removed` is expected to fail.

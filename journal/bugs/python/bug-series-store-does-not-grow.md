@@ -1,9 +1,10 @@
-# A series' Zarr store did not grow
+# A series' Zarr store does not grow
 
-**Found** by a review of the Python package. Opening `open_array(...).store` again gave the later frames of a plain run, but not those of a series.
+**Found** by a review of the Python package. Opening `open_array(...).store` again gives the later frames of a plain run, but not those of a series.
 
-**Cause.** `SeriesArray` kept its first length.
+**Cause.** `SeriesArray` keeps its first length. No document promises more, and `open_array` gives the later frames.
 
-**Fix.** Every kind of array must now say its present length.
+**Attempt.** Letting the store grow was undone. An independent test showed that the last Zarr chunk of an array that is already open then takes in later frames, and raises `MissingFrames` if one of those is late.
+By reading, a plain run's store has that flaw too.
 
-**Test.** `test_a_store_that_is_opened_again_has_the_frames_that_came_since`
+**Test.** `scripts/repro/series-store-fails-an-older-array-after-growth` shows that an open array of a series stays readable.
