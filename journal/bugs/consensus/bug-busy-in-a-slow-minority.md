@@ -5,6 +5,7 @@ It needs proofs that were already over half a second late. Writes that begin 1.7
 
 In run 33 of [the outside check](../../runs/outside-check-runs.md) the same answer came with no slow link, on full cores: 2 of 4,540 writes in a minority, each after 1.7 s. Two servers on their side were restarted 0.3 to 0.9 s after the cut.
 The times fit a ping that waited 0.6 s for one of them, and was taken for a growing queue. That was not confirmed.
+`a_minority_serves_but_decides_nothing_on_the_relay` once failed with that answer, while its threads were stalled for up to 0.9 s.
 
 **Why no fix keeps both promises.** Take two runs in which the voters' answers take 2 s or more to reach a writer. In one, the voters are cut off from each other just before a write begins, and in the other they never are.
 For the next 2 s the writer gets only answers that left before that moment, so it sees the same in both, and answers the same. The first run must say `no-majority` by then, and the second must not.

@@ -201,8 +201,8 @@ fn old_voters_that_were_only_cut_off_are_shut_out() {
     });
     assert_ne!(lab.feed("put run/99 - --timeout 2", b"other bytes").code, 0);
     refusal(4, || lab.run("get run/99 --timeout 2"));
-    // A refusal that always took longer than this would always be `unavailable` or `busy`.
-    refusal(5, || lab.feed("put run/98 - --timeout 2", b"frame")).fails(5, "no-majority");
+    // A refusal that took longer than this would be `unavailable` or `busy`.
+    lab.feed("put run/98 - --timeout 2", b"frame").fails(5, "no-majority");
     assert_names_the_command(lab, &["put run/98 -"], 5, "is being recovered", LOST);
     // The old log still confirms its own placements.
     assert_eq!(lab.run("locate run/00 --json").ok().json()["confirmed"], false);
