@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use chunkcast_wire::{ChunkId, Founding, Placement, Record, RecoveryStage, ServerId};
+use chunkcast_wire::{ChunkId, Placement, Record, RecoveryStage, ServerId};
 
 use crate::{Entry, Quotas};
 
@@ -18,6 +18,8 @@ pub struct Knowledge {
     pub knows_every_chunk: bool,
     /// If not, the feed would end early, and its cursors may have been given to other chunks.
     pub knows_every_commit: bool,
+    /// Whether some `recover` may have done without a server or a disk.
+    pub follows_a_loss: bool,
     pub commit_numbers: Range<u64>,
     pub retirements: u64,
     pub quotas: Quotas,
@@ -31,11 +33,6 @@ impl Knowledge {
     /// Whether the log has a record of every chunk whose ID starts like this.
     pub fn knows_every_chunk_under(&self, prefix: &str) -> bool {
         self.knows_every_chunk || open_run_around(&self.open_runs, prefix).is_some()
-    }
-
-    /// Whether `recover` has founded the log.
-    pub fn is_successor(&self) -> bool {
-        Founding::is_of_a_successor(self.first_generation)
     }
 
     /// The record as this log gives it out, unless no client may see it yet.

@@ -172,6 +172,7 @@ impl StateMachine {
             recovery_stage: self.recovery_stage(),
             knows_every_chunk: self.knows_every_chunk(),
             knows_every_commit: !self.may_lack_commits() && self.takes_new_ids(),
+            follows_a_loss: self.map().losses.first_declared_in > 0,
             commit_numbers: self.commit_numbers(),
             retirements: self.retirements(),
             quotas: self.quotas.clone(),

@@ -8,9 +8,9 @@ Found by an independent test of recovery and archives.
 
 **Fix.** Such a server's seals and archives are inherited. So is its eviction, if the log has no chunk of the run once the other servers have reported. Otherwise the run counts as archived, and `evict` compares the two and brings the rest back.
 
-Meanwhile the rest is read from the archive. A successor sends a reader there for each ID that has no record, if the run's chunks or bytes are not as many as its archive's (`crates/voter/src/queries/reading.rs`). That also serves chunks that `recover` has lost from an archived run.
+Meanwhile the rest is read from the archive. Once a server or a disk has been declared lost, the log sends a reader there for each ID that has no record, if the run's chunks or bytes are not as many as its archive's (`crates/voter/src/queries/reading.rs`). That also serves chunks that `recover` has lost from an archived run.
 
-**Cost.** A run that was written again meanwhile is sealed when the server returns. In a recovered cluster, `not-found` in an archived run that differs from its archive needs that archive, also if the difference is a retired inner run.
+**Cost.** A run that was written again meanwhile is sealed when the server returns. After a loss, `not-found` in an archived run that differs from its archive [needs that archive](bug-archived-run-needs-its-archive-after-recover.md).
 
 **Still open.**
 

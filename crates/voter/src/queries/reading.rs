@@ -55,7 +55,7 @@ impl QueryBatch {
         for (_, request) in &requests {
             widen(Scope::Find(ids_of(request)));
             if let Request::Locate(id) = request
-                && knowledge.is_successor()
+                && knowledge.follows_a_loss
             {
                 widen(Scope::RunsAround(id.as_str()));
             }
@@ -331,7 +331,7 @@ fn fuller_archive(
     records: &RecordStore,
     id: &ChunkId,
 ) -> io::Result<Option<Archived>> {
-    if !knowledge.is_successor() || records.stage(id.as_str())? != RunStage::Archived {
+    if !knowledge.follows_a_loss || records.stage(id.as_str())? != RunStage::Archived {
         return Ok(None);
     }
     let Some(archive) = records.archive_around(id.as_str())? else { return Ok(None) };
