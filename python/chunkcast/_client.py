@@ -226,7 +226,8 @@ class Client:
     def runs(self, within: str | None = None) -> builtins.list[Run]:
         """The runs directly within a run, or the outermost ones. Large runs take no longer.
 
-        An evicted run in which another is retired is counted from its archive.
+        An evicted run in which another is retired is counted from its archive. If that is out of
+        reach, the count includes the runs that were retired after the eviction.
         """
         return [Run(*fields) for fields in self._open().runs(within or None)]
 

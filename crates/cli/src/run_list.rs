@@ -1,9 +1,8 @@
 //! `runs`: the runs in a cluster, with their sizes and times.
 
-use anyhow::{Context, Result};
-use chunkcast_client::{CommitTime, Error, Run, RunStage, RunSummary};
+use anyhow::Result;
+use chunkcast_client::{CommitTime, Run, RunStage, RunSummary};
 use chunkcast_console::block_on;
-use chunkcast_wire::Wait;
 use indicatif::{DecimalBytes, HumanCount};
 use serde_json::json;
 
@@ -17,7 +16,7 @@ A run counts all that is in the runs within it, and each part of a large file co
 CHUNKS and SIZE are what the cluster holds, and EVICTED is what only archives do.
 An ID that `recover` has withheld counts as a chunk of no size until it is adopted.
 If a run within an evicted one is retired, EVICTED is counted from the archive. With that out of
-reach it is shown as ?, and the exit code is 4.
+reach it is shown as an upper bound.
 Times are by the clock of the log's leader. Chunks from before times were kept have none.")]
 pub struct Runs {
     /// List the runs directly within this one, such as a detector's series [default: the outermost]
@@ -31,14 +30,9 @@ impl Runs {
         let client = connection.connect(self.patience.timeout)?;
         let (mut runs, mut uncounted, mut after) = (Vec::new(), Vec::new(), None);
         loop {
-            let mut page = block_on(client.runs_as_logged(self.within.clone(), after))?;
-            for at in block_on(client.overcounted(&page.runs))? {
-                match block_on(client.count_run(&page.runs[at].run)) {
-                    Err(Error::Waiting(Wait::Archive)) => uncounted.push(page.runs[at].run.clone()),
-                    counted => page.runs[at] = counted?,
-                }
-            }
-            runs.extend(page.runs.into_iter().filter(|it| it.chunks > 0 || it.evicted_chunks > 0));
+            let (page, more) = block_on(client.runs_and_uncounted(self.within.clone(), after))?;
+            runs.extend(page.runs);
+            uncounted.extend(more);
             after = page.next;
             if after.is_none() {
                 break;
@@ -50,14 +44,9 @@ impl Runs {
         let runs = runs.iter().map(|it| (it, !uncounted.contains(&it.run)));
         let heading = ["RUN", "CHUNKS", "SIZE", "FIRST COMMIT", "LAST COMMIT", "STAGE", "EVICTED"];
         match json {
-            true => output::json(&Vec::from_iter(runs.map(to_json)))?,
-            false => output::line(output::table(heading, runs.map(to_row).collect()))?,
+            true => output::json(&Vec::from_iter(runs.map(to_json))),
+            false => output::line(output::table(heading, runs.map(to_row).collect())),
         }
-        if uncounted.is_empty() {
-            return Ok(());
-        }
-        Err(Error::Waiting(Wait::Archive))
-            .context(format!("what is evicted of {} was not counted", output::list(uncounted)))
     }
 }
 
@@ -71,8 +60,11 @@ fn to_json((run, is_counted): (&RunSummary, bool)) -> serde_json::Value {
     });
     if run.stage != RunStage::Open || run.evicted_chunks > 0 {
         json["stage"] = run.stage.to_string().into();
-        json["evicted_chunks"] = is_counted.then_some(run.evicted_chunks).into();
-        json["evicted_bytes"] = is_counted.then_some(run.evicted_bytes).into();
+        json["evicted_chunks"] = run.evicted_chunks.into();
+        json["evicted_bytes"] = run.evicted_bytes.into();
+    }
+    if !is_counted {
+        json["evicted_is_upper_bound"] = true.into();
     }
     json
 }
@@ -86,6 +78,6 @@ fn to_row((run, is_counted): (&RunSummary, bool)) -> [String; 7] {
         time(run.first_commit),
         time(run.last_commit),
         run.stage.to_string(),
-        if is_counted { DecimalBytes(run.evicted_bytes).to_string() } else { "?".into() },
+        format!("{}{}", if is_counted { "" } else { "at most " }, DecimalBytes(run.evicted_bytes)),
     ]
 }

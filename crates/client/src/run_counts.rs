@@ -4,8 +4,11 @@
 //! Such a run is counted from its archive's index.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
-use chunkcast_wire::{Archived, Reply, Request, Run, RunPage, RunStage, RunState, RunSummary};
+use chunkcast_wire::{
+    Archived, Reply, Request, Run, RunPage, RunStage, RunState, RunSummary, Wait,
+};
 
 use crate::core::Call;
 use crate::{Client, Error};
@@ -15,18 +18,43 @@ const MAX_COUNTS: usize = 8;
 
 impl Client {
     /// Lists the runs directly within a run, or the outermost ones. It takes no longer for large runs,
-    /// but needs the archive of each evicted run in which another is retired.
+    /// but reads the index of each evicted run in which another is retired. If that is out of reach,
+    /// the evicted chunks may include retired ones.
     pub async fn runs(&self, within: Option<Run>, after: Option<Run>) -> Result<RunPage, Error> {
-        let mut page = self.runs_as_logged(within, after).await?;
-        for at in self.overcounted(&page.runs).await? {
-            page.runs[at] = Box::pin(self.count_run(&page.runs[at].run)).await?;
+        let (page, uncounted) = self.runs_and_uncounted(within, after).await?;
+        for run in uncounted {
+            tracing::warn!("the count of {run} may include retired runs");
         }
-        page.runs.retain(|it| it.chunks > 0 || it.evicted_chunks > 0);
         Ok(page)
     }
 
-    /// The same, but the evicted chunks of those that are [overcounted](Self::overcounted) may include
-    /// retired ones.
+    /// The same, with the runs whose evicted chunks and bytes are only upper bounds.
+    pub async fn runs_and_uncounted(
+        &self,
+        within: Option<Run>,
+        after: Option<Run>,
+    ) -> Result<(RunPage, Vec<Run>), Error> {
+        let (mut page, mut uncounted) = (self.runs_as_logged(within, after).await?, Vec::new());
+        // Many archives may hang, and each would cost a timeout.
+        let mut wasted = Duration::ZERO;
+        for at in self.overcounted(&page.runs).await? {
+            let (summary, began) = (&mut page.runs[at], Instant::now());
+            if wasted < self.timeout() {
+                match Box::pin(self.count_run(&summary.run)).await {
+                    Err(Error::Waiting(Wait::Archive)) => wasted += began.elapsed(),
+                    counted => {
+                        *summary = counted?;
+                        continue;
+                    }
+                }
+            }
+            uncounted.push(summary.run.clone());
+        }
+        page.runs.retain(|it| it.chunks > 0 || it.evicted_chunks > 0);
+        Ok((page, uncounted))
+    }
+
+    /// The same with no archive, so any evicted chunks may include retired ones.
     pub async fn runs_as_logged(
         &self,
         within: Option<Run>,
@@ -47,7 +75,7 @@ impl Client {
     }
 
     /// The positions of those runs of a page that have both evicted chunks and a retired run.
-    pub async fn overcounted(&self, page: &[RunSummary]) -> Result<Vec<usize>, Error> {
+    async fn overcounted(&self, page: &[RunSummary]) -> Result<Vec<usize>, Error> {
         let (mut found, mut from) = (Vec::new(), Some(String::new()));
         let mut retired = Vec::<Run>::new();
         for (at, it) in page.iter().enumerate().filter(|(_, it)| it.evicted_chunks > 0) {

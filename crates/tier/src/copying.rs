@@ -11,7 +11,7 @@ use chunkcast_archive::{
     inspect,
 };
 use chunkcast_client::{Bytes, Client, Record, Run};
-use chunkcast_wire::Digest;
+use chunkcast_wire::{Chunk, Digest};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -112,6 +112,7 @@ impl Copier {
         if before == Finding::Sound
             && self.store.is_linked_in(&self.layout, &key).await?
             && !is_own().await
+            && !self.is_of_inner_archive(&key, &first).await?
         {
             return Err(Error::Linked(self.store.place().name_of(&key)));
         }
@@ -121,6 +122,20 @@ impl Copier {
         };
         counter.fetch_add(size, Relaxed);
         Ok(())
+    }
+
+    /// Whether the recorded archive of a run around the chunk has it in this very object.
+    async fn is_of_inner_archive(&self, key: &str, chunk: &Chunk) -> Result<bool, Error> {
+        let folder = chunk.id.as_str().rsplit_once('/').map(|it| Run::new(&format!("{}/", it.0)));
+        let Some(Ok(run)) = folder else { return Ok(false) };
+        let recorded = self.client.run_state(run).await?.archive;
+        let Some(it) = recorded.filter(|it| it.place == self.store.place().to_string()) else {
+            return Ok(false);
+        };
+        Ok(Archive::open(self.store.clone(), &it.run, it.manifest)
+            .await?
+            .has_in(key, chunk)
+            .await?)
     }
 
     pub async fn keep_text(

@@ -81,7 +81,7 @@ pub enum Error {
     Borrowed { folder: std::path::PathBuf, mark: String },
     #[error(
         "{0} is there already, but a symbolic link leads to it, so it may be the file that was put; \
-         move it away, or choose another place"
+         choose another place"
     )]
     Linked(String),
     #[error("the run has changed while it was compared with its archive; try again")]

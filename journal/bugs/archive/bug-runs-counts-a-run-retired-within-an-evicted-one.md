@@ -9,7 +9,9 @@ Found by an independent test of recovery and archives, and by a check of recorde
 **Fix.** The client counts an evicted run from its archive's index if any run within it is retired, and puts that in place of the log's figure. It counts again if the log's figure has changed meanwhile. `tier` and the gateway need no counts, and take the log's.
 Correcting the log at the retirement was weighed. That order must go through without the archive, and runs that were retired earlier would stay wrong.
 
-**Cost.** `runs` asks for the retired names if it lists evicted chunks, and reads the index of each such archive. With that out of reach, the command shows `?` and exits 4, and the libraries say `unavailable`.
+**Cost.** `runs` asks for the retired names if it lists evicted chunks, and reads the index of each such archive.
+
+**What stays open.** With that archive out of reach, `runs` gives the log's count. The command marks it as an upper bound, and the libraries only log a warning. Failing instead [was tried and undone](bug-runs-failed-without-an-archive.md). `a_retired_run_is_not_counted_with_its_archive_out_of_reach` is expected to fail.
 
 **Two suspicions.** `stage` of an inner run names the outer run's archive only if reads would come from there or it has none of its own, and says whose it is. An ID that `recover` has withheld has no known size, so it [counts as empty](../recovery/bug-withheld-ids-fill-a-quota.md), as `runs --help` now says.
 

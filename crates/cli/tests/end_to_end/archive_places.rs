@@ -118,3 +118,14 @@ fn an_outer_run_is_archived_beside_a_copy_of_its_evicted_runs_lost_archive() {
     run_all(lab, &["archive p second", "evict p --yes"]);
     lab.assert_holds("p/scan/0", b"p/scan/0");
 }
+
+#[test]
+fn an_outer_run_is_archived_around_an_inner_archive_that_was_moved_and_linked() {
+    let lab = &with_chunks(&["p/scan/0", "p/other/0"]);
+    let (linked, volume) = (lab.dir().join("tape/p/scan"), lab.dir().join("volume"));
+    run_all(lab, &["archive p/scan tape", "evict p/scan --yes"]);
+    fs::rename(&linked, &volume).unwrap();
+    symlink(&volume, &linked).unwrap();
+    run_all(lab, &["archive p tape", "evict p --yes"]);
+    lab.assert_holds("p/scan/0", b"p/scan/0");
+}

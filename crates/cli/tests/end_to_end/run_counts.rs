@@ -39,9 +39,19 @@ fn retired_runs_are_counted_in_no_run_around_them() {
     }
 
     fs::remove_dir_all(lab.dir().join("tape")).unwrap();
-    let listed = lab.run("runs --json").exits(4).json();
-    let counts = [0, 1].map(|it| listed[it]["evicted_chunks"].as_u64());
-    assert_eq!(counts, [None, Some(1)]);
+    assert_eq!(evicted(lab, "")[1], json!(["s", 1, 3]));
+    let listed = lab.run("runs --json").ok().json();
+    assert_eq!([0, 1].map(|it| listed[it]["evicted_is_upper_bound"].as_bool()), [Some(true), None]);
     run_all(lab, &["seal o", "retire o/p --yes", "retire o/q --yes"]);
     assert_eq!(evicted(lab, ""), json!([["o", 1, 5], ["s", 1, 3]]));
+}
+
+// Known issue: only the archive knows the size of a run within an evicted one.
+#[test]
+#[should_panic(expected = "a retired run is counted")]
+fn a_retired_run_is_not_counted_with_its_archive_out_of_reach() {
+    let lab = &with_chunks(&["p/a/0", "p/b/0"]);
+    run_all(lab, &["archive p tape", "evict p --yes", "retire p/a --yes"]);
+    fs::remove_dir_all(lab.dir().join("tape")).unwrap();
+    assert_eq!(evicted(lab, "")[0][1], 1, "a retired run is counted");
 }
