@@ -11,6 +11,7 @@ import os
 import shutil
 import threading
 from contextlib import suppress
+from contextvars import ContextVar
 from pathlib import Path
 from typing import Any
 
@@ -26,6 +27,8 @@ _LocalTempFile = cached.LocalTempFile
 _LOST = ".was-not-closed-whole"
 # Where the caches over this driver keep their copies.
 _folders: set[str] = set()
+# What one opening has found. It looks several times, and the draft's block may end in between.
+_found = ContextVar[dict[str, str] | None]("found", default=None)
 
 
 @functools.cache
@@ -73,19 +76,35 @@ def is_a_caches_copy(local: Path) -> bool:
 def _show_drafts(kind: Any) -> None:
     """Has a cache keep what it reads of a draft apart from its copy of that ID."""
     plain_check, plain_fetch = kind._check_file, kind._get_cached_file_before_open
+    plain_open = kind._open
+
+    def find(cache: Any, path: str) -> str | None:
+        if (found := _found.get()) is None:
+            return _draft_of(cache, path)
+        if path not in found and (draft := _draft_of(cache, path)):
+            found[path] = draft
+        return found.get(path)
+
+    def open_file(cache: Any, *arguments: Any, **options: Any) -> Any:
+        before = _found.set({})
+        try:
+            return plain_open(cache, *arguments, **options)
+        finally:
+            _found.reset(before)
 
     def check_file(cache: Any, path: str) -> Any:
-        draft = _draft_of(cache, path)
+        draft = find(cache, path)
         if draft is None:
             return plain_check(cache, path)
         details = {"original": path, "fn": draft, "blocks": True}
         return draft if kind is cached.SimpleCacheFileSystem else (details, draft)
 
     def fetch(cache: Any, path: str, **options: Any) -> None:
-        if _draft_of(cache, path) is None:
+        if find(cache, path) is None:
             plain_fetch(cache, path, **options)
 
     kind._check_file, kind._get_cached_file_before_open = check_file, fetch
+    kind._open = open_file
 
 
 def _draft_of(cache: Any, path: str) -> str | None:

@@ -9,6 +9,7 @@ import pytest
 from interrupting import ctrl_c_at
 
 import chunkcast
+from chunkcast import _caches
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*NOT stored")
 
@@ -266,3 +267,20 @@ def test_a_cache_copes_with_a_draft_that_comes_or_changes_during_a_read(fs, run,
             assert file.read() == b"draft"
         assert cache.cat(id) == b"final"
     assert cache.cat(id) == b"final"
+
+
+@pytest.mark.parametrize("kind", ["simplecache", "filecache"])
+def test_a_cache_opens_a_draft_whose_block_ends_just_then(fs, run, tmp_path, kind, monkeypatch):
+    cache, plain = fsspec.filesystem(kind, fs=fs, cache_storage=str(tmp_path)), _caches._snapshot
+    with ExitStack() as block:
+
+        def end_block_after(*arguments):
+            local = plain(*arguments)
+            block.close()
+            return local
+
+        block.enter_context(fs.transaction)
+        fs.pipe(f"{run}/a", b"draft")
+        monkeypatch.setattr(_caches, "_snapshot", end_block_after)
+        with cache.open(f"{run}/a") as file:
+            assert file.read() == b"draft"
