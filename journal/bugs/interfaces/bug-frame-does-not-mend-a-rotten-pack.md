@@ -1,4 +1,4 @@
-# Putting a frame again did not mend a rotten pack
+# Putting frames again may not mend a rotten pack (open)
 
 **Found** by a review of series. All three copies of a pack had rotted. Putting its frame again ended as `unavailable`, whereas that mends a plain chunk.
 
@@ -8,6 +8,7 @@
 
 **Cost.** One more listing for each read of a pack that takes over 250 ms.
 
-**Limit.** It takes all the pack's frames at once, in their first order. Fewer cannot give its bytes, and the order is written only in the pack.
+**Still open.** It takes all the pack's frames at once, in their first order, which is written only in the pack. An independent test found that Python's single puts race for their places, so a replay has another order.
+Sorting each new pack would mend that for later series, at the price of a copy. It has not been tried. Each rotten pack also takes about 0.3 s of the timeout of the frames behind it, so a block with many needs a long one.
 
-**Test.** `a_replay_mends_packs_that_cannot_be_read` and `other_bytes_do_not_mend_a_pack` in crates/series/tests/model.rs, and `scripts/repro/frame-does-not-mend-a-rotten-pack`.
+**Test.** `a_replay_mends_packs_that_cannot_be_read` and `other_bytes_do_not_mend_a_pack` in crates/series/tests/model.rs, and `scripts/repro/frame-does-not-mend-a-rotten-pack`. `scripts/repro/replay-does-not-mend-a-python-writers-pack` is expected to fail.
