@@ -27,6 +27,9 @@ _LocalTempFile = cached.LocalTempFile
 _LOST = ".was-not-closed-whole"
 # Where the caches over this driver keep their copies.
 _folders: set[str] = set()
+# Which version of a draft each copy has. One that is forgotten is made again.
+_versions: dict[Path, int | None] = {}
+_MAX_VERSIONS = 4096
 # What one opening has found. It looks several times, and the draft's block may end in between.
 _found = ContextVar[dict[str, str] | None]("found", default=None)
 
@@ -120,29 +123,28 @@ def _draft_of(cache: Any, path: str) -> str | None:
     driver, id = unwrap(cache, path)
     id = driver._strip_protocol(id)
     with suppress(FileNotFoundError):
-        if draft := driver._member.open_draft(id):
-            draft.close()
+        if driver._member.version_of_draft(id):
             # An older version must not replace a newer one.
             with _copying:
-                draft = driver._member.open_draft(id)
-                return draft and _snapshot(cache, path, draft)
+                version, draft = driver._member.version_of_draft(id), driver._member.open_draft(id)
+                return draft and _snapshot(cache, path, draft, version)
     return None
 
 
-def _snapshot(cache: Any, path: str, draft: Any) -> str:
+def _snapshot(cache: Any, path: str, draft: Any, version: int | None) -> str:
     """A draft goes when it is rewritten, so the cache has a folder of copies for each block."""
     local = Path(cache.storage[-1], Path(draft.name).parent.name, cache._mapper(path))
     with draft:
-        stat = os.fstat(draft.fileno())
-        version = str(local), draft.name, stat.st_size, stat.st_mtime_ns
-        if getattr(cache, "_chunkcast_snapshot", None) != version or not local.exists():
+        if _versions.get(local, 0) != version or not local.exists():
             local.parent.mkdir(parents=True, exist_ok=True)
             codec = get_compression(path, cache.compression)
             copy = local.with_name(os.urandom(16).hex())
             with copy.open("wb") as target:
                 shutil.copyfileobj(compr[codec](draft, mode="rb") if codec else draft, target)
             copy.replace(local)
-            cache._chunkcast_snapshot = version
+            if len(_versions) >= _MAX_VERSIONS:
+                _versions.clear()
+            _versions[local] = version
     return str(local)
 
 

@@ -107,6 +107,12 @@ class Member:
                     raise absent(path)
         return None
 
+    def version_of_draft(self, path: str) -> int | None:
+        """It changes whenever a file with that name is closed."""
+        with _process.changed:
+            draft = (transaction := self._seen()) and transaction.drafts.get(path)
+            return draft.closed_at if draft else None
+
     def changes(self, prefix: str) -> dict[str, int | None]:
         """The sizes of the drafts under a prefix, and None for stored files that were removed."""
         with _process.changed:
@@ -337,7 +343,7 @@ class Draft:
 
     def __init__(self, transaction: Transaction, client: Client, path: str, mode: str) -> None:
         self._transaction, self.path, self.size = transaction, path, 0
-        self.opener, self.is_reported = threading.current_thread(), False
+        self.opener, self.is_reported, self.closed_at = threading.current_thread(), False, 0
         # The block's timeout and rate limit count, but no key lends its rights to another.
         of_block = transaction.client if client._settings.key == transaction.key else None
         self._client = of_block or copy.copy(client)
@@ -359,7 +365,7 @@ class Draft:
                 if self.is_reported:
                     return
                 raise Closed(f"{self.path} is NOT stored, since its transaction has failed")
-            self.size = self.local.stat().st_size
+            self.size, self.closed_at = self.local.stat().st_size, tick()
             if not self._is_in_place:
                 transaction.forget(self.path)
             transaction.drafts[self.path] = self

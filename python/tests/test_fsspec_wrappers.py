@@ -1,6 +1,7 @@
 """New files in the hands of libraries and context managers."""
 
 import io
+import os
 from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 
 import fsspec
@@ -284,3 +285,14 @@ def test_a_cache_opens_a_draft_whose_block_ends_just_then(fs, run, tmp_path, kin
         monkeypatch.setattr(_caches, "_snapshot", end_block_after)
         with cache.open(f"{run}/a") as file:
             assert file.read() == b"draft"
+
+
+def test_a_cache_sees_an_update_that_keeps_a_drafts_size_and_time(fs, run, tmp_path):
+    cache, id = fsspec.filesystem("simplecache", fs=fs, cache_storage=str(tmp_path)), f"{run}/a"
+    with fs.transaction:
+        for mode, data in ("wb", b"old"), ("r+b", b"new"):
+            with fs.open(id, mode) as file:
+                file.write(data)
+            with fs.open(id) as draft:
+                os.utime(draft.name, (0, 0))
+            assert cache.cat(id) == data

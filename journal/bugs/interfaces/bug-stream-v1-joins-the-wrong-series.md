@@ -36,8 +36,9 @@ A review found that the mark was a message like any other, so a kill or a bad sp
 
 An independent test found two flaws in the first version for `--shared`. It waited for the notes, and spooled nothing meanwhile (`scripts/repro/shared-receiver-spools-nothing-at-its-start`). And it kept the note of a complete series (`scripts/repro/shared-receiver-fails-for-a-series-that-was-complete`).
 
-**Still open.** The images share a name, and `open_array` reads them. With `--shared`, the series is called complete if the next receiver has no note of it: it has another spool or a hung one, or the old series had ended.
+**Still open.** The images share a name, and `open_array` reads them. With `--shared`, the series is called complete if the next receiver has no note of it: it has another spool or one that is slow to open, or the old series had ended.
 To mark every series whose header a receiver did not see would mark each one that is shared.
 
 **Test.** `test_no_series_is_complete_across_a_restart_that_no_receiver_saw`, `test_no_shared_series_is_complete_across_a_restart_of_its_detector` and `test_images_from_the_spool_bring_their_mark_with_them` pass.
 `test_images_join_no_series_from_before_a_restart_that_no_receiver_saw` and `test_no_shared_series_is_complete_across_a_restart_and_a_change_of_spool` are expected to fail.
+So are `scripts/repro/slow-spool-lets-a-shared-mixture-be-complete`, and for the repeated verdict `scripts/repro/aborted-shared-series-fails-the-next-receiver`.
