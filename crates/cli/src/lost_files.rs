@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 
 use chunkcast_client::{ChunkId, Client, Error, Located, Record};
 use chunkcast_files::{Files, is_internal, resume_after};
-use chunkcast_wire::{Holder, Member, ServerMap};
+use chunkcast_wire::{Holder, Member, Placement, ServerMap};
 use tokio::task::JoinSet;
 
 use self::remembering::Hole;
@@ -25,7 +25,9 @@ pub struct Found {
     pub lost: Vec<ChunkId>,
     /// The manifests or part lists of these are out of reach.
     pub unchecked: Vec<ChunkId>,
-    /// For those of the lost that the log cannot count.
+    /// These can be read, but only their run's archive has some of their chunks.
+    pub archived: Vec<ChunkId>,
+    /// For those of the lost and the archived that the log cannot count.
     pub holes: Vec<Hole>,
 }
 
@@ -47,6 +49,10 @@ pub fn find(client: &Client, prefix: &str) -> Result<Found, Error> {
                 match search.first_lack(record).await {
                     Ok(None) | Err(Error::Retired) => {}
                     Ok(Some(Lack::Copy)) => found.lost.push(id),
+                    Ok(Some(Lack::AllButArchive(chunk))) => {
+                        found.holes.push((id.clone(), chunk));
+                        found.archived.push(id)
+                    }
                     Ok(Some(Lack::Record(chunk))) => {
                         found.holes.push((id.clone(), chunk));
                         found.lost.push(id)
@@ -71,6 +77,13 @@ impl Found {
                 "Not recovered: the last {count} IDs listed are files that have lost a part."
             ));
         }
+        if !self.archived.is_empty() {
+            output::note(format_args!(
+                "These files have lost parts, which are read from their archives. Keep those, and \
+                 evict the runs: {}.",
+                output::list(&self.archived)
+            ));
+        }
         if !self.unchecked.is_empty() {
             output::note(format_args!(
                 "These files may have lost a part, for their lists of parts are out of reach: {}.",
@@ -84,6 +97,7 @@ impl Found {
 enum Lack {
     Copy,
     Record(ChunkId),
+    AllButArchive(ChunkId),
 }
 
 struct Search {
@@ -116,7 +130,9 @@ impl Search {
         }
         let file = self.files.describe(Located { record, confirmed: true }).await?;
         match self.first_lack_among(file.part_list_id()).await? {
-            None => self.first_lack_among(self.files.internal_ids(&file).await?).await,
+            None | Some(Lack::AllButArchive(_)) => {
+                self.first_lack_among(self.files.internal_ids(&file).await?).await
+            }
             lack => Ok(lack),
         }
     }
@@ -125,14 +141,17 @@ impl Search {
         &mut self,
         ids: impl IntoIterator<Item = ChunkId>,
     ) -> Result<Option<Lack>, Error> {
-        let (mut ids, mut lookups) = (ids.into_iter(), JoinSet::new());
+        let (mut ids, mut lookups, mut mildest) = (ids.into_iter(), JoinSet::new(), None);
         loop {
             for id in ids.by_ref().take(LOOKUPS_IN_FLIGHT - lookups.len()) {
                 let client = self.files.client().clone();
                 lookups.spawn(async move { (client.locate(id.clone()).await, id) });
             }
-            let Some(located) = lookups.join_next().await else { return Ok(None) };
+            let Some(located) = lookups.join_next().await else { return Ok(mildest) };
             match located.map_err(|_| Error::Stopped)? {
+                (Ok(Located { record, .. }), id) if record.placement == Placement::EVICTED => {
+                    mildest = Some(Lack::AllButArchive(id))
+                }
                 (Ok(Located { record, .. }), _) if self.has_copy(&record).await? => {}
                 (Ok(_), _) => return Ok(Some(Lack::Copy)),
                 (Err(Error::NotFound | Error::Retired), id) => return Ok(Some(Lack::Record(id))),
