@@ -10,6 +10,7 @@ import functools
 import os
 import shutil
 import threading
+import weakref
 from contextlib import suppress
 from contextvars import ContextVar
 from pathlib import Path
@@ -20,6 +21,7 @@ from fsspec.core import get_compression
 from fsspec.implementations import cached
 from fsspec.implementations.dirfs import DirFileSystem
 
+from ._errors import BadInput
 from ._new_files import NewFile, wrap_codecs
 
 _LocalTempFile = cached.LocalTempFile
@@ -30,6 +32,8 @@ _folders: set[str] = set()
 # Which version of a draft each copy has. One that is forgotten is made again.
 _versions: dict[Path, int | None] = {}
 _MAX_VERSIONS = 4096
+# New files, each by the name of the cache's copy of its ID and its own.
+_writers = weakref.WeakValueDictionary[tuple[str, str], NewFile]()
 # What one opening has found. It looks several times, and the draft's block may end in between.
 _found = ContextVar[dict[str, str] | None]("found", default=None)
 
@@ -181,9 +185,13 @@ def _own_file(cache: Any, path: str, mode: str, copy: str, is_deferred: bool) ->
         prefix = vars(cache.transaction).setdefault("_chunkcast_prefix", prefix)
     # A library that is given the file's name may go by its extension.
     own = os.path.join(os.path.dirname(copy), prefix + os.path.basename(copy))
-    if mode[0] != "w" and (found := cache._check_file(path)):
-        if mode[0] == "x":
-            raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
+    if mode[0] == "w":
+        return own
+    if any(name == copy and not it._has_ended for (name, _), it in _writers.copy().items()):
+        raise BadInput(f"{path} is open for writing already; close it first")
+    if mode[0] == "x" and (cache._check_file(path) or cache.fs.exists(path)):
+        raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
+    if found := cache._check_file(path):
         if (earlier := found[1] if isinstance(found, tuple) else found) != own:
             shutil.copyfile(earlier, own)
     return own
@@ -197,7 +205,9 @@ class _AnyCachedFile(_LocalTempFile):  # type: ignore[misc, valid-type]
         wrap_codecs()
         if copy := options.get("fn"):
             options["fn"] = _own_file(fs, path, mode, copy, is_deferred)
-        return _CachedFile(_LocalTempFile(fs, path, *arguments, **options))
+        file = _CachedFile(_LocalTempFile(fs, path, *arguments, **options))
+        _writers[copy or "", file.fn] = file
+        return file
 
 
 class _CachedFile(NewFile):

@@ -483,6 +483,8 @@ def _prefix_of(store: Any) -> str | None:
     while (inner := getattr(store, "store", getattr(store, "_store", None))) is not None:
         store = inner
     fs, root = unwrap(store, str(getattr(store, "path", getattr(store, "root", store))))
+    if "chunkcast" in root.split("::")[1:]:
+        return ""  # Another link of this chain has the path.
     if not (isinstance(fs, ChunkcastFileSystem) or "chunkcast://" in root):
         return None
     root = root.rpartition("chunkcast://")[2].rstrip("/")

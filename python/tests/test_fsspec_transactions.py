@@ -274,6 +274,8 @@ def test_other_ways_to_write_a_dataset_outside_a_block_leave_no_array(fs, run, u
     with pytest.raises(chunkcast.BadInput, match="fs.transaction"):
         scan.to_zarr("chunkcast://", group=f"{run}/a.zarr")
     with pytest.raises(chunkcast.BadInput, match="fs.transaction"):
+        scan.to_zarr(f"simplecache://{run}/b.zarr::chunkcast")
+    with pytest.raises(chunkcast.BadInput, match="fs.transaction"):
         scan.dump_to_store(xarray.backends.ZarrStore.open_group(url, mode="w"))
     assert fs.find(run) == [f"{run}/a.zarr/zarr.json"]
 

@@ -296,3 +296,27 @@ def test_a_cache_sees_an_update_that_keeps_a_drafts_size_and_time(fs, run, tmp_p
             with fs.open(id) as draft:
                 os.utime(draft.name, (0, 0))
             assert cache.cat(id) == data
+
+
+@pytest.mark.parametrize("mode", ["ab", "xb"])
+def test_a_cache_refuses_a_second_opener_that_would_lose_the_firsts_bytes(fs, run, tmp_path, mode):
+    cache, id = fsspec.filesystem("simplecache", fs=fs, cache_storage=str(tmp_path)), f"{run}/a"
+    with fs.transaction:
+        with cache.open(id, mode) as file:
+            file.write(b"first")
+            with pytest.raises(chunkcast.BadInput, match="open for writing"):
+                cache.open(id, mode)
+        with cache.open(id, "ab") as file:
+            file.write(b", later")
+    with pytest.raises(FileExistsError):
+        cache.open(id, "xb")
+    assert fs.cat(id) == b"first, later"
+
+
+@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="it passes for the cache's fetch")
+def test_a_draft_can_be_copied_into_a_caches_folder(fs, run, tmp_path):
+    cache = fsspec.filesystem("simplecache", fs=fs, cache_storage=str(tmp_path))
+    with fs.transaction:
+        fs.pipe(f"{run}/a", b"draft")
+        assert cache.cat(f"{run}/a") == b"draft"
+        fs.get_file(f"{run}/a", str(tmp_path / "mine"))

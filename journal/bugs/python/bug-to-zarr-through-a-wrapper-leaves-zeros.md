@@ -1,6 +1,6 @@
 # A failed `to_zarr` still left zeros through a wrapper
 
-**Found** by a review of the Python package, and by an independent test of the connectors. It raised, and left a dataset that read as zeros, if its store was within a `WrapperStore` or a `DirFileSystem`, or was the root with a `group`. So did `dump_to_store`.
+**Found** by a review of the Python package, and by an independent test of the connectors. It raised, and left a dataset that read as zeros, if its store was within a `WrapperStore` or a `DirFileSystem`, was the root with a `group`, or was named like `simplecache://PATH::chunkcast`. So did `dump_to_store`.
 
 **Cause.** [The guard](bug-failed-to-zarr-leaves-zeros.md) compared the outermost store's path with the ID. Also, Zarr writes several files at once, and those that came after the first refusal had ended `to_zarr` were let through.
 
