@@ -1,4 +1,4 @@
-# After `recover`, a run that was only archived needed its archive (partly open)
+# After `recover`, a run that was only archived needed its archive
 
 Found by an independent attempt to break the fixes for recovery.
 
@@ -8,6 +8,6 @@ Found by an independent attempt to break the fixes for recovery.
 
 **Fix.** The log does so only if a server or a disk was ever declared lost, or an earlier release made a recovery. Otherwise it has a record of every chunk.
 
-**Still open.** After a loss, totals cannot tell a retired inner run from lost chunks, so only the archive can say that an ID is absent.
+That still left every later run of such a cluster, as a second test showed. So a run with a retired inner run is never sent there. Totals cannot tell that from lost chunks, which there stay `not-found` until `evict`.
 
-**Test.** `scripts/repro/archived-run-needs-its-archive-after-recover`.
+**Test.** `scripts/repro/archived-run-needs-its-archive-after-recover`, and `scripts/repro/archived-run-needs-its-archive-long-after-a-loss`.

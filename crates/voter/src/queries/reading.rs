@@ -338,7 +338,9 @@ fn fuller_archive(
     let now = records.totals(&Retirable::Run(archive.run.clone()))?;
     let known =
         (now.chunks.wrapping_add(now.evicted_chunks), now.bytes.wrapping_add(now.evicted_bytes));
-    Ok((known != (archive.chunks, archive.bytes)).then_some(archive))
+    // A retired inner run makes them differ too, and must not make an intact run need its archive.
+    let differs = known != (archive.chunks, archive.bytes);
+    Ok((differs && !records.has_retired_within(&archive.run)?).then_some(archive))
 }
 
 /// The answer for a name that is retired or evicted.
