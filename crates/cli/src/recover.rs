@@ -49,6 +49,8 @@ const LEADER_WITHIN: Duration = Duration::from_secs(60);
 const STOPPED_SERVERS_WITHIN: Duration = Duration::from_secs(15);
 /// A leader that has lost its majority has stepped down by then.
 const RESIGNS_WITHIN: Duration = Duration::from_secs(2);
+/// Voters that can elect a leader have done so by then.
+const ELECTS_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -130,8 +132,7 @@ impl Recover {
             self.lost.iter().partition(|it| keyed.contains(&it.server));
         keyed.retain(|server| given_up.iter().all(|it| it.server != *server));
         let client = connection.connect(self.timeout)?;
-        await_majority_or_resignation(&client)?;
-        let status = block_on(client.status()).ok();
+        let status = status_after_any_election(&client, !self.force && census.has_a_majority())?;
         let status = status.filter(|it| it.custody.founding == Some(census.founding));
         let earlier = status.as_ref().and_then(|it| it.custody.recovery.as_ref());
         let lost = Losses::check(&named, &census, earlier.map_or(&[], |it| &it.lost_disks))?;
@@ -363,6 +364,21 @@ fn in_steps<T: Clone>(
     step: fn(Vec<T>) -> RecoveryStep,
 ) -> impl Iterator<Item = RecoveryStep> {
     items.chunks(MAX_STEP_SERVERS).map(move |some| step(some.to_vec()))
+}
+
+/// A log that is only between two leaders must not be taken for dead, and replaced.
+fn status_after_any_election(client: &Client, may_elect: bool) -> Result<Option<ClusterStatus>> {
+    let began = Instant::now();
+    loop {
+        await_majority_or_resignation(client)?;
+        let status = block_on(client.status()).ok();
+        let is_clear =
+            |it: &ClusterStatus| it.leader.is_some() || it.custody.history.needs_recovery();
+        if !may_elect || status.as_ref().is_some_and(is_clear) || began.elapsed() > ELECTS_WITHIN {
+            return Ok(status);
+        }
+        std::thread::sleep(POLL_EVERY);
+    }
 }
 
 /// `status` names a leader whose followers have just died until that leader notices. A lookup needs

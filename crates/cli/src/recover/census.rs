@@ -189,6 +189,13 @@ impl Census {
         Ok(Census { founding, map, rumoured, servers, sites, orders, trust })
     }
 
+    /// Whether most voters of the newest log have answered.
+    pub fn has_a_majority(&self) -> bool {
+        let seats = self.map.seats.iter().filter(|seat| seat.joining.is_none());
+        let voters = seats.clone().filter_map(|seat| self.servers.get(&seat.server)?.voter);
+        2 * voters.filter(|(log, _)| *log == Some(self.founding)).count() > seats.count()
+    }
+
     /// Whether this server, which has answered, seems to run without one of its disks mounted.
     pub fn lacks_a_mount(&self, server: ServerId) -> bool {
         let sites = || self.servers[&server].disks.iter().filter_map(|disk| disk.site);
