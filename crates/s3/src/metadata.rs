@@ -1,5 +1,6 @@
 //! An object's `x-amz-meta-` headers, in which tools such as rclone keep a file's time and MD5.
 
+use chunkcast_client::Error;
 use chunkcast_files::{FileInfo, Files};
 use chunkcast_wire::codec;
 use http::{HeaderMap, HeaderName, HeaderValue};
@@ -41,13 +42,18 @@ impl Metadata {
 
     /// A minority cannot know that an object has none, so there the answer says if they may be missing.
     pub async fn headers_of(files: &Files, file: &FileInfo) -> S3Result<HeaderMap> {
-        if !file.confirmed {
-            let found = side_chunks::find_final(files, file, Kind::Metadata).await;
-            let unknown = || HeaderMap::from_iter([(UNKNOWN, HeaderValue::from_static("true"))]);
-            return Ok(found.map_or_else(unknown, |bytes| decode(&bytes).unwrap_or_default()));
+        if file.confirmed {
+            let stored = side_chunks::load(files, file, Kind::Metadata).await;
+            // The majority that located the object may have gone since.
+            if stored.is_ok()
+                || files.client().exists(file.id().clone()).await != Err(Error::NoMajority)
+            {
+                return Ok(stored?.and_then(|bytes| decode(&bytes)).unwrap_or_default());
+            }
         }
-        let stored = side_chunks::load(files, file, Kind::Metadata).await?;
-        Ok(stored.and_then(|bytes| decode(&bytes)).unwrap_or_default())
+        let found = side_chunks::find_final(files, file, Kind::Metadata).await;
+        let unknown = || HeaderMap::from_iter([(UNKNOWN, HeaderValue::from_static("true"))]);
+        Ok(found.map_or_else(unknown, |bytes| decode(&bytes).unwrap_or_default()))
     }
 }
 

@@ -94,7 +94,7 @@ impl Gateway {
     /// A body may take minutes to arrive, and a key that the cluster denies must hold nothing meanwhile.
     async fn reserve_for(&self, id: &ChunkId, bytes: u64) -> S3Result<Reservation> {
         if bytes > UNTRIED_BYTES
-            && let Err(Error::Denied) = self.files.client().locate(id.clone()).await
+            && let Err(Error::Denied) = self.files.client().exists(id.clone()).await
         {
             return Err(to_s3(Error::Denied));
         }

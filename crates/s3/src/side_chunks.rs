@@ -250,10 +250,7 @@ async fn check_room(
 }
 
 async fn exists(files: &Files, id: &ChunkId) -> Result<bool, Error> {
-    match files.client().locate(id.clone()).await {
-        Err(Error::NotFound) => Ok(false),
-        located => located.map(|_| true),
-    }
+    files.client().exists(id.clone()).await
 }
 
 /// For a minority, in which a draft proves nothing, since the final chunk may be out of reach.

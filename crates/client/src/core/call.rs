@@ -27,6 +27,8 @@ pub enum Call {
     GetListed(Box<Record>, Wanted),
     /// Ends in [`Answer::Located`].
     Locate(ChunkId),
+    /// The same, but in a minority it ends as a write does, and does not search the servers first.
+    LocateByMajority(ChunkId),
     /// Ends in [`Answer::Reply`].
     AskVoter(Request),
     /// The same after a pause, which the core times because the caller's runtime may have no timer.

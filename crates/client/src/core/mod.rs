@@ -448,6 +448,7 @@ impl Core for ClientCore {
             Call::GetPart(id, wanted) => Task::Read(Read::new(now, id, Some(wanted))),
             Call::GetListed(record, wanted) => Task::Read(Read::of_listed(now, *record, wanted)),
             Call::Locate(id) => Task::Read(Read::new(now, id, None)),
+            Call::LocateByMajority(id) => Task::Read(Read::by_majority(now, id)),
             Call::AskVoter(request) => Task::QuestionTask(QuestionTask::new(None, request)),
             Call::AskVoterLater(pause, request) => {
                 Task::QuestionTask(QuestionTask::new(None, request).not_before(now + pause))

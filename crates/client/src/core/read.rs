@@ -32,6 +32,7 @@ pub struct Read {
     pub id: ChunkId,
     /// Nothing for a `locate`.
     wanted: Option<Wanted>,
+    needs_majority: bool,
     started_at: Time,
     question: Question,
     /// The records that single nodes have told of, and how often each has been fetched.
@@ -104,6 +105,7 @@ impl Read {
             question: Question::new(Request::Locate(id.clone())),
             id,
             wanted,
+            needs_majority: false,
             started_at: now,
             unconfirmed: BTreeMap::new(),
             told_by_holders: BTreeMap::new(),
@@ -117,6 +119,10 @@ impl Read {
             unable: BTreeSet::new(),
             state: State::Locating,
         }
+    }
+
+    pub fn by_majority(now: Time, id: ChunkId) -> Read {
+        Read { needs_majority: true, ..Read::new(now, id, None) }
     }
 
     /// A majority has given this record, some time ago.
@@ -239,6 +245,7 @@ impl Read {
                     false => Located { record, confirmed: true },
                 })))
             }
+            _ if self.needs_majority && turn.majority_lost => Ending::Now(Err(Error::NoMajority)),
             state if turn.now >= turn.deadline => {
                 let log_is_slow = matches!(state, State::Locating) && has_majority;
                 let busy = match self.refusal {

@@ -537,6 +537,16 @@ fn a_successors_generation_is_given_only_if_it_is_confirmed() {
 }
 
 #[test]
+fn a_lookup_for_a_write_ends_within_two_seconds_in_a_minority() {
+    let call = Call::LocateByMajority(ChunkId::new("run/1").unwrap());
+    let (verifier, timeout) = (SimulatedAdmin.verifier(CLUSTER), Duration::from_secs(10));
+    let silence = |_, _| None;
+    let ended =
+        run(call, |_| Duration::ZERO, 0..2000, timeout, verifier, LeaderStatus::default(), silence);
+    assert_eq!(ended.map(Result::err), Some(Some(Error::NoMajority)));
+}
+
+#[test]
 fn one_server_cannot_pass_other_bytes_off_as_a_copy_from_before_receipts() {
     let read = read_in_minority(true, Some(forged()), None);
     assert_eq!(read, None, "the reader took made-up bytes");
