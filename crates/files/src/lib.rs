@@ -171,8 +171,7 @@ impl Files {
         let (began, bytes) = (Instant::now(), bytes.clone());
         match self.client.put_hashed(id.clone(), hashed).await {
             Err(failed) if failed.error == Error::Conflict => {
-                let file = self.with_time_left(began).locate(id.clone()).await;
-                self.settle_or_mend(&id, file, Source::Memory(&bytes, digest)).await
+                self.settle_or_mend(began, &id, Source::Memory(&bytes, digest)).await
             }
             outcome => outcome.map_err(|failed| failed.error),
         }
@@ -260,8 +259,7 @@ impl Files {
         };
         match self.with_confirmed_parts(&parts, write).await {
             Err(Error::Conflict) if if_present == IfPresent::Succeed => {
-                let file = self.locate(id.clone()).await;
-                self.settle_or_mend(&id, file, Source::Parts(content)).await
+                self.settle_or_mend(Instant::now(), &id, Source::Parts(content)).await
             }
             outcome => outcome,
         }

@@ -5,12 +5,13 @@
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ops::Range;
+use std::time::Instant;
 
 use chunkcast_client::{Bytes, ChunkId, Error, Placement};
-use chunkcast_wire::{Digest, INTERNAL_PREFIX};
+use chunkcast_wire::{Chunk, Digest, INTERNAL_PREFIX};
 
 use crate::format::{MANIFEST_BYTES, Manifest, Naming, PART_BYTES, Part, folder_of};
-use crate::{Content, FileInfo, Files};
+use crate::{Content, Files};
 
 /// S3's bounds on a multipart upload.
 const MAX_UPLOADED_PARTS: u64 = 10_000;
@@ -47,13 +48,16 @@ struct Hidden {
 }
 
 impl Files {
-    /// Settles a write to an ID that holds another chunk. `file` is what locating that gave.
+    /// Settles a write to an ID that holds another chunk. The write's timeout runs from `began`.
     pub(crate) async fn settle_or_mend(
         &self,
+        began: Instant,
         id: &ChunkId,
-        file: Result<FileInfo, Error>,
         source: Source<'_>,
     ) -> Result<Placement, Error> {
+        let located = self.with_time_left(began).client.locate(id.clone()).await?;
+        let chunk = located.record.chunk.clone();
+        let file = self.with_time_left(began).describe(located).await;
         let (size, digest) = match source {
             Source::Memory(bytes, digest) => (bytes.len() as u64, digest),
             Source::Parts(content) => (content.size(), content.digest),
@@ -61,7 +65,7 @@ impl Files {
         let manifest = file.as_ref().ok().and_then(|it| it.manifest);
         let outcome = async { self.settle_conflict(&file?, digest).await }.await;
         let mending = Mending { files: self, id, source, size, digest, manifest };
-        if outcome != Err(Error::Unavailable) || !Box::pin(mending.run()).await? {
+        if outcome != Err(Error::Unavailable) || !Box::pin(mending.run(chunk)).await? {
             return outcome;
         }
         self.settle_conflict(&self.locate(id.clone()).await?, digest).await
@@ -70,8 +74,7 @@ impl Files {
 
 impl Mending<'_> {
     /// Returns whether the file has these bytes, and all its chunks were written again.
-    async fn run(&self) -> Result<bool, Error> {
-        let chunk = self.files.client.locate(self.id.clone()).await?.record.chunk;
+    async fn run(&self, chunk: Chunk) -> Result<bool, Error> {
         if chunk.digest == self.digest {
             return self.put(self.id.clone(), self.read(0..self.size).await?).await.map(|()| true);
         }
