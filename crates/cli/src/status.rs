@@ -399,7 +399,7 @@ impl Drain {
 
 fn is_needed_for_writes(status: &ClusterStatus, server: ServerId) -> bool {
     let may_run = |it: &ServerStatus| it.up || status.is_unknown(it);
-    undrained(status).filter(|it| may_run(it) || !it.member.fenced).count() <= REPLICAS
+    undrained(status).filter(|it| may_run(it)).count() <= REPLICAS
         && undrained(status).any(|it| it.member.location.server == server && may_run(it))
 }
 
@@ -598,10 +598,10 @@ mod tests {
     }
 
     #[test]
-    fn a_fenced_server_is_not_one_of_the_three_that_must_stay() {
+    fn a_dead_server_is_not_one_of_the_three_that_must_stay() {
         let mut status = status(5);
         status.servers.truncate(4);
-        (status.servers[3].up, status.servers[3].member.fenced) = (false, true);
+        status.servers[3].up = false;
         assert_eq!([2, 3].map(|it| is_needed_for_writes(&status, ServerId(it))), [true, false]);
     }
 

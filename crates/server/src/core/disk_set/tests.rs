@@ -141,6 +141,25 @@ fn a_stalled_disks_writes_go_to_another_and_what_it_stores_late_is_claimed() {
     assert_eq!(disk_set.late_copies, [chunk(1)]);
 }
 
+// Known issue: see journal/bugs/storage/bug-retry-beside-a-hung-disk-stops-all-writes.md.
+#[test]
+#[should_panic(expected = "the note waits for the other disk")]
+fn the_note_of_a_retry_waits_for_no_stalled_disk() {
+    let mut disk_set = DiskSet::new(0..2);
+    disk_set.on_written_again(&chunk(1));
+    let record = chunkcast_wire::Record::new(chunk(1), crate::core::tests::placement());
+    disk_set.submit(1, Some(0), Job::Note(record));
+    for now in (0..10).map(|second| Time(second * 1_000_000_000)) {
+        disk_set.on_tick(now);
+        for (tag, disk, _) in std::mem::take(&mut disk_set.to_run) {
+            if disk == 0 {
+                disk_set.on_done(now, tag, Ok(Done::Saved));
+            }
+        }
+    }
+    assert_eq!(disk_set.finished.len(), 1, "the note waits for the other disk");
+}
+
 #[test]
 fn a_disk_is_not_hung_while_its_long_job_advances() {
     let mut disk_set = DiskSet::new(0..2);
