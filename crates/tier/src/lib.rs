@@ -51,6 +51,12 @@ pub enum Error {
          To keep both, archive the run at another place"
     )]
     Rivals(chunkcast_client::ChunkId),
+    #[error(
+        "the archive at {place} has other bytes for {id}, and chunks that the cluster lacks, so one \
+         archive of both could mix two measurements. Copy the run to a new name; `archived get` \
+         reads the former one"
+    )]
+    Mixture { id: chunkcast_client::ChunkId, place: String },
     #[error("another order for the run came first, and its archive is now at {0}")]
     Overtaken(String),
     #[error(
@@ -105,6 +111,7 @@ impl Error {
             | Error::Changed => ErrorKind::Unavailable,
             Error::InTheWay(_)
             | Error::Rivals(_)
+            | Error::Mixture { .. }
             | Error::Overtaken(_)
             | Error::Shrunk { .. }
             | Error::Occupied { .. } => ErrorKind::Conflict,

@@ -213,6 +213,10 @@ impl OnlyCopies {
         }
         // The cluster's bytes are those that are read. The others stay where they are.
         if let Some(id) = surplus.rewritten.first() {
+            // What was not written again may belong with the former bytes, as a series' packs do.
+            if surplus.lost.iter().any(|it| !surplus.rewritten.contains(&it.chunk.id)) {
+                return Err(Error::Mixture { id: id.clone(), place: recorded.place.clone() });
+            }
             if is_here {
                 return Err(Error::Rivals(id.clone()));
             }

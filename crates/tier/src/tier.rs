@@ -28,6 +28,8 @@ const MAX_PAUSE_FACTOR: u32 = 16;
 const RETURN_SHARE: u32 = 10;
 /// Under a full quota, a run must be quiet for this many times `archive_after`.
 const FULL_QUOTA_FACTOR: u32 = 3;
+/// The same, if it has a series that is not whole and its rule evicts nothing by age.
+const UNFINISHED_FACTOR: u32 = 10;
 /// A survey that begins later than this may have missed an outage.
 const MAX_LATENESS: Duration = Duration::from_secs(2);
 
@@ -205,7 +207,11 @@ impl Tier {
             }
             let lacks = match before.get(run) {
                 Some(&(then, lacks)) if then == *chunks => Ok(lacks),
-                _ => lacks_messages(&self.client, run).await,
+                _ => lacks_messages(&self.client, run).await.inspect(|&lacks| {
+                    if lacks {
+                        tracing::warn!("{run} stays open, since its series may await a quota");
+                    }
+                }),
             };
             match lacks {
                 Ok(lacks) => _ = self.examined.insert(run.clone(), (*chunks, lacks)),
@@ -323,9 +329,14 @@ fn may_await_quota(rule: &Rule, age: Duration, has_had_room_for: Duration) -> bo
     has_had_room_for.max(age / FULL_QUOTA_FACTOR) < rule.archive_after
 }
 
-/// A series that is not whole waits for as long as sealing it would make no room.
+/// A series that is not whole waits for as long as sealing it would make no room. But it may have
+/// been aborted, so the wait is bounded.
 fn series_may_await_quota(rule: &Rule, age: Duration, has_had_room_for: Duration) -> bool {
-    has_had_room_for < rule.archive_after && age < rule.evict_after
+    let is_due = match rule.evict_after {
+        Duration::MAX => age / UNFINISHED_FACTOR >= rule.archive_after,
+        evict_after => age >= evict_after,
+    };
+    has_had_room_for < rule.archive_after && !is_due
 }
 
 /// A run also has no commits while the cluster is down or full, and its writers then hold frames for it.
@@ -491,6 +502,14 @@ mod tests {
         let seconds = Duration::from_secs;
         let waits = |age, room_for| series_may_await_quota(rule, seconds(age), seconds(room_for));
         assert!(waits(899, 99) && !waits(900, 0) && !waits(500, 100));
+    }
+
+    #[test]
+    fn an_aborted_series_is_archived_even_if_its_rule_never_evicts() {
+        let policy = "[[rule]]\nruns = '*'\narchive = 'tape'\narchive_after_s = 100";
+        let rule = &Policy::parse(policy, "/".as_ref()).unwrap().rules[0];
+        let waits = |age| series_may_await_quota(rule, Duration::from_secs(age), Duration::ZERO);
+        assert!(waits(999) && !waits(1000));
     }
 
     #[test]

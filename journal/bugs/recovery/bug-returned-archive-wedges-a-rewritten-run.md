@@ -6,7 +6,7 @@ Found by an independent test of recovery and archives.
 
 **Cause.** The log inherits such a server's archive, since that is [the only record of the chunks that were not written again](bug-returning-servers-eviction-is-void.md). `archive` takes over all that the recorded archive has and the cluster lacks, and refused where the two had other bytes for one ID.
 
-**Fix.** At another place, the new archive gets the cluster's bytes, which are the ones that readers get, and the rest of the old one (`crates/tier/src/only_copies.rs`). The old archive stays as it is, and a warning says that only it has the former bytes.
+**Fix.** At another place, the new archive gets the cluster's bytes, which are the ones that readers get (`crates/tier/src/only_copies.rs`), if [every ID of the old one was written again](../archive/bug-returned-archive-mixes-two-series.md). The old archive stays as it is, and a warning says that only it has the former bytes.
 At the same place `archive` still refuses, and asks for another. `stage` names the old archive until then, and `evict` refuses it.
 
 **Test.** `scripts/repro/returned-archive-wedges-a-rewritten-run`.
