@@ -1,4 +1,4 @@
-# A run that was written again could not be archived once lost servers returned
+# A run that was written again could not be archived once lost servers returned (partly open)
 
 Found by an independent test of recovery and archives.
 
@@ -8,5 +8,7 @@ Found by an independent test of recovery and archives.
 
 **Fix.** At another place, the new archive gets the cluster's bytes, which are the ones that readers get (`crates/tier/src/only_copies.rs`), if [every ID of the old one was written again](../archive/bug-returned-archive-mixes-two-series.md). The old archive stays as it is, and a warning says that only it has the former bytes.
 At the same place `archive` still refuses, and asks for another. `stage` names the old archive until then, and `evict` refuses it.
+
+**Still open.** If only some of its IDs were written again, the run cannot be archived or evicted. Taking over the others was tried, and joined two measurements.
 
 **Test.** `scripts/repro/returned-archive-wedges-a-rewritten-run`.
