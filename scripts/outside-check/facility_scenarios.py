@@ -138,7 +138,7 @@ class Facility(Notebook):
 
     def recover(self) -> None:
         self.lose_the_log()
-        self.c.recover()
+        self.c.recover(may_withhold=False)
 
     def recover_and_adopt(self, run: str) -> None:
         """Follows the runbook where a quota leaves no room. The judge checks each withheld ID."""

@@ -55,7 +55,7 @@ pub fn store(
     eventually("the writes were settled", || {
         let mut errors = put_with(lab, &left, options.clone()).into_iter();
         left.retain(|(id, _)| {
-            errors.next().unwrap().inspect(|it| assert!(it.is_transient(), "{id}: {it}")).is_some()
+            errors.next().unwrap().inspect(|it| assert_eq!(*it, Error::Busy, "{id}")).is_some()
         });
         left.is_empty()
     });

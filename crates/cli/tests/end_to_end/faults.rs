@@ -5,7 +5,7 @@ use std::process::Command;
 
 use serde_json::Value;
 
-use crate::lab::{Lab, eventually, frame, has_namespaces, refusal};
+use crate::lab::{Lab, eventually, frame, has_namespaces};
 
 fn minority_serves_but_decides_nothing(lab: &Lab) {
     let bytes = frame(1, 300_000);
@@ -15,8 +15,7 @@ fn minority_serves_but_decides_nothing(lab: &Lab) {
     lab.feed_at("writer:1", "put run/2 -", b"minority").fails(5, "no-majority");
     assert!(lab.feed_at("reader:1", "get run/1", &[]).ok().stdout == bytes);
     assert_eq!(lab.feed_at("reader:1", "locate run/1 --json", &[]).ok().json()["confirmed"], false);
-    refusal(4, || lab.feed_at("reader:1", "get run/never --timeout 3", &[]))
-        .fails(4, "unavailable");
+    lab.feed_at("reader:1", "get run/never --timeout 3", &[]).fails(4, "unavailable");
     assert!(!lab.put("run/3", &bytes).contains(&holder));
 
     lab.run("dev heal .").ok();
@@ -43,7 +42,7 @@ fn a_chunk_with_no_holder_in_reach_is_unavailable_and_never_not_found() {
     let lab = Lab::up("--servers 9 --repair-after 600");
     let holders = lab.put("run/1", b"frame").join(",");
     lab.run(&format!("dev fault . pause {holders}")).ok();
-    refusal(4, || lab.run("get run/1 --timeout 2")).fails(4, "unavailable");
+    lab.run("get run/1 --timeout 2").fails(4, "unavailable");
     lab.run("dev heal .").ok();
     lab.assert_holds("run/1", b"frame");
 }

@@ -95,16 +95,10 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
 }
 
 /// The refusal of a call that must be refused with `code`, and that waits out a short timeout. A client
-/// that has not heard from the cluster by then gives another passing reason, and so asks again.
+/// that has not heard from the cluster by then says `busy`, and so asks up to twice more.
 #[track_caller]
 pub fn refusal(code: i32, mut call: impl FnMut() -> Ran) -> Ran {
-    let start = Instant::now();
-    loop {
-        let ran = call();
-        if ran.code == code || !(4..=6).contains(&ran.code) || start.elapsed() > PATIENCE {
-            return ran.exits(code);
-        }
-    }
+    (0..2).map(|_| call()).find(|ran| ran.code != 6).unwrap_or_else(call).exits(code)
 }
 
 /// Whether real multicast can be tested. If not it says so, or under CI fails.
@@ -200,15 +194,13 @@ impl Lab {
         last.unwrap().ok().json()
     }
 
-    /// Repeats a put until it is stored, or refused because the disks are full.
+    /// Whether a put is stored, or else refused because the disks are full. It is repeated up to
+    /// twice after a plain `busy`.
     #[track_caller]
     pub fn put_if_room(&self, id: &str, bytes: &[u8]) -> bool {
-        let mut last = None;
-        eventually("a write was settled", || {
-            let ran = last.insert(self.feed(&format!("put {id} - --timeout 3"), bytes));
-            !(4..=6).contains(&ran.code) || ran.stderr.contains("disks are full")
-        });
-        let ran = last.unwrap();
+        let put = || self.feed(&format!("put {id} - --timeout 3"), bytes);
+        let is_settled = |ran: &Ran| ran.code != 6 || ran.stderr.contains("disks are full");
+        let ran = (0..2).map(|_| put()).find(is_settled).unwrap_or_else(put);
         let is_stored = ran.code == 0;
         if !is_stored {
             ran.fails(6, "disks are full");
