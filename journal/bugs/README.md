@@ -51,13 +51,21 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [`tier` never freed the runs of a dead archive](archive/bug-tier-never-frees-runs-of-a-dead-archive.md)
 - [`tier` sealed a run during an outage](archive/bug-tier-seals-a-run-during-an-outage.md)
 - [`tier` sealed a series that waited for its quota](archive/bug-tier-seals-a-series-that-waits-for-its-quota.md)
-- [An archive with a linked folder takes no more runs (open)](archive/bug-linked-folder-in-an-archive-is-refused.md)
+- [An archive with a linked folder took no more runs](archive/bug-linked-folder-in-an-archive-is-refused.md)
 - [A small write under a full quota had `tier` seal a waiting series](archive/bug-small-write-has-tier-seal-a-waiting-series.md)
 - [`tier` never freed a full quota](archive/bug-tier-never-frees-a-full-quota.md)
 - [A cursor within an archive skipped chunks](archive/bug-archive-cursor-skips-chunks.md)
-- [An archive goes beneath a missing mount whose runs are retired (open)](archive/bug-archive-goes-beneath-a-mount-whose-runs-are-retired.md)
+- [An archive went beneath a missing mount whose runs were retired](archive/bug-archive-goes-beneath-a-mount-whose-runs-are-retired.md)
 - [An archive went through a link beneath a missing mount](archive/bug-archive-goes-through-a-link-beneath-a-missing-mount.md)
 - [An unreadable file stopped `archived unpack`](archive/bug-unpack-stops-at-an-unreadable-file.md)
+- [`archive` died of SIGSEGV as it ended](archive/bug-archive-crashes-as-it-ends.md)
+- [An archive goes beneath a missing mount that has never served (open)](archive/bug-archive-goes-beneath-a-mount-that-never-served.md)
+- [A lost inner archive wedges its outer run (open)](archive/bug-dead-inner-archive-wedges-its-outer-run.md)
+- [An outer run was not archived around a moved inner folder](archive/bug-outer-archive-refuses-a-moved-inner-folder.md)
+- [Archiving a rewritten run mixed two series](archive/bug-returned-archive-mixes-two-series.md)
+- [`runs` counted a run that was retired within an evicted one](archive/bug-runs-counts-a-run-retired-within-an-evicted-one.md)
+- [`runs` failed on a host that could not read one archive](archive/bug-runs-failed-without-an-archive.md)
+- [`tier` never archived a run with an aborted series](archive/bug-tier-never-archives-an-aborted-series.md)
 
 ## Consensus
 
@@ -231,7 +239,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [Metadata that could not be read counted as none](interfaces/bug-s3-hides-metadata-it-cannot-read.md)
 - [NXmx files were wrong, and the export exited 0](interfaces/bug-nxmx-has-wrong-geometry.md)
 - [No alert pages while the log waits for an operator](interfaces/bug-nothing-pages-while-the-log-refuses-writes.md)
-- [`status` says `healthy` while a large file lacks a part (open)](interfaces/bug-healthy-with-a-lost-part.md)
+- [`status` said `healthy` while a large file lacked a part (partly open)](interfaces/bug-healthy-with-a-lost-part.md)
 - [One bad file kept the whole spool shut](interfaces/bug-one-bad-file-shuts-the-spool.md)
 - [One dead server of three ended a series' followers early](interfaces/bug-one-dead-server-ends-series-followers-early.md)
 - [One failed read set a spooled message aside](interfaces/bug-one-failed-read-of-the-spool.md)
@@ -290,10 +298,16 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [`ls --missing` passes a scan with no frames](interfaces/bug-missing-passes-a-scan-with-no-frames.md)
 - [One stop counted as a second signal](interfaces/bug-one-stop-counts-as-a-second-signal.md)
 - [`put` stores the draft of a stopped export](interfaces/bug-put-stores-the-draft-of-a-stopped-export.md)
-- [Putting a frame again does not mend a rotten pack (open)](interfaces/bug-frame-does-not-mend-a-rotten-pack.md)
+- [Putting frames again may not mend a rotten pack (open)](interfaces/bug-frame-does-not-mend-a-rotten-pack.md)
 - [`ls --missing` fails a whole series that has sparse inner files (open)](interfaces/bug-missing-fails-a-series-with-sparse-files.md)
 - [A range read could take several timeouts](interfaces/bug-range-read-outlasts-its-timeout.md)
 - [One unreadable series kept `ls --missing` from naming any gap](interfaces/bug-unreadable-series-hides-other-gaps.md)
+- [A busy worker expelled another before its patience was over](interfaces/bug-busy-worker-expels-another-early.md)
+- [A late request to join revived a forgotten group](interfaces/bug-late-join-revives-a-forgotten-group.md)
+- [A put of other bytes could take twice its timeout](interfaces/bug-rival-put-outlasts-its-timeout.md)
+- [An object's metadata changed after a read had shown it](interfaces/bug-s3-metadata-changes-after-a-read.md)
+- [An S3 read got 503 as a cut began, though its holder was in reach](interfaces/bug-s3-read-fails-as-a-cut-begins.md)
+- [In a minority, an S3 upload was refused only after 3 s](interfaces/bug-s3-upload-is-refused-late-in-a-minority.md)
 
 ## Laboratory
 
@@ -310,6 +324,14 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [The simulator's read-back missed a chunk that a late read had seen](laboratory/bug-read-back-misses-a-late-read.md)
 - [Two pinned seeds passed without their fixes](laboratory/bug-pinned-seeds-tested-nothing.md)
 - [The tests of a voter's damaged files raced with compaction](laboratory/bug-damaged-files-race-with-compaction.md)
+- [CI starved its own clusters](laboratory/bug-ci-starved-its-own-clusters.md)
+- [The outside check failed a `recover` that withheld IDs](laboratory/bug-scenarios-did-not-adopt-withheld-ids.md)
+- [A test took a scrub for a returning server's report](laboratory/bug-scrub-taken-for-a-report.md)
+- [The test of a starved receiver also timed the disk](laboratory/bug-starved-receivers-test-timed-the-disk.md)
+- [Two test clusters could draw the same addresses](laboratory/bug-test-clusters-shared-addresses.md)
+- [Tests assumed that small chunks lie on every server](laboratory/bug-tests-assumed-a-placement.md)
+- [End-to-end tests assumed a quick machine](laboratory/bug-tests-assumed-a-quick-machine.md)
+- [The tests of a withheld ID needed a quick machine](laboratory/bug-withheld-id-needed-a-quick-machine.md)
 
 ## Network
 
@@ -343,6 +365,9 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [`drain --wait` returned while a claim of the server could still commit](placement/bug-drain-ignores-pending-claims.md)
 - [`drain` leaves fewer than three servers, and `status` says `healthy`](placement/bug-drain-leaves-too-few-servers.md)
 - [`status` said `healthy` for a server that had just been emptied](placement/bug-06-healthy-after-emptying.md)
+- [`drain` took one of the last three servers if a dead one was never drained](placement/bug-drain-beside-a-dead-server-stops-writes.md)
+- [A late copy of `drain --undo` ended a later drain](placement/bug-late-undo-revives-a-drained-server.md)
+- [Two drains at once can leave two servers (open)](placement/bug-racing-drains-leave-two-servers.md)
 
 ## Python
 
@@ -409,6 +434,16 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A cache uploaded many files before it flushed them](python/bug-cache-uploads-many-files-unflushed.md)
 - [An empty folder from S3 stopped fsspec's recursive reads](python/bug-empty-folder-stops-a-recursive-get.md)
 - [The wrapped `os._exit` could not be pickled](python/bug-wrapped-os-exit-cannot-be-pickled.md)
+- [A cache dropped every file after its transaction failed](python/bug-cache-drops-files-after-a-failed-transaction.md)
+- [A cache served the bytes of a failed transaction](python/bug-cache-serves-a-failed-transactions-bytes.md)
+- [fsspec opened a folder as an empty file](python/bug-fsspec-opens-a-folder-as-an-empty-file.md)
+- [fsspec took other IDs for a folder's marker](python/bug-fsspec-takes-other-ids-for-markers.md)
+- [A large file's parts hid its folder from fsspec](python/bug-parts-hide-a-folder-from-fsspec.md)
+- [A series' Zarr store does not grow](python/bug-series-store-does-not-grow.md)
+- [Threads garbled a new file that they shared](python/bug-threads-garble-a-shared-new-file.md)
+- [A failed `to_zarr` still left zeros through a wrapper](python/bug-to-zarr-through-a-wrapper-leaves-zeros.md)
+- [A transaction showed a Zarr 2 array before its attributes](python/bug-transaction-shows-an-array-before-its-attributes.md)
+- [A transaction slowed down with each queue](python/bug-transaction-slows-down-with-each-queue.md)
 
 ## Recovery
 
@@ -446,10 +481,10 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [After `recover`, intact frames of a series were `not-found` and took other bytes](recovery/bug-recover-breaks-a-chain.md)
 - [After a disk had failed, `recover` could name the wrong disk as not mounted](recovery/bug-recover-names-the-wrong-disk.md)
 - [After new keys, a successor opened without an eviction that only later servers had](recovery/bug-late-evictions-are-dropped-after-new-keys.md)
-- [An eviction that only lost servers knew was void when they returned](recovery/bug-returning-servers-eviction-is-void.md)
-- [After new keys, a repeated first `recover` opens a sealed run (open)](recovery/bug-repeated-first-recover-opens-a-sealed-run.md)
-- [A run that was written again cannot be archived once lost servers return (open)](recovery/bug-returned-archive-wedges-a-rewritten-run.md)
-- [Lost servers that return bring a retired run back (open)](recovery/bug-returning-server-revives-a-retired-run.md)
+- [An eviction that only lost servers knew was void when they returned (partly open)](recovery/bug-returning-servers-eviction-is-void.md)
+- [After new keys, a repeated first `recover` opened a sealed run](recovery/bug-repeated-first-recover-opens-a-sealed-run.md)
+- [A run that was written again could not be archived once lost servers returned (partly open)](recovery/bug-returned-archive-wedges-a-rewritten-run.md)
+- [Lost servers that returned brought a retired run back (partly open)](recovery/bug-returning-server-revives-a-retired-run.md)
 - [Chunks under a name that `recover` had freed were deleted](recovery/bug-20-freed-name-swallows-chunks.md)
 - [During `recover`, a rival could beat a last copy whose disk is not mounted](recovery/bug-rival-beats-an-unmounted-disk.md)
 - [During `recover`, lookups could keep new runs shut](recovery/bug-lookups-use-up-the-open-runs.md)
@@ -458,7 +493,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [IDs that `recover` withholds count against a quota](recovery/bug-withheld-ids-fill-a-quota.md)
 - [One completely full disk could keep a successor log shut](recovery/bug-full-disk-after-a-retirement-holds-up-recover.md)
 - [One slow disk kept a successor from seating its voters](recovery/bug-slow-learner-holds-up-recover.md)
-- [Rivals that returned under an earlier release can still change an ID (open)](recovery/bug-upgraded-rivals-change-an-id-at-the-next-recover.md)
+- [Rivals that returned under an earlier release could change an ID (partly open)](recovery/bug-upgraded-rivals-change-an-id-at-the-next-recover.md)
 - [The marked copies of returning disks were withheld](recovery/bug-returning-disks-marked-copies-are-withheld.md)
 - [Two successors of one log both stayed live](recovery/bug-19-two-successors.md)
 - [`--forget-evictions` forgot those of a named archive that was out of reach](recovery/bug-named-archive-is-forgotten-when-it-is-down.md)
@@ -482,7 +517,13 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [`recover` waited while fewer than four servers had room for a voter](recovery/bug-full-disks-leave-too-few-voters.md)
 - [`recover` with no voter's table loses every group (partly open)](recovery/bug-recover-loses-a-group.md)
 - [After `recover`, a group of new chunks needs old archives (open)](recovery/bug-new-group-needs-an-old-archive.md)
-- [A failed write enters an evicted run (open)](recovery/bug-failed-write-enters-an-evicted-run.md)
+- [A failed write entered an evicted run (partly open)](recovery/bug-failed-write-enters-an-evicted-run.md)
+- [`recover --adopt` passed over a returned server that was not up](recovery/bug-adopt-skips-a-server-that-is-not-up.md)
+- [After `recover`, a run that was only archived needed its archive](recovery/bug-archived-run-needs-its-archive-after-recover.md)
+- [`quota set` brought back a bound that had just been removed](recovery/bug-quota-set-revives-a-removed-bound.md)
+- [`quota list` showed too little use during `recover`](recovery/bug-quota-use-is-too-low-during-recover.md)
+- [`--forget-evictions` forgot evictions that the admin had never seen](recovery/bug-recover-forgets-a-latecomers-eviction.md)
+- [`recover` replaced a log that was only electing a leader](recovery/bug-recover-replaces-a-log-in-mid-election.md)
 
 ## Security
 
@@ -565,8 +606,10 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [`discard` said `unavailable` just after a server's start, even to a key that may never use it](storage/bug-discard-just-after-a-start.md)
 - [`failure-at-peak.toml` loses frames on a real disk, because the device slows](storage/bug-failure-at-peak-on-disk.md)
 - [`status` overstated the room, and hid a dead disk](storage/bug-status-overstates-the-room.md)
-- [A full disk cannot rebuild its index (open)](storage/bug-full-disk-cannot-rebuild-its-index.md)
-- [An unreadable `standing` file stops a store (open)](storage/bug-unreadable-standing-stops-a-store.md)
+- [A full disk could not rebuild its index, and served nothing](storage/bug-full-disk-cannot-rebuild-its-index.md)
+- [An unreadable `standing` file stopped a store](storage/bug-unreadable-standing-stops-a-store.md)
+- [A hung disk kept its server's sound disks from taking writes](storage/bug-hung-disk-holds-up-writes.md)
+- [A retry beside a hung disk makes its server refuse all writes (open)](storage/bug-retry-beside-a-hung-disk-stops-all-writes.md)
 
 ## Transport
 
@@ -631,4 +674,4 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [With one server dead, a writer with no rate bound lost half of its goodput](transport/bug-unbounded-writer-floods-its-link.md)
 - [Writers that flushed together had nothing settled for seconds](transport/bug-flushing-writers-settle-nothing.md)
 - [`status` said `healthy` while multicast or large packets were lost](transport/bug-healthy-without-multicast.md)
-- [Second chances spoil a slow read (open)](transport/bug-second-chances-spoil-a-slow-read.md)
+- [Second chances spoiled a slow read](transport/bug-second-chances-spoil-a-slow-read.md)
