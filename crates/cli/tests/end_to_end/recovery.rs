@@ -711,6 +711,7 @@ fn a_drain_that_only_one_survivor_knows_of_is_named() {
     assert!(notes.contains("chunkcast drain server:7"), "{notes}");
 }
 
+/// The three have retired a run, and have more copies to note than their journals have room for.
 #[test]
 fn three_full_disks_do_not_hold_up_a_recovery() {
     let site = Site::new();

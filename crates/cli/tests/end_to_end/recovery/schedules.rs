@@ -163,5 +163,3 @@ fn random_schedules_of_recoveries_never_deny_or_change_a_chunk() {
     let (first, end) = seeds.split_once("..").expect("a range, like 10..50");
     (first.parse().unwrap()..end.parse().unwrap()).for_each(|seed| Schedule::run(seed, 6));
 }
-
-/// The three have retired a run, and have more copies to note than their journals have room for.
