@@ -66,6 +66,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [`runs` counted a run that was retired within an evicted one](archive/bug-runs-counts-a-run-retired-within-an-evicted-one.md)
 - [`runs` failed on a host that could not read one archive](archive/bug-runs-failed-without-an-archive.md)
 - [`tier` never archived a run with an aborted series](archive/bug-tier-never-archives-an-aborted-series.md)
+- [A returned archive gave an empty file its former bytes](archive/bug-returned-archive-replaces-an-empty-file.md)
 
 ## Consensus
 
@@ -444,6 +445,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A failed `to_zarr` still left zeros through a wrapper](python/bug-to-zarr-through-a-wrapper-leaves-zeros.md)
 - [A transaction showed a Zarr 2 array before its attributes](python/bug-transaction-shows-an-array-before-its-attributes.md)
 - [A transaction slowed down with each queue](python/bug-transaction-slows-down-with-each-queue.md)
+- [Threads that opened files through a cache lost bytes, or got `RuntimeError`](python/bug-threads-that-open-through-a-cache.md)
 
 ## Recovery
 
@@ -524,6 +526,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [`quota list` showed too little use during `recover`](recovery/bug-quota-use-is-too-low-during-recover.md)
 - [`--forget-evictions` forgot evictions that the admin had never seen](recovery/bug-recover-forgets-a-latecomers-eviction.md)
 - [`recover` replaced a log that was only electing a leader](recovery/bug-recover-replaces-a-log-in-mid-election.md)
+- [After `recover`, chunks that only an archive has can be `not-found` (open)](recovery/bug-archived-chunks-are-not-found-after-recover.md)
 
 ## Security
 

@@ -32,7 +32,7 @@ _folders: set[str] = set()
 # Which version of a draft each copy has. One that is forgotten is made again.
 _versions: dict[Path, int | None] = {}
 _MAX_VERSIONS = 4096
-# New files, each by the name of the cache's copy of its ID and its own.
+# New files, each by its ID and its local name. Every thread can have a cache of its own.
 _writers = weakref.WeakValueDictionary[tuple[str, str], NewFile]()
 # What one opening has found. It looks several times, and the draft's block may end in between.
 _found = ContextVar[dict[str, str] | None]("found", default=None)
@@ -69,6 +69,11 @@ def unwrap(fs: Any, path: str) -> tuple[Any, str]:
     while (inner := getattr(fs, "sync_fs", getattr(fs, "fs", None))) is not None:
         fs, path = inner, fs._join(path) if isinstance(fs, DirFileSystem) else path
     return fs, path
+
+
+def _id_of(cache: Any, path: str) -> str:
+    driver, id = unwrap(cache, cache._strip_protocol(path))
+    return str(driver._strip_protocol(id))
 
 
 def _is_ours(cache: Any) -> bool:
@@ -187,7 +192,8 @@ def _own_file(cache: Any, path: str, mode: str, copy: str, is_deferred: bool) ->
     own = os.path.join(os.path.dirname(copy), prefix + os.path.basename(copy))
     if mode[0] == "w":
         return own
-    if any(name == copy and not it._has_ended for (name, _), it in _writers.copy().items()):
+    id = _id_of(cache, path)
+    if any(name == id and not it._has_ended for (name, _), it in _writers.items()):
         raise BadInput(f"{path} is open for writing already; close it first")
     if mode[0] == "x" and (cache._check_file(path) or cache.fs.exists(path)):
         raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
@@ -203,10 +209,12 @@ class _AnyCachedFile(_LocalTempFile):  # type: ignore[misc, valid-type]
         if not _is_ours(fs) or "b" not in mode:
             return super().__new__(cls)
         wrap_codecs()
-        if copy := options.get("fn"):
-            options["fn"] = _own_file(fs, path, mode, copy, is_deferred)
-        file = _CachedFile(_LocalTempFile(fs, path, *arguments, **options))
-        _writers[copy or "", file.fn] = file
+        # Two openers must not both find themselves alone.
+        with _copying:
+            if copy := options.get("fn"):
+                options["fn"] = _own_file(fs, path, mode, copy, is_deferred)
+            file = _CachedFile(_LocalTempFile(fs, path, *arguments, **options))
+            _writers[_id_of(fs, path), file.fn] = file
         return file
 
 

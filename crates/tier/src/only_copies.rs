@@ -11,6 +11,7 @@ use chunkcast_archive::{Archive, Entry, Layout, Source, Store};
 use chunkcast_client::{
     Archived, Bytes, ChunkId, Client, Record, Run, RunStage, RunState, ServerId,
 };
+use chunkcast_files::is_undecided;
 use chunkcast_wire::{Chunk, Digest, Retirable};
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -77,8 +78,8 @@ impl Surplus {
                 if entry.chunk.id.as_str().starts_with(run.prefix())
                     && held.as_ref().is_none_or(|it| it.chunk != entry.chunk)
                 {
-                    let rival = held.as_ref().map(|it| &it.chunk);
-                    let rival = rival.filter(|it| it.id == entry.chunk.id && it.size > 0);
+                    let rival = held.as_ref().filter(|it| !is_undecided(it)).map(|it| &it.chunk);
+                    let rival = rival.filter(|it| it.id == entry.chunk.id);
                     rewritten.extend(rival.map(|it| it.id.clone()));
                     lacked.push(entry);
                 }
@@ -319,7 +320,8 @@ impl OnlyCopies {
                 if due.last().is_none_or(|it| it.chunk.id != held.chunk.id) {
                     plan::check_decided(&held)?;
                     due.push(held);
-                } else if held.chunk.size > 0 && due.last().is_some_and(|it| it.chunk != held.chunk)
+                } else if !is_undecided(&held)
+                    && due.last().is_some_and(|it| it.chunk != held.chunk)
                 {
                     return Err(Error::Rivals(held.chunk.id));
                 }
