@@ -527,6 +527,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [`--forget-evictions` forgot evictions that the admin had never seen](recovery/bug-recover-forgets-a-latecomers-eviction.md)
 - [`recover` replaced a log that was only electing a leader](recovery/bug-recover-replaces-a-log-in-mid-election.md)
 - [After `recover`, chunks that only an archive has can be `not-found` (open)](recovery/bug-archived-chunks-are-not-found-after-recover.md)
+- [Answers around `recover` that break the stated rules (open)](recovery/bug-answers-about-withheld-ids.md)
 
 ## Security
 

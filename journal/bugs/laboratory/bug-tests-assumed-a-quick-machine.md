@@ -10,6 +10,6 @@ Found by running them on starved cores, and with a shim that stalls their thread
 | The tests of a second `init` counted spare copies that the first log had yet to free. | They wait until each chunk has three copies, and only the second log is quick to fence. |
 | `doctor` had 0.2 s to hear from three servers, and a revoked key had 1 s to be turned away. | The first is awaited, and the second has 20 s. |
 
-The first three helpers at first passed over every passing refusal for 90 s. An independent review found that less strict, and gave the present rules.
+The first three helpers at first passed over every passing refusal for 90 s. An independent review found that less strict, and gave the present rules. A second review notes that they still pass over a `busy` that used to fail the test.
 
 A test that fails now prints its cluster's status and the ends of the servers' logs.

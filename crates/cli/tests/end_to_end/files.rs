@@ -170,7 +170,8 @@ fn a_full_cluster_can_free_the_parts_that_a_dead_upload_has_pinned() {
     }
     // While there is room, the upload may only have paused.
     lab.run("retire movie --chunk --yes --timeout 60").fails(3, "is still free");
-    assert!(!(0..100).all(|n| lab.put_if_room(&format!("run/{n}"), &frame(n, 4_000_000))));
+    let put = |n| lab.feed(&format!("put run/{n} - --timeout 60"), &frame(n, 4_000_000));
+    (0..100).map(put).find(|ran| ran.code != 0).unwrap().fails(6, "disks are full");
     lab.await_status("it is full", |it| it["space"]["full"] == true);
 
     lab.feed("put movie - --timeout 60", b"other bytes");
