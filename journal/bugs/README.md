@@ -309,6 +309,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [An object's metadata changed after a read had shown it](interfaces/bug-s3-metadata-changes-after-a-read.md)
 - [An S3 read got 503 as a cut began, though its holder was in reach](interfaces/bug-s3-read-fails-as-a-cut-begins.md)
 - [In a minority, an S3 upload was refused only after 3 s](interfaces/bug-s3-upload-is-refused-late-in-a-minority.md)
+- [A starved receiver falls behind with its spool beside other work (open)](interfaces/bug-starved-receiver-falls-behind-beside-other-work.md)
 
 ## Laboratory
 
@@ -328,7 +329,6 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [CI starved its own clusters](laboratory/bug-ci-starved-its-own-clusters.md)
 - [The outside check failed a `recover` that withheld IDs](laboratory/bug-scenarios-did-not-adopt-withheld-ids.md)
 - [A test took a scrub for a returning server's report](laboratory/bug-scrub-taken-for-a-report.md)
-- [The test of a starved receiver also timed the disk](laboratory/bug-starved-receivers-test-timed-the-disk.md)
 - [Two test clusters could draw the same addresses](laboratory/bug-test-clusters-shared-addresses.md)
 - [Tests assumed that small chunks lie on every server](laboratory/bug-tests-assumed-a-placement.md)
 - [End-to-end tests assumed a quick machine](laboratory/bug-tests-assumed-a-quick-machine.md)
@@ -528,6 +528,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [`recover` replaced a log that was only electing a leader](recovery/bug-recover-replaces-a-log-in-mid-election.md)
 - [After `recover`, chunks that only an archive has can be `not-found` (open)](recovery/bug-archived-chunks-are-not-found-after-recover.md)
 - [Answers around `recover` that break the stated rules (open)](recovery/bug-answers-about-withheld-ids.md)
+- [After `recover`, a resumed follower repeated evicted chunks for ever](recovery/bug-resumed-follower-loops-in-evicted-runs.md)
 
 ## Security
 

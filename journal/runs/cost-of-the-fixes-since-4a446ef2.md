@@ -38,3 +38,12 @@ The same three cases, three times in turn, with no warm-up. No run broke a promi
 The first runs were slow on both commits, perhaps since the machine's memory was new. No cost stands out from the spread, which could hide a few percent.
 
 Each bug's own file has its other costs, such as a wait for an operator.
+
+## At 193a185c
+
+Three times in turn, after a warm-up. No run broke a promise.
+
+| | 4a446ef2 | 193a185c |
+|---|---|---|
+| A lone write's median, ms | 3.00 / 3.28 / 3.23 | 3.18 / 3.12 / 3.20 |
+| Its longest wait, ms | 32 / 33 / 30 | 29 / 34 / 65 |

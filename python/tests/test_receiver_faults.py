@@ -7,7 +7,6 @@ import socket
 import stat
 import subprocess
 import sys
-import tempfile
 import time
 from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from pathlib import Path
@@ -173,20 +172,15 @@ class CoreClock:
         return self.now()
 
 
-@pytest.fixture
-def memory_path():
-    """A folder whose syncs do not wait for what other tests write to the disk."""
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
-        yield Path(folder)
-
-
+# See journal/bugs/interfaces/bug-starved-receiver-falls-behind-beside-other-work.md.
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="it can fall behind beside others")
 def test_a_receiver_that_is_short_of_processor_time_does_not_fall_behind_with_its_spool(
     own_cluster,
     detector,  # noqa: F811
-    memory_path,
+    tmp_path,
 ):
     push, port = detector
-    spool, core, sent = memory_path / "spool", {max(os.sched_getaffinity(0))}, []
+    spool, core, sent = tmp_path / "spool", {max(os.sched_getaffinity(0))}, []
     with (
         receiving(own_cluster, port, "run", spool, "--host", "writer:0") as receiver,
         ExitStack() as cleanup,

@@ -175,6 +175,10 @@ impl Follower {
     fn search_before(&self, page: &FollowPage) -> Option<u64> {
         let cursor = if Commit::is_unordered_cursor(page.from) { 0 } else { page.from };
         let reached = match (self.has_lost_runs_first, self.place.cursor) {
+            // An unordered cursor names no log, so it is no reason to search a second time.
+            (false, _) if self.searched_at > 0 && Commit::is_unordered_cursor(page.next) => {
+                return None;
+            }
             (false, _) => page.next,
             (true, Cursor::Oldest) => page.newest,
             (true, _) => return None,
