@@ -47,3 +47,11 @@ Three times in turn, after a warm-up. No run broke a promise.
 |---|---|---|
 | A lone write's median, ms | 3.00 / 3.28 / 3.23 | 3.18 / 3.12 / 3.20 |
 | Its longest wait, ms | 32 / 33 / 30 | 29 / 34 / 65 |
+| `peak-with-faults`, MB/s | 2,583 / 3,088 / 3,186 | 3,252 / 3,062 / 2,526 |
+| Its CPU s/GB | 8.74 / 8.18 / 8.02 | 8.13 / 8.12 / 8.58 |
+| `series`, MB/s | 2,587 / 3,268 / 2,286 | 2,594 / 2,818 / 2,504 |
+| Its p99, ms | 3,062 / 1,609 / 4,327 | 3,122 / 2,793 / 3,574 |
+| Its lost frames, of 5 million | 1,907,522 / 389 / 2,813,204 | 2,013,625 / 1,093,441 / 2,211,297 |
+
+The last five rows come from a machine whose cores waited for their host for 43 to 200 s a run. No cost stands out, but that spread could hide a large one.
+On a quieter one 193a185c gave 3,055 / 3,243 / 3,075 MB/s at the peak, and 3,070 / 3,287 / 3,341 in `series`, which lost 191,765 / 4,190 / 0 frames. The figures of 4a446ef2 there were lost to a fault in its `scripts/figures`.

@@ -7,7 +7,7 @@ Each ran on real processes, and was made by a model that wrote none of the fixes
 | The core; the operator's tools; clients | 1249453d | about 210,000 calls; 857; about 30 | 0; 0; 1 |
 | Records against the promises | 112db585 | 218,588 calls and 44 faults | 1 known, and a late put |
 | The core | a162a55b | 564,463 calls and 170 faults | 4 |
-| Clients and connectors, and their latest fixes | a162a55b | about 28,000 calls, 35,400 frames and 72 faults | 11 |
+| Clients and connectors, and their latest fixes | a162a55b | about 28,000 calls, 35,400 frames and 72 faults | 10 |
 | The operator's tools | a162a55b | 967 operations, with 66 recoveries, 8 upgrades and 110 faults | 1 |
 | Fixes of Python and the receiver | 14f13bd3, 2ce993eb | about 180 cases | 13 |
 | Fixes of `recover`, archives and S3 | the same | about 3,000 S3 calls, 78 kills, and upgrades | 7 |
