@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use chunkcast_wire::{Reply, Request, Retirable, Run, RunState, RunStep};
+use chunkcast_wire::{CatalogueEntry, Reply, Request, Retirable, Run, RunState, RunStep};
 
 use crate::core::Call;
 use crate::{Client, Error};
@@ -34,11 +34,11 @@ impl Client {
         }
     }
 
-    /// One page of all the orders that the log has taken, from this number on. The page after the
-    /// last is empty. Needs the key of an admin of all runs.
-    pub async fn orders(&self, from: u64) -> Result<Vec<Retirable>, Error> {
-        match self.reply_to(Call::AskVoter(Request::Retirements { from })).await? {
-            Reply::Retirements { page, .. } => Ok(page.into_iter().map(|it| it.target).collect()),
+    /// One page of the catalogue, from this number on. The page after the last is empty. Needs the key of
+    /// an admin of all runs.
+    pub async fn catalogue(&self, from: u64) -> Result<Vec<CatalogueEntry>, Error> {
+        match self.reply_to(Call::AskVoter(Request::Catalogue { from })).await? {
+            Reply::Catalogue { page, .. } => Ok(page),
             _ => Err(Error::Unavailable),
         }
     }

@@ -10,7 +10,7 @@ use chunkcast_wire::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Condition, Entry, Move};
+use crate::{CatalogueCommand, Condition, Entry, Move};
 
 /// Any command may be lost, repeated or delayed on its way to the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -166,6 +166,7 @@ pub enum Command {
         draining: bool,
         map_version: u64,
     },
+    Catalogue(CatalogueCommand),
 }
 
 /// What a roll call awaits, besides the log's own servers, if the voters have too many bad disks.
@@ -197,6 +198,10 @@ impl Command {
             Command::Recover(RecoveryStep::AdoptWithheld(ids)) => ids.iter().for_each(visit),
             Command::Recover(RecoveryStep::RecallOrders(targets)) => {
                 targets.iter().flat_map(ids_of).for_each(|id| visit(&id))
+            }
+            Command::Recover(RecoveryStep::Inherit(page)) => {
+                let orders = page.entries.iter().filter_map(|(_, entry)| entry.fact.order());
+                orders.flat_map(|it| ids_of(&it.target)).for_each(|id| visit(&id))
             }
             Command::RetireUnsigned(run) => visit(&run.first_id()),
             Command::Retire(it) | Command::Inherit(it) => {
@@ -241,6 +246,7 @@ impl Command {
             | Command::WithdrawIfRoom(_)
             | Command::Readmit { .. }
             | Command::WentBack
+            | Command::Catalogue(_)
             | Command::WaiveCopysetQuorum
             | Command::Reserved => {}
         }

@@ -13,9 +13,9 @@ use std::sync::Arc;
 
 use chunkcast_disk::{Changes, View, prefix_range};
 use chunkcast_wire::{
-    FeedPosition, Founding, GroupName, GroupProgress, GroupReply, GroupRequest, GroupSummary,
-    KeyFingerprint, Lease, MAX_GROUP_WORKERS, MAX_HELD_SPANS, MAX_SILENCES, Run, Silence, Spans,
-    WorkerPatience, WorkerTurn, codec, positions_of,
+    Fact, FeedPosition, Founding, GroupFounding, GroupName, GroupProgress, GroupReply,
+    GroupRequest, GroupSummary, KeyFingerprint, Lease, MAX_GROUP_WORKERS, MAX_HELD_SPANS,
+    MAX_SILENCES, Run, Silence, Spans, WorkerPatience, WorkerTurn, codec, positions_of,
 };
 use serde::{Deserialize, Serialize};
 
@@ -198,13 +198,31 @@ impl FollowerGroups {
         self.groups.get(name).map(|it| it.other_patiences(Some(own))).unwrap_or_default()
     }
 
-    /// Every group starts over. The table may be from before a group was forgotten and founded again,
-    /// and the new one must not get the old one's progress.
+    /// The catalogue's entries for all groups.
+    pub(crate) fn foundings(&self) -> impl Iterator<Item = Fact> {
+        self.groups.iter().map(|(name, group)| Fact::Group(name.clone(), Some(group.founding())))
+    }
+
+    /// The catalogue's entries for the two groups that a request for this one may found, rename or forget.
+    pub fn foundings_near(&self, name: &GroupName) -> [Fact; 2] {
+        [name.clone(), twin_of(name)].map(|name| {
+            let founding = self.groups.get(&name).map(|it| it.founding());
+            Fact::Group(name, founding)
+        })
+    }
+
+    /// A group of an earlier log was born before this log's first entry.
+    pub(crate) fn inherit(&mut self, name: &GroupName, founding: Option<GroupFounding>) {
+        self.remove(name);
+        if let Some(founding) = founding {
+            self.insert(name.clone(), Arc::new(Group::new(founding, 0)));
+        }
+    }
+
+    /// Every group begins again where it first began, since positions may stand for other chunks now.
     pub(crate) fn end_log(&mut self) {
-        for name in Vec::from_iter(self.groups.keys().cloned()) {
-            let group = Arc::unwrap_or_clone(self.remove(&name).expect("it was just listed"));
-            let (frontier, workers, returned) = Default::default();
-            self.insert(name, Arc::new(Group { frontier, workers, returned, ..group }));
+        for (name, group) in self.groups.clone() {
+            self.inherit(&name, Some(group.founding()));
         }
     }
 
@@ -270,15 +288,8 @@ impl FollowerGroups {
                         .fold(positions_of(at.newest).end, u128::min),
                     false => 0,
                 };
-                Arc::new(Group {
-                    founder: key,
-                    born: at.index,
-                    frontier: start,
-                    workers: BTreeMap::new(),
-                    returned: Vec::new(),
-                    start,
-                    has_awaited_series: false,
-                })
+                let founding = GroupFounding { founder: key, start, has_awaited_series: false };
+                Arc::new(Group::new(founding, at.index))
             }
         };
         let max_weight = self.room_for(group.founder);
@@ -349,6 +360,19 @@ impl GroupChanges {
 }
 
 impl Group {
+    fn new(
+        GroupFounding { founder, start, has_awaited_series }: GroupFounding,
+        born: u64,
+    ) -> Group {
+        let (workers, returned) = Default::default();
+        Group { founder, born, frontier: start, workers, returned, start, has_awaited_series }
+    }
+
+    fn founding(&self) -> GroupFounding {
+        let Group { founder, start, has_awaited_series, .. } = *self;
+        GroupFounding { founder, start, has_awaited_series }
+    }
+
     /// A row ends with `start`, `has_awaited_series` and the workers' patiences, as far as they are set.
     fn to_row(&self) -> Vec<u8> {
         let patiences = Vec::from_iter(self.workers.values().map(|it| it.patience_beats));
@@ -409,7 +433,7 @@ impl Group {
         let patience_beats = patience.map(|it| it.beats);
         let last = self.workers.get(&turn.worker).map(|it| it.turn);
         if last == turn.number.checked_sub(1) {
-            // In a successor `start` may be that of a forgotten group, so the first worker decides.
+            // A successor of an earlier release left the frontier at 0, and let the first worker decide.
             match self.frontier < self.start {
                 true if turn.only_new || turn.done.contains(&(0..self.start)) => {
                     self.frontier = self.start
@@ -576,32 +600,34 @@ mod tests {
     }
 
     #[test]
-    fn a_successor_passes_over_what_its_group_did_if_the_first_worker_wants_only_new_commits() {
-        for (only_new, start) in [(true, positions_of(AT.newest).end), (false, 0)] {
-            let groups = &mut FollowerGroups::default();
-            turn(groups, WorkerTurn { only_new: true, ..by(1, 0) });
+    fn a_successor_passes_over_what_its_group_did_whatever_the_first_worker_wants() {
+        for (only_new, keeps_table) in [(true, true), (true, false), (false, true), (false, false)]
+        {
+            let mut groups = FollowerGroups::default();
+            turn(&mut groups, WorkerTurn { only_new: true, ..by(1, 0) });
             groups.end_log();
+            if !keeps_table {
+                let Some(Fact::Group(name, founding)) = groups.foundings().next() else { panic!() };
+                groups = FollowerGroups::default();
+                groups.inherit(&name, founding);
+            }
             let mut group = Group::from_row(&groups.groups[&name("g")].to_row()).unwrap();
             let at = LogMoment { newest: 2000, newest_inherited: Some(2000), ..AT };
             group.take_turn(&WorkerTurn { only_new, ..by(2, 0) }, None, at, MAX_WEIGHT);
-            group.take_turn(
-                &WorkerTurn { cuts: vec![u128::MAX], ..by(2, 1) },
-                None,
-                at,
-                MAX_WEIGHT,
-            );
+            let all = WorkerTurn { cuts: vec![u128::MAX], ..by(2, 1) };
+            group.take_turn(&all, None, at, MAX_WEIGHT);
             let held = Vec::from_iter(group.workers[&2].held.iter().map(|it| (it.start, it.end)));
-            assert_eq!(held, [(start, positions_of(2000).end)]);
+            assert_eq!(held, [(positions_of(AT.newest).end, positions_of(2000).end)]);
         }
     }
 
     #[test]
-    fn a_successor_goes_on_from_its_start_only_for_a_worker_that_knew_the_same_one() {
+    fn an_earlier_releases_successor_goes_on_from_its_start_only_for_a_worker_that_knew_it() {
         let start = positions_of(AT.newest).end;
         for (known, frontier) in [(start, start), (start - 1024, 0)] {
             let groups = &mut FollowerGroups::default();
-            turn(groups, WorkerTurn { only_new: true, ..by(1, 0) });
-            groups.end_log();
+            let founding = GroupFounding { founder: 1, start, has_awaited_series: false };
+            groups.insert(name("g"), Arc::new(Group { frontier: 0, ..Group::new(founding, 1) }));
             let lease =
                 turn(groups, WorkerTurn { done: std::iter::once(0..known).collect(), ..by(2, 0) });
             assert_eq!(lease.unwrap().progress.frontier, frontier);

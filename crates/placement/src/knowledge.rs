@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use chunkcast_wire::{ChunkId, Placement, Record, RecoveryStage, ServerId};
+use chunkcast_wire::{ChunkId, Founding, Placement, Record, RecoveryStage, ServerId};
 
 use crate::{Entry, Quotas};
 
@@ -21,7 +21,8 @@ pub struct Knowledge {
     /// Whether some `recover` may have done without a server or a disk.
     pub follows_a_loss: bool,
     pub commit_numbers: Range<u64>,
-    pub retirements: u64,
+    /// The catalogue's epoch and length.
+    pub catalogue: (Option<Founding>, u64),
     pub quotas: Quotas,
     /// The prefixes of the runs that a shut successor has opened, as far as they are asked about.
     pub(crate) open_runs: BTreeSet<String>,

@@ -8,6 +8,7 @@
 //! together in a [`Checkpoint`].
 
 mod account;
+mod catalogue;
 mod command;
 mod entry;
 mod feed;
@@ -28,6 +29,7 @@ mod totals;
 mod unsettled;
 mod vacancies;
 
+pub use catalogue::{Catalogue, Subject};
 pub use command::{Command, Notice, Summons};
 pub use entry::{Condition, CopyHealth, Entry, count_distinct};
 pub use follower_groups::{FollowerGroups, LogMoment};
@@ -36,10 +38,11 @@ pub use map_history::MapHistory;
 pub use pending::MAX_PENDING_CHUNKS;
 pub use quotas::Quotas;
 pub use records::{Confirmed, MemoryRecords, Records};
-pub use retirements::Milestone;
+pub use retirements::{Milestone, Seal};
 pub use rows::{TableEdit, scan_table};
 pub use state_machine::{
-    Counters, Move, StateMachine, VOTERS_TO_OPEN, is_pinned, is_superseded, outgrew_archive,
+    CatalogueCommand, Counters, Move, StateMachine, VOTERS_TO_OPEN, is_pinned, is_superseded,
+    outgrew_archive,
 };
 pub use store::{Checkpoint, Fetch, Fetched, RecordStore, RecordView, Scope};
 pub use totals::Totals;

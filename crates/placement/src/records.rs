@@ -5,7 +5,8 @@ use std::io;
 use std::ops::{Deref, DerefMut, Range};
 
 use chunkcast_wire::{
-    Chunk, ChunkId, Outcome, Record, Retirable, Retirement, Run, RunStage, ServerId, Session,
+    CatalogueEntry, Chunk, ChunkId, Fact, GroupFounding, GroupName, Outcome, Record, Retirable,
+    Retirement, Run, RunStage, ServerId, Session,
 };
 
 use crate::{Entry, Milestone, Notice, Totals};
@@ -59,8 +60,18 @@ pub trait Records {
     /// The claim has made its server a holder of bytes that will not change, so a voter may sign for
     /// them. These come in the order of the claims' outcomes.
     fn confirm(&mut self, _claim: Confirmed) {}
-    /// Numbers come in order, from 0. With none, the name is retired but servers are not told.
-    fn add_retirement(&mut self, number: Option<u64>, retirement: &Retirement);
+    /// Puts the order in force.
+    fn add_retirement(&mut self, retirement: &Retirement);
+    /// Replaces the milestone of a name that has one.
+    fn set_milestone(&mut self, name: &str, milestone: Milestone);
+    /// Keeps an entry of the catalogue for the servers. Numbers come in order, from 0.
+    fn add_entry(&mut self, _number: u64, _entry: &CatalogueEntry) {}
+    /// The catalogue's entries for all the groups of followers.
+    fn group_foundings(&self) -> Vec<Fact> {
+        Vec::new()
+    }
+    /// A successor founds the group as an earlier log did, or with `None` forgets it.
+    fn inherit_group(&mut self, _name: &GroupName, _founding: Option<GroupFounding>) {}
     /// Lost chunks may be back in the run, and that gets this number in the feed. Returns false for
     /// an entry from before any [`Self::pass_over`], since the releases that wrote those gave none.
     fn announce_return(&mut self, _number: u64, _run: &Run) -> bool {
@@ -129,8 +140,12 @@ impl DerefMut for MemoryRecords {
 }
 
 impl Records for MemoryRecords {
-    fn add_retirement(&mut self, _number: Option<u64>, retirement: &Retirement) {
-        self.retired.insert(retirement.target.name().into(), Milestone::of(retirement));
+    fn add_retirement(&mut self, retirement: &Retirement) {
+        self.set_milestone(retirement.target.name(), Milestone::of(retirement));
+    }
+
+    fn set_milestone(&mut self, name: &str, milestone: Milestone) {
+        self.retired.insert(name.into(), milestone);
     }
 
     fn milestone(&self, name: &str) -> io::Result<Option<Milestone>> {

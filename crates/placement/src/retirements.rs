@@ -2,8 +2,8 @@
 //!
 //! A facility may retire a run every second for years, so the set is never held in memory, sent or
 //! saved whole. Each retirement adds two rows, which checkpoints and snapshots carry like any other:
-//! one under the retired name, for the rule, and one under the retirement's number, for the servers
-//! that read them in order. Each signer's certificate is stored once.
+//! one under the retired name, for the rule, and one under its number in the catalogue, for the
+//! servers that read that in order. The catalogue's other entries have only the second. Each signer's certificate is stored once.
 //!
 //! Sealing, archiving and evicting a run use the same row under its name, so a write reads no more
 //! for them. An archive has a further row, and those of evicted runs lie together for listings.
@@ -16,7 +16,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use chunkcast_disk::{Changes, View, prefix_range};
-use chunkcast_wire::{Archived, Digest, Retirable, RetiredPage, Retirement, Run, RunStage, codec};
+use chunkcast_wire::{
+    Archived, CatalogueEntry, Digest, Fact, Retirable, RetiredPage, Retirement, Run, RunStage,
+    codec,
+};
+
+use serde::{Deserialize, Serialize};
 
 use crate::totals::runs_of;
 
@@ -44,6 +49,16 @@ pub struct Milestone {
     archive: [u8; 8],
     /// Tells the signatures for one order apart.
     signature: [u8; 8],
+    /// While the run is sealed or archived. A seal of an earlier release has none.
+    pub seal: Option<Seal>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Seal {
+    /// The count of recoveries of the log that sealed the run.
+    pub recoveries: u16,
+    /// What the run's totals should count, evicted chunks included.
+    pub chunks: u64,
 }
 
 impl Milestone {
@@ -54,7 +69,12 @@ impl Milestone {
             serial: target.archive().map_or(0, |it| it.serial),
             archive: target.archive().map_or([0; 8], |it| short(&codec::encode(it))),
             signature: short(signature),
+            seal: None,
         }
+    }
+
+    pub(crate) fn with_seal(self, seal: Option<Seal>) -> Milestone {
+        Milestone { seal, ..self }
     }
 
     /// Orders may reach a log in any sequence, and the highest in this counts.
@@ -72,18 +92,19 @@ impl Milestone {
         let mut row = self.signature.to_vec();
         if self.stage != RunStage::Retired {
             codec::encode_into(&(self.rank(), self.archive), &mut row);
+            self.seal.iter().for_each(|seal| codec::encode_into(seal, &mut row));
         }
         row
     }
 
     fn from_row(row: &[u8]) -> Option<Milestone> {
         let (&signature, rest) = row.split_first_chunk()?;
-        let ((stage, serial), archive) = if rest.is_empty() {
-            ((RunStage::Retired, 0), [0; 8])
-        } else {
-            codec::decode(rest).ok()?
+        let (((stage, serial), archive), rest) = match rest {
+            [] => (((RunStage::Retired, 0), [0; 8]), rest),
+            _ => postcard::take_from_bytes(rest).ok()?,
         };
-        Some(Milestone { stage, serial, archive, signature })
+        let seal = if rest.is_empty() { None } else { Some(codec::decode(rest).ok()?) };
+        Some(Milestone { stage, serial, archive, signature, seal })
     }
 }
 
@@ -121,20 +142,29 @@ pub(crate) fn has_saved_retired_within(table: &dyn View, prefix: &str) -> io::Re
 }
 
 impl RetirementRows {
-    /// With no number, the name is retired but servers are not told.
-    pub(crate) fn add(&mut self, number: Option<u64>, retirement: &Retirement) {
-        let Retirement { target, certificate, signature } = retirement;
-        let unsaved = Arc::make_mut(&mut self.unsaved);
-        unsaved.insert(name_key(target.name()), Milestone::of(retirement).row());
+    pub(crate) fn add(&mut self, retirement: &Retirement) {
+        let target = &retirement.target;
+        self.set_milestone(target.name(), Milestone::of(retirement));
         if let Some(archive) = target.archive() {
-            unsaved.insert(archive_key(target.name(), target.stage()), codec::encode(archive));
+            let key = archive_key(target.name(), target.stage());
+            Arc::make_mut(&mut self.unsaved).insert(key, codec::encode(archive));
         }
-        self.cache.get_mut().remove(target.name());
-        if let Some(number) = number {
-            let signer = Digest::of(certificate);
-            unsaved.insert(signer_key(signer), codec::encode(certificate));
-            unsaved.insert(number_key(number), codec::encode(&(target, signer, signature)));
+    }
+
+    pub(crate) fn set_milestone(&mut self, name: &str, milestone: Milestone) {
+        Arc::make_mut(&mut self.unsaved).insert(name_key(name), milestone.row());
+        self.cache.get_mut().remove(name);
+    }
+
+    /// In the row, an order has the digest of its certificate in place of that.
+    pub(crate) fn add_entry(&mut self, number: u64, entry: &CatalogueEntry) {
+        let (unsaved, mut entry) = (Arc::make_mut(&mut self.unsaved), entry.clone());
+        if let Fact::Order { order, .. } = &mut entry.fact {
+            let signer = Digest::of(&order.certificate);
+            unsaved.insert(signer_key(signer), codec::encode(&order.certificate));
+            order.certificate = Bytes::copy_from_slice(&signer.0);
         }
+        unsaved.insert(entry_key(number), codec::encode(&entry));
     }
 
     /// The same rows, for another thread.
@@ -151,9 +181,9 @@ impl RetirementRows {
         Milestone::from_row(self.recent_row(&name_key(name))?)
     }
 
-    /// Whether this retirement, and so each later one, is in memory.
+    /// Whether this entry, and so each later one, is in memory.
     pub fn is_recent(&self, number: u64) -> bool {
-        self.recent_row(&number_key(number)).is_some()
+        self.recent_row(&entry_key(number)).is_some()
     }
 
     /// Counts a name that was looked for in memory.
@@ -313,14 +343,25 @@ impl RetirementRows {
         names.any(|name| self.recent_milestone(name).is_some_and(is_retirement))
     }
 
-    /// The caller knows that the log has a retirement of this number.
-    pub(crate) fn numbered(&self, table: &dyn View, number: u64) -> io::Result<Retirement> {
-        let row = self.row(table, &number_key(number))?.ok_or_else(damaged)?;
-        let (target, signer, signature): (Retirable, Digest, Bytes) =
-            codec::decode(&row).map_err(|_| damaged())?;
-        let row = self.row(table, &signer_key(signer))?.ok_or_else(damaged)?;
-        let certificate = codec::decode(&row).map_err(|_| damaged())?;
-        Ok(Retirement { target, certificate, signature })
+    /// The caller knows that the catalogue has an entry of this number.
+    pub(crate) fn numbered(&self, table: &dyn View, number: u64) -> io::Result<CatalogueEntry> {
+        let mut entry = match self.row(table, &entry_key(number))? {
+            Some(row) => codec::decode(&row).map_err(|_| damaged())?,
+            None => {
+                let row = table.get(&old_entry_key(number))?.ok_or_else(damaged)?;
+                let (target, Digest(signer), signature) =
+                    codec::decode(&row).map_err(|_| damaged())?;
+                let order =
+                    Retirement { target, certificate: Bytes::copy_from_slice(&signer), signature };
+                CatalogueEntry { recoveries: 0, fact: Fact::Order { order, chunks: None } }
+            }
+        };
+        if let Fact::Order { order, .. } = &mut entry.fact {
+            let signer = Digest(order.certificate[..].try_into().map_err(|_| damaged())?);
+            let row = self.row(table, &signer_key(signer))?.ok_or_else(damaged)?;
+            order.certificate = codec::decode(&row).map_err(|_| damaged())?;
+        }
+        Ok(entry)
     }
 
     /// The previous checkpoint must have been written.
@@ -369,7 +410,12 @@ fn archive_key(run: &str, stage: RunStage) -> Vec<u8> {
     [kind, run.as_bytes()].concat()
 }
 
-fn number_key(number: u64) -> Vec<u8> {
+fn entry_key(number: u64) -> Vec<u8> {
+    [&b"\0catalogue"[..], &number.to_be_bytes()].concat()
+}
+
+/// Earlier releases numbered only orders, as their target, signer and signature.
+fn old_entry_key(number: u64) -> Vec<u8> {
     [&b"\0retirement"[..], &number.to_be_bytes()].concat()
 }
 
@@ -394,7 +440,7 @@ mod tests {
         let table = SimDisk::new(1).shared().table("t", 0).unwrap();
         let (mut rows, slashes) = (RetirementRows::default(), |count| "/".repeat(count));
         let run = Retirable::from_name(&format!("old{}", slashes(200))).unwrap();
-        rows.add(None, &SimulatedAdmin.retire(ClusterId(1), run));
+        rows.add(&SimulatedAdmin.retire(ClusterId(1), run));
         for is_saved in [false, true] {
             if is_saved {
                 table.commit(rows.begin_checkpoint().to_changes()).unwrap();
@@ -438,7 +484,10 @@ mod tests {
 
         let records = RecordStore::new(table);
         for number in [0, 777, RUNS - 1] {
-            assert_eq!(records.retirement(number).unwrap(), retirement(number));
+            assert_eq!(
+                records.catalogue_entry(number).unwrap().fact.order(),
+                Some(&retirement(number))
+            );
             assert!(records.is_retired(&format!("{number:0>200}/frame")).unwrap());
         }
         assert!(!records.is_retired(&format!("{RUNS:0>200}/frame")).unwrap());

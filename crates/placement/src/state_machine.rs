@@ -1,5 +1,6 @@
 //! The rule itself.
 
+mod catalogue;
 mod claims;
 mod copysets;
 mod custody;
@@ -31,6 +32,7 @@ use chunkcast_wire::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::catalogue::CatalogueCommand;
 pub(crate) use self::copysets::Copysets;
 use self::custody::Custody;
 pub(crate) use self::gaps::links_before;
@@ -47,7 +49,9 @@ pub(crate) use self::withdrawals::Withdrawals;
 pub(crate) use self::withheld::Adoptions;
 use crate::account::Account;
 use crate::pending::{Pending, PendingClaim};
-use crate::{Command, Confirmed, Knowledge, MapHistory, Notice, Quotas, Records, Totals};
+use crate::{
+    Catalogue, Command, Confirmed, Knowledge, MapHistory, Notice, Quotas, Records, Totals,
+};
 
 /// With more replaced copies than this, a server claims everything on its disks again instead.
 const MAX_REPLACED_PER_SERVER: usize = 4096;
@@ -107,6 +111,8 @@ pub struct StateMachine {
     /// Format 13 ends before this field.
     withdrawals: Withdrawals,
     adoptions: Adoptions,
+    /// Format 15 ends before this field.
+    catalogue: Catalogue,
 }
 
 impl StateMachine {
@@ -143,6 +149,7 @@ impl StateMachine {
             unmarked_bytes: UnmarkedBytes::default(),
             withdrawals: Withdrawals::default(),
             adoptions: Adoptions::default(),
+            catalogue: Catalogue::default(),
         }
     }
 
@@ -174,7 +181,7 @@ impl StateMachine {
             knows_every_commit: !self.may_lack_commits() && self.takes_new_ids(),
             follows_a_loss: self.map().losses.first_declared_in > 0,
             commit_numbers: self.commit_numbers(),
-            retirements: self.retirements(),
+            catalogue: (self.founding(), self.catalogue.length()),
             quotas: self.quotas.clone(),
             open_runs: self.known_runs_around(names),
             allows_healing: self.allows_healing(),
@@ -280,6 +287,7 @@ impl StateMachine {
                 self.on_shown(server, position, !self.copysets.are_kept())
             }
             Command::CallEveryServer(summons) => self.call_every_server(summons),
+            Command::Catalogue(it) => self.apply_to_catalogue(it, records),
             Command::WentBack => self.history.close(),
             Command::ForgetCopysets { through } => self.forget_copysets(through),
             Command::RenewCopysets { narrow } => self.renew_copysets(narrow),
@@ -347,6 +355,7 @@ impl StateMachine {
             Command::FoundWithAll(it) => self.found_anew(it, Edition::PresumesNothing, records),
             Command::Inherit(it) if self.has_overtaken(records, &it.target)? => {}
             Command::Inherit(retirement) => self.retire(&retirement, records, notices)?,
+            Command::Retire(_) if self.catalogue.begun().is_some() && !self.takes_entries() => {}
             Command::Retire(it) if is_pinned(records, &it.target)? => {}
             Command::Retire(it) if outgrew_archive(records, &it.target)? => {}
             Command::Retire(it) if is_superseded(records, &it)? => {}
@@ -364,6 +373,16 @@ impl StateMachine {
             }
             Command::Recover(RecoveryStep::RecallOrders(targets)) => {
                 self.recall_orders(targets, records, notices)?
+            }
+            Command::Recover(RecoveryStep::Inherit(page)) => {
+                self.inherit(page, records, notices)?
+            }
+            Command::Recover(RecoveryStep::Shrink { servers, disks }) => {
+                self.shrink((&servers, &disks), records, notices)
+            }
+            Command::Recover(step @ RecoveryStep::Adopt { .. }) => {
+                self.end_inheritance(records);
+                self.take_step(step)
             }
             Command::Recover(step) => self.take_step(step),
             Command::Reported { server, complete } => self.on_reported(server, complete),
@@ -390,6 +409,7 @@ impl StateMachine {
                 }
             }
         }
+        self.list_drains(records);
         self.witness_retirements();
         self.watch_racks(&notices[earlier_notices..]);
         Ok(())
@@ -419,6 +439,7 @@ impl StateMachine {
     fn drain(&mut self, server: ServerId, draining: bool, notices: &mut Vec<Notice>) {
         let Some(&member) = self.map().members.get(&server) else { return };
         self.set_member(Member { draining, ..member });
+        self.catalogue.redrained.extend(self.catalogue.begun().and(Some(server)));
         // It was not told of the copies that moved away, and frees them by asking.
         if member.draining && !draining {
             self.expiry(server, notices);
@@ -461,6 +482,9 @@ impl StateMachine {
             && request.replaces == account.session - 1;
         let has_disk = request.disks.iter().take(MAX_DISKS).any(Option::is_some);
         if request.replaces == account.session && has_disk {
+            if let Some(disk) = self.barred_disk(&request) {
+                return Admission::Barred { disk };
+            }
             if let Some(disk) = self.refuse_empty_disks(&request) {
                 return Admission::Empty { disk };
             }
@@ -469,6 +493,7 @@ impl StateMachine {
                 Account { session, open: true, nonce: request.nonce, claimed: None, ..account };
             incarnations = account.admit(incarnations, &request.disks);
             self.include_in_roll_call(server);
+            self.note_disowned_disks(&request);
             self.note_lost_disks(server, incarnations);
             self.accounts.insert(server, account);
             self.silences.remove(&server);

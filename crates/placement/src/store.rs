@@ -24,8 +24,8 @@ use std::sync::Arc;
 
 use chunkcast_disk::{Changes, Table, View, prefix_range};
 use chunkcast_wire::{
-    Chunk, ChunkId, CommitTime, Record, Retirable, RetiredPage, Retirement, Run, RunPage, RunStage,
-    codec,
+    CatalogueEntry, Chunk, ChunkId, CommitTime, Fact, GroupFounding, GroupName, Record, Retirable,
+    RetiredPage, Retirement, Run, RunPage, RunStage, codec,
 };
 
 use self::fetching::Caches;
@@ -42,11 +42,13 @@ use crate::state_machine::{
 };
 use crate::totals::{self, Totals};
 use crate::vacancies::{Gap, Vacancies};
-use crate::{Confirmed, Entry, Milestone, Quotas, Records, StateMachine};
+use crate::{Catalogue, Confirmed, Entry, Milestone, Quotas, Records, StateMachine};
 
 const STATE_MACHINE_KEY: &[u8] = &[0];
 /// Of the state machine and of every entry in its table.
-const FORMAT_VERSION: u8 = 15;
+const FORMAT_VERSION: u8 = 16;
+/// Its state machine ends before the catalogue.
+const FORMAT_15: u8 = 15;
 /// Its state machine ends before the withdrawals.
 const FORMAT_13: u8 = 13;
 /// Its state machine ends before the unmarked bytes.
@@ -132,6 +134,10 @@ impl RecordStore {
     /// The state machine of the last checkpoint, if there was one. A table of format 3 is first upgraded,
     /// which reads all its records once.
     pub fn saved_state_machine(&self) -> io::Result<Option<StateMachine>> {
+        Ok(self.decode_state_machine()?.map(StateMachine::with_catalogue_of_orders))
+    }
+
+    fn decode_state_machine(&self) -> io::Result<Option<StateMachine>> {
         let Some(row) = self.table.get(STATE_MACHINE_KEY)? else { return Ok(None) };
         match row.split_first() {
             Some((&format, old)) if (FORMAT_8..FORMAT_VERSION).contains(&format) => {
@@ -142,8 +148,12 @@ impl RecordStore {
                     (FORMAT_11, codec::encode(&Quotas::default())),
                     (FORMAT_12, codec::encode(&UnmarkedBytes::default())),
                     (FORMAT_13, codec::encode(&(Withdrawals::default(), Adoptions::default()))),
+                    (FORMAT_15, codec::encode(&Catalogue::default())),
                 ];
-                let mut whole = format14::with_losses(old).map_err(damaged)?;
+                let mut whole = match format {
+                    FORMAT_15 => old.to_vec(),
+                    _ => format14::with_losses(old).map_err(damaged)?,
+                };
                 whole.extend(added.into_iter().filter(|it| format <= it.0).flat_map(|it| it.1));
                 codec::decode(&whole).map(Some).map_err(damaged)
             }
@@ -313,13 +323,13 @@ impl RecordStore {
         self.retirements.runs(&*self.rows, prefix, from, limit)
     }
 
-    /// The number must be below [`StateMachine::retirements`].
-    pub fn retirement(&self, number: u64) -> io::Result<Retirement> {
+    /// The number must be below the [length](Catalogue::length) of the catalogue.
+    pub fn catalogue_entry(&self, number: u64) -> io::Result<CatalogueEntry> {
         self.retirements.numbered(&*self.rows, number)
     }
 
-    /// Whether the retirements from this number on are in memory.
-    pub fn has_retirements_in_memory(&self, first: u64) -> bool {
+    /// Whether the entries from this number on are in memory.
+    pub fn has_entries_in_memory(&self, first: u64) -> bool {
         self.retirements.is_recent(first)
     }
 
@@ -450,8 +460,24 @@ impl Records for RecordStore {
         Ok(self.run_totals(run.prefix())?.bytes)
     }
 
-    fn add_retirement(&mut self, number: Option<u64>, retirement: &Retirement) {
-        self.retirements.add(number, retirement);
+    fn set_milestone(&mut self, name: &str, milestone: Milestone) {
+        self.retirements.set_milestone(name, milestone);
+    }
+
+    fn add_entry(&mut self, number: u64, entry: &CatalogueEntry) {
+        self.retirements.add_entry(number, entry);
+    }
+
+    fn group_foundings(&self) -> Vec<Fact> {
+        self.groups.foundings().collect()
+    }
+
+    fn inherit_group(&mut self, name: &GroupName, founding: Option<GroupFounding>) {
+        self.groups.inherit(name, founding);
+    }
+
+    fn add_retirement(&mut self, retirement: &Retirement) {
+        self.retirements.add(retirement);
         if let Retirable::Run(run) = &retirement.target {
             self.groups.drop_under(run);
         }

@@ -247,7 +247,9 @@ impl World {
                 }
                 Admission::Outdated { newest } => (server, Told::Outdated { nonce, newest }),
                 Admission::NotMounted { .. } => unreachable!("no server names its sites"),
-                Admission::Empty { .. } => unreachable!("the log is no successor"),
+                Admission::Empty { .. } | Admission::Barred { .. } => {
+                    unreachable!("the log is no successor")
+                }
             }),
             Notice::SessionEnded { server, session } => Some((server, Told::Ended { session })),
             Notice::Outcome { server, session, number, outcome } => {

@@ -2,12 +2,12 @@
 
 use bytes::Bytes;
 use chunkcast_wire::{
-    ArchivePage, Chunk, ChunkId, Incarnation, LogPosition, Mark, Placement, Record, Retirement,
-    Run, Session, Slice, Space,
+    Chunk, ChunkId, Incarnation, LogPosition, Mark, Placement, Record, Run, SavedPage, Session,
+    Slice, Space,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{LogBinding, PartialRecord};
+use crate::{CataloguePart, CatalogueState, LogBinding, PartialRecord};
 
 /// Jobs may finish in any order. The server never has two jobs open that change one chunk, nor two
 /// that save the same thing.
@@ -37,7 +37,7 @@ pub enum Job {
     /// never one that is stored under a later incarnation. If it fails for want of room, copies may
     /// have been destroyed to make some, so it must be repeated.
     Retire(Run),
-    /// Ends in [`Done::Measured`], or in [`Done::Advancing`] or [`Done::LacksRetirements`].
+    /// Ends in [`Done::Measured`], or in [`Done::Advancing`] or [`Done::LacksCatalogue`].
     Measure,
     /// Ends in [`Done::Read`], with verified bytes.
     Read(Chunk),
@@ -60,13 +60,10 @@ pub enum Job {
     SaveScrubCursor(Chunk),
     /// Durably replaces the list of copies that were served with no note. Ends in [`Done::Saved`].
     SaveServed(Vec<Chunk>),
-    /// Durably archives `retirements`, which are numbered from `first`, and replaces the log binding.
-    /// Ends in [`Done::Saved`].
-    SaveLogBinding { log_binding: LogBinding, first: u64, retirements: Vec<Retirement> },
-    /// Reads the archived retirements from this byte on. Ends in [`Done::Archive`].
-    ReadArchive { offset: u64 },
-    /// Durably forgets every archived retirement. Ends in [`Done::Saved`].
-    ClearArchive,
+    /// Durably replaces the log binding, and saves a part of that log's catalogue. Ends in [`Done::Bound`].
+    SaveLogBinding { log_binding: LogBinding, part: Option<CataloguePart> },
+    /// Reads the catalogue from this offset on. Ends in [`Done::CataloguePage`].
+    ReadCatalogue { offset: u64 },
 }
 
 /// How many jobs one with this `turn` passes, of a queue whose jobs have `turns`. One with no turn
@@ -125,11 +122,12 @@ pub enum Done {
     /// The copy under this ID that is noted as committed, if any.
     Found(Option<Record>),
     Listed(Vec<Copy>),
-    Archive(ArchivePage),
+    Bound(CatalogueState),
+    CataloguePage(SavedPage),
     /// A job whose length grows with the disk is under way, and has advanced since the last `Measure`.
     Advancing,
-    /// A scrub has found the archive of retirements damaged. It takes them anew, from the first.
-    LacksRetirements,
+    /// A scrub has found the catalogue damaged. The disk takes its entries anew, from the first.
+    LacksCatalogue,
     /// The identity is not saved, because the disk lacks copies that the log counts under it. The
     /// disk must register again, with no incarnation.
     Disowned,
@@ -180,8 +178,7 @@ pub struct Recovered {
     pub map: Option<Bytes>,
     pub scrub_cursor: Option<Chunk>,
     pub log_binding: LogBinding,
-    /// How many retirements of the log in `log_binding` the archive has.
-    pub archived: u64,
+    pub catalogue: CatalogueState,
     pub position: Option<LogPosition>,
     /// Copies with no note. They are not verified yet.
     pub undecided: Vec<Chunk>,

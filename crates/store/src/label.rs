@@ -12,7 +12,9 @@ use serde::{Deserialize, Serialize};
 use crate::{OpenError, StoreConfig};
 
 /// Covers every format in the folder. It is the first four bytes of the label's content.
-const VERSION: u32 = 5;
+const VERSION: u32 = 6;
+/// That of a folder with no catalogue yet, which the release before can still recover.
+const VERSION_5: u32 = 5;
 /// Its files are read as they are. The label is raised before anything of a later format is written,
 /// so that an old build refuses the folder instead of taking new journal pages for damage.
 const OLDEST_VERSION: u32 = 1;
@@ -30,6 +32,8 @@ pub(crate) struct Label {
     pub server: ServerId,
     #[serde(skip)]
     pub is_outdated: bool,
+    #[serde(skip)]
+    pub has_catalogue: bool,
 }
 
 impl Label {
@@ -44,22 +48,41 @@ impl Label {
         match u32::from_le_bytes(*version) {
             version @ OLDEST_VERSION..=VERSION => {
                 let label = codec::decode(rest).map_err(|_| damaged())?;
-                Ok(Label { is_outdated: version < VERSION, ..label })
+                Ok(Label {
+                    is_outdated: version < VERSION_5,
+                    has_catalogue: version == VERSION,
+                    ..label
+                })
             }
             other => Err(OpenError::UnknownVersion(other)),
         }
     }
 
     pub fn of(config: &StoreConfig) -> Label {
-        Label { cluster: config.cluster, server: config.server, is_outdated: false }
+        Label {
+            cluster: config.cluster,
+            server: config.server,
+            is_outdated: false,
+            has_catalogue: false,
+        }
     }
 
     fn encode(&self) -> Vec<u8> {
-        [&VERSION.to_le_bytes()[..], &codec::encode(self)].concat()
+        let version = if self.has_catalogue { VERSION } else { VERSION_5 };
+        [&version.to_le_bytes()[..], &codec::encode(self)].concat()
     }
 
     pub fn save(&self, disk: &dyn Disk) -> io::Result<()> {
         replace(disk, LABEL_FILE, &self.encode())
+    }
+
+    /// Call before the first entry of a catalogue is saved.
+    pub fn allow_catalogue(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        if !self.has_catalogue {
+            Label { has_catalogue: true, ..*self }.save(disk)?;
+            self.has_catalogue = true;
+        }
+        Ok(())
     }
 
     /// Saves the label again unless the disk has it whole.
@@ -147,8 +170,8 @@ mod tests {
 
     #[test]
     fn a_label_of_another_version_is_refused() {
-        let error = Label::decode(&seal(&[6, 0, 0, 0, 9, 9, 9]));
-        assert!(matches!(error, Err(OpenError::UnknownVersion(6))));
+        let error = Label::decode(&seal(&[7, 0, 0, 0, 9, 9, 9]));
+        assert!(matches!(error, Err(OpenError::UnknownVersion(7))));
     }
 
     #[test]

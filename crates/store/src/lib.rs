@@ -7,6 +7,7 @@
 
 mod audit;
 mod buffer;
+mod catalogue;
 mod config;
 mod index;
 mod job;
@@ -29,6 +30,7 @@ use chunkcast_disk::File;
 
 pub use audit::{Audit, Audited, audit};
 pub use buffer::assembler;
+pub use catalogue::{CataloguePart, CatalogueState};
 pub use config::{Meter, OpenError, Pulse, StoreConfig, VoterSpace, write_lanes_for};
 pub use job::*;
 pub use log_binding::LogBinding;

@@ -49,12 +49,14 @@ async fn missing_mounts(
 ) -> Result<BTreeMap<PathBuf, BTreeSet<PathBuf>>, Error> {
     let (mut missing, mut read) = (BTreeMap::<_, BTreeSet<_>>::new(), 0);
     loop {
-        let orders = client.orders(read).await?;
-        if orders.is_empty() {
+        let entries = client.catalogue(read).await?;
+        if entries.is_empty() {
             return Ok(missing);
         }
-        read += orders.len() as u64;
-        for Archived { place, mount, .. } in orders.iter().filter_map(|it| it.archive()) {
+        read += entries.len() as u64;
+        for Archived { place, mount, .. } in
+            entries.iter().filter_map(|it| it.fact.order()?.target.archive())
+        {
             if let Some(point) = mount
                 && site.folder.starts_with(point)
                 && !site.mount.starts_with(point)

@@ -3,15 +3,15 @@
 use std::collections::VecDeque;
 use std::io;
 
-use chunkcast_placement::{Command, LogMoment, Records};
+use chunkcast_placement::{Command, LogMoment, RecordStore, Records};
 use chunkcast_wire::{
-    GROUP_HEARTBEAT, GroupName, GroupReply, GroupRequest, KeyFingerprint, MAX_GROUP_PATIENCE,
+    Fact, GROUP_HEARTBEAT, GroupName, GroupReply, GroupRequest, KeyFingerprint, MAX_GROUP_PATIENCE,
     NetOut, Refusal, Reply, Shares, Silence, Time, timeouts,
 };
 
 use crate::applier::Applier;
 use crate::intake::Intake;
-use crate::queries::Asker;
+use crate::queries::{Asker, Queries, entries_needed_by_group};
 
 /// One key gets at most half, which is about 1 MB of the log.
 const MAX_WAITING: usize = 4096;
@@ -90,22 +90,33 @@ impl GroupOrders {
     }
 
     /// The voter's ticks call it often enough for the deadlines.
-    pub fn poll(&mut self, now: Time, applier: &mut Applier, net: &mut NetOut) {
-        let mut end = |asker: Asker, request: &GroupRequest, reply| {
+    pub fn poll(
+        &mut self,
+        now: Time,
+        applier: &mut Applier,
+        queries: &mut Queries,
+        net: &mut NetOut,
+    ) {
+        let mut end = |asker: Asker, request: &GroupRequest, reply, entries| {
             self.shares.remove(asker.from, weight(request));
-            asker.reply(reply, net);
+            queries.reply_once_firm(asker, reply, entries, net);
         };
         for (request, reply) in applier.group_replies.drain(..) {
             let place = self.waiting.iter().position(|it| it.1 == request);
             if let Some((asker, ..)) = place.and_then(|place| self.waiting.remove(place)) {
-                end(asker, &request, reply);
+                end(
+                    asker,
+                    &request,
+                    reply,
+                    entries_needed_by_group(&applier.state_machine, &request),
+                );
             }
         }
         let new = self.waiting.iter_mut().rev().take_while(|it| it.2.is_none());
         new.for_each(|it| it.2 = Some(now + timeouts::GROUP_TURN));
         // It may have been lost with a leader. The worker repeats it.
         while let Some((asker, request, _)) = self.waiting.pop_front_if(|it| it.2 <= Some(now)) {
-            end(asker, &request, Reply::Refused(Refusal::Busy));
+            end(asker, &request, Reply::Refused(Refusal::Busy), 0);
         }
     }
 }
@@ -113,8 +124,18 @@ impl GroupOrders {
 impl Applier {
     pub(crate) fn apply_to_group(&mut self, key: u64, request: GroupRequest) -> io::Result<()> {
         let Applier { state_machine, records, .. } = self;
+        let forgotten =
+            if let GroupRequest::Forget(name, _) = &request { Some(name) } else { None };
+        let name = request.turn().map(|(name, _)| name).or(forgotten);
+        let foundings = |records: &RecordStore| name.map(|it| records.groups.foundings_near(it));
+        let before = foundings(records);
+        let founds =
+            request.run_to_join().is_some() && matches!(before, Some([Fact::Group(_, None), _]));
+        let must_wait =
+            state_machine.catalogue().begun().is_some() && !state_machine.takes_entries();
         let reply = match request.run_to_join() {
             Some(run) if records.is_retired(run.prefix())? => Reply::Retired,
+            _ if must_wait && (founds || forgotten.is_some()) => Reply::Refused(Refusal::Busy),
             _ => {
                 let (founding, index) = (state_machine.founding(), state_machine.index());
                 let at = LogMoment {
@@ -126,6 +147,12 @@ impl Applier {
                 Reply::FollowerGroup(records.groups.apply(KeyFingerprint(key), &request, at))
             }
         };
+        let changes = before.into_iter().flatten().zip(foundings(records).into_iter().flatten());
+        for (_, fact) in changes.filter(|(before, after)| before != after) {
+            if state_machine.takes_entries() {
+                state_machine.append(fact, records);
+            }
+        }
         self.group_replies.push((request, reply));
         Ok(())
     }

@@ -30,7 +30,6 @@ mod outcomes;
 mod peers;
 mod queries;
 mod receipts;
-mod retirements;
 mod scrubber;
 mod snapshot;
 mod spaces;

@@ -83,8 +83,6 @@ pub(crate) enum VoterMessage {
     /// Before all else on each stream, if the sender's map has any: for a voter whose map is too old
     /// to say that the sender is one.
     VoterCertificates(Founding, Vec<VoterCertificate>),
-    /// `Retire`, for a retirement that an earlier log committed.
-    Inherit(Retirement),
     /// After `Hello`, and again before anything else whenever it has changed.
     Belongs(LogIdentity, Count),
     /// On each tick for as long as it is true: the sender cannot recover while these are silent.

@@ -1,6 +1,6 @@
 use serde::{Deserialize, Serialize};
 
-use crate::{Founding, HistoryStatus, RecoveryStatus, ServerId};
+use crate::{CatalogueStatus, Founding, HistoryStatus, RecoveryStatus, ServerId};
 
 /// What the log knows about data that it cannot account for.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +17,7 @@ pub struct CustodyStatus {
     /// For a log that `init` made: the servers of the cluster file that it has not heard from, for
     /// as long as it refuses unknown IDs because of them.
     pub unheard: Vec<ServerId>,
+    pub catalogue: CatalogueStatus,
     pub history: HistoryStatus,
     /// Servers that have yet to register with this log, report to it or answer its roll call, whether
     /// or not it still waits for them.

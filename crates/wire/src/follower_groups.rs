@@ -36,7 +36,7 @@ pub fn cursor_at(position: FeedPosition) -> u64 {
     (position / POSITIONS_PER_COMMIT) as u64 ^ 1 << 62
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct GroupName {
     pub run: Run,
     pub name: String,

@@ -75,7 +75,7 @@ impl Grant {
             Request::Status | Request::Map | Request::Vitals | Request::HasReceipts(_) => true,
             Request::Retire(it) | Request::RetireEvenIfAbsent(it) => self.may_order(&it.target),
             Request::FindRetirable(target) => self.may_order(target),
-            Request::Retirements { .. }
+            Request::Catalogue { .. }
             | Request::Drain { .. }
             | Request::DrainAsOf { .. }
             | Request::Beamlines

@@ -6,12 +6,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Admission, Advance, Archived, Bar, BeamlineVitals, Branch, Chunk, ChunkId, Claims, Cursor,
-    CustodyStatus, EvictedRun, FollowPage, Founding, GroupReply, GroupRequest, Lapse, Location,
-    LogPosition, MapUpdate, Member, Outcome, Quota, QuotaUse, Receipt, Record, RecoveryReply,
-    RecoveryRequest, Refusal, Registration, Restriction, RestrictionGossip, Retirable, RetiredPage,
-    Retirement, Run, RunPage, RunState, Seat, ServerId, ServerProgress, ServerSites, Session,
-    SignedRestriction, Site, Space, Suspects, Vitals,
+    Admission, Advance, Archived, Bar, BeamlineVitals, Branch, CatalogueEntry, CatalogueNews,
+    CatalogueSynced, Chunk, ChunkId, Claims, Cursor, CustodyStatus, EvictedRun, FollowPage,
+    Founding, GroupReply, GroupRequest, Lapse, Location, LogPosition, MapUpdate, Member, Outcome,
+    Quota, QuotaUse, Receipt, Record, RecoveryReply, RecoveryRequest, Refusal, Registration,
+    Restriction, RestrictionGossip, Retirable, RetiredPage, Retirement, Run, RunPage, RunState,
+    Seat, ServerId, ServerProgress, ServerSites, Session, SignedRestriction, Site, Space, Suspects,
+    Vitals,
 };
 
 /// The most records in one [`Reply::Listed`].
@@ -134,7 +135,11 @@ pub enum Message {
     SavePosition {
         index: u64,
     },
-    /// Answers that, once it is durable.
+    /// To a server, whenever the catalogue grows or becomes firmer, and in answer to `Synced`.
+    Catalogue(CatalogueNews),
+    /// From a server, when that changes, and repeated while it waits for an entry to become firm.
+    Synced(CatalogueSynced),
+    /// Answers `SavePosition`, once it is durable.
     PositionSaved(LogPosition),
     /// To a server: some claims that were called pending were not counted, and would be now.
     RepeatPendingClaims,
@@ -287,8 +292,8 @@ pub enum Request {
     Lookup(Vec<ChunkId>),
     /// To a server: its last known map, for a peer that finds no voter.
     Map,
-    /// To a voter, from a server: the retirements from this number on. Answered once there is one.
-    Retirements {
+    /// To a voter, from a server or an admin: the entries of the catalogue from this number on.
+    Catalogue {
         from: u64,
     },
     /// To a server, from an admin: delete the copies that the log cannot account for.
@@ -398,10 +403,11 @@ pub enum Reply {
     Bytes(Bytes),
     Map(MapUpdate),
     Refused(Refusal),
-    /// Consecutive retirements. The log numbers them from 0.
-    Retirements {
+    /// Consecutive entries. The log numbers them from 0.
+    Catalogue {
+        epoch: Option<Founding>,
         first: u64,
-        page: Vec<Retirement>,
+        page: Vec<CatalogueEntry>,
     },
     Vitals(Box<Vitals>),
     Beamlines(Vec<BeamlineVitals>),

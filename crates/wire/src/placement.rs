@@ -140,6 +140,8 @@ pub enum Admission {
     NotMounted { disk: DiskNumber, earlier: Site },
     /// This disk is empty, and a successor log waits for an admin to say that its chunks are lost.
     Empty { disk: DiskNumber },
+    /// An admin has declared this disk lost for ever. Its server is admitted once it is wiped.
+    Barred { disk: DiskNumber },
 }
 
 /// One server's claims for copies on one of its disks, in rising order of number.

@@ -1,11 +1,11 @@
 //! What `chunkcast recover` says to servers and voters. `journal/decisions/recovery.md` has the design.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Chunk, ChunkId, ClusterMap, Digest, DiskNumber, Founding, Incarnations, Location, MapUpdate,
-    Placement, Retirable, Retirement, Seat, SeatId, ServerId, ServerSites, Site, VoterCertificate,
+    Chunk, ChunkId, ClusterMap, Digest, DiskName, DiskNumber, Founding, Incarnations,
+    InheritedPage, Location, MapUpdate, Placement, Retirable, SavedPage, Seat, SeatId, ServerId,
+    ServerSites, Site, VoterCertificate,
 };
 
 /// Generations, sessions and incarnations are 32 bits wide, and the count of recoveries takes the
@@ -124,7 +124,7 @@ impl Losses {
     }
 }
 
-/// Only an admin may ask these, except that a server may ask to `Inherit`.
+/// Only an admin may ask these.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RecoveryRequest {
     /// To a server or a voter, which needs no majority to answer.
@@ -133,10 +133,8 @@ pub enum RecoveryRequest {
     /// server's, it starts the successor's first voter, from the table of its old one if
     /// `from_table`. The answer is `Busy` until every disk names the successor.
     Succeed { map: MapUpdate, from_table: bool },
-    /// To a server: the retirements that one of its disks has archived, from this byte on.
-    ReadArchive { disk: DiskNumber, offset: u64 },
-    /// To a voter of the successor: retire these again, whether or not they have chunks.
-    Inherit(Vec<Retirement>),
+    /// To a server: the catalogue of one of its disks, from this offset on. The first is 0.
+    ReadCatalogue { disk: DiskNumber, offset: u64 },
     /// To a voter of the successor.
     Step(RecoveryStep),
     /// To a voter that has restarted and waits for these: no running voter's disk is an old copy.
@@ -175,6 +173,10 @@ pub enum RecoveryStep {
     /// Most servers have these seals and retirements, whose signatures new keys have voided. They hold as
     /// if a table had kept them, and delete no copy. It must come before `Adopt`.
     RecallOrders(Vec<Retirable>),
+    /// The next page of the catalogue that the successor inherits. All must come before `Adopt`.
+    Inherit(InheritedPage),
+    /// These servers, these disks and all missing ones are lost for ever. The others are the electorate.
+    Shrink { servers: Vec<ServerId>, disks: Vec<(ServerId, DiskName)> },
 }
 
 /// The servers that are draining in one map.
@@ -213,30 +215,9 @@ pub enum RecoveryReply {
         map: MapUpdate,
         applied: u64,
     },
-    Archive(ArchivePage),
-    /// Nothing was inherited, because these have no valid signature.
-    Unverified(Vec<Retirable>),
-    /// All were inherited but these, whose names have been free since.
-    Overtaken(Vec<Retirable>),
+    Catalogue(SavedPage),
     /// Each with its mark. An empty page is the end.
     Copies(Vec<(Chunk, Option<Placement>)>),
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ArchivePage {
-    pub records: Vec<ArchivedRetirement>,
-    /// Where the next page starts.
-    pub next: u64,
-    /// The length and the checksum of the whole archive.
-    pub whole: (u64, u32),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ArchivedRetirement {
-    pub target: Retirable,
-    pub signature: Bytes,
-    /// `None` if it is that of the record before.
-    pub certificate: Option<Bytes>,
 }
 
 /// How far a successor log has come. The stages follow each other in this order.

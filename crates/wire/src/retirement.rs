@@ -15,8 +15,6 @@ use crate::{
     MAX_PLACE_BYTES, Role, Run, RunStage, RunStep, ServerId, VoterCertificate, codec,
 };
 
-/// The most retirements in one message. With their certificates and places they fit in a client's 64 KiB.
-pub const MAX_PAGE_RETIREMENTS: usize = 32;
 /// A certificate takes about 400 bytes, and a signature 64.
 pub const MAX_SIGNATURE_BYTES: usize = 1024;
 /// The names of a file's parts begin with this. Listings of files leave such chunks out.

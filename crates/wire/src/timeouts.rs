@@ -178,12 +178,9 @@ pub const REPEAT_REGISTRATION: Duration = ms(500);
 /// During `recover`, a server repeats its progress until the log confirms the end, since a report may
 /// be dropped.
 pub const REPEAT_RECOVERY_PROGRESS: Duration = ms(250);
-/// A voter holds a request for retirements until it has an answer, and a new route repeats it at
-/// once. This timer is for a disk that could not be read or written, and for a request that went
-/// astray.
-pub const REPEAT_RETIREMENTS_REQUEST: Duration = ms(2000);
-/// If that request has had no answer for this long, the server asks for a page that an archive lacks.
-pub const NO_NEW_RETIREMENTS: Duration = ms(20);
+/// A server repeats a request for entries of the catalogue after this long. That is for a disk that could
+/// not be read, and for a request that went astray.
+pub const REPEAT_CATALOGUE_REQUEST: Duration = ms(500);
 /// A server reports at once that it has become full, or ceased to be, and other changes this often.
 pub const SPACE_REPORT: Duration = ms(1000);
 /// How often a server reports its unexplained copies. The log may drop a report, and does not

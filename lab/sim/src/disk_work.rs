@@ -67,12 +67,11 @@ fn worker_and_bytes(job: &Job) -> (usize, u64) {
         | Job::SaveMap(_)
         | Job::SaveScrubCursor(_)
         | Job::SaveServed(_)
-        | Job::ClearArchive
         | Job::SaveLogBinding { .. } => (CHANGES, 0),
         Job::Verify(chunk) | Job::Read(chunk) => (READS, chunk.size.into()),
         Job::ReadSlice(_, slice) => (READS, slice.whole_subtrees().len() as u64),
         Job::Lookup(_)
-        | Job::ReadArchive { .. }
+        | Job::ReadCatalogue { .. }
         | Job::List { .. }
         | Job::Walk { .. }
         | Job::Measure => (LOOKUPS, 0),

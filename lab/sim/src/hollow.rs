@@ -7,7 +7,7 @@ use std::ops::Bound;
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use chunkcast_store::{Copy, Done, Failure, Identity, Job, LogBinding, Recovered};
+use chunkcast_store::{CatalogueState, Copy, Done, Failure, Identity, Job, LogBinding, Recovered};
 use chunkcast_wire::{
     Assembler, Assembly, Chunk, ChunkId, Digest, LogPosition, MAX_CHUNK_BYTES, Mark, Placement,
     Receipt, Record, Space,
@@ -83,6 +83,8 @@ pub struct HollowStore {
     walk_began_at: u64,
     map: Option<Bytes>,
     log_binding: LogBinding,
+    /// The entries are not kept, so no recovery can read them.
+    catalogue: CatalogueState,
     position: Option<LogPosition>,
 }
 
@@ -98,7 +100,7 @@ impl HollowStore {
             mark: self.mark(),
             map,
             log_binding: self.log_binding,
-            archived: self.log_binding.swept,
+            catalogue: self.catalogue,
             position: self.position,
             undecided,
             read_only: false,
@@ -119,7 +121,11 @@ impl HollowStore {
             Job::Keep { chunk, .. } if self.used_bytes + record_bytes(&chunk) > capacity => {
                 Err(Failure::Full)
             }
-            Job::SaveMap(_) | Job::SaveLogBinding { .. } if capacity == 0 => Err(Failure::Full),
+            Job::SaveMap(_) if capacity == 0 => Err(Failure::Full),
+            // A real store has set room aside with its first entry.
+            Job::SaveLogBinding { .. } if capacity == 0 && self.catalogue.position.is_none() => {
+                Err(Failure::Full)
+            }
             Job::Keep { chunk, .. } => {
                 *bytes_written += record_bytes(&chunk);
                 if !self.copies.contains_key(&chunk) {
@@ -191,10 +197,13 @@ impl HollowStore {
                 self.identity = identity;
                 Ok(Done::Saved)
             }
-            Job::ReadArchive { .. } | Job::ClearArchive => Err(Failure::Missing),
-            Job::SaveLogBinding { log_binding, .. } => {
+            Job::ReadCatalogue { .. } => Err(Failure::Missing),
+            Job::SaveLogBinding { log_binding, part } => {
                 self.log_binding = log_binding;
-                Ok(Done::Saved)
+                if let Some((epoch, part)) = log_binding.founding.zip(part) {
+                    self.catalogue = self.catalogue.after(epoch, &part);
+                }
+                Ok(Done::Bound(self.catalogue))
             }
             // A hollow store has no bytes to verify, so it need not remember how far that got.
             Job::SaveScrubCursor(_) | Job::SaveServed(_) => Ok(Done::Saved),

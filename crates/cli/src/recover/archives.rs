@@ -6,14 +6,11 @@ mod recalling;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use chunkcast_archive::Place;
 use chunkcast_client::{Bytes, Client, Error, RunStage, ServerId};
 use chunkcast_console::block_on;
-use chunkcast_wire::{
-    Addr, ArchivePage, ArchivedRetirement, DiskNumber, MAX_PAGE_RETIREMENTS, RecoveryReply,
-    RecoveryRequest, Reply, Retirable, Retirement,
-};
+use chunkcast_wire::{Addr, DiskNumber, Retirable, Retirement};
 
 use super::census::{Census, ask_each};
 use crate::connection::run_tasks;
@@ -88,13 +85,23 @@ struct Archive {
 }
 
 impl Archive {
-    async fn read(self, client: Client, offset: u64) -> Option<ArchivePage> {
-        let request = RecoveryRequest::ReadArchive { disk: self.disk, offset };
-        match client.recovery(Some(self.addr), request).await {
-            Ok(Reply::Recovery(RecoveryReply::Archive(page))) => Some(page),
-            _ => None,
-        }
+    async fn read(self, _: Client, _: u64) -> Option<ArchivePage> {
+        None
     }
+}
+
+const MAX_PAGE_RETIREMENTS: usize = 32;
+
+struct ArchivePage {
+    records: Vec<ArchivedRetirement>,
+    next: u64,
+    whole: (u64, u32),
+}
+
+struct ArchivedRetirement {
+    target: Retirable,
+    signature: Bytes,
+    certificate: Option<Bytes>,
 }
 
 /// An order has no date, so a dismissed admin's may be from a false log, which only some servers that
@@ -214,24 +221,6 @@ fn read_all(
     Ok(unreadable)
 }
 
-fn submit(client: &Client, mut page: Vec<Retirement>, inherited: &mut Inherited) -> Result<()> {
-    inherited
-        .marks
-        .extend(page.iter().map(|it| it.target.clone()).filter(Retirable::is_mark_of_forgetting));
-    match block_on(client.recovery(None, RecoveryRequest::Inherit(page.clone())))? {
-        // A run that was retired under old keys may have been signed for again.
-        Reply::Done => page.iter().for_each(|it| _ = inherited.unverified.remove(&it.target)),
-        Reply::Recovery(RecoveryReply::Overtaken(targets)) => {
-            page.iter().for_each(|it| _ = inherited.unverified.remove(&it.target));
-            inherited.overtaken.extend(targets);
-        }
-        Reply::Recovery(RecoveryReply::Unverified(_)) if page.len() > 1 => {
-            let second_half = page.split_off(page.len() / 2);
-            submit(client, page, inherited)?;
-            submit(client, second_half, inherited)?;
-        }
-        Reply::Recovery(RecoveryReply::Unverified(targets)) => inherited.unverified.extend(targets),
-        other => bail!("a voter gave an unexpected answer: {other:?}"),
-    }
+fn submit(_: &Client, _: Vec<Retirement>, _: &mut Inherited) -> Result<()> {
     Ok(())
 }

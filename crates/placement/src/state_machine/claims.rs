@@ -9,7 +9,7 @@ use chunkcast_wire::{
 
 use super::{MAX_REPLACED_PER_SERVER, StateMachine, confirmed, tell};
 use crate::pending::{MAX_PENDING_CHUNKS, PendingClaim};
-use crate::{Condition, Confirmed, CopyHealth, Entry, Notice, Records};
+use crate::{Condition, Confirmed, CopyHealth, Entry, Notice, Records, Subject};
 
 /// Beyond this many cleared suspects, further ones may be replaced although they have answered.
 const MAX_CLEARED_SUSPECTS: usize = 16_384;
@@ -56,7 +56,10 @@ impl StateMachine {
             // in three.
             let contested = self.pending.has(&id);
             let stage = if contested { RunStage::Open } else { records.stage(id.as_str())? };
-            if stage.is_freed() {
+            if stage.is_freed() && self.defer_for_order(id.as_str(), Subject::Chunks) {
+                notices.push(tell(&claim, Outcome::Pending));
+                continue;
+            } else if stage.is_freed() {
                 notices.push(tell(&claim, self.outcome_in_freed_run(stage, server)));
                 continue;
             }
@@ -85,7 +88,10 @@ impl StateMachine {
                     self.pending.withdraw(&id, server, content);
                     Outcome::Expired
                 }
-                _ if stage != RunStage::Open => Outcome::Barred(Bar::Sealed),
+                _ if stage != RunStage::Open => {
+                    let must_wait = self.defer_for_order(id.as_str(), Subject::Stages);
+                    if must_wait { Outcome::Pending } else { Outcome::Barred(Bar::Sealed) }
+                }
                 _ if is_withdrawn => Outcome::Barred(Bar::OverQuota),
                 (None, ClaimKind::Leftover) if self.may_have_forgotten_refusal_of(&id) => {
                     Outcome::Expired

@@ -315,7 +315,7 @@ impl StateMachine {
 
     /// When this rises, claims that were called pending but not counted should be made again.
     pub fn widenings(&self) -> u64 {
-        self.copysets.widenings
+        self.copysets.widenings + self.catalogue.repeats
     }
 
     /// Whether [`Command::ForgetCopysets`](crate::Command::ForgetCopysets) would be heeded.

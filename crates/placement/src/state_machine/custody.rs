@@ -11,7 +11,7 @@ use crate::Records;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Custody {
-    /// How many retirements have a number.
+    /// How many of the catalogue's entries are orders.
     pub retirements: u64,
     /// Runs that were retired before logs had identities. Voters are upgraded at different log
     /// indexes, so these get their numbers only from the `Found` entry, at which all voters agree.
@@ -62,6 +62,7 @@ impl StateMachine {
         CustodyStatus {
             unaccounted: self.map().members.keys().copied().filter(is_unaccounted).collect(),
             founding: self.founding(),
+            catalogue: self.catalogue_status(),
             history: self.history.status(),
             retirements: self.custody.retirements,
             recovery: self.recovery_status(),
@@ -80,7 +81,7 @@ impl StateMachine {
         let founding = if self.accounts.is_empty() { proposed } else { Founding::LEGACY };
         self.map_history.set_founding(founding);
         for run in std::mem::take(&mut self.custody.unnumbered) {
-            self.number_retirement(&unsigned(run), records);
+            self.number_order(&unsigned(run), (founding.recoveries, None), records);
         }
     }
 

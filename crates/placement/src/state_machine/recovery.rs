@@ -82,6 +82,7 @@ impl StateMachine {
         records: &mut impl Records,
     ) -> StateMachine {
         let founding = seed.founding.expect("a successor's map names it");
+        let epoch = self.founding().filter(|&it| it != founding);
         // A voter that was upgraded, and never had a leader since, has retirements to number.
         self.set_founding(founding, records);
         seed.count_is_in_doubt |= self.map().count_is_in_doubt;
@@ -99,6 +100,7 @@ impl StateMachine {
             counters: Counters { chunks, bytes, .. },
             sites,
             quotas,
+            catalogue,
             // The seed has the servers, their drains, those that are outlived, and the losses.
             map_history: _,
             // Every server registers anew, and reports each copy and what it cannot explain.
@@ -141,6 +143,7 @@ impl StateMachine {
             edition: Edition::RemembersLosses,
             sites,
             quotas,
+            catalogue: catalogue.into_inherited(epoch),
             ..StateMachine::found(seed)
         };
         (successor.custody.retirements, successor.custody.recovery) = (retirements, recovery);
@@ -277,6 +280,8 @@ impl StateMachine {
                 *roll_call != self.history.called_at()
                     || !servers.iter().any(|&it| self.history.awaits(it))
             }
+            (RecoveryStep::Inherit(page), _) => self.has_inherited(page),
+            (RecoveryStep::Shrink { servers, disks }, _) => self.has_shrunk(servers, disks),
             // Only the records can tell.
             (RecoveryStep::AdoptWithheld(_) | RecoveryStep::AddLink(_), _) => false,
             // So no voter proposes it.

@@ -3,13 +3,15 @@
 use std::io;
 
 use chunkcast_wire::{
-    Archived, Bar, Outcome, RecoveryStage, Retirable, Retirement, Run, RunStage, ServerId,
+    Archived, Bar, CatalogueEntry, Fact, Outcome, RecoveryStage, Retirable, Retirement, Run,
+    RunStage, ServerId,
 };
 
 use super::custody::unsigned;
 use super::opening::Edition;
 use super::{StateMachine, tell};
-use crate::{Milestone, Notice, Records, Totals};
+use crate::pending::PendingClaim;
+use crate::{Milestone, Notice, Records, Seal, Totals};
 
 /// Whether an upload has [pinned](Retirable::pin) this part before it was retired.
 pub fn is_pinned(records: &impl Records, target: &Retirable) -> io::Result<bool> {
@@ -32,8 +34,33 @@ pub fn is_superseded(records: &impl Records, order: &Retirement) -> io::Result<b
     Ok(recorded.is_some_and(|it| it.supersedes(Milestone::of(order))))
 }
 
+/// The runs around this name whose seals have counts.
+fn sealed_runs_around<'a>(
+    name: &'a str,
+    records: &impl Records,
+) -> io::Result<Vec<(&'a str, Milestone)>> {
+    let mut sealed = Vec::new();
+    for run in Retirable::names_covering(name).filter(|it| it.len() < name.len()) {
+        sealed.extend(records.milestone(run)?.filter(|it| it.seal.is_some()).map(|it| (run, it)));
+    }
+    Ok(sealed)
+}
+
+/// The count that goes with this order into the [catalogue](Fact::Order).
+fn count_for(order: &Retirement, records: &impl Records) -> io::Result<Option<u64>> {
+    let target = &order.target;
+    let Totals { chunks, evicted_chunks, .. } = records.totals(target)?;
+    let count = chunks.wrapping_add(evicted_chunks);
+    if !target.stage().is_freed() {
+        let has_count = records.milestone(target.name())?.is_some_and(|it| it.seal.is_some());
+        return Ok((!has_count).then_some(count));
+    }
+    let lost = count.wrapping_sub(target.archive().map_or(0, |it| it.chunks));
+    Ok((lost != 0 && !sealed_runs_around(target.name(), records)?.is_empty()).then_some(lost))
+}
+
 impl StateMachine {
-    /// How many retirements servers can read. They are numbered from 0.
+    /// How many orders the catalogue has.
     pub fn retirements(&self) -> u64 {
         self.custody.retirements
     }
@@ -87,7 +114,9 @@ impl StateMachine {
     ) -> io::Result<bool> {
         let wanted = Milestone::of(retirement);
         match records.milestone(retirement.target.name())? {
-            Some(milestone) if milestone.rank() == wanted.rank() => Ok(milestone == wanted),
+            Some(milestone) if milestone.rank() == wanted.rank() => {
+                Ok(milestone.with_seal(None) == wanted)
+            }
             _ => records.has_reached(retirement),
         }
     }
@@ -96,7 +125,7 @@ impl StateMachine {
     /// format 3 has no rows for.
     pub fn restore_unnumbered(&self, records: &mut impl Records) {
         for run in &self.custody.unnumbered {
-            records.add_retirement(None, &unsigned(run.clone()));
+            records.add_retirement(&unsigned(run.clone()));
         }
     }
 
@@ -106,17 +135,53 @@ impl StateMachine {
         records: &mut impl Records,
         notices: &mut Vec<Notice>,
     ) -> io::Result<()> {
-        if !retirement.target.is_valid() || self.has_retirement(records, retirement)? {
+        let recoveries = self.founding().map_or(0, |it| it.recoveries);
+        let chunks = match self.catalogue.begun() {
+            Some(_) if retirement.target.is_valid() => count_for(retirement, records)?,
+            _ => None,
+        };
+        self.take_order(retirement, (recoveries, chunks), records, notices)
+    }
+
+    /// `recoveries` and `chunks` are those of the order's entry in the catalogue.
+    pub(super) fn take_order(
+        &mut self,
+        order: &Retirement,
+        (recoveries, chunks): (u16, Option<u64>),
+        records: &mut impl Records,
+        notices: &mut Vec<Notice>,
+    ) -> io::Result<()> {
+        let (target, name) = (&order.target, order.target.name());
+        if !target.is_valid() || self.has_retirement(records, order)? {
             return Ok(());
         }
-        if retirement.target.stage() < RunStage::Evicted {
-            let released = self.pending.take_under(&retirement.target);
-            notices.extend(released.iter().map(|it| tell(it, Outcome::Barred(Bar::Sealed))));
-        } else if !records.has_reached(retirement)? {
-            self.forget(&retirement.target, records, notices)?;
+        let mut seal = None;
+        if !target.stage().is_freed() {
+            let released = self.pending.take_under(target);
+            self.release(&released, Outcome::Barred(Bar::Sealed), notices);
+            let first = chunks.map(|chunks| Seal { recoveries, chunks });
+            seal = records.milestone(name)?.and_then(|it| it.seal).or(first);
+        } else if !records.has_reached(order)? {
+            self.forget(target, records, notices)?;
+            for (run, mut milestone) in sealed_runs_around(name, records)? {
+                let reduce =
+                    |it: Seal| Seal { chunks: it.chunks.wrapping_sub(chunks.unwrap_or(0)), ..it };
+                milestone.seal = milestone.seal.map(reduce);
+                records.set_milestone(run, milestone);
+            }
         }
-        self.number_retirement(retirement, records);
+        self.number_order(order, (recoveries, chunks), records);
+        records.set_milestone(name, Milestone::of(order).with_seal(seal));
         Ok(())
+    }
+
+    /// The servers claim again once the order is firm, and only then hear of it. A log that has no
+    /// catalogue yet tells them at once, as its release did.
+    fn release(&mut self, claims: &[PendingClaim], outcome: Outcome, notices: &mut Vec<Notice>) {
+        match self.catalogue.begun() {
+            Some(_) => self.catalogue.has_deferred_claims |= !claims.is_empty(),
+            None => notices.extend(claims.iter().map(|claim| tell(claim, outcome))),
+        }
     }
 
     pub(super) fn retire_unsigned(
@@ -128,19 +193,22 @@ impl StateMachine {
         if self.founding().is_none() && !records.is_retired(run.prefix())? {
             let retirement = unsigned(run.clone());
             self.forget(&retirement.target, records, notices)?;
-            records.add_retirement(None, &retirement);
+            records.add_retirement(&retirement);
             self.custody.unnumbered.insert(run);
             self.map_history.raise_version();
         }
         Ok(())
     }
 
-    pub(super) fn number_retirement(
+    pub(super) fn number_order(
         &mut self,
-        retirement: &Retirement,
+        order: &Retirement,
+        (recoveries, chunks): (u16, Option<u64>),
         records: &mut impl Records,
     ) {
-        records.add_retirement(Some(self.custody.retirements), retirement);
+        records.add_retirement(order);
+        let fact = Fact::Order { order: order.clone(), chunks };
+        self.append_entry(&CatalogueEntry { recoveries, fact }, records);
         self.custody.retirements += 1;
     }
 
@@ -152,7 +220,7 @@ impl StateMachine {
         notices: &mut Vec<Notice>,
     ) -> io::Result<()> {
         let released = self.pending.take_under(target);
-        notices.extend(released.iter().map(|claim| tell(claim, Outcome::Retired)));
+        self.release(&released, Outcome::Retired, notices);
         // This is no upheaval, which would set off a survey of all records.
         notices.push(Notice::Retired(target.clone()));
         let removed = records.remove(target)?;

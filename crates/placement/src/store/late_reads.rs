@@ -73,10 +73,7 @@ fn change(records: &mut impl Records, id: &ChunkId, retires: bool, number: u64, 
     if retires {
         let runs = Vec::from_iter(totals::runs_of(id.as_str()).filter_map(Retirable::from_name));
         let removed = records.remove(&runs[runs.len() - 1]).unwrap();
-        records.add_retirement(
-            None,
-            &SimulatedAdmin.retire(ClusterId(1), runs[runs.len() - 1].clone()),
-        );
+        records.add_retirement(&SimulatedAdmin.retire(ClusterId(1), runs[runs.len() - 1].clone()));
         return Saw::Totals(removed, records.totals(&runs[0]).unwrap());
     }
     let holders = [1, 2, 3].map(|server| Holder { server: ServerId(server), incarnation: 1 });

@@ -30,7 +30,7 @@ impl ServerCore {
             })
         } else if !self.has_room() {
             Some(Refusal::NoSpace)
-        } else if self.session_manager.session().is_none() || self.attachment.status().in_doubt {
+        } else if !self.is_listed() || self.attachment.status().in_doubt {
             Some(Refusal::Unavailable)
         } else if self.log_is_behind(now) || self.copies.len() >= MAX_COPIES_IN_PROGRESS {
             Some(Refusal::Busy)
@@ -42,9 +42,6 @@ impl ServerCore {
     /// Two reasons to refuse writes do not stop healing. Damaged copies can fill the table, and
     /// rebuilding may be the only way to mend them. And full voters need no new row for a rebuilt copy.
     pub(super) fn may_rebuild(&self, now: Time) -> bool {
-        self.in_touch(now)
-            && !self.disks.is_full()
-            && self.session_manager.session().is_some()
-            && !self.log_is_behind(now)
+        self.in_touch(now) && !self.disks.is_full() && self.is_listed() && !self.log_is_behind(now)
     }
 }

@@ -27,8 +27,8 @@ impl ServerCore {
         for chunk in self.disks.late_copies.drain(..) {
             self.copies.want(chunk, Want::Reclaim, &mut self.jobs);
         }
-        if std::mem::take(&mut self.disks.lacks_retirements) {
-            self.custody.log_bindings.on_archive_cleared();
+        for disk in self.disks.lacks_catalogue.drain(..) {
+            self.custody.log_bindings.on_catalogue_damaged(disk);
         }
         for disk in self.disks.dropped.drain(..) {
             self.session_manager.on_disk_dropped(disk);
@@ -114,17 +114,12 @@ impl ServerCore {
                 self.custody.retirements.on_listed(now, listed, purge, copies, jobs);
             }
             (Purpose::LogBinding(disk), result) => {
-                self.custody.log_bindings.on_saved(now, disk, result.is_ok())
+                let state = if let Ok(Done::Bound(state)) = result { Some(state) } else { None };
+                self.custody.log_bindings.on_saved(now, disk, state)
             }
             (Purpose::Purge(run), result) => self.custody.purge.on_done(run, result.is_ok()),
             (Purpose::Admin { stream, number }, result) => {
                 self.on_read_for_admin((stream, number), result, net)
-            }
-            (Purpose::Handover(number), result) => {
-                if self.reporting.handover.on_done(now, number, result) {
-                    self.custody.retirements.start_over();
-                    self.custody.log_bindings.on_archive_cleared();
-                }
             }
             (Purpose::RunSearch, result) => {
                 let page = if let Ok(Done::Listed(copies)) = result { Some(copies) } else { None };

@@ -9,6 +9,7 @@ use chunkcast_wire::timeouts::UNEXPLAINED_REPORT;
 use chunkcast_wire::{Message, NetOut, RetirementVerifier, StreamId, Time};
 
 use super::ServerCore;
+use super::catalogue::CatalogueLink;
 use super::high_water_mark::HighWaterMark;
 use super::log_binding::LogBindings;
 use super::purge::Purge;
@@ -17,6 +18,7 @@ use super::scrubber::ScrubReason;
 
 pub struct Custody {
     pub log_bindings: LogBindings,
+    pub catalogue: CatalogueLink,
     pub high_water_mark: HighWaterMark,
     pub retirements: Retirements,
     pub purge: Purge,
@@ -24,12 +26,13 @@ pub struct Custody {
 }
 
 impl Custody {
-    pub fn new(disks: &[Option<Recovered>], verifier: RetirementVerifier) -> Custody {
-        let log_bindings = LogBindings::new(disks);
+    pub fn new(disks: &[Option<Recovered>], verifier: RetirementVerifier, seed: u64) -> Custody {
+        let log_bindings = LogBindings::new(disks, seed);
         Custody {
             high_water_mark: HighWaterMark::new(disks, log_bindings.founding()),
             retirements: Retirements::new(verifier, log_bindings.swept()),
             log_bindings,
+            catalogue: CatalogueLink::default(),
             purge: Purge::default(),
             unexplained_report: UnexplainedReport::default(),
         }
@@ -59,6 +62,7 @@ impl ServerCore {
         {
             tracing::info!(%founding, "binding the disks to the log");
             self.custody.log_bindings.bind(founding);
+            self.custody.catalogue = CatalogueLink::default();
             self.custody.retirements.start_over();
             self.custody.purge.start_over();
             self.custody.high_water_mark.start_over();
@@ -66,7 +70,7 @@ impl ServerCore {
             self.begin_report_if_owed();
         }
         if !self.custody.purge.has_outdated_jobs()
-            && !self.custody.high_water_mark.holds_up_retirements()
+            && !self.custody.high_water_mark.holds_up_entries()
         {
             self.custody.log_bindings.poll(now, &mut self.jobs);
         }
@@ -77,6 +81,9 @@ impl ServerCore {
     pub(super) fn carry_out_retirements(&mut self, now: Time) {
         let (copies, jobs) = (&mut self.copies, &mut self.jobs);
         self.custody.purge.poll(copies, jobs);
+        if self.custody.high_water_mark.holds_up_entries() {
+            return;
+        }
         self.custody.retirements.poll(
             now,
             &self.custody.log_bindings,
@@ -88,17 +95,6 @@ impl ServerCore {
 
     /// Call only with a session.
     pub(super) fn send_custody_messages(&mut self, now: Time, route: StreamId, net: &mut NetOut) {
-        let request = match self.reporting.handover.poll(now, &mut self.jobs) {
-            None if self.reporting.handover.is_done() => self.custody.retirements.take_request(
-                now,
-                self.attachment.route_changes(),
-                &self.custody.log_bindings,
-            ),
-            request => request,
-        };
-        if let Some(request) = request {
-            net.send(route, request);
-        }
         let unexplained = self.copies.unexplained.max(self.copies.unexplained_before);
         let copies = unexplained + self.custody.retirements.copies_kept();
         // A leader that has lost a report has lost the count that went with it.

@@ -51,7 +51,7 @@ pub struct DiskSet {
     pub dropped: Vec<DiskNumber>,
     /// What such a disk has stored after all. A claim gets the copy noted or freed.
     pub late_copies: Vec<Chunk>,
-    pub lacks_retirements: bool,
+    pub lacks_catalogue: Vec<DiskNumber>,
     /// The marks that disks have reached by freeing copies.
     pub freed_marks: Vec<(DiskNumber, Mark)>,
 }
@@ -83,7 +83,7 @@ impl DiskSet {
             finished: Vec::new(),
             dropped: Vec::new(),
             late_copies: Vec::new(),
-            lacks_retirements: false,
+            lacks_catalogue: Vec::new(),
             freed_marks: Vec::new(),
         }
     }
@@ -187,16 +187,15 @@ impl DiskSet {
             (Some(health), Err(failure)) => health.on_failure(failure),
             (Some(health), Ok(Done::Measured(space))) => health.on_measured(now, *space),
             (Some(health), Ok(Done::Advancing)) => health.on_advancing(),
-            (Some(health), Ok(Done::LacksRetirements)) => {
+            (Some(health), Ok(Done::LacksCatalogue)) => {
                 health.on_not_measured();
-                self.lacks_retirements = true;
+                self.lacks_catalogue.push(disk);
             }
             (Some(_), Ok(Done::Freed { mark })) => self.freed_marks.push((disk, *mark)),
             _ => {}
         }
         let job = self.pending_jobs.get(tag).map(|pending_job| &pending_job.job);
-        let binds =
-            matches!(job, Some(Job::SaveLogBinding { retirements, .. }) if retirements.is_empty());
+        let binds = matches!(job, Some(Job::SaveLogBinding { part: None, .. }));
         if binds || matches!(job, Some(Job::SaveIdentity(_))) {
             let blocks_others = outcome == Err(Failure::Full) && self.has_room_beside(disk);
             self.disks.entry(disk).and_modify(|health| health.on_common_job(now, blocks_others));

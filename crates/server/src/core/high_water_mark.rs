@@ -23,7 +23,7 @@ pub struct HighWaterMark {
     durable: Option<LogPosition>,
     /// The log waits to hear that a position at or after this index is durable.
     demanded: Option<u64>,
-    /// A page of retirements waits for the same.
+    /// A page of the catalogue waits for the same.
     needed: Option<u64>,
     /// `Time::NEVER` while it is being saved.
     save_at: Time,
@@ -87,14 +87,14 @@ impl HighWaterMark {
         self.needed = self.needed.filter(|_| ok);
     }
 
-    /// A log that lost these retirements unnoticed would list freed chunks, and give the next
-    /// retirements numbers that this server passes over. The voter has sent their position first.
-    pub fn on_retirements(&mut self) {
+    /// A log that lost these entries unnoticed would list freed chunks, and give the next entries numbers
+    /// that this server passes over. The voter has sent their position first.
+    pub fn on_entries(&mut self) {
         let is_unsaved = self.saved != self.position || self.save_at == Time::NEVER;
         self.needed = self.position.filter(|_| is_unsaved).map(|it| it.index);
     }
 
-    pub fn holds_up_retirements(&self) -> bool {
+    pub fn holds_up_entries(&self) -> bool {
         self.needed > self.durable.map(|it| it.index)
     }
 
@@ -102,12 +102,12 @@ impl HighWaterMark {
         self.demanded = Some(index).filter(|_| self.position.is_some_and(|it| it.index >= index));
     }
 
-    /// Saves the position at once if retirements or the log wait for it, and returns it for the log
+    /// Saves the position at once if entries or the log wait for it, and returns it for the log
     /// when that is done. A full disk does so too, or a full cluster could not start to use new
     /// servers. Call only with a session.
     pub fn meet_demand(&mut self, jobs: &mut Jobs) -> Option<LogPosition> {
         let met = self.durable.filter(|it| self.demanded.take_if(|at| it.index >= *at).is_some());
-        if (self.demanded.is_some() || self.holds_up_retirements()) && self.save_at != Time::NEVER {
+        if (self.demanded.is_some() || self.holds_up_entries()) && self.save_at != Time::NEVER {
             self.save_if_due(self.save_at, jobs);
         }
         met

@@ -52,7 +52,6 @@ pub enum Purpose {
         stream: StreamId,
         number: u64,
     },
-    Handover(u64),
     RunSearch,
     /// To show a successor log a receipt.
     Proof,

@@ -3,13 +3,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use chunkcast_store::{Job, LogBinding, Recovered};
-use chunkcast_wire::{DiskNumber, Founding, Retirement, Time};
+use chunkcast_store::{CataloguePart, CatalogueState, Job, LogBinding, Recovered};
+use chunkcast_wire::{
+    CatalogueEntry, CatalogueNews, Digest, DiskName, DiskNumber, Founding, Time, codec,
+};
 
 use super::jobs::{Jobs, Purpose};
 use super::saved_map::saved_map;
 
 const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// A restart goes through at most so many entries again, if no other has come since.
+const MAX_UNSAVED_SWEPT: u64 = 64;
 
 /// The log that a disk belongs to, if it has ever registered with one.
 pub fn founding_of(disk: &Recovered) -> Option<Founding> {
@@ -24,33 +28,29 @@ pub fn founding_of(disk: &Recovered) -> Option<Founding> {
 pub struct LogBindings {
     wanted: LogBinding,
     saved: BTreeMap<DiskNumber, Saved>,
-    saving: BTreeMap<DiskNumber, Saved>,
-    /// Retirements to archive, and the number of the first.
-    page: Option<(u64, Vec<Retirement>)>,
+    saving: BTreeMap<DiskNumber, LogBinding>,
+    news: Option<CatalogueNews>,
+    /// Entries to save, and the number of the first.
+    page: Option<(u64, Vec<CatalogueEntry>)>,
     retry_at: Time,
+    /// The names of new disks are drawn from this.
+    seed: u64,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 struct Saved {
     log_binding: LogBinding,
-    /// How many retirements of the log in `log_binding` the disk has archived.
-    archived: u64,
-}
-
-impl Saved {
-    fn archived_of(&self, founding: Option<Founding>) -> u64 {
-        if self.log_binding.founding == founding { self.archived } else { 0 }
-    }
+    catalogue: CatalogueState,
 }
 
 impl LogBindings {
     /// The disks are all of one lineage. One may have missed a recovery, or be new.
-    pub fn new(disks: &[Option<Recovered>]) -> LogBindings {
+    pub fn new(disks: &[Option<Recovered>], seed: u64) -> LogBindings {
         let opened = (0..).zip(disks).filter_map(|(number, it)| Some((number, it.as_ref()?)));
         let log_binding =
             |disk: &Recovered| LogBinding { founding: founding_of(disk), ..disk.log_binding };
         let saved =
-            |disk: &Recovered| Saved { log_binding: log_binding(disk), archived: disk.archived };
+            |disk: &Recovered| Saved { log_binding: log_binding(disk), catalogue: disk.catalogue };
         let saved = opened.map(|(number, it)| (number, saved(it))).collect();
         let bound = || disks.iter().flatten().map(log_binding).filter(|it| it.founding.is_some());
         let founding = bound().filter_map(|it| it.founding).max();
@@ -63,7 +63,7 @@ impl LogBindings {
         let swept = used.map(log_binding).map(swept).min().unwrap_or(0);
         let wanted = LogBinding { founding, reported, swept };
         let (saving, retry_at) = (BTreeMap::new(), Time::ZERO);
-        LogBindings { wanted, saved, saving, page: None, retry_at }
+        LogBindings { wanted, saved, saving, news: None, page: None, retry_at, seed }
     }
 
     pub fn founding(&self) -> Option<Founding> {
@@ -96,12 +96,19 @@ impl LogBindings {
     pub fn bind(&mut self, founding: Founding) {
         assert!(founding.continues(self.founding()), "a disk never changes its lineage");
         self.wanted = LogBinding { founding: Some(founding), reported: false, swept: 0 };
-        self.page = None;
+        (self.news, self.page) = (None, None);
     }
 
-    /// Archives a page of retirements, and records that all below `swept` are carried out.
-    pub fn archive(&mut self, swept: u64, first: u64, page: Vec<Retirement>) {
+    /// All the orders below `swept` are carried out.
+    pub fn set_swept(&mut self, swept: u64) {
         self.wanted.swept = swept;
+    }
+
+    pub fn on_news(&mut self, news: CatalogueNews) {
+        self.news = Some(news);
+    }
+
+    pub fn on_page(&mut self, first: u64, page: Vec<CatalogueEntry>) {
         self.page = Some((first, page));
     }
 
@@ -109,45 +116,67 @@ impl LogBindings {
         self.page.is_some() || !self.saving.is_empty()
     }
 
-    /// The first retirement that some disk's archive lacks, if a page could be archived now.
-    pub fn first_unarchived(&self, now: Time) -> Option<u64> {
-        let first = self.saved.values().map(|it| it.archived_of(self.founding())).min();
-        first.filter(|_| !self.is_saving() && now >= self.retry_at)
+    pub fn catalogues(&self) -> impl Iterator<Item = (DiskNumber, CatalogueState)> {
+        self.saved.iter().map(|(&disk, it)| (disk, it.catalogue))
     }
 
-    /// Some archive was cleared. A disk passes over the retirements that it has already.
-    pub fn on_archive_cleared(&mut self) {
-        self.saved.values_mut().chain(self.saving.values_mut()).for_each(|it| it.archived = 0);
+    /// By number, up to the last working disk.
+    pub fn names(&self) -> impl Iterator<Item = DiskName> {
+        let numbers = self.saved.last_key_value().into_iter().flat_map(|(&last, _)| 0..=last);
+        numbers.map(|disk| self.saved.get(&disk).map_or(0, |it| it.catalogue.name))
+    }
+
+    /// How many entries of this log's catalogue every disk has.
+    pub fn synced_length(&self) -> u64 {
+        let length = |it: &Saved| it.catalogue.length_in(self.founding()?);
+        self.saved.values().map(length).min().flatten().unwrap_or(0)
+    }
+
+    /// The first entry that some disk lacks, if a page could be saved now.
+    pub fn next_to_fetch(&self, now: Time) -> Option<u64> {
+        let epoch = self.founding().filter(|_| !self.is_saving() && now >= self.retry_at)?;
+        self.saved.values().map(|it| it.catalogue.next_in(epoch)).min()
+    }
+
+    pub fn on_catalogue_damaged(&mut self, disk: DiskNumber) {
+        self.saved.entry(disk).and_modify(|it| it.catalogue.is_damaged = true);
     }
 
     pub fn poll(&mut self, now: Time, jobs: &mut Jobs) {
-        let log_binding = self.wanted;
-        let lags = |Saved { log_binding: it, .. }: &Saved| {
-            (it.founding, it.reported) != (log_binding.founding, log_binding.reported)
-        };
-        let due = self.page.is_some() || (now >= self.retry_at && self.saved.values().any(lags));
-        if !due || !self.saving.is_empty() {
+        if !self.saving.is_empty() || self.page.is_none() && now < self.retry_at {
             return;
         }
-        let (first, retirements) = self.page.take().unwrap_or_default();
-        for (&disk, saved) in &self.saved {
-            let (had, end) =
-                (saved.archived_of(log_binding.founding), first + retirements.len() as u64);
-            let next =
-                Saved { log_binding, archived: if first <= had { had.max(end) } else { had } };
-            if next != *saved {
-                self.saving.insert(disk, next);
-                let job =
-                    Job::SaveLogBinding { log_binding, first, retirements: retirements.clone() };
-                jobs.submit_to(Some(disk), job, Purpose::LogBinding(disk));
+        let (log_binding, page) = (self.wanted, self.page.take());
+        for (&disk, Saved { log_binding: saved, catalogue }) in &self.saved {
+            let lags = (saved.founding, saved.reported)
+                != (log_binding.founding, log_binding.reported)
+                || saved.swept + MAX_UNSAVED_SWEPT <= log_binding.swept;
+            let news = self.news.filter(|news| {
+                let length = catalogue.length_in(news.position.epoch).unwrap_or(0);
+                page.is_some() || catalogue.firm < news.firm_members.min(news.firm).min(length)
+            });
+            let part = news.map(|CatalogueNews { begun, firm, .. }| {
+                let (first, entries) = page.clone().unwrap_or_default();
+                CataloguePart { name: draw_name(self.seed, disk), first, entries, begun, firm }
+            });
+            if lags || part.is_some() {
+                self.saving.insert(disk, log_binding);
+                jobs.submit_to(
+                    Some(disk),
+                    Job::SaveLogBinding { log_binding, part },
+                    Purpose::LogBinding(disk),
+                );
             }
         }
     }
 
-    pub fn on_saved(&mut self, now: Time, disk: DiskNumber, ok: bool) {
-        match (self.saving.remove(&disk), self.saved.get_mut(&disk)) {
-            (Some(next), Some(saved)) if ok => *saved = next,
-            (Some(_), Some(_)) => self.retry_at = now + RETRY_AFTER,
+    /// `catalogue` is `None` if the job has failed.
+    pub fn on_saved(&mut self, now: Time, disk: DiskNumber, catalogue: Option<CatalogueState>) {
+        match (self.saving.remove(&disk), self.saved.get_mut(&disk), catalogue) {
+            (Some(log_binding), Some(saved), Some(catalogue)) => {
+                *saved = Saved { log_binding, catalogue }
+            }
+            (Some(_), Some(_), None) => self.retry_at = now + RETRY_AFTER,
             _ => {}
         }
     }
@@ -155,4 +184,9 @@ impl LogBindings {
     pub fn on_disk_dropped(&mut self, disk: DiskNumber) {
         self.saved.remove(&disk);
     }
+}
+
+fn draw_name(seed: u64, disk: DiskNumber) -> DiskName {
+    let Digest(hash) = Digest::of(&codec::encode(&(seed, disk)));
+    u64::from_le_bytes(*hash.first_chunk().expect("it has 32 bytes")).max(1)
 }

@@ -69,12 +69,11 @@ impl ServerCore {
                     self.copies.on_outcome(now, number, outcome, &mut self.jobs);
                 }
             }
-            Message::Reply { reply: Reply::Retirements { first, page }, .. } => {
-                self.custody.high_water_mark.on_retirements();
-                self.custody.retirements.on_page(first, page, &mut self.custody.log_bindings);
+            Message::Catalogue(news) => self.on_catalogue_news(news),
+            Message::Reply { number, reply: Reply::Catalogue { epoch, first, page } } => {
+                self.on_catalogue_page(number, (epoch, first), page)
             }
             Message::Reply { reply: Reply::Located(Some(record)), .. } => self.on_located(record),
-            Message::Reply { number, reply } => self.reporting.handover.on_reply(number, reply),
             Message::Replaced(chunks) => {
                 chunks.into_iter().for_each(|chunk| self.copies.on_replaced(chunk, &mut self.jobs));
             }
@@ -128,6 +127,10 @@ impl ServerCore {
         let Some(session) = session else { return };
         if let Some(position) = self.custody.high_water_mark.meet_demand(&mut self.jobs) {
             net.send(route, Message::PositionSaved(position));
+        }
+        self.follow_catalogue(now, session, route, net);
+        if !self.is_listed() {
+            return;
         }
         self.send_custody_messages(now, route, net);
         let server = self.config.location.server;

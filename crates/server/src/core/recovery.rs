@@ -15,7 +15,6 @@ use chunkcast_wire::{
     Run, ServerId, ServerSites, StreamId, Time,
 };
 
-use super::handover::Handover;
 use super::jobs::Purpose;
 use super::run_search::RunSearch;
 use super::scrubber::ScrubReason;
@@ -33,7 +32,6 @@ pub struct Reporting {
     open_admin_reads: usize,
     open_proofs: usize,
     has_refused_a_successor: bool,
-    pub handover: Handover,
     pub run_search: RunSearch,
     /// Every server that the cluster file or a map has named. A successor may lack some of them, if
     /// nobody who knew of them answered `recover`.
@@ -116,15 +114,15 @@ impl ServerCore {
                 })
             }
             RecoveryRequest::Succeed { map, from_table } => self.succeed(now, map, from_table, net),
-            RecoveryRequest::ReadArchive { .. } | RecoveryRequest::ListCopies { .. }
+            RecoveryRequest::ReadCatalogue { .. } | RecoveryRequest::ListCopies { .. }
                 if self.reporting.open_admin_reads >= MAX_OPEN_ADMIN_READS =>
             {
                 Reply::Refused(Refusal::Busy)
             }
-            RecoveryRequest::ReadArchive { disk, offset } => {
+            RecoveryRequest::ReadCatalogue { disk, offset } => {
                 self.reporting.open_admin_reads += 1;
                 let purpose = Purpose::Admin { stream, number };
-                self.jobs.submit_to(Some(disk), Job::ReadArchive { offset }, purpose);
+                self.jobs.submit_to(Some(disk), Job::ReadCatalogue { offset }, purpose);
                 return None;
             }
             RecoveryRequest::ListCopies { after } => {
@@ -133,8 +131,7 @@ impl ServerCore {
                 self.jobs.submit(job, Purpose::Admin { stream, number });
                 return None;
             }
-            RecoveryRequest::Inherit(_)
-            | RecoveryRequest::Step(_)
+            RecoveryRequest::Step(_)
             | RecoveryRequest::Certify(_)
             | RecoveryRequest::ExcuseVoters(_) => Reply::Refused(Refusal::Denied),
         })
@@ -206,7 +203,7 @@ impl ServerCore {
     ) {
         self.reporting.open_admin_reads -= 1;
         let reply = match result {
-            Ok(Done::Archive(page)) => Reply::Recovery(RecoveryReply::Archive(page)),
+            Ok(Done::CataloguePage(page)) => Reply::Recovery(RecoveryReply::Catalogue(page)),
             Ok(Done::Listed(page)) => Reply::Recovery(RecoveryReply::Copies(
                 page.into_iter().map(|copy| (copy.chunk, copy.noted)).collect(),
             )),
@@ -235,7 +232,6 @@ impl ServerCore {
     pub(super) fn begin_report_if_owed(&mut self) {
         if self.custody.log_bindings.owes_report() {
             self.reporting.marked_are_settled = false;
-            self.reporting.handover.begin(self.custody.log_bindings.disks());
             self.healing.scrubber.abandon_walk();
             self.copies.begin_report(&mut self.jobs);
         }
@@ -247,7 +243,7 @@ impl ServerCore {
 
     /// The walk that the log is waiting for, if any.
     pub(super) fn report_scrub_reason(&self) -> Option<ScrubReason> {
-        let is_due = self.owes_marked_copies() && self.reporting.handover.is_done();
+        let is_due = self.owes_marked_copies() && self.is_listed();
         self.session_manager
             .expiries()
             .filter(|_| is_due)
@@ -309,9 +305,8 @@ impl ServerCore {
         self.custody.log_bindings.owes_report() && marked_are_settled && now >= send_at
     }
 
-    /// A retirement that only this server has archived may be of such a run, so those come first.
     pub(super) fn search_runs(&mut self, runs: Vec<Run>) {
-        if self.custody.log_bindings.owes_report() && self.reporting.handover.is_done() {
+        if self.custody.log_bindings.owes_report() && self.is_listed() {
             self.reporting.run_search.begin(
                 self.session_manager.session(),
                 self.custody.log_bindings.disks(),

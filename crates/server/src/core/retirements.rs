@@ -1,10 +1,9 @@
 //! Following the log's retirements, and deleting only what an admin has signed for.
 //!
-//! The log numbers its retirements, and each disk records how far it has carried them out. So a
-//! server needs no memory of retired runs, and a restart costs nothing however many there are. For
-//! each page of retirements, the server
+//! Each disk records how far it has carried out the catalogue's firm orders. So a server needs no memory
+//! of retired runs, and a restart costs nothing however many there are. For each page of them, the server
 //!
-//! 1. saves the log's position, and archives the page on every disk, where `recover` can find it;
+//! 1. saves the log's position;
 //! 2. looks in its index for a copy under each retirement, which most servers do not have;
 //! 3. if there is one, verifies the signature, and only then deletes. After `recover`, an eviction
 //!    deletes only what [`Sifting`] allows.
@@ -12,19 +11,15 @@
 //! One retirement is handled at a time and each waits for a disk job, so a long backlog of
 //! signatures never holds up the server's thread. A copy that is stored after its run was swept is
 //! never marked committed: the log releases its claim, and it is freed like any other such copy.
-//!
-//! The archive of a disk that is new, or was full, lacks retirements that are carried out already.
-//! Those are fetched apart, a page at a time, while the log has no new ones.
 
 mod sifting;
 
 use std::collections::{BTreeMap, VecDeque};
 
 use chunkcast_store::{Copy, Job};
-use chunkcast_wire::timeouts::{NO_NEW_RETIREMENTS, REPEAT_RETIREMENTS_REQUEST};
+use chunkcast_wire::timeouts::REPEAT_CATALOGUE_REQUEST;
 use chunkcast_wire::{
-    Chunk, ChunkId, Digest, Founding, Message, Request, Retirable, Retirement, RetirementVerifier,
-    Time,
+    CatalogueEntry, Chunk, ChunkId, Digest, Founding, Retirable, RetirementVerifier, Time,
 };
 
 use self::sifting::{Sifted, Sifting};
@@ -40,15 +35,12 @@ const MAX_UNVERIFIED: usize = 4096;
 
 pub struct Retirements {
     verifier: RetirementVerifier,
-    /// The number of the first retirement in `page`, or of the next to fetch.
+    /// The number of the first entry in `page`, or of the next to fetch.
     next: u64,
-    page: VecDeque<Retirement>,
+    page: VecDeque<CatalogueEntry>,
     step: Step,
-    /// When to ask or look again, unless the route to the log is no longer `asked_by`.
+    /// When to look again, after the index could not be read.
     repeat_at: Time,
-    asked_by: Option<u64>,
-    /// When old retirements may be asked for, if no new ones have come.
-    backfill_at: Time,
     /// The log that the disks are bound to.
     log: Founding,
     /// Of the first retirement of the page, whose signature is verified.
@@ -78,8 +70,6 @@ impl Retirements {
             page: VecDeque::new(),
             step: Step::New,
             repeat_at: Time::ZERO,
-            asked_by: None,
-            backfill_at: Time::NEVER,
             log: Founding::LEGACY,
             sifting: None,
             unverified: BTreeMap::new(),
@@ -109,43 +99,22 @@ impl Retirements {
         self.unverified.clear();
     }
 
-    /// The request to send to the voter now, if one is due. `route` tells routes to the log apart.
-    pub fn take_request(
-        &mut self,
-        now: Time,
-        route: u64,
-        log_bindings: &LogBindings,
-    ) -> Option<Message> {
-        if !self.page.is_empty() {
-            return None;
-        }
-        let from = if self.asked_by.replace(route) != Some(route) || now >= self.repeat_at {
-            self.repeat_at = now + REPEAT_RETIREMENTS_REQUEST;
-            self.backfill_at = now + NO_NEW_RETIREMENTS;
-            self.next
-        } else {
-            let is_due = |&first: &u64| first < self.next && now >= self.backfill_at;
-            let first = log_bindings.first_unarchived(now).filter(is_due)?;
-            self.backfill_at = Time::NEVER;
-            first
-        };
-        Some(Message::Request { number: 0, request: Request::Retirements { from } })
+    /// The number of the entry that is wanted next, if a page could be taken now.
+    pub fn next_to_fetch(&self) -> Option<u64> {
+        self.page.is_empty().then_some(self.next)
     }
 
-    pub fn on_page(&mut self, first: u64, page: Vec<Retirement>, log_bindings: &mut LogBindings) {
-        if first > self.next || !self.page.is_empty() {
-            return;
-        }
+    /// No copy is left under any order below this number.
+    pub fn swept(&self) -> u64 {
         let unverified = self.unverified.values().map(|&(number, _)| number);
-        let swept = unverified.chain(self.refused_from).fold(self.next, u64::min);
-        log_bindings.archive(swept, first, page.clone());
-        // A voter holds one request of each server, so after an old page, too, it is asked again.
-        self.asked_by = None;
-        if first < self.next {
-            return;
+        unverified.chain(self.refused_from).fold(self.next, u64::min)
+    }
+
+    /// The entries are firm.
+    pub fn on_page(&mut self, first: u64, page: Vec<CatalogueEntry>) {
+        if Some(first) == self.next_to_fetch() {
+            (self.page, self.repeat_at) = (page.into(), Time::ZERO);
         }
-        self.page = page.into();
-        self.repeat_at = Time::ZERO;
     }
 
     pub fn poll(
@@ -167,8 +136,14 @@ impl Retirements {
             }
         }
         self.refused_from.take_if(|_| purge.is_idle());
-        if let (Step::New, Some(retirement)) = (&self.step, self.page.front())
-            && !log_bindings.is_saving()
+        let frees_nothing = |it: &mut CatalogueEntry| {
+            it.fact.order().is_none_or(|it| !it.target.stage().is_freed())
+        };
+        while self.page.pop_front_if(frees_nothing).is_some() {
+            self.next += 1;
+        }
+        if let (Step::New, Some(retirement)) =
+            (&self.step, self.page.front().and_then(|it| it.fact.order()))
             && now >= self.repeat_at
         {
             let id = ChunkId::new(retirement.target.name()).expect("a target's name is an ID");
@@ -191,9 +166,12 @@ impl Retirements {
         jobs: &mut Jobs,
     ) {
         let wanted = matches!(std::mem::replace(&mut self.step, Step::New), Step::Looking);
-        let Some(retirement) = self.page.front().filter(|_| wanted) else { return };
+        let Some(retirement) = self.page.front().filter(|_| wanted).and_then(|it| it.fact.order())
+        else {
+            return;
+        };
         let Some(listed) = listed else {
-            self.repeat_at = now + REPEAT_RETIREMENTS_REQUEST;
+            self.repeat_at = now + REPEAT_CATALOGUE_REQUEST;
             return;
         };
         let target = retirement.target.clone();
@@ -203,7 +181,7 @@ impl Retirements {
         }
         let chunks = listed.into_iter().map(|copy| copy.chunk);
         let held: Vec<Chunk> = chunks.filter(|chunk| target.covers(chunk.id.as_str())).collect();
-        if held.is_empty() || !target.stage().is_freed() {
+        if held.is_empty() {
             return self.advance();
         }
         if !self.verifier.verify(retirement) {

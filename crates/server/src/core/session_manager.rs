@@ -21,8 +21,8 @@ pub struct SessionManager {
     state: State,
     /// The log's refusal, until it is taken.
     pub not_mounted: Option<(DiskNumber, Site)>,
-    /// The last such refusal that was logged.
-    refused_as_empty: Option<DiskNumber>,
+    /// The last disk that was logged as empty or barred.
+    refused_disk: Option<DiskNumber>,
 }
 
 /// One disk's identity with the log.
@@ -60,7 +60,7 @@ impl SessionManager {
         let replaces = disks.iter().flatten().map(|it| it.identity.session).max().unwrap_or(0);
         let disks = disks.iter().map(|disk| disk.as_ref().map(disk_sessions)).collect();
         let state = State::Asking { replaces, ask_at: Time::ZERO };
-        SessionManager { location, disks, nonce, state, not_mounted: None, refused_as_empty: None }
+        SessionManager { location, disks, nonce, state, not_mounted: None, refused_disk: None }
     }
 
     /// The session in which the server may claim, if it may.
@@ -72,6 +72,10 @@ impl SessionManager {
     /// Of the disk that would hold a voter's folder, while there is a session.
     pub fn first_incarnation(&self) -> Option<Incarnation> {
         self.session().and(self.disk_sessions(0)).map(|disk| disk.identity.incarnation)
+    }
+
+    pub fn saved_incarnation(&self, disk: DiskNumber) -> Incarnation {
+        self.disk_sessions(disk).map_or(0, |it| it.saved.incarnation)
     }
 
     pub fn mark(&self, disk: DiskNumber) -> Mark {
@@ -116,14 +120,20 @@ impl SessionManager {
         match admission {
             Admission::Outdated { newest } => self.ask_anew(newest),
             Admission::NotMounted { disk, earlier } => self.not_mounted = Some((disk, earlier)),
-            Admission::Empty { disk } if self.refused_as_empty.replace(disk) != Some(disk) => {
+            Admission::Empty { disk } if self.refused_disk.replace(disk) != Some(disk) => {
                 let server = self.location.server;
                 tracing::warn!(
                     "disk {disk} is empty. Mount it and restart this server, or if its chunks are \
                      gone, run `chunkcast recover --lost {server}/disk:{disk}`"
                 );
             }
-            Admission::Empty { .. } => {}
+            Admission::Barred { disk } if self.refused_disk.replace(disk) != Some(disk) => {
+                tracing::error!(
+                    "disk {disk} was declared lost for ever. Stop this server, copy its chunks out with \
+                     `chunkcast salvage`, and empty its folder"
+                );
+            }
+            Admission::Empty { .. } | Admission::Barred { .. } => {}
             Admission::Welcome { session, incarnations, expiries } => {
                 tracing::info!(session, expiries, "registered");
                 for (disk, incarnation) in self.disks.iter_mut().zip(incarnations.0) {

@@ -9,7 +9,7 @@ use chunkcast_wire::{
     SimulatedKey, StreamOp, VoterCertificateSigner,
 };
 
-use super::tests::{chunk, placement};
+use super::tests::{bind, chunk, news, page, placement};
 use super::*;
 
 const CLUSTER: ClusterId = ClusterId(1);
@@ -66,7 +66,7 @@ fn attack_saying(said: Outcome, founding: Founding, signer: Role, retirement: Re
     let (assembler, mut now) = (chunkcast_store::assembler(), Time::ZERO);
     let mut core = ServerCore::new(config, map, vec![Some(disk)], assembler, now);
     let (mut out, mut seen, mut to_thief) = (Outbox::default(), Seen::default(), BTreeSet::new());
-    let (mut has_count, mut new_count) = (false, 0);
+    let (mut has_count, mut new_count, mut catalogue) = (false, 0, Default::default());
     let visit = StreamId::Accepted(1);
     core.on_stream(now, visit, StreamEvent::up_with_usual_key(Role::Server(THIEF)), &mut out);
     core.on_stream(now, visit, StreamEvent::Message(Message::Map(forged.clone())), &mut out);
@@ -88,8 +88,10 @@ fn attack_saying(said: Outcome, founding: Founding, signer: Role, retirement: Re
                     Message::Request { request: Request::Map, .. } => {
                         vec![reply(Reply::Map(forged.clone()))]
                     }
-                    Message::Request { request: Request::Retirements { from: 0 }, .. } => {
-                        vec![reply(Reply::Retirements { first: 0, page: vec![retirement.clone()] })]
+                    Message::Synced(it) => vec![news(founding, 1, 1, it.session)],
+                    Message::Request { number, request: Request::Catalogue { from } } => {
+                        let reply = page(founding, std::slice::from_ref(&retirement), from);
+                        vec![Message::Reply { number, reply }]
                     }
                     Message::Attach { .. } => vec![Message::Map(forged.clone()), pong],
                     Message::Register(request) => {
@@ -130,11 +132,10 @@ fn attack_saying(said: Outcome, founding: Founding, signer: Role, retirement: Re
                     Done::Listed(Vec::from_iter(listed.then_some(copy)))
                 }
                 Job::Verify(_) => Done::Kept { mark: Mark::default() },
-                Job::Measure | Job::ReadArchive { .. } => Done::Saved,
-                Job::SaveIdentity(_)
-                | Job::SaveMap(_)
-                | Job::SaveScrubCursor(_)
-                | Job::SaveLogBinding { .. } => Done::Saved,
+                _ if let Some(done) = bind(&mut catalogue, &job) => done,
+                Job::SaveIdentity(_) | Job::SaveMap(_) | Job::SaveScrubCursor(_) | Job::Measure => {
+                    Done::Saved
+                }
                 _ => {
                     seen.deleted = true;
                     Done::Saved

@@ -156,6 +156,7 @@ impl Rig {
                     Message::Outcomes { session, outcomes },
                 ]
             }
+            Message::Synced(it) => vec![super::tests::news(Founding::first(1), 0, 0, it.session)],
             Message::Unexplained { copies } => {
                 self.counts.push(copies);
                 Vec::new()

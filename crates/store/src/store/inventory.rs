@@ -49,7 +49,7 @@ impl Store {
         self.check_metadata_files().map_err(|error| self.fail(error))?;
         let job = self.long_job();
         self.index.table().verify(&|| job.advance()).map_err(|error| self.fail(error))?;
-        self.scrub_retirements()?;
+        self.scrub_catalogue()?;
         if self.journal_soundness()? == Soundness::Whole {
             return Ok(());
         }
@@ -64,13 +64,19 @@ impl Store {
         }
     }
 
-    fn scrub_retirements(&self) -> Result<(), Failure> {
+    fn scrub_catalogue(&self) -> Result<(), Failure> {
         let mut saved = lock(&self.log_binding);
-        if saved.has_damaged_archive(&*self.disk).map_err(|error| self.fail(error))? {
-            tracing::error!("the file of retirements is damaged, and will be fetched again");
+        if saved.catalogue.has_rotted(&*self.disk).map_err(|error| self.fail(error))? {
+            tracing::error!("the catalogue is damaged, and will be fetched again");
+            saved.catalogue.state.is_damaged = true;
+            let log_binding = saved.log_binding;
             // A failure is remembered. On a full disk, a restart leaves it to the next scrub.
-            drop(saved.refetch_archive(&*self.disk).map_err(|error| self.fail_unless_full(error)));
-            self.lacks_retirements.store(true, Relaxed);
+            drop(
+                saved
+                    .save(&*self.disk, log_binding, None)
+                    .map_err(|error| self.fail_unless_full(error)),
+            );
+            self.lacks_catalogue.store(true, Relaxed);
         }
         Ok(())
     }

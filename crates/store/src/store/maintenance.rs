@@ -253,7 +253,7 @@ impl Store {
 }
 
 /// Space that is not given back is wasted, but harms no copy.
-pub(super) fn tolerate(result: io::Result<()>) {
+pub(crate) fn tolerate(result: io::Result<()>) {
     if let Err(error) = result {
         tracing::warn!(%error, "could not give disk space back");
     }

@@ -21,10 +21,11 @@ use std::sync::{Arc, LazyLock, Mutex, OnceLock};
 
 use bytes::Bytes;
 use chunkcast_disk::{Disk, is_shortage};
-use chunkcast_wire::{Chunk, ChunkId, Mark, Placement, Record, Retirement, Slice, codec};
+use chunkcast_wire::{Chunk, ChunkId, Mark, Placement, Record, Slice, codec};
 
 pub(crate) use self::commit::{Change, Staged};
 use self::compaction::{Compactor, Stuck};
+pub(crate) use self::maintenance::tolerate;
 pub use self::write_ahead::PartialRecord;
 use crate::index::{Index, Slot};
 use crate::journal::Journal;
@@ -32,7 +33,7 @@ use crate::label::{self, Label, MAP_FILE, SCRUB_CURSOR_FILE, SERVED_FILE};
 use crate::log_binding::SavedLogBinding;
 use crate::record::{self, Extent};
 use crate::segments::{Segments, Writer};
-use crate::{Copy, Done, Failure, Job, LogBinding, Meter, Pulse, StoreConfig};
+use crate::{CataloguePart, Copy, Done, Failure, Job, LogBinding, Meter, Pulse, StoreConfig};
 
 /// [`Store::run`] does at most so many steps of maintenance before it returns.
 const MAX_INLINE_MAINTENANCE_STEPS: usize = 4096;
@@ -59,7 +60,7 @@ pub struct Store {
     /// Whether a copy has come or gone since compaction last looked.
     copies_changed: AtomicBool,
     /// For the next `Measure` to tell.
-    lacks_retirements: AtomicBool,
+    lacks_catalogue: AtomicBool,
     next_file_to_check: AtomicU32,
     /// The last of the [`Segments::idle_periods`] in which the other files were checked.
     metadata_checked_in: AtomicU64,
@@ -114,9 +115,8 @@ pub(crate) enum SoloJob {
     List { after: Option<Chunk>, limit: usize },
     Walk { after: Option<Chunk>, limit: usize, begins: bool },
     SaveFile(&'static str, Bytes),
-    ReadArchive { offset: u64 },
-    ClearArchive,
-    SaveLogBinding { log_binding: LogBinding, first: u64, retirements: Vec<Retirement> },
+    ReadCatalogue { offset: u64 },
+    SaveLogBinding { log_binding: LogBinding, part: Option<CataloguePart> },
     Measure,
 }
 
@@ -151,10 +151,9 @@ impl From<Job> for Task {
                 Task::SoloJob(SoloJob::SaveFile(SERVED_FILE, codec::encode(&chunks).into()))
             }
             Job::SaveMap(map) => Task::SoloJob(SoloJob::SaveFile(MAP_FILE, map)),
-            Job::ReadArchive { offset } => Task::SoloJob(SoloJob::ReadArchive { offset }),
-            Job::ClearArchive => Task::SoloJob(SoloJob::ClearArchive),
-            Job::SaveLogBinding { log_binding, first, retirements } => {
-                Task::SoloJob(SoloJob::SaveLogBinding { log_binding, first, retirements })
+            Job::ReadCatalogue { offset } => Task::SoloJob(SoloJob::ReadCatalogue { offset }),
+            Job::SaveLogBinding { log_binding, part } => {
+                Task::SoloJob(SoloJob::SaveLogBinding { log_binding, part })
             }
         }
     }
@@ -236,26 +235,22 @@ impl Store {
                 }
                 self.walk(after, limit)
             }
-            SoloJob::ReadArchive { offset } => {
-                let saved = *crate::lock(&self.log_binding);
-                let page = saved.read_archive(&*self.disk, offset).or_else(|error| {
-                    self.unreadable("the archive of retirements", error).and(Ok(None))
-                })?;
-                page.map(Done::Archive).ok_or(Failure::Damaged)
+            SoloJob::ReadCatalogue { offset } => {
+                let page = crate::lock(&self.log_binding).catalogue.read(&*self.disk, offset);
+                let page = page.or_else(|it| self.unreadable("the catalogue", it).and(Ok(None)))?;
+                page.map(Done::CataloguePage).ok_or(Failure::Damaged)
             }
-            SoloJob::ClearArchive => {
+            SoloJob::SaveLogBinding { log_binding, part } => {
                 self.check_writable()?;
-                let cleared = crate::lock(&self.log_binding).clear_archive(&*self.disk);
-                cleared.map(|()| Done::Saved).map_err(|e| self.fail_unless_full(e))
-            }
-            SoloJob::SaveLogBinding { log_binding, first, retirements } => {
-                self.check_writable()?;
+                if part.is_some() {
+                    let allowed = crate::lock(&self.label).allow_catalogue(&*self.disk);
+                    allowed.map_err(|e| self.fail_unless_full(e))?;
+                }
                 let mut saved = crate::lock(&self.log_binding);
                 saved.journal_pages = self.mark().writes;
-                saved
-                    .save(&*self.disk, log_binding, first, &retirements)
-                    .map_err(|e| self.fail_unless_full(e))?;
-                Ok(Done::Saved)
+                let result = saved.save(&*self.disk, log_binding, part.as_ref());
+                result.map_err(|e| self.fail_unless_full(e))?;
+                Ok(Done::Bound(saved.catalogue.state))
             }
             SoloJob::Measure => {
                 // What the file system and the voter leave to the store changes without notice.
@@ -264,8 +259,8 @@ impl Store {
                 if self.config.pulse.take() {
                     return Ok(Done::Advancing);
                 }
-                if self.lacks_retirements.swap(false, Relaxed) {
-                    return Ok(Done::LacksRetirements);
+                if self.lacks_catalogue.swap(false, Relaxed) {
+                    return Ok(Done::LacksCatalogue);
                 }
                 self.segments.on_tick();
                 self.check_some_files().map_err(|error| self.fail(error))?;

@@ -161,9 +161,10 @@ impl Store {
         for file in index.occupancies().into_keys().filter(|file| !files.contains_key(file)) {
             index.forget_file(file);
         }
+        let has_catalogue = Label::load(&*disk)?.is_some_and(|it| it.has_catalogue);
         let store = Store {
             log_binding: Mutex::new(log_binding),
-            label: Mutex::new(Label::of(&config)),
+            label: Mutex::new(Label { has_catalogue, ..Label::of(&config) }),
             metadata_checked_in: 0.into(),
             disk,
             config,
@@ -176,7 +177,7 @@ impl Store {
             has_lost_copies: AtomicBool::new(false),
             maintenance_requested: AtomicBool::new(false),
             copies_changed: AtomicBool::new(false),
-            lacks_retirements: false.into(),
+            lacks_catalogue: false.into(),
             next_file_to_check: 0.into(),
             compactor: Mutex::default(),
             stuck: Mutex::default(),
@@ -217,14 +218,14 @@ impl Store {
         if store.lacks_copies()? {
             identity.incarnation = 0;
         }
-        let SavedLogBinding { log_binding, archived, .. } = *crate::lock(&store.log_binding);
+        let SavedLogBinding { log_binding, catalogue, .. } = *crate::lock(&store.log_binding);
         let recovered = Recovered {
             identity,
             mark: store.mark(),
             map,
             scrub_cursor,
             log_binding,
-            archived,
+            catalogue: catalogue.state,
             position: store.index.position(),
             undecided,
             served,
@@ -241,8 +242,8 @@ impl Store {
             return Ok(());
         }
         saved.log_binding.swept = 0;
-        match saved.save(&*self.disk, saved.log_binding, 0, &[]) {
-            // The server saves it with the first page of retirements.
+        match saved.save(&*self.disk, saved.log_binding, None) {
+            // The server saves it with the next entry of the catalogue.
             Err(error) if is_full(&error) => Ok(()),
             result => result,
         }

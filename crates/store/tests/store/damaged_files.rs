@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use chunkcast_disk::{Access, Disk, RealDisk};
-use chunkcast_store::OpenError;
-use chunkcast_wire::{Retirable, SimulatedAdmin};
+use chunkcast_store::{CataloguePart, LogBinding, OpenError};
+use chunkcast_wire::{CatalogueEntry, Fact, Founding, Retirable, SimulatedAdmin};
 use rustix::io::Errno;
 use tempfile::TempDir;
 
@@ -218,25 +218,31 @@ fn no_error_of_any_file_costs_a_copy_once_it_has_passed() {
 }
 
 #[test]
-fn a_scrub_has_damaged_retirements_fetched_again() {
-    let retire = |n| Retirable::from_name(&format!("old{n}/")).unwrap();
-    let retirements =
-        Vec::from_iter((0..3).map(|n| SimulatedAdmin.retire(ClusterId(1), retire(n))));
-    let save = Job::SaveLogBinding { log_binding: Default::default(), first: 0, retirements };
-    for harm in [Harm::Delete, Harm::Cut, Harm::FlipFront, Harm::FlipEnd] {
+fn a_scrub_has_a_damaged_catalogue_fetched_again() {
+    let retire = |n| {
+        let order =
+            SimulatedAdmin.retire(ClusterId(1), Retirable::from_name(&format!("old{n}/")).unwrap());
+        CatalogueEntry { recoveries: 0, fact: Fact::Order { order, chunks: None } }
+    };
+    let part = Some(CataloguePart { entries: (0..3).map(retire).collect(), ..Default::default() });
+    let log_binding = LogBinding { founding: Some(Founding::first(1)), ..Default::default() };
+    let save = Job::SaveLogBinding { log_binding, part };
+    let first_records = |store: &Store| match one(store, Job::ReadCatalogue { offset: 0 }) {
+        Ok(Done::CataloguePage(page)) => page.records,
+        other => panic!("{other:?}"),
+    };
+    // The end of the file is its reserve.
+    for harm in [Harm::Delete, Harm::Cut, Harm::FlipFront] {
         let (folder, store, frames) = filled();
         one(&store, save.clone()).unwrap();
-        let whole = one(&store, Job::ReadArchive { offset: 0 });
-        harm.apply(&folder.path().join("retirements"));
+        let whole = first_records(&store);
+        harm.apply(&folder.path().join("catalogue"));
         assert!(passes_a_scrub(&store, &frames));
-        assert!(
-            (0..2).any(|_| one(&store, Job::Measure) == Ok(Done::LacksRetirements)),
-            "{harm:?}"
-        );
+        assert!((0..2).any(|_| one(&store, Job::Measure) == Ok(Done::LacksCatalogue)), "{harm:?}");
         drop(store);
         let (store, recovered) = open_real(&folder).unwrap();
         one(&store, save.clone()).unwrap();
-        assert_eq!((recovered.archived, one(&store, Job::ReadArchive { offset: 0 })), (0, whole));
+        assert_eq!((recovered.catalogue.is_damaged, first_records(&store)), (true, whole));
     }
 }
 
@@ -268,8 +274,7 @@ fn a_bad_sector_costs_a_store_with_no_journal_only_the_copy_that_it_is_in() {
 fn stopped_with_a_copy() -> (SimDisk, Frame) {
     let (disk, frame) = (SimDisk::new(0), Frame::new(0, 1000));
     let (store, _) = open(&disk);
-    let bind =
-        Job::SaveLogBinding { log_binding: Default::default(), first: 0, retirements: Vec::new() };
+    let bind = Job::SaveLogBinding { log_binding: Default::default(), part: None };
     for job in [Job::SaveIdentity(identity(1)), bind, frame.keep()] {
         one(&store, job).unwrap();
     }

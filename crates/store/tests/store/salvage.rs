@@ -2,7 +2,6 @@
 
 use chunkcast_disk::{Access, Disk};
 use chunkcast_store::LogBinding;
-use chunkcast_wire::{Retirable, SimulatedAdmin};
 
 use crate::*;
 
@@ -128,9 +127,8 @@ fn retirements_that_were_lost_with_the_journals_end_are_asked_for_again() {
     one(&store, Job::SaveIdentity(identity(1))).unwrap();
     one(&store, Frame::new(1, 100).keep()).unwrap();
     one(&store, retire("run")).unwrap();
-    let signed = SimulatedAdmin.retire(ClusterId(1), Retirable::from_name("run/").unwrap());
     let log_binding = LogBinding { swept: 1, ..Default::default() };
-    one(&store, Job::SaveLogBinding { log_binding, first: 0, retirements: vec![signed] }).unwrap();
+    one(&store, Job::SaveLogBinding { log_binding, part: None }).unwrap();
     disk.kill();
     assert_eq!(reopen(&disk).1.log_binding.swept, 1);
     zero_pages(&disk, 2..9);

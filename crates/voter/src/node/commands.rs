@@ -71,7 +71,7 @@ impl VoterCore {
 
     /// A tick's proposals while the log lives on its reserve.
     pub(super) fn propose_rationed(&mut self) {
-        // A retirement is acknowledged once enough servers have saved its position. For that, and to
+        // A retirement is acknowledged once enough servers have saved it. For that, and to
         // answer a roll call, they need sessions.
         let needs_servers = self.headroom.room_of_log >= RoomFor::Retirements
             || self.applier.state_machine.is_in_doubt();
@@ -82,7 +82,10 @@ impl VoterCore {
             | Command::Succeeded(_)
             | Command::Foreign(_)
             | Command::Recover(_) => Ration::Propose,
-            Command::Register(_) | Command::RegisterAt(..) | Command::Saved { .. } => {
+            Command::Register(_)
+            | Command::RegisterAt(..)
+            | Command::Saved { .. }
+            | Command::Catalogue(_) => {
                 if needs_servers {
                     Ration::Propose
                 } else {
@@ -140,7 +143,6 @@ impl VoterCore {
                 return;
             }
             VoterMessage::Retire(retirement) => Command::Retire(retirement),
-            VoterMessage::Inherit(retirement) => Command::Inherit(retirement),
             _ => return,
         };
         if self.can_serve()

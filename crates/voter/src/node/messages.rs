@@ -3,49 +3,43 @@
 use chunkcast_placement::Command;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
-    Chunk, Crowd, GroupRequest, MAX_PAGE_RETIREMENTS, Message, NetOut, Receipt, RecoveryRequest,
-    Refusal, Reply, Request, Requester, Role, ServerId, StreamEvent, StreamId, Time,
+    Chunk, Crowd, GroupRequest, Message, NetOut, Receipt, Refusal, Reply, Request, Requester, Role,
+    ServerId, StreamEvent, StreamId, Time,
 };
 
 use super::VoterCore;
 use crate::channel::Channel;
-use crate::queries::{self, Asker};
+use crate::queries::Asker;
 use crate::voter_message::{LogIdentity, VoterMessage};
 
 /// How many replaced copies a server is reminded of in answer to one ping.
 const REMINDERS_PER_PING: usize = 64;
-/// Each server has a page of its archive out at a time, and a few proofs.
+/// Each server has a few proofs out at a time.
 const MAX_POSTPONED: usize = 4096;
 
 /// What only a recovery sends, and is judged by the records before anything else is done with it.
 pub(super) enum Postponed {
-    Request(Asker, Role, Request),
     Proof(ServerId, Chunk, Box<Receipt>),
 }
 
 impl VoterCore {
     /// The store has more rows in memory, or has been replaced.
-    pub(super) fn on_fetched(&mut self, now: Time, net: &mut NetOut) {
+    pub(super) fn on_fetched(&mut self, now: Time) {
         self.queries.on_fetched();
         for message in std::mem::take(&mut self.postponed) {
-            self.handle_once_fetched(now, message, net);
+            self.handle_once_fetched(now, message);
         }
     }
 
-    fn postpone(&mut self, now: Time, message: Postponed, net: &mut NetOut) {
+    fn postpone(&mut self, now: Time, message: Postponed) {
         if self.postponed.len() < MAX_POSTPONED && self.applier.records.has_room_to_fetch() {
-            self.handle_once_fetched(now, message, net);
-        } else if let Postponed::Request(asker, ..) = message {
-            asker.reply(Reply::Refused(Refusal::Busy), net);
+            self.handle_once_fetched(now, message);
         }
     }
 
-    fn handle_once_fetched(&mut self, now: Time, message: Postponed, net: &mut NetOut) {
+    fn handle_once_fetched(&mut self, now: Time, message: Postponed) {
         let records = &mut self.applier.records;
         match message {
-            Postponed::Request(asker, role, request) if queries::fetch_for(&request, records) => {
-                self.on_request(asker, role, request, net)
-            }
             Postponed::Proof(server, chunk, receipt) if records.fetch(&chunk.id) => {
                 self.on_proof(now, server, chunk, &receipt)
             }
@@ -120,7 +114,6 @@ impl VoterCore {
                 if let Some(server) = self.connections.leave(stream) {
                     self.report_sessions(now, vec![(server, None)], net);
                 }
-                self.watchers.on_closed(stream);
             }
             StreamEvent::BytesSent(_) => {}
             StreamEvent::Message(message) => {
@@ -193,19 +186,7 @@ impl VoterCore {
                 }
             }
             (Message::Request { number, request }, _) => {
-                let asker = Asker { from, number };
-                match (&request, role) {
-                    (Request::Recovery(RecoveryRequest::Inherit(page)), Role::Server(_))
-                        if page.len() > MAX_PAGE_RETIREMENTS =>
-                    {
-                        asker.reply(Reply::Refused(Refusal::Unavailable), net)
-                    }
-                    (
-                        Request::Recovery(RecoveryRequest::Inherit(_)),
-                        Role::Server(_) | Role::Admin,
-                    ) => self.postpone(now, Postponed::Request(asker, role, request), net),
-                    _ => self.on_request(asker, role, request, net),
-                }
+                self.on_request(Asker { from, number }, role, request, net)
             }
             (Message::Register(request), Role::Server(server))
                 if request.location.server == server =>
@@ -221,6 +202,7 @@ impl VoterCore {
             (Message::Progress(progress), Role::Server(server)) => {
                 self.on_progress(now, (stream, server), progress, net);
             }
+            (Message::Synced(synced), Role::Server(server)) => self.on_synced(server, synced, net),
             (Message::PositionSaved(position), Role::Server(server)) => {
                 if self.applier.state_machine.index_to_save().is_some() {
                     self.intake.push(&Command::Saved { server, position });
@@ -251,7 +233,7 @@ impl VoterCore {
                 }
             }
             (Message::Proof(chunk, receipt), Role::Server(server)) => {
-                self.postpone(now, Postponed::Proof(server, chunk, Box::new(receipt)), net)
+                self.postpone(now, Postponed::Proof(server, chunk, Box::new(receipt)))
             }
             (Message::VoterInShortage, Role::Server(server)) => _ = self.shortages.insert(server),
             (Message::SeatIsEmpty, Role::Server(server)) => self.replica.on_empty_folder(server),
@@ -284,12 +266,6 @@ impl VoterCore {
 
     fn on_request(&mut self, asker: Asker, role: Role, request: Request, net: &mut NetOut) {
         let refusal = match request {
-            Request::Recovery(RecoveryRequest::Inherit(page))
-                if let Role::Server(server) = role
-                    && self.queries.has_room(asker) =>
-            {
-                return self.on_archive_page(asker, server, page, net);
-            }
             Request::Drain { .. }
             | Request::DrainAsOf { .. }
             | Request::Retire(_)
@@ -306,16 +282,16 @@ impl VoterCore {
             {
                 Refusal::Denied
             }
-            Request::Retirements { from } if matches!(role, Role::Server(_)) => {
-                return self.watchers.watch(asker, from);
-            }
             _ if !self.queries.has_room(asker) => Refusal::Busy,
+            Request::Catalogue { .. } if matches!(role, Role::Server(_)) => {
+                return self.queries.skip_majority(asker, request);
+            }
             Request::Retire(ref it) | Request::RetireEvenIfAbsent(ref it)
                 if !self.config.verifier.verify(it) =>
             {
                 Refusal::Denied
             }
-            Request::Retirements { .. } if role != Role::Admin => Refusal::Denied,
+            Request::Catalogue { .. } if role != Role::Admin => Refusal::Denied,
             Request::Scrub => return self.inspector.on_request(asker, net),
             Request::Recovery(request) => return self.on_recovery_request(asker, request, net),
             Request::FollowWhenNew { prefix, from } => {
@@ -331,6 +307,12 @@ impl VoterCore {
             Request::FollowerGroup(GroupRequest::Outlook { ref group, patience_beats }) => {
                 return asker
                     .reply(self.group_orders.outlook(group, patience_beats, &self.applier), net);
+            }
+            // Its group could be founded before the catalogue lists any, and be lost.
+            Request::FollowerGroup(_)
+                if self.applier.state_machine.catalogue().begun().is_none() =>
+            {
+                Refusal::Busy
             }
             Request::FollowerGroup(order) => {
                 return self.group_orders.add(asker, order, &mut self.intake, net);
@@ -348,7 +330,7 @@ impl VoterCore {
             | Request::RunState(_)
             | Request::EvictedRun { .. }
             | Request::ArchivedRun { .. }
-            | Request::Retirements { .. }
+            | Request::Catalogue { .. }
             | Request::Damaged { .. }
             | Request::Follow { .. }
             | Request::Drain { .. }
@@ -464,9 +446,7 @@ impl VoterCore {
                     self.connections.expel(stream, net);
                 }
             }
-            VoterMessage::Retire(ref retirement) | VoterMessage::Inherit(ref retirement)
-                if seated && self.replica.is_leader() =>
-            {
+            VoterMessage::Retire(ref retirement) if seated && self.replica.is_leader() => {
                 if self.config.verifier.verify(retirement) {
                     self.pass_on_retirement(now, voter_message, net);
                 } else {

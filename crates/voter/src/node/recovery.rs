@@ -3,11 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use chunkcast_placement::{Command, Milestone, Records};
+use chunkcast_placement::Command;
 use chunkcast_wire::{
     Chunk, ChunkId, Location, Message, NetOut, Receipt, RecoveryReply, RecoveryRequest,
-    RecoveryStage, RecoveryStep, Refusal, Reply, Request, Retirement, Run, RunStage, ServerId,
-    ServerSites, Session, Time,
+    RecoveryStep, Refusal, Reply, Request, Run, ServerId, ServerSites, Session, Time,
 };
 
 use super::VoterCore;
@@ -43,17 +42,6 @@ impl VoterCore {
                 };
                 return asker.reply(Reply::Recovery(reply), net);
             }
-            RecoveryRequest::Inherit(mut page) => {
-                let records = &self.applier.records;
-                page.retain(|it| !matches!(records.has_reached(it), Ok(true)));
-                let unverified = page.iter().filter(|it| !self.config.verifier.verify(it));
-                let unverified: Vec<_> = unverified.map(|it| it.target.clone()).collect();
-                if !unverified.is_empty() {
-                    return asker
-                        .reply(Reply::Recovery(RecoveryReply::Unverified(unverified)), net);
-                }
-                RecoveryRequest::Inherit(page)
-            }
             RecoveryRequest::ExcuseVoters(silent) => {
                 self.replica.excuse(&silent);
                 return asker.reply(Reply::Done, net);
@@ -74,61 +62,6 @@ impl VoterCore {
             _ => return asker.reply(Reply::Refused(Refusal::Unavailable), net),
         };
         self.queries.await_majority(asker, Request::Recovery(request));
-    }
-
-    /// A server hands over its archive before it reports. It keeps what has no valid signature, so
-    /// that `recover` can name it.
-    pub(super) fn on_archive_page(
-        &mut self,
-        asker: Asker,
-        server: ServerId,
-        mut page: Vec<Retirement>,
-        net: &mut NetOut,
-    ) {
-        let (state_machine, records) = (&self.applier.state_machine, &self.applier.records);
-        if state_machine.session(server).0 == 0 {
-            return asker.reply(Reply::Refused(Refusal::Unavailable), net);
-        }
-        let is_eviction = |it: &Retirement| it.target.stage() == RunStage::Evicted;
-        let is_unused = |it: &Retirement| records.totals(&it.target).is_ok_and(|it| it.is_empty());
-        // The log has nothing of these runs but this server's own eviction, so it takes their retirements
-        // too. After an earlier loss, a later run of that name may lie on servers that are away.
-        let is_logged = |it: &Retirement| {
-            records.milestone(it.target.name()).is_ok_and(|own| own == Some(Milestone::of(it)))
-        };
-        let evictions =
-            page.iter().filter(|it| is_eviction(it) && !state_machine.may_follow_losses());
-        let evictions = evictions.filter(|it| is_logged(it) || is_unused(it));
-        let same_runs = BTreeSet::from_iter(evictions.map(|it| it.target.name().to_owned()));
-        page.retain(|it| !matches!(records.has_reached(it), Ok(true)));
-        // One server's word cannot show that an admin gave an order before being dismissed.
-        let (verifier, restrictions) = (&self.config.verifier, &self.proposer.restrictions);
-        let (mut page, unverified): (Vec<_>, Vec<_>) = page.into_iter().partition(|it| {
-            verifier.verify(it) && !restrictions.dismisses(&it.certificate, verifier)
-        });
-        // An eviction is the only record of its run's chunks, so the report waits until it can be judged.
-        let must_wait = if state_machine.inherits_from(server) {
-            let is_forgotten = |it: &Retirement| {
-                let mark = Retirement::unsigned(it.target.mark_of_forgetting());
-                matches!(records.has_reached(&mark), Ok(true))
-            };
-            state_machine.recovery_stage() != RecoveryStage::Complete
-                && unverified.iter().any(|it| is_eviction(it) && !is_forgotten(it))
-        } else {
-            let has_eviction = page.iter().any(is_eviction);
-            // These names have been free. An order that is passed on with no signature is overtaken.
-            let is_void = |it: &mut Retirement| match it.target.stage() {
-                RunStage::Evicted => !is_unused(it),
-                stage => stage == RunStage::Retired && !same_runs.contains(it.target.name()),
-            };
-            let void = Vec::from_iter(page.extract_if(.., is_void).chain(unverified));
-            page.extend(void.into_iter().map(|it| Retirement::unsigned(it.target)));
-            has_eviction && state_machine.awaits_later_marks_than(server)
-        };
-        if must_wait {
-            return asker.reply(Reply::Refused(Refusal::Unavailable), net);
-        }
-        self.queries.await_majority(asker, Request::Recovery(RecoveryRequest::Inherit(page)));
     }
 
     pub(super) fn on_reported(

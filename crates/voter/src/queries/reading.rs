@@ -8,12 +8,12 @@ use std::io;
 
 use chunkcast_placement::{Knowledge, RecordStore, RecordView, Records, Scope};
 use chunkcast_wire::{
-    Archived, Bar, Chunk, ChunkId, MAX_ID_BYTES, MAX_LOOKUP_IDS, MAX_PAGE_RECORDS,
-    MAX_PAGE_RETIREMENTS, RecoveryStage, Refusal, Reply, Request, Retirable, Run, RunStage,
-    RunState, ServerId,
+    Archived, Bar, Chunk, ChunkId, MAX_ID_BYTES, MAX_LOOKUP_IDS, MAX_PAGE_ENTRIES,
+    MAX_PAGE_RECORDS, RecoveryStage, Refusal, Reply, Request, Retirable, Run, RunStage, RunState,
+    ServerId, fill_page,
 };
 
-use super::Asker;
+use super::{Asker, entries_needed};
 use crate::applier::Applier;
 
 const MAX_PAGE_RUNS: usize = 128;
@@ -30,6 +30,8 @@ pub(crate) struct Answer {
     /// The request's, among those that wait.
     pub(super) weight: usize,
     pub(super) reply: Reply,
+    /// So many entries of the catalogue must be firm before it is sent.
+    pub(super) entries_needed: u64,
     /// About how many lookups of a record would have taken as long, and how many were foreseen.
     pub(super) cost: usize,
     pub(super) expected_cost: usize,
@@ -41,7 +43,7 @@ pub(crate) struct Answer {
 pub(crate) struct QueryBatch {
     knowledge: Knowledge,
     view: RecordView,
-    requests: Vec<(Asker, Request)>,
+    requests: Vec<(Asker, Request, u64)>,
 }
 
 impl QueryBatch {
@@ -87,7 +89,15 @@ impl QueryBatch {
                 _ => {}
             }
         }
-        Ok(QueryBatch { knowledge, view, requests })
+        let with_entries = |(asker, request)| {
+            let entries = entries_needed(&applier.state_machine, &request);
+            (asker, request, entries)
+        };
+        Ok(QueryBatch {
+            knowledge,
+            view,
+            requests: requests.into_iter().map(with_entries).collect(),
+        })
     }
 
     pub fn requests(&self) -> usize {
@@ -96,7 +106,7 @@ impl QueryBatch {
 
     pub fn run(self) -> io::Result<Vec<Answer>> {
         let QueryBatch { knowledge, view, requests } = self;
-        requests.into_iter().map(|(asker, it)| answer(&knowledge, &view, asker, it)).collect()
+        requests.into_iter().map(|it| answer(&knowledge, &view, it)).collect()
     }
 }
 
@@ -129,7 +139,7 @@ pub(super) fn is_in_memory(records: &RecordStore, request: &Request) -> bool {
         Request::Locate(_) | Request::Lookup(_) => {
             ids_of(request).iter().all(|id| records.can_locate(id))
         }
-        Request::Retirements { from } => records.has_retirements_in_memory(*from),
+        Request::Catalogue { from } => records.has_entries_in_memory(*from),
         _ => false,
     }
 }
@@ -142,7 +152,7 @@ pub(super) fn expected_cost(request: &Request) -> usize {
         // Each run takes a seek and a lookup.
         Request::Runs { .. } => 2 * MAX_PAGE_RUNS,
         Request::RetiredRuns { .. } => MAX_PAGE_RETIRED_NAMES,
-        Request::Retirements { .. } => MAX_PAGE_RETIREMENTS,
+        Request::Catalogue { .. } => MAX_PAGE_ENTRIES,
         Request::Follow { .. } => COST_OF_FOLLOWING,
         _ => ids_of(request).len().max(1),
     }
@@ -151,8 +161,7 @@ pub(super) fn expected_cost(request: &Request) -> usize {
 pub(super) fn answer(
     knowledge: &Knowledge,
     records: &RecordStore,
-    asker: Asker,
-    request: Request,
+    (asker, request, entries_needed): (Asker, Request, u64),
 ) -> io::Result<Answer> {
     let (weight, expected_cost) = (super::weight(&request), expected_cost(&request));
     let (reads_before, mut cost) = (records.reads_of_runs(), 1);
@@ -165,7 +174,7 @@ pub(super) fn answer(
         wanted_receipt = Some((witness, id));
     }
     cost += records.reads_of_runs() - reads_before;
-    Ok(Answer { asker, weight, reply, cost, expected_cost, wanted_receipt })
+    Ok(Answer { asker, weight, reply, entries_needed, cost, expected_cost, wanted_receipt })
 }
 
 /// The server whose receipt would let a successor log locate this chunk.
@@ -190,12 +199,11 @@ fn look_up(
     let unavailable = Reply::Refused(Refusal::Unavailable);
     let knows_every_chunk = knowledge.knows_every_chunk_under(name_in(request));
     Ok(match request {
-        &Request::Retirements { from: first } => {
-            let numbers = (first..knowledge.retirements).take(MAX_PAGE_RETIREMENTS);
-            let page: Vec<_> =
-                numbers.map(|number| records.retirement(number)).collect::<Result<_, _>>()?;
+        &Request::Catalogue { from: first } => {
+            let (epoch, length) = knowledge.catalogue;
+            let page = fill_page((first..length).map(|number| records.catalogue_entry(number)))?;
             *cost += page.len();
-            Reply::Retirements { first, page }
+            Reply::Catalogue { epoch, first, page }
         }
         // The table may still have records of a run that the lost log had retired.
         _ if knowledge.recovery_stage == RecoveryStage::InheritingRetirements => unavailable,

@@ -43,8 +43,11 @@ fn a_voters_key_cannot_retire_a_run() {
     assert_eq!(cluster.ask(thief, Request::Retire(genuine.clone())), Reply::Done);
     assert_eq!(cluster.ask(leader, Request::Locate(chunk(0).id)), Reply::Retired);
     assert_eq!(cluster.ask(thief, Request::Retire(genuine.clone())), Reply::Done);
-    let page = Reply::Retirements { first: 0, page: vec![genuine] };
-    assert_eq!(cluster.ask_as(8, thief, Request::Retirements { from: 0 }), page);
+    let Reply::Catalogue { page, .. } = cluster.ask_as(8, thief, Request::Catalogue { from: 0 })
+    else {
+        panic!()
+    };
+    assert_eq!(Vec::from_iter(page.iter().filter_map(|it| it.fact.order())), [&genuine]);
 }
 
 #[test]

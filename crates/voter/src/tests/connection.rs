@@ -24,6 +24,12 @@ pub struct Connection {
     pub went_back: bool,
     /// The process stays attached, but asks for no session.
     pub holds_back: bool,
+    /// Its disk's, which a test changes to wipe it.
+    pub name: DiskName,
+    /// It takes no further entry of the catalogue.
+    pub lags: bool,
+    pub catalogue: Option<CatalogueNews>,
+    synced: u64,
     /// Where its store lies, if it says so.
     pub site: Option<Site>,
     /// The first event after `Up` on each stream but the attached one.
@@ -59,6 +65,10 @@ impl Connection {
             position: None,
             went_back: false,
             holds_back: false,
+            name: 1,
+            lags: false,
+            catalogue: None,
+            synced: 0,
             site: None,
             aside: BTreeMap::new(),
             net: NetOut::default(),
@@ -115,7 +125,9 @@ impl Connection {
             Message::Admitted { admission, .. } if self.session.is_none() => match admission {
                 Admission::Outdated { newest } => self.newest = newest,
                 Admission::NotMounted { .. } => unreachable!("no guest loses a mount"),
-                Admission::Empty { .. } => unreachable!("each takes the mark that the log names"),
+                Admission::Empty { .. } | Admission::Barred { .. } => {
+                    unreachable!("each takes the mark that the log names")
+                }
                 Admission::Welcome { session, incarnations, .. } => {
                     let incarnation = incarnations.first();
                     (self.session, self.newest, self.incarnation) =
@@ -143,6 +155,12 @@ impl Connection {
                     self.net.send(stream, Message::PositionSaved(position));
                 }
             }
+            Message::Catalogue(news) => {
+                let earlier = self.catalogue.replace(news).map(|it| it.position);
+                if earlier != Some(news.position) {
+                    self.sync();
+                }
+            }
             Message::WentBack { .. } => self.went_back = true,
             Message::ShowReceipts(ids) => self.receipts_demanded.extend(ids),
             Message::Replaced(chunks) if self.frees_replaced_copies => {
@@ -157,6 +175,16 @@ impl Connection {
                 }
             }
             _ => {}
+        }
+    }
+
+    fn sync(&mut self) {
+        let news =
+            self.catalogue.filter(|it| !self.lags && Some(it.position.epoch) == self.map.founding);
+        self.synced = news.map_or(self.synced, |it| it.position.length);
+        if let Some((stream, session)) = self.stream.zip(self.session) {
+            let synced = CatalogueSynced { session, names: vec![self.name], length: self.synced };
+            self.net.send(stream, Message::Synced(synced));
         }
     }
 
@@ -206,6 +234,7 @@ impl Connection {
         if now >= self.ping_at {
             self.ping_at = now + Duration::from_millis(250);
             self.net.send(stream, Message::Ping);
+            self.sync();
             if let Some(location) = self.location.filter(|_| session.is_none() && !self.holds_back)
             {
                 let (replaces, incarnation) = (self.newest, self.incarnation);

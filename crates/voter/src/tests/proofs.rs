@@ -71,21 +71,3 @@ fn a_receipt_that_is_shown_many_times_enters_the_log_once() {
     assert!(matches!(locate(&mut cluster), Reply::Located(Some(_))));
     assert_eq!(index(&cluster) - before, 1);
 }
-
-#[test]
-fn the_receipt_of_a_retired_chunk_is_neither_demanded_nor_put_in_the_log() {
-    let (mut cluster, proof) = successor();
-    // Its record stays in the table until a checkpoint clears the run.
-    cluster.run(30 * SECOND);
-    cluster.hung_tables.insert(WITNESS);
-    let retirement = SimulatedAdmin.retire(CLUSTER, Retirable::from_name("run/").unwrap());
-    let inherit = Request::Recovery(RecoveryRequest::Inherit(vec![retirement]));
-    assert_eq!(cluster.ask(WITNESS, inherit), Reply::Done);
-    cluster.connection(WITNESS).receipts_demanded.clear();
-    let before = index(&cluster);
-    assert_eq!(locate(&mut cluster), Reply::Retired);
-    say(&mut cluster, proof);
-    cluster.run(Duration::from_millis(20));
-    let demands = cluster.connections[&WITNESS].receipts_demanded.len();
-    assert_eq!((demands, index(&cluster) - before), (0, 0));
-}

@@ -6,9 +6,9 @@
 
 use anyhow::Result;
 use chunkcast_client::{Client, RunStage};
-use chunkcast_wire::{MAX_PAGE_RETIREMENTS, Retirable};
+use chunkcast_wire::Retirable;
 
-use super::{Inherited, submit};
+use super::{Inherited, MAX_PAGE_RETIREMENTS, submit};
 
 impl Inherited {
     /// Marks the evictions that have no valid signature, and the steps that led to them.

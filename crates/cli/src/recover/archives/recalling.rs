@@ -8,9 +8,9 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use chunkcast_client::{Client, RunStage, ServerId};
 use chunkcast_console::block_on;
-use chunkcast_wire::{MAX_PAGE_RETIREMENTS, RecoveryRequest, RecoveryStep, Retirable, Retirement};
+use chunkcast_wire::{RecoveryRequest, RecoveryStep, Retirable, Retirement};
 
-use super::{Inherited, spread_of, submit};
+use super::{Inherited, MAX_PAGE_RETIREMENTS, spread_of, submit};
 use crate::recover::census::Census;
 use crate::recover::kept::{self, Kept};
 

@@ -1,6 +1,6 @@
 use chunkcast_store::Done;
 use chunkcast_wire::{
-    Archived, ClusterId, Comparison, Outcome, Placement, RunStep, SimulatedAdmin,
+    Archived, ClusterId, Comparison, Fact, Outcome, Placement, RunStep, SimulatedAdmin,
 };
 
 use super::*;
@@ -30,10 +30,11 @@ fn evict(marks: &[Founding], log: Founding) -> (Vec<Chunk>, u64) {
 
     let (copies, jobs, purge) =
         (&mut Copies::default(), &mut Jobs::default(), &mut Purge::default());
-    let mut bindings = LogBindings::new(&[]);
+    let mut bindings = LogBindings::new(&[], 1);
     bindings.bind(SECOND);
     let mut retirements = Retirements::new(SimulatedAdmin.verifier(ClusterId(1)), 0);
-    retirements.page.push_back(SimulatedAdmin.retire(ClusterId(1), target));
+    let fact = Fact::Order { order: SimulatedAdmin.retire(ClusterId(1), target), chunks: None };
+    retirements.page.push_back(CatalogueEntry { recoveries: log.recoveries, fact });
     while !retirements.is_idle() {
         purge.poll(copies, jobs);
         retirements.poll(Time::ZERO, &bindings, purge, copies, jobs);

@@ -111,7 +111,9 @@ fn live(seed: u64) {
 
     // A successor with no table hears of the orders from servers, in any sequence.
     let orders = (0..voter.state_machine.retirements()).rev();
-    let orders = orders.map(|it| Command::Inherit(voter.records.retirement(it).unwrap()));
+    let orders = orders.map(|it| {
+        Command::Inherit(voter.records.catalogue_entry(it).unwrap().fact.order().unwrap().clone())
+    });
     let mut successor = Voter::new();
     successor.catch_up(&Vec::from_iter(orders));
     Expected { committed: Vec::new(), ..expected }.check(&successor.records);
