@@ -6,6 +6,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use chunkcast_admin::status::space::ClusterSpace;
 use chunkcast_client::{
     Archived, ChunkId, Client, Error, Options, Run, RunStage, RunState, ServerId,
 };
@@ -17,7 +18,6 @@ use serde_json::json;
 use crate::connection::{Connection, Patience, run_tasks, seconds};
 use crate::exit::bad_input;
 use crate::output;
-use crate::status::space::ClusterSpace;
 
 const ASK_ABOUT_ARCHIVE: Duration = Duration::from_secs(2);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);

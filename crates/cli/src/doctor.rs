@@ -11,17 +11,15 @@ use std::fmt::Display;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use chunkcast_admin::some_of;
 use chunkcast_client::Error;
 use chunkcast_console::block_on;
 use serde::Serialize;
 
-pub use self::presence::{Probed, ask_for_failed_disks, confirm_servers};
-pub use self::writes::bars_to_writes;
+pub use self::presence::{ask_for_failed_disks, confirm_servers};
 use crate::connection::{Connection, Patience};
 use crate::examiner::Examiner;
 use crate::output;
-
-const NAMES_SHOWN_MAX: usize = 8;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -131,14 +129,4 @@ pub fn note_slips(connection: &Connection) {
     // If even that fails, `status` has met the same trouble, and reports it.
     let findings = look().unwrap_or_default();
     findings.iter().filter(|it| it.grade == Grade::Failed).for_each(output::note);
-}
-
-/// `a, b and 7 more`, or nothing if there are none.
-fn some_of(items: impl IntoIterator<Item = impl Display>) -> Option<String> {
-    let mut items = items.into_iter();
-    let first = output::list(items.by_ref().take(NAMES_SHOWN_MAX));
-    match items.count() {
-        0 => Some(first).filter(|first| !first.is_empty()),
-        more => Some(format!("{first} and {more} more")),
-    }
 }

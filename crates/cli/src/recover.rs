@@ -23,6 +23,8 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
+use chunkcast_admin::names;
+use chunkcast_admin::status::custody::unfinished_recovery;
 use chunkcast_archive::Place;
 use chunkcast_client::{ChunkId, Client, ClusterStatus, Error, ServerId};
 use chunkcast_console::block_on;
@@ -39,7 +41,6 @@ use crate::deleting::confirm;
 use crate::examiner::Examiner;
 use crate::exit::bad_input;
 use crate::output;
-use crate::status::custody::{names, unfinished_recovery};
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);

@@ -3,6 +3,8 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use chunkcast_admin::names;
+use chunkcast_admin::status::custody::unfinished_recovery;
 use chunkcast_client::{Client, ClusterStatus, Error, ServerId};
 use chunkcast_console::block_on;
 use chunkcast_wire::{MAX_STEP_SERVERS, RecoveryRequest, RecoveryStep, Wait};
@@ -10,7 +12,6 @@ use chunkcast_wire::{MAX_STEP_SERVERS, RecoveryRequest, RecoveryStep, Wait};
 use crate::connection::{Connection, seconds};
 use crate::deleting::confirm;
 use crate::output;
-use crate::status::custody::{names, unfinished_recovery};
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);

@@ -1,28 +1,25 @@
 //! `status`, and the two commands that act on what it shows: `drain` and `scrub`.
 
 mod beamlines;
-pub mod custody;
 mod page;
-mod progress;
 mod receipts;
-pub mod space;
 
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
+use chunkcast_admin::status::draining::{
+    Undrained, confirm_drained, is_needed_for_writes, left_to_drain,
+};
+use chunkcast_admin::status::{Probed, custody, health, role, state, summary, to_json};
 use chunkcast_client::{Client, ClusterStatus, Error, ServerId};
 use chunkcast_console::block_on;
 use chunkcast_net::ClusterFile;
-use chunkcast_wire::{Healing, REPLICAS, Release, ServerStatus};
-use indicatif::{DecimalBytes, HumanCount};
-use serde_json::json;
+use indicatif::DecimalBytes;
 
 use self::receipts::Receipts;
-use self::space::{ClusterSpace, space_json};
 use crate::connection::{Connection, Patience, seconds};
-use crate::doctor::{Probed, ask_for_failed_disks, confirm_servers};
+use crate::doctor::{ask_for_failed_disks, confirm_servers};
 use crate::examiner::Examiner;
 use crate::{lost_files, output, quota};
 
@@ -124,158 +121,6 @@ fn look_for_incomplete_files(client: &Client, probed: &mut Probed) {
     }
 }
 
-fn state(status: &ClusterStatus, server: &ServerStatus) -> &'static str {
-    match (server.up, server.member.fenced, server.member.draining) {
-        _ if status.is_unknown(server) => "unknown",
-        (_, true, _) => "fenced",
-        (false, _, _) => "down",
-        (true, _, true) => "draining",
-        (true, _, false) => "up",
-    }
-}
-
-fn role(status: &ClusterStatus, server: ServerId) -> &'static str {
-    match status.seats.iter().find(|seat| seat.server == server) {
-        _ if status.leader == Some(server) => "leader",
-        Some(seat) if seat.joining.is_some() => "joining the voters",
-        Some(_) if status.absent_voters.contains(&server) => "absent voter",
-        Some(_) => "voter",
-        None => "",
-    }
-}
-
-fn health(status: &ClusterStatus, probed: &Probed) -> &'static str {
-    let Healing { surveyed, short, to_move, .. } = status.healing;
-    let could_vote = status.servers.iter().filter(|it| it.member.could_vote());
-    match short {
-        _ if status.leader.is_none() && !status.custody.history.went_back => "no-majority",
-        _ if status.custody.history.needs_recovery() => "log-went-back",
-        _ if !status.custody.history.awaited.is_empty() => "awaiting-servers",
-        _ if custody::unfinished_recovery(&status.custody).is_some() => "recovering",
-        _ if !status.custody.foreign.is_empty() => "foreign-servers",
-        _ if !status.custody.unheard.is_empty() => "founding",
-        [none, _, _] if none > 0 || probed.has_incomplete_file => "chunks-unavailable",
-        _ if ClusterSpace::of(status).is_full() => "full",
-        _ if status.log_is_full => "voters-full",
-        _ if undrained(status).count() < REPLICAS => "degraded",
-        _ if !surveyed || short != [0; 3] || to_move > 0 => "healing",
-        // Nothing is left to move, so a drained server is not missed.
-        _ if status.servers.iter().any(|it| !it.up && !it.member.draining) => "degraded",
-        _ if !probed.network_faults.is_empty() || probed.failed_disks.total() > 0 => "degraded",
-        _ if !status.absent_voters.is_empty() => "degraded",
-        _ if status.seats.iter().any(|seat| seat.joining.is_some()) => "degraded",
-        _ if status.seats.len() < could_vote.take(status.wanted_seats).count() => "degraded",
-        _ if status.needs_every_voter => "degraded",
-        _ if !status.custody.unexplained.is_empty() => "unexplained-copies",
-        _ if !status.healing.balance.survives_a_rack() => "healing",
-        _ => "healthy",
-    }
-}
-
-fn undrained(status: &ClusterStatus) -> impl Iterator<Item = &ServerStatus> {
-    status.servers.iter().filter(|it| !it.member.draining)
-}
-
-/// Why the cluster needs another server.
-fn lack_of_servers(status: &ClusterStatus) -> Option<&'static str> {
-    if status.leader.is_some() && undrained(status).count() < REPLICAS {
-        Some(
-            "a third server that is not drained, which every write needs; undo a drain, or add a server",
-        )
-    } else if status.needs_every_voter {
-        Some(
-            "a fourth voter, without which the log needs all three; add a server before you replace a disk",
-        )
-    } else {
-        None
-    }
-}
-
-fn summary(status: &ClusterStatus, probed: &Probed) -> String {
-    let ClusterStatus { leader, term, servers, groups, chunks, bytes, .. } = status;
-    let Healing { surveyed, short: [none, one, two], to_move, rebuilt, balance, .. } =
-        status.healing;
-    let counted = |counts: &[(u64, &str)]| {
-        let nonzero = counts.iter().filter(|&&(count, _)| count > 0);
-        output::list(nonzero.map(|&(count, what)| format!("{} {what}", HumanCount(count))))
-    };
-    let in_state =
-        |name| (servers.iter().filter(|it| state(status, it) == name).count() as u64, name);
-    let states = counted(&["up", "draining", "down", "unknown", "fenced"].map(in_state));
-    let short = match counted(&[(none, "with no copy"), (one, "with one"), (two, "with two")]) {
-        short if !surveyed => format!("still being counted{}", short_so_far(&short)),
-        short if short.is_empty() => "no chunk is short of copies".into(),
-        short => format!("short of copies: {short}"),
-    };
-    let crowded = [(balance.in_one_rack, "in one rack"), (balance.in_two_racks, "in two racks")];
-    let racks = match counted(&crowded) {
-        _ if !balance.counted => "still being counted".into(),
-        crowded if crowded.is_empty() => "no chunk is in too few".into(),
-        crowded => format!("chunks to spread: {crowded}"),
-    };
-    let leader = leader.map_or("no leader".into(), |leader| format!("{leader} leads"));
-    let voters = output::list(status.seats.iter().map(|seat| seat.server));
-    let voters = match status.seats.len() < status.wanted_seats.min(servers.len()) {
-        true => format!("{voters} ({} of {})", status.seats.len(), status.wanted_seats),
-        false => voters,
-    };
-    let cramped = match &status.voters_short_of_space[..] {
-        [] => String::new(),
-        servers => format!("; short of disk space: {}", output::list(servers)),
-    };
-    let waiting = waiting(status).map_or(String::new(), |it| format!("Waiting  {it}\n"));
-    let lacking = lack_of_servers(status).map_or(String::new(), |it| format!("Lacking  {it}\n"));
-    let disks =
-        probed.failed_disks.describe().map_or(String::new(), |it| format!("Disks    {it}\n"));
-    let network =
-        String::from_iter(probed.network_faults.iter().map(|it| format!("Network  {it}\n")));
-    let releases = releases(probed);
-    format!(
-        "Health   {}\n\
-         {waiting}\
-         {lacking}\
-         {network}\
-         {disks}\
-         Servers  {states}; {groups} multicast groups\n\
-         Version  {releases}\n\
-         Voters   {voters}; {leader} in term {term}{cramped}\n\
-         Chunks   {}, {}; {} claims pending\n\
-         Space    {}\n\
-         Copies   {short}\n\
-         Racks    {racks}\n\
-         Healing  {} copies rebuilt so far; {} chunks to move off draining servers{}",
-        health(status, probed),
-        HumanCount(*chunks),
-        DecimalBytes(*bytes),
-        status.pending_claims,
-        ClusterSpace::of(status),
-        HumanCount(rebuilt),
-        HumanCount(to_move),
-        progress::lines(&progress::jobs(status, probed)),
-    )
-}
-
-fn releases(probed: &Probed) -> String {
-    let (own, theirs) = (Release::own(), BTreeSet::from_iter(probed.releases.values()));
-    match theirs.iter().all(|&&it| it == own) {
-        true => own.to_string(),
-        false => format!("{} on the servers; {own} here", output::list(theirs)),
-    }
-}
-
-/// Why a majority that runs has no leader, and what ends that.
-fn waiting(status: &ClusterStatus) -> Option<String> {
-    let awaited = Some(&status.awaited_voters).filter(|it| !it.is_empty()).map(output::list)?;
-    Some(format!(
-        "for {awaited}: after `init`, a power cut or a restore more voters must answer. To \
-         vouch for the others' disks, run `chunkcast resume`, or start them with `--trust-disk`"
-    ))
-}
-
-fn short_so_far(short: &str) -> String {
-    if short.is_empty() { String::new() } else { format!("; short so far: {short}") }
-}
-
 fn server_table(status: &ClusterStatus, probed: &Probed, all: bool) -> String {
     let all = all || status.servers.len() <= SERVERS_SHOWN_MAX;
     let rows = status.servers.iter().filter_map(|server| {
@@ -298,65 +143,6 @@ fn server_table(status: &ClusterStatus, probed: &Probed, all: bool) -> String {
     let table =
         output::table(["SERVER", "RACK", "ADDRESS", "STATE", "FREE", "ROLE"], rows.collect());
     if all { table } else { table + "\nThe others are up; --all lists them." }
-}
-
-fn to_json(status: &ClusterStatus, probed: &Probed) -> serde_json::Value {
-    let Healing { surveyed, short: [none, one, two], to_move, rebuilt, balance, .. } =
-        status.healing;
-    let voters = status.seats.iter().filter(|seat| seat.joining.is_none());
-    let servers = status.servers.iter().map(|server| {
-        let at = server.member.location;
-        json!({
-            "name": at.server.to_string(),
-            "rack": at.rack,
-            "address": at.addr,
-            "state": state(status, server),
-            "up": server.up,
-            "version": probed.releases.get(&at.server).map(Release::to_string),
-            "space": server.space.map(space_json),
-            "draining": server.member.draining,
-            "disks": server.member.incarnations.0.iter().filter(|&&it| it != 0).count(),
-            "failed_disks": probed.failed_disks.of(at.server),
-            "scrub": progress::scrub_json(probed.scrubs.get(&at.server).copied()),
-            "voter": voters.clone().any(|seat| seat.server == at.server),
-            "leader": status.leader == Some(at.server),
-        })
-    });
-    json!({
-        "health": health(status, probed),
-        "version": Release::own().to_string(),
-        "network_faults": probed.network_faults,
-        "failed_disks": probed.failed_disks.total(),
-        "leader": status.leader.map(|leader| leader.to_string()),
-        "term": status.term,
-        "voters": voters.clone().map(|seat| seat.server.to_string()).collect::<Vec<_>>(),
-        "wanted_voters": status.wanted_seats,
-        "absent_voters": status.absent_voters.iter().map(ToString::to_string).collect::<Vec<_>>(),
-        "awaited_voters": status.awaited_voters.iter().map(ToString::to_string).collect::<Vec<_>>(),
-        "waiting": waiting(status),
-        "voters_short_of_space": status.voters_short_of_space.iter().map(ToString::to_string).collect::<Vec<_>>(),
-        "servers": servers.collect::<Vec<_>>(),
-        "groups": status.groups,
-        "chunks": status.chunks,
-        "bytes": status.bytes,
-        "space": ClusterSpace::of(status).to_json(),
-        "pending_claims": status.pending_claims,
-        "custody": custody::to_json(&status.custody),
-        "progress": progress::to_json(&progress::jobs(status, probed)),
-        "healing": {
-            "surveyed": surveyed,
-            "short_of_copies": none + one + two,
-            "no_copy": none,
-            "one_copy": one,
-            "two_copies": two,
-            "to_move": to_move,
-            "rebuilt": rebuilt,
-            "racks_counted": balance.counted,
-            "in_one_rack": balance.in_one_rack,
-            "in_two_racks": balance.in_two_racks,
-            "bytes_to_level": balance.bytes_to_level,
-        },
-    })
 }
 
 #[derive(clap::Args)]
@@ -397,12 +183,6 @@ impl Drain {
     }
 }
 
-fn is_needed_for_writes(status: &ClusterStatus, server: ServerId) -> bool {
-    let may_run = |it: &ServerStatus| it.up || status.is_unknown(it);
-    undrained(status).filter(|it| may_run(it)).count() <= REPLICAS
-        && undrained(status).any(|it| it.member.location.server == server && may_run(it))
-}
-
 /// Waits with no limit: a drain can stand still for hours for want of space or of a majority, and go
 /// on by itself afterwards. Meanwhile it says on standard error what it is waiting for.
 fn await_drained(client: &Client, server: ServerId) -> Result<()> {
@@ -416,7 +196,9 @@ fn await_drained(client: &Client, server: ServerId) -> Result<()> {
             Ok(status) => match left_to_drain(&status, server) {
                 Some(left) => left,
                 None if is_first_look => "it has only just begun".into(),
-                None => return confirm_drained(&status, server),
+                None => {
+                    return confirm_drained(&status, server).map_err(|why| explain(why, server));
+                }
             },
             Err(error @ (Error::Denied | Error::Stopped)) => return Err(error.into()),
             Err(error) => error.to_string(),
@@ -430,51 +212,16 @@ fn await_drained(client: &Client, server: ServerId) -> Result<()> {
     }
 }
 
-/// In words. `None` if there is nothing more to wait for, which [`confirm_drained`] then judges.
-fn left_to_drain(status: &ClusterStatus, server: ServerId) -> Option<String> {
-    let Healing { surveyed, short: [_, one, two], to_move, .. } = status.healing;
-    let member = status.servers.iter().find(|it| it.member.location.server == server);
-    if status.leader.is_none() {
-        Some("there is no leader".into())
-    } else if !member.is_some_and(|it| it.member.draining) || status.custody.history.went_back {
-        None
-    } else if status.custody.recovery.as_ref().is_some_and(|it| it.reporting.contains(&server)) {
-        Some("it is reporting its copies to the recovered log".into())
-    } else if member.is_some_and(|it| it.up)
-        && status.custody.unaccounted.contains(&server)
-        && !custody::may_hold_unknown_chunks(&status.custody, server)
-    {
-        Some("it has yet to tell the log what it knows".into())
-    } else if !surveyed {
-        Some("the leader is counting its copies".into())
-    } else if to_move + one + two > 0 {
-        Some(format!(
-            "{to_move} chunks are left to move and {} to rebuild; if that stays so, add servers or \
-             retire runs",
-            one + two
-        ))
-    } else if status.seats.iter().any(|seat| seat.server == server) {
-        Some("it still votes; if that stays so, add a server that can take its seat".into())
-    } else {
-        None
-    }
-}
-
-/// Healing also comes to rest when a drain is called off, or when a chunk cannot be copied at all.
-fn confirm_drained(status: &ClusterStatus, server: ServerId) -> Result<()> {
-    let member = status.servers.iter().find(|it| it.member.location.server == server);
-    let is_draining = member.is_some_and(|it| it.member.draining);
-    ensure!(is_draining, "the drain of {server} was called off, so it may still hold copies");
-    if custody::may_hold_unknown_chunks(&status.custody, server)
-        || status.custody.unaccounted.contains(&server)
-    {
-        return Err(Error::Unavailable).context(format!(
+fn explain(why: Undrained, server: ServerId) -> anyhow::Error {
+    let keep = |why: String| anyhow!(Error::Unavailable).context(why);
+    match why {
+        Undrained::CalledOff => {
+            anyhow!("the drain of {server} was called off, so it may still hold copies")
+        }
+        Undrained::Unaccounted => keep(format!(
             "{server} may hold chunks that the log does not know; keep its disk, and see `status`"
-        ));
-    }
-    match status.healing.short {
-        [0, _, _] => Ok(()),
-        [none, _, _] => Err(Error::Unavailable).context(format!(
+        )),
+        Undrained::LastCopies(none) => keep(format!(
             "{none} chunks have no copy in reach, and {server} may hold their last; keep its disk"
         )),
     }
@@ -554,66 +301,4 @@ fn scrub_voter(client: &Client, server: ServerId, timeout: Duration) -> bool {
     seated_at().is_none_or(|at| {
         block_on(client.with_timeout(timeout).scrub_voter(at)).is_ok() || seated_at().is_none()
     })
-}
-
-#[cfg(test)]
-mod tests {
-    use chunkcast_wire::{Balance, ClusterMap, Incarnations, Location, Member};
-
-    use super::*;
-
-    fn status(wanted_seats: usize) -> ClusterStatus {
-        let addr = "10.0.0.1:7000".parse().unwrap();
-        let servers =
-            Vec::from_iter((0..8).map(|rack| Location { server: ServerId(rack), rack, addr }));
-        let up = |&at| ServerStatus {
-            member: Member { incarnations: Incarnations([1; _]), ..Member::unregistered(at) },
-            up: true,
-            session: 1,
-            space: None,
-        };
-        let balance = Balance { counted: true, ..Balance::default() };
-        ClusterStatus {
-            leader: Some(ServerId(0)),
-            seats: ClusterMap::seed(addr, &servers, &[0, 1, 2, 3, 4].map(ServerId)).seats,
-            wanted_seats,
-            servers: servers.iter().map(up).collect(),
-            healing: Healing { surveyed: true, balance, ..Healing::default() },
-            ..ClusterStatus::default()
-        }
-    }
-
-    #[test]
-    fn five_voters_are_healthy_only_where_no_more_are_wanted() {
-        assert_eq!(
-            [5, 7].map(|it| health(&status(it), &Probed::default())),
-            ["healthy", "degraded"]
-        );
-    }
-
-    #[test]
-    fn a_log_that_needs_every_voter_is_not_healthy() {
-        let status = ClusterStatus { needs_every_voter: true, ..status(5) };
-        assert_eq!(health(&status, &Probed::default()), "degraded");
-    }
-
-    #[test]
-    fn a_dead_server_is_not_one_of_the_three_that_must_stay() {
-        let mut status = status(5);
-        status.servers.truncate(4);
-        status.servers[3].up = false;
-        assert_eq!([2, 3].map(|it| is_needed_for_writes(&status, ServerId(it))), [true, false]);
-    }
-
-    #[test]
-    fn three_servers_must_stay_undrained() {
-        let mut status = status(5);
-        let mut drain = |server: u16| {
-            let is_refused = is_needed_for_writes(&status, ServerId(server));
-            status.servers[usize::from(server)].member.draining = true;
-            (is_refused, health(&status, &Probed::default()))
-        };
-        assert!((0..5).all(|server| drain(server) == (false, "healthy")));
-        assert_eq!(drain(5), (true, "degraded"));
-    }
 }

@@ -1,14 +1,14 @@
 //! The servers' space and failed disks, and how long an fsync takes: in a folder of this machine, and on the servers.
 
-use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use chunkcast_wire::{ServerId, Vitals};
+use chunkcast_admin::status::FailedDisks;
+use chunkcast_admin::status::space::ClusterSpace;
+use chunkcast_wire::Vitals;
 
 use super::{Finding, some_of};
-use crate::status::space::ClusterSpace;
 
 /// A write waits for three fsyncs in a row: the chunk's, the log's and the note's. Above this they
 /// take most of 100 ms.
@@ -42,30 +42,6 @@ pub fn space(vitals: &[Vitals]) -> Option<Finding> {
     } else {
         Finding::ok("space", found)
     })
-}
-
-/// How many disks each server has lost, by its own word.
-#[derive(Default, PartialEq)]
-pub struct FailedDisks(BTreeMap<ServerId, u64>);
-
-impl FailedDisks {
-    pub fn new<'a>(vitals: impl IntoIterator<Item = &'a Vitals>) -> FailedDisks {
-        let struck = vitals.into_iter().filter(|it| it.failed_disks > 0);
-        FailedDisks(struck.map(|it| (it.server, it.failed_disks)).collect())
-    }
-
-    pub fn of(&self, server: ServerId) -> u64 {
-        self.0.get(&server).copied().unwrap_or(0)
-    }
-
-    pub fn total(&self) -> u64 {
-        self.0.values().copied().fold(0, u64::saturating_add)
-    }
-
-    /// Such as `2 failed, on server:1, server:4`.
-    pub fn describe(&self) -> Option<String> {
-        Some(format!("{} failed, on {}", self.total(), some_of(self.0.keys())?))
-    }
 }
 
 /// Nothing, while every disk is in use.

@@ -6,13 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use chunkcast_admin::status::Probed;
 use chunkcast_client::{Client, ClusterStatus, ServerId};
 use chunkcast_net::{ClusterFile, Fabric};
-use chunkcast_wire::{Advance, Location, Release, Subgroup, Vitals};
+use chunkcast_wire::{Location, Subgroup};
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use tokio::task::JoinSet;
 
-use super::disks::FailedDisks;
 use super::network::{self, BRISK};
 use super::{Finding, Grade, some_of};
 use crate::connection::run_tasks;
@@ -26,29 +26,6 @@ const LEAST_TIME: Duration = Duration::from_secs(1);
 const HELPERS: usize = 3;
 /// Each takes a handshake, so `status` opens streams to no more servers, and `doctor` to no more at once.
 const MAX_STREAMS: usize = 32;
-
-/// What the servers themselves have shown.
-#[derive(Default)]
-pub struct Probed {
-    /// Between servers that are up, or between them and this machine.
-    pub network_faults: Vec<String>,
-    pub failed_disks: FailedDisks,
-    pub scrubs: BTreeMap<ServerId, Advance>,
-    pub releases: BTreeMap<ServerId, Release>,
-    /// Whether a large file lacks a chunk that the log does not know.
-    pub has_incomplete_file: bool,
-    /// All findings, with their remedies.
-    pub notes: Vec<String>,
-}
-
-impl Probed {
-    fn of(vitals: &BTreeMap<ServerId, Vitals>) -> Probed {
-        let scrubs = vitals.iter().filter_map(|(&server, it)| Some((server, it.scrub?))).collect();
-        let releases = vitals.iter().map(|(&server, it)| (server, it.release)).collect();
-        let failed_disks = FailedDisks::new(vitals.values());
-        Probed { failed_disks, scrubs, releases, ..Probed::default() }
-    }
-}
 
 /// For a cluster that is not healthy anyway, so that nothing needs confirming.
 pub fn ask_for_failed_disks(examiner: &mut Examiner, status: &ClusterStatus) -> Probed {

@@ -8,11 +8,11 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use chunkcast_admin::names;
 use chunkcast_client::{Error, ServerId};
 use tokio::net::TcpStream;
 
 use super::census::{Census, ask_each};
-use crate::status::custody::names;
 
 pub fn check(census: &Census, timeout: Duration) -> Result<()> {
     // A drained server stays in the map when its machine is gone.

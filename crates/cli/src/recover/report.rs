@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
+use chunkcast_admin::status::custody::{awaited, missing_disks, unfinished_recovery};
 use chunkcast_client::{ChunkId, Client, ClusterStatus, Error, Record, Run, ServerId};
 use chunkcast_console::block_on;
 use chunkcast_wire::{
@@ -13,7 +14,6 @@ use indicatif::HumanCount;
 use serde_json::json;
 
 use super::archives;
-use crate::status::custody::{awaited, unfinished_recovery};
 use crate::{lost_files, output};
 
 pub fn find(
@@ -112,7 +112,7 @@ pub fn print(
             "chunks": status.chunks,
             "retirements": status.custody.retirements,
             "unheard_servers": names(unheard),
-            "missing_disks": crate::status::custody::missing_disks(&status.custody),
+            "missing_disks": missing_disks(&status.custody),
             "chunks_without_a_copy": lost,
             "withheld_chunks": withheld,
             "files_that_lost_a_part": files.lost,

@@ -9,6 +9,8 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
+use chunkcast_admin::status::space::ClusterSpace;
+use chunkcast_admin::status::{Probed, bars_to_writes, progress, state, to_json};
 use chunkcast_client::{Client, ClusterStatus, Error, ServerId};
 use chunkcast_console::block_on;
 use chunkcast_watch::{Response, Sheet};
@@ -17,10 +19,8 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::beamlines::{Beamlines, Observer};
-use super::space::ClusterSpace;
-use super::{probe, progress, state, to_json};
+use super::probe;
 use crate::connection::{Connection, listen};
-use crate::doctor::{Probed, bars_to_writes};
 use crate::examiner::{Examiner, Persistence, Target};
 use crate::output;
 

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use chunkcast_admin::names;
+use chunkcast_admin::status::health;
 use chunkcast_client::{Client, ClusterStatus, ServerId};
 use chunkcast_net::ClusterFile;
 use chunkcast_wire::ServerStatus;
 use serde_json::json;
 use tokio::task::JoinSet;
 
-use super::custody::names;
 use crate::connection::run_tasks;
 
 /// So many servers are asked at once, and no further ones after one of them has said no.
@@ -30,7 +31,7 @@ impl Receipts {
     pub fn ask(client: &Client, file: &ClusterFile, status: &ClusterStatus) -> Receipts {
         let Some(stamp) = client.missing_receipts_stamp(file) else { return Receipts::Demanded };
         if !matches!(
-            super::health(status, &Default::default()),
+            health(status, &Default::default()),
             "healthy" | "degraded" | "unexplained-copies"
         ) {
             return Receipts::Unknown;

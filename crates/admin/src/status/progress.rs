@@ -4,7 +4,7 @@ use chunkcast_wire::{Advance, ClusterStatus};
 use indicatif::{DecimalBytes, HumanCount, HumanDuration};
 use serde_json::{Value, json};
 
-use crate::doctor::Probed;
+use super::Probed;
 
 const BYTES: &str = "bytes";
 /// A century. The figure comes from servers, and a far larger one could not be shown.

@@ -6,9 +6,7 @@ use chunkcast_wire::{
 use indicatif::HumanCount;
 use serde_json::json;
 
-use crate::output;
-
-const NAMES_SHOWN_MAX: usize = 32;
+use crate::words::{list, names};
 
 pub fn unfinished_recovery(status: &CustodyStatus) -> Option<&RecoveryStatus> {
     status.recovery.as_ref().filter(|recovery| recovery.stage != RecoveryStage::Complete)
@@ -31,14 +29,6 @@ pub fn may_hold_unknown_chunks(status: &CustodyStatus, server: ServerId) -> bool
 pub fn missing_disks(status: &CustodyStatus) -> Vec<String> {
     let disks = status.recovery.iter().flat_map(|recovery| &recovery.missing_disks);
     disks.map(|(server, disk)| format!("{server}/disk:{disk}")).collect()
-}
-
-pub fn names(servers: &[ServerId]) -> String {
-    let shown = output::list(servers.iter().take(NAMES_SHOWN_MAX));
-    match servers.len().saturating_sub(NAMES_SHOWN_MAX) {
-        0 => shown,
-        more => format!("{shown} and {more} more, which --json lists"),
-    }
 }
 
 /// What a new log waits for before it takes unknown IDs, and the remedy.
@@ -70,7 +60,7 @@ pub fn awaited(cluster: &ClusterStatus) -> Option<String> {
         reasons.push(format!(
             "empty, failed or did not open, and may stand for a chunk's last copy: {}. Mount or \
              mend them, or list them in `more_data` again, and restart their servers, {REMEDY}",
-            output::list(missing_disks(status))
+            list(missing_disks(status))
         ));
     }
     if recovery.count_is_in_doubt {
@@ -122,7 +112,7 @@ pub fn lines(cluster: &ClusterStatus) -> String {
             "Foreign  {} hold chunks of another founding, so nothing is listed or called not-found. \
              Was `init` run twice? See docs/operate/runbooks.md, or give their chunks up: stop them, \
              and name them in `chunkcast recover --lost`",
-            output::list(&status.foreign)
+            list(&status.foreign)
         ));
     }
     if !status.unexplained.is_empty() {
@@ -133,7 +123,7 @@ pub fn lines(cluster: &ClusterStatus) -> String {
         let count = |&(server, copies)| format!("{} or more on {server}", HumanCount(copies));
         lines.push(format!(
             "Kept     copies that the log cannot explain: {}. {first}`chunkcast discard` deletes them",
-            output::list(status.unexplained.iter().map(count))
+            list(status.unexplained.iter().map(count))
         ));
     }
     lines.into_iter().map(|line| line + "\n").collect()

@@ -1,0 +1,172 @@
+//! The judgements of `status`: one word for the cluster's health, and what it waits for.
+
+pub mod custody;
+pub mod draining;
+mod probed;
+pub mod progress;
+mod report;
+pub mod space;
+
+use chunkcast_wire::{ClusterStatus, Healing, REPLICAS, ServerId, ServerStatus};
+
+use self::custody::unfinished_recovery;
+pub use self::probed::{FailedDisks, Probed};
+pub use self::report::{summary, to_json};
+use self::space::ClusterSpace;
+use crate::words::list;
+
+pub fn state(status: &ClusterStatus, server: &ServerStatus) -> &'static str {
+    match (server.up, server.member.fenced, server.member.draining) {
+        _ if status.is_unknown(server) => "unknown",
+        (_, true, _) => "fenced",
+        (false, _, _) => "down",
+        (true, _, true) => "draining",
+        (true, _, false) => "up",
+    }
+}
+
+pub fn role(status: &ClusterStatus, server: ServerId) -> &'static str {
+    match status.seats.iter().find(|seat| seat.server == server) {
+        _ if status.leader == Some(server) => "leader",
+        Some(seat) if seat.joining.is_some() => "joining the voters",
+        Some(_) if status.absent_voters.contains(&server) => "absent voter",
+        Some(_) => "voter",
+        None => "",
+    }
+}
+
+pub fn health(status: &ClusterStatus, probed: &Probed) -> &'static str {
+    let Healing { surveyed, short, to_move, .. } = status.healing;
+    let could_vote = status.servers.iter().filter(|it| it.member.could_vote());
+    match short {
+        _ if status.leader.is_none() && !status.custody.history.went_back => "no-majority",
+        _ if status.custody.history.needs_recovery() => "log-went-back",
+        _ if !status.custody.history.awaited.is_empty() => "awaiting-servers",
+        _ if unfinished_recovery(&status.custody).is_some() => "recovering",
+        _ if !status.custody.foreign.is_empty() => "foreign-servers",
+        _ if !status.custody.unheard.is_empty() => "founding",
+        [none, _, _] if none > 0 || probed.has_incomplete_file => "chunks-unavailable",
+        _ if ClusterSpace::of(status).is_full() => "full",
+        _ if status.log_is_full => "voters-full",
+        _ if undrained(status).count() < REPLICAS => "degraded",
+        _ if !surveyed || short != [0; 3] || to_move > 0 => "healing",
+        // Nothing is left to move, so a drained server is not missed.
+        _ if status.servers.iter().any(|it| !it.up && !it.member.draining) => "degraded",
+        _ if !probed.network_faults.is_empty() || probed.failed_disks.total() > 0 => "degraded",
+        _ if !status.absent_voters.is_empty() => "degraded",
+        _ if status.seats.iter().any(|seat| seat.joining.is_some()) => "degraded",
+        _ if status.seats.len() < could_vote.take(status.wanted_seats).count() => "degraded",
+        _ if status.needs_every_voter => "degraded",
+        _ if !status.custody.unexplained.is_empty() => "unexplained-copies",
+        _ if !status.healing.balance.survives_a_rack() => "healing",
+        _ => "healthy",
+    }
+}
+
+fn undrained(status: &ClusterStatus) -> impl Iterator<Item = &ServerStatus> {
+    status.servers.iter().filter(|it| !it.member.draining)
+}
+
+/// Why the cluster needs another server.
+fn lack_of_servers(status: &ClusterStatus) -> Option<&'static str> {
+    if status.leader.is_some() && undrained(status).count() < REPLICAS {
+        Some(
+            "a third server that is not drained, which every write needs; undo a drain, or add a server",
+        )
+    } else if status.needs_every_voter {
+        Some(
+            "a fourth voter, without which the log needs all three; add a server before you replace a disk",
+        )
+    } else {
+        None
+    }
+}
+
+/// Why a majority that runs has no leader, and what ends that.
+fn waiting(status: &ClusterStatus) -> Option<String> {
+    let awaited = Some(&status.awaited_voters).filter(|it| !it.is_empty()).map(list)?;
+    Some(format!(
+        "for {awaited}: after `init`, a power cut or a restore more voters must answer. To \
+         vouch for the others' disks, run `chunkcast resume`, or start them with `--trust-disk`"
+    ))
+}
+
+/// So many servers that follow another log could hold a chunk of any ID.
+const FOREIGN_SERVERS_THAT_BAR: usize = 3;
+
+/// Each state that refuses writes, by its word in `status`, and whether the cluster is in it.
+pub fn bars_to_writes(status: &ClusterStatus) -> [(&'static str, bool); 7] {
+    let custody = &status.custody;
+    [
+        ("log-went-back", custody.history.needs_recovery()),
+        ("awaiting-servers", !custody.history.awaited.is_empty()),
+        ("recovering", unfinished_recovery(custody).is_some()),
+        ("foreign-servers", custody.foreign.len() >= FOREIGN_SERVERS_THAT_BAR),
+        ("founding", !custody.unheard.is_empty()),
+        ("full", ClusterSpace::of(status).is_full()),
+        ("voters-full", status.log_is_full),
+    ]
+}
+
+#[cfg(test)]
+mod tests {
+    use chunkcast_wire::{Balance, ClusterMap, Incarnations, Location, Member};
+
+    use super::draining::is_needed_for_writes;
+    use super::*;
+
+    fn status(wanted_seats: usize) -> ClusterStatus {
+        let addr = "10.0.0.1:7000".parse().unwrap();
+        let servers =
+            Vec::from_iter((0..8).map(|rack| Location { server: ServerId(rack), rack, addr }));
+        let up = |&at| ServerStatus {
+            member: Member { incarnations: Incarnations([1; _]), ..Member::unregistered(at) },
+            up: true,
+            session: 1,
+            space: None,
+        };
+        let balance = Balance { counted: true, ..Balance::default() };
+        ClusterStatus {
+            leader: Some(ServerId(0)),
+            seats: ClusterMap::seed(addr, &servers, &[0, 1, 2, 3, 4].map(ServerId)).seats,
+            wanted_seats,
+            servers: servers.iter().map(up).collect(),
+            healing: Healing { surveyed: true, balance, ..Healing::default() },
+            ..ClusterStatus::default()
+        }
+    }
+
+    #[test]
+    fn five_voters_are_healthy_only_where_no_more_are_wanted() {
+        assert_eq!(
+            [5, 7].map(|it| health(&status(it), &Probed::default())),
+            ["healthy", "degraded"]
+        );
+    }
+
+    #[test]
+    fn a_log_that_needs_every_voter_is_not_healthy() {
+        let status = ClusterStatus { needs_every_voter: true, ..status(5) };
+        assert_eq!(health(&status, &Probed::default()), "degraded");
+    }
+
+    #[test]
+    fn a_dead_server_is_not_one_of_the_three_that_must_stay() {
+        let mut status = status(5);
+        status.servers.truncate(4);
+        status.servers[3].up = false;
+        assert_eq!([2, 3].map(|it| is_needed_for_writes(&status, ServerId(it))), [true, false]);
+    }
+
+    #[test]
+    fn three_servers_must_stay_undrained() {
+        let mut status = status(5);
+        let mut drain = |server: u16| {
+            let is_refused = is_needed_for_writes(&status, ServerId(server));
+            status.servers[usize::from(server)].member.draining = true;
+            (is_refused, health(&status, &Probed::default()))
+        };
+        assert!((0..5).all(|server| drain(server) == (false, "healthy")));
+        assert_eq!(drain(5), (true, "degraded"));
+    }
+}
