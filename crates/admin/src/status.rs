@@ -57,6 +57,7 @@ pub fn health(status: &ClusterStatus, probed: &Probed) -> &'static str {
         _ if status.seats.iter().any(|seat| seat.joining.is_some()) => "degraded",
         _ if status.seats.len() < could_vote.take(status.wanted_seats).count() => "degraded",
         _ if status.needs_every_voter => "degraded",
+        _ if !status.damaged_archives.is_empty() => "archive-damaged",
         _ if !status.custody.unexplained.is_empty() => "unexplained-copies",
         _ if !status.healing.balance.survives_a_rack() => "healing",
         _ => "healthy",

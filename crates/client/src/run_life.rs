@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use chunkcast_wire::{Reply, Request, Retirable, Run, RunState, RunStep};
+use chunkcast_wire::{ArchiveAt, ClusterStatus, Reply, Request, Retirable, Run, RunState, RunStep};
 
 use crate::core::Call;
 use crate::{Client, Error};
@@ -41,6 +41,11 @@ impl Client {
             Reply::Retirements { page, .. } => Ok(page.into_iter().map(|it| it.target).collect()),
             _ => Err(Error::Unavailable),
         }
+    }
+
+    /// Tells the voters that `status` names what a scrub has found. Needs the key of an admin of all runs.
+    pub async fn note_archive(&self, status: &ClusterStatus, archive: ArchiveAt, is_damaged: bool) {
+        self.ask_each_voter(status, Request::NoteArchive { archive, is_damaged }).await;
     }
 
     /// Returns when the run has come at least this far, or has changed so that the step is void.

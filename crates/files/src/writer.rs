@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use chunkcast_client::{ChunkId, Error, Hashed, Placement};
+use chunkcast_client::{ChunkId, Error, Hashed, Placement, Run, RunHold};
 use chunkcast_wire::{Digest, MAX_CHUNK_BYTES};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -92,6 +92,7 @@ pub struct PartWriter {
     stored: Vec<Part>,
     is_barred: bool,
     hasher: blake3::Hasher,
+    _hold: Option<RunHold>,
 }
 
 struct Sent {
@@ -102,6 +103,7 @@ struct Sent {
 impl PartWriter {
     pub(crate) fn new(files: Files, file: ChunkId) -> PartWriter {
         PartWriter {
+            _hold: Run::around(&file).map(|run| files.client.hold(run)),
             files,
             file,
             filling: Vec::new(),

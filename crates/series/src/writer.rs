@@ -50,6 +50,7 @@ pub struct Writer {
     shared: Arc<Shared>,
     runtime: Option<Runtime>,
     threads: Vec<JoinHandle<()>>,
+    _hold: chunkcast_client::RunHold,
 }
 
 struct Shared {
@@ -119,7 +120,8 @@ impl Series {
             timer_set: Condvar::new(),
             answered: Condvar::new(),
         });
-        let mut writer = Writer { shared, runtime: Some(runtime), threads: Vec::new() };
+        let _hold = self.client.hold(self.run().clone());
+        let mut writer = Writer { shared, runtime: Some(runtime), threads: Vec::new(), _hold };
         for work in [Shared::keep_time, Shared::deliver] {
             let (shared, thread) = (writer.shared.clone(), thread::Builder::new());
             writer.threads.push(thread.name("series".into()).spawn(move || work(shared))?);

@@ -131,6 +131,10 @@ impl Connections {
         was_in_use.then(|| self.servers.remove(&server)).and(Some(server))
     }
 
+    pub fn is_open(&self, stream: StreamId) -> bool {
+        self.streams.contains_key(&stream)
+    }
+
     pub fn expel(&mut self, stream: StreamId, net: &mut NetOut) {
         self.leave(stream);
         net.close(stream);

@@ -31,6 +31,7 @@ mod peers;
 mod queries;
 mod receipts;
 mod retirements;
+mod run_notes;
 mod scrubber;
 mod snapshot;
 mod spaces;

@@ -61,6 +61,7 @@ impl Grant {
             | Request::Follow { prefix, .. }
             | Request::FollowWhenNew { prefix, .. }
             | Request::Quotas { prefix }
+            | Request::Holds { prefix }
             | Request::Damaged { prefix, .. }
             | Request::EvictedRun { prefix, .. }
             | Request::RetiredRuns { prefix, .. } => self.narrow(prefix),
@@ -79,6 +80,7 @@ impl Grant {
             | Request::Drain { .. }
             | Request::DrainAsOf { .. }
             | Request::Beamlines
+            | Request::NoteArchive { .. }
             | Request::Scrub
             | Request::Discard
             | Request::Recovery(_)

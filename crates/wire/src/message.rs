@@ -161,6 +161,8 @@ pub enum Message {
     /// To a client, in place of all else, before the stream is closed: this port has as many streams
     /// of its key, or of all clients, as it takes.
     TooManyStreams,
+    /// From a client, on each stream to a voter and at each change: all the runs that it holds.
+    Holds(crate::Holds),
 }
 
 /// How a voter sees the log.
@@ -342,6 +344,15 @@ pub enum Request {
     WhyBarred(Chunk),
     /// To a voter, like `List`.
     RunState(Run),
+    /// To each voter, from an admin: the holds under this prefix that its own clients have told it.
+    Holds {
+        prefix: String,
+    },
+    /// To each voter, from an admin: what a scrub has found. The voter keeps that in memory, for the status.
+    NoteArchive {
+        archive: crate::ArchiveAt,
+        is_damaged: bool,
+    },
     /// To a voter, like `List`: the next evicted run that may have IDs which start with `prefix`.
     EvictedRun {
         prefix: String,
@@ -422,6 +433,7 @@ pub enum Reply {
     HasReceipts(bool),
     Barred(Bar),
     RunState(Box<RunState>),
+    Holds(crate::HeardHolds),
     EvictedRun(Option<EvictedRun>),
     /// The ID, or the run that was asked about, lies in an evicted run. Only this archive knows more.
     Evicted(Box<Archived>),
@@ -480,6 +492,8 @@ pub struct ClusterStatus {
     /// Leaders that the log has had.
     pub leaders: u64,
     pub healing: Healing,
+    /// Some of the archives that scrubs have found damaged.
+    pub damaged_archives: Vec<crate::ArchiveAt>,
     pub custody: CustodyStatus,
 }
 

@@ -20,6 +20,11 @@ impl Run {
         Ok(Run(ChunkId::new(&format!("{name}/"))?.to_string()))
     }
 
+    /// The innermost run that has this ID, unless the ID belongs to none.
+    pub fn around(id: &ChunkId) -> Option<Run> {
+        Run::new(&id.as_str()[..=id.as_str().rfind('/')?]).ok()
+    }
+
     /// With its closing slash.
     pub fn prefix(&self) -> &str {
         &self.0

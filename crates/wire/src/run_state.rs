@@ -103,6 +103,19 @@ impl From<EncodedArchived> for Archived {
     }
 }
 
+/// The archive of a run at one place.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ArchiveAt {
+    pub run: Run,
+    pub place: String,
+}
+
+impl ArchiveAt {
+    pub fn is_valid(&self) -> bool {
+        self.place.len() <= MAX_PLACE_BYTES && !self.place.chars().any(char::is_control)
+    }
+}
+
 /// The log as it was when each ID of a run was found in its archive.
 ///
 /// After `recover`, a sealed run gains the chunks of servers that return. It loses chunks only by a

@@ -48,6 +48,9 @@ pub fn summary(status: &ClusterStatus, probed: &Probed) -> String {
         probed.failed_disks.describe().map_or(String::new(), |it| format!("Disks    {it}\n"));
     let network =
         String::from_iter(probed.network_faults.iter().map(|it| format!("Network  {it}\n")));
+    let archives = String::from_iter(status.damaged_archives.iter().map(|it| {
+        format!("Archive  the one of {} at {} is damaged or unreadable\n", it.run, it.place)
+    }));
     let releases = releases(probed);
     format!(
         "Health   {}\n\
@@ -55,6 +58,7 @@ pub fn summary(status: &ClusterStatus, probed: &Probed) -> String {
          {lacking}\
          {network}\
          {disks}\
+         {archives}\
          Servers  {states}; {groups} multicast groups\n\
          Version  {releases}\n\
          Voters   {voters}; {leader} in term {term}{cramped}\n\
@@ -108,11 +112,14 @@ pub fn to_json(status: &ClusterStatus, probed: &Probed) -> serde_json::Value {
             "leader": status.leader == Some(at.server),
         })
     });
+    let archives = status.damaged_archives.iter();
+    let archives = archives.map(|it| json!({ "run": it.run.to_string(), "place": it.place }));
     json!({
         "health": health(status, probed),
         "version": Release::own().to_string(),
         "network_faults": probed.network_faults,
         "failed_disks": probed.failed_disks.total(),
+        "damaged_archives": Vec::from_iter(archives),
         "leader": status.leader.map(|leader| leader.to_string()),
         "term": status.term,
         "voters": voters.clone().map(|seat| seat.server.to_string()).collect::<Vec<_>>(),

@@ -32,7 +32,7 @@ impl Receipts {
         let Some(stamp) = client.missing_receipts_stamp(file) else { return Receipts::Demanded };
         if !matches!(
             health(status, &Default::default()),
-            "healthy" | "degraded" | "unexplained-copies"
+            "healthy" | "degraded" | "archive-damaged" | "unexplained-copies"
         ) {
             return Receipts::Unknown;
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use chunkcast_transfer::SenderCounters;
 use chunkcast_wire::{
-    Addr, Chunk, ChunkId, Founding, Placement, Record, Reply, Request, ServerId, Slice,
+    Addr, Chunk, ChunkId, Founding, Placement, Record, Reply, Request, Run, ServerId, Slice,
 };
 
 use crate::Error;
@@ -60,11 +60,24 @@ impl Wanted {
 pub enum Command {
     /// A token is never used twice. The call has `waited` for its turn already, and `timeout` is what
     /// it has left.
-    Start { token: u64, call: Call, waited: Duration, timeout: Duration },
+    Start {
+        token: u64,
+        call: Call,
+        waited: Duration,
+        timeout: Duration,
+    },
     /// The call ends with no answer. A write may still take effect.
-    Cancel { token: u64 },
+    Cancel {
+        token: u64,
+    },
     /// A call is waiting for its turn. Unless this is cancelled first, it ends as busy after `timeout`.
-    Wait { token: u64, timeout: Duration },
+    Wait {
+        token: u64,
+        timeout: Duration,
+    },
+    /// The client holds this run until as many `Release` have come.
+    Hold(Run),
+    Release(Run),
 }
 
 #[derive(Debug)]

@@ -5,6 +5,7 @@ mod calls;
 mod fallback;
 mod foreign;
 mod fullness;
+mod holds;
 mod log_check;
 mod put;
 mod question;
@@ -32,6 +33,7 @@ use self::calls::{Calls, Open};
 use self::fallback::{FallbackLookup, Looked};
 use self::foreign::ForeignServers;
 use self::fullness::Fullness;
+use self::holds::OwnHolds;
 use self::log_check::LogCheck;
 use self::put::Put;
 use self::question::QuestionTask;
@@ -64,6 +66,7 @@ pub struct ClientCore {
     experience: Experience,
     fullness: Fullness,
     retired_runs: RetiredRuns,
+    holds: OwnHolds,
     /// The calls to which the voter owes a reply, and when each was sent.
     asked_of_voter: BTreeMap<u64, Time>,
     rng: SmallRng,
@@ -165,6 +168,7 @@ impl ClientCore {
             experience: Experience::NONE,
             fullness: Fullness::default(),
             retired_runs: RetiredRuns::default(),
+            holds: OwnHolds::default(),
             asked_of_voter: BTreeMap::new(),
             rng: SmallRng::seed_from_u64(seed),
             calls: Calls::default(),
@@ -429,6 +433,9 @@ impl Core for ClientCore {
         let (token, call, waited, timeout) = match command {
             Command::Start { token, call, waited, timeout } => (token, call, waited, timeout),
             Command::Cancel { token } => return self.end(now, token, &mut out.net),
+            Command::Hold(_) if !self.may_write => return,
+            Command::Hold(run) => return self.holds.take(run),
+            Command::Release(run) => return self.holds.release(&run),
             Command::Wait { token, timeout } => {
                 self.waiting.insert(token, now + timeout);
                 self.waiting_until.insert((now + timeout, token));
@@ -615,6 +622,8 @@ impl Core for ClientCore {
         if !was_waiting && self.awaits_voter() {
             attachment = self.attachment.poll(now, true, &mut out.net);
         }
+        let holding = self.holds.poll(now, self.attachment.answering_streams(), &mut out.net);
+        attachment = attachment.min(holding);
         let looking = self.fallback.poll(now, self.attachment.directory(), &mut out.net);
         let sending = self.sender.poll(now, &mut out.net);
         let fetching = self.fetcher.poll(now, self.attachment.directory(), &mut out.net);

@@ -152,6 +152,13 @@ impl<C: Guarded> Guard<C> {
                 self.on_gossip(stream, gossip, net);
                 return false;
             }
+            Message::Holds(holds) if holds.is_valid() => {
+                if let Some(grant) = &peer.grant {
+                    holds.confine(grant);
+                    holds.shorten(chunkcast_wire::MAX_TOLD_HOLDS);
+                }
+                return true;
+            }
             // A successor announces itself, and may not know that its admin is dismissed.
             Message::Map(_) if matches!(peer.role, Role::Server(_)) && peer.gossiped.is_none() => {
                 self.peers.entry(stream).and_modify(|it| it.gossiped = Some(BTreeSet::new()));

@@ -162,6 +162,9 @@ impl VoterCore {
                 net.gather(stream, crowd);
                 self.connections.attach(stream, map_version, founding, net);
             }
+            (Message::Holds(holds), Role::Writer | Role::Admin) if holds.is_valid() => {
+                self.run_notes.on_holds(stream, holds)
+            }
             (Message::Standby, _) => self.connections.set_active(stream, false),
             (Message::Activate, _) => {
                 self.connections.set_active(stream, true);
@@ -204,6 +207,13 @@ impl VoterCore {
                         Request::Recovery(RecoveryRequest::Inherit(_)),
                         Role::Server(_) | Role::Admin,
                     ) => self.postpone(now, Postponed::Request(asker, role, request), net),
+                    (Request::Holds { prefix }, Role::Admin) => {
+                        asker.reply(Reply::Holds(self.run_notes.heard_holds(now, prefix)), net)
+                    }
+                    (Request::NoteArchive { archive, is_damaged }, Role::Admin) => {
+                        self.run_notes.note_archive(archive.clone(), *is_damaged);
+                        asker.reply(Reply::Done, net)
+                    }
                     _ => self.on_request(asker, role, request, net),
                 }
             }
@@ -316,6 +326,7 @@ impl VoterCore {
                 Refusal::Denied
             }
             Request::Retirements { .. } if role != Role::Admin => Refusal::Denied,
+            Request::Holds { .. } | Request::NoteArchive { .. } => Refusal::Denied,
             Request::Scrub => return self.inspector.on_request(asker, net),
             Request::Recovery(request) => return self.on_recovery_request(asker, request, net),
             Request::FollowWhenNew { prefix, from } => {

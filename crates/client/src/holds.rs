@@ -1,0 +1,110 @@
+//! Holding a run in use, and asking the voters which runs are held.
+
+use std::time::Duration;
+
+use chunkcast_net::Handle;
+use chunkcast_wire::{ClusterStatus, Holds, Reply, Request, Run, timeouts};
+use futures_util::future::join_all;
+
+use crate::Client;
+use crate::core::{Call, Command};
+
+/// A voter that takes longer counts as silent.
+const ASK_A_VOTER: Duration = Duration::from_secs(2);
+/// A client that has lost its voter has found another within this time.
+const FIND_A_VOTER: Duration = timeouts::VOTER_STUCK.saturating_mul(3);
+/// Within this time it has also replaced a dead stream to any voter that it does not use.
+const FIND_EVERY_VOTER: Duration = timeouts::IDLE_CONNECTION;
+
+/// Keeps `tier` from sealing a run, and the runs around it, until it is dropped.
+#[must_use = "the hold ends when it is dropped"]
+pub struct RunHold {
+    handle: Handle<Command>,
+    run: Run,
+}
+
+impl RunHold {
+    pub fn run(&self) -> &Run {
+        &self.run
+    }
+}
+
+impl Drop for RunHold {
+    fn drop(&mut self) {
+        self.handle.send(Command::Release(self.run.clone()));
+    }
+}
+
+/// What the voters know of all clients' holds.
+#[derive(Clone, Debug, Default)]
+pub struct KnownHolds {
+    pub holds: Holds,
+    /// If false, a connected client may hold runs of which no voter that answered has heard yet.
+    pub is_complete: bool,
+}
+
+/// A client is sure to have told only the voter that it uses. So either all voters answer, or most of
+/// them have listened for long enough to have been told in reserve.
+fn is_complete(listened_for: &[Option<Duration>]) -> bool {
+    let count = |least| listened_for.iter().filter(|it| **it >= Some(least)).count();
+    count(FIND_A_VOTER) == listened_for.len().max(1)
+        || count(FIND_EVERY_VOTER) > listened_for.len() / 2
+}
+
+impl Client {
+    /// Says that this client may write more into `run`, however long it pauses. While the hold lasts
+    /// and the client is connected, `tier` seals neither that run nor any run around it. The runs
+    /// within it need holds of their own, and an admin can still seal it by hand.
+    ///
+    /// A hold outlasts elections and restarts of voters. A reader's key holds nothing.
+    pub fn hold(&self, run: Run) -> RunHold {
+        let handle = self.handle().clone();
+        handle.send(Command::Hold(run.clone()));
+        RunHold { handle, run }
+    }
+
+    /// Asks the voters that `status` names for the holds under `prefix`. Needs an admin's key.
+    pub async fn holds(&self, status: &ClusterStatus, prefix: &str) -> KnownHolds {
+        let (mut holds, mut listened_for) = (Holds::default(), Vec::new());
+        for reply in self.ask_each_voter(status, Request::Holds { prefix: prefix.into() }).await {
+            listened_for.push(match reply {
+                Some(Reply::Holds(heard)) => {
+                    holds.add(&heard.holds);
+                    Some(heard.listened_for)
+                }
+                _ => None,
+            });
+        }
+        KnownHolds { holds, is_complete: is_complete(&listened_for) }
+    }
+
+    pub(crate) async fn ask_each_voter(
+        &self,
+        status: &ClusterStatus,
+        request: Request,
+    ) -> Vec<Option<Reply>> {
+        let brief = self.with_timeout(ASK_A_VOTER);
+        let ask = async |server| {
+            let mut locations = status.servers.iter().map(|it| it.member.location);
+            let addr = locations.find(|at| at.server == server)?.voter_addr();
+            brief.reply_to(Call::AskServerAt(server, addr, request.clone())).await.ok()
+        };
+        join_all(Vec::from_iter(status.seats.iter().map(|seat| ask(seat.server)))).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn holds_are_unknown_until_clients_have_had_time_to_tell_the_voters_that_answer() {
+        let is_complete =
+            |all: [Option<u64>; 3]| is_complete(&all.map(|it| it.map(Duration::from_secs)));
+        assert!(is_complete([Some(3); 3]) && !is_complete([Some(3), Some(3), Some(2)]));
+        assert!(
+            !is_complete([Some(29), Some(99), None]) && is_complete([Some(30), Some(99), None])
+        );
+        assert!(!super::is_complete(&[]));
+    }
+}
