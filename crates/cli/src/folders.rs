@@ -508,10 +508,14 @@ pub fn id_of(run: &Run, path: &Path) -> Result<ChunkId> {
 /// Any writer chooses IDs, so one must never lead out of the folder.
 fn path_of(run: &Run, id: &ChunkId) -> Result<PathBuf> {
     let name = id.as_str().strip_prefix(run.prefix()).unwrap_or_default();
-    if name.split('/').any(|part| matches!(part, "" | "." | "..")) {
+    if !is_file_name(name) {
         return Err(bad_input(format_args!("{id} cannot be a file's name; get it by itself")));
     }
     Ok(name.into())
+}
+
+pub fn is_file_name(name: &str) -> bool {
+    !name.split('/').any(|part| matches!(part, "" | "." | ".."))
 }
 
 #[cfg(test)]

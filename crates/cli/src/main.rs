@@ -26,6 +26,7 @@ mod resume;
 mod run_list;
 #[cfg(feature = "s3")]
 mod s3;
+mod salvage;
 mod series;
 mod setup;
 mod status;
@@ -130,6 +131,8 @@ enum Command {
     Resume(resume::Resume),
     /// Found a working log again, after a majority of the voters is lost for good
     Recover(recover::Recover),
+    /// Copy the verified chunks of a stopped server's folder into files
+    Salvage(salvage::Salvage),
 
     /// Write the files and keys of a new cluster of real machines
     Configure(setup::Configure),
@@ -204,6 +207,7 @@ fn run(Arguments { connection, json, command }: Arguments) -> Result<()> {
         Command::Scrub(it) => it.run(&connection),
         Command::Resume(it) => it.run(&connection),
         Command::Recover(it) => it.run(&connection, json),
+        Command::Salvage(it) => it.run(&connection, json),
         Command::Discard(it) => it.run(&connection),
         Command::Configure(it) => it.run(),
         Command::Keys(it) => it.run(&connection, json),

@@ -36,7 +36,7 @@ pub use neighbours::Neighbours;
 #[cfg(feature = "faults")]
 pub use rot::rot;
 pub use segments::SEGMENT_PREFIX;
-pub use store::{PartialRecord, Store};
+pub use store::{PartialRecord, StoppedStore, Store};
 pub use workers::Workers;
 
 const BLOCK: u64 = chunkcast_disk::BLOCK_BYTES as u64;

@@ -29,6 +29,7 @@ mod revoked_admins;
 mod revoking;
 mod run_counts;
 mod runs;
+mod salvage;
 #[path = "../saved/mod.rs"]
 mod saved;
 mod sealing;

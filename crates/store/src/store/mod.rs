@@ -6,6 +6,7 @@ mod compaction;
 mod inventory;
 mod maintenance;
 mod open;
+mod reading_out;
 mod refused;
 mod reindex;
 mod salvage;
@@ -25,6 +26,7 @@ use chunkcast_wire::{Chunk, ChunkId, Mark, Placement, Record, Retirement, Slice,
 
 pub(crate) use self::commit::{Change, Staged};
 use self::compaction::{Compactor, Stuck};
+pub use self::reading_out::StoppedStore;
 pub use self::write_ahead::PartialRecord;
 use crate::index::{Index, Slot};
 use crate::journal::Journal;

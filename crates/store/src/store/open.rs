@@ -113,21 +113,30 @@ impl Store {
     ) -> Result<(Store, Recovered), OpenError> {
         let Some(label) = Label::load(&*disk)? else { return Err(error.into()) };
         label.check(&config)?;
-        let table = || disk.table_read_only(index::TABLE, config.index_memory_bytes);
-        let store = match Store::load_if_sound(&disk, &config, table) {
-            Ok(Some(loaded)) => loaded.store,
-            Err(OpenError::Io(error)) if is_shortage(&error) => return Err(error.into()),
-            // The segments alone say where the copies are.
-            Ok(None) | Err(_) => {
-                let index = Index::open(Arc::new(EmptyTable))?;
-                let store = Store::assemble(disk, config, index, Tail::default())?.store;
-                store.reindex_in_memory().map_err(to_io)?;
-                store
-            }
-        };
+        let (store, _) = Store::load_read_only(disk, config)?;
         store.fail(error);
         let (store, recovered) = store.report()?;
         Ok((store, Recovered { read_only: true, ..recovered }))
+    }
+
+    /// Also returns whether it knows every copy that is left.
+    pub(super) fn load_read_only(
+        disk: Arc<dyn Disk>,
+        config: StoreConfig,
+    ) -> Result<(Store, bool), OpenError> {
+        let table = || disk.table_read_only(index::TABLE, config.index_memory_bytes);
+        let store = match Store::load_if_sound(&disk, &config, table) {
+            Ok(Some(loaded)) if loaded.tail.lost.is_empty() => return Ok((loaded.store, true)),
+            Ok(Some(loaded)) => loaded.store,
+            Err(OpenError::Io(error)) if is_shortage(&error) => return Err(error.into()),
+            Ok(None) | Err(_) => {
+                let index = Index::open(Arc::new(EmptyTable))?;
+                Store::assemble(disk, config, index, Tail::default())?.store
+            }
+        };
+        // The segments alone say where the other copies are.
+        let is_whole = store.reindex_in_memory().map_err(to_io)?;
+        Ok((store, is_whole))
     }
 
     /// Reads the checkpoint and the journal after it, and writes nothing.

@@ -56,12 +56,13 @@ impl Store {
         self.disk.remove(MARKER_FILE).and_then(|()| self.disk.sync_names()).map_err(fail)
     }
 
-    /// The same with no write at all, for a store that will only serve reads.
-    pub(super) fn reindex_in_memory(&self) -> Result<(), Failure> {
+    /// The same with no write at all, for a store that will only serve reads. Returns whether
+    /// there was room for all.
+    pub(super) fn reindex_in_memory(&self) -> Result<bool, Failure> {
         for (file, (size, _)) in self.segments.survey() {
             if self.index.backlog() >= MAX_COPIES_IN_MEMORY {
                 tracing::error!("the disk's other copies are served once it can save its index");
-                break;
+                return Ok(false);
             }
             self.reindex_file(file, size, |changes| {
                 let mut batch = Batch::new(self, 0, changes.len());
@@ -70,7 +71,7 @@ impl Store {
                 Ok(())
             })?;
         }
-        Ok(())
+        Ok(true)
     }
 
     fn reindex_file(
