@@ -30,6 +30,7 @@ mod outcomes;
 mod peers;
 mod queries;
 mod receipts;
+mod run_notes;
 mod scrubber;
 mod snapshot;
 mod spaces;
