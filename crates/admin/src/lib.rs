@@ -1,6 +1,8 @@
 //! What an operator's commands decide. This crate does no I/O: the command line asks and prints.
 
+mod deciding;
 pub mod status;
 mod words;
 
+pub use deciding::Deciding;
 pub use words::{names, some_of};

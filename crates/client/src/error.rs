@@ -154,6 +154,7 @@ impl From<Bar> for Error {
         match bar {
             Bar::Sealed => Error::Sealed,
             Bar::OverQuota => Error::OverQuota,
+            Bar::Doubtful => Error::Waiting(Wait::Doubt),
         }
     }
 }

@@ -25,6 +25,7 @@
 mod answers;
 mod client;
 pub mod core;
+mod doubts;
 mod error;
 mod evicted;
 mod follower;

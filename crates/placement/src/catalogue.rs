@@ -149,7 +149,7 @@ impl Catalogue {
                 self.upgraded_in = Some(*upgraded_in);
                 self.renew_electorate();
             }
-            Fact::Begun { .. } => {}
+            Fact::Begun { .. } | Fact::Decision(_) => {}
             Fact::Shrunk => self.renew_electorate(),
         }
         number

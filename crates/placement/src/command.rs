@@ -6,7 +6,7 @@ use chunkcast_wire::codec::{self, DecodeError};
 use chunkcast_wire::{
     Addr, Admission, Chunk, ChunkId, Claims, Founding, GroupRequest, Location, LogPosition,
     Outcome, Quota, RecoveryStep, Registration, Retirable, Retirement, Run, ServerId, Session,
-    Site, VoterCertificate,
+    SignedDecision, Site, VoterCertificate,
 };
 use serde::{Deserialize, Serialize};
 
@@ -167,6 +167,11 @@ pub enum Command {
         map_version: u64,
     },
     Catalogue(CatalogueCommand),
+    /// It does nothing unless the log has still `adopted` so many chunks. The voter has verified it.
+    Decide {
+        decision: SignedDecision,
+        adopted: u64,
+    },
 }
 
 /// What a roll call awaits, besides the log's own servers, if the voters have too many bad disks.
@@ -195,7 +200,9 @@ impl Command {
             | Command::Recover(RecoveryStep::ReturnLink(chunk, _) | RecoveryStep::AddLink(chunk)) => {
                 visit(&chunk.id)
             }
-            Command::Recover(RecoveryStep::AdoptWithheld(ids)) => ids.iter().for_each(visit),
+            Command::Recover(RecoveryStep::AdoptWithheld(ids) | RecoveryStep::FillGaps(ids)) => {
+                ids.iter().for_each(visit)
+            }
             Command::Recover(RecoveryStep::RecallOrders(targets)) => {
                 targets.iter().flat_map(ids_of).for_each(|id| visit(&id))
             }
@@ -247,6 +254,7 @@ impl Command {
             | Command::Readmit { .. }
             | Command::WentBack
             | Command::Catalogue(_)
+            | Command::Decide { .. }
             | Command::WaiveCopysetQuorum
             | Command::Reserved => {}
         }

@@ -1,11 +1,16 @@
 //! What a log can vouch for, as of one entry.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::ops::Range;
 
-use chunkcast_wire::{ChunkId, Founding, Placement, Record, RecoveryStage, ServerId};
+use chunkcast_wire::{
+    ChunkId, Doubt, Founding, MAX_ID_BYTES, MAX_PAGE_DOUBTS, Placement, Record, RecoveryStage,
+    Refusal, Scope, ServerId,
+};
 
-use crate::{Entry, Quotas};
+use crate::state_machine::Doubts;
+use crate::{Entry, Quotas, Records};
 
 /// Of the runs around an ID, a successor asks about so many, from the outermost on.
 const MAX_DEPTH: usize = 8;
@@ -18,8 +23,10 @@ pub struct Knowledge {
     pub knows_every_chunk: bool,
     /// If not, the feed would end early, and its cursors may have been given to other chunks.
     pub knows_every_commit: bool,
-    /// Whether some `recover` may have done without a server or a disk.
-    pub follows_a_loss: bool,
+    pub recoveries: u16,
+    pub(crate) doubts: Doubts,
+    /// How many entries of the catalogue are firm.
+    pub(crate) firm: u64,
     pub commit_numbers: Range<u64>,
     /// The catalogue's epoch and length.
     pub catalogue: (Option<Founding>, u64),
@@ -31,9 +38,46 @@ pub struct Knowledge {
 }
 
 impl Knowledge {
-    /// Whether the log has a record of every chunk whose ID starts like this.
-    pub fn knows_every_chunk_under(&self, prefix: &str) -> bool {
+    /// Whether the log waits for no report about the IDs that start like this.
+    pub fn is_open_under(&self, prefix: &str) -> bool {
         self.knows_every_chunk || open_run_around(&self.open_runs, prefix).is_some()
+    }
+
+    /// Whether an operator has closed the ID.
+    pub fn is_closed(&self, id: &ChunkId) -> bool {
+        self.doubts.closes(id)
+    }
+
+    /// Why the log cannot say that it has a record of every chunk among these IDs, if it cannot.
+    pub fn refusal(&self, ids: Scope<&str>, records: &impl Records) -> io::Result<Option<Refusal>> {
+        let is_open = self.is_open_under(ids.prefix);
+        Ok(
+            if ids.prefix.len() <= MAX_ID_BYTES
+                && self.doubts.cover(ids, self.recoveries, records)?
+            {
+                // Until then the doubt may end by itself, and a client goes on asking.
+                Some(if self.knows_every_chunk { Refusal::Doubtful } else { Refusal::Unavailable })
+            } else {
+                (!is_open || self.doubts.await_firmness(ids, self.firm))
+                    .then_some(Refusal::Unavailable)
+            },
+        )
+    }
+
+    /// A page of the doubts that touch IDs with this prefix.
+    pub fn doubts(
+        &self,
+        prefix: &str,
+        after: Option<&Doubt>,
+        records: &impl Records,
+    ) -> io::Result<Vec<Doubt>> {
+        let ids = Scope::under(&prefix[..prefix.floor_char_boundary(MAX_ID_BYTES)]);
+        self.doubts.page((ids, self.recoveries), after, MAX_PAGE_DOUBTS, records)
+    }
+
+    /// Whether a sealed run around the ID lacks chunks, even if an operator has given those up.
+    pub fn lies_in_short_run(&self, id: &ChunkId) -> bool {
+        self.doubts.is_short_around(Scope::one(id.as_str()))
     }
 
     /// The record as this log gives it out, unless no client may see it yet.

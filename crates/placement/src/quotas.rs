@@ -59,14 +59,14 @@ impl Quotas {
     pub fn uses(
         &self,
         prefix: &str,
-        is_use_known: bool,
+        is_use_known: impl Fn(&Run) -> io::Result<bool>,
         records: &impl Records,
     ) -> io::Result<Vec<QuotaUse>> {
         let later = self.0.range::<str, _>((Bound::Excluded(prefix), Bound::Unbounded));
         let within = later.take_while(|(run, _)| run.prefix().starts_with(prefix));
         let with_use = |(run, &quota): (&Run, &Quota)| {
             let used_bytes = records.totals(&Retirable::Run(run.clone()))?.bytes;
-            Ok(QuotaUse { run: run.clone(), quota, used_bytes, is_use_known })
+            Ok(QuotaUse { run: run.clone(), quota, used_bytes, is_use_known: is_use_known(run)? })
         };
         self.around(prefix).chain(within).map(with_use).collect()
     }

@@ -4,22 +4,21 @@ mod catalogue;
 mod claims;
 mod copysets;
 mod custody;
+mod doubts;
 pub(crate) mod format14;
 pub(crate) mod format3;
 pub(crate) mod format4;
-mod gaps;
 mod history;
-mod losses;
+mod legacy;
 mod moves;
 mod new_runs;
 mod opening;
 mod recovery;
-mod refused;
+mod reports;
 mod retiring;
 mod sites;
 mod suspected;
 mod withdrawals;
-mod withheld;
 mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,18 +34,18 @@ use serde::{Deserialize, Serialize};
 pub use self::catalogue::CatalogueCommand;
 pub(crate) use self::copysets::Copysets;
 use self::custody::Custody;
-pub(crate) use self::gaps::links_before;
+pub(crate) use self::doubts::Doubts;
 use self::history::History;
+pub(crate) use self::legacy::{Adoptions, UnmarkedBytes};
 pub use self::moves::Move;
 use self::moves::{Moves, Spread};
 pub(crate) use self::new_runs::NewRuns;
 use self::opening::{Edition, Opening};
 pub use self::recovery::VOTERS_TO_OPEN;
-pub(crate) use self::refused::UnmarkedBytes;
+pub(crate) use self::reports::Reports;
 pub use self::retiring::{is_pinned, is_superseded, outgrew_archive};
 use self::suspected::Suspected;
 pub(crate) use self::withdrawals::Withdrawals;
-pub(crate) use self::withheld::Adoptions;
 use crate::account::Account;
 use crate::pending::{Pending, PendingClaim};
 use crate::{
@@ -113,6 +112,8 @@ pub struct StateMachine {
     adoptions: Adoptions,
     /// Format 15 ends before this field.
     catalogue: Catalogue,
+    doubts: Doubts,
+    reports: Reports,
 }
 
 impl StateMachine {
@@ -150,6 +151,8 @@ impl StateMachine {
             withdrawals: Withdrawals::default(),
             adoptions: Adoptions::default(),
             catalogue: Catalogue::default(),
+            doubts: Doubts::default(),
+            reports: Reports::default(),
         }
     }
 
@@ -179,7 +182,9 @@ impl StateMachine {
             recovery_stage: self.recovery_stage(),
             knows_every_chunk: self.knows_every_chunk(),
             knows_every_commit: !self.may_lack_commits() && self.takes_new_ids(),
-            follows_a_loss: self.map().losses.first_declared_in > 0,
+            recoveries: self.recoveries(),
+            doubts: self.doubts.clone(),
+            firm: self.catalogue().firm(),
             commit_numbers: self.commit_numbers(),
             catalogue: (self.founding(), self.catalogue.length()),
             quotas: self.quotas.clone(),
@@ -360,6 +365,7 @@ impl StateMachine {
             Command::Retire(it) if outgrew_archive(records, &it.target)? => {}
             Command::Retire(it) if is_superseded(records, &it)? => {}
             Command::Retire(it) if self.has_changed_since(records, &it.target)? => {}
+            Command::Retire(it) if self.is_too_doubtful(&it.target, records)? => {}
             Command::Retire(retirement) => self.retire(&retirement, records, notices)?,
             Command::RetireUnsigned(run) => self.retire_unsigned(run, records, notices)?,
             Command::Recover(RecoveryStep::AdoptWithheld(ids)) => {
@@ -384,7 +390,13 @@ impl StateMachine {
                 self.end_inheritance(records);
                 self.take_step(step)
             }
+            Command::Recover(RecoveryStep::FillGaps(ids)) => {
+                ids.into_iter().try_for_each(|id| self.fill_gap(id, records, notices))?
+            }
             Command::Recover(step) => self.take_step(step),
+            Command::Decide { decision, adopted } => {
+                self.decide(decision, adopted, records, notices)
+            }
             Command::Reported { server, complete } => self.on_reported(server, complete),
             Command::Report { server, session, complete } => {
                 if self.session(server).0 == session {
@@ -410,6 +422,7 @@ impl StateMachine {
             }
         }
         self.list_drains(records);
+        self.review_roots(notices);
         self.witness_retirements();
         self.watch_racks(&notices[earlier_notices..]);
         Ok(())

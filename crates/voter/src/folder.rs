@@ -38,7 +38,12 @@ pub fn found(disk: &dyn Disk, genesis: &Genesis, seat: SeatId) -> Result<(), Ope
 /// folder has a table, the successor starts from that table's last checkpoint.
 ///
 /// The old seat goes first, so that after a crash the old log is never replayed on the new table.
-pub fn succeed(disk: &dyn Disk, cluster: ClusterId, seed: &ClusterMap) -> Result<(), OpenError> {
+pub fn succeed(
+    disk: &dyn Disk,
+    cluster: ClusterId,
+    seed: &ClusterMap,
+    run_depth: u8,
+) -> Result<(), OpenError> {
     let [seat] = seed.seats[..] else { return Err(OpenError::NoSeat) };
     consensus::abandon(disk)?;
     if Slot::in_use(disk)?.is_none() {
@@ -49,7 +54,7 @@ pub fn succeed(disk: &dyn Disk, cluster: ClusterId, seed: &ClusterMap) -> Result
     // An earlier attempt may have come this far.
     if state_machine.founding() != seed.founding || !state_machine.owes_report(seat.server) {
         records.end_log(&state_machine);
-        let state_machine = state_machine.into_successor(seed.clone(), &mut records);
+        let state_machine = state_machine.into_successor(seed.clone(), run_depth, &mut records)?;
         let first = records.begin_checkpoint(&state_machine).expect("no other is open");
         first.write(no_position_row())?;
     }

@@ -10,7 +10,10 @@ use serde::{Deserialize, Serialize};
 
 pub use self::roster::*;
 pub use self::saved::*;
-use crate::{DiskNumber, FeedPosition, Founding, GroupName, Retirement, ServerId, Session, codec};
+use crate::{
+    DiskNumber, FeedPosition, Founding, GroupName, Retirement, ServerId, Session, SignedDecision,
+    codec,
+};
 
 /// The most entries in one message.
 pub const MAX_PAGE_ENTRIES: usize = 256;
@@ -41,6 +44,8 @@ pub enum Fact {
     },
     /// A group of followers is founded, or with `None` forgotten.
     Group(GroupName, Option<GroupFounding>),
+    /// An operator has given up what a recovery could not find.
+    Decision(SignedDecision),
 }
 
 impl Fact {

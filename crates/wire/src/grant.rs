@@ -63,6 +63,8 @@ impl Grant {
             | Request::Quotas { prefix }
             | Request::Holds { prefix }
             | Request::Damaged { prefix, .. }
+            | Request::Doubts { prefix, .. }
+            | Request::ListKnown { prefix, .. }
             | Request::EvictedRun { prefix, .. }
             | Request::RetiredRuns { prefix, .. } => self.narrow(prefix),
             Request::RunState(run) | Request::ArchivedRun { within: run, .. } => {
@@ -83,6 +85,7 @@ impl Grant {
             | Request::NoteArchive { .. }
             | Request::Scrub
             | Request::Discard
+            | Request::Decide { .. }
             | Request::Recovery(_)
             | Request::Restrict(_)
             | Request::StandingOrders

@@ -7,12 +7,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Admission, Advance, Archived, Bar, BeamlineVitals, Branch, CatalogueEntry, CatalogueNews,
-    CatalogueSynced, Chunk, ChunkId, Claims, Cursor, CustodyStatus, EvictedRun, FollowPage,
+    CatalogueSynced, Chunk, ChunkId, Claims, Cursor, CustodyStatus, Doubt, EvictedRun, FollowPage,
     Founding, GroupReply, GroupRequest, Lapse, Location, LogPosition, MapUpdate, Member, Outcome,
     Quota, QuotaUse, Receipt, Record, RecoveryReply, RecoveryRequest, Refusal, Registration,
     Restriction, RestrictionGossip, Retirable, RetiredPage, Retirement, Run, RunPage, RunState,
-    Seat, ServerId, ServerProgress, ServerSites, Session, SignedRestriction, Site, Space, Suspects,
-    Vitals,
+    Seat, ServerId, ServerProgress, ServerSites, Session, SignedDecision, SignedRestriction, Site,
+    Space, Suspects, Vitals,
 };
 
 /// The most records in one [`Reply::Listed`].
@@ -249,6 +249,13 @@ pub enum Wait {
          RUN` says where it is, and `chunkcast archived verify` what is wrong with it"
     )]
     Archive,
+    /// Only clients say this too.
+    #[error(
+        "a recovery may have lost chunks here, so unknown IDs are neither denied nor written. Bring back \
+         the disks that `status` names. Or give those chunks up: `chunkcast recover --adopt PREFIX` \
+         closes the run to new IDs, and `--reopen PREFIX` leaves it writable"
+    )]
+    Doubt,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -392,6 +399,22 @@ pub enum Request {
         draining: bool,
         map_version: u64,
     },
+    /// To a voter, like `List`: the doubts that touch IDs with this prefix.
+    Doubts {
+        prefix: String,
+        after: Option<Doubt>,
+    },
+    /// `List`, of the records that the log has, although it may lack others. It leaves archives out.
+    ListKnown {
+        prefix: String,
+        after: Option<ChunkId>,
+    },
+    /// To a voter, from an admin who has looked at the log while it had `adopted` so many chunks. The answer
+    /// is `Done` once the decision is firm. It is `Doubtful` if a server is reporting, or has brought more.
+    Decide {
+        decision: SignedDecision,
+        adopted: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -462,6 +485,8 @@ pub enum Reply {
         /// Those that new keys have voided, and that no admin has set again.
         void_quotas: Vec<(Run, Quota)>,
     },
+    /// An empty page is the end.
+    Doubts(Vec<Doubt>),
 }
 
 /// The cluster's health, as the leader sees it, or as one voter does when there is no leader.

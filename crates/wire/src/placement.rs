@@ -31,6 +31,16 @@ impl Placement {
     /// its disk, and vouches for nothing.
     pub const SUPERSEDED: Placement = Placement { generation: 0, ..Placement::EVICTED };
 
+    /// The mark of a copy that was rebuilt from these holders, until the log has judged it. It shows that
+    /// the chunk is committed, and names no disk.
+    pub fn provisional(self) -> Placement {
+        Placement { holders: self.holders.map(|it| Holder { incarnation: 0, ..it }), ..self }
+    }
+
+    pub fn is_provisional(self) -> bool {
+        self == self.provisional() && self.holders != Placement::EVICTED.holders
+    }
+
     /// As a user is told them: an evicted chunk has none.
     pub fn real_servers(&self) -> Vec<ServerId> {
         if *self == Placement::EVICTED { Vec::new() } else { self.servers().into() }
@@ -49,6 +59,11 @@ impl Placement {
     pub fn unconfirmed(self) -> Placement {
         let generation = if self.is_of_a_successor() { 0 } else { self.generation };
         Placement { generation, ..self }
+    }
+
+    /// The count of recoveries of the log that made it.
+    pub fn recoveries(self) -> u16 {
+        Founding::recoveries_of(self.generation)
     }
 
     pub fn is_of_a_successor(self) -> bool {
@@ -173,8 +188,8 @@ pub enum ClaimKind {
     Damaged,
     /// The same promise as `Holds`, for a copy that may also take the place of one of these holders.
     Replaces(Suspects),
-    /// `Holds`, or `Damaged`, for a copy from before a recovery. If the log has no record of the ID,
-    /// this one claim makes one. `marked` names the holders with which it is marked committed.
+    /// `Holds`, for a copy with no mark from before a recovery. Only old logs have it with `marked` or
+    /// `damaged`, where it stands for `Marked`.
     Inherited { marked: Option<[ServerId; REPLICAS]>, damaged: bool },
     /// "I have no such copy." From a holder it means the same as `Damaged`. From a server whose
     /// copy was replaced, it confirms that the copy is durably freed.
@@ -182,16 +197,32 @@ pub enum ClaimKind {
     /// `Holds`, for a copy that was stored before this session. It commits nothing that a quota may have
     /// refused.
     Leftover,
+    /// `Holds`, or `Damaged`, for a copy that the log with so many recoveries had committed with these
+    /// holders. If its successor has no record of the ID, this one claim makes one.
+    Marked { recoveries: u16, holders: [ServerId; REPLICAS], damaged: bool },
+    /// `Holds`, for a copy that an earlier log has [given up](Outcome::Superseded). It makes no record.
+    Superseded,
 }
 
 impl ClaimKind {
     pub fn is_marked(self) -> bool {
-        matches!(self, ClaimKind::Inherited { marked: Some(_), .. })
+        matches!(self, ClaimKind::Inherited { marked: Some(_), .. } | ClaimKind::Marked { .. })
+    }
+
+    /// Whether it is for a copy from before a recovery.
+    pub fn is_report(self) -> bool {
+        matches!(
+            self,
+            ClaimKind::Inherited { .. } | ClaimKind::Marked { .. } | ClaimKind::Superseded
+        )
     }
 
     pub fn is_damaged(self) -> bool {
-        use ClaimKind::{Absent, Damaged, Inherited};
-        matches!(self, Damaged | Absent | Inherited { damaged: true, .. })
+        use ClaimKind::{Absent, Damaged, Inherited, Marked};
+        matches!(
+            self,
+            Damaged | Absent | Inherited { damaged: true, .. } | Marked { damaged: true, .. }
+        )
     }
 }
 
@@ -215,10 +246,9 @@ pub enum Outcome {
     Withheld,
     /// Released: the ID has no record, and may not get one.
     Barred(Bar),
-    /// A successor log's word for `Retired` if the run is evicted. Its archive may lack a chunk that
-    /// a lost log had committed, so this releases only a copy that has just been brought.
+    /// `Retired`, for an evicted run. Only old logs say it.
     Evicted,
-    /// `Conflict` for a copy that a lost log had committed: a successor has since given the ID other bytes.
+    /// `Conflict` for a copy that a lost log had committed: its ID has other bytes, or an operator has given it up.
     /// The copy stays but gives up its mark, so that no reader and no later successor takes it.
     Superseded,
 }

@@ -48,6 +48,11 @@ impl Founding {
         counter >> COUNTER_BITS > 0
     }
 
+    /// The count of recoveries of the log that has given out this generation, session or incarnation.
+    pub fn recoveries_of(counter: u32) -> u16 {
+        (counter >> COUNTER_BITS) as u16
+    }
+
     /// Whether a session or an incarnation is well within the range that this log counts in.
     pub fn could_have_counted_to(self, counter: u32) -> bool {
         counter.checked_sub(self.counter_base()).is_some_and(|it| it < 1 << (COUNTER_BITS - 1))
@@ -177,6 +182,8 @@ pub enum RecoveryStep {
     Inherit(InheritedPage),
     /// These servers, these disks and all missing ones are lost for ever. The others are the electorate.
     Shrink { servers: Vec<ServerId>, disks: Vec<(ServerId, DiskName)> },
+    /// These doubtful IDs become empty chunks, so that the later packs of their series stay readable.
+    FillGaps(Vec<ChunkId>),
 }
 
 /// The servers that are draining in one map.
@@ -227,9 +234,10 @@ pub enum RecoveryStage {
     InheritingRetirements,
     /// Servers report the copies that they have marked committed.
     AdoptingCommitted,
-    /// Copies with no mark are adopted too, now that they cannot displace a marked rival.
+    /// Copies with no mark are judged, now that every running server has reported its marked ones.
     AdoptingUnmarked,
-    /// Unknown IDs are `not-found` and may be written. A server that returns late still reports.
+    /// Unknown IDs are `not-found` and may be written, unless they are [doubtful](crate::Doubt). A server that
+    /// returns late still reports.
     Complete,
 }
 
@@ -249,6 +257,13 @@ pub struct RecoveryStatus {
     pub count_is_in_doubt: bool,
     /// Servers without which an earlier log opened. Their archives of retirements do not count.
     pub outlived: Vec<ServerId>,
+    /// How many folders make a [root](crate::Scope::root_of).
+    pub run_depth: u8,
+    /// How many [doubts](crate::Doubt) the log has, and how many of them are withheld IDs.
+    pub doubts: u64,
+    pub withheld: u64,
+    /// How many chunks the log knows only from reports.
+    pub adopted: u64,
 }
 
 impl RecoveryStatus {

@@ -15,4 +15,6 @@ pub enum Refusal {
     Denied,
     /// It names a server that the cluster does not have.
     UnknownServer,
+    /// A recovery may have left the log without a chunk of this name. See [`Doubt`](crate::Doubt).
+    Doubtful,
 }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Archived, ChunkId, ClusterId, Comparison, Digest, Founding, Grant, KeyFingerprint,
-    MAX_PLACE_BYTES, Role, Run, RunStage, RunStep, ServerId, VoterCertificate, codec,
+    MAX_PLACE_BYTES, Role, Run, RunStage, RunStep, Scope, ServerId, VoterCertificate, codec,
 };
 
 /// A certificate takes about 400 bytes, and a signature 64.
@@ -87,6 +87,13 @@ impl Retirable {
             Retirable::Run(run) => run.prefix(),
             Retirable::Chunk(id) => id.as_str(),
             Retirable::Step(step) => step.run().prefix(),
+        }
+    }
+
+    pub fn scope(&self) -> Scope<&str> {
+        match self {
+            Retirable::Chunk(id) => Scope::one(id.as_str()),
+            _ => Scope::under(self.name()),
         }
     }
 

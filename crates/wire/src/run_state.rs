@@ -178,6 +178,8 @@ pub struct RunState {
 pub enum Bar {
     Sealed,
     OverQuota,
+    /// A missing disk may have other bytes under it.
+    Doubtful,
 }
 
 #[cfg(test)]

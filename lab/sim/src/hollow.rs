@@ -90,7 +90,8 @@ pub struct HollowStore {
 
 impl HollowStore {
     pub fn recovered(&self) -> Recovered {
-        let undecided = self.copies.iter().filter(|(_, held)| held.noted.is_none());
+        let undecided =
+            self.copies.iter().filter(|(_, held)| held.noted.is_none_or(Placement::is_provisional));
         let undecided = undecided.map(|(chunk, _)| chunk.clone()).collect();
         let (identity, map) = (self.identity, self.map.clone());
         Recovered {
@@ -139,7 +140,8 @@ impl HollowStore {
             Job::WriteAhead { .. } => Ok(Done::Saved),
             Job::Verify(chunk) => self.good(&chunk).map(|_| Done::Kept { mark: self.mark() }),
             Job::Note(Record { chunk, placement, receipt, .. }) => {
-                self.copies.get_mut(&chunk).ok_or(Failure::Missing)?.noted = Some(placement);
+                let noted = &mut self.copies.get_mut(&chunk).ok_or(Failure::Missing)?.noted;
+                *noted = noted.filter(|_| placement.is_provisional()).or(Some(placement));
                 self.receipts.extend(receipt.map(|receipt| (chunk, receipt)));
                 *bytes_written += RECORD_BYTES;
                 Ok(Done::Saved)
@@ -233,8 +235,9 @@ impl HollowStore {
     fn lookup(&self, id: ChunkId) -> Option<Record> {
         let first = Chunk { id: id.clone(), digest: Digest([0; 32]), size: 0 };
         let mut of_id = self.copies.range(first..).take_while(|(chunk, _)| chunk.id == id);
-        let record =
-            of_id.find_map(|(chunk, held)| Some(Record::new(chunk.clone(), held.noted?)))?;
+        let record = of_id.find_map(|(chunk, held)| {
+            Some(Record::new(chunk.clone(), held.noted.filter(|it| !it.is_provisional())?))
+        })?;
         Some(Record { receipt: self.receipts.get(&record.chunk).cloned(), ..record })
     }
 

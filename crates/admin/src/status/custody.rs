@@ -164,6 +164,10 @@ mod tests {
             lost_disks: Vec::new(),
             count_is_in_doubt: false,
             outlived: Vec::new(),
+            run_depth: 1,
+            doubts: 0,
+            withheld: 0,
+            adopted: 0,
         };
         for status in [ahead, CustodyStatus { recovery: Some(recovery), ..Default::default() }] {
             assert!(may_hold_unknown_chunks(&status, ServerId(1)));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use chunkcast_links::Attachment;
 use chunkcast_wire::{
-    Addr, Backoff, Message, NetOut, Refusal, Reply, Request, Role, ServerId, StreamId, Time,
+    Addr, Backoff, Message, NetOut, Refusal, Reply, Request, Role, ServerId, StreamId, Time, Wait,
     timeouts,
 };
 
@@ -168,6 +168,9 @@ impl QuestionTask {
             Some(reply) if self.addr.is_some() => Ending::Now(Ok(Answer::Reply(reply))),
             Some(Reply::Refused(Refusal::UnknownServer)) => Ending::Now(Err(Error::UnknownServer)),
             Some(Reply::Refused(Refusal::NoSpace)) => Ending::Now(Err(Error::NoSpace)),
+            Some(Reply::Refused(Refusal::Doubtful)) => {
+                Ending::Now(Err(Error::Waiting(Wait::Doubt)))
+            }
             Some(Reply::Refused(Refusal::Busy)) => Ending::Now(Err(Error::Busy)),
             Some(Reply::Refused(_)) => Ending::Now(Err(Error::Unavailable)),
             Some(reply) => Ending::Now(Ok(Answer::Reply(reply))),

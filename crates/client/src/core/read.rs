@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use chunkcast_links::{Failure, Fetched};
 use chunkcast_wire::{
     Archived, Chunk, ChunkId, Message, Placement, REPLICAS, Record, Refusal, Reply, Request,
-    ServerId, Slice, StreamId, Time, timeouts,
+    ServerId, Slice, StreamId, Time, Wait, timeouts,
 };
 
 use super::fallback::SearchId;
@@ -79,6 +79,7 @@ enum State {
     Locating,
     Confirmed(Option<Record>),
     Retired,
+    Doubtful,
     Evicted(Box<Archived>),
     Fetching(Lead),
     Fetched(Unverified),
@@ -151,6 +152,7 @@ impl Read {
             {
                 self.on_located(Some(record));
             }
+            (State::Locating, Reply::Refused(Refusal::Doubtful)) => self.state = State::Doubtful,
             (_, Reply::Retired) => self.state = State::Retired,
             (_, Reply::Evicted(archived)) => self.state = State::Evicted(archived),
             (_, Reply::Unconfirmed(records)) => {
@@ -236,6 +238,7 @@ impl Read {
         match std::mem::replace(&mut self.state, State::Locating) {
             State::Fetched(unverified) => Ending::Now(Ok(Answer::Fetched(unverified))),
             State::Shed => Ending::Now(Err(Error::Busy)),
+            State::Doubtful => Ending::Now(Err(Error::Waiting(Wait::Doubt))),
             State::Retired => Ending::Now(Err(Error::Retired)),
             State::Evicted(it) => Ending::Now(Ok(Answer::Reply(Reply::Evicted(it)))),
             State::Confirmed(None) => Ending::Now(Err(Error::NotFound)),

@@ -145,6 +145,7 @@ impl StateMachine {
 
     /// Writes the log's own first entry. The first catalogue of all lists the members and groups before it.
     pub(super) fn begin_catalogue(&mut self, records: &mut impl Records) {
+        self.end_legacy_rules();
         let mut upgraded_in = self.catalogue.upgraded_in();
         if self.catalogue.is_first() {
             // A successor that is still shut has yet to hear of the marks of the log before it.
@@ -271,7 +272,7 @@ impl StateMachine {
         let is_due = self.takes_entries()
             && self.catalogue.firm() == self.catalogue.length()
             && self.knows_every_chunk()
-            && !self.has_doubts();
+            && !self.has_doubtful_runs();
         self.catalogue.roster().listings().take_while(move |_| is_due).filter_map(|old| {
             let server = old.location.server;
             let is_lost = self.opening.as_ref().is_some_and(|it| it.lost.contains(&server));
@@ -282,10 +283,6 @@ impl StateMachine {
                 Listing { disks, missing: Vec::new(), ..old.clone() }
             })
         })
-    }
-
-    fn has_doubts(&self) -> bool {
-        self.map().members.keys().any(|&it| self.owes_report(it))
     }
 
     /// The listings that change if these servers and disks, and all missing ones, are lost for ever.
@@ -377,6 +374,9 @@ impl StateMachine {
                 return self.take_order(order, (entry.recoveries, *chunks), records, notices);
             }
             Fact::Group(name, founding) => records.inherit_group(name, *founding),
+            Fact::Decision(it) => {
+                self.on_decision(&it.decision, (self.catalogue.length(), entry.recoveries), notices)
+            }
             Fact::Listing(_) | Fact::Shrunk | Fact::Begun { .. } => {}
         }
         self.append_entry(&entry, records);

@@ -4,10 +4,10 @@ use std::io;
 
 use chunkcast_wire::{
     Bar, Chunk, ChunkId, Claim, ClaimKind, Claims, Holder, Outcome, Placement, REPLICAS, RunStage,
-    ServerId,
+    Scope, ServerId,
 };
 
-use super::{MAX_REPLACED_PER_SERVER, StateMachine, confirmed, tell};
+use super::{MAX_REPLACED_PER_SERVER, StateMachine, confirmed, reports, tell};
 use crate::pending::{MAX_PENDING_CHUNKS, PendingClaim};
 use crate::{Condition, Confirmed, CopyHealth, Entry, Notice, Records, Subject};
 
@@ -34,7 +34,8 @@ impl StateMachine {
         account.witness(disk, mark);
         claims.retain(|claim| account.accept(claim.number));
         let in_doubt = self.is_in_doubt() || self.history.is_ahead(server);
-        for Claim { number, chunk, mut kind } in claims {
+        for Claim { number, chunk, kind } in claims {
+            let (mut kind, trace) = reports::split(kind);
             // It may have been called drained, so it takes no sound holder's place.
             if is_draining && matches!(kind, ClaimKind::Replaces(it) if !it.contains(server)) {
                 kind = ClaimKind::Holds;
@@ -56,6 +57,9 @@ impl StateMachine {
             // in three.
             let contested = self.pending.has(&id);
             let stage = if contested { RunStage::Open } else { records.stage(id.as_str())? };
+            if trace.is_some() && self.owes_report(server) {
+                self.note_old_name(id.as_str(), records)?;
+            }
             if stage.is_freed() && self.defer_for_order(id.as_str(), Subject::Chunks) {
                 notices.push(tell(&claim, Outcome::Pending));
                 continue;
@@ -64,22 +68,27 @@ impl StateMachine {
                 continue;
             }
             let committed = if contested { None } else { records.get(&id)? };
-            if matches!(kind, ClaimKind::Inherited { .. }) {
-                let is_known = committed.is_some_and(|it| (it.digest, it.size) == content);
-                if kind.is_marked() && !is_known && self.awaits_later_marks_than(server) {
-                    notices.push(tell(&claim, Outcome::Pending));
-                    continue;
-                }
-                self.withhold_gaps_before((&id, committed), records, notices)?;
+            if let Some(trace) = trace
+                && let Some(outcome) =
+                    self.screen_report((&id, committed), &claim, trace, records, notices)?
+            {
+                notices.push(tell(&claim, outcome));
+                continue;
             }
             let outcome = match (committed, kind) {
                 (Some(entry), _) if !entry.is_gap() => {
                     self.weigh((id, entry), claim, kind, records, notices)?
                 }
-                (gap, ClaimKind::Inherited { .. }) => {
-                    self.adopt((id, gap), claim, kind, records, notices)?
-                }
+                (gap, _) if let Some(trace) = trace => match self.frees_no_name() {
+                    true => self.on_report((id, gap), claim, (kind, trace), records, notices)?,
+                    false => {
+                        self.adopt_by_earlier_rules((id, gap), claim, kind, records, notices)?
+                    }
+                },
                 (Some(_), _) => Outcome::Expired,
+                _ if self.doubts.unmarked_copies(&id).is_some() => {
+                    self.on_withheld_claim(id, claim, kind, records, notices)?
+                }
                 // A server that has not reported may hold other bytes under this ID.
                 (None, _) if !self.takes_new_ids() && !self.admit_to_new_run(&id) => {
                     Outcome::Expired
@@ -88,12 +97,20 @@ impl StateMachine {
                     self.pending.withdraw(&id, server, content);
                     Outcome::Expired
                 }
+                _ if self.defer_for_decision(&id) => Outcome::Pending,
+                _ if self.doubts(Scope::one(id.as_str()), records)? => match kind {
+                    ClaimKind::Leftover if self.doubts.has_overflowed() => Outcome::Withheld,
+                    _ => self.refusal_in_doubt(),
+                },
                 _ if stage != RunStage::Open => {
                     let must_wait = self.defer_for_order(id.as_str(), Subject::Stages);
                     if must_wait { Outcome::Pending } else { Outcome::Barred(Bar::Sealed) }
                 }
+                _ if self.doubts.closes(&id) => Outcome::Barred(Bar::Sealed),
                 _ if is_withdrawn => Outcome::Barred(Bar::OverQuota),
-                (None, ClaimKind::Leftover) if self.may_have_forgotten_refusal_of(&id) => {
+                (None, ClaimKind::Leftover)
+                    if self.may_have_forgotten_refusal_of(&id) || self.may_have_given_up(&id) =>
+                {
                     Outcome::Expired
                 }
                 // Otherwise a claim that comes after the refusal would keep its copy until it expires.
@@ -105,7 +122,7 @@ impl StateMachine {
                     Outcome::Expired
                 }
                 _ if !contested && self.pending.chunks() >= MAX_PENDING_CHUNKS => Outcome::Expired,
-                (None, ClaimKind::Holds | ClaimKind::Leftover | ClaimKind::Replaces(_)) => {
+                (None, _) => {
                     let StateMachine { copysets, accounts, map_history, index, .. } = self;
                     let admit =
                         |it| copysets.admit_holders(*index, it, map_history.map(), accounts);

@@ -2,12 +2,12 @@
 //!
 //! An ID with no record is refused because some server may have yet to report a copy of it. That takes
 //! as long as reading every disk, but one seek tells a server that it has no copy in a whole run. So a
-//! refused claim, or a writer's lookup, makes the log ask about the runs around its ID. A run *opens* when the log itself would,
-//! if those who have nothing in it had finished their reports.
+//! refused claim, or a writer's lookup, makes the log ask about the root of its ID. That *opens* when the log itself would,
+//! if those who have nothing in it had finished their reports. It is still closed if it turns out to be doubtful.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use chunkcast_wire::{ChunkId, MAX_ASKED_RUNS, RecoveryStage, Run, ServerId, Session};
+use chunkcast_wire::{ChunkId, MAX_ASKED_RUNS, RecoveryStage, Run, Scope, ServerId, Session};
 use serde::{Deserialize, Serialize};
 
 use super::StateMachine;
@@ -30,10 +30,6 @@ pub(crate) struct NewRuns {
 struct Inquiry {
     began_at: u64,
     lacked_by: BTreeSet<ServerId>,
-}
-
-fn runs_around(name: &str) -> impl Iterator<Item = Run> {
-    prefixes(name).filter_map(|prefix| Run::new(prefix).ok())
 }
 
 impl NewRuns {
@@ -107,15 +103,24 @@ impl StateMachine {
         if self.recovery_stage() == RecoveryStage::Complete || self.new_runs.cover(name) {
             return None;
         }
-        runs_around(name).filter(|run| !self.new_runs.asked.contains_key(run)).last()
+        self.runs_to_ask_around(name)
+            .into_iter()
+            .rfind(|run| !self.new_runs.asked.contains_key(run))
+    }
+
+    /// The name's root, if that is a run and may be new. Earlier releases asked about every run around it.
+    fn runs_to_ask_around(&self, name: &str) -> Vec<Run> {
+        let root = Some(self.doubts.root_of(name)).filter(|_| !self.doubts.has_root_of(name));
+        let is_asked = |it: &&str| !self.frees_no_name() || root == Some(Scope::under(it));
+        prefixes(name).filter(is_asked).filter_map(|prefix| Run::new(prefix).ok()).collect()
     }
 
     pub(super) fn ask_about_runs_around(&mut self, name: &str) {
         if self.unasked_run_around(name).is_none() {
             return;
         }
-        let asked = &mut self.new_runs.asked;
-        for run in runs_around(name) {
+        for run in self.runs_to_ask_around(name) {
+            let asked = &mut self.new_runs.asked;
             asked
                 .entry(run)
                 .or_insert(Inquiry { began_at: self.index, lacked_by: BTreeSet::new() });
@@ -148,8 +153,9 @@ impl StateMachine {
         let before = open.len();
         let new = asked.extract_if(.., |_, it| it.lacked_by.is_superset(&reporting));
         open.extend(new.take(MAX_OPEN_RUNS - before).map(|(run, _)| run.prefix().into()));
-        // A retirement that only they have archived must not delete what is written from now on.
-        for server in lost.into_iter().filter(|_| open.len() > before) {
+        // An earlier release would have inherited the retirements that only these servers had.
+        let outlives = open.len() > before && !self.frees_no_name();
+        for server in lost.into_iter().filter(|_| outlives) {
             self.map_history.set_outlived(server, true);
         }
     }

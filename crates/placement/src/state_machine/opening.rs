@@ -25,13 +25,15 @@ pub(crate) enum Edition {
     CountsWitnesses,
     /// Only an admin gives up a listed server, an empty disk, or the doubt about an unmarked copy.
     PresumesNothing,
-    /// A successor withholds the [gaps](super::gaps) in the chains of series.
+    /// A successor withholds the [gaps](super::legacy) in the chains of series.
     WithholdsGaps,
-    /// A successor [withholds](super::withheld) each unmarked copy that it has cause to doubt, and frees none.
+    /// A successor [withholds](super::legacy) each unmarked copy that it has cause to doubt, and frees none.
     WithholdsDoubts,
-    /// A successor heeds [earlier losses](super::losses). It dates no record that it adopts, and counts no
+    /// A successor heeds [earlier losses](super::legacy). It dates no record that it adopts, and counts no
     /// bytes that it withholds.
     RemembersLosses,
+    /// A successor [frees no name](super::doubts) unasked. Those of the earlier editions only [replay](super::legacy).
+    FreesNoName,
 }
 
 /// A log from a release before this rule has none, and applies its entries as that release did.

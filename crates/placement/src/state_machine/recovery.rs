@@ -2,7 +2,8 @@
 //!
 //! Disks are lost already, so any one server, or any one of its disks, may have the last copy of a
 //! chunk. Until each has reported or an admin has declared it lost, an ID with no record is not
-//! called `not-found`, and no other bytes may take it, unless it is in a [new run](super::new_runs).
+//! called `not-found`, and no other bytes may take it, unless it is in a [new root](super::new_runs).
+//! After that, the same holds for the IDs that are [doubtful](super::doubts).
 //!
 //! The same rule keeps two logs from being open. A server that has reported never hears an earlier
 //! log again, and stops that log's voter if it has one.
@@ -18,8 +19,8 @@ use chunkcast_wire::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::legacy::Adoptions;
 use super::opening::{Edition, Opening};
-use super::withheld::{Adoptions, withhold};
 use super::{Counters, StateMachine, tell};
 use crate::account::Account;
 use crate::entry::Evidence;
@@ -78,14 +79,14 @@ impl StateMachine {
     /// where their stores lay.
     pub fn into_successor(
         mut self,
-        mut seed: ClusterMap,
+        seed: ClusterMap,
+        run_depth: u8,
         records: &mut impl Records,
-    ) -> StateMachine {
+    ) -> io::Result<StateMachine> {
         let founding = seed.founding.expect("a successor's map names it");
         let epoch = self.founding().filter(|&it| it != founding);
         // A voter that was upgraded, and never had a leader since, has retirements to number.
         self.set_founding(founding, records);
-        seed.count_is_in_doubt |= self.map().count_is_in_doubt;
         let owing = seed.members.keys().map(|&server| (server, Owes::AllCopies)).collect();
         let stage = RecoveryStage::InheritingRetirements;
         let recovery = Some(Recovery { stage, owing, awaited: BTreeSet::new() });
@@ -101,7 +102,8 @@ impl StateMachine {
             sites,
             quotas,
             catalogue,
-            // The seed has the servers, their drains, those that are outlived, and the losses.
+            doubts,
+            // The seed has the servers and their drains.
             map_history: _,
             // Every server registers anew, and reports each copy and what it cannot explain.
             accounts: _,
@@ -129,6 +131,7 @@ impl StateMachine {
             new_runs: _,
             unmarked_bytes: _,
             adoptions: _,
+            reports: _,
         } = self;
         let mut successor = StateMachine {
             counters: Counters {
@@ -140,7 +143,8 @@ impl StateMachine {
             ever_flagged: true,
             adoptions: Adoptions { newest: opening.first_cursor, ..Adoptions::default() },
             opening: Some(opening),
-            edition: Edition::RemembersLosses,
+            edition: Edition::FreesNoName,
+            doubts: doubts.for_successor((founding.recoveries, run_depth), records)?,
             sites,
             quotas,
             catalogue: catalogue.into_inherited(epoch),
@@ -149,7 +153,7 @@ impl StateMachine {
         (successor.custody.retirements, successor.custody.recovery) = (retirements, recovery);
         // Servers have the seed as version 1, and the groups may just have been planned anew.
         successor.map_history.set_founding(founding);
-        successor
+        Ok(successor)
     }
 
     /// A log that `init` made has nothing to recover.
@@ -187,6 +191,10 @@ impl StateMachine {
             owing.partition(|server| recovery.awaited.contains(server));
         let is_held_up = recovery.stage == RecoveryStage::AdoptingCommitted;
         reporting.retain(|server| !is_held_up || recovery.owing[server] == Owes::AllCopies);
+        reporting.retain(|&server| {
+            let mut later = self.servers_with_marks_after(self.oldest_mark(server));
+            later.all(|other| recovery.awaited.contains(&other))
+        });
         // One that has only been refused for an empty disk has no session.
         let has_left = |server| matches!(self.session(server), (1.., false));
         unheard.retain(|&server| !self.lacks_a_disk(server) || has_left(server));
@@ -200,6 +208,10 @@ impl StateMachine {
             lost_disks: lost_disks.iter().copied().collect(),
             count_is_in_doubt: self.map().count_is_in_doubt,
             outlived: self.map().outlived.iter().copied().collect(),
+            run_depth: self.doubts.run_depth(),
+            doubts: self.doubts.count(),
+            withheld: self.doubts.withheld_ids(),
+            adopted: self.reports.adopted,
         })
     }
 
@@ -283,7 +295,12 @@ impl StateMachine {
             (RecoveryStep::Inherit(page), _) => self.has_inherited(page),
             (RecoveryStep::Shrink { servers, disks }, _) => self.has_shrunk(servers, disks),
             // Only the records can tell.
-            (RecoveryStep::AdoptWithheld(_) | RecoveryStep::AddLink(_), _) => false,
+            (
+                RecoveryStep::AdoptWithheld(_)
+                | RecoveryStep::AddLink(_)
+                | RecoveryStep::FillGaps(_),
+                _,
+            ) => false,
             // So no voter proposes it.
             (RecoveryStep::ReturnLink(..), _) => true,
             (_, None) => true,
@@ -360,9 +377,11 @@ impl StateMachine {
         disks: &[Option<DiskState>],
     ) {
         let earlier_sessions = 1..=self.counter_base();
+        let missing = self.catalogue.roster().get(server).map_or(&[][..], |it| &it.missing);
         if let Some(opening) = &mut self.opening {
             let is_back = |(number, disk): (DiskNumber, &Option<DiskState>)| {
-                opening.lost_disks.contains(&(server, number))
+                (opening.lost_disks.contains(&(server, number))
+                    || missing.iter().any(|it| it.number == number))
                     && disk.is_some_and(|it| earlier_sessions.contains(&it.mark.session))
             };
             let has_a_disk_back = self.edition >= Edition::WithholdsDoubts
@@ -530,7 +549,8 @@ impl StateMachine {
             && self.has_enough_voters()
         {
             recovery.stage = Complete;
-            for &server in recovery.owing.keys().filter(|_| self.opening.is_some()) {
+            let frees_names = self.opening.is_some() && !self.frees_no_name();
+            for &server in recovery.owing.keys().filter(|_| frees_names) {
                 self.map_history.set_outlived(server, true);
             }
         }
@@ -551,75 +571,25 @@ impl StateMachine {
         })
     }
 
-    /// Those that have yet to report their marked copies, and are not declared lost.
+    pub(super) fn owes_marks(&self, server: ServerId) -> bool {
+        self.custody
+            .recovery
+            .as_ref()
+            .is_some_and(|it| it.owing.get(&server) == Some(&Owes::AllCopies))
+    }
+
+    /// Those that have yet to report their marked copies.
     pub(super) fn servers_owing_marks(&self) -> impl Iterator<Item = ServerId> {
-        let owing = self.custody.recovery.iter().flat_map(|it| it.servers_owing(Owes::AllCopies));
-        owing.copied().filter(|server| self.opening.iter().all(|it| !it.lost.contains(server)))
+        self.custody.recovery.iter().flat_map(|it| it.servers_owing(Owes::AllCopies)).copied()
     }
 
-    /// Whether every disk has reported its marked copies, and none is lost or was in an earlier log.
-    pub(super) fn has_every_mark(&self) -> bool {
-        let all_have_reported = |it: &Recovery| it.servers_owing(Owes::AllCopies).next().is_none();
-        self.custody.recovery.as_ref().is_some_and(all_have_reported)
-            && !self.has_losses()
-            && !self.follows_losses()
+    pub(super) fn is_declared_lost(&self, server: ServerId) -> bool {
+        self.opening.as_ref().is_some_and(|it| it.lost.contains(&server))
     }
 
-    /// Settles a [`ClaimKind::Inherited`] on an ID that has no record, or only that of a `gap`.
-    pub(super) fn adopt(
-        &mut self,
-        (id, gap): (ChunkId, Option<Entry>),
-        claim: PendingClaim,
-        kind: ClaimKind,
-        records: &mut impl Records,
-        notices: &mut Vec<Notice>,
-    ) -> io::Result<Outcome> {
-        let ClaimKind::Inherited { marked, .. } = kind else { unreachable!("the caller checked") };
-        if self.custody.recovery.is_none() {
-            return Ok(Outcome::Expired);
-        }
-        let (name, has_earlier_rules) =
-            ((&id, gap.is_some()), self.edition < Edition::WithholdsDoubts);
-        let weighed = match marked {
-            Some(_) if self.edition == Edition::First => Ok(Evidence::Enough),
-            Some(_) => Ok(Evidence::Lone),
-            None if has_earlier_rules => {
-                self.weigh_unmarked_by_earlier_rules(name, &claim, records)?
-            }
-            None => self.weigh_unmarked(name, &claim, records)?.ok_or(Outcome::Pending),
-        };
-        let evidence = match weighed {
-            Ok(evidence) => evidence,
-            Err(outcome) => return Ok(outcome),
-        };
-        let Some(entry) = self.reported_entry(claim, kind, evidence) else {
-            return Ok(Outcome::Pending);
-        };
-        if has_earlier_rules && marked.is_none() && gap.is_none() {
-            self.count_unmarked(&id, claim.content.1);
-        }
-        let entry = match gap {
-            Some(Entry { committed_at, is_in_feed, .. }) => {
-                let entry = Entry { committed_at, is_in_feed, ..entry };
-                self.counters.bytes += u64::from(entry.counted_size());
-                records.replace(id.clone(), 0, entry)?;
-                entry
-            }
-            None => {
-                self.expire_overtaken_claims(&id, notices);
-                self.insert_reported(id.clone(), entry, records)?;
-                entry
-            }
-        };
-        if !has_earlier_rules {
-            self.adoptions.newest = self.counters.commits;
-        }
-        if evidence == Evidence::Unmarked {
-            let condition = entry.condition(self.map());
-            notices.push(Notice::Changed { id: id.clone(), condition, entry });
-            return Ok(withhold((id, entry), claim, kind, records));
-        }
-        Ok(self.revise(id, entry, claim, kind, records, notices))
+    /// Whether a server that is in touch has yet to finish its report.
+    pub(super) fn awaits_a_report(&self) -> bool {
+        self.custody.recovery.as_ref().is_some_and(|it| !it.awaited.is_empty())
     }
 
     /// Nobody knows when the lost log committed it.

@@ -4,7 +4,7 @@ use std::io;
 
 use chunkcast_wire::{
     Archived, Bar, CatalogueEntry, Fact, Outcome, RecoveryStage, Retirable, Retirement, Run,
-    RunStage, ServerId,
+    RunStage, Scope, ServerId,
 };
 
 use super::custody::unsigned;
@@ -85,7 +85,8 @@ impl StateMachine {
         let may_have_older = self.edition < Edition::WithholdsDoubts
             || self.owes_report(server)
             || self.unexplained_copies(server) > 0;
-        match is_successor && stage == RunStage::Evicted && may_have_older {
+        match is_successor && stage == RunStage::Evicted && may_have_older && !self.frees_no_name()
+        {
             true => Outcome::Evicted,
             false => Outcome::Retired,
         }
@@ -172,7 +173,10 @@ impl StateMachine {
         }
         self.number_order(order, (recoveries, chunks), records);
         records.set_milestone(name, Milestone::of(order).with_seal(seal));
-        Ok(())
+        if recoveries < self.recoveries() {
+            self.note_old_name(name, records)?;
+        }
+        self.review_runs_around(name, records, notices)
     }
 
     /// The servers claim again once the order is firm, and only then hear of it. A log that has no
@@ -260,6 +264,9 @@ impl StateMachine {
         Ok(match held.evicted_chunks {
             0 => (held.chunks, held.bytes) != (archive.chunks, archive.bytes),
             _ if self.edition < Edition::RemembersLosses => true,
+            _ if self.frees_no_name() => {
+                self.doubts.is_short_around(Scope::under(archive.run.prefix()))
+            }
             _ => {
                 known != (archive.chunks, archive.bytes)
                     || records.has_retired_within(&archive.run)?

@@ -11,7 +11,7 @@ use std::io;
 use chunkcast_wire::{Chunk, ChunkId, ClaimKind, Digest, Outcome, ServerId};
 
 use super::StateMachine;
-use super::withheld::withhold;
+use super::legacy::withhold;
 use crate::entry::Evidence;
 use crate::pending::PendingClaim;
 use crate::{Entry, Notice, Records};
@@ -58,7 +58,10 @@ impl StateMachine {
         let (server, [first, second, _]) = (claim.holder.server, entry.placement.servers());
         let agrees = (entry.digest, entry.size) == claim.content;
         let testifies = kind.is_marked();
-        let yields = self.is_outlived(server) && !self.is_outlived(first);
+        let yields = match self.frees_no_name() {
+            true => self.oldest_mark(server) < self.oldest_mark(first),
+            false => self.is_outlived(server) && !self.is_outlived(first),
+        };
         // Each recovery hears a dispute anew, since the liar may have been shut out meanwhile.
         let is_inherited = entry.placement.generation < self.first_generation();
         let revised = match entry.evidence() {

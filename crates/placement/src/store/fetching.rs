@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 
 use chunkcast_disk::{View, Visitor};
-use chunkcast_wire::{ChunkId, ClaimKind, Retirable, RunStage};
+use chunkcast_wire::{ChunkId, Retirable, RunStage, links_before};
 
 use super::RecordStore;
 use super::layer::Layer;
@@ -18,7 +18,6 @@ use crate::retirements::{
     RetirementRows, SHALLOW_NAMES, has_saved_retired_within, has_saved_within, saved_milestone,
 };
 use crate::rows::saved_entry;
-use crate::state_machine::links_before;
 use crate::vacancies::Gap;
 use crate::{Command, Entry, Milestone, StateMachine, Totals, command, totals};
 
@@ -223,8 +222,7 @@ impl RecordStore {
         let (Command::Claims(batch) | Command::ClaimsEvenIfDraining(batch)) = command else {
             return true;
         };
-        let reported =
-            batch.claims.iter().filter(|it| matches!(it.kind, ClaimKind::Inherited { .. }));
+        let reported = batch.claims.iter().filter(|it| it.kind.is_report() && !log.frees_no_name());
         let is_claimed = |entry: Entry| entry.was_claimed_since(log.first_generation());
         let (mut has_all, mut previous) = (true, None);
         for id in reported.map(|claim| &claim.chunk.id) {
@@ -325,8 +323,10 @@ impl RecordStore {
         match self.stage_in_memory(id.as_str()) {
             None | Some(RunStage::Evicted) => false,
             Some(RunStage::Retired) => true,
-            // With no entry, the answer may depend on the archive.
-            Some(RunStage::Archived) => self.entry_in_memory(id).flatten().is_some(),
+            // With no entry, the answer may depend on the seal's count, or on the archive.
+            Some(RunStage::Sealed | RunStage::Archived) => {
+                self.entry_in_memory(id).flatten().is_some()
+            }
             Some(_) => self.entry_in_memory(id).is_some(),
         }
     }

@@ -36,8 +36,9 @@ impl RecordStore {
         self.origin.ring.clone()
     }
 
-    /// Notes which of this log's commits its successor inherits.
+    /// Notes which of this log's commits its successor inherits. The founder of that may wait for the disk.
     pub fn end_log(&mut self, state_machine: &StateMachine) {
+        self.rows = self.table.clone();
         self.origin.ancestors.push(state_machine.commit_numbers());
         self.groups.end_log();
     }
@@ -226,7 +227,7 @@ fn to_search(Archived { run, chunks, .. }: Archived, ordered_from: u64) -> Evict
 }
 
 /// The highest ID that the run could have.
-fn last_id_in(run: &Run) -> ChunkId {
+pub(crate) fn last_id_in(run: &Run) -> ChunkId {
     let mut id = run.prefix().to_owned();
     // The highest character of each length that an ID may have.
     for highest in [char::MAX, '\u{ffff}', '\u{7ff}', '~'] {

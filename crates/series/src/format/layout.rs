@@ -162,7 +162,7 @@ impl Layout {
         format!("{}{first:015}.{module:03}.", self.packs_prefix())
     }
 
-    /// The log knows names of this shape, so that `recover` leaves no gap in a chain.
+    /// `recover` [knows names of this shape](chunkcast_wire::links_before), so that it leaves no gap in a chain.
     pub fn pack_id(&self, block: Block, link: u32) -> ChunkId {
         id(format!("{}{:06}", self.chain_prefix(block), link.min(LINK_LIMIT - 1)))
     }

@@ -70,7 +70,7 @@ impl OpenClaims {
     pub fn is_inherited(&self, number: u64) -> bool {
         let number = serial_of(number);
         let open = self.unanswered.get(number).or_else(|| self.pending.get(number));
-        open.is_some_and(|(it, _)| matches!(it.kind, ClaimKind::Inherited { .. }))
+        open.is_some_and(|(it, _)| it.kind.is_report())
     }
 
     /// The highest number that the log can have seen.
@@ -113,7 +113,11 @@ impl OpenClaims {
                 timeouts::PENDING_CLAIM
             }
             // The log sends no later outcome for these.
-            ClaimKind::Damaged | ClaimKind::Absent | ClaimKind::Inherited { .. } => {
+            ClaimKind::Damaged
+            | ClaimKind::Absent
+            | ClaimKind::Inherited { .. }
+            | ClaimKind::Marked { .. }
+            | ClaimKind::Superseded => {
                 timeouts::DAMAGED_CLAIM.max(DAMAGED_CLAIM_GAP * self.numbers.len() as u32)
             }
         };

@@ -115,6 +115,8 @@ struct Copy {
     /// Whether the last check found no such copy on any disk.
     is_absent: bool,
     inherited: Option<Inherited>,
+    /// For a rebuilt copy. It is on the disk before the copy is claimed.
+    provisional_mark: Option<Placement>,
     /// Whether the log has settled it, and the disk has refused to record that.
     was_refused: bool,
     /// Whether a report has found its note on the disk.
@@ -149,8 +151,6 @@ enum Phase {
     /// The log has released it.
     Releasing {
         retired: bool,
-        /// It stays even if it has no mark.
-        is_spared: bool,
         /// The generation in which others hold these bytes, if the log named any.
         held_in: Option<u32>,
     },
@@ -165,6 +165,8 @@ enum Check {
     Keep,
     /// Keeping, over a copy that the log has yet to settle. If that fails, the old one is still there.
     Replace,
+    /// Giving a rebuilt copy its provisional mark.
+    Mark,
     Reclaim,
     Inspect,
 }
@@ -173,8 +175,10 @@ impl Copy {
     fn claim_kind(&self, damaged: bool) -> ClaimKind {
         match (self.inherited, damaged) {
             (Some(Inherited::Marked(placement)), _) => {
-                ClaimKind::Inherited { marked: Some(placement.servers()), damaged }
+                let (recoveries, holders) = (placement.recoveries(), placement.servers());
+                ClaimKind::Marked { recoveries, holders, damaged }
             }
+            (Some(Inherited::Superseded), false) => ClaimKind::Superseded,
             (Some(Inherited::Unmarked), false) => ClaimKind::Inherited { marked: None, damaged },
             (None, false) if self.is_found && self.tickets.is_empty() => ClaimKind::Leftover,
             (None, false) => self.suspects.map_or(ClaimKind::Holds, ClaimKind::Replaces),
@@ -225,7 +229,7 @@ impl Copies {
         let is_sound = |copy: &Copy| {
             matches!(
                 copy.phase,
-                Phase::Checking { job: Check::Keep | Check::Inspect }
+                Phase::Checking { job: Check::Keep | Check::Mark | Check::Inspect }
                     | Phase::Claimed { .. }
                     | Phase::Noting { .. }
                     | Phase::Unnoted { .. }
@@ -320,6 +324,21 @@ impl Copies {
         }
     }
 
+    /// Stores bytes that were fetched from the record's holders. The claim for them may have another copy
+    /// freed, so they are marked first: a recovery could not tell them from those of a refused write.
+    pub fn keep_rebuilt(
+        &mut self,
+        Record { chunk, placement, .. }: Record,
+        bytes: Bytes,
+        jobs: &mut Jobs,
+    ) {
+        let want = Want::Keep { bytes, ticket: None, suspects: None, partial: None, turn: None };
+        self.want(chunk.clone(), want, jobs);
+        if let Some(copy) = self.table.get_mut(&chunk) {
+            copy.provisional_mark = Some(placement.provisional());
+        }
+    }
+
     /// Claims the copies that a start finds with no note. A rebuilt index has no others, so most of
     /// those are left to a walk.
     pub fn reclaim_undecided<'a>(
@@ -392,6 +411,7 @@ impl Copies {
             suspects,
             is_absent: false,
             inherited,
+            provisional_mark: None,
             was_refused: false,
             is_noted,
             is_found,
@@ -413,10 +433,11 @@ impl Copies {
             self.served.forget(&chunk);
         }
         let next = match (&copy.phase, result) {
-            (&Phase::Releasing { retired, is_spared, held_in }, Ok(Done::Listed(listed))) => {
+            (&Phase::Releasing { retired, held_in }, Ok(Done::Listed(listed))) => {
                 // The mark names this server, and a generation has one set of holders.
                 let found = listed.iter().find(|it| it.chunk == chunk);
                 let is_committed = found.is_some_and(|it| match it.noted {
+                    Some(noted) if noted.is_provisional() => held_in.is_none() && !retired,
                     Some(noted) => held_in <= Some(noted.generation),
                     None => held_in.is_none() && !retired && self.served.contains(&chunk),
                 });
@@ -428,17 +449,21 @@ impl Copies {
                         self.unexplained += 1;
                     }
                     None
-                } else if is_spared && listed.iter().any(|it| it.chunk == chunk) {
-                    tracing::error!(id = %chunk.id, "keeping a copy that its archive may lack");
-                    self.unexplained += u64::from(!copy.is_discarded);
-                    None
                 } else {
                     jobs.submit(Job::Free(chunk.clone()), Purpose::Copy(chunk.clone()));
                     Some(Phase::Freeing)
                 }
             }
             (Phase::Checking { job: Check::Inspect }, Ok(_)) => None,
-            (Phase::Checking { .. }, Ok(_)) => {
+            (Phase::Checking { job: Check::Keep | Check::Replace }, Ok(_))
+                if let Some(mark) = copy.provisional_mark =>
+            {
+                let note = Job::Note(Record::new(chunk.clone(), mark));
+                jobs.submit_to(Some(disk), note, Purpose::Copy(chunk.clone()));
+                Some(Phase::Checking { job: Check::Mark })
+            }
+            (Phase::Checking { .. }, Ok(_))
+            | (Phase::Checking { job: Check::Mark }, Err(Failure::Full)) => {
                 self.reports.extend(copy.tickets.iter().map(|&ticket| (ticket, Stage::Stored)));
                 self.claims.open(chunk.clone(), copy.claim_kind(false), disk);
                 Some(Phase::Claimed { counted: false })
@@ -536,7 +561,7 @@ impl Copies {
                 return;
             }
             Outcome::Superseded => {
-                tracing::error!(id = %chunk.id, "keeping a copy whose ID has other bytes now");
+                tracing::error!(id = %chunk.id, "keeping a copy that was given up, or whose ID has other bytes");
                 self.unexplained += 1;
                 let record = Record::new(chunk.clone(), Placement::SUPERSEDED);
                 jobs.submit_to(Some(copy.disk), Job::Note(record.clone()), Purpose::Copy(chunk));
@@ -564,8 +589,7 @@ impl Copies {
             _ => None,
         };
         let retired = matches!(outcome, Outcome::Retired | Outcome::Evicted);
-        let is_spared = outcome == Outcome::Evicted && (copy.is_found || copy.inherited.is_some());
-        copy.phase = Phase::Releasing { retired, is_spared, held_in };
+        copy.phase = Phase::Releasing { retired, held_in };
         let mut tickets = std::mem::take(&mut copy.tickets);
         self.tell_last(&mut tickets, stage);
         jobs.submit(Job::List { after: Some(just_before(&chunk)), limit: 1 }, Purpose::Copy(chunk));

@@ -10,7 +10,7 @@ use chunkcast_wire::{
     Chunk, ClusterMap, Holder, NetOut, Record, ServerId, StreamEvent, StreamId, Time,
 };
 
-use super::copies::{Copies, Want};
+use super::copies::Copies;
 use super::jobs::Jobs;
 use super::pace::Pace;
 
@@ -171,17 +171,7 @@ impl Rebuilder {
             match bytes {
                 Some(bytes) => {
                     self.storing.push_back(record.chunk.clone());
-                    copies.want(
-                        record.chunk,
-                        Want::Keep {
-                            bytes,
-                            ticket: None,
-                            suspects: None,
-                            partial: None,
-                            turn: None,
-                        },
-                        jobs,
-                    );
+                    copies.keep_rebuilt(record, bytes, jobs);
                 }
                 None => {
                     tracing::debug!(id = %record.chunk.id, "no holder gave the chunk to be rebuilt");

@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use chunkcast_store::{Copy, Job};
-use chunkcast_wire::{Advance, AdvanceMeter, Chunk, Placement, Space, Time};
+use chunkcast_wire::{Advance, AdvanceMeter, Chunk, Space, Time};
 
 use super::copies::{Copies, Want};
 use super::jobs::{Jobs, Purpose};
@@ -281,8 +281,7 @@ impl Scrubber {
                     (Want::Reclaim, rates.urgent_bytes_per_s)
                 }
                 ScrubReason::Report { .. } => {
-                    // The log settles a superseded copy only after this walk, as it does an unmarked one.
-                    let Some(placement) = noted.filter(|it| *it != Placement::SUPERSEDED) else {
+                    let Some(placement) = noted else {
                         // The walk must not wait for it, since the log settles marked copies first.
                         copies.report_unmarked(chunk, jobs);
                         continue;
@@ -381,7 +380,7 @@ mod tests {
     use bytes::Bytes;
     use chunkcast_disk::sim::SimDisk;
     use chunkcast_store::{Done, Store, StoreConfig};
-    use chunkcast_wire::{ChunkId, ClusterId, Record, Run, ServerId};
+    use chunkcast_wire::{ChunkId, ClusterId, Placement, Record, Run, ServerId};
 
     use super::*;
     use crate::core::tests::{chunk, placement};

@@ -92,7 +92,12 @@ impl SeatHost {
     /// Starts the voter, if the folder holds a seat and it is not running.
     pub fn resume(&mut self) -> Result<(), ServerError> {
         if let Some(map) = &self.unfounded {
-            chunkcast_voter::succeed(&*self.open()?, self.cluster.id, map)?;
+            chunkcast_voter::succeed(
+                &*self.open()?,
+                self.cluster.id,
+                map,
+                chunkcast_wire::DEFAULT_RUN_DEPTH,
+            )?;
             self.unfounded = None;
         }
         let resumed = self.start_if_seated();

@@ -456,7 +456,7 @@ fn successor(mut key: Vec<u8>) -> Vec<u8> {
 }
 
 fn is_undecided(slot: Option<Slot>) -> bool {
-    slot.is_some_and(|slot| slot.noted.is_none())
+    slot.is_some_and(|slot| slot.noted.is_none_or(chunkcast_wire::Placement::is_provisional))
 }
 
 impl State {

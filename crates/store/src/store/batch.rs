@@ -127,7 +127,9 @@ impl<'a> Batch<'a> {
     fn note(&mut self, record: &'a Record) -> Result<(), Failure> {
         let Record { chunk, placement, receipt, .. } = record;
         let old = self.slot(chunk)?.ok_or(Failure::Missing)?;
-        let newer = old.noted.filter(|noted| noted.generation > placement.generation);
+        let newer = old
+            .noted
+            .filter(|it| it.generation > placement.generation || placement.is_provisional());
         let newer = newer.filter(|_| *placement != Placement::SUPERSEDED);
         let new = Slot { noted: newer.or(Some(*placement)), ..old };
         let is_possible = |it: &&Receipt| {

@@ -221,7 +221,7 @@ impl Store {
                 let noted = |(chunk, slot): (_, Slot)| Some((chunk, slot, slot.noted?));
                 let mut marked = rivals.into_iter().filter_map(noted);
                 let Some((chunk, slot, placement)) =
-                    marked.find(|it| it.2 != Placement::SUPERSEDED)
+                    marked.find(|it| it.2 != Placement::SUPERSEDED && !it.2.is_provisional())
                 else {
                     return Ok(Done::Found(None));
                 };

@@ -420,7 +420,8 @@ mod tests {
         let mut map = ClusterMap::seed(addr, &locations, &[ServerId(0)]);
         let founding = *map.founding.insert(Founding { lineage: 1, recoveries: 1, nonce: 1 });
         let (founder, records) = (map.seats[0], &mut MemoryRecords::default());
-        let mut state_machine = StateMachine::found(map.clone()).into_successor(map, records);
+        let mut state_machine =
+            StateMachine::found(map.clone()).into_successor(map, 1, records).unwrap();
         let registrations = locations.map(|location| {
             let mark = Mark { session: 1, ..Mark::default() };
             let disks = vec![Some(DiskState { incarnation: 1, mark })];

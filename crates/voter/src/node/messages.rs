@@ -285,6 +285,7 @@ impl VoterCore {
             | Request::RetireEvenIfAbsent(_)
             | Request::FindRetirable(_)
             | Request::Recovery(_)
+            | Request::Decide { .. }
             | Request::Scrub
                 if role != Role::Admin =>
             {
@@ -306,6 +307,11 @@ impl VoterCore {
             }
             Request::Catalogue { .. } if role != Role::Admin => Refusal::Denied,
             Request::Holds { .. } | Request::NoteArchive { .. } => Refusal::Denied,
+            Request::Decide { ref decision, .. }
+                if !self.config.verifier.verify_decision(decision) =>
+            {
+                Refusal::Denied
+            }
             Request::Scrub => return self.inspector.on_request(asker, net),
             Request::Recovery(request) => return self.on_recovery_request(asker, request, net),
             Request::FollowWhenNew { prefix, from } => {
@@ -346,6 +352,9 @@ impl VoterCore {
             | Request::ArchivedRun { .. }
             | Request::Catalogue { .. }
             | Request::Damaged { .. }
+            | Request::Doubts { .. }
+            | Request::ListKnown { .. }
+            | Request::Decide { .. }
             | Request::Follow { .. }
             | Request::Drain { .. }
             | Request::DrainAsOf { .. }

@@ -10,7 +10,7 @@ use chunkcast_wire::{
 };
 
 use super::VoterCore;
-use crate::queries::{Asker, awaited_witness, name_in};
+use crate::queries::{Asker, awaited_witness, ids_in};
 use crate::voter_message::VoterMessage;
 
 /// Further proofs are proposed all the same, and may be repeated.
@@ -119,7 +119,8 @@ impl VoterCore {
 
     /// Many writers look before they write. A reader opens no run, since only so many can be open.
     pub(super) fn on_writers_lookup(&mut self, request: &Request) {
-        if let Some(run) = self.applier.state_machine.run_to_open_for_lookup(name_in(request)) {
+        if let Some(run) = self.applier.state_machine.run_to_open_for_lookup(ids_in(request).prefix)
+        {
             self.intake.push(&Command::AskAbout(run));
         }
     }

@@ -4,7 +4,7 @@ use chunkcast_placement::{StateMachine, Subject};
 use chunkcast_wire::{GroupRequest, Refusal, Reply, Request, Time, codec, timeouts};
 
 use super::Asker;
-use super::reading::name_in;
+use super::reading::ids_in;
 
 /// A reply counts against its client's share as one request for so many bytes.
 const BYTES_PER_WEIGHT: usize = 1024;
@@ -65,7 +65,7 @@ pub(crate) fn entries_needed(state_machine: &StateMachine, request: &Request) ->
         | Request::Damaged { prefix, .. }
         | Request::Quotas { prefix } => (prefix.as_str(), Subject::Chunks),
         Request::Runs { .. } | Request::RunState(_) | Request::WhyBarred(_) => {
-            (name_in(request), Subject::Stages)
+            (ids_in(request).prefix, Subject::Stages)
         }
         Request::ArchivedRun { within, .. } => (within.prefix(), Subject::Stages),
         Request::FindRetirable(target) => (target.name(), Subject::Stages),
@@ -73,7 +73,7 @@ pub(crate) fn entries_needed(state_machine: &StateMachine, request: &Request) ->
             (it.target.name(), Subject::Stages)
         }
         Request::FollowerGroup(it) => return entries_needed_by_group(state_machine, it),
-        _ => (name_in(request), Subject::Chunks),
+        _ => (ids_in(request).prefix, Subject::Chunks),
     };
     unless_firm(state_machine, name, subject)
 }

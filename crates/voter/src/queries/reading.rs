@@ -10,7 +10,7 @@ use chunkcast_placement::{Knowledge, RecordStore, RecordView, Records, Scope};
 use chunkcast_wire::{
     Archived, Bar, Chunk, ChunkId, MAX_ID_BYTES, MAX_LOOKUP_IDS, MAX_PAGE_ENTRIES,
     MAX_PAGE_RECORDS, RecoveryStage, Refusal, Reply, Request, Retirable, Run, RunStage, RunState,
-    ServerId, fill_page,
+    Scope as Ids, ServerId, fill_page,
 };
 
 use super::{Asker, entries_needed};
@@ -51,15 +51,15 @@ impl QueryBatch {
         applier: &Applier,
         requests: Vec<(Asker, Request)>,
     ) -> io::Result<QueryBatch> {
-        let knowledge = applier.state_machine.knowledge(requests.iter().map(|(_, it)| name_in(it)));
+        let knowledge =
+            applier.state_machine.knowledge(requests.iter().map(|(_, it)| ids_in(it).prefix));
         let mut view = applier.records.view()?;
         let mut widen = |scope| applier.records.widen(&mut view, scope);
         for (_, request) in &requests {
             widen(Scope::Find(ids_of(request)));
-            if let Request::Locate(id) = request
-                && knowledge.follows_a_loss
-            {
-                widen(Scope::RunsAround(id.as_str()));
+            // For the counts of seals.
+            if knowledge.recoveries > 0 {
+                widen(Scope::RunsAround(ids_in(request).prefix));
             }
             // For `is_retired_prefix`.
             if let Request::List { prefix, .. } | Request::Follow { prefix, .. } = request {
@@ -69,11 +69,13 @@ impl QueryBatch {
                 Request::List { prefix, after, limit } => {
                     widen(Scope::List { prefix, after: after.as_ref(), limit: page_limit(*limit) })
                 }
-                Request::Damaged { prefix, after } => widen(Scope::List {
-                    prefix,
-                    after: after.as_ref(),
-                    limit: page_limit(u32::MAX),
-                }),
+                Request::Damaged { prefix, after } | Request::ListKnown { prefix, after } => {
+                    widen(Scope::List {
+                        prefix,
+                        after: after.as_ref(),
+                        limit: page_limit(u32::MAX),
+                    })
+                }
                 Request::Follow { prefix, from, after } => {
                     let own = knowledge.commit_numbers.clone();
                     widen(Scope::Follow { own, prefix, from: *from, after: after.as_ref() })
@@ -118,14 +120,19 @@ fn ids_of(request: &Request) -> &[ChunkId] {
     }
 }
 
-/// How every ID starts that the reply could deny or leave out.
-pub(crate) fn name_in(request: &Request) -> &str {
+/// The IDs that the reply could deny or leave out.
+pub(crate) fn ids_in(request: &Request) -> Ids<&str> {
     match request {
-        Request::Locate(id) => id.as_str(),
-        Request::WhyBarred(chunk) => chunk.id.as_str(),
-        Request::List { prefix, .. } | Request::RetiredRuns { prefix, .. } => prefix,
-        Request::Runs { within: Some(run), .. } | Request::RunState(run) => run.prefix(),
-        _ => "",
+        Request::Locate(id) | Request::WhyBarred(Chunk { id, .. }) => Ids::one(id.as_str()),
+        Request::List { prefix, .. }
+        | Request::ListKnown { prefix, .. }
+        | Request::Doubts { prefix, .. }
+        | Request::Follow { prefix, .. }
+        | Request::RetiredRuns { prefix, .. } => Ids::under(prefix),
+        Request::Runs { within: Some(run), .. } | Request::RunState(run) => {
+            Ids::under(run.prefix())
+        }
+        _ => Ids::under(""),
     }
 }
 
@@ -148,7 +155,9 @@ pub(super) fn is_in_memory(records: &RecordStore, request: &Request) -> bool {
 pub(super) fn expected_cost(request: &Request) -> usize {
     match request {
         Request::List { limit, .. } => 1 + page_limit(*limit),
-        Request::Damaged { .. } => page_limit(u32::MAX),
+        Request::Damaged { .. } | Request::ListKnown { .. } | Request::Doubts { .. } => {
+            page_limit(u32::MAX)
+        }
         // Each run takes a seek and a lookup.
         Request::Runs { .. } => 2 * MAX_PAGE_RUNS,
         Request::RetiredRuns { .. } => MAX_PAGE_RETIRED_NAMES,
@@ -197,7 +206,6 @@ fn look_up(
     cost: &mut usize,
 ) -> io::Result<Reply> {
     let unavailable = Reply::Refused(Refusal::Unavailable);
-    let knows_every_chunk = knowledge.knows_every_chunk_under(name_in(request));
     Ok(match request {
         &Request::Catalogue { from: first } => {
             let (epoch, length) = knowledge.catalogue;
@@ -208,7 +216,9 @@ fn look_up(
         // The table may still have records of a run that the lost log had retired.
         _ if knowledge.recovery_stage == RecoveryStage::InheritingRetirements => unavailable,
         Request::Locate(id) => match locate(knowledge, records, id)? {
-            Reply::Located(None) if let Some(it) = fuller_archive(knowledge, records, id)? => {
+            Reply::Located(None) | Reply::Refused(Refusal::Doubtful)
+                if let Some(it) = fuller_archive(knowledge, records, id)? =>
+            {
                 Reply::Evicted(Box::new(it))
             }
             reply => reply,
@@ -216,7 +226,9 @@ fn look_up(
         Request::Quotas { prefix } => {
             // No run's name is longer than an ID.
             let prefix = &prefix[..prefix.floor_char_boundary(MAX_ID_BYTES)];
-            let uses = knowledge.quotas.uses(prefix, knows_every_chunk, records)?;
+            let is_known =
+                |run: &Run| Ok(knowledge.refusal(Ids::under(run.prefix()), records)?.is_none());
+            let uses = knowledge.quotas.uses(prefix, is_known, records)?;
             *cost += uses.len();
             Reply::Quotas(uses)
         }
@@ -243,11 +255,23 @@ fn look_up(
         // A listing that leaves a chunk out says that there is no such chunk.
         Request::List { .. }
         | Request::Runs { .. }
-        | Request::RetiredRuns { .. }
+        | Request::Follow { .. }
         | Request::RunState(_)
-            if !knows_every_chunk =>
+            if let Some(refusal) = knowledge.refusal(ids_in(request), records)? =>
         {
-            unavailable
+            Reply::Refused(refusal)
+        }
+        Request::RetiredRuns { prefix, .. } if !knowledge.is_open_under(prefix) => unavailable,
+        Request::Doubts { prefix, after } => {
+            Reply::Doubts(knowledge.doubts(prefix, after.as_ref(), records)?)
+        }
+        Request::ListKnown { prefix, after } if knowledge.is_open_under(prefix) => {
+            let (page, more) = records.list(prefix, after.as_ref(), page_limit(u32::MAX))?;
+            *cost += page.len();
+            Reply::Listed {
+                records: page.into_iter().map(|it| knowledge.current(it)).collect(),
+                more,
+            }
         }
         Request::List { prefix, after, limit } => {
             let (mut page, mut more) = records.list(prefix, after.as_ref(), page_limit(*limit))?;
@@ -310,7 +334,11 @@ pub(super) fn why_barred(
     chunk: &Chunk,
 ) -> io::Result<Reply> {
     Ok(match locate(knowledge, records, &chunk.id)? {
-        Reply::Located(None) if records.stage(chunk.id.as_str())? != RunStage::Open => {
+        Reply::Refused(Refusal::Doubtful) => Reply::Barred(Bar::Doubtful),
+        Reply::Located(None)
+            if records.stage(chunk.id.as_str())? != RunStage::Open
+                || knowledge.is_closed(&chunk.id) =>
+        {
             Reply::Barred(Bar::Sealed)
         }
         Reply::Located(None) if knowledge.quotas.bar(&chunk.id, chunk.size, records)? => {
@@ -327,22 +355,27 @@ fn locate(knowledge: &Knowledge, records: &RecordStore, id: &ChunkId) -> io::Res
         _ => match records.find(id)?.map(|entry| knowledge.settled_record(id.clone(), &entry)) {
             Some(None) => Reply::Refused(Refusal::Unavailable),
             Some(record) => Reply::Located(record),
-            None => not_found(knowledge.knows_every_chunk_under(id.as_str())),
+            None => not_found(knowledge.refusal(Ids::one(id.as_str()), records)?),
         },
     })
 }
 
-/// The archive that may have this ID although its run is not evicted, since `recover` has lost the chunk
-/// or the eviction.
+/// The archive that may have this ID although its run is not evicted, since `recover` has lost the chunk.
 fn fuller_archive(
     knowledge: &Knowledge,
     records: &RecordStore,
     id: &ChunkId,
 ) -> io::Result<Option<Archived>> {
-    if !knowledge.follows_a_loss || records.stage(id.as_str())? != RunStage::Archived {
+    if knowledge.recoveries == 0 || records.stage(id.as_str())? != RunStage::Archived {
         return Ok(None);
     }
     let Some(archive) = records.archive_around(id.as_str())? else { return Ok(None) };
+    if knowledge.lies_in_short_run(id) {
+        return Ok(Some(archive));
+    } else if knowledge.refusal(Ids::one(id.as_str()), records)?.is_some() {
+        return Ok(None);
+    }
+    // The seals of earlier releases have no count.
     let now = records.totals(&Retirable::Run(archive.run.clone()))?;
     let known =
         (now.chunks.wrapping_add(now.evicted_chunks), now.bytes.wrapping_add(now.evicted_bytes));
@@ -356,11 +389,8 @@ fn freed(records: &RecordStore, name: &str) -> io::Result<Reply> {
     Ok(records.archive_around(name)?.map_or(Reply::Retired, |it| Reply::Evicted(Box::new(it))))
 }
 
-pub(super) fn not_found(knows_every_chunk: bool) -> Reply {
-    match knows_every_chunk {
-        true => Reply::Located(None),
-        false => Reply::Refused(Refusal::Unavailable),
-    }
+pub(super) fn not_found(refusal: Option<Refusal>) -> Reply {
+    refusal.map_or(Reply::Located(None), Reply::Refused)
 }
 
 /// Whether the prefix lies inside a retired run. A retired name without its closing slash counts

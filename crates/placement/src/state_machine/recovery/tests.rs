@@ -6,6 +6,7 @@ mod withdrawals;
 
 use chunkcast_wire::*;
 
+use crate::state_machine::opening::Edition;
 use crate::{Command, MemoryRecords, Notice, Records, StateMachine};
 
 const SERVERS: u16 = 8;
@@ -61,7 +62,8 @@ impl Log {
         let mut log = self;
         let founding = log.state_machine.founding().unwrap().successor(nonce).unwrap();
         let seed = log.state_machine.map().clone().for_successor(founding, ServerId(0));
-        log.state_machine = log.state_machine.into_successor(seed, &mut log.records);
+        log.state_machine = log.state_machine.into_successor(seed, 1, &mut log.records).unwrap();
+        log.state_machine.edition = Edition::RemembersLosses;
         log.register(0);
         assert!(!log.state_machine.session(ServerId(0)).1, "retirements come first");
         log.apply(Command::Recover(RecoveryStep::Adopt { heard: servers(heard.clone()) }));
@@ -315,8 +317,9 @@ fn an_inherited_retirement_deletes_nothing_once_its_name_has_been_free() {
 
     let founding = log.state_machine.founding().unwrap().successor(0).unwrap();
     let seed = log.state_machine.map().clone().for_successor(founding, ServerId(0));
-    let next =
-        StateMachine::found(seed.clone()).into_successor(seed, &mut MemoryRecords::default());
+    let next = StateMachine::found(seed.clone())
+        .into_successor(seed, 1, &mut MemoryRecords::default())
+        .unwrap();
     assert!(next.inherits_from(ServerId(0)) && !next.inherits_from(ServerId(SERVERS - 1)));
 }
 
@@ -693,7 +696,7 @@ fn every_chunk_of_an_open_run_is_known_unless_a_server_follows_another_log() {
     let names = ["unknown/", "unknown/series.pack.", "unknown/a/1", "unknown", "unknown2/1", ""];
     let known = |log: &Log| {
         let knowledge = log.state_machine.knowledge(names);
-        Vec::from_iter(names.into_iter().filter(|it| knowledge.knows_every_chunk_under(it)))
+        Vec::from_iter(names.into_iter().filter(|it| knowledge.is_open_under(it)))
     };
     let mut log = Log::successor(0..SERVERS);
     assert!(log.is_shut());

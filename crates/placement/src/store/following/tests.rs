@@ -141,8 +141,9 @@ fn a_successor_goes_on_from_its_predecessors_cursors() {
     let Voter { state_machine, mut records } = voter;
     let founding = Founding { lineage: 1, recoveries: 1, nonce: 9 };
     records.end_log(&state_machine);
-    let state_machine =
-        state_machine.into_successor(seed().for_successor(founding, ServerId(0)), &mut records);
+    let state_machine = state_machine
+        .into_successor(seed().for_successor(founding, ServerId(0)), 1, &mut records)
+        .unwrap();
     let (mut voters, first) = ([Voter { state_machine, records }], founding.first_cursor());
     voters[0].restart();
     voters[0].commit_marked(first..first + 3);

@@ -12,11 +12,13 @@ pub(super) enum Inherited {
     /// It was claimed from the old log, or about to be, and the server never heard the outcome. The
     /// chunk may have been acknowledged all the same.
     Unmarked,
+    /// A log has given it up.
+    Superseded,
 }
 
 impl Inherited {
     pub(super) fn with(mark: Placement) -> Inherited {
-        if mark == Placement::SUPERSEDED { Inherited::Unmarked } else { Inherited::Marked(mark) }
+        if mark == Placement::SUPERSEDED { Inherited::Superseded } else { Inherited::Marked(mark) }
     }
 }
 
@@ -28,7 +30,9 @@ impl Copies {
         self.may_discard = false;
         let mut about_to_be_marked = Vec::new();
         for copy in self.table.copies_where(|_| true) {
-            copy.inherited.get_or_insert(Inherited::Unmarked);
+            copy.inherited.get_or_insert(
+                copy.provisional_mark.map_or(Inherited::Unmarked, Inherited::Marked),
+            );
             copy.claim_again(&mut self.claims);
             if let Phase::Noting { record, .. } | Phase::Unnoted { record, .. } = &copy.phase {
                 about_to_be_marked.push(record.clone());
@@ -65,7 +69,8 @@ impl Copies {
     /// Whether the log has yet to hear of an unmarked copy from before the recovery.
     pub fn has_uncounted_inherited(&self) -> bool {
         self.table.any(|copy| {
-            matches!(copy.inherited, Some(Inherited::Unmarked))
+            (matches!(copy.inherited, Some(Inherited::Unmarked))
+                || copy.inherited.and(copy.provisional_mark).is_some())
                 && matches!(copy.phase, Phase::Checking { .. } | Phase::Claimed { counted: false })
         })
     }

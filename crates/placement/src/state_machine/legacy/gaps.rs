@@ -10,35 +10,17 @@
 
 use std::io;
 
-use chunkcast_wire::{Chunk, ChunkId, Digest, Run, RunStage, ServerId};
+use chunkcast_wire::{
+    Chunk, ChunkId, Digest, LINK_NAME, Run, RunStage, ServerId, chain_and_link, links_before,
+};
 
-use super::StateMachine;
-use super::opening::Edition;
+use crate::StateMachine;
 use crate::entry::Evidence;
+use crate::state_machine::opening::Edition;
 use crate::{Entry, Notice, Records};
 
-/// A link's name within its run. Each 0 stands for a digit, and the last six number the link.
-const LINK_NAME: &str = "series.pack.000000000000000.000.000000";
-const LINK_DIGITS: usize = 6;
-/// A chain holds at most so many frames. This also bounds what one claim can cost.
-const MAX_GAP_LINKS: usize = 1024;
-
-/// The links before this one, the nearest first. An ID that is no link has none.
-pub(crate) fn links_before(id: &ChunkId) -> impl Iterator<Item = ChunkId> {
-    let (chain, link) = chain_and_link(id.as_str()).unwrap_or_default();
-    let name = move |link| ChunkId::new(&format!("{chain}{link:0LINK_DIGITS$}")).ok();
-    (0..link).rev().take(MAX_GAP_LINKS).filter_map(name)
-}
-
-fn chain_and_link(id: &str) -> Option<(&str, u32)> {
-    let name = id.rsplit_once('/')?.1;
-    let shape = name.bytes().map(|it| if it.is_ascii_digit() { b'0' } else { it });
-    let (chain, link) = shape.eq(LINK_NAME.bytes()).then(|| id.split_at(id.len() - LINK_DIGITS))?;
-    Some((chain, link.parse().ok()?))
-}
-
 impl Entry {
-    pub(super) fn is_gap(&self) -> bool {
+    pub(crate) fn is_gap(&self) -> bool {
         let has_no_copy = || self.placement.holders.iter().all(|it| it.incarnation == 0);
         self.is_withheld() && self.size == 0 && has_no_copy()
     }
@@ -51,7 +33,7 @@ impl Entry {
 
 impl StateMachine {
     /// Makes a record with no copy, which the admin then writes. An open run takes the link as any other.
-    pub(super) fn add_link(
+    pub(crate) fn add_link(
         &mut self,
         Chunk { id, digest, size }: Chunk,
         records: &mut impl Records,
@@ -70,7 +52,7 @@ impl StateMachine {
     }
 
     /// Gives an adopted gap back to its pack, so that old logs replay as they ran.
-    pub(super) fn return_link(
+    pub(crate) fn return_link(
         &mut self,
         chunk: Chunk,
         servers: &[ServerId],
@@ -97,7 +79,7 @@ impl StateMachine {
         Ok(())
     }
 
-    pub(super) fn withhold_gaps_before(
+    pub(crate) fn withhold_gaps_before(
         &mut self,
         (reported, known): (&ChunkId, Option<Entry>),
         records: &mut impl Records,

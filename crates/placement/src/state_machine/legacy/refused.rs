@@ -9,11 +9,11 @@ use std::io;
 use chunkcast_wire::{Bar, ChunkId, Outcome, REPLICAS, RecoveryStage, Run, RunStage};
 use serde::{Deserialize, Serialize};
 
-use super::StateMachine;
-use super::opening::Edition;
 use crate::Records;
+use crate::StateMachine;
 use crate::entry::Evidence;
 use crate::pending::PendingClaim;
+use crate::state_machine::opening::Edition;
 
 /// For each run with a quota, the bytes that were adopted with no mark.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -28,7 +28,7 @@ enum Room {
 
 impl StateMachine {
     /// The evidence for a new record, or else the outcome of a claim that makes none.
-    pub(super) fn weigh_unmarked_by_earlier_rules(
+    pub(crate) fn weigh_unmarked_by_earlier_rules(
         &self,
         (id, is_gap): (&ChunkId, bool),
         claim: &PendingClaim,
@@ -81,7 +81,7 @@ impl StateMachine {
         Ok(room)
     }
 
-    pub(super) fn count_unmarked(&mut self, id: &ChunkId, size: u32) {
+    pub(crate) fn count_unmarked(&mut self, id: &ChunkId, size: u32) {
         for (run, _) in self.quotas.limits_on(id) {
             *self.unmarked_bytes.0.entry(run.clone()).or_default() += u64::from(size);
         }

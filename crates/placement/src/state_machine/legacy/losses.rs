@@ -7,16 +7,16 @@
 
 use chunkcast_wire::{DiskState, Founding, Losses, ServerId};
 
-use super::StateMachine;
-use super::opening::Edition;
+use crate::StateMachine;
+use crate::state_machine::opening::Edition;
 
 impl StateMachine {
     fn successor_that_remembers(&self) -> Option<Founding> {
-        self.founding().filter(|_| self.edition >= Edition::RemembersLosses)
+        self.founding().filter(|_| self.edition == Edition::RemembersLosses)
     }
 
     /// Whether a server or a disk is declared lost in this log.
-    pub(super) fn has_losses(&self) -> bool {
+    pub(crate) fn has_losses(&self) -> bool {
         self.opening.as_ref().is_none_or(|it| !it.lost.is_empty() || !it.lost_disks.is_empty())
     }
 
@@ -27,13 +27,13 @@ impl StateMachine {
     }
 
     /// Whether an earlier successor was told of a loss.
-    pub(super) fn follows_losses(&self) -> bool {
+    pub(crate) fn follows_losses(&self) -> bool {
         let first = self.map().losses.first_declared_in;
         self.successor_that_remembers().is_some_and(|it| (1..it.recoveries).contains(&first))
     }
 
     /// Puts this log's losses into the map. `is_open` if any ID may take new bytes.
-    pub(super) fn record_losses(&mut self, is_open: bool) {
+    pub(crate) fn record_losses(&mut self, is_open: bool) {
         if let Some(Founding { recoveries, .. }) = self.successor_that_remembers()
             && self.has_losses()
         {
@@ -43,7 +43,7 @@ impl StateMachine {
     }
 
     /// A server is outlived if any one of its disks is.
-    pub(super) fn note_outlived_disks(&mut self, server: ServerId, disks: &[Option<DiskState>]) {
+    pub(crate) fn note_outlived_disks(&mut self, server: ServerId, disks: &[Option<DiskState>]) {
         let Some(own) = self.successor_that_remembers() else { return };
         let opened = Founding { recoveries: self.map().losses.last_opened_in, ..own };
         let has_missed_it = |it: &DiskState| (1..=opened.counter_base()).contains(&it.mark.session);
@@ -55,14 +55,16 @@ impl StateMachine {
         }
     }
 
-    pub(super) fn is_outlived(&self, server: ServerId) -> bool {
-        self.edition >= Edition::RemembersLosses && self.map().outlived.contains(&server)
+    pub(crate) fn is_outlived(&self, server: ServerId) -> bool {
+        self.edition == Edition::RemembersLosses && self.map().outlived.contains(&server)
     }
 
     /// Whether others may yet report marks that supersede this server's.
     pub fn awaits_later_marks_than(&self, server: ServerId) -> bool {
         self.is_outlived(server)
             && self.awaits_witnesses()
-            && self.servers_owing_marks().any(|other| !self.is_outlived(other))
+            && self
+                .servers_owing_marks()
+                .any(|other| !self.is_declared_lost(other) && !self.is_outlived(other))
     }
 }

@@ -8,10 +8,10 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use chunkcast_wire::{Chunk, ChunkId, ClaimKind, Digest, Outcome, RunStage, ServerId};
+use chunkcast_wire::{ChunkId, ClaimKind, Digest, Outcome, RunStage};
 use serde::{Deserialize, Serialize};
 
-use super::{MAX_REPLACED_PER_SERVER, StateMachine};
+use crate::StateMachine;
 use crate::entry::Evidence;
 use crate::pending::PendingClaim;
 use crate::{Entry, Notice, Records};
@@ -22,9 +22,9 @@ const MAX_UNMARKED_IDS: usize = 65_536;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Adoptions {
     /// While servers report: the digest of each ID's unmarked copies, or `None` if they differ.
-    pub(super) unmarked: BTreeMap<ChunkId, Option<Digest>>,
+    pub(crate) unmarked: BTreeMap<ChunkId, Option<Digest>>,
     /// The cursor of the newest commit that an earlier log may have had too.
-    pub(super) newest: u64,
+    pub(crate) newest: u64,
 }
 
 impl Adoptions {
@@ -40,14 +40,9 @@ impl Adoptions {
 }
 
 impl StateMachine {
-    /// The cursor of the newest commit that an earlier log may have dealt to a group.
-    pub fn newest_inherited_commit(&self) -> Option<u64> {
-        Some(self.adoptions.newest).filter(|&it| it > 0)
-    }
-
     /// What an unmarked copy shows of an ID that has no record, or only that of a gap. `None` if it is
     /// too early to say.
-    pub(super) fn weigh_unmarked(
+    pub(crate) fn weigh_unmarked(
         &mut self,
         (id, is_gap): (&ChunkId, bool),
         claim: &PendingClaim,
@@ -64,7 +59,7 @@ impl StateMachine {
         Ok(Some(if is_beyond_doubt { Evidence::Lone } else { Evidence::Unmarked }))
     }
 
-    pub(super) fn adopt_withheld(
+    pub(crate) fn adopt_withheld(
         &mut self,
         ids: Vec<ChunkId>,
         records: &mut impl Records,
@@ -83,27 +78,12 @@ impl StateMachine {
         }
         Ok(())
     }
-
-    /// The server is reminded as of a replaced copy. With no open session, it claims all again anyway.
-    pub(super) fn demand_claim(
-        &mut self,
-        server: ServerId,
-        chunk: Chunk,
-        notices: &mut Vec<Notice>,
-    ) {
-        if self.replaced_copies(server).count() >= MAX_REPLACED_PER_SERVER {
-            self.expiry(server, notices);
-        } else if self.session(server).1 {
-            self.replaced.entry(server).or_default().insert(chunk.clone());
-            notices.push(Notice::Replaced { server, chunk });
-        }
-    }
 }
 
 /// Settles a claim on a withheld ID. The record remembers who has its bytes, as damaged holders.
 ///
 /// A server that restarts claims an unmarked copy as it does a new write. So no claim decides anything.
-pub(super) fn withhold(
+pub(crate) fn withhold(
     (id, mut entry): (ChunkId, Entry),
     claim: PendingClaim,
     kind: ClaimKind,

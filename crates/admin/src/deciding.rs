@@ -1,0 +1,149 @@
+//! `recover --adopt` and `--reopen`: giving up what is missing under one prefix.
+
+use std::collections::VecDeque;
+
+use chunkcast_wire::{
+    ChunkId, Decision, Doubt, MAX_STEP_IDS, Record, RecoveryRequest, RecoveryStage, RecoveryStep,
+    Refusal, Reply, Request, Scope, SignedDecision, VoterCertificateSigner, WITHHELD_DIGEST,
+    links_before,
+};
+
+/// A core with no I/O. Send each [`Self::request`] to a voter that has a leader, as often as it takes to get
+/// a reply. It may be given up at any point, and be run again.
+pub struct Deciding {
+    prefix: String,
+    closes: bool,
+    step: Step,
+    /// The log's count when the search began. A decision is refused if a late server has changed it.
+    adopted: u64,
+    doubts: Vec<Doubt>,
+    decided: Vec<Scope>,
+}
+
+enum Step {
+    Status,
+    Doubts,
+    /// Once the records after this ID are listed, `mends` is sent.
+    Listing {
+        after: Option<ChunkId>,
+        mends: VecDeque<RecoveryStep>,
+        is_last: bool,
+    },
+    Deciding(Vec<Scope>),
+}
+
+impl Deciding {
+    /// With `closes`, each doubtful root under the prefix is closed to new IDs, and all others stay
+    /// writable. Without it, all under the prefix becomes writable that is not sealed.
+    pub fn new(prefix: String, closes: bool) -> Deciding {
+        Deciding {
+            prefix,
+            closes,
+            step: Step::Status,
+            adopted: 0,
+            doubts: Vec::new(),
+            decided: Vec::new(),
+        }
+    }
+
+    /// The scopes whose decisions are firm.
+    pub fn decided(&self) -> &[Scope] {
+        &self.decided
+    }
+
+    /// `None` once all is decided.
+    pub fn request(&self, signer: &dyn VoterCertificateSigner) -> Option<Request> {
+        let prefix = self.prefix.clone();
+        Some(match &self.step {
+            Step::Status => Request::Status,
+            Step::Doubts => Request::Doubts { prefix, after: self.doubts.last().cloned() },
+            Step::Listing { after, mends, .. } => match mends.front() {
+                Some(mend) => Request::Recovery(RecoveryRequest::Step(mend.clone())),
+                None => Request::ListKnown { prefix, after: after.clone() },
+            },
+            Step::Deciding(scopes) => {
+                let decision = Decision { scope: scopes.last()?.clone(), closes: self.closes };
+                let signature = signer.sign(&decision.statement(signer.cluster()));
+                let decision =
+                    SignedDecision { decision, certificate: signer.certificate(), signature };
+                Request::Decide { decision, adopted: self.adopted }
+            }
+        })
+    }
+
+    /// After an error the caller should pause, and go on unless it is [`Refusal::Denied`]. It is
+    /// [`Refusal::Doubtful`] while a server that is in touch has yet to report.
+    pub fn on_reply(&mut self, reply: Reply) -> Result<(), Refusal> {
+        match (&mut self.step, reply) {
+            (Step::Status, Reply::Status(status)) if status.leader.is_some() => {
+                match status.custody.recovery {
+                    // A log that `init` made has lost nothing, and nothing is closed.
+                    None => self.step = Step::Deciding(Vec::new()),
+                    Some(it) if it.stage == RecoveryStage::Complete && it.reporting.is_empty() => {
+                        (self.adopted, self.doubts, self.step) =
+                            (it.adopted, Vec::new(), Step::Doubts);
+                    }
+                    Some(_) => return Err(Refusal::Doubtful),
+                }
+            }
+            (Step::Doubts, Reply::Doubts(page)) if page.is_empty() => {
+                self.step = Step::Listing { after: None, mends: VecDeque::new(), is_last: false };
+            }
+            (Step::Doubts, Reply::Doubts(page)) => self.doubts.extend(page),
+            (Step::Listing { after, mends, is_last }, Reply::Listed { records, more }) => {
+                *mends = mends_for(&records, after.as_ref(), &self.prefix, self.closes);
+                (*after, *is_last) = (records.last().map(|it| it.chunk.id.clone()), !more);
+            }
+            (Step::Listing { mends, .. }, Reply::Done) => drop(mends.pop_front()),
+            (Step::Deciding(scopes), Reply::Done) => self.decided.extend(scopes.pop()),
+            (_, Reply::Refused(Refusal::Doubtful)) => {
+                self.step = Step::Status;
+                return Err(Refusal::Doubtful);
+            }
+            (_, Reply::Refused(refusal)) => return Err(refusal),
+            _ => return Err(Refusal::Unavailable),
+        }
+        if matches!(&self.step, Step::Listing { mends, is_last: true, .. } if mends.is_empty()) {
+            self.step = Step::Deciding(self.scopes());
+        }
+        Ok(())
+    }
+
+    /// None lies within another.
+    fn scopes(&self) -> Vec<Scope> {
+        let asked = Scope::under(&self.prefix);
+        if !self.closes {
+            return vec![asked.owned()];
+        }
+        let mut scopes =
+            Vec::from_iter(self.doubts.iter().filter_map(|it| it.scope().shared_with(asked)));
+        scopes.sort_by_key(|it| (it.prefix, std::cmp::Reverse(it.reach)));
+        scopes.dedup_by(|later, kept| kept.contains(*later));
+        scopes.into_iter().rev().map(Scope::owned).collect()
+    }
+}
+
+/// What a page of records needs before its missing IDs are given up.
+///
+/// The first free name ends a series' chain, so a lost pack would hide all packs after it. An empty chunk takes
+/// its place. And earlier releases made records for the IDs that they withheld, which only `--adopt` settles.
+fn mends_for(
+    page: &[Record],
+    after: Option<&ChunkId>,
+    prefix: &str,
+    adopts: bool,
+) -> VecDeque<RecoveryStep> {
+    let ids = page.iter().map(|it| &it.chunk.id);
+    let gaps =
+        ids.clone().zip([after].into_iter().chain(ids.map(Some))).flat_map(|(id, previous)| {
+            links_before(id)
+                .take_while(move |link| Some(link) != previous && link.as_str().starts_with(prefix))
+        });
+    let withheld = page.iter().filter(|it| adopts && it.chunk.digest == WITHHELD_DIGEST);
+    let (gaps, withheld) =
+        (Vec::from_iter(gaps), Vec::from_iter(withheld.map(|it| it.chunk.id.clone())));
+    let fills = gaps.chunks(MAX_STEP_IDS).map(|it| RecoveryStep::FillGaps(it.into()));
+    fills
+        .chain(withheld.chunks(MAX_STEP_IDS).map(|it| RecoveryStep::AdoptWithheld(it.into())))
+        .collect()
+}

@@ -1,0 +1,471 @@
+//! The names that a successor cannot vouch for, and what ends that.
+//!
+//! A successor frees no name unasked. Wherever it finds a trace of an earlier log, an ID with no record may
+//! belong to a chunk that lies only on a missing disk. Such an ID is *doubtful* until all listed disks have
+//! reported, a seal's count is reached, or an operator decides.
+
+mod scopes;
+
+use std::io;
+use std::sync::Arc;
+
+use chunkcast_wire::{
+    Chunk, ChunkId, Decision, Digest, Doubt, Fact, Reach, RecoveryStage, Retirable, Run, RunStage,
+    Scope, ServerId, SignedDecision,
+};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use self::scopes::ScopeMap;
+use super::StateMachine;
+use super::opening::Edition;
+use crate::store::last_id_in;
+use crate::totals::runs_of;
+use crate::{Notice, Records};
+
+/// With more, roots are merged into the folders around them.
+const MAX_ROOTS: usize = 1 << 17;
+/// With more of either, only decisions end the doubt about roots.
+const MAX_SHORT_RUNS: usize = 1 << 17;
+const MAX_WITHHELD_IDS: usize = 1 << 16;
+const MAX_COPIES_PER_WITHHELD_ID: usize = 32;
+/// A further decision is refused, unless it replaces one.
+const MAX_DECISIONS: usize = 1 << 18;
+/// A kept table is searched for roots in pages of so many records.
+const RECORDS_PER_SEARCH: usize = 256;
+
+/// A server, and the digest and size of its copy.
+pub(super) type UnmarkedCopy = (ServerId, (Digest, u32));
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Lists {
+    run_depth: u8,
+    roots: ScopeMap<()>,
+    short_runs: ScopeMap<Shortfall>,
+    withheld: ScopeMap<Vec<UnmarkedCopy>>,
+    /// Whether a short run or a withheld ID is missing from its list.
+    has_overflowed: bool,
+    /// A decision replaces those within it.
+    decisions: ScopeMap<Decided>,
+    /// The length of the catalogue with the last of them.
+    decided_through: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Shortfall {
+    chunks: u64,
+    /// An operator has given those chunks up, so that the count casts no doubt.
+    is_given_up: bool,
+}
+
+/// Later decisions are greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(super) struct Decided {
+    /// In the catalogue.
+    number: u64,
+    /// Of the log that first took it.
+    pub recoveries: u16,
+    pub closes: bool,
+}
+
+/// Cheap to clone. All is empty in a log that `init` made.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Doubts(Arc<Lists>);
+
+impl Serialize for Doubts {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.0.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Doubts {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Doubts, D::Error> {
+        Lists::deserialize(deserializer).map(|lists| Doubts(Arc::new(lists)))
+    }
+}
+
+/// Whether a sealed run around the name has all the chunks that it had when it was sealed, or a run
+/// around it is freed.
+fn lies_in_whole_run(name: &str, records: &impl Records) -> io::Result<bool> {
+    for run in runs_of(name) {
+        if records.is_freed(run)? || shortfall(run, records)? == Some(0) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// How many chunks the run lacks, if its seal has a count.
+fn shortfall(run: &str, records: &impl Records) -> io::Result<Option<u64>> {
+    let seal = records.milestone(run)?.and_then(|it| it.seal);
+    let Some((sealed, run)) = seal.map(|it| it.chunks).zip(Retirable::from_name(run)) else {
+        return Ok(None);
+    };
+    let held = records.totals(&run)?;
+    Ok(Some(sealed.saturating_sub(held.chunks.wrapping_add(held.evicted_chunks))))
+}
+
+impl Doubts {
+    pub(super) fn with_run_depth(run_depth: u8) -> Doubts {
+        Doubts(Arc::new(Lists { run_depth, ..Lists::default() }))
+    }
+
+    /// For the successor with so many recoveries, which starts with these records. It keeps the decisions,
+    /// and what is known of seals.
+    pub(super) fn for_successor(
+        self,
+        (log, run_depth): (u16, u8),
+        records: &impl Records,
+    ) -> io::Result<Doubts> {
+        let Lists { short_runs, decisions, decided_through, .. } = Arc::unwrap_or_clone(self.0);
+        let lists = Lists { run_depth, short_runs, decisions, decided_through, ..Lists::default() };
+        let (mut doubts, mut after) = (Doubts(Arc::new(lists)), None);
+        while let (page, _) = records.list("", after.as_ref(), RECORDS_PER_SEARCH)?
+            && let Some(last) = page.last().map(|it| &it.chunk.id)
+        {
+            for record in &page {
+                doubts.note_old_name(record.chunk.id.as_str(), log, records)?;
+            }
+            let root = Some(doubts.root_of(last.as_str())).filter(|it| it.reach == Reach::Deep);
+            after = match root.map(|it| Run::new(it.prefix)) {
+                Some(Ok(run)) => Some(last_id_in(&run)),
+                Some(Err(_)) => break,
+                None => Some(last.clone()),
+            };
+        }
+        Ok(doubts)
+    }
+
+    fn note_old_name(&mut self, name: &str, log: u16, records: &impl Records) -> io::Result<()> {
+        let root = self.root_of(name);
+        if !self.has_root_of(name) && !self.is_settled(root, log, records)? {
+            self.add_root(root);
+        }
+        Ok(())
+    }
+
+    fn change(&mut self) -> &mut Lists {
+        Arc::make_mut(&mut self.0)
+    }
+
+    pub fn run_depth(&self) -> u8 {
+        self.0.run_depth
+    }
+
+    pub(super) fn root_of<'a>(&self, name: &'a str) -> Scope<&'a str> {
+        Scope::root_of(name, self.0.run_depth)
+    }
+
+    pub(super) fn has_root_of(&self, name: &str) -> bool {
+        self.0.roots.get(self.root_of(name)).is_some()
+    }
+
+    pub(super) fn add_root(&mut self, root: Scope<&str>) {
+        if self.0.roots.get(root).is_some() {
+            return;
+        }
+        let lists = self.change();
+        lists.roots.insert(root, ());
+        while lists.roots.len() > MAX_ROOTS {
+            lists.run_depth -= 1;
+            for (root, ()) in std::mem::take(&mut lists.roots).iter() {
+                lists.roots.insert(Scope::root_of(root.prefix, lists.run_depth), ());
+            }
+        }
+    }
+
+    pub(super) fn has_overflowed(&self) -> bool {
+        self.0.has_overflowed
+    }
+
+    pub(super) fn unmarked_copies(&self, id: &ChunkId) -> Option<&[UnmarkedCopy]> {
+        self.0.withheld.get(Scope::one(id.as_str())).map(Vec::as_slice)
+    }
+
+    pub(super) fn withhold(&mut self, id: &ChunkId, copy: UnmarkedCopy) {
+        let known = self.unmarked_copies(id).unwrap_or_default();
+        if known.contains(&copy) {
+            return;
+        }
+        let is_full = match known.len() {
+            0 => self.0.withheld.len() >= MAX_WITHHELD_IDS,
+            copies => copies >= MAX_COPIES_PER_WITHHELD_ID,
+        };
+        if !is_full {
+            let copies = [known, &[copy]].concat();
+            self.change().withheld.insert(Scope::one(id.as_str()), copies);
+        } else if !self.0.has_overflowed {
+            self.change().has_overflowed = true;
+        }
+    }
+
+    /// The newest decision that covers all these IDs.
+    pub(super) fn decision_on(&self, ids: Scope<&str>) -> Option<Decided> {
+        self.0.decisions.around(ids).map(|(_, decided)| *decided).max()
+    }
+
+    pub fn closes(&self, id: &ChunkId) -> bool {
+        self.decision_on(Scope::one(id.as_str())).is_some_and(|it| it.closes)
+    }
+
+    /// Whether the log with so many recoveries has every chunk among these IDs, whatever disks are missing.
+    pub(super) fn is_settled(
+        &self,
+        ids: Scope<&str>,
+        log: u16,
+        records: &impl Records,
+    ) -> io::Result<bool> {
+        Ok(self.decision_on(ids).is_some_and(|it| it.recoveries == log)
+            || lies_in_whole_run(ids.prefix, records)?)
+    }
+
+    /// The doubts that touch these IDs, in order, unless [`Self::is_settled`] holds for the IDs.
+    fn touching<'a>(&'a self, ids: Scope<&'a str>) -> impl Iterator<Item = Doubt> {
+        let Lists { roots, short_runs, withheld, .. } = &*self.0;
+        let short = short_runs.touching(ids).filter(|(_, it)| !it.is_given_up);
+        let short = short.filter_map(|(run, it)| {
+            Some(Doubt::ShortRun { run: Run::new(run.prefix).ok()?, missing: it.chunks })
+        });
+        let withheld = withheld.touching(ids).filter_map(|(id, _)| ChunkId::new(id.prefix).ok());
+        let roots = roots.touching(ids).map(|(root, ())| Doubt::Root(root.owned()));
+        roots.chain(short).chain(withheld.map(Doubt::Withheld))
+    }
+
+    /// Whether the log with so many recoveries may lack a chunk among these IDs.
+    pub fn cover(&self, ids: Scope<&str>, log: u16, records: &impl Records) -> io::Result<bool> {
+        Ok(self.touching(ids).next().is_some() && !self.is_settled(ids, log, records)?)
+    }
+
+    /// Whether a decision on any of these IDs is not among the first `firm` entries of the catalogue.
+    pub fn await_firmness(&self, ids: Scope<&str>, firm: u64) -> bool {
+        self.0.decided_through > firm
+            && self.0.decisions.touching(ids).any(|(_, decided)| decided.number >= firm)
+    }
+
+    /// The holder has just been answered, and need not claim again.
+    pub(super) fn forget_copy(&mut self, id: &ChunkId, copy: UnmarkedCopy) {
+        if let Some(copies) = self.unmarked_copies(id) {
+            let others = copies.iter().copied().filter(|it| *it != copy).collect();
+            self.change().withheld.insert(Scope::one(id.as_str()), others);
+        }
+    }
+
+    /// The first `limit` doubts after this one that make [`Self::cover`] true.
+    pub fn page(
+        &self,
+        (ids, log): (Scope<&str>, u16),
+        after: Option<&Doubt>,
+        limit: usize,
+        records: &impl Records,
+    ) -> io::Result<Vec<Doubt>> {
+        if !self.cover(ids, log, records)? {
+            return Ok(Vec::new());
+        }
+        let mut page = Vec::from_iter(self.touching(ids).filter(|it| Some(it) > after));
+        page.sort();
+        page.truncate(limit);
+        Ok(page)
+    }
+
+    /// Whether a sealed run around these IDs lacks chunks, even if an operator has given those up.
+    pub fn is_short_around(&self, ids: Scope<&str>) -> bool {
+        self.0.short_runs.around(ids).next().is_some()
+    }
+
+    pub fn withheld_ids(&self) -> u64 {
+        self.0.withheld.len() as u64
+    }
+
+    pub fn count(&self) -> u64 {
+        let short = self.0.short_runs.iter().filter(|(_, it)| !it.is_given_up).count();
+        (self.0.roots.len() + short) as u64 + self.withheld_ids()
+    }
+}
+
+impl StateMachine {
+    /// Whether this is a successor that follows these rules, and not those of an earlier release.
+    pub(crate) fn frees_no_name(&self) -> bool {
+        self.edition >= Edition::FreesNoName
+    }
+
+    pub(crate) fn recoveries(&self) -> u16 {
+        self.founding().map_or(0, |it| it.recoveries)
+    }
+
+    /// Whether a recovery may have left this log without a chunk among these IDs.
+    pub fn doubts(&self, ids: Scope<&str>, records: &impl Records) -> io::Result<bool> {
+        self.doubts.cover(ids, self.recoveries(), records)
+    }
+
+    /// Whether this order seals, archives or evicts a run that may lack a chunk.
+    pub fn is_too_doubtful(&self, target: &Retirable, records: &impl Records) -> io::Result<bool> {
+        Ok(target.stage() != RunStage::Retired && self.doubts(target.scope(), records)?)
+    }
+
+    /// Whether a claim on this ID must stay uncounted, because a decision on it is not firm.
+    pub(super) fn defer_for_decision(&mut self, id: &ChunkId) -> bool {
+        let must_wait = self.doubts.await_firmness(Scope::one(id.as_str()), self.catalogue.firm());
+        self.catalogue.has_deferred_claims |= must_wait;
+        must_wait
+    }
+
+    /// Whether a missing disk may still bring something that the log lacks.
+    pub fn has_doubtful_runs(&self) -> bool {
+        self.recovery_stage() != RecoveryStage::Complete || self.doubts.count() > 0
+    }
+
+    /// An earlier log has had a copy or an order of this name.
+    pub(super) fn note_old_name(&mut self, name: &str, records: &impl Records) -> io::Result<()> {
+        if !self.frees_no_name() {
+            return Ok(());
+        }
+        self.doubts.note_old_name(name, self.recoveries(), records)
+    }
+
+    /// Follows each order for this name, and each chunk that is adopted under it.
+    pub(super) fn review_runs_around(
+        &mut self,
+        name: &str,
+        records: &impl Records,
+        notices: &mut Vec<Notice>,
+    ) -> io::Result<()> {
+        if !self.frees_no_name() {
+            return Ok(());
+        }
+        for run in runs_of(name) {
+            let (ids, is_freed) = (Scope::under(run), records.is_freed(run)?);
+            match if is_freed { Some(0) } else { shortfall(run, records)? } {
+                None => {}
+                Some(0) => {
+                    self.end_doubts(ids, notices);
+                    if self.doubts.0.short_runs.within(ids).next().is_some() {
+                        self.doubts.change().short_runs.take_within(ids);
+                    }
+                    if is_freed && self.doubts.0.decisions.within(ids).next().is_some() {
+                        self.doubts.change().decisions.take_within(ids);
+                    }
+                    break;
+                }
+                Some(chunks) => {
+                    let seal = records.milestone(run)?.and_then(|it| it.seal);
+                    let decided_in = self.doubts.decision_on(ids).map(|it| it.recoveries);
+                    let is_given_up = decided_in > seal.map(|it| it.recoveries);
+                    let lists = self.doubts.change();
+                    if lists.short_runs.len() < MAX_SHORT_RUNS
+                        || lists.short_runs.get(ids).is_some()
+                    {
+                        lists.short_runs.insert(ids, Shortfall { chunks, is_given_up });
+                    } else {
+                        lists.has_overflowed = true;
+                    }
+                }
+            }
+        }
+        if records.is_freed(name)? {
+            self.end_doubts(Scope::one(name), notices);
+        }
+        Ok(())
+    }
+
+    /// Forgets the roots and withheld IDs in the scope. The holders of those IDs claim their copies again.
+    pub(super) fn end_doubts(&mut self, ids: Scope<&str>, notices: &mut Vec<Notice>) {
+        if self.doubts.0.roots.within(ids).next().is_some() {
+            self.doubts.change().roots.take_within(ids);
+        }
+        if self.doubts.0.withheld.within(ids).next().is_some() {
+            let withheld = self.doubts.change().withheld.take_within(ids);
+            self.demand_unmarked_copies(&withheld, notices);
+        }
+    }
+
+    fn demand_unmarked_copies(
+        &mut self,
+        withheld: &ScopeMap<Vec<UnmarkedCopy>>,
+        notices: &mut Vec<Notice>,
+    ) {
+        for (id, copies) in withheld.iter() {
+            let id = ChunkId::new(id.prefix).expect("only IDs are withheld");
+            for &(server, (digest, size)) in copies {
+                self.demand_claim(server, Chunk { id: id.clone(), digest, size }, notices);
+            }
+        }
+    }
+
+    /// Whether every listed disk has reported its marked copies, so that none can hide a chunk.
+    pub(super) fn has_heard_every_disk(&self) -> bool {
+        self.recovery_stage() >= RecoveryStage::AdoptingUnmarked
+            && !self.doubts.has_overflowed()
+            && self.catalogue().begun().is_some()
+            && self.catalogue().roster().listings().all(|it| {
+                it.is_struck_off() || it.missing.is_empty() && !self.owes_marks(it.location.server)
+            })
+    }
+
+    /// Follows the commands that can make [`Self::has_heard_every_disk`] true.
+    pub(super) fn review_roots(&mut self, notices: &mut Vec<Notice>) {
+        if self.doubts.0.roots.len() > 0 && self.has_heard_every_disk() {
+            self.doubts.change().roots = ScopeMap::default();
+            let doubts = self.doubts.clone();
+            self.demand_unmarked_copies(&doubts.0.withheld, notices);
+        }
+    }
+
+    /// Whether the log would take a decision whose operator has seen so many adopted chunks.
+    pub fn takes_decision(&self, decision: &Decision, adopted: u64) -> bool {
+        let decisions = &self.doubts.0.decisions;
+        self.frees_no_name()
+            && self.takes_new_ids()
+            && self.takes_entries()
+            && !self.awaits_a_report()
+            && self.reports.adopted == adopted
+            && (decisions.len() < MAX_DECISIONS
+                || decisions.within(decision.scope.borrowed()).next().is_some())
+    }
+
+    pub(super) fn decide(
+        &mut self,
+        signed: SignedDecision,
+        adopted: u64,
+        records: &mut impl Records,
+        notices: &mut Vec<Notice>,
+    ) {
+        let decision = signed.decision.clone();
+        if self.takes_decision(&decision, adopted) && !self.has_decided(&decision) {
+            let number = self.append(Fact::Decision(signed), records);
+            self.on_decision(&decision, (number, self.recoveries()), notices);
+        }
+    }
+
+    /// Whether this is the newest decision on its scope, and was taken in this log.
+    pub fn has_decided(&self, Decision { scope, closes }: &Decision) -> bool {
+        let (ids, decisions) = (scope.borrowed(), &self.doubts.0.decisions);
+        let newest = decisions.touching(ids).map(|(_, decided)| decided).max();
+        decisions.get(ids) == newest
+            && newest.is_some_and(|it| (it.recoveries, it.closes) == (self.recoveries(), *closes))
+    }
+
+    /// The decision has entered the catalogue with this number. The log that first took it had so many recoveries.
+    pub(super) fn on_decision(
+        &mut self,
+        Decision { scope, closes }: &Decision,
+        (number, recoveries): (u64, u16),
+        notices: &mut Vec<Notice>,
+    ) {
+        let (ids, lists) = (scope.borrowed(), self.doubts.change());
+        lists.decisions.take_within(ids);
+        lists.decided_through = number + 1;
+        lists.decisions.insert(ids, Decided { number, recoveries, closes: *closes });
+        for (run, &shortfall) in lists.short_runs.take_within(ids).iter() {
+            lists.short_runs.insert(run, Shortfall { is_given_up: true, ..shortfall });
+        }
+        if recoveries == self.recoveries() {
+            self.end_doubts(ids, notices);
+        } else if let root = self.doubts.root_of(ids.prefix)
+            && root.contains(ids)
+        {
+            self.doubts.add_root(root);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;
