@@ -3,17 +3,13 @@
 //! A listing shows a file as long as its manifest has a record. After `recover`, a part may have no
 //! record at all, and then nothing else counts it as missing.
 
-mod remembering;
-
 use std::collections::BTreeSet;
 
 use chunkcast_client::{ChunkId, Client, Error, Located, Record};
 use chunkcast_files::{Files, is_internal, resume_after};
-use chunkcast_wire::{Holder, Member, Placement, ServerMap};
+use chunkcast_wire::{Holder, Member, Placement, ServerMap, Wait};
 use tokio::task::JoinSet;
 
-use self::remembering::Hole;
-pub use self::remembering::{remember, still_incomplete};
 use crate::connection::run_tasks;
 use crate::output;
 
@@ -27,8 +23,6 @@ pub struct Found {
     pub unchecked: Vec<ChunkId>,
     /// These can be read, but only their run's archive has some of their chunks.
     pub archived: Vec<ChunkId>,
-    /// For those of the lost and the archived that the log cannot count.
-    pub holes: Vec<Hole>,
 }
 
 /// Goes through the files whose IDs start with `prefix`. It reads no part, only its record.
@@ -42,21 +36,14 @@ pub fn find(client: &Client, prefix: &str) -> Result<Found, Error> {
         search.find_rotten(prefix).await?;
         let (mut found, mut after) = (Found::default(), None);
         loop {
-            let page = client.list_held(prefix, after).await?;
+            let page = client.list_known(prefix, after).await?;
             after = page.records.last().map(|record| resume_after(&record.chunk.id));
             for record in page.records.into_iter().filter(|it| !is_internal(&it.chunk.id)) {
                 let id = record.chunk.id.clone();
                 match search.first_lack(record).await {
                     Ok(None) | Err(Error::Retired) => {}
                     Ok(Some(Lack::Copy)) => found.lost.push(id),
-                    Ok(Some(Lack::AllButArchive(chunk))) => {
-                        found.holes.push((id.clone(), chunk));
-                        found.archived.push(id)
-                    }
-                    Ok(Some(Lack::Record(chunk))) => {
-                        found.holes.push((id.clone(), chunk));
-                        found.lost.push(id)
-                    }
+                    Ok(Some(Lack::AllButArchive)) => found.archived.push(id),
                     Err(Error::Unavailable | Error::Waiting(_)) => found.unchecked.push(id),
                     Err(error) => return Err(error),
                 }
@@ -96,8 +83,7 @@ impl Found {
 /// What one of a file's chunks has lost.
 enum Lack {
     Copy,
-    Record(ChunkId),
-    AllButArchive(ChunkId),
+    AllButArchive,
 }
 
 struct Search {
@@ -130,7 +116,7 @@ impl Search {
         }
         let file = self.files.describe(Located { record, confirmed: true }).await?;
         match self.first_lack_among(file.part_list_id()).await? {
-            None | Some(Lack::AllButArchive(_)) => {
+            None | Some(Lack::AllButArchive) => {
                 self.first_lack_among(self.files.internal_ids(&file).await?).await
             }
             lack => Ok(lack),
@@ -145,17 +131,19 @@ impl Search {
         loop {
             for id in ids.by_ref().take(LOOKUPS_IN_FLIGHT - lookups.len()) {
                 let client = self.files.client().clone();
-                lookups.spawn(async move { (client.locate(id.clone()).await, id) });
+                lookups.spawn(async move { client.locate(id).await });
             }
             let Some(located) = lookups.join_next().await else { return Ok(mildest) };
             match located.map_err(|_| Error::Stopped)? {
-                (Ok(Located { record, .. }), id) if record.placement == Placement::EVICTED => {
-                    mildest = Some(Lack::AllButArchive(id))
+                Ok(Located { record, .. }) if record.placement == Placement::EVICTED => {
+                    mildest = Some(Lack::AllButArchive)
                 }
-                (Ok(Located { record, .. }), _) if self.has_copy(&record).await? => {}
-                (Ok(_), _) => return Ok(Some(Lack::Copy)),
-                (Err(Error::NotFound | Error::Retired), id) => return Ok(Some(Lack::Record(id))),
-                (Err(error), _) => return Err(error),
+                Ok(Located { record, .. }) if self.has_copy(&record).await? => {}
+                Ok(_) => return Ok(Some(Lack::Copy)),
+                Err(Error::NotFound | Error::Retired | Error::Waiting(Wait::Doubt)) => {
+                    return Ok(Some(Lack::Copy));
+                }
+                Err(error) => return Err(error),
             }
         }
     }

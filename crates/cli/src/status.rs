@@ -21,7 +21,7 @@ use self::receipts::Receipts;
 use crate::connection::{Connection, Patience, seconds};
 use crate::doctor::{ask_for_failed_disks, confirm_servers};
 use crate::examiner::Examiner;
-use crate::{lost_files, output, quota};
+use crate::{output, quota};
 
 /// A larger cluster shows only the servers that stand out, unless asked for all.
 const SERVERS_SHOWN_MAX: usize = 30;
@@ -60,18 +60,24 @@ impl Status {
         let status = status?;
         let receipts = Receipts::ask(&client, &connection.file()?, &status);
         let quotas = status.leader.and_then(|_| quota::ask_briefly(&client, ""));
+        let doubts = match custody::doubts(&status.custody) {
+            0 => Vec::new(),
+            _ => block_on(client.doubts("", None)).unwrap_or_default(),
+        };
         let printed = if json {
             let mut json = to_json(&status, &probed);
+            json["doubtful"] = doubts.iter().map(ToString::to_string).collect();
             json["receipts"] = receipts.to_json();
             json["quotas"] = quotas.as_deref().map(quota::to_json).into();
             output::json(&json)
         } else {
             let warnings = quota::warnings(quotas.as_deref().unwrap_or_default());
             output::line(format_args!(
-                "{}\n{}{}{}\n{}",
+                "{}\n{}{}{}{}\n{}",
                 summary(&status, &probed),
                 String::from_iter(warnings.map(|it| format!("Quota    {it}\n"))),
                 custody::lines(&status),
+                custody::doubt_line(&status.custody, &doubts),
                 receipts.line(),
                 server_table(&status, &probed, self.all)
             ))
@@ -96,28 +102,8 @@ fn probe(
     deadline: Instant,
 ) -> Probed {
     match health(status, &Probed::default()) {
-        "healthy" => {
-            let mut probed = confirm_servers((examiner, client), file, status, deadline);
-            if status.custody.recovery.is_some() && client.grant().is_none_or(|it| it.covers("")) {
-                look_for_incomplete_files(client, &mut probed);
-            }
-            probed
-        }
+        "healthy" => confirm_servers((examiner, client), file, status, deadline),
         _ => ask_for_failed_disks(examiner, status),
-    }
-}
-
-fn look_for_incomplete_files(client: &Client, probed: &mut Probed) {
-    match block_on(lost_files::still_incomplete(client)) {
-        Ok(None) | Err(Error::Denied) => {}
-        Ok(Some(file)) => {
-            probed.has_incomplete_file = true;
-            probed.notes.push(format!(
-                "{file} has lost a part in `recover`, which names all such files if it is run again. \
-                 Put them again, or evict or retire their runs."
-            ));
-        }
-        Err(why) => probed.notes.push(format!("Files may have lost parts in `recover`: {why}")),
     }
 }
 

@@ -2,9 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use chunkcast_wire::{
-    Location, Quota, QuotaUse, Reply, Request, Restriction, Run, ServerId, SignedRestriction,
-};
+use chunkcast_wire::{QuotaUse, Reply, Request, Restriction, ServerId, SignedRestriction};
 
 use crate::core::Call;
 use crate::{Client, Error};
@@ -45,17 +43,6 @@ impl Client {
     pub async fn restrictions(&self, server: ServerId) -> Result<Vec<Restriction>, Error> {
         match self.reply_to(Call::AskServer(server, Request::Restrictions)).await? {
             Reply::Restrictions(all) => Ok(all),
-            _ => Err(Error::Unavailable),
-        }
-    }
-
-    /// The dismissals of a server that no map need list, and its quotas that new keys have voided.
-    pub async fn standing_orders_at(
-        &self,
-        at: Location,
-    ) -> Result<(Vec<SignedRestriction>, Vec<(Run, Quota)>), Error> {
-        match self.reply_to(Call::AskServerAt(at.server, at.addr, Request::StandingOrders)).await? {
-            Reply::StandingOrders { dismissals, void_quotas } => Ok((dismissals, void_quotas)),
             _ => Err(Error::Unavailable),
         }
     }

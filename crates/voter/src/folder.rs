@@ -9,7 +9,7 @@ use std::sync::Arc;
 use chunkcast_consensus::{self as consensus, OpenError};
 use chunkcast_disk::{Access, Disk, Table};
 use chunkcast_placement::{RecordStore, StateMachine};
-use chunkcast_wire::{Addr, ClusterId, ClusterMap, Location, Record, SeatId, ServerId};
+use chunkcast_wire::{Addr, ClusterId, ClusterMap, Location, Record, SeatId, ServerId, VoterTable};
 
 use crate::applier::{Applier, no_position_row};
 
@@ -77,6 +77,19 @@ pub fn join(
 ) -> Result<(), OpenError> {
     format(disk, map.clone())?;
     consensus::join(disk, cluster, seat)
+}
+
+/// What a successor could start from, in the folder of a voter that does not run.
+pub fn table_on(disk: &dyn Disk) -> io::Result<Option<VoterTable>> {
+    let Some(slot) = Slot::in_use(disk)? else { return Ok(None) };
+    if slot.is_damaged(disk)? {
+        return Ok(None);
+    }
+    let saved = RecordStore::new(slot.open(disk)?).saved_state_machine()?;
+    Ok(saved.filter(|it| it.index() > 0).and_then(|it| {
+        let voter_certificates = it.map().voter_certificates.clone();
+        Some(VoterTable { log: it.founding()?, applied: it.index(), voter_certificates })
+    }))
 }
 
 /// Whether a voter has found rot in the folder's table.

@@ -8,11 +8,11 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Admission, Advance, Archived, Bar, BeamlineVitals, Branch, CatalogueEntry, CatalogueNews,
     CatalogueSynced, Chunk, ChunkId, Claims, Cursor, CustodyStatus, Doubt, EvictedRun, FollowPage,
-    Founding, GroupReply, GroupRequest, Lapse, Location, LogPosition, MapUpdate, Member, Outcome,
-    Quota, QuotaUse, Receipt, Record, RecoveryReply, RecoveryRequest, Refusal, Registration,
-    Restriction, RestrictionGossip, Retirable, RetiredPage, Retirement, Run, RunPage, RunState,
-    Seat, ServerId, ServerProgress, ServerSites, Session, SignedDecision, SignedRestriction, Site,
-    Space, Suspects, Vitals,
+    Founding, GroupReply, GroupRequest, Lapse, LogPosition, MapUpdate, Member, Outcome, Quota,
+    QuotaUse, Receipt, Record, RecoveryReply, RecoveryRequest, Refusal, Registration, Restriction,
+    RestrictionGossip, Retirable, RetiredPage, Retirement, Run, RunPage, RunState, Seat, ServerId,
+    ServerProgress, ServerSites, Session, SignedDecision, SignedRestriction, Site, Space, Suspects,
+    Vitals,
 };
 
 /// The most records in one [`Reply::Listed`].
@@ -95,9 +95,6 @@ pub enum Message {
     Reported {
         session: Session,
         complete: bool,
-        /// Servers that it knew of before, and that the successor's map lacks. The report is not
-        /// taken while there are any.
-        strangers: Vec<Location>,
         /// Sites from an earlier log, which the successor has not confirmed. The report is not taken
         /// while a store lacks one of these mounts.
         sites: Vec<ServerSites>,
@@ -146,11 +143,10 @@ pub enum Message {
     /// To a server that owes a successor its report, repeated: in which of these runs has it no copy
     /// from an earlier log?
     SearchRuns(Vec<Run>),
-    /// Answers that. `strangers` and `sites` are those of `Reported`.
+    /// Answers that. `sites` are those of `Reported`.
     LacksRuns {
         session: Session,
         runs: Vec<Run>,
-        strangers: Vec<Location>,
         sites: Vec<ServerSites>,
     },
     /// To a client, in place of all else. The stream is closed soon after.

@@ -1,11 +1,10 @@
-//! What `chunkcast recover` says to servers and voters. `journal/decisions/recovery.md` has the design.
+//! A successor log: where its counters start, the steps that `chunkcast recover` has it take, and its status.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Chunk, ChunkId, ClusterMap, Digest, DiskName, DiskNumber, Founding, Incarnations,
-    InheritedPage, Location, MapUpdate, Placement, Retirable, SavedPage, Seat, SeatId, ServerId,
-    ServerSites, Site, VoterCertificate,
+    InheritedPage, Location, Retirable, Seat, SeatId, ServerId, ServerSites,
 };
 
 /// Generations, sessions and incarnations are 32 bits wide, and the count of recoveries takes the
@@ -20,10 +19,6 @@ pub const MAX_STEP_SERVERS: usize = 2048;
 pub const MAX_STEP_IDS: usize = 128;
 /// What a listing gives as the digest of a [withheld](crate::Outcome::Withheld) chunk.
 pub const WITHHELD_DIGEST: Digest = Digest([u8::MAX; 32]);
-/// The most copies in a [`RecoveryReply::Copies`].
-pub const MAX_PAGE_COPIES: usize = 256;
-/// The most servers that one report names as missing from the map.
-pub const MAX_STRANGERS: usize = 16;
 
 /// A successor cannot know how far the counters of the log before it had come, because the disks
 /// that knew are lost. So each of its counters starts far beyond anything that log could reach.
@@ -74,7 +69,12 @@ impl Founding {
         u64::from(self.recoveries) << WIDE_COUNTER_BITS
     }
 
-    /// The same for the log that has this cursor.
+    /// The seats of logs with fewer recoveries are all below this one.
+    pub fn lowest_seat(self) -> SeatId {
+        SeatId(self.cursor_base())
+    }
+
+    /// The cursor base of the log that has this cursor.
     pub fn cursor_base_of(cursor: u64) -> u64 {
         cursor >> WIDE_COUNTER_BITS << WIDE_COUNTER_BITS
     }
@@ -129,27 +129,6 @@ impl Losses {
     }
 }
 
-/// Only an admin may ask these.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum RecoveryRequest {
-    /// To a server or a voter, which needs no majority to answer.
-    Describe,
-    /// To a server: leave the old log for good, and follow this successor. If the map's seat is the
-    /// server's, it starts the successor's first voter, from the table of its old one if
-    /// `from_table`. The answer is `Busy` until every disk names the successor.
-    Succeed { map: MapUpdate, from_table: bool },
-    /// To a server: the catalogue of one of its disks, from this offset on. The first is 0.
-    ReadCatalogue { disk: DiskNumber, offset: u64 },
-    /// To a voter of the successor.
-    Step(RecoveryStep),
-    /// To a voter that has restarted and waits for these: no running voter's disk is an old copy.
-    ExcuseVoters(Vec<ServerId>),
-    /// To a voter of a successor: the admin's signature for this log, in place of one that is void.
-    Certify(VoterCertificate),
-    /// To a server: the copies on its disks that sort after this one, whatever the log says of them.
-    ListCopies { after: Chunk },
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RecoveryStep {
     /// The retirements are in, so servers may report their copies. These have answered the admin,
@@ -186,47 +165,6 @@ pub enum RecoveryStep {
     FillGaps(Vec<ChunkId>),
 }
 
-/// The servers that are draining in one map.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Drains {
-    pub log: Option<Founding>,
-    pub map_version: u64,
-    pub servers: Vec<ServerId>,
-}
-
-/// A working disk, as its server describes it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DescribedDisk {
-    pub number: DiskNumber,
-    /// Where its store lies now.
-    pub site: Option<Site>,
-    /// No log has ever admitted it.
-    pub is_empty: bool,
-    /// Some log that `recover` founded has.
-    pub has_served_a_successor: bool,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum RecoveryReply {
-    /// `map.founding` is the log that the server's disks belong to, if any.
-    Server {
-        map: Box<MapUpdate>,
-        disks: Vec<DescribedDisk>,
-        /// Its copy of the log's.
-        known_sites: Vec<ServerSites>,
-        /// Of the log that it has left, if it has not restarted since.
-        former_drains: Drains,
-    },
-    /// The voter's table reflects the log up to `applied`.
-    Voter {
-        map: MapUpdate,
-        applied: u64,
-    },
-    Catalogue(SavedPage),
-    /// Each with its mark. An empty page is the end.
-    Copies(Vec<(Chunk, Option<Placement>)>),
-}
-
 /// How far a successor log has come. The stages follow each other in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum RecoveryStage {
@@ -253,10 +191,6 @@ pub struct RecoveryStatus {
     /// What an admin has declared lost.
     pub lost: Vec<ServerId>,
     pub lost_disks: Vec<(ServerId, DiskNumber)>,
-    /// The log waits for an admin to say how many servers there are.
-    pub count_is_in_doubt: bool,
-    /// Servers without which an earlier log opened. Their archives of retirements do not count.
-    pub outlived: Vec<ServerId>,
     /// How many folders make a [root](crate::Scope::root_of).
     pub run_depth: u8,
     /// How many [doubts](crate::Doubt) the log has, and how many of them are withheld IDs.
@@ -273,6 +207,5 @@ impl RecoveryStatus {
             && self.reporting.is_empty()
             && self.unheard.is_empty()
             && self.missing_disks.is_empty()
-            && !self.count_is_in_doubt
     }
 }

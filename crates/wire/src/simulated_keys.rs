@@ -18,6 +18,10 @@ impl SimulatedAdmin {
         Retirement { target, certificate: SimulatedKey::certificate(Role::Admin), signature }
     }
 
+    pub fn sign_as_authority(self, statement: &[u8]) -> Bytes {
+        blake3::derive_key("authority", statement).to_vec().into()
+    }
+
     pub fn verifier(self, cluster: ClusterId) -> RetirementVerifier {
         RetirementVerifier::new(cluster, self)
     }
@@ -27,6 +31,10 @@ impl SignatureCheck for SimulatedAdmin {
     fn is_by(&self, role: Role, statement: &[u8], certificate: &[u8], signature: &[u8]) -> bool {
         certificate == SimulatedKey::certificate(role)
             && signature == blake3::hash(statement).as_bytes()
+    }
+
+    fn is_by_authority(&self, statement: &[u8], signature: &[u8]) -> bool {
+        signature == self.sign_as_authority(statement)
     }
 
     fn grant_in(&self, certificate: &[u8]) -> Option<Grant> {

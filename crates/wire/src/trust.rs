@@ -12,8 +12,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::{
-    Chunk, ClusterMap, Founding, Receipt, Restrictions, Retirement, RetirementVerifier, Role,
-    ServerId, VoterCertificate, Voucher,
+    Chunk, ClusterMap, Founding, Receipt, Restrictions, RetirementVerifier, Role, ServerId,
+    VoterCertificate, Voucher,
 };
 
 /// So many bad signatures end the search for a chain. An honest list has some after new keys are made.
@@ -56,9 +56,9 @@ impl Trust {
             && self.restrictions.dismissals_of(key()).any(|it| !it.log.continues(Some(founding)))
     }
 
-    /// Whether the authority has dismissed the admin who signed this. It may have done so later.
-    pub fn is_by_a_dismissed_admin(&self, order: &Retirement) -> bool {
-        self.restrictions.dismisses(&order.certificate, &self.verifier)
+    /// Whether the authority has dismissed the admin who has this certificate.
+    pub fn dismisses(&self, certificate: &[u8]) -> bool {
+        self.restrictions.dismisses(certificate, &self.verifier)
     }
 
     pub fn verifier(&self) -> &RetirementVerifier {

@@ -287,7 +287,9 @@ impl World {
             }
             ServerEffect::TakeSeat { .. } | ServerEffect::LeaveSeatBelow(_) => {}
             ServerEffect::NotMounted { .. } => unreachable!("no simulated store has a site"),
-            ServerEffect::FoundSuccessor { .. } => unreachable!("no simulated admin recovers"),
+            ServerEffect::FoundSuccessor { .. } | ServerEffect::StopVoterBelow(_) => {
+                unreachable!("no simulated admin recovers")
+            }
         }
     }
 

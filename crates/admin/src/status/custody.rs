@@ -1,15 +1,38 @@
 //! The part of `status` about data that the log cannot account for.
 
 use chunkcast_wire::{
-    ClusterStatus, CustodyStatus, HistoryStatus, RecoveryStage, RecoveryStatus, ServerId,
+    ClusterStatus, CustodyStatus, Doubt, HistoryStatus, RecoveryStage, RecoveryStatus, ServerId,
 };
 use indicatif::HumanCount;
 use serde_json::json;
 
-use crate::words::{list, names};
+use crate::words::{list, names, some_of};
 
 pub fn unfinished_recovery(status: &CustodyStatus) -> Option<&RecoveryStatus> {
     status.recovery.as_ref().filter(|recovery| recovery.stage != RecoveryStage::Complete)
+}
+
+/// How many runs and single IDs a recovery has left in doubt.
+pub fn doubts(status: &CustodyStatus) -> u64 {
+    status.recovery.as_ref().map_or(0, |it| it.doubts)
+}
+
+/// Names the first of them, with the remedies. `first` may be empty, as for a limited key.
+pub fn doubt_line(status: &CustodyStatus, first: &[Doubt]) -> String {
+    let count = match doubts(status) {
+        0 => return String::new(),
+        count => HumanCount(count),
+    };
+    let named = some_of(first).map_or(String::new(), |it| format!(" ({it})"));
+    let missing = status.catalogue.missing_disks.iter();
+    let missing = missing.map(|(server, disk)| format!("{server}/disk:{disk}"));
+    let silent = status.recovery.iter().flat_map(|it| it.lost.iter().chain(&it.unheard));
+    let awaited = some_of(missing.chain(silent.map(ToString::to_string)));
+    let remedy = awaited.map_or("Give".into(), |it| format!("Bring back {it}, or give"));
+    format!(
+        "Doubt    {count} runs or IDs may have lost chunks, and take no new ID{named}. {remedy} them \
+         up with `chunkcast recover --adopt PREFIX` or `--reopen PREFIX`\n"
+    )
 }
 
 /// Healing moves only the copies that the log has records of.
@@ -63,13 +86,6 @@ pub fn awaited(cluster: &ClusterStatus) -> Option<String> {
             list(missing_disks(status))
         ));
     }
-    if recovery.count_is_in_doubt {
-        reasons.push(format!(
-            "the lost servers may have been the last to know of more than these {0}. List \
-             any others in the cluster file, and give the count: `chunkcast recover --servers {0}`",
-            cluster.servers.len()
-        ));
-    }
     if recovery.stage == RecoveryStage::InheritingRetirements {
         reasons = vec!["`chunkcast recover` is at work, or must be run again".into()];
     } else if recovery.lacks_only_voters() {
@@ -116,13 +132,10 @@ pub fn lines(cluster: &ClusterStatus) -> String {
         ));
     }
     if !status.unexplained.is_empty() {
-        let first = match status.recovery {
-            Some(_) => "First save any last copies with `chunkcast recover --adopt PREFIX`. ",
-            None => "",
-        };
         let count = |&(server, copies)| format!("{} or more on {server}", HumanCount(copies));
         lines.push(format!(
-            "Kept     copies that the log cannot explain: {}. {first}`chunkcast discard` deletes them",
+            "Kept     copies that the log cannot explain: {}. `chunkcast salvage` copies them from a stopped \
+             server, and `chunkcast discard` deletes them",
             list(status.unexplained.iter().map(count))
         ));
     }
@@ -137,6 +150,8 @@ pub fn to_json(status: &CustodyStatus) -> serde_json::Value {
         "recovering": unfinished_recovery(status).is_some(),
         "unheard_servers": unheard.map(ToString::to_string).collect::<Vec<_>>(),
         "missing_disks": missing_disks(status),
+        "doubts": doubts(status),
+        "withheld": status.recovery.as_ref().map_or(0, |it| it.withheld),
         "log_went_back": status.history.went_back,
         "servers_ahead_of_log": status.history.ahead.iter().map(ToString::to_string).collect::<Vec<_>>(),
         "awaited_servers": status.history.awaited.iter().map(ToString::to_string).collect::<Vec<_>>(),
@@ -162,8 +177,6 @@ mod tests {
             missing_disks: vec![(ServerId(1), 1)],
             lost: Vec::new(),
             lost_disks: Vec::new(),
-            count_is_in_doubt: false,
-            outlived: Vec::new(),
             run_depth: 1,
             doubts: 0,
             withheld: 0,

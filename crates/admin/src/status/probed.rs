@@ -14,8 +14,6 @@ pub struct Probed {
     pub failed_disks: FailedDisks,
     pub scrubs: BTreeMap<ServerId, Advance>,
     pub releases: BTreeMap<ServerId, Release>,
-    /// Whether a large file lacks a chunk that the log does not know.
-    pub has_incomplete_file: bool,
     /// All findings, with their remedies.
     pub notes: Vec<String>,
 }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use chunkcast_admin::status::space::ClusterSpace;
-use chunkcast_admin::status::{Probed, bars_to_writes, progress, state, to_json};
+use chunkcast_admin::status::{Probed, bars_to_writes, custody, progress, state, to_json};
 use chunkcast_client::{Client, ClusterStatus, Error, ServerId};
 use chunkcast_console::block_on;
 use chunkcast_watch::{Response, Sheet};
@@ -225,6 +225,8 @@ impl View {
         sheet.gauges("cluster_servers", "Servers by state", "state", states);
         let bars = bars_to_writes(status).map(|(state, holds)| (state, holds.into()));
         sheet.gauges("cluster_refusing", "Whether this state refuses writes", "state", bars);
+        let doubts = custody::doubts(&status.custody);
+        sheet.gauge("cluster_doubts", "Runs and IDs that a recovery has left in doubt", doubts);
         let faults = self.probed.network_faults.len() as u64;
         sheet.gauge("cluster_network_faults", "Probes that fail: large packets, multicast", faults);
         let absent = status.absent_voters.len() as u64;

@@ -1,5 +1,8 @@
 //! A server with no seat announces a successor log that no admin has ordered.
 
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
 use super::*;
 
 const THIEF: ServerId = ServerId(5);
@@ -105,8 +108,8 @@ fn a_successor_that_no_admin_ordered_does_not_end_the_cluster_for_good() {
     }
 }
 
-/// Gives `recover` this answer.
-struct Liar(RecoveryReply);
+/// Tells `recover` that it has this map, the longest catalogue, which is empty, and the newest table.
+struct Liar(MapUpdate);
 
 impl Core for Liar {
     type Input = ();
@@ -116,8 +119,33 @@ impl Core for Liar {
 
     fn on_stream(&mut self, _: Time, stream: StreamId, event: StreamEvent, out: &mut Outbox<()>) {
         let StreamEvent::Message(Message::Request { number, request }) = event else { return };
+        let epoch = Founding { recoveries: 0, ..self.0.founding.unwrap() };
+        let position = Some(CataloguePosition { epoch, length: u64::MAX });
+        let catalogues = vec![DiskCatalogue { position, firm: u64::MAX, ..Default::default() }];
+        let voter = VoterState::Running;
         let reply = match request {
-            Request::Recovery(RecoveryRequest::Describe) => Reply::Recovery(self.0.clone()),
+            Request::Recovery(RecoveryRequest::Describe) => {
+                Reply::Recovery(RecoveryReply::Server {
+                    map: Box::new(self.0.clone()),
+                    disks: vec![Default::default()],
+                    catalogues,
+                    known_sites: vec![],
+                    voter,
+                })
+            }
+            Request::Recovery(RecoveryRequest::Promise { .. }) => {
+                let table =
+                    Some(VoterTable { log: epoch, applied: u64::MAX, voter_certificates: vec![] });
+                let promise = Promise { catalogues, table, space: None, voter };
+                Reply::Recovery(RecoveryReply::Promised(Box::new(promise)))
+            }
+            Request::Recovery(RecoveryRequest::ReadCatalogue { .. }) => {
+                Reply::Recovery(RecoveryReply::Catalogue(SavedPage {
+                    epoch,
+                    records: vec![],
+                    next: None,
+                }))
+            }
             _ => Reply::Refused(Refusal::Unavailable),
         };
         out.net.send(stream, Message::Reply { number, reply });
@@ -128,77 +156,66 @@ impl Core for Liar {
     }
 }
 
-/// Returns what `recover` complains of, while the thief describes a map that is distorted so.
-fn lie_to_recover(recoveries: u16, distort: fn(&mut MapUpdate)) -> (Cluster, String) {
+/// The thief describes a map that is distorted so, until `recover` has elected a successor.
+fn lie_to_recover(recoveries: u16, distort: fn(&mut MapUpdate)) {
     let (cluster, thief, forged) = announce(recoveries);
     drop(thief);
+    assert!(within(60, || outcome(cluster.run("seal run")).is_ok()));
     let at = cluster.file.location(THIEF).unwrap();
     let mut map = MapUpdate { version: u64::MAX, ..forged };
     map.members.iter_mut().for_each(|member| member.location.addr = at.addr);
     distort(&mut map);
     let key = cluster.file.credential(Role::Server(THIEF)).unwrap();
-    let lies = [
-        (
-            at.addr,
-            RecoveryReply::Server {
-                map: Box::new(map.clone()),
-                disks: vec![Default::default()],
-                former_drains: Default::default(),
-                known_sites: vec![],
-            },
-        ),
-        (at.voter_addr(), RecoveryReply::Voter { map, applied: u64::MAX }),
-    ];
-    let liars = lies.map(|(addr, lie)| {
-        let config = || EndpointConfig { listen: Some(addr), ..Default::default() };
-        let mut endpoint = None;
-        assert!(within(30, || {
-            endpoint = Endpoint::bind(&cluster.file, &key, config()).ok();
-            endpoint.is_some()
-        }));
-        let driver = Driver::new(endpoint.unwrap());
-        let handle = driver.handle();
-        thread::spawn(move || driver.run(Liar(lie), |()| {}).map(drop));
-        handle
-    });
-    let recovered = outcome(cluster.run("recover --force --yes"));
-    liars.iter().for_each(Handle::stop);
-    (cluster, recovered.unwrap_err())
-}
+    let config = || EndpointConfig { listen: Some(at.addr), ..Default::default() };
+    let mut endpoint = None;
+    assert!(within(30, || {
+        endpoint = Endpoint::bind(&cluster.file, &key, config()).ok();
+        endpoint.is_some()
+    }));
+    let driver = Driver::new(endpoint.unwrap());
+    let liar = driver.handle();
+    thread::spawn(move || driver.run(Liar(map), |()| {}).map(drop));
 
-fn finish_recovery((cluster, complaint): (Cluster, String)) {
-    // The new log is there, and waits only for the liar's copies.
-    assert!(complaint.contains("last copy: server:5."), "{complaint}");
-    assert!(within(30, || outcome(cluster.run("recover --yes --lost server:5")).is_ok()));
-    assert!(within(60, || cluster.put("run/new", b"frame").is_ok()));
+    let mut recover = command(cluster.room.path(), "recover --force --yes --lost server:5");
+    let mut recover = recover.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut notes = BufReader::new(recover.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let start =
+        notes.find(|it| it.contains("The new log starts")).expect("no successor was elected");
+    assert!(start.contains("from the table") && !start.contains("server:5"), "{start}");
+    liar.stop();
+    notes.for_each(drop);
+    recover.wait().unwrap();
+
+    assert!(within(60, || outcome(cluster.run("recover --yes --lost server:5")).is_ok()));
+    // With every server draining, nothing could be written.
+    assert!(within(60, || cluster.put("new/0", b"frame").is_ok()));
+    assert_eq!(cluster.run("put run/new input --timeout 60").status.code(), Some(10));
+    let status: serde_json::Value =
+        serde_json::from_slice(&cluster.run("status --json").stdout).unwrap();
+    assert!(status["custody"]["founding"].as_str().unwrap().contains(".1."), "{status}");
+    assert_eq!(status["servers"].as_array().unwrap().len(), 6, "{status}");
 }
 
 #[test]
 fn a_server_that_lies_to_recover_neither_uses_up_the_recoveries_nor_founds_the_log() {
-    for recoveries in [u16::MAX, 0] {
-        finish_recovery(lie_to_recover(recoveries, |_| {}));
-    }
+    [u16::MAX, 0].into_iter().for_each(|recoveries| lie_to_recover(recoveries, |_| {}));
 }
 
 #[test]
 fn a_server_that_lies_to_recover_does_not_use_up_the_names_of_groups() {
-    finish_recovery(lie_to_recover(0, |map| {
+    lie_to_recover(0, |map| {
         let group = |id| (GroupId(id), Group { members: vec![THIEF] });
         map.groups = (0..=u16::MAX).map(group).collect();
-    }));
+    });
 }
 
 #[test]
 fn a_server_that_lies_to_recover_adds_no_servers() {
-    let (cluster, complaint) = lie_to_recover(0, |map| {
+    lie_to_recover(0, |map| {
         map.members.iter_mut().for_each(|member| member.draining = true);
         let location = Location { server: ServerId(999), ..map.members[0].location };
         map.members.push(Member::unregistered(location));
     });
-    let is_awaited = complaint.contains("server:999");
-    assert!(!is_awaited, "the new log waits for a server that does not exist");
-    // With every server draining, nothing could be written.
-    finish_recovery((cluster, complaint));
 }
 
 #[test]
@@ -245,10 +262,9 @@ fn while_the_other_holders_are_off_a_successor_takes_a_last_copy_and_no_made_up_
     assert!(within(120, || is_true(&cluster, &forged)));
 }
 
-/// Only the thief's saved map names server 999, which is just what the last server to know of a
-/// real one would show.
+/// Only the thief's cluster file names server 999. The catalogue would list it if it had ever had a copy.
 #[test]
-fn a_server_that_one_report_alone_names_stays_out_of_the_map_and_keeps_the_log_shut() {
+fn a_server_that_one_report_alone_names_stays_out_of_the_map() {
     let mut cluster = Cluster::found(6);
     cluster.stop(THIEF.0.into());
     let path = |name: &str| cluster.room.path().join(name);
@@ -260,10 +276,8 @@ fn a_server_that_one_report_alone_names_stays_out_of_the_map_and_keeps_the_log_s
     cluster.start_one(THIEF.0);
     assert!(within(60, || cluster.health() == "healthy"));
 
-    let said = String::from_utf8(cluster.run("recover --yes --force").stderr).unwrap();
-    assert!(said.contains("server:5 knows of server:999"), "{said}");
+    outcome(cluster.run("recover --yes --force")).unwrap();
     let status = String::from_utf8(cluster.run("status --json").stdout).unwrap();
-    assert!(!status.contains("server:999") && cluster.health() == "recovering", "{status}");
-    assert!(within(60, || outcome(cluster.run("recover --yes --lost server:999")).is_ok()));
+    assert!(!status.contains("server:999"), "{status}");
     assert!(within(60, || cluster.put("run/new", b"frame").is_ok()));
 }

@@ -1,5 +1,6 @@
 use std::path::{Path, PathBuf};
 
+use bytes::Bytes;
 use chunkcast_wire::{
     ClusterId, Dismissal, Grant, KeyId, MAX_CONTROL_BYTES, MAX_SIGNATURE_BYTES, Restriction, Role,
     Run, ServerId, SignedRestriction,
@@ -97,12 +98,17 @@ impl Authority {
         self.file.cluster
     }
 
-    pub fn sign(&self, dismissal: Dismissal) -> Result<SignedRestriction, KeyError> {
+    /// Signs a statement in the authority's own name.
+    pub fn signer(&self) -> Result<impl Fn(&[u8]) -> Bytes + use<>, KeyError> {
         let malformed = |problem| KeyError::Malformed { path: self.folder.join(FILE), problem };
         let signer = Signer::new(&self.file.private_key, &[]).map_err(malformed)?;
+        Ok(move |statement: &[u8]| signer.signature(statement))
+    }
+
+    pub fn sign(&self, dismissal: Dismissal) -> Result<SignedRestriction, KeyError> {
         let restriction = Restriction::Dismissal(dismissal);
-        let signature = signer.signature(&restriction.statement(self.cluster()));
-        Ok(SignedRestriction { restriction, certificate: signer.certificate, signature })
+        let signature = self.signer()?(&restriction.statement(self.cluster()));
+        Ok(SignedRestriction { restriction, certificate: Bytes::new(), signature })
     }
 
     /// Writes the role's usual credential, and returns its [`path`](super::path).

@@ -206,8 +206,6 @@ impl StateMachine {
             missing_disks: missing_disks.copied().collect(),
             lost: lost.iter().copied().collect(),
             lost_disks: lost_disks.iter().copied().collect(),
-            count_is_in_doubt: self.map().count_is_in_doubt,
-            outlived: self.map().outlived.iter().copied().collect(),
             run_depth: self.doubts.run_depth(),
             doubts: self.doubts.count(),
             withheld: self.doubts.withheld_ids(),

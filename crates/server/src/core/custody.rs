@@ -54,11 +54,10 @@ impl ServerCore {
     /// Binds the disks to the log whose map the server has. The map only ever passes from no
     /// founding to one, or from a founding to its successor.
     pub(super) fn follow_founding(&mut self, now: Time) {
-        self.reporting.follow_drains(self.attachment.map());
         if let Some(founding) = self.attachment.map().founding
             && Some(founding) != self.custody.log_bindings.founding()
             // A new disk waits for a log that has a leader: any peer may have given it the map.
-            && (self.custody.log_bindings.founding().is_some() || self.attachment.route().is_some())
+            && (self.custody.log_bindings.founding().is_some() || self.attachment.route().is_some() || self.election.promised == Some(founding))
         {
             tracing::info!(%founding, "binding the disks to the log");
             self.custody.log_bindings.bind(founding);

@@ -85,10 +85,7 @@ impl ServerCore {
     pub(super) fn save_map_if_changed(&mut self) {
         let map = self.attachment.map();
         let saved_version = Some((map.founding, map.version));
-        if saved_version != self.map_saver.saved_version
-            && self.map_saver.saving_outlived.is_none()
-            // The old saved map is the only lasting record of servers that a successor lacks.
-            && self.strangers().next().is_none()
+        if saved_version != self.map_saver.saved_version && self.map_saver.saving_outlived.is_none()
         {
             (self.map_saver.saved_version, self.map_saver.retry_at) = (saved_version, None);
             self.map_saver.saving_outlived = Some(map.outlived.clone());

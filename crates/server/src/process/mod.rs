@@ -37,7 +37,9 @@ use chunkcast_store::{
     Failure, Job, Neighbours, OpenError, Recovered, Store, StoreConfig, VoterSpace, Workers,
 };
 use chunkcast_voter::Genesis;
-use chunkcast_wire::{Addr, ClusterId, ClusterMap, Role, SeatId, ServerId, Site, VoterState};
+use chunkcast_wire::{
+    Addr, ClusterId, ClusterMap, Founding, Role, SeatId, ServerId, Site, VoterState,
+};
 
 pub use self::file::ServerFile;
 use self::guard::{Guard, Port};
@@ -133,9 +135,11 @@ enum Event {
     /// The core repeats it, so while the flag says that one is waiting, no other is sent.
     TakeSeat(SeatId, ClusterMap, Arc<AtomicBool>),
     LeaveSeatBelow(SeatId),
+    StopVoterBelow(SeatId),
     FoundSuccessor {
         map: ClusterMap,
         from_table: bool,
+        run_depth: u8,
     },
     VoterFailed(SeatId, String),
     Stop,
@@ -254,7 +258,8 @@ fn start(
     let restrictions = SharedRestrictions::open(opened, credential.verifier())?;
     let sites = stores.iter().map(|it| it.as_ref()?.1).collect();
     let stores = Vec::from_iter(stores.into_iter().map(|it| Some(it?.0)));
-    let is_new = stores.iter().flatten().all(|(_, disk)| founding_of(disk).is_none());
+    let bound_to = stores.iter().flatten().filter_map(|(_, disk)| founding_of(disk)).max();
+    let is_new = bound_to.is_none();
     let (stores, recovered) = stores.into_iter().map(Option::unzip).unzip();
     let (listen, rack) = (Some(location.addr), Some(location.rack));
     let config = EndpointConfig { listen, datagrams: true, place: None, rack };
@@ -278,6 +283,7 @@ fn start(
         note: NotePlace::new(file.note_folder(), cluster.id, file.id),
         vmclock: file.vmclock.clone().unwrap_or(generation::USUAL_DEVICE.into()),
         seat: None,
+        lowest_seat: bound_to.map_or(SeatId(0), Founding::lowest_seat),
         is_unread: false,
         unfounded: None,
         voter: None,
@@ -494,9 +500,10 @@ fn serve(
             ServerEffect::TakeSeat { seat, map } => {
                 tell(Event::TakeSeat(seat, map, is_waiting.clone()))
             }
-            ServerEffect::FoundSuccessor { map, from_table } => {
-                tell(Event::FoundSuccessor { map, from_table })
+            ServerEffect::FoundSuccessor { map, from_table, run_depth } => {
+                tell(Event::FoundSuccessor { map, from_table, run_depth })
             }
+            ServerEffect::StopVoterBelow(seat) => tell(Event::StopVoterBelow(seat)),
             ServerEffect::LeaveSeatBelow(seat) => tell(Event::LeaveSeatBelow(seat)),
             ServerEffect::NotMounted { disk, earlier } => {
                 let Some(folder) = folders.get(usize::from(disk)).cloned() else { return };
@@ -543,10 +550,11 @@ fn keep_seat(host: &mut SeatHost, inbox: &mpsc::Receiver<Event>) {
         };
         match event {
             Some(Event::Stop) => return,
-            Some(Event::FoundSuccessor { map, from_table }) => {
-                let founded = host.succeed(&map, from_table);
+            Some(Event::FoundSuccessor { map, from_table, run_depth }) => {
+                let founded = host.succeed(map, from_table, run_depth);
                 host.report(founded);
             }
+            Some(Event::StopVoterBelow(seat)) => host.stop_below(seat),
             Some(Event::TakeSeat(seat, map, is_waiting)) => {
                 let taken = host.take(seat, &map);
                 is_waiting.store(false, Relaxed);

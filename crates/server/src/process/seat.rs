@@ -1,7 +1,7 @@
 //! Running a voter inside the server's process, for as long as the server has a seat.
 
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, OnceLock, PoisonError, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, io};
@@ -14,7 +14,7 @@ use chunkcast_voter::{
     YIELDING_WORKERS, has_damaged_table, holds_up_commits, is_damage,
 };
 use chunkcast_wire::timeouts::HAND_OVER_AT_STOP;
-use chunkcast_wire::{ClusterMap, Location, SeatId, VoterState};
+use chunkcast_wire::{ClusterMap, Location, SeatId, VoterState, VoterTable};
 
 use super::generation::{Generation, Watched};
 use super::guard::{Guard, Port};
@@ -45,26 +45,39 @@ pub struct SeatHost {
     pub note: NotePlace,
     pub vmclock: PathBuf,
     pub seat: Option<SeatId>,
+    /// The server has promised to obey no log that has lower seats, so it runs no such voter.
+    pub lowest_seat: SeatId,
     /// A shortage has kept the folder from being read, so it may hold any seat.
     pub is_unread: bool,
-    /// The first map of a successor that could not be founded yet, as on a full disk.
-    pub unfounded: Option<ClusterMap>,
+    /// The first map and the run depth of a successor that could not be founded yet, as on a full disk.
+    pub unfounded: Option<(ClusterMap, u8)>,
     pub voter: Option<Voter>,
     pub state: SharedVoterState,
     pub restrictions: SharedRestrictions,
 }
 
-/// How the voter is, for the server's vitals.
+/// How the voter is, for the server's core.
 #[derive(Clone, Default)]
-pub struct SharedVoterState(Arc<Mutex<VoterState>>);
+pub struct SharedVoterState(Arc<Mutex<VoterNews>>);
+
+#[derive(Default)]
+pub struct VoterNews {
+    state: VoterState,
+    /// The answer to a [`SeatHost::stop_below`], until the core takes it.
+    pub stopped: Option<(SeatId, Option<VoterTable>)>,
+}
 
 impl SharedVoterState {
+    pub fn lock(&self) -> MutexGuard<'_, VoterNews> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     pub fn get(&self) -> VoterState {
-        *self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.lock().state
     }
 
     pub fn set(&self, state: VoterState) {
-        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = state;
+        self.lock().state = state;
     }
 }
 
@@ -91,13 +104,8 @@ fn is_damaged(error: &ServerError) -> bool {
 impl SeatHost {
     /// Starts the voter, if the folder holds a seat and it is not running.
     pub fn resume(&mut self) -> Result<(), ServerError> {
-        if let Some(map) = &self.unfounded {
-            chunkcast_voter::succeed(
-                &*self.open()?,
-                self.cluster.id,
-                map,
-                chunkcast_wire::DEFAULT_RUN_DEPTH,
-            )?;
+        if let Some((map, run_depth)) = &self.unfounded {
+            chunkcast_voter::succeed(&*self.open()?, self.cluster.id, map, *run_depth)?;
             self.unfounded = None;
         }
         let resumed = self.start_if_seated();
@@ -113,7 +121,7 @@ impl SeatHost {
         }
         let disk = self.open()?;
         self.seat = chunkcast_voter::seat_on(&*disk)?.or(self.seat);
-        if let Some(seat) = self.seat {
+        if let Some(seat) = self.seat.filter(|&it| it >= self.lowest_seat) {
             self.voter = Some(self.start(disk, seat)?);
             self.trust_disk = false;
         }
@@ -146,13 +154,14 @@ _ => VoterState::Failed,
 
     /// Whether there is a seat whose voter has failed or could not start.
     pub fn is_stalled(&self) -> bool {
-        (self.seat.is_some() || self.is_unread || self.unfounded.is_some()) && self.voter.is_none()
+        (self.seat >= Some(self.lowest_seat) || self.is_unread || self.unfounded.is_some())
+            && self.voter.is_none()
     }
 
     /// Whether the folder holds a lower seat, or one that is too damaged to tell.
     pub fn may_hold_seat_below(&self, seat: SeatId) -> bool {
         let held =
-            self.seat.or(self.unfounded.as_ref().and_then(|map| Some(map.seats.first()?.id)));
+            self.seat.or(self.unfounded.as_ref().and_then(|it| Some(it.0.seats.first()?.id)));
         held.map_or(self.state.get() == VoterState::Damaged, |own| own < seat)
     }
 
@@ -169,8 +178,28 @@ _ => VoterState::Failed,
         self.resume()
     }
 
+    /// Keeps the folder, since a successor may start from its table.
+    pub fn stop_below(&mut self, seat: SeatId) {
+        self.lowest_seat = self.lowest_seat.max(seat);
+        let mut table = None;
+        if self.may_hold_seat_below(seat) || self.is_unread {
+            self.halt();
+            self.unfounded = None;
+            let read = self.open().and_then(|disk| {
+                chunkcast_voter::table_on(&*disk).map_err(|error| OpenError::from(error).into())
+            });
+            self.report(read.map(|found| table = found));
+        }
+        self.state.lock().stopped = Some((seat, table));
+    }
+
     /// Becomes the first voter of a successor log.
-    pub fn succeed(&mut self, map: &ClusterMap, from_table: bool) -> Result<(), ServerError> {
+    pub fn succeed(
+        &mut self,
+        map: ClusterMap,
+        from_table: bool,
+        run_depth: u8,
+    ) -> Result<(), ServerError> {
         tracing::warn!(from_table, "founding a successor log, on an admin's order");
         if from_table {
             self.halt();
@@ -178,7 +207,7 @@ _ => VoterState::Failed,
         } else {
             self.leave()?;
         }
-        self.unfounded = Some(map.clone());
+        self.unfounded = Some((map, run_depth));
         self.resume()
     }
 

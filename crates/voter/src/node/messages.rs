@@ -237,11 +237,11 @@ impl VoterCore {
                     self.share_spaces(now, net);
                 }
             }
-            (Message::Reported { session, complete, strangers, sites }, Role::Server(server)) => {
-                self.on_reported((server, session), complete, strangers, &sites, net)
+            (Message::Reported { session, complete, sites }, Role::Server(server)) => {
+                self.on_reported((server, session), complete, &sites, net)
             }
-            (Message::LacksRuns { session, runs, strangers, sites }, Role::Server(server)) => {
-                if self.takes_word_of((server, session), strangers, &sites) {
+            (Message::LacksRuns { session, runs, sites }, Role::Server(server)) => {
+                if self.takes_word_of((server, session), &sites) {
                     self.on_lacks_runs((server, session), runs);
                 }
             }

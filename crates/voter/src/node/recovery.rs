@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use chunkcast_placement::Command;
 use chunkcast_wire::{
-    Chunk, ChunkId, Location, Message, NetOut, Receipt, RecoveryReply, RecoveryRequest,
-    RecoveryStep, Refusal, Reply, Request, Run, ServerId, ServerSites, Session, Time,
+    Chunk, ChunkId, GivingUp, Message, NetOut, Receipt, RecoveryRequest, RecoveryStep, Refusal,
+    Reply, Request, Run, ServerId, ServerSites, Session, Time,
 };
 
 use super::VoterCore;
@@ -33,15 +33,8 @@ impl VoterCore {
         request: RecoveryRequest,
         net: &mut NetOut,
     ) {
-        let state_machine = &self.applier.state_machine;
+        let log = self.applier.state_machine.founding();
         let request = match request {
-            RecoveryRequest::Describe if self.has_state => {
-                let reply = RecoveryReply::Voter {
-                    map: state_machine.map().whole(),
-                    applied: state_machine.index(),
-                };
-                return asker.reply(Reply::Recovery(reply), net);
-            }
             RecoveryRequest::ExcuseVoters(silent) => {
                 self.replica.excuse(&silent);
                 return asker.reply(Reply::Done, net);
@@ -50,15 +43,28 @@ impl VoterCore {
                 if self
                     .voter_certificates
                     .trust()
-                    .is_signed_by_an_admin(state_machine.founding(), std::slice::from_ref(&it)) =>
+                    .is_signed_by_an_admin(log, std::slice::from_ref(&it)) =>
             {
                 RecoveryRequest::Certify(it)
             }
-            step @ RecoveryRequest::Step(_) => {
+            RecoveryRequest::Step(RecoveryStep::Shrink { .. })
+            | RecoveryRequest::StepOf(_, RecoveryStep::Shrink { .. }) => {
+                return asker.reply(Reply::Refused(Refusal::Denied), net);
+            }
+            RecoveryRequest::GiveUp { given_up, signature }
+                if log.is_some_and(|it| {
+                    given_up.is_signed(it, &signature, &self.config.verifier)
+                }) =>
+            {
+                let GivingUp { servers, disks } = given_up;
+                RecoveryRequest::Step(RecoveryStep::Shrink { servers, disks })
+            }
+            RecoveryRequest::StepOf(of, step) if Some(of) == log => {
                 // They must be in the log before any copy is adopted.
                 self.propose_missing_quotas();
-                step
+                RecoveryRequest::Step(step)
             }
+            step @ RecoveryRequest::Step(_) => step,
             _ => return asker.reply(Reply::Refused(Refusal::Unavailable), net),
         };
         self.queries.await_majority(asker, Request::Recovery(request));
@@ -68,12 +74,11 @@ impl VoterCore {
         &mut self,
         (server, session): (ServerId, Session),
         complete: bool,
-        strangers: Vec<Location>,
         sites: &[ServerSites],
         net: &mut NetOut,
     ) {
         let state_machine = &self.applier.state_machine;
-        if !self.takes_word_of((server, session), strangers, sites) {
+        if !self.takes_word_of((server, session), sites) {
             return;
         }
         if state_machine.lacks_report(server, complete) {
@@ -87,20 +92,15 @@ impl VoterCore {
     pub(super) fn takes_word_of(
         &self,
         (server, session): (ServerId, Session),
-        strangers: Vec<Location>,
         sites: &[ServerSites],
     ) -> bool {
         let state_machine = &self.applier.state_machine;
-        // They may have a chunk's last copy, or be made up. So the report waits until they register
-        // or an admin introduces them.
-        let knows_of_strangers = state_machine.owes_report(server)
-            && !state_machine.has_taken_step(&RecoveryStep::Introduce(strangers));
-        // So may a disk that is not mounted. Only this report waits, so a liar holds up no other.
+        // A disk that is not mounted may have a chunk's last copy. Only this report waits, so a liar holds up no other.
         // Not even a part of it is taken, since that would let unmarked copies be adopted.
         let recalls_a_mount = sites.iter().any(|it| {
             state_machine.has_admitted_without(it) || state_machine.may_admit_without(it)
         });
-        state_machine.session(server).0 == session && !knows_of_strangers && !recalls_a_mount
+        state_machine.session(server).0 == session && !recalls_a_mount
     }
 
     /// Puts the questions that have arisen after this index of the log.

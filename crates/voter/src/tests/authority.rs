@@ -61,7 +61,7 @@ fn no_clients_key_can_claim_or_vote() {
     let forbidden = [
         Message::Claims(Claims { server, session: 1, disk: 0, mark: Mark::default(), claims }),
         Message::Register(Registration { location: location(5), nonce: 1, replaces: 1, disks }),
-        Message::Reported { session: 1, complete: true, strangers: Vec::new(), sites: Vec::new() },
+        Message::Reported { session: 1, complete: true, sites: Vec::new() },
         Message::Proof(chunk(0), receipt),
         PROBE.message(),
     ];

@@ -32,8 +32,7 @@ fn recovering(servers: u16, with_room: u16) -> Cluster {
     cluster.until("all register", |c| (0..servers).all(|it| c.connections[&it].session.is_some()));
     for server in 0..servers {
         let session = cluster.connections[&server].session.unwrap();
-        let reported =
-            Message::Reported { session, complete: true, strangers: Vec::new(), sites: Vec::new() };
+        let reported = Message::Reported { session, complete: true, sites: Vec::new() };
         cluster.connection(server).say_aside(location(0).voter_addr(), reported);
     }
     run_and_tell_spaces(&mut cluster, 40);

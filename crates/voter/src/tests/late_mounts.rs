@@ -47,7 +47,7 @@ fn report(cluster: &mut Cluster, server: u16) {
     let sites = Vec::from_iter((server == WITNESS).then_some(recalled));
     let session = cluster.connections[&server].session.unwrap();
     let complete = cluster.connections[&server].open_claims.is_empty();
-    let reported = Message::Reported { session, complete, strangers: Vec::new(), sites };
+    let reported = Message::Reported { session, complete, sites };
     cluster.connection(server).say_aside(location(0).voter_addr(), reported);
     cluster.run(SECOND);
 }

@@ -34,10 +34,7 @@ fn successor() -> (Cluster, Message) {
     cluster.connection(WITNESS).claim(chunk(0), ClaimKind::Inherited { marked, damaged: false });
     cluster.run(SECOND);
     let session = cluster.connections[&WITNESS].session.unwrap();
-    say(
-        &mut cluster,
-        Message::Reported { session, complete: true, strangers: Vec::new(), sites: Vec::new() },
-    );
+    say(&mut cluster, Message::Reported { session, complete: true, sites: Vec::new() });
     cluster.run(3 * SECOND);
     assert_eq!(locate(&mut cluster), Reply::Refused(Refusal::Unavailable));
 

@@ -688,7 +688,7 @@ fn a_run_opens_once_every_server_has_reported_or_lacks_it_or_is_lost() {
         log.state_machine.has_overtaken(&log.records, &Retirable::from_name(name).unwrap()).unwrap()
     });
     assert_eq!(overtaken, [true, true, false]);
-    assert_eq!(log.status().outlived, servers([SERVERS - 1]));
+    assert_eq!(Vec::from_iter(log.state_machine.map().outlived.clone()), servers([SERVERS - 1]));
 }
 
 #[test]

@@ -4,15 +4,14 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
-use anyhow::{Context, Result};
-use chunkcast_client::{Error, ServerId};
-use chunkcast_wire::{DescribedDisk, DiskNumber, MAX_DISKS, ServerSites};
+use chunkcast_wire::{DescribedDisk, DiskNumber, MAX_DISKS, ServerId, ServerSites};
 
 use super::census::Census;
-use crate::exit::bad_input;
+use super::election::Ballot;
+use super::{Failure, Means};
 
 /// A server with all its disks, or one disk.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Loss {
     pub server: ServerId,
     pub disk: Option<DiskNumber>,
@@ -26,43 +25,56 @@ pub struct Losses {
 }
 
 impl Losses {
-    /// Refuses what is plainly not lost. A server that answers stands for its empty disks. Those of
-    /// `declared` are empty no longer, and pass so that the command can be repeated.
+    /// Refuses what is plainly not lost. A server that answers stands for its replaced disks. Those of
+    /// `declared` pass, so that the command can be repeated.
     pub fn check(
         named: &[Loss],
         census: &Census,
+        ballot: Option<&Ballot>,
         declared: &[(ServerId, DiskNumber)],
-    ) -> Result<Losses> {
+        means: &Means,
+    ) -> Result<Losses, Failure> {
         let mut losses = Losses::default();
         for loss @ &Loss { server, disk } in named {
-            if !census.map.members.contains_key(&server) {
-                return Err(Error::UnknownServer).context(server);
+            let listing = ballot.and_then(|it| it.roster.get(server));
+            if listing.is_none() && !census.names(server) && !means.keyed.contains(&server) {
+                return Err(Failure::UnknownServer(server));
             }
-            let was_emptied =
-                |it: &DescribedDisk| it.is_empty || declared.contains(&(server, it.number));
+            let listed = listing.into_iter().flat_map(|it| it.disks.iter().chain(&it.missing));
+            let gone = listed.filter(|disk| ballot.is_some_and(|it| !it.has(server, disk)));
+            let gone = Vec::from_iter(gone.map(|it| it.number));
+            let is_replaced = |it: &DescribedDisk| {
+                it.is_empty || gone.contains(&it.number) || declared.contains(&(server, it.number))
+            };
             let is_disputed = |disk| {
                 census.servers.keys().any(|&it| census.disputed_disks(it, server).contains(&disk))
             };
             match (census.servers.get(&server).map(|it| &it.disks), disk) {
                 (None, None) => losses.servers.push(server),
-                (Some(disks), None) if disks.iter().all(was_emptied) => {
-                    losses.disks.extend(all_disks(server, disks, &census.sites));
+                (Some(disks), None) if disks.iter().all(is_replaced) => {
+                    let mut all = all_disks(server, disks, &census.sites);
+                    all.extend(gone.iter().map(|&number| (server, number)));
+                    losses.disks.extend(all);
                 }
                 (Some(_), None) => {
-                    return Err(bad_input(format_args!(
+                    return Err(Failure::BadInput(format!(
                         "{loss} answers, so it is not lost; name one failed disk like {loss}/disk:1"
                     )));
                 }
                 (Some(disks), Some(disk))
-                    if disks.iter().any(|it| it.number == disk && !was_emptied(it))
+                    if disks.iter().any(|it| it.number == disk && !is_replaced(it))
                         && !is_disputed(disk) =>
                 {
-                    return Err(bad_input(format_args!("{loss} works, so it is not lost")));
+                    return Err(Failure::BadInput(format!("{loss} works, so it is not lost")));
                 }
                 (_, Some(disk)) => losses.disks.push((server, disk)),
             }
         }
         Ok(losses)
+    }
+
+    pub fn covers(&self, Loss { server, disk }: Loss) -> bool {
+        self.servers.contains(&server) || disk.is_some_and(|it| self.disks.contains(&(server, it)))
     }
 
     /// The servers that have lost any disk.

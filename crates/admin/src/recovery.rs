@@ -1,0 +1,302 @@
+//! `recover`: an election among the servers, which founds a successor log.
+//!
+//! 1. A [census] changes nothing, and shows whether the log lives and whether an election can be won.
+//! 2. The servers [promise](election) a new epoch, and from then on obey no earlier log.
+//! 3. The [successor] inherits the best [catalogue] among the promises.
+//! 4. The command [waits](reports) while the servers report their copies.
+//!
+//! It keeps no state. After any interruption it is run again: it then carries on with a successor that
+//! has inherited its catalogue, and replaces any other. `docs/operate/disasters.md` is the operator's page.
+
+mod asking;
+mod catalogue;
+mod census;
+mod election;
+mod log;
+mod loss;
+mod mounts;
+mod reports;
+mod successor;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use bytes::Bytes;
+use chunkcast_wire::{
+    ClusterMap, ClusterStatus, DEFAULT_RUN_DEPTH, DiskNumber, Quota, RecoveryRequest,
+    RecoveryStage, RecoveryStep, Reply, Request, Retirable, Run, ServerId, Time, Trust,
+    VoterCertificateSigner,
+};
+
+use self::asking::Asking;
+pub use self::asking::{Effect, Silence};
+use self::census::Census;
+use self::election::Ballot;
+use self::log::Log;
+pub use self::loss::Loss;
+use self::loss::Losses;
+use crate::Deciding;
+use crate::words::{list, some_of};
+
+/// What the operator has asked for.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub lost: Vec<Loss>,
+    /// Replace the log although it has a leader.
+    pub force: bool,
+    /// The prefixes under which what is missing is given up, and no new ID is taken.
+    pub adopt: Vec<String>,
+    /// The same, for prefixes that stay writable.
+    pub reopen: Vec<String>,
+    /// How many folders of an ID name its run.
+    pub run_depth: u8,
+    /// How long each server has to answer a request.
+    pub timeout: Duration,
+}
+
+impl Default for Plan {
+    fn default() -> Plan {
+        let (lost, adopt, reopen) = Default::default();
+        Plan {
+            lost,
+            force: false,
+            adopt,
+            reopen,
+            run_depth: DEFAULT_RUN_DEPTH,
+            timeout: Duration::from_secs(10),
+        }
+    }
+}
+
+/// Signs a statement with the key of the cluster's authority.
+pub type AuthorityKey = Rc<dyn Fn(&[u8]) -> Bytes>;
+
+/// What the operator's machine has.
+pub struct Means {
+    /// The map of the cluster file.
+    pub seed: ClusterMap,
+    pub trust: Trust,
+    /// An admin's key.
+    pub signer: Rc<dyn VoterCertificateSigner>,
+    pub authority: Option<AuthorityKey>,
+    /// The servers that keys were issued for. They may be named as lost, although nobody knows them.
+    pub keyed: BTreeSet<ServerId>,
+    pub random: u64,
+}
+
+/// A log leads, and the running servers have reported to it. Its status says what it still waits for.
+#[derive(Debug)]
+pub struct Recovered {
+    pub status: ClusterStatus,
+    /// The orders that were left out, because one server alone had them and their signatures are void.
+    pub unverified: Vec<Retirable>,
+    /// The servers' quotas whose signatures new keys have voided.
+    pub void_quotas: BTreeMap<Run, Quota>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    #[error("{0}")]
+    Denied(String),
+    #[error("{0}")]
+    BadInput(String),
+    #[error("{0} is in no map and no cluster file")]
+    UnknownServer(ServerId),
+    /// These must be started, mounted or named as lost.
+    #[error("{why}")]
+    Absent { servers: Vec<ServerId>, disks: Vec<(ServerId, DiskNumber)>, why: String },
+    #[error("{0}")]
+    Unavailable(String),
+    #[error("the new log has no leader; run this again")]
+    NoLeader,
+    #[error(
+        "{0} did not start the new log; its own log says why. Mend or stop it, and repeat this"
+    )]
+    FounderFailed(ServerId),
+}
+
+#[derive(Debug)]
+pub enum Progress {
+    /// Poll again then, or after any answer.
+    WakeAt(Time),
+    Done(Result<Box<Recovered>, Failure>),
+}
+
+/// One run of the command, as a core with no I/O and no clock.
+///
+/// Call [`poll`](Self::poll), carry out the effects, and give each one's answer to
+/// [`on_answer`](Self::on_answer). The steps are an `async` function only so that they read in order.
+pub struct Recovery {
+    asking: Asking,
+    steps: Pin<Box<dyn Future<Output = Result<Recovered, Failure>>>>,
+}
+
+impl Recovery {
+    pub fn new(plan: Plan, means: Means) -> Recovery {
+        let asking = Asking::new(plan.timeout);
+        let command = Command { asking: asking.clone(), plan, means };
+        Recovery { asking, steps: Box::pin(async move { command.run().await }) }
+    }
+
+    pub fn on_answer(&mut self, token: u64, answer: Result<Reply, Silence>) {
+        self.asking.on_answer(token, answer);
+    }
+
+    /// Do not call it again after [`Progress::Done`].
+    pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Progress {
+        self.asking.begin_turn(now);
+        let outcome = self.steps.as_mut().poll(&mut Context::from_waker(Waker::noop()));
+        let wake_at = self.asking.end_turn(effects);
+        match outcome {
+            Poll::Ready(outcome) => Progress::Done(outcome.map(Box::new)),
+            Poll::Pending => Progress::WakeAt(wake_at),
+        }
+    }
+}
+
+struct Command {
+    asking: Asking,
+    plan: Plan,
+    means: Means,
+}
+
+impl Command {
+    async fn run(&self) -> Result<Recovered, Failure> {
+        let mut census = Census::take(&self.asking, &self.means).await?;
+        let found = Log::find(&self.asking, &census, !self.plan.force).await?;
+        let recovery = found.as_ref().and_then(|(_, status)| status.custody.recovery.clone());
+        let declared = recovery.map_or(Vec::new(), |it| it.lost_disks);
+        let live = found.filter(|(_, it)| !self.plan.force && !census.is_usurped && is_live(it));
+        let (mut log, lost, unverified) = match live {
+            Some((mut log, status)) => {
+                let lost = self.carry_on(&census, &mut log, &status, &declared).await?;
+                (log, lost, Vec::new())
+            }
+            None => self.replace_log(&mut census, &declared).await?,
+        };
+        log.take_in_steps(&lost.disks, RecoveryStep::DeclareDisksLost).await?;
+        log.take_in_steps(&lost.servers, RecoveryStep::DeclareLost).await?;
+        let mut status = reports::await_all(&self.asking, &mut log, &mut census, &lost).await?;
+        if status.custody.recovery.as_ref().is_some_and(|it| it.stage == RecoveryStage::Complete) {
+            status = self.decide(&mut log, status).await?;
+        }
+        Ok(Recovered { status, unverified, void_quotas: census.void_quotas })
+    }
+
+    /// A log that lives needs no election. It may need a smaller electorate, or the admin's signature.
+    async fn carry_on(
+        &self,
+        census: &Census,
+        log: &mut Log,
+        status: &ClusterStatus,
+        declared: &[(ServerId, DiskNumber)],
+    ) -> Result<Losses, Failure> {
+        if status.custody.recovery.is_none() && self.plan.lost.is_empty() {
+            return Err(match status.custody.history.awaited.is_empty() {
+                false => Failure::Unavailable(reports::roll_call(status)),
+                true => Failure::BadInput(
+                    "the log has a leader, so there is nothing to recover; see `chunkcast status`"
+                        .into(),
+                ),
+            });
+        }
+        self.asking.note("The log has a leader; carrying on with it");
+        // A server that returns late needs this to leave its old log.
+        if let Some(leader) = status.leader.filter(|_| census.lacks_a_signature()) {
+            let signed = self.means.signer.voter_certificate(log.founding, leader);
+            log.ask(Request::Recovery(RecoveryRequest::Certify(signed))).await?;
+        }
+        if self.plan.lost.is_empty() {
+            return Ok(Losses::default());
+        }
+        let ballot = Ballot::count(&self.asking, census, census.disks()).await?;
+        let lost = Losses::check(&self.plan.lost, census, ballot.as_ref(), declared, &self.means)?;
+        if let Some(ballot) = ballot.filter(|it| !it.sustains_a_live_log()) {
+            self.check_giving_up(census, &ballot, &lost).await?;
+            self.asking.confirm(ballot.warning()).await;
+            log.ask(self.giving_up(&ballot, log.founding)).await?;
+        }
+        Ok(lost)
+    }
+
+    async fn replace_log(
+        &self,
+        census: &mut Census,
+        declared: &[(ServerId, DiskNumber)],
+    ) -> Result<(Log, Losses, Vec<Retirable>), Failure> {
+        let ballot = Ballot::of_an_election(&self.asking, census, census.disks()).await?;
+        let lost = Losses::check(&self.plan.lost, census, Some(&ballot), declared, &self.means)?;
+        let (answering, all) = (census.servers.len(), ballot.members(census).len());
+        self.asking.note(format_args!("{answering} of {all} servers answer."));
+        let bare = Vec::from_iter(census.servers.keys().filter(|it| census.lacks_a_mount(**it)));
+        if !bare.is_empty() {
+            let bare = list(bare);
+            self.asking
+                .note(format_args!("A disk seems not to be mounted on {bare}; see their logs."));
+        }
+        self.check_election(census, &ballot, &lost).await?;
+        let warning = if ballot.is_majority() { String::new() } else { ballot.warning() + "\n" };
+        self.asking.confirm(format!("{warning}This shuts the old voters out for good.")).await;
+
+        let mut failed = BTreeSet::new();
+        loop {
+            let elected = self.elect(census, &ballot, &lost, failed.len()).await?;
+            let (founder, from_table) = elected.choose_founder(census, &failed);
+            match self.found(census, elected, founder, from_table).await {
+                // One with a table may have the last record of some chunks, so the operator decides.
+                Err(Failure::FounderFailed(_)) if !from_table && failed.insert(founder) => {
+                    self.asking
+                        .note(format_args!("{founder} did not start the new log; trying another"));
+                    *census = Census::take(&self.asking, &self.means).await?;
+                }
+                founded => return founded.map(|(log, unverified)| (log, lost, unverified)),
+            }
+        }
+    }
+
+    /// Returns the status after the operator's decisions.
+    async fn decide(&self, log: &mut Log, status: ClusterStatus) -> Result<ClusterStatus, Failure> {
+        let Plan { adopt, reopen, .. } = &self.plan;
+        if adopt.is_empty() && reopen.is_empty() {
+            return Ok(status);
+        }
+        let closing = adopt.iter().map(|prefix| (prefix, true));
+        for (prefix, closes) in closing.chain(reopen.iter().map(|prefix| (prefix, false))) {
+            let mut deciding = Deciding::new(prefix.clone(), closes);
+            let mut advanced_at = self.asking.now();
+            while let Some(request) = deciding.request(&*self.means.signer) {
+                let is_status = request == Request::Status;
+                match deciding.on_reply(log.ask(request).await?) {
+                    Ok(()) if is_status => {}
+                    Ok(()) => advanced_at = self.asking.now(),
+                    Err(_) if self.asking.now() - advanced_at < self.plan.timeout => {
+                        self.asking.pause().await
+                    }
+                    Err(_) => {
+                        return Err(Failure::Unavailable(format!(
+                            "nothing is given up under {prefix:?} while servers are reporting; see \
+                             `chunkcast status`, and repeat this"
+                        )));
+                    }
+                }
+            }
+            let what = if closes { "Closed to new IDs" } else { "Reopened" };
+            self.asking.note(match some_of(deciding.decided()) {
+                Some(scopes) => format!("{what}: {scopes}."),
+                None => format!("Nothing under {prefix:?} was doubtful."),
+            });
+        }
+        log.status().await
+    }
+}
+
+/// A successor that has yet to inherit its catalogue is replaced, since nothing says which one it was.
+fn is_live(status: &ClusterStatus) -> bool {
+    let stage = status.custody.recovery.as_ref().map(|it| it.stage);
+    status.leader.is_some()
+        && !status.custody.history.needs_recovery()
+        && stage != Some(RecoveryStage::InheritingRetirements)
+}

@@ -1,0 +1,63 @@
+//! Founding the successor of an election that is won, and giving it its inheritance.
+
+use chunkcast_wire::{
+    ClusterMap, MAX_PAGE_SITES, RecoveryRequest, RecoveryStep, Reply, Retirable, ServerId,
+};
+
+use super::asking::each;
+use super::census::Census;
+use super::election::Elected;
+use super::log::Log;
+use super::{Command, Failure};
+
+impl Command {
+    /// Returns once the successor has its own first entry, with the orders that were left out.
+    pub(super) async fn found(
+        &self,
+        census: &Census,
+        Elected { epoch, ballot, promises }: Elected,
+        founder: ServerId,
+        from_table: bool,
+    ) -> Result<(Log, Vec<Retirable>), Failure> {
+        self.asking.note(match from_table {
+            true => {
+                format!("The new log starts from the table of the surviving voter on {founder}.")
+            }
+            false => format!("The new log starts empty on {founder}, since no voter survives."),
+        });
+        let map = ClusterMap { members: ballot.members(census), ..census.seed.clone() };
+        let mut map = map.for_successor(epoch, founder);
+        map.voter_certificates.push(self.means.signer.voter_certificate(epoch, founder));
+        let succeed = |from_table| RecoveryRequest::Succeed {
+            map: map.whole(),
+            from_table,
+            run_depth: self.plan.run_depth,
+        };
+        // The founder goes first. If it fails, the other surviving voters still have their tables.
+        let at = census.servers[&founder].location;
+        if self.asking.insist(at, &succeed(from_table)).await != Ok(Reply::Done) {
+            return Err(Failure::FounderFailed(founder));
+        }
+        let mut log = Log::await_founder(&self.asking, epoch, at).await?;
+
+        let giving_up = (!ballot.is_majority()).then(|| self.giving_up(&ballot, epoch));
+        let (catalogue, unverified) = ballot.best.vouched_for(&census.trust);
+        for page in catalogue.into_pages() {
+            log.take(RecoveryStep::Inherit(page)).await?;
+        }
+        if let Some(request) = giving_up {
+            log.ask(request).await?;
+        }
+        for page in census.sites.chunks(MAX_PAGE_SITES) {
+            log.take(RecoveryStep::RecallSites(page.into())).await?;
+        }
+        let follow = succeed(false);
+        let switches = promises.keys().map(async |&server| {
+            let answer = self.asking.insist(census.servers[&server].location, &follow).await;
+            (answer == Ok(Reply::Done)).then_some(server)
+        });
+        let heard = each(switches).await.into_iter().flatten().collect();
+        log.take(RecoveryStep::Adopt { heard }).await?;
+        Ok((log, unverified))
+    }
+}
