@@ -1,13 +1,11 @@
 //! A worker of a group of followers.
 
-use std::ffi::CString;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use chunkcast_client::Run;
 use chunkcast_groups::{Acks, Delivery, Item, Options};
-use pyo3::exceptions::PyRuntimeWarning;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyList};
 use tokio::sync::Mutex;
@@ -73,9 +71,6 @@ impl Worker {
         let worker =
             link.wait(py, chunkcast_groups::Worker::join(&client, &run, group, options))?;
         let worker = worker.map_err(of_series)?;
-        if let Some(warning) = worker.warning() {
-            PyErr::warn(py, &py.get_type::<PyRuntimeWarning>(), &CString::new(warning)?, 2)?;
-        }
         Ok(Worker {
             membership: Arc::new(Membership {
                 acks: OfProcess::new(worker.acks().clone()),

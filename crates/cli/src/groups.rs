@@ -29,9 +29,6 @@ impl Work {
         let options = Options { only_new: self.only_new, ..Options::default() };
         tokio::runtime::Builder::new_current_thread().enable_time().build()?.block_on(async {
             let mut worker = Worker::join(client, &self.run, &self.group, options).await?;
-            if let Some(warning) = worker.warning() {
-                output::note(format_args!("Warning: {warning}."));
-            }
             let worked = self.work(&mut worker).await;
             match worker.acks().close().await {
                 Err(Error::Conflict(words)) => output::note(words),

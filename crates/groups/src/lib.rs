@@ -21,7 +21,6 @@
 //! ```
 
 mod feed;
-mod joining;
 pub mod member;
 mod pace;
 mod reading;

@@ -108,16 +108,9 @@ impl Member {
         GroupRequest::Outlook { group: self.group.clone(), patience_beats: self.patience_beats }
     }
 
-    /// Its first turn expels those whose silence a voter has seen. If that turn founds a group of new
-    /// commits, it begins no later than at `latest_start`.
-    pub fn prepare(
-        &mut self,
-        expel_through: u64,
-        silences: Vec<Silence>,
-        latest_start: Option<FeedPosition>,
-    ) {
+    /// Its first turn expels those whose silence a voter has seen.
+    pub fn prepare(&mut self, expel_through: u64, silences: Vec<Silence>) {
         (self.life.expel_through, self.life.silences) = (expel_through, silences);
-        self.start = latest_start;
     }
 
     /// The turn to send, or else when the next is due.

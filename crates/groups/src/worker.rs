@@ -16,7 +16,6 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Error;
 use crate::feed::Feed;
-use crate::joining::DoubtfulStart;
 use crate::member::{HEARTBEAT, Member};
 use crate::pace::Pace;
 use crate::reading::{self, Batch, Item};
@@ -31,8 +30,7 @@ const GIVING_WAY: Range<Duration> = Duration::from_millis(15)..Duration::from_mi
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
-    /// If the group does not exist yet, it passes over all that is committed now. But see
-    /// [`Worker::replaces_lost_group`].
+    /// If the group does not exist yet, it passes over all that is committed now.
     pub only_new: bool,
     /// The others take this worker for dead when it has been silent for so long, from 2 s to a day.
     /// A worker that is merely slow is never silent. The default is 10 s.
@@ -69,7 +67,6 @@ pub struct Worker {
     /// Whether more can come, as last found out.
     end: End,
     has_ended: bool,
-    doubtful_start: Option<DoubtfulStart>,
     /// When the last batch came, and its frames and bytes, until the worker comes back for more.
     last_batch: Option<(Instant, usize, usize)>,
     /// How often new commits have come since it last got any.
@@ -117,10 +114,13 @@ impl Worker {
         let seed = SmallRng::from_os_rng().random();
         let (mut member, now) =
             (Member::new(group.clone(), seed, options.only_new, options.patience), Instant::now());
-        let doubtful_start =
-            crate::joining::prepare(&client, &group, options.only_new, &mut member).await?;
+        let GroupReply::Outlook { expel_through, silences } =
+            client.ask_about_group(member.outlook()).await?
+        else {
+            return Err(chunkcast_client::Error::Unavailable.into());
+        };
+        member.prepare(expel_through, silences);
         let worker = Worker {
-            doubtful_start,
             acks: Acks::start(client.clone(), member)?,
             pace: Pace::new(series.as_ref().map_or(1, |it| it.description().block_frames)),
             life: None,
@@ -146,17 +146,6 @@ impl Worker {
             sleep(PAUSE_AFTER_FAILURE).await;
         }
         Ok(worker)
-    }
-
-    /// Whether it was to found a group of new chunks, but `recover` may have lost one of that name. The
-    /// group then begins with the first chunk that the lost one may have had yet to deal.
-    pub fn replaces_lost_group(&self) -> bool {
-        self.doubtful_start == Some(DoubtfulStart::BeforeAdoptedChunks)
-    }
-
-    /// What to tell the user, if `recover` may have lost a group of this name that began elsewhere.
-    pub fn warning(&self) -> Option<&'static str> {
-        self.doubtful_start.map(DoubtfulStart::warning)
     }
 
     pub fn acks(&self) -> &Acks {

@@ -85,7 +85,6 @@ impl GroupOrders {
         Reply::FollowerGroup(GroupReply::Outlook {
             expel_through: silence(patience_beats).map_or(0, |it| it.index),
             silences: others.into_iter().filter_map(silence).collect(),
-            newest_inherited: applier.state_machine.newest_inherited_commit(),
         })
     }
 

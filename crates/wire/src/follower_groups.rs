@@ -181,8 +181,6 @@ pub enum GroupReply {
         expel_through: u64,
         /// The same for the other patiences in the group.
         silences: Vec<Silence>,
-        /// The cursor of the newest commit that this log has adopted from a lost one.
-        newest_inherited: Option<u64>,
     },
     /// The `Join` has done nothing, and is to be repeated with this number.
     Outdated {

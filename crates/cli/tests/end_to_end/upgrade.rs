@@ -34,6 +34,13 @@ fn tier_leaves_a_run_with_no_times_open(dir: &Path) {
     assert_eq!(ask(dir, "stage kept --json").ok().json()["stage"], "open");
 }
 
+fn wait_until_healthy(dir: &Path) {
+    eventually("it is healthy", || {
+        let status = ask(dir, "status --json");
+        status.code == 0 && status.json()["health"] == "healthy"
+    });
+}
+
 struct Servers(Vec<Child>);
 
 impl Servers {
@@ -44,10 +51,7 @@ impl Servers {
 
     fn start(dir: &Path) -> Servers {
         let servers = Servers::spawn(dir, 0..6);
-        eventually("it is healthy", || {
-            let status = ask(dir, "status --json");
-            status.code == 0 && status.json()["health"] == "healthy"
-        });
+        wait_until_healthy(dir);
         servers
     }
 }
@@ -59,6 +63,30 @@ impl Drop for Servers {
             server.wait().unwrap();
         }
     }
+}
+
+/// Every voter's folder is lost, so the successor has only the catalogue that the upgrade has written.
+fn assert_recovers(dir: &Path) {
+    let ask = |line: &str| ask(dir, &format!("{line} --timeout 60"));
+    let all_that_is_said = || {
+        let ids = ask("ls").ok().text();
+        let bytes = Vec::from_iter(ids.lines().map(|id| ask(&format!("get {id}")).ok().stdout));
+        let stage = |run| ask(&format!("stage {run}")).text();
+        let groups = ask("groups").ok().text();
+        let names = |line: &str| line.split_whitespace().take(2).collect::<String>();
+        let groups = Vec::from_iter(groups.lines().map(names));
+        (ids, bytes, ["old", "late", "gone", "shut", "shut/inner"].map(stage), groups)
+    };
+    let servers = Servers::start(dir);
+    let before = all_that_is_said();
+    drop(servers);
+    (0..6).for_each(|n| _ = std::fs::remove_dir_all(dir.join(format!("server-{n}/data/voter"))));
+    let _servers = Servers::spawn(dir, 0..6);
+    eventually("the log is recovered", || self::ask(dir, "recover --yes").code == 0);
+    wait_until_healthy(dir);
+    assert!(all_that_is_said() == before);
+    ask("put recovered/0 -").ok();
+    ask("retire recovered --yes").ok();
 }
 
 #[test]
@@ -92,6 +120,7 @@ fn a_cluster_from_before_foundings_and_signatures_carries_on() {
         ask(&format!("retire new{start} --yes --timeout 60")).ok();
         assert_eq!(ask("status --json").ok().json()["custody"]["retirements"], 3 + start);
     }
+    assert_recovers(dir);
 }
 
 /// These archives also have the configuration, the keys, and in `followed.json` what that release's
@@ -140,6 +169,7 @@ fn assert_opens_whole(release: &str, was_recovered: bool) {
         // Longer than the time between two checkpoints.
         std::thread::sleep(std::time::Duration::from_millis(2500 * (1 - start)));
     }
+    assert_recovers(dir);
 }
 
 #[test]
@@ -196,6 +226,7 @@ fn a_cluster_that_4a446ef2_recovered_keeps_its_quota_and_its_group() {
         // Longer than the time between two checkpoints.
         std::thread::sleep(std::time::Duration::from_millis(2500));
     }
+    assert_recovers(dir);
 }
 
 /// The series `scan` has four frames, of which the group `spots` dealt one. `mx` has a quota with room for
@@ -221,6 +252,54 @@ fn a_cluster_of_4a446ef2_opens_whole() {
         // Longer than the time between two checkpoints.
         std::thread::sleep(std::time::Duration::from_millis(2500));
     }
+    assert_recovers(dir);
+}
+
+/// These have all that the last has. `shut` was sealed with three chunks, and `shut/inner` then retired.
+/// `kept` has six. The run `old` was retired before the voters' last checkpoint, and `late` after it.
+fn assert_opens_with_every_order(release: &str) {
+    let room = Room::take();
+    let _lease = crate::saved::lease_addresses();
+    let dir = room.dir();
+    unpack(dir, release);
+    let ask = |line: &str| ask(dir, &format!("{line} --timeout 60"));
+    let assert_orders_hold = || {
+        ask("put mx/3 cluster.toml").fails(11, "over-quota");
+        ask("get mx/0 --key keys/lost.key").fails(9, "revoked");
+        assert!(ask("put shut/2 -").stderr.contains("sealed"));
+        for line in ["get old/1", "get late/1", "put late/2 -", "get shut/inner/0"] {
+            ask(line).fails(8, "retired");
+        }
+        assert!(ask("stage gone").ok().text().contains("evicted"));
+        assert_eq!(ask("series get scan 0-3").ok().text(), "00112233");
+    };
+    for next in ["1\n", "2\n"] {
+        let _servers = Servers::start(dir);
+        assert_orders_hold();
+        ask("archive gone archive").ok();
+        for (run, count) in [("mx", 3), ("kept", 6), ("shut", 2), ("gone", 2)] {
+            let ids = Vec::from_iter((0..count).map(|n| format!("{run}/{n}\n")));
+            assert_eq!(ask(&format!("ls {run}/")).ok().text(), ids.concat());
+            ids.iter().for_each(|id| assert_eq!(&ask(&format!("get {id}")).ok().text(), id));
+        }
+        assert_eq!(ask("follow scan --group spots --count 1").ok().text(), next);
+        // Longer than the time between two checkpoints.
+        std::thread::sleep(std::time::Duration::from_millis(2500));
+    }
+    assert_recovers(dir);
+    let _servers = Servers::start(dir);
+    assert_orders_hold();
+}
+
+#[test]
+fn a_cluster_of_3e015efd_opens_whole() {
+    assert_opens_with_every_order("3e015efd");
+}
+
+/// That `recover` had no table, and was told that server 5 is lost. Its disk is still of the first log.
+#[test]
+fn a_cluster_that_3e015efd_recovered_without_a_server_opens_whole() {
+    assert_opens_with_every_order("3e015efd-recovered");
 }
 
 /// That release opened a second first log while server 5 was off. Its two disks hold the first log's
