@@ -7,7 +7,7 @@ pub mod progress;
 mod report;
 pub mod space;
 
-use chunkcast_wire::{ClusterStatus, Healing, REPLICAS, ServerId, ServerStatus};
+use chunkcast_wire::{CatalogueStatus, ClusterStatus, Healing, REPLICAS, ServerId, ServerStatus};
 
 use self::custody::unfinished_recovery;
 pub use self::probed::{FailedDisks, Probed};
@@ -37,6 +37,7 @@ pub fn role(status: &ClusterStatus, server: ServerId) -> &'static str {
 
 pub fn health(status: &ClusterStatus, probed: &Probed) -> &'static str {
     let Healing { surveyed, short, to_move, .. } = status.healing;
+    let catalogue = &status.custody.catalogue;
     let could_vote = status.servers.iter().filter(|it| it.member.could_vote());
     match short {
         _ if status.leader.is_none() && !status.custody.history.went_back => "no-majority",
@@ -58,6 +59,7 @@ pub fn health(status: &ClusterStatus, probed: &Probed) -> &'static str {
         _ if status.seats.iter().any(|seat| seat.joining.is_some()) => "degraded",
         _ if status.seats.len() < could_vote.take(status.wanted_seats).count() => "degraded",
         _ if status.needs_every_voter => "degraded",
+        _ if !catalogue.has_firm_members || !catalogue.joining.is_empty() => "degraded",
         _ if !status.damaged_archives.is_empty() => "archive-damaged",
         _ if !status.custody.unexplained.is_empty() => "unexplained-copies",
         _ if !status.healing.balance.survives_a_rack() => "healing",
@@ -84,8 +86,28 @@ fn lack_of_servers(status: &ClusterStatus) -> Option<&'static str> {
     }
 }
 
-/// Why a majority that runs has no leader, and what ends that.
+/// Why a majority that runs has no leader, or the log takes no order, and what ends that.
 fn waiting(status: &ClusterStatus) -> Option<String> {
+    lack_of_voters(status).or_else(|| lack_of_electors(status))
+}
+
+fn lack_of_electors(status: &ClusterStatus) -> Option<String> {
+    let CatalogueStatus { unsynced, electors, .. } = &status.custody.catalogue;
+    let is_away = |&&server: &&ServerId| {
+        let is_up = status.servers.iter().any(|it| it.member.location.server == server && it.up);
+        !is_up || status.custody.catalogue.missing_disks.iter().any(|it| it.0 == server)
+    };
+    let away = Vec::from_iter(unsynced.iter().filter(is_away).copied());
+    (status.leader.is_some() && !away.is_empty() && 2 * away.len() >= *electors).then(|| {
+        format!(
+            "for {}: orders and new disks count only once most servers have them. Start those servers \
+             with their disks, or if the disks are gone for good, name them in `chunkcast recover --lost`",
+            list(&away)
+        )
+    })
+}
+
+fn lack_of_voters(status: &ClusterStatus) -> Option<String> {
     let awaited = Some(&status.awaited_voters).filter(|it| !it.is_empty()).map(list)?;
     Some(format!(
         "for {awaited}: after `init`, a power cut or a restore more voters must answer. To \
@@ -128,7 +150,9 @@ mod tests {
             space: None,
         };
         let balance = Balance { counted: true, ..Balance::default() };
+        let catalogue = CatalogueStatus { has_firm_members: true, ..Default::default() };
         ClusterStatus {
+            custody: chunkcast_wire::CustodyStatus { catalogue, ..Default::default() },
             leader: Some(ServerId(0)),
             seats: ClusterMap::seed(addr, &servers, &[0, 1, 2, 3, 4].map(ServerId)).seats,
             wanted_seats,

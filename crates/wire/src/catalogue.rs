@@ -104,7 +104,7 @@ pub struct CatalogueStatus {
     pub electors: usize,
     /// The electors that lack the first entry which is not firm.
     pub unsynced: Vec<ServerId>,
-    /// Servers with sessions whose disks are not firmly listed, or lack the last change of members.
+    /// Undrained servers with sessions whose disks are not firmly listed, or lack the last change of members.
     pub joining: Vec<ServerId>,
     pub missing_disks: Vec<(ServerId, DiskNumber)>,
 }

@@ -64,7 +64,11 @@ impl StateMachine {
     }
 
     pub(super) fn catalogue_status(&self) -> CatalogueStatus {
-        let active = self.map().members.iter().filter(|(server, _)| self.session(**server).1);
+        let active = self
+            .map()
+            .members
+            .iter()
+            .filter(|(server, it)| self.session(**server).1 && !it.draining);
         self.catalogue
             .status(active.map(|(&it, member)| (it, member.incarnations)), self.counter_base())
     }
@@ -398,3 +402,6 @@ fn disks_of(member: &Member, names: &[DiskName]) -> Vec<ListedDisk> {
         .map(|(number, incarnation)| ListedDisk { number, name: name(number), incarnation })
         .collect()
 }
+
+#[cfg(test)]
+mod tests;

@@ -3,6 +3,7 @@
 mod authority;
 mod bad_disks;
 mod balance;
+mod catalogue;
 mod chaos;
 mod cluster;
 mod connection;
