@@ -64,6 +64,7 @@ Every doubt calls every server, and voters that went on with no cover wait for `
 **Cost.** A power cut needs `resume` if any server stays off that was not drained, or if two of five voters' folders are empty, or one of three. `--trust-disk` is an operator's word already, and keeps the shorter roll call.
 
 **What remains.** If every voter is put back to before some servers joined, and those are silent and in no voter's cluster file, nothing tells that from a plain power cut. Only an operator's word after every power cut would close it.
+A server now takes copies only once [most servers have saved its joining](catalogue.md), so this needs most servers' stores to be put back as well.
 
 **Tests.** `a_restored_log_stays_closed_while_the_only_two_servers_that_know_are_silent`, which was expected to fail, and `beside_two_empty_voters_nothing_is_denied_although_no_disk_recalls_the_silent_newcomers`.
 `whole_images_deny_nothing_although_no_disk_recalls_the_silent_newcomers` and `the_log_opens_after_a_power_cut_although_a_server_stays_off` are expected to fail.

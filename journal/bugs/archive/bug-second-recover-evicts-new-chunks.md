@@ -11,4 +11,6 @@ Clearing the servers' archives would also lose the other orders that `recover` m
 
 **Cost and limits.** An eviction that an earlier release forgot has no mark. If it is signed anew, its run's new chunks are `not-found`, though the servers keep their copies.
 
-**Test.** `a_forgotten_eviction_is_not_signed_anew_by_a_later_recover`
+**The second fix.** A successor inherits only [the catalogue](../../decisions/catalogue.md). The first one is written from the voters' table, which has no forgotten order, and each disk then deletes its old file of orders.
+
+**Test.** `assert_recovers` in `crates/cli/tests/end_to_end/upgrade.rs`.

@@ -8,7 +8,7 @@ Three servers were added while the only other non-voter was off. After the voter
 
 The list of servers came from the cluster file and from the maps of those that answered.
 
-## Fix
+## The first fix
 
 No command can find such servers, so the operator is asked whenever there can be any.
 
@@ -23,7 +23,7 @@ No command can find such servers, so the operator is asked whenever there can be
 
 Most recoveries from lost machines need `--servers`. One that has lost only voters' folders does not.
 
-## What cannot be fixed
+## What seemed beyond any fix
 
 1. The cluster has N servers. Some are off when the others are destroyed.
 2. While those are off, three more servers join and take a chunk. They are off too when the others are destroyed, and no cluster file lists them.
@@ -33,7 +33,10 @@ To let a server join only once every other has heard of it would stop growth whe
 
 Only the authority's folder tells the two apart. So this stays open if `recover` runs where that folder is not, or if an earlier release issued the keys and their files have left it.
 
+## The second fix
+
+That argument overlooked waiting for *most* servers. A server now takes copies only once its listing in [the catalogue](../../decisions/catalogue.md) is firm, so every majority knows of it. `--servers` is no longer needed.
+
 ## Test
 
-`with_one_old_server_left_the_operator_must_say_how_many_there_are`, `the_count_is_asked_for_once_three_servers_are_lost_however_many_are_left`, `servers_that_the_successor_learns_of_late_are_waited_for`, and `scripts/repro/recover-forgets-servers-added-later`.
-`scripts/repro/recover-forgets-unlisted-servers` has the keys. For what stays open, `scripts/repro/recover-without-the-authority-forgets-servers` is expected to fail.
+`scripts/repro/recover-forgets-unlisted-servers`.

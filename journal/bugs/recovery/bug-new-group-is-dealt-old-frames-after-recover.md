@@ -1,4 +1,4 @@
-# After `recover`, a group of new chunks is dealt the old ones (partly open)
+# After `recover`, a group of new chunks was dealt the old ones
 
 **Found** by an independent test of the fixes for recovery. A group was founded with `--new`. After a `recover` that kept the table, a worker with `--new` got the run's earlier frames.
 
@@ -9,6 +9,7 @@ It cannot always do so: the table may be from before the group was forgotten and
 
 A worker that runs through the recovery names the start that it knew, which counts if the table has the same.
 
-**Tests.** `a_successor_goes_on_from_its_start_only_for_a_worker_that_knew_the_same_one`, `a_successor_passes_over_what_its_group_did_if_the_first_worker_wants_only_new_commits` and `a_row_without_a_start_loads_and_is_saved_unchanged`.
+**The second fix.** A group's start and its forgetting are entries of [the catalogue](../../decisions/catalogue.md), so a successor goes on from the start whatever the first worker asks for.
+With no table the order of commits is lost, and nothing tells the frames before the start from those after it. All are then dealt, marked `redelivered`.
 
-**Still open.** If the first worker is a new one without `--new`, the whole run is dealt, marked `redelivered`. So it is for a group that an earlier release founded, or whose chunks an eviction may have brought back.
+**Tests.** `scripts/repro/new-group-is-dealt-old-frames-after-recover`, `a_successor_passes_over_what_its_group_did_whatever_the_first_worker_wants` and `a_row_without_a_start_loads_and_is_saved_unchanged`.

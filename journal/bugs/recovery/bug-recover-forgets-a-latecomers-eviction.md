@@ -10,4 +10,6 @@ Suspected from reading the code, and then reproduced.
 
 The test also showed that a voter looked for such an eviction's mark on its own thread, without having fetched the row. That failed an assertion in debug builds. It now fetches the marks with the page.
 
-**Test.** `scripts/repro/recover-forgets-a-latecomers-eviction`.
+**Since then,** no eviction is known only to latecomers, because it waits for most servers in [the catalogue](../../decisions/catalogue.md).
+
+**Test.** `scripts/repro/returning-servers-eviction-is-void`.

@@ -1,4 +1,4 @@
-# `recover` undoes a retirement that no survivor has heard of (open)
+# `recover` undid a retirement that no survivor had heard of
 
 ## How it showed
 
@@ -10,13 +10,16 @@ Found by an independent audit of the documents. A run is retired while a holder 
 
 ## Fix
 
-None is possible within the cluster. The surviving disks are the same whether or not the run was retired, and if it was not, `recover` must bring its chunks back. The error keeps data.
+We first thought that none was possible within the cluster. The surviving disks are the same whether or not the run was retired, and if it was not, `recover` must bring its chunks back. The error keeps data.
 
 | Option | Weakness |
 |---|---|
 | `retire` waits for every server | One dead server would keep all disks full |
 | The admin's machine keeps the orders, and `recover` replays them | It cannot know that an earlier `recover`, run elsewhere, has freed the name. It would then delete new chunks |
 
+Both miss a third: `retire` waits for *most* servers, and `recover` for most too. That is [the catalogue](../../decisions/catalogue.md). A retirement can now be undone only if half the servers have lost their disks,
+and the authority has said so.
+
 ## Test
 
-`scripts/repro/recover-undoes-an-unheard-retirement` is expected to fail.
+`scripts/repro/recover-undoes-an-unheard-retirement`.

@@ -1,4 +1,4 @@
-# An eviction that only lost servers knew was void when they returned (partly open)
+# An eviction that only lost servers knew was void when they returned
 
 Found by an independent test of recovery and archives.
 
@@ -12,11 +12,6 @@ Meanwhile the rest is read from the archive. Once a server or a disk has been de
 
 **Cost.** A run that was written again meanwhile is sealed when the server returns. After a loss, `not-found` in an archived run that has lost or gained chunks needs its archive, and so do its S3 objects.
 
-**Still open.**
+**The second fix.** The first left listings short, and failed after new keys, a new archive or an inner retirement. An eviction now frees nothing until most servers have it in [the catalogue](../../decisions/catalogue.md), so no minority can be alone in knowing of one.
 
-- Listings lack those chunks until `evict`. They cannot wait for it, since `evict` itself compares a listing.
-- The old archive is not inherited if the run was archived anew before the servers returned. The log has one archive for a name.
-- They stay `not-found` if [a run within it is retired](bug-archived-run-needs-its-archive-after-recover.md).
-- After new keys the orders are void, since a thief may have made them up.
-
-**Test.** `scripts/repro/returning-servers-eviction-is-void`, and `a_chunk_that_only_the_archive_has_is_read_before_the_eviction`. `a_chunk_that_only_the_archive_has_is_listed_before_the_eviction` is expected to fail.
+**Test.** `scripts/repro/returning-servers-eviction-is-void`.

@@ -80,6 +80,8 @@ fn assert_recovers(dir: &Path) {
     let servers = Servers::start(dir);
     let before = all_that_is_said();
     drop(servers);
+    // An order that is only there may be one that an earlier `recover` was told to forget.
+    assert!((0..6).all(|n| !dir.join(format!("server-{n}/data/chunks/retirements")).exists()));
     (0..6).for_each(|n| _ = std::fs::remove_dir_all(dir.join(format!("server-{n}/data/voter"))));
     let _servers = Servers::spawn(dir, 0..6);
     eventually("the log is recovered", || self::ask(dir, "recover --yes").code == 0);

@@ -82,10 +82,9 @@ impl VoterCore {
             | Command::Succeeded(_)
             | Command::Foreign(_)
             | Command::Recover(_) => Ration::Propose,
-            Command::Register(_)
-            | Command::RegisterAt(..)
-            | Command::Saved { .. }
-            | Command::Catalogue(_) => {
+            // An order that has found room holds up reads until it is firm.
+            Command::Catalogue(_) => Ration::Propose,
+            Command::Register(_) | Command::RegisterAt(..) | Command::Saved { .. } => {
                 if needs_servers {
                     Ration::Propose
                 } else {

@@ -1,0 +1,32 @@
+# Members and orders on most servers
+
+**Problem.** A server's joining, a seal, an eviction or a retirement was acknowledged once three voters had it. Servers saved orders later, and `recover` had to guess from
+whatever survived. It merged every returning server's archive, and asked the operator how many servers there were. Six known issues came from that, and each patch had brought another.
+`recover-undoes-an-unheard-retirement` showed it most plainly: `retire` exited 0 while four of seven servers were off, and the run came back.
+
+**Decision.** [The catalogue](../../docs/internals/catalogue.md). [The design of recovery](recovery-without-guessing.md) has the model. These choices were made while building it. None was a matter of speed, so they rest on
+argument and on tests, not on timings.
+
+| Question | Taken | Rejected, and why |
+|---|---|---|
+| When does an order take effect? | At its commit, as before. Voters hold the replies that it changes, and the rule leaves claims beneath it pending. | At firmness. A seal's count must be known when it enters the catalogue, so writes must stop at the commit anyway. And the rows that the effect needs are fetched ahead by command, which the deciding `Synced` does not name. |
+| Hold the question, or the answer? | The answer, with the length that it rests on. | Asking again once nothing is pending. A listing of everything would starve where a run is retired each second. |
+| What identifies an elector's disk? | A random name that the disk keeps. | Its incarnation, the first plan. A successor gives each disk a new one before the catalogue says so, and a successor that died just then would have left no server with a vote. |
+| Which disks must a server have? | The log counts any listed disk, and an election needs all. | Any for both. A server could sync an entry on one disk while the other had failed, and later promise with only the other. |
+| Are fenced servers struck off? | Only if drained or declared lost. | All, once healed. Of six servers two are struck off and return, while two others die. Four run, but only two are electors, so the two cannot be listed again and writes stop. |
+| Does a disk that went back lose its vote? | No, but its earlier state is listed as missing. | Losing it. A power cut that tears the journals of half the disks would then need an operator. |
+| Where is a new disk kept from copies? | In its server, which neither takes nor claims any. | In the rule. Writers would still choose it as a keeper, and wait for a spare. |
+| How is a catalogue replaced? | In the same file, after the old bytes, by one write of `standing`. | A second file and a rename. A full disk has no room for a new file, and would need two reserves. |
+| How do servers fetch orders to obey? | Apart from those to save, with a second cursor. | From their own disks. A new disk's backlog would then hold up the deletions of the others. |
+
+**What went wrong.** A rationed log dropped `Synced` once it had room only for elections. The last retirement that it had admitted then never became firm, and every listing said `unavailable`.
+`retirements_end_as_busy_before_they_stop_a_voter` found that. `Synced` is now always proposed, and is needed only a bounded number of times for each entry.
+
+**Costs.** Orders, drains, new groups and new disks wait while half the servers are away. A retirement that is committed just then makes its run `unavailable` until they return.
+Each order costs the log one small command from about half the servers. A server with one new disk waits with all its disks.
+A reader's key can grow the catalogue by founding and forgetting groups, by about 50 bytes for each name. A forgotten group's entry must stay, or an old table would [revive it](../bugs/recovery/bug-recover-revives-a-forgotten-group.md).
+
+**Not built.** Voters keep every entry's row. A disk does not compact a catalogue beyond 64 MiB, because compaction works in memory.
+
+**Tests.** `the_best_catalogue_of_any_majority_has_every_firm_entry` and its neighbours, `voter/src/tests/catalogue.rs`, `store/src/catalogue/tests.rs`, and in `scripts/repro`:
+`recover-undoes-an-unheard-retirement`, `recover-forgets-unlisted-servers`, `returning-servers-eviction-is-void` and `half-the-disks-stop-all-orders`.
