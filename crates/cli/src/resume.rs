@@ -50,7 +50,7 @@ impl Resume {
             let status = block_on(client.status());
             // A leader is named before it has begun the roll call, but lists nothing until then.
             let error = status.as_ref().map_or_else(|error| Some(error.clone()), obstacle);
-            let error = match error.or_else(|| block_on(client.list_held("", None)).err()) {
+            let error = match error.or_else(|| block_on(client.list_known("", None)).err()) {
                 None => break,
                 Some(Error::Waiting(wait)) if wait != Wait::RollCall => {
                     return Err(Error::Waiting(wait)).context("`resume` cannot end this wait");

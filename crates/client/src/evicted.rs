@@ -1,8 +1,8 @@
 //! Answering from the archive for runs that are evicted.
 //!
 //! A majority has just given the digest of the run's manifest, and the run was sealed before that was
-//! made. So the verified index is as good as the majority's word, for `not-found` too, unless a server has
-//! [returned since](Client::find_returned). Whatever else goes wrong there is `unavailable`.
+//! made. So the verified index is as good as the majority's word, for `not-found` too.
+//! Whatever else goes wrong there is `unavailable`.
 
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -117,22 +117,6 @@ impl Client {
                     after = Some(evicted.last().ok_or(Error::Unavailable)?.run.first_id())
                 }
                 (page, _) => return Ok(page),
-            }
-        }
-    }
-
-    /// The archives that [`Self::list_held`] leaves out.
-    pub async fn evicted_archives(&self, prefix: &str) -> Result<Vec<Archived>, Error> {
-        let (mut all, mut after) = (Vec::new(), None);
-        loop {
-            let (page, evicted) = self.list_beside_archives(prefix, after).await?;
-            let last = page.records.last().map(|it| it.chunk.id.clone());
-            after = last.or(evicted.last().map(|it| it.run.first_id())).filter(|_| page.more);
-            all.extend(evicted);
-            if after.is_none() {
-                all.sort();
-                all.dedup();
-                return Ok(all);
             }
         }
     }
@@ -265,16 +249,8 @@ impl Client {
         id: ChunkId,
         range: Range<u64>,
     ) -> Result<Bytes, Error> {
-        let began = Instant::now();
-        let read =
-            self.archives().read(archived, (id.clone(), range.clone()), self.timeout()).await;
-        if let Some(bytes) = read.map_err(unavailable)? {
-            return Ok(bytes);
-        }
-        let (chunk, servers) = self.with_time_left(began).find_returned(&id).await?;
-        let bytes = self.with_time_left(began).read_kept_copy(&chunk, &servers).await?;
-        let end = range.end.min(chunk.size.into());
-        Ok(bytes.slice(range.start.min(end) as usize..end as usize))
+        let read = self.archives().read(archived, (id, range), self.timeout()).await;
+        read.map_err(unavailable)?.ok_or(Error::NotFound)
     }
 
     pub(crate) async fn locate_evicted(
@@ -282,15 +258,8 @@ impl Client {
         archived: &Archived,
         id: ChunkId,
     ) -> Result<Located, Error> {
-        let began = Instant::now();
-        let found = self.archives().find(archived, id.clone(), self.timeout()).await;
-        let record = match found.map_err(unavailable)? {
-            Some(entry) => entry.record(),
-            None => {
-                let (chunk, _) = self.with_time_left(began).find_returned(&id).await?;
-                Record::new(chunk, Placement::EVICTED)
-            }
-        };
+        let found = self.archives().find(archived, id, self.timeout()).await;
+        let record = found.map_err(unavailable)?.ok_or(Error::NotFound)?.record();
         Ok(Located { record, confirmed: true })
     }
 

@@ -34,7 +34,6 @@ mod format;
 mod given;
 mod links;
 mod reader;
-mod returned_packs;
 mod survey;
 mod writer;
 
@@ -51,7 +50,6 @@ pub use self::follower::{Follower, Frame};
 use self::format::Layout;
 pub use self::format::{Description, FRAME_LIMIT, MAX_BLOCK_FRAMES, MAX_FRAME_BYTES, MAX_MODULES};
 use self::reader::Views;
-pub use self::returned_packs::PackContents;
 pub use self::survey::Survey;
 pub use self::writer::{Writer, WriterOptions};
 

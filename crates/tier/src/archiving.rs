@@ -8,7 +8,7 @@ use chunkcast_client::{Archived, Client, Run, RunStage, RunState, RunStep};
 use chunkcast_wire::{Digest, MAX_PLACE_BYTES};
 
 use crate::copying::Copier;
-use crate::only_copies::{OnlyCopies, Returned};
+use crate::only_copies::OnlyCopies;
 use crate::{Error, Progress, mounts};
 
 /// What to do if a recorded archive may have only copies, and cannot be read.
@@ -59,30 +59,17 @@ pub async fn archive(
             if state.archive.as_ref() == Some(&inner)
                 && let Some(copy) = whole_copy(&store, &inner).await?
             {
-                record(client, &state, (&store, &copy), (0, 0)).await?;
+                record(client, &state, (&store, &copy)).await?;
             }
         }
     }
-    let archived =
-        archive_sealed(client, run, &store, unreadable, Vec::new(), progress.clone()).await?;
+    let archived = archive_sealed(client, run, &store, unreadable, progress.clone()).await?;
     for (stage, inner) in archives_within(client, run).await? {
         if stage == RunStage::Evicted && inner.place != archived.place {
-            archive_sealed(client, &inner.run, &store, unreadable, Vec::new(), progress.clone())
-                .await?;
+            archive_sealed(client, &inner.run, &store, unreadable, progress.clone()).await?;
         }
     }
     Ok(archived)
-}
-
-/// Gives an evicted run a new archive in the same place, which also has these chunks.
-pub async fn add_to_archive(
-    client: &Client,
-    evicted: &Archived,
-    returned: Vec<Returned>,
-) -> Result<Archived, Error> {
-    let place = Archive::recorded_within(evicted, client.timeout()).await?.place().clone();
-    let store = Store::open(place, client.timeout())?;
-    archive_sealed(client, &evicted.run, &store, Unreadable::Refuse, returned, Arc::default()).await
 }
 
 /// Those that the runs within this one have of their own, with the stages of those runs.
@@ -123,10 +110,8 @@ async fn archive_sealed(
     run: &Run,
     store: &Store,
     unreadable: Unreadable,
-    returned: Vec<Returned>,
     progress: Arc<Progress>,
 ) -> Result<Archived, Error> {
-    let gained = (returned.len() as u64, returned.iter().map(|it| u64::from(it.copy.size)).sum());
     let (state, before) = (client.run_state(run.clone()).await?, latest(store, run).await?);
     let (is_evicted, layout) = (state.summary.stage == RunStage::Evicted, Layout::of(run));
     let mut mended = None;
@@ -134,11 +119,8 @@ async fn archive_sealed(
         if is_evicted && old.run != *run {
             return Err(Error::EvictedWithin { run: run.clone(), outer: old.run.clone() });
         }
-        if is_evicted
-            && returned.is_empty()
-            && let Some(copy) = whole_copy(store, old).await?
-        {
-            return record(client, &state, (store, &copy), gained).await;
+        if is_evicted && let Some(copy) = whole_copy(store, old).await? {
+            return record(client, &state, (store, &copy)).await;
         }
         if old.place == store.place().to_string() {
             // The place may have been emptied since, and filled by another cluster.
@@ -147,7 +129,6 @@ async fn archive_sealed(
         }
     }
     let mut only_copies = OnlyCopies::find(client, &state, (store, before)).await?;
-    returned.into_iter().for_each(|it| only_copies.add_returned(it));
     let mut unchecked = std::mem::take(&mut only_copies.unchecked);
     unchecked
         .retain(|it| unreadable == Unreadable::Refuse || !matches!(it.1, Error::Unchecked { .. }));
@@ -182,16 +163,15 @@ async fn archive_sealed(
     if has_only_copies {
         archive.verify().await?;
     }
-    record(client, &state, (store, &archive), gained).await
+    record(client, &state, (store, &archive)).await
 }
 
 /// The order follows from the state in which the work began, so the log drops it if another came first.
-/// An evicted run counts as before, but for the chunks and bytes that it has `gained`.
+/// An evicted run counts as before.
 async fn record(
     client: &Client,
     began: &RunState,
     (store, archive): (&Store, &Archive),
-    gained: (u64, u64),
 ) -> Result<Archived, Error> {
     let site = store.site(&Layout::of(&began.summary.run)).await?;
     let mount = site.and_then(|it| it.mount.into_os_string().into_string().ok());
@@ -213,7 +193,7 @@ async fn record(
     match &began.archive {
         Some(old) if is_same(old) => {}
         Some(old) if began.summary.stage == RunStage::Evicted => {
-            (new.chunks, new.bytes) = (old.chunks + gained.0, old.bytes + gained.1);
+            (new.chunks, new.bytes) = (old.chunks, old.bytes);
             client.take_step(RunStep::Evict(new)).await?
         }
         _ => client.take_step(RunStep::Archive(new)).await?,

@@ -97,7 +97,7 @@ impl Copier {
         let pieces = stream::iter(records).map(move |record| {
             let (client, only_copies) = (client.clone(), only_copies.clone());
             in_task(async move {
-                if let Some(read) = only_copies.read(&client, &record.chunk.id).await {
+                if let Some(read) = only_copies.read(&record.chunk.id).await {
                     return read;
                 }
                 Ok(client.get_located_range(&record, 0..u64::MAX).await?)

@@ -20,11 +20,10 @@ use chunkcast_client::{ErrorKind, Run};
 
 pub use chunkcast_archive::Place;
 
-pub use self::archiving::{Unreadable, add_to_archive, archive};
+pub use self::archiving::{Unreadable, archive};
 pub use self::copying::Progress;
 pub use self::evicting::{evict, own_archive};
 pub use self::metrics::Metrics;
-pub use self::only_copies::Returned;
 pub use self::policy::Policy;
 pub use self::tier::Tier;
 

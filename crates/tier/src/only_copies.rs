@@ -8,9 +8,7 @@ use std::sync::Arc;
 
 use chunkcast_archive::Error::{Damaged, Missing};
 use chunkcast_archive::{Archive, Entry, Layout, Source, Store};
-use chunkcast_client::{
-    Archived, Bytes, ChunkId, Client, Record, Run, RunStage, RunState, ServerId,
-};
+use chunkcast_client::{Archived, Bytes, ChunkId, Client, Record, Run, RunStage, RunState};
 use chunkcast_files::is_undecided;
 use chunkcast_wire::{Chunk, Digest, Retirable};
 use futures_util::stream::BoxStream;
@@ -95,24 +93,11 @@ impl Surplus {
     }
 }
 
-/// A chunk that servers have brought back after its run was evicted.
-pub struct Returned {
-    /// What it is to be called in the archive.
-    pub id: ChunkId,
-    pub copy: Chunk,
-    pub servers: Vec<ServerId>,
-}
-
-enum Origin {
-    Archive(Arc<Archive>),
-    Servers(Returned),
-}
-
-/// The chunks that a new archive takes over from older ones, or from servers that have returned.
+/// The chunks that a new archive takes over from older ones.
 #[derive(Default)]
 pub struct OnlyCopies {
     /// A part that lies in several places has an entry for each.
-    chunks: BTreeMap<ChunkId, (Origin, Vec<Entry>)>,
+    chunks: BTreeMap<ChunkId, (Arc<Archive>, Vec<Entry>)>,
     /// The objects in which a retired chunk was found damaged.
     pub broken: BTreeSet<String>,
     /// Whether some are not retired.
@@ -292,14 +277,7 @@ impl OnlyCopies {
 
     fn add(&mut self, archive: &Arc<Archive>, entry: Entry) {
         let chunk = self.chunks.entry(entry.chunk.id.clone());
-        chunk.or_insert((Origin::Archive(archive.clone()), Vec::new())).1.push(entry);
-    }
-
-    pub fn add_returned(&mut self, returned: Returned) {
-        let chunk = Chunk { id: returned.id.clone(), ..returned.copy.clone() };
-        let entry = Entry { chunk, committed_at: None, within: None };
-        self.chunks.insert(returned.id.clone(), (Origin::Servers(returned), vec![entry]));
-        self.has_lost_chunks = true;
+        chunk.or_insert((archive.clone(), Vec::new())).1.push(entry);
     }
 
     pub fn entries(&self) -> impl Iterator<Item = &Entry> {
@@ -331,14 +309,8 @@ impl OnlyCopies {
         merged.try_flatten().boxed()
     }
 
-    pub async fn read(&self, client: &Client, id: &ChunkId) -> Option<Result<Bytes, Error>> {
-        Some(match self.chunks.get(id)? {
-            (Origin::Archive(archive), entries) => {
-                archive.read(&entries[0]).await.map_err(Error::from)
-            }
-            (Origin::Servers(it), _) => {
-                client.read_kept_copy(&it.copy, &it.servers).await.map_err(Error::from)
-            }
-        })
+    pub async fn read(&self, id: &ChunkId) -> Option<Result<Bytes, Error>> {
+        let (archive, entries) = self.chunks.get(id)?;
+        Some(archive.read(&entries[0]).await.map_err(Error::from))
     }
 }

@@ -283,12 +283,6 @@ impl Connections {
                 owed.add(number, outcome);
                 if std::mem::replace(&mut owed.index, state_machine.index()) != owed.index {
                     self.update_position(server, state_machine);
-                    // A holder saves who is outlived before it marks a copy.
-                    if !state_machine.map().outlived.is_empty()
-                        && let Some(&stream) = self.servers.get(&server)
-                    {
-                        self.update_map(stream, state_machine.map_history(), net);
-                    }
                 }
                 if let Some(chunk) = held {
                     self.receipts.owe(server, number, chunk.clone(), state_machine.map());

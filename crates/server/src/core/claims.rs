@@ -66,13 +66,6 @@ impl OpenClaims {
         self.pending.remove(number);
     }
 
-    /// Whether this claim reports a copy from before a recovery.
-    pub fn is_inherited(&self, number: u64) -> bool {
-        let number = serial_of(number);
-        let open = self.unanswered.get(number).or_else(|| self.pending.get(number));
-        open.is_some_and(|(it, _)| it.kind.is_report())
-    }
-
     /// The highest number that the log can have seen.
     pub fn last_sent(&self) -> u64 {
         self.sent.last()

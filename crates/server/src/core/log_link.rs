@@ -58,14 +58,7 @@ impl ServerCore {
                 if outcomes.iter().any(|&(number, _)| self.copies.claims.is_unknown(number)) {
                     return self.session_manager.disown_disks();
                 }
-                let awaits_map = self.has_unsaved_outlived();
-                for (number, mut outcome) in outcomes {
-                    if awaits_map
-                        && matches!(outcome, Outcome::Holder { .. })
-                        && !self.copies.claims.is_inherited(number)
-                    {
-                        outcome = Outcome::Pending;
-                    }
+                for (number, outcome) in outcomes {
                     self.copies.on_outcome(now, number, outcome, &mut self.jobs);
                 }
             }

@@ -3,18 +3,13 @@
 //! A claim earns one, so a walk looks each copy up and claims those that have none. Nothing is saved:
 //! every start walks again, which reads only the index where all is well. A cluster that has had its
 //! receipts, keys and founders from the start needs none of this.
-//!
-//! The same walk reports the copies that [an earlier release's successor](doubted_marks) has left marked.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_store::{Done, Failure};
-use chunkcast_wire::{
-    Chunk, ClusterMap, DiskNumber, Founding, Losses, Placement, Record, ServerId, Time, Trust,
-};
+use chunkcast_wire::{Chunk, DiskNumber, Placement, Record, ServerId, Time, Trust};
 
 use super::ServerCore;
 use super::scrubber::ScrubReason;
@@ -35,8 +30,8 @@ pub struct Renewal {
 }
 
 impl Renewal {
-    pub fn new(now: Time, trust: &Trust, map: &ClusterMap) -> Renewal {
-        let owed_walk = (!trust.expects_receipts() || !doubted_marks(map).is_empty()).then_some(1);
+    pub fn new(now: Time, trust: &Trust) -> Renewal {
+        let owed_walk = (!trust.expects_receipts()).then_some(1);
         Renewal { owed_walk, retry_at: now, pause: FIRST_PAUSE, vouchers: VecDeque::new() }
     }
 
@@ -47,14 +42,6 @@ impl Renewal {
     }
 }
 
-/// The generations of earlier logs, if this one is a successor that an earlier release may have run. That
-/// left a returning copy its mark even if the ID had other bytes by then, and the next `recover` would
-/// have to choose between the two. A superseded copy has generation 0.
-fn doubted_marks(map: &ClusterMap) -> Range<u32> {
-    let unrecorded = map.founding.filter(|_| map.losses == Losses::unrecorded(map.founding));
-    1..unrecorded.map_or(0, Founding::counter_base)
-}
-
 impl ServerCore {
     /// Whether every copy has a receipt that a reader with these founders can check.
     pub(super) fn has_receipts(&self, founders: &[ServerId]) -> bool {
@@ -63,9 +50,6 @@ impl ServerCore {
     }
 
     pub(super) fn renew_receipts(&mut self, now: Time) {
-        let has_reported = !self.custody.log_bindings.owes_report();
-        let doubted = if has_reported { doubted_marks(self.attachment.map()) } else { 0..0 };
-        self.healing.scrubber.set_doubted_marks(doubted);
         if self.healing.renewal.owed_walk.is_none() {
             return;
         }

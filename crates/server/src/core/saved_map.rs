@@ -31,9 +31,7 @@ pub fn encode_map(map: &ClusterMap, sites: &[ServerSites]) -> Vec<u8> {
 pub struct MapSaver {
     /// `None` if the sites that are saved with it have changed, or a failed save is due again.
     saved_version: Option<(Option<Founding>, u64)>,
-    /// The outlived servers of the map on the disks, and of the one that is being saved.
-    saved_outlived: BTreeSet<ServerId>,
-    saving_outlived: Option<BTreeSet<ServerId>>,
+    is_saving: bool,
     retry_at: Option<Time>,
 }
 
@@ -41,12 +39,7 @@ impl MapSaver {
     /// `map` needs no saving.
     pub fn new(map: &ClusterMap) -> MapSaver {
         let saved_version = Some((map.founding, map.version));
-        MapSaver {
-            saved_version,
-            saved_outlived: map.outlived.clone(),
-            saving_outlived: None,
-            retry_at: None,
-        }
+        MapSaver { saved_version, is_saving: false, retry_at: None }
     }
 
     pub fn on_sites_changed(&mut self) {
@@ -65,30 +58,18 @@ impl MapSaver {
 }
 
 impl ServerCore {
-    /// Whether the disks have yet to say that the log has opened without some server. Until they do, a
-    /// later recovery would obey that server's retirements, so no new chunk may be acknowledged.
-    pub(super) fn has_unsaved_outlived(&self) -> bool {
-        !self.attachment.map().outlived.is_subset(&self.map_saver.saved_outlived)
-    }
-
     pub(super) fn on_map_saved(&mut self, now: Time, ok: bool) {
         self.map_saver.retry_at = (!ok).then_some(now + RETRY_AFTER);
-        if let Some(outlived) = self.map_saver.saving_outlived.take()
-            && ok
-            && outlived != self.map_saver.saved_outlived
-        {
-            self.map_saver.saved_outlived = outlived;
-            self.copies.claims.repeat_due(Time::NEVER);
-        }
+        self.map_saver.is_saving = false;
     }
 
     pub(super) fn save_map_if_changed(&mut self) {
         let map = self.attachment.map();
         let saved_version = Some((map.founding, map.version));
-        if saved_version != self.map_saver.saved_version && self.map_saver.saving_outlived.is_none()
+        if saved_version != self.map_saver.saved_version && !self.map_saver.is_saving
         {
             (self.map_saver.saved_version, self.map_saver.retry_at) = (saved_version, None);
-            self.map_saver.saving_outlived = Some(map.outlived.clone());
+            self.map_saver.is_saving = true;
             let bytes = encode_map(map, &self.reporting.sites());
             self.jobs.submit(Job::SaveMap(bytes.into()), Purpose::Map);
         }

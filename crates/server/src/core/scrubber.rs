@@ -9,7 +9,6 @@
 //! ever. Later ones were verified and claimed as they came.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::time::Duration;
 
 use chunkcast_store::{Copy, Job};
@@ -86,8 +85,6 @@ pub struct Scrubber {
     is_draining: bool,
     /// Whether receipts must wait for the log to catch up.
     is_yielding: bool,
-    /// Copies whose marks have these generations are reported again.
-    doubted_marks: Range<u32>,
     /// The receipts that are being looked up.
     open_lookups: usize,
     pace: Pace,
@@ -128,7 +125,6 @@ impl Scrubber {
             routine_at: now + REST_BETWEEN_ROUTINE_WALKS,
             is_draining: false,
             is_yielding: false,
-            doubted_marks: 0..0,
             open_lookups: 0,
             pace: Pace::default(),
             walks_begun: 0,
@@ -167,10 +163,6 @@ impl Scrubber {
 
     pub fn set_yielding(&mut self, is_yielding: bool) {
         self.is_yielding = is_yielding;
-    }
-
-    pub fn set_doubted_marks(&mut self, generations: Range<u32>) {
-        self.doubted_marks = generations;
     }
 
     /// Takes the copy if it has no valid receipt.
@@ -262,13 +254,7 @@ impl Scrubber {
                 continue;
             }
             let Some(Copy { chunk, noted }) = walk.page.pop_front() else { break };
-            let doubted = noted.filter(|it| self.doubted_marks.contains(&it.generation));
             let (want, rate) = match walk.scrub_reason {
-                ScrubReason::Receipts | ScrubReason::Release | ScrubReason::Reclaim { .. }
-                    if let Some(placement) = doubted =>
-                {
-                    (Want::Report { placement, is_noted: true }, rates.urgent_bytes_per_s)
-                }
                 ScrubReason::Routine => (Want::Inspect, rates.routine_bytes_per_s),
                 ScrubReason::Receipts => {
                     self.pace.charge(now, MIN_CHARGE_BYTES, rates.receipts_bytes_per_s);
@@ -380,7 +366,7 @@ mod tests {
     use bytes::Bytes;
     use chunkcast_disk::sim::SimDisk;
     use chunkcast_store::{Done, Store, StoreConfig};
-    use chunkcast_wire::{ChunkId, ClusterId, Placement, Record, Run, ServerId};
+    use chunkcast_wire::{ChunkId, ClusterId, Record, Run, ServerId};
 
     use super::*;
     use crate::core::tests::{chunk, placement};
@@ -442,31 +428,6 @@ mod tests {
             cursor = saved;
         }
         assert_eq!(seen.len(), 1000);
-    }
-
-    #[test]
-    fn a_copy_with_a_doubted_mark_is_reported_again() {
-        let (copies, jobs) = (&mut Copies::default(), &mut Jobs::default());
-        let rates = Rates {
-            routine_bytes_per_s: u64::MAX,
-            timely_bytes_per_s: 0,
-            receipts_bytes_per_s: u64::MAX,
-            urgent_bytes_per_s: u64::MAX,
-        };
-        let mut scrubber = Scrubber::new(Time::ZERO, None);
-        scrubber.set_doubted_marks(1..2);
-        scrubber.request(ScrubReason::Receipts);
-        scrubber.poll(Time::ZERO, rates, copies, jobs);
-        let copy = |n| Copy {
-            chunk: chunk(n as _),
-            noted: Some(Placement { generation: n, ..placement() }),
-        };
-        scrubber.on_listed(Some((0..3).map(copy).collect()));
-        for second in 0..3 {
-            scrubber.poll(Time::ZERO + Duration::from_secs(second), rates, copies, jobs);
-        }
-        assert_eq!([0, 1, 2].map(|n| copies.in_progress(&chunk(n))), [false, true, false]);
-        assert!(copies.has_unsettled_inherited());
     }
 
     #[test]

@@ -244,23 +244,3 @@ fn an_unexplained_copy_stays_counted_until_a_walk_after_an_expiry_has_ended() {
     rig.conflict = None;
     assert_eq!(counts_after_an_expiry(&mut rig), [1, 0]);
 }
-
-#[test]
-fn no_new_copy_is_marked_until_the_disk_knows_who_is_outlived() {
-    let mut rig = Rig::new();
-    assert!(rig.run(10));
-    let mut update = rig.core.attachment.map().whole();
-    update.version += 1;
-    update.outlived.insert(ServerId(7));
-    rig.core.attachment.offer_map(rig.now, update, &mut rig.out.net);
-    let is_marked = |rig: &Rig| {
-        let found = rig.store.run(vec![Job::Lookup("z/00000001".parse().unwrap())]).remove(0);
-        matches!(found, Ok(Done::Found(Some(_))))
-    };
-    (rig.refuses_maps, rig.writes) = (true, 1);
-    rig.run(1);
-    assert!(!is_marked(&rig), "a later recovery would obey the outlived server's retirements");
-    (rig.refuses_maps, rig.writes) = (false, 0);
-    rig.run(6);
-    assert!(is_marked(&rig));
-}
