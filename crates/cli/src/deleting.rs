@@ -12,7 +12,7 @@ use chunkcast_client::{
 };
 use chunkcast_console::block_on;
 use chunkcast_files::{Files, Pin, is_internal};
-use chunkcast_wire::Retirable;
+use chunkcast_wire::{Retirable, Wait};
 use serde_json::json;
 
 use crate::connection::{Connection, Patience, run_tasks, seconds};
@@ -181,7 +181,15 @@ fn describe(client: &Client, target: &Retirable) -> Result<String> {
     let Retirable::Run(run) = target else {
         return Ok(format!("This deletes the chunk {target}, and refuses its ID for ever."));
     };
-    let RunState { summary, archive } = block_on(client.run_state(run.clone()))?;
+    let RunState { summary, archive } = match block_on(client.run_state(run.clone())) {
+        Err(Error::Waiting(Wait::Doubt)) => {
+            let prefix = run.prefix();
+            return Ok(format!(
+                "This deletes all under {prefix}, with any chunks that missing disks bring back, and refuses those IDs for ever."
+            ));
+        }
+        state => state?,
+    };
     if summary.stage == RunStage::Retired {
         return Ok(format!("{run} is retired already. This signs that again."));
     }

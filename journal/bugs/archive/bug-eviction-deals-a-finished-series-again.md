@@ -1,4 +1,4 @@
-# An eviction deals a finished series again (partly open)
+# An eviction deals a finished series again
 
 ## How it showed
 
@@ -23,4 +23,6 @@ Before an eviction is applied, the names of its inner runs are read.
 
 ## Test
 
-`scripts/repro/eviction-deals-a-finished-series-again`. `scripts/repro/eviction-beside-a-retired-run-deals-again` is expected to fail.
+`scripts/repro/eviction-deals-a-finished-series-again`. `scripts/repro/eviction-beside-a-retired-run-deals-again` failed.
+
+**How it ended.** The seal's count now tells whether an eviction brings chunks back, whatever is retired within the run. Both scripts pass.

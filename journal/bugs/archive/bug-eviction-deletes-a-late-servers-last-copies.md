@@ -15,3 +15,5 @@ And `recover --adopt` gives the run a new archive that has those chunks.
 Listings lack the returned chunks until `--adopt`, which writes the run's archive anew, in packs. A server cannot read the archive, so it keeps its copies until `discard`.
 
 **Test.** `an_eviction_frees_only_the_copies_that_its_own_log_has_marked`, `an_unmarked_copy_that_was_on_the_disk_outlasts_an_eviction`, `a_server_that_returns_after_an_eviction_keeps_what_the_archive_may_lack` and `a_chunk_that_returns_after_its_runs_eviction_is_read`.
+
+**How it ended.** Now [no name is freed unasked](../../decisions/doubtful-runs.md), so a run is not evicted while a missing disk may have more of it, unless an operator has given that up. Servers still keep marked copies from before the eviction's log, for `salvage`. Clients no longer look for them, and unmarked ones are freed. `given-up-chunk-returns` tests it.

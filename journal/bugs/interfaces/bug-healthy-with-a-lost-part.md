@@ -1,4 +1,4 @@
-# `status` said `healthy` while a large file lacked a part (partly open)
+# `status` said `healthy` while a large file lacked a part
 
 **How it showed.** `recover` found neither a copy nor a record of a part, and [named the file](bug-25-files-with-lost-parts.md). `get` failed, and `status` said `healthy`.
 
@@ -13,6 +13,8 @@ Giving the part a record with no copy was weighed. The run could then never be a
 
 **Cost.** In a recovered cluster `status` takes one more request, and up to 512 more for each such loss. Runbooks that wait for `healthy` wait as they do for any chunk with no copy.
 
-**Still open.** If just the named chunks come back, `status` says `healthy` although others are missing, until `recover` is run again. A key that is limited to some runs cannot see the hidden chunk.
+**What that left.** If just the named chunks come back, `status` says `healthy` although others are missing, until `recover` is run again. A key that is limited to some runs cannot see the hidden chunk.
 
 **Test.** `status_shows_a_file_that_has_lost_a_part_until_it_is_mended_or_gone`, `scripts/repro/healthy-with-a-lost-part` and `scripts/repro/healthy-with-a-lost-part-of-an-archived-run`.
+
+**How it ended.** Now [no name is freed unasked](../../decisions/doubtful-runs.md). The file's run is doubtful, and `status` is not `healthy` until the disks are back or an operator gives the part up. The hidden chunk is gone.

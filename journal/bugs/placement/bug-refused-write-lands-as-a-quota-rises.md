@@ -23,6 +23,8 @@ has that very withdrawal undone. After `recover`, no unmarked copy under a quota
 
 The log remembers 57,344 to 65,536 withdrawals. Older ones [cannot commit either](bug-many-refusals-end-over-quota.md).
 
-**What is left.** `recover --adopt` can store a refused write, on the admin's word. With the log lost, nothing tells its copies from the last of a committed chunk.
+**What that left.** `recover --adopt` can store a refused write, on the admin's word. With the log lost, nothing tells its copies from the last of a committed chunk.
 
 **Test.** `late_claims_store_no_refused_chunk_until_a_writer_offers_it_again` and `silent_servers_neither_hold_up_a_withdrawal_nor_commit_one_that_is_forgotten`.
+
+**How it ended.** A decision now gives withheld copies up, and never stores them. Under a quota, only a writer's retry does. `scripts/repro/adopt-stores-a-refused-write` tests it.

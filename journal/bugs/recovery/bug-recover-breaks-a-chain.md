@@ -55,3 +55,5 @@ The tests are in `crates/cli/tests/end_to_end/lost_packs.rs`.
 
 `recover_brings_back_the_frames_behind_a_pack_whose_record_is_lost`, `a_lost_link_is_withheld_from_the_moment_the_log_opens_and_is_adopted_as_an_empty_chunk`, `a_gap_is_found_behind_records_that_the_successor_has_inherited`,
 `a_withheld_pack_is_not_passed_over`, `a_writer_that_outlives_the_end_of_its_chain_puts_nothing_behind_the_gap` and `bytes_that_lost_a_conflict_do_not_take_the_place_of_a_lost_pack`.
+
+**How it ended.** Now [no name is freed unasked](../../decisions/doubtful-runs.md), so a lost link is not free, and a pack that returns takes its place by itself. The log makes no record for a gap. `recover` fills gaps only when an operator gives them up, and nothing is put back after that. `lost-pack-hides-later-frames` and `returned-last-pack-is-never-put-back` test it.

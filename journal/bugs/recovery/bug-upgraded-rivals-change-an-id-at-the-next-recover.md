@@ -1,4 +1,4 @@
-# Rivals that returned under an earlier release could change an ID (partly open)
+# Rivals that returned under an earlier release could change an ID
 
 Found by an independent attempt to break the fixes for recovery.
 
@@ -10,6 +10,8 @@ Found by an independent attempt to break the fixes for recovery.
 
 **Cost.** In such a cluster every start reads the index once, until the next `recover`.
 
-**Still open.** If every table is lost before those servers have made that walk, nothing on their disks says that the log had refused these copies. An interrupted report leaves the same marks on last copies.
+**What that left.** If every table is lost before those servers have made that walk, nothing on their disks says that the log had refused these copies. An interrupted report leaves the same marks on last copies.
 
 **Test.** `a_copy_with_a_doubted_mark_is_reported_again`, and `scripts/repro/upgraded-rivals-change-an-id-at-the-next-recover`, which needs an earlier release in `CHUNKCAST_OLD_BINARY`.
+
+**How it ended.** The first catalogue records the log in which the cluster was upgraded, and marks from before that prove nothing, in any later log. So the walk is gone.
