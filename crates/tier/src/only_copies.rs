@@ -10,7 +10,7 @@ use chunkcast_archive::Error::{Damaged, Missing};
 use chunkcast_archive::{Archive, Entry, Layout, Source, Store};
 use chunkcast_client::{Archived, Bytes, ChunkId, Client, Record, Run, RunStage, RunState};
 use chunkcast_files::is_undecided;
-use chunkcast_wire::{Chunk, Digest, Retirable};
+use chunkcast_wire::{Digest, Retirable};
 use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt, stream};
 

@@ -2,7 +2,7 @@
 
 use chunkcast_links::Heard;
 use chunkcast_wire::{
-    ClaimKind, Claims, Message, NetOut, Outcome, Reply, Session, StreamEvent, StreamId, Time,
+    ClaimKind, Claims, Message, NetOut, Reply, Session, StreamEvent, StreamId, Time,
 };
 
 use super::ServerCore;

@@ -1,6 +1,5 @@
 //! Keeping the cluster's map on the disks, so that a restart finds voters that no file names.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use chunkcast_store::{Job, Recovered};
@@ -66,8 +65,7 @@ impl ServerCore {
     pub(super) fn save_map_if_changed(&mut self) {
         let map = self.attachment.map();
         let saved_version = Some((map.founding, map.version));
-        if saved_version != self.map_saver.saved_version && !self.map_saver.is_saving
-        {
+        if saved_version != self.map_saver.saved_version && !self.map_saver.is_saving {
             (self.map_saver.saved_version, self.map_saver.retry_at) = (saved_version, None);
             self.map_saver.is_saving = true;
             let bytes = encode_map(map, &self.reporting.sites());
