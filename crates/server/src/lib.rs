@@ -3,5 +3,5 @@
 mod core;
 mod process;
 
-pub use self::core::{JobDone, ServerConfig, ServerCore, ServerEffect};
+pub use self::core::{JobDone, ServerConfig, ServerCore, ServerEffect, founding_of};
 pub use self::process::{CHUNKS_FOLDER, ServerError, ServerFile, VOTER_FOLDER, init, run};

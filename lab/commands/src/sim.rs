@@ -8,7 +8,10 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use chunkcast_console::{BadInput, output};
-use chunkcast_sim::{Costs, Hazards, Transport, draw, draw_hazards, transport_of, try_seeds};
+use chunkcast_sim::{
+    Costs, Crash, Disaster, Hazards, Transport, draw, draw_hazards, for_each_seed, transport_of,
+    try_disaster, try_seed,
+};
 use chunkcast_testbed::bench::Outcome;
 use chunkcast_workload::Workload;
 use indicatif::ProgressBar;
@@ -43,21 +46,48 @@ pub struct Sim {
     /// Print that seed's workload file instead of running it
     #[arg(long, requires = "seed", conflicts_with = "history")]
     print: bool,
+    /// Draw disasters, from which a simulated operator brings the cluster back with `recover`
+    #[arg(long, conflicts_with_all = ["history", "print"])]
+    disasters: bool,
 }
 
 #[derive(Default, Serialize)]
 struct Totals {
     seeds: u64,
-    faults: u64,
-    acked: u64,
-    reads: u64,
+    #[serde(flatten)]
+    counts: BTreeMap<&'static str, u64>,
     /// The first thing that went wrong, by seed.
     failed: BTreeMap<u64, String>,
 }
 
+/// What one seed has done, and the first thing that went wrong.
+type Tried = Result<(Vec<(&'static str, u64)>, Option<String>), Crash>;
+
+fn try_faults(seed: u64) -> Tried {
+    let report = try_seed(seed)?;
+    let faults = report.timeline.iter().map(|tick| tick.faults.len() as u64).sum();
+    let counts = vec![("faults", faults), ("acked", report.acked), ("reads", report.reads)];
+    Ok((counts, report.first_violations.first().map(ToString::to_string)))
+}
+
+fn try_recoveries(seed: u64) -> Tried {
+    let Disaster { breaches, successors, forced, acknowledged, orders, excused } =
+        try_disaster(seed)?;
+    let counts = vec![
+        ("successors", successors),
+        ("forced", forced),
+        ("acked", acknowledged),
+        ("orders", orders),
+        ("excused", excused),
+    ];
+    Ok((counts, breaches.first().map(ToString::to_string)))
+}
+
 impl Sim {
     pub fn run(self, json: bool) -> Result<()> {
-        let Some(seed) = self.seed.map(u64::from) else { return self.run_many(json) };
+        let Some(seed) = self.seed.map(u64::from).filter(|_| !self.disasters) else {
+            return self.run_many(json);
+        };
         let (workload, transport) = (draw(seed), transport_of(seed));
         let hazards = draw_hazards(seed);
         if !self.print {
@@ -76,18 +106,17 @@ impl Sim {
 
     fn run_many(self, json: bool) -> Result<()> {
         let jobs = self.jobs.or(std::thread::available_parallelism().ok()).map_or(1, usize::from);
-        let (started, bar) = (Instant::now(), ProgressBar::new(self.seeds.into()));
-        let (from, totals) = (u64::from(self.from), Mutex::new(Totals::default()));
-        try_seeds(from..from + u64::from(self.seeds), jobs, |seed, result| {
+        let (from, seeds) = self.seed.map_or((self.from, self.seeds), |seed| (seed, 1));
+        let (started, bar) = (Instant::now(), ProgressBar::new(seeds.into()));
+        let (from, totals) = (u64::from(from), Mutex::new(Totals::default()));
+        for_each_seed(from..from + u64::from(seeds), jobs, |seed| {
+            let tried = if self.disasters { try_recoveries(seed) } else { try_faults(seed) };
+            let (counts, failure) = tried.unwrap_or_else(|crash| (Vec::new(), Some(crash)));
             let mut totals = totals.lock().unwrap_or_else(PoisonError::into_inner);
             totals.seeds += 1;
-            let failure = result.map_or_else(Some, |report| {
-                let faults = report.timeline.iter().map(|tick| tick.faults.len() as u64);
-                totals.faults += faults.sum::<u64>();
-                totals.acked += report.acked;
-                totals.reads += report.reads;
-                report.first_violations.first().map(ToString::to_string)
-            });
+            counts
+                .into_iter()
+                .for_each(|(name, count)| *totals.counts.entry(name).or_default() += count);
             if let Some(failure) = failure {
                 bar.suspend(|| output::note(format_args!("seed {seed}: {failure}")));
                 totals.failed.insert(seed, failure);
@@ -96,18 +125,28 @@ impl Sim {
         });
         bar.finish_and_clear();
         let totals = totals.into_inner().unwrap_or_else(PoisonError::into_inner);
-        let Totals { seeds, faults, acked, reads, failed } = &totals;
+        let Totals { seeds, counts, failed } = &totals;
+        let count = |name| counts.get(name).copied().unwrap_or(0);
+        let (flag, trouble) = match self.disasters {
+            true => (" --disasters", format!("{} recoveries", count("successors"))),
+            false => ("", format!("{} faults", count("faults"))),
+        };
+        let checked = if self.disasters { "orders" } else { "reads" };
         let printed = match json {
             true => output::json(&totals),
             false => output::line(format_args!(
-                "{} of {seeds} seeds passed in {:.0} s: {faults} faults, {acked} chunks \
-                 acknowledged, {reads} reads.",
+                "{} of {seeds} seeds passed in {:.0} s: {trouble}, {} chunks acknowledged, {} {checked}.",
                 seeds - failed.len() as u64,
                 started.elapsed().as_secs_f64(),
+                count("acked"),
+                count(checked),
             )),
         };
         let first = failed.keys().next().copied().unwrap_or_default();
-        ensure!(failed.is_empty(), "seeds failed; see one with `chunkcast sim --seed {first}`");
+        ensure!(
+            failed.is_empty(),
+            "seeds failed; see one with `chunkcast sim{flag} --seed {first}`"
+        );
         printed
     }
 }

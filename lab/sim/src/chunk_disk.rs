@@ -156,6 +156,15 @@ impl ChunkDisk {
         Ok(audit.copies.into_iter().map(|copy| (copy.chunk, copy.sound)).collect())
     }
 
+    /// What a restart of a real store would find.
+    pub fn copies(&self) -> Vec<store::Audited> {
+        store::audit(&self.copy()).map_or(Vec::new(), |audit| audit.copies)
+    }
+
+    pub fn was_never_admitted(&self) -> bool {
+        store::audit(&self.copy()).is_ok_and(|audit| audit.identity.session == 0)
+    }
+
     /// Looking at a copy leaves the run as it would have been without the look.
     fn copy(&self) -> SimDisk {
         let copy = SimDisk::new(0);

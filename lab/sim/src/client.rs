@@ -42,6 +42,8 @@ pub struct ClientHost {
     pub counters: SenderCounters,
     /// The answers to [`World::start_inspection`], and when they came.
     pub answers: BTreeMap<u64, (Time, Result<Answer, Error>)>,
+    /// For each of those, how many recoveries lay behind the log that the client then followed.
+    pub logs: BTreeMap<u64, u16>,
     pub follower: Follower,
     pub series: SeriesHost,
     inspections: u64,
@@ -200,7 +202,8 @@ impl World {
         load.map_or(Time::NEVER, |load| Time(self.origin.0 + load.wake_at())).min(series.wake_at())
     }
 
-    pub fn on_finished(&mut self, host: Host, Finished { token, result, counters, .. }: Finished) {
+    pub fn on_finished(&mut self, host: Host, finished: Finished) {
+        let Finished { token, result, counters, founding } = finished;
         let (now, elapsed) = (self.now, self.elapsed());
         let client = self.client(host);
         client.counters = counters;
@@ -219,6 +222,7 @@ impl World {
         }
         if token > FIRST_INSPECTION {
             client.answers.insert(token, (now, result));
+            client.logs.extend(founding.map(|it| (token, it.recoveries)));
             return;
         }
         match (client.puts.remove(&token), &result) {

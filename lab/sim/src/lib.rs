@@ -10,6 +10,7 @@
 mod chunk_disk;
 mod client;
 mod costs;
+mod disaster;
 mod disk_work;
 mod draw;
 mod ending;
@@ -33,7 +34,8 @@ mod world;
 
 pub use chunkcast_transfer::Transport;
 pub use costs::{Cost, Costs, Ledger, Node, Work};
+pub use disaster::{Breach, Disaster, try_disaster};
 pub use draw::{FIRST_HEAVY_SEED, draw, draw_hazards};
 pub use hazards::Hazards;
-pub use seeds::{Crash, transport_of, try_seed, try_seeds};
+pub use seeds::{Crash, for_each_seed, transport_of, try_seed, try_seeds};
 pub use trial::{CannotRun, count_work, run, run_at_costs, run_with};

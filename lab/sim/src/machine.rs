@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use chunkcast_disk::sim::{SimDisk, Snapshot};
 use chunkcast_fabric::Class;
-use chunkcast_server::{ServerConfig, ServerCore, ServerEffect};
+use chunkcast_server::{ServerConfig, ServerCore, ServerEffect, founding_of};
 use chunkcast_voter::{
     self as voter, Genesis, MemoryNote, VoterConfig, VoterCore, VoterDisk, VoterEffect,
 };
 use chunkcast_wire::{
-    Addr, ClusterId, ClusterMap, Equipment, Location, Role, SeatId, ServerId, SimulatedAdmin,
-    SimulatedKey, Time, VoterState, seats_for,
+    Addr, ClusterId, ClusterMap, Equipment, Founding, Location, Role, SeatId, ServerId,
+    SimulatedAdmin, SimulatedKey, Time, VoterState, seats_for,
 };
 use chunkcast_workload::{Host, Workload};
 use rand::Rng;
@@ -41,6 +41,8 @@ pub struct Machine {
     pub up: bool,
     /// The seat that its process remembers, as a real one does, even while the folder cannot be read.
     known_seat: Option<chunkcast_wire::SeatId>,
+    /// Its server has promised to obey no log that has lower seats.
+    lowest_seat: SeatId,
     pub paused: bool,
     pub full: bool,
     /// Whether the voter has had work done on a full disk since its last turn, and so may fail.
@@ -111,6 +113,7 @@ impl World {
             server: None,
             voter: None,
             known_seat: None,
+            lowest_seat: SeatId(0),
             up: true,
             paused: false,
             full: false,
@@ -140,7 +143,7 @@ impl World {
         let machine = self.machine(number);
         if started.is_ok()
             && machine.voter.is_none()
-            && matches!(voter::seat_on(&machine.voter_folder), Ok(Some(_)))
+            && readable_seat(&machine.voter_folder) >= Some(machine.lowest_seat)
         {
             started = self.start_voter(number);
         }
@@ -158,7 +161,11 @@ impl World {
         let machine = self.machine(number);
         let state = match machine.voter {
             Some(_) => VoterState::Running,
-            None if matches!(voter::seat_on(&machine.voter_folder), Ok(None)) => VoterState::Absent,
+            None if voter::seat_on(&machine.voter_folder)
+                .is_ok_and(|it| it < Some(machine.lowest_seat)) =>
+            {
+                VoterState::Absent
+            }
             None => VoterState::Failed,
         };
         let process = machine.server.and_then(|pid| self.process_mut(pid));
@@ -185,6 +192,8 @@ impl World {
         if recovered.iter().all(Option::is_none) {
             return Err("no disk can be opened".into());
         }
+        let bound_to = recovered.iter().flatten().filter_map(founding_of).max();
+        machine.lowest_seat = bound_to.map_or(SeatId(0), Founding::lowest_seat);
         let assembler = machine.chunks[0].assembler();
         let (at, clock) = (location(&self.workload, number), self.new_clock());
         let map = seed_map(&self.workload);
@@ -287,9 +296,37 @@ impl World {
             }
             ServerEffect::TakeSeat { .. } | ServerEffect::LeaveSeatBelow(_) => {}
             ServerEffect::NotMounted { .. } => unreachable!("no simulated store has a site"),
-            ServerEffect::FoundSuccessor { .. } | ServerEffect::StopVoterBelow(_) => {
-                unreachable!("no simulated admin recovers")
+            ServerEffect::StopVoterBelow(seat) => {
+                let holds_one = own_seat().is_some_and(|own| own < seat);
+                self.stop_voter_below(number, pid, seat, holds_one);
             }
+            ServerEffect::FoundSuccessor { map, from_table, run_depth } => {
+                tracing::info!(from_table, "founds a successor");
+                if from_table {
+                    self.end_voter(number)
+                } else {
+                    self.leave_seat(number)
+                }
+                match voter::succeed(&folder, CLUSTER, &map, run_depth) {
+                    Ok(()) => self.start_processes(number),
+                    Err(why) => self.complain(&ServerId(number).to_string(), why.to_string()),
+                }
+            }
+        }
+    }
+
+    /// The folder stays, since a successor may start from its table.
+    fn stop_voter_below(&mut self, number: u16, server: Pid, seat: SeatId, holds_one: bool) {
+        if holds_one {
+            self.end_voter(number);
+        }
+        let machine = self.machine(number);
+        machine.lowest_seat = machine.lowest_seat.max(seat);
+        let table = holds_one.then(|| voter::table_on(&machine.voter_folder).ok()?).flatten();
+        self.show_voter_state(number);
+        if let Some(Program::Server(it)) = self.process_mut(server).map(|it| &mut it.program) {
+            it.core.on_voter_stopped(seat, table);
+            self.stir(server);
         }
     }
 

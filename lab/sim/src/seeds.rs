@@ -1,5 +1,6 @@
 //! Runs many drawn workloads side by side.
 
+use std::any::Any;
 use std::ops::Range;
 use std::panic::catch_unwind;
 use std::sync::Mutex;
@@ -25,12 +26,14 @@ pub fn transport_of(seed: u64) -> Transport {
 pub fn try_seed(seed: u64) -> Result<Report, Crash> {
     match catch_unwind(|| run_with(&draw(seed), transport_of(seed), draw_hazards(seed))) {
         Ok(outcome) => outcome.map(|(report, _)| report).map_err(|why| why.to_string()),
-        Err(panic) => {
-            let text = panic.downcast_ref::<String>().map(String::as_str);
-            let text = text.or(panic.downcast_ref::<&str>().copied());
-            Err(format!("panicked: {}", text.unwrap_or("with no message")))
-        }
+        Err(panic) => Err(crash_of(&panic)),
     }
+}
+
+pub(crate) fn crash_of(panic: &Box<dyn Any + Send>) -> Crash {
+    let text = panic.downcast_ref::<String>().map(String::as_str);
+    let text = text.or(panic.downcast_ref::<&str>().copied());
+    format!("panicked: {}", text.unwrap_or("with no message"))
 }
 
 /// Calls `on_result` from any of the threads, in no fixed order.
@@ -39,13 +42,15 @@ pub fn try_seeds(
     threads: usize,
     on_result: impl Fn(u64, Result<Report, Crash>) + Sync,
 ) {
+    for_each_seed(seeds, threads, |seed| on_result(seed, try_seed(seed)));
+}
+
+pub fn for_each_seed(seeds: Range<u64>, threads: usize, run: impl Fn(u64) + Sync) {
     let seeds = Mutex::new(seeds);
     let next = || seeds.lock().ok()?.next();
     std::thread::scope(|scope| {
         for _ in 0..threads {
-            scope.spawn(|| {
-                std::iter::from_fn(next).for_each(|seed| on_result(seed, try_seed(seed)))
-            });
+            scope.spawn(|| std::iter::from_fn(next).for_each(&run));
         }
     });
 }

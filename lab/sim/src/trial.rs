@@ -71,7 +71,7 @@ pub fn count_work(workload: &Workload, costs: Costs) -> Result<Ledger, CannotRun
     Ok(world.processors.ledger.unwrap_or_default())
 }
 
-fn fabric_config(workload: &Workload) -> Result<FabricConfig, CannotRun> {
+pub(crate) fn fabric_config(workload: &Workload) -> Result<FabricConfig, CannotRun> {
     let fabric = &workload.fabric;
     let config = FabricConfig {
         writer_link_mbit: fabric.writer_link_mbit.ceil() as u64,
@@ -118,7 +118,7 @@ fn most_bytes(workload: &Workload) -> f64 {
 }
 
 impl World {
-    fn boot(&mut self) -> Result<(), CannotRun> {
+    pub(crate) fn boot(&mut self) -> Result<(), CannotRun> {
         (0..self.workload.cluster.servers).for_each(|_| self.add_machine());
         for host in self.workload.clients().chain([Host::Conductor]) {
             self.start_client(host);

@@ -47,6 +47,8 @@ pub struct World {
     pub history: History,
     /// Whether a voter has been seen to take another for one with other commits.
     has_diverged: bool,
+    /// Voters have been put back from a backup, and so may have other commits.
+    pub expects_divergence: bool,
     /// The highest index that any voter has applied, and the servers that had seats then.
     pub seats: (u64, Membership),
     pub audit_ack_at: Time,
@@ -84,6 +86,7 @@ impl World {
             machines: Vec::new(),
             clients: BTreeMap::new(),
             has_diverged: false,
+            expects_divergence: false,
             history: History { header, ..History::default() },
             seats: (0, Membership::default()),
             audit_ack_at: Time::ZERO,
@@ -298,6 +301,7 @@ impl World {
                 }
                 // The cluster would replace one of them, and nothing else would show it.
                 if let Some(other) = diverged_from
+                    && !self.expects_divergence
                     && !std::mem::replace(&mut self.has_diverged, true)
                 {
                     let why = format!("takes {other} for a voter with other commits");

@@ -1,0 +1,285 @@
+//! The operator, who runs `recover` and may be wrong about which servers are gone.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use chunkcast_admin::recovery::{Effect, Failure, Loss, Means, Plan, Progress, Recovery, Silence};
+use chunkcast_client::core::{Answer, Call};
+use chunkcast_wire::{Reply, Request, Role, ServerId, SimulatedAdmin, SimulatedKey, Time, Trust};
+use chunkcast_workload::Host;
+use rand::Rng;
+
+use super::calls::{Asked, Calls, TIMEOUT};
+use super::judge::{Cause, Excuse, Log};
+use super::{NEAR, Story, one_of};
+use crate::machine::{CLUSTER, seed_map};
+
+/// The operator kills a `recover` that takes longer.
+const PATIENCE: Duration = Duration::from_secs(90);
+
+/// One run of `recover`.
+pub struct Attempt {
+    core: Recovery,
+    wake_at: Time,
+    /// The core's token for each of the client's.
+    asks: BTreeMap<u64, u64>,
+    orders: Orders,
+    first_log: Log,
+    /// The operator has agreed to replace the log, or to give servers up.
+    is_confirmed: bool,
+    /// The runs of which only lost disks have had copies at some moment.
+    wholly_lost: BTreeSet<String>,
+}
+
+/// What the operator types.
+#[derive(Clone, Debug, Default)]
+pub struct Orders {
+    pub lost: Vec<Loss>,
+    pub has_authority: bool,
+    pub force: bool,
+    pub adopt: Vec<String>,
+    pub reopen: Vec<String>,
+}
+
+impl Story {
+    pub(super) fn start_recovering(&mut self) {
+        let orders = self.draw_orders();
+        self.start_attempt(orders);
+        let pause = one_of(&mut self.dice, &[2, 10, 50, 200, 600, 3000]);
+        self.wait(Duration::from_millis(pause));
+        if self.dice.random() {
+            self.abandon_attempt();
+        }
+    }
+
+    /// If the plain command fails, the operator may fetch the authority's key.
+    pub(super) fn recover(&mut self) -> bool {
+        let orders = self.draw_orders();
+        let may_force = !orders.lost.is_empty() && self.dice.random_bool(0.7);
+        self.run_recover(orders.clone())
+            || may_force && self.run_recover(Orders { has_authority: true, ..orders })
+    }
+
+    fn draw_orders(&mut self) -> Orders {
+        self.empty_barred_servers();
+        let lost = if self.dice.random_bool(0.8) { self.absent_disks() } else { Vec::new() };
+        Orders { lost, force: self.dice.random_bool(0.2), ..Orders::default() }
+    }
+
+    /// The operator first looks at what is there, as the command's report does.
+    pub(super) fn decide(&mut self) {
+        self.look_up_all();
+        let prefix = vec![if self.dice.random_bool(0.7) { self.some_run() } else { String::new() }];
+        let orders = Orders { force: false, ..self.draw_orders() };
+        let closes = self.dice.random();
+        self.run_recover(match closes {
+            true => Orders { adopt: prefix, ..orders },
+            false => Orders { reopen: prefix, ..orders },
+        });
+    }
+
+    pub(super) fn look_up_all(&mut self) {
+        self.calls.ids().for_each(|id| self.ask(NEAR, Asked::Locate(id)));
+        self.wait_until(2 * TIMEOUT, |story| story.calls.are_answered());
+    }
+
+    /// Nobody may recover them as a second cluster.
+    pub(super) fn empty_barred_servers(&mut self) {
+        self.abandon_attempt();
+        for Loss { server, disk } in std::mem::take(&mut self.barred) {
+            self.empty(server.0, |own| disk.is_none_or(|it| usize::from(it) == own));
+        }
+    }
+
+    /// The servers that do not answer, and the disks that run empty.
+    pub(super) fn absent_disks(&mut self) -> Vec<Loss> {
+        let mut absent = Vec::new();
+        for (number, machine) in (0..).zip(&self.world.machines) {
+            let server = ServerId(number);
+            let empty = (0..).zip(&machine.chunks).filter(|(_, disk)| disk.was_never_admitted());
+            let empty = Vec::from_iter(empty.map(|(disk, _)| Loss { server, disk: Some(disk) }));
+            match !machine.up || self.cut.contains(&number) || empty.len() == machine.chunks.len() {
+                true => absent.push(Loss { server, disk: None }),
+                false => absent.extend(empty),
+            }
+        }
+        absent
+    }
+
+    /// Returns whether the command has come to its report. If it calls disks of running servers empty,
+    /// the operator names those too.
+    pub(super) fn run_recover(&mut self, mut orders: Orders) -> bool {
+        if self.run_once(orders.clone()) {
+            return true;
+        }
+        let Err(Failure::Absent { disks, .. }) = &self.last_attempt else { return false };
+        let emptied = disks.iter().map(|&(server, disk)| Loss { server, disk: Some(disk) });
+        orders.lost.extend(emptied);
+        !disks.is_empty() && self.run_once(orders)
+    }
+
+    fn run_once(&mut self, orders: Orders) -> bool {
+        self.start_attempt(orders);
+        let began = self.world.now;
+        while self.attempt.is_some() && self.world.now - began < PATIENCE {
+            if self.dice.random_bool(0.3) && self.world.now - began < 4 * TIMEOUT {
+                self.start_work();
+            }
+            self.wait_until(TIMEOUT / 8, |story| story.attempt.is_none());
+        }
+        self.abandon_attempt();
+        self.last_attempt.is_ok()
+    }
+
+    fn start_attempt(&mut self, orders: Orders) {
+        self.abandon_attempt();
+        let Orders { lost, has_authority, force, adopt, reopen } = orders.clone();
+        let named = Vec::from_iter(lost.iter().map(Loss::to_string)).join(",");
+        self.say(format_args!(
+            "recover --lost {named} --adopt {adopt:?} --reopen {reopen:?} (force: {force}, authority: {has_authority})"
+        ));
+        let plan = Plan { lost, force, adopt, reopen, timeout: TIMEOUT, ..Plan::default() };
+        let seed = seed_map(&self.world.workload);
+        let founders = Vec::from_iter(seed.seats.iter().map(|seat| seat.server));
+        let means = Means {
+            trust: Trust::new(
+                SimulatedAdmin.verifier(CLUSTER).with_first_founders(&founders),
+                &seed,
+            ),
+            seed,
+            keyed: self.servers().map(ServerId).collect(),
+            signer: Rc::new(SimulatedKey(CLUSTER, Role::Admin)),
+            authority: has_authority
+                .then(|| Rc::new(|it: &[u8]| SimulatedAdmin.sign_as_authority(it)) as _),
+            random: self.dice.random(),
+        };
+        self.attempt = Some(Attempt {
+            core: Recovery::new(plan, means),
+            wake_at: Time::ZERO,
+            asks: BTreeMap::new(),
+            is_confirmed: false,
+            first_log: self.newest_log().max(1),
+            wholly_lost: self.runs_only_on(&orders.lost),
+            orders,
+        });
+    }
+
+    pub(super) fn pursue_attempt(&mut self) {
+        let Some(mut attempt) = self.attempt.take() else { return };
+        let (now, answers) = (self.world.now, &mut self.world.client(Host::Conductor).answers);
+        for (own, token) in attempt.asks.clone() {
+            let Some((_, result)) = answers.remove(&own) else { continue };
+            attempt.asks.remove(&own);
+            attempt.wake_at = now;
+            attempt.core.on_answer(
+                token,
+                match result {
+                    Ok(Answer::Reply(reply)) => Ok(reply),
+                    _ => Err(Silence::Unanswered),
+                },
+            );
+        }
+        let mut effects = Vec::new();
+        if now >= attempt.wake_at {
+            match attempt.core.poll(now, &mut effects) {
+                Progress::WakeAt(at) => attempt.wake_at = at,
+                Progress::Done(result) => {
+                    return self.end_attempt(attempt, result.map(drop));
+                }
+            }
+        }
+        for effect in effects {
+            let (token, answer) = match effect {
+                // A real server's guard answers this. No simulated key is ever revoked.
+                Effect::Ask { token, request: Request::StandingOrders, .. } => {
+                    let (dismissals, void_quotas) = Default::default();
+                    (token, Reply::StandingOrders { dismissals, void_quotas })
+                }
+                Effect::Ask { token, server, addr, request, within } => {
+                    let call = Call::AskServerAt(server, addr, request);
+                    let own = self.world.start_inspection(Host::Conductor, call, within);
+                    attempt.asks.insert(own, token);
+                    continue;
+                }
+                Effect::Note(note) => {
+                    self.say(format_args!("recover says: {note}"));
+                    continue;
+                }
+                // A firewall refuses connections in a silent server's name, so a cut passes for a stop.
+                Effect::Knock { token, .. } => (token, Reply::Done),
+                Effect::Confirm { token, .. } => {
+                    attempt.is_confirmed = true;
+                    (token, Reply::Done)
+                }
+            };
+            attempt.core.on_answer(token, Ok(answer));
+            attempt.wake_at = now;
+        }
+        self.attempt = Some(attempt);
+    }
+
+    pub(super) fn abandon_attempt(&mut self) {
+        if let Some(attempt) = self.attempt.take() {
+            self.end_attempt(attempt, Err(Failure::Unavailable("it was killed".into())));
+            self.restart_client(Host::Conductor);
+        }
+    }
+
+    /// Records what the operator's words may have cost.
+    fn end_attempt(&mut self, attempt: Attempt, result: Result<(), Failure>) {
+        self.say(format_args!("recover ends: {:?}", result.as_ref().map_err(Failure::to_string)));
+        let Attempt { orders, first_log, mut wholly_lost, is_confirmed, .. } = attempt;
+        let is_forced = orders.has_authority && is_confirmed;
+        let last = self.newest_log();
+        let logs = if result.is_ok() { last } else { first_log }..=last;
+        let mut excuses = Vec::new();
+        wholly_lost.extend(self.runs_only_on(&orders.lost));
+        excuses.extend(wholly_lost.into_iter().map(|run| (Cause::WhollyLost, run)));
+        excuses.extend(
+            [orders.adopt, orders.reopen].concat().into_iter().map(|it| (Cause::Decision, it)),
+        );
+        if is_forced || !orders.lost.is_empty() && !self.gone_back.is_empty() {
+            excuses.push((Cause::LostOrders, String::new()));
+        }
+        if is_forced {
+            self.record.forced.extend(logs.clone());
+            self.barred.extend(orders.lost.iter().filter(|it| it.disk.is_none()));
+            let is_silent = |it: &Loss| {
+                !self.world.machines[usize::from(it.server.0)].up || self.cut.contains(&it.server.0)
+            };
+            self.barred.retain(is_silent);
+        }
+        let excuses =
+            excuses.into_iter().map(|(cause, prefix)| Excuse { cause, prefix, logs: logs.clone() });
+        self.record.excuses.extend(excuses);
+        self.is_restoring &= result.is_err();
+        self.last_attempt = result;
+    }
+
+    /// By the voters' folders, whether or not they run.
+    fn newest_log(&mut self) -> Log {
+        let logs = self.world.voters().filter_map(|(_, core)| core.state_machine().founding());
+        self.newest_log = logs.map(|it| it.recoveries).fold(self.newest_log, Log::max);
+        self.newest_log
+    }
+
+    /// The runs of which no other disks have a copy.
+    fn runs_only_on(&self, lost: &[Loss]) -> BTreeSet<String> {
+        let mut runs = BTreeSet::from_iter(Calls::runs().filter(|_| !lost.is_empty()));
+        for (server, machine) in (0..).map(ServerId).zip(&self.world.machines) {
+            let is_lost = |disk| {
+                lost.iter().any(|it| it.server == server && it.disk.is_none_or(|it| it == disk))
+            };
+            for (_, disk) in (0..)
+                .zip(&machine.chunks)
+                .filter(|&(disk, _)| !runs.is_empty() && !is_lost(disk))
+                .collect::<Vec<_>>()
+            {
+                let copies = disk.copies();
+                runs.retain(|run| !copies.iter().any(|it| it.chunk.id.as_str().starts_with(run)));
+            }
+        }
+        runs
+    }
+}
