@@ -22,6 +22,9 @@ argument and on tests, not on timings.
 **What went wrong.** A rationed log dropped `Synced` once it had room only for elections. The last retirement that it had admitted then never became firm, and every listing said `unavailable`.
 `retirements_end_as_busy_before_they_stop_a_voter` found that. `Synced` is now always proposed, and is needed only a bounded number of times for each entry.
 
+A group that inherited its start passed over the chunks of a run that was evicted before it had dealt them. With no table those have no order, and so lie before every start. Reading the code found that, and
+`group-skips-an-evicted-run-after-recover` showed it. An inherited eviction now has the earlier groups deal its run again, if the successor lacks any of its records.
+
 **Costs.** Orders, drains, new groups and new disks wait while half the servers are away. A retirement that is committed just then makes its run `unavailable` until they return.
 Each order costs the log one small command from about half the servers. A server with one new disk waits with all its disks.
 A reader's key can grow the catalogue by founding and forgetting groups, by about 50 bytes for each name. A forgotten group's entry must stay, or an old table would [revive it](../bugs/recovery/bug-recover-revives-a-forgotten-group.md).

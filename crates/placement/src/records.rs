@@ -72,6 +72,8 @@ pub trait Records {
     }
     /// A successor founds the group as an earlier log did, or with `None` forgets it.
     fn inherit_group(&mut self, _name: &GroupName, _founding: Option<GroupFounding>) {}
+    /// The groups of this run deal its unordered chunks again.
+    fn deal_again(&mut self, _run: &Run) {}
     /// Lost chunks may be back in the run, and that gets this number in the feed. Returns false for
     /// an entry from before any [`Self::pass_over`], since the releases that wrote those gave none.
     fn announce_return(&mut self, _number: u64, _run: &Run) -> bool {

@@ -474,6 +474,10 @@ impl Records for RecordStore {
         self.groups.foundings().collect()
     }
 
+    fn deal_again(&mut self, run: &Run) {
+        self.groups.deal_again(run);
+    }
+
     fn inherit_group(&mut self, name: &GroupName, founding: Option<GroupFounding>) {
         self.groups.inherit(name, founding);
     }

@@ -4,8 +4,8 @@ use std::io;
 
 use chunkcast_wire::{
     CatalogueEntry, CatalogueNews, CataloguePosition, CatalogueStatus, CatalogueSynced, DiskName,
-    DiskNumber, DiskState, Fact, InheritedPage, ListedDisk, Listing, Member, RecoveryStage,
-    Registration, ServerId,
+    DiskNumber, DiskState, Fact, GroupFounding, InheritedPage, ListedDisk, Listing, Member,
+    RecoveryStage, Registration, ServerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -375,9 +375,23 @@ impl StateMachine {
     ) -> io::Result<()> {
         match &entry.fact {
             Fact::Order { order, chunks } => {
+                // What only the archive has is in no order, and so lies before every group's start.
+                if let Some(archive) =
+                    order.target.archive().filter(|_| order.target.stage().is_freed())
+                    && let held = records.totals(&order.target)?
+                    && held.chunks.wrapping_add(held.evicted_chunks) != archive.chunks
+                {
+                    records.deal_again(&archive.run);
+                }
                 return self.take_order(order, (entry.recoveries, *chunks), records, notices);
             }
-            Fact::Group(name, founding) => records.inherit_group(name, *founding),
+            Fact::Group(name, founding) => {
+                // Such a group is older than its entry, and may lack the chunks of an earlier eviction.
+                let is_older =
+                    |it: GroupFounding| self.catalogue.is_first() || it.has_awaited_series;
+                let safe = |it| if is_older(it) { GroupFounding { start: 0, ..it } } else { it };
+                records.inherit_group(name, founding.map(safe))
+            }
             Fact::Decision(it) => {
                 self.on_decision(&it.decision, (self.catalogue.length(), entry.recoveries), notices)
             }
