@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 
+use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
     CatalogueStatus, Fact, Founding, Incarnation, Incarnations, ListedDisk, Listing, Retirable,
     Roster, ServerId, ServerMap,
@@ -151,6 +152,9 @@ impl Catalogue {
             }
             Fact::Begun { .. } | Fact::Decision(_) => {}
             Fact::Shrunk => self.renew_electorate(),
+        }
+        if planted(Flaw::OrdersNeedNoMajority) && self.begun > 0 {
+            self.settle(self.length);
         }
         number
     }

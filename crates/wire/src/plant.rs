@@ -15,6 +15,8 @@ pub enum Flaw {
     ServeBeforeCommit,
     /// Every receiver NACKs every gap at once, and the writer answers each NACK.
     NoNackSuppression,
+    /// An entry of the catalogue is firm as soon as it is committed.
+    OrdersNeedNoMajority,
     /// Writers ignore credit.
     NoRateControl,
     /// One log entry and one fsync for each claim, and no bound on those that wait.

@@ -285,7 +285,7 @@ fn a_retired_file_whose_bytes_were_deleted_leaves_the_archive_altogether() {
 }
 
 #[test]
-fn a_forgotten_eviction_is_not_signed_anew_by_a_later_recover() {
+fn no_recover_frees_an_evicted_runs_name_after_new_keys() {
     let lab = &with_chunks(&["run/0"]);
     run_all(lab, &["archive run tape", "evict run --yes"]);
     eventually("the copies were freed", || {
@@ -297,8 +297,9 @@ fn a_forgotten_eviction_is_not_signed_anew_by_a_later_recover() {
     let servers = [0, 1, 2].map(|n| format!("server:{n}"));
     servers.iter().for_each(|it| fs::remove_dir_all(lab.data(it).join("voter")).unwrap());
     servers.iter().for_each(|it| drop(lab.run(&format!("dev start . {it}")).ok()));
-    lab.run("recover --yes --forget-evictions").ok();
-    lab.put("run/0", b"new");
-    lab.run("recover --yes --force --archive tape").ok();
-    lab.assert_holds("run/0", b"new");
+    for options in ["--forget-evictions", "--force --archive tape"] {
+        lab.run(&format!("recover --yes {options}")).ok();
+        lab.feed("put run/0 - --timeout 60", b"new").fails(7, "conflict");
+        lab.assert_holds("run/0", b"run/0");
+    }
 }
