@@ -77,7 +77,6 @@ impl Grant {
             Request::Retire(it) | Request::RetireEvenIfAbsent(it) => self.may_order(&it.target),
             Request::FindRetirable(target) => self.may_order(target),
             Request::Retirements { .. }
-            | Request::Drain { .. }
             | Request::DrainAsOf { .. }
             | Request::Beamlines
             | Request::NoteArchive { .. }

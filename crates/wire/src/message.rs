@@ -273,11 +273,6 @@ pub enum Request {
     Retire(Retirement),
     /// To a voter.
     Status,
-    /// To a voter, from an admin: start or stop emptying a server.
-    Drain {
-        server: ServerId,
-        draining: bool,
-    },
     /// To a server: the bytes of a chunk that it knows to be committed.
     Read(Chunk),
     /// To a server, from an admin: verify every copy now. Answered when each damaged one is known
@@ -379,9 +374,9 @@ pub enum Request {
         prefix: String,
         after: Option<ChunkId>,
     },
-    /// `Drain`, which counts only while the map has this version, so that no late copy of it undoes a
-    /// later order. The reply is the map if that has another version. It is `Done` once the map has moved
-    /// on, by this order or otherwise.
+    /// To a voter, from an admin: start or stop emptying a server. The order counts only while the map
+    /// has this version, so that no late copy of it undoes a later order. The reply is the map if that
+    /// has another version. It is `Done` once the map has moved on, by this order or otherwise.
     DrainAsOf {
         server: ServerId,
         draining: bool,

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use chunkcast_check::Fault;
 use chunkcast_client::core::Call;
+use chunkcast_voter::VoterCore;
 use chunkcast_wire::{Request, ServerId};
 use chunkcast_workload::{FaultKind, Host, Nanos, Step};
 use rand::Rng;
@@ -166,12 +167,13 @@ impl World {
     pub fn pursue_hazards(&mut self) {
         self.keep_following();
         // An order can be lost or late, so the admin repeats it until the map agrees.
+        let map_version = self.newest_voter().map_or(0, |it| it.state_machine().map().version);
         for (server, draining) in self.drains_amiss() {
             let (now, ailments) = (self.elapsed(), &mut self.machine(server.0).ailments);
             if let Some(&fault) = ailments.drained_in.last().filter(|_| !draining) {
                 ailments.drained_until.insert(fault, now);
             }
-            let order = Call::AskVoter(Request::Drain { server, draining });
+            let order = Call::AskVoter(Request::DrainAsOf { server, draining, map_version });
             self.start_inspection(Host::Conductor, order, ORDER_TIMEOUT);
         }
         let loading = self.clients.values().any(|client| client.load.is_some());
@@ -182,11 +184,14 @@ impl World {
         }
     }
 
+    fn newest_voter(&self) -> Option<&VoterCore> {
+        self.voters().map(|(_, core)| core).max_by_key(|it| it.state_machine().index())
+    }
+
     /// The servers that should be draining and are not, or the reverse, and which they should be.
     pub fn drains_amiss(&self) -> Vec<(ServerId, bool)> {
-        let newest =
-            self.voters().map(|(_, core)| core.state_machine()).max_by_key(|it| it.index());
-        let members = newest.into_iter().flat_map(|state_machine| &state_machine.map().members);
+        let members =
+            self.newest_voter().into_iter().flat_map(|it| &it.state_machine().map().members);
         let wanted = |server: ServerId| self.machines[usize::from(server.0)].ailments.drain_wanted;
         let amiss = members.filter(|(server, member)| member.draining != wanted(**server));
         amiss.map(|(&server, member)| (server, !member.draining)).collect()

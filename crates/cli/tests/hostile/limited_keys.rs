@@ -486,7 +486,7 @@ fn a_limited_admin_seals_and_retires_its_own_runs_and_does_nothing_else() {
         (at.voter_addr(), Request::Retire(theirs.clone())),
         (at.voter_addr(), Request::RetireEvenIfAbsent(theirs.clone())),
         (at.voter_addr(), Request::FindRetirable(theirs.target.clone())),
-        (at.voter_addr(), Request::Drain { server: at.server, draining: true }),
+        (at.voter_addr(), Request::DrainAsOf { server: at.server, draining: true, map_version: 0 }),
         (at.voter_addr(), Request::Recovery(RecoveryRequest::Describe)),
         (at.addr, Request::Recovery(RecoveryRequest::Describe)),
         (at.addr, Request::Discard),

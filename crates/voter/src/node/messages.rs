@@ -300,8 +300,7 @@ impl VoterCore {
             {
                 return self.on_archive_page(asker, server, page, net);
             }
-            Request::Drain { .. }
-            | Request::DrainAsOf { .. }
+            Request::DrainAsOf { .. }
             | Request::Retire(_)
             | Request::RetireEvenIfAbsent(_)
             | Request::FindRetirable(_)
@@ -362,7 +361,6 @@ impl VoterCore {
             | Request::Retirements { .. }
             | Request::Damaged { .. }
             | Request::Follow { .. }
-            | Request::Drain { .. }
             | Request::DrainAsOf { .. }
             | Request::FindRetirable(_)
             | Request::Retire(_)

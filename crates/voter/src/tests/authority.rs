@@ -77,7 +77,6 @@ fn only_an_admins_key_can_ask_a_voter_to_drain_retire_or_recover() {
     let mut cluster = Cluster::start(6, 7);
     cluster.write(0..1, &[3, 4, 5]);
     let forbidden = [
-        Request::Drain { server: ServerId(4), draining: true },
         Request::DrainAsOf { server: ServerId(4), draining: true, map_version: 0 },
         Request::Retire(signed(&format!("{}/", chunk(0).id.as_str().split('/').next().unwrap()))),
         Request::Recovery(RecoveryRequest::Step(RecoveryStep::DeclareLost(vec![ServerId(4)]))),

@@ -116,8 +116,7 @@ fn beside_two_empty_voters_a_folder_that_is_known_to_be_a_copy_needs_an_admins_w
 fn beside_two_empty_voters_a_fenced_server_is_awaited_unless_it_was_drained() {
     let mut cluster = Cluster::start(9, 4);
     cluster.copysets = true;
-    let drain = Request::Drain { server: ServerId(7), draining: true };
-    assert_eq!(cluster.ask(0, drain), Reply::Done);
+    cluster.drain(0, 7, true);
     cluster.paused.extend([7, 8]);
     cluster.until_status("fences", |it| it.servers[7..].iter().all(|it| it.member.fenced));
     cluster.run(SECOND);
@@ -210,9 +209,8 @@ fn restored_former_voters_deny_nothing_while_the_real_leader_is_out_of_reach() {
     let (backup, old_map) = (back_up(&cluster, &VOTERS), cluster.connections[&0].map.clone());
     (5..10).for_each(|server| cluster.add(server));
     for server in VOTERS {
-        let (drain, leader) =
-            (Request::Drain { server: ServerId(server), draining: true }, cluster.leader());
-        assert_eq!(cluster.ask(leader, drain), Reply::Done);
+        let leader = cluster.leader();
+        cluster.drain(leader, server, true);
         cluster.until("its seat moves", |it| it.unseated.contains(&server));
     }
     cluster.write(0..1, &[5, 6, 7]);

@@ -86,10 +86,7 @@ fn each_job_shows_what_is_done_and_what_is_left_until_it_ends() {
     cluster.write(10..30, &[12, 13, 14]);
     cluster.write(30..45, &[5, 11, 17]);
     cluster.kill(8);
-    assert_eq!(
-        cluster.ask(0, Request::Drain { server: ServerId(14), draining: true }),
-        Reply::Done
-    );
+    cluster.drain(0, 14, true);
     let figures = |status: &ClusterStatus| {
         let Advances { rebuilding, draining, spreading, .. } = status.healing.advances;
         [rebuilding, draining, spreading]

@@ -241,8 +241,8 @@ fn a_large_cluster_takes_seven_voters_of_which_one_may_stay_off_beside_two_old_d
     assert_eq!(cluster.list(leader).len(), 1);
 
     cluster.open_voter(voters[3]);
-    for server in (39..42).map(ServerId) {
-        assert_eq!(cluster.ask(leader, Request::Drain { server, draining: true }), Reply::Done);
+    for server in 39..42 {
+        cluster.drain(leader, server, true);
     }
     cluster.run(SECOND * 15);
     cluster.until_status("a smaller cluster has five again", have_votes(5));
@@ -253,8 +253,7 @@ fn servers_that_were_drained_and_taken_away_do_not_count_among_the_silent() {
     let mut cluster = Cluster::start_with(24, 1, SECOND * 8);
     cluster.copysets = true;
     for gone in [21, 22] {
-        let drain = Request::Drain { server: ServerId(gone), draining: true };
-        assert_eq!(cluster.ask(0, drain), Reply::Done);
+        cluster.drain(0, gone, true);
         cluster.kill(gone);
     }
     cluster.until_status("the fences", |status| upkeep::fenced(status) == [21, 22]);

@@ -152,7 +152,8 @@ fn a_key_speaks_only_for_itself() {
     for message in [Message::Claims(claims), Message::Register(request)] {
         assert!(matches!(cluster.say(7, 0, message), StreamEvent::Closed { .. }));
     }
-    let drain = |server| Request::Drain { server: ServerId(server), draining: true };
+    let drain =
+        |server| Request::DrainAsOf { server: ServerId(server), draining: true, map_version: 0 };
     assert_eq!(cluster.ask_as(7, 0, drain(6)), Reply::Refused(Refusal::Denied));
     assert_eq!(cluster.ask(0, drain(60)), Reply::Refused(Refusal::UnknownServer));
 

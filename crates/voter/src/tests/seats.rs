@@ -14,8 +14,7 @@ fn a_living_voter_keeps_its_seat_while_the_others_would_have_no_majority() {
         Vec::from_iter(cluster.voters.keys().copied().filter(|it| ![0, leader].contains(it)));
     others[..3].iter().for_each(|&voter| drop(cluster.kill(voter)));
     cluster.run(SECOND * 3);
-    let drain = Request::Drain { server: ServerId(others[3]), draining: true };
-    assert_eq!(cluster.ask(leader, drain), Reply::Done);
+    cluster.drain(leader, others[3], true);
     cluster.run(SECOND * 3);
     cluster.write(0..1, &[30, 31, 32]);
     assert_eq!(cluster.list(leader).len(), 1);

@@ -126,8 +126,7 @@ fn reads_never_go_back_while_copies_move_and_lookups_overtake_each_other() {
     cluster.connections.values_mut().for_each(|server| server.follows_advice = false);
     for round in 0..12 {
         let (leaving, spare) = (5 + round % 4, 5 + (round + 3) % 4);
-        let drain = |draining| Request::Drain { server: ServerId(leaving), draining };
-        assert_eq!(cluster.ask(0, drain(true)), Reply::Done);
+        cluster.drain(0, leaving, true);
         for tenth in 0..10 {
             for number in (tenth..100).step_by(10) {
                 cluster.connection(spare).claim(chunk(number), ClaimKind::Holds);
@@ -148,7 +147,7 @@ fn reads_never_go_back_while_copies_move_and_lookups_overtake_each_other() {
             }
         }
         cluster.until("the moves", |c| c.connections[&spare].open_claims.is_empty());
-        assert_eq!(cluster.ask(0, drain(false)), Reply::Done);
+        cluster.drain(0, leaving, false);
     }
     assert!(newest.iter().all(|&generation| generation >= 12), "{newest:?}");
     cluster.run(SECOND * 5);
