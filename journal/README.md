@@ -119,6 +119,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 ## For users and operators
 
 - [The Python binding](decisions/python-binding.md)
+- [A writing path in Python that guesses nothing](decisions/python-writing-path.md)
 - [Files in parts, and a gateway with no state](decisions/files-in-parts.md)
 - [The detector's receiver](decisions/detector-receiver.md)
 - [Watching a cluster](decisions/watching-a-cluster.md)

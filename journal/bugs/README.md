@@ -391,6 +391,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A full disk stored a cut draft](python/bug-full-tmpdir-stores-a-cut-draft.md)
 - [A pickled file system changed its cluster](python/bug-pickled-file-system-changes-its-cluster.md)
 - [A recursive `fs.put` left out a linked folder](python/bug-fsspec-put-skips-a-linked-folder.md)
+- [A master file read as zeros](python/bug-master-file-reads-as-zeros.md)
 - [A refused transaction changed an array](python/bug-refused-transaction-changes-an-array.md)
 - [A region of a masked array lost its pixels](python/bug-masked-view-loses-its-pixels.md)
 - [A second queue confused a retried transaction](python/bug-second-queue-confuses-a-retried-block.md)
@@ -429,9 +430,9 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A cache failed for other drivers](python/bug-cache-fails-for-other-drivers.md)
 - [A cache's transaction dropped a whole file](python/bug-cache-transaction-drops-a-whole-file.md)
 - [A new file says that it can seek](python/bug-new-file-says-it-can-seek.md)
-- [An older thread sees what a retry removed (open)](python/bug-older-thread-sees-what-the-retry-removed.md)
+- [An older thread sees what a retry removed](python/bug-older-thread-sees-what-the-retry-removed.md)
 - [`fs.put` found no files in a generator](python/bug-put-of-a-glob-generator-fails.md)
-- [A recycled buffer confuses a retried transaction (open)](python/bug-recycled-buffer-confuses-a-retried-block.md)
+- [A recycled buffer confuses a retried transaction](python/bug-recycled-buffer-confuses-a-retried-block.md)
 - [A cache uploaded many files before it flushed them](python/bug-cache-uploads-many-files-unflushed.md)
 - [An empty folder from S3 stopped fsspec's recursive reads](python/bug-empty-folder-stops-a-recursive-get.md)
 - [The wrapped `os._exit` could not be pickled](python/bug-wrapped-os-exit-cannot-be-pickled.md)

@@ -7,9 +7,11 @@ import operator
 import os
 import warnings
 from collections.abc import Iterable, Iterator
+from contextlib import AbstractContextManager
+from pathlib import Path
 from typing import Any, BinaryIO, Literal, overload
 
-from . import _connections, _native
+from . import _connections, _native, _staging
 from ._errors import BadInput, Closed, NotFound
 from ._handover import Handover
 from ._sources import read_steadily
@@ -179,6 +181,24 @@ class Client:
         for data in read_steadily(source):
             writer.write(data)
         return Placement(*writer.finish())
+
+    def staging(
+        self, run: str, *, dir: str | os.PathLike[str] | None = None
+    ) -> AbstractContextManager[Path]:
+        """Gives an empty local folder, in `dir` or $TMPDIR, for any library or process to fill.
+
+        If the block ends with no exception, `upload_folder` stores it. The folder is then deleted,
+        unless that upload fails.
+        """
+        return _staging.staging(self, run, dir)
+
+    def upload_folder(self, run: str, folder: str | os.PathLike[str]) -> None:
+        """Stores each file of a folder as `run/NAME`, with Zarr's metadata last.
+
+        It stores nothing if a file is open for writing (`BadInput`), or if a name holds other bytes
+        or a rival upload has claimed it (`Conflict`). After any other error, call it again.
+        """
+        _staging.upload_folder(self, run, Path(folder))
 
     def download(
         self, id: str, path: str | os.PathLike[str], *, timeout: float | None = None

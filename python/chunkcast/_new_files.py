@@ -1,7 +1,7 @@
 """The files that fsspec opens for writing.
 
 Half a file would hold its name for ever. So a file is committed only by a deliberate `close`, after
-writes that all returned. Any other `close` raises, unless an exception is already leaving a block.
+writes that all returned. Any other `close` raises.
 """
 
 from __future__ import annotations
@@ -18,15 +18,8 @@ from collections.abc import Callable, Iterable
 from contextlib import nullcontext, suppress
 from typing import Any, Protocol, TypeVar, cast
 
-from fsspec.compression import compr
-from fsspec.core import PickleableTextIOWrapper
-
 from ._errors import BadInput, Closed
 from ._native import Spoiling
-from ._unwinding import (
-    failing_blocks,
-    is_leaving_a_block,
-)
 from ._values import snapshot
 
 _BUFFER_BYTES = 64 << 10
@@ -71,7 +64,7 @@ class NewFile(io.BufferedIOBase):
         self._buffer, self._lock = bytearray(), threading.RLock()
         self._errno: int | None = None
         self._process, self._error_at_opening = os.getpid(), sys.exc_info()[1]
-        self._failing_at_opening = failing_blocks()
+        self._error_at_flush: BaseException | None = None
         self._has_ended = False
 
     @property
@@ -122,7 +115,7 @@ class NewFile(io.BufferedIOBase):
         if len(self._buffer) + len(data) < _BUFFER_BYTES:
             self._buffer += data
         else:
-            self.flush()
+            self._drain()
             self._write_all(data)
         return len(data)
 
@@ -133,6 +126,11 @@ class NewFile(io.BufferedIOBase):
     @Spoiling
     @_locked
     def flush(self) -> None:
+        self._error_at_flush = sys.exc_info()[1]
+        self._drain()
+
+    @Spoiling
+    def _drain(self) -> None:
         if self._process != os.getpid():
             raise Closed("open files do not survive fork; open them in each process")
         data, self._buffer = bytes(self._buffer), bytearray()
@@ -141,17 +139,17 @@ class NewFile(io.BufferedIOBase):
     @Spoiling
     @_locked
     def truncate(self, size: int | None = None) -> int:
-        self.flush()
+        self._drain()
         return self._raw.truncate(size)
 
     @_locked
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
-        self.flush()
+        self._drain()
         return self._raw.seek(offset, whence)
 
     @_locked
     def read(self, size: int | None = -1) -> bytes:
-        self.flush()
+        self._drain()
         if size is None or size < 0:
             return self._raw.readall()
         data = b""
@@ -162,15 +160,16 @@ class NewFile(io.BufferedIOBase):
     read1 = read
 
     def close(self) -> None:
-        # Wrappers close their file without saying whether their own block has failed.
+        """Stores nothing during an exception, since a wrapper does not say whether it failed."""
         error = sys.exc_info()[1]
-        is_old = error is self._error_at_opening and failing_blocks() <= self._failing_at_opening
-        if error is None or is_old:
-            self._commit()
-        elif is_leaving_a_block():
+        if error is None:
+            return self._commit()
+        # A wrapper's `with` block flushes and closes, and must end with the exception that it has.
+        is_passed_on = error is self._error_at_flush and error is not self._error_at_opening
+        if is_passed_on and not (self._has_ended or isinstance(error, GeneratorExit)):
             self._end_block(error)
-        else:
-            self._refuse("was closed while an exception was being handled")
+            raise error
+        self._refuse("was closed while an exception was being handled")
 
     def discard(self) -> None:
         """Closes the file without storing it."""
@@ -216,7 +215,7 @@ class NewFile(io.BufferedIOBase):
         if self._is_spoiled or self._has_ended:
             return self._refuse("had a call that failed or was interrupted")
         try:
-            self.flush()
+            self._drain()
             self._target.commit()
             self._has_ended = True
         except BaseException:
@@ -302,40 +301,11 @@ class _Staged:
         self._target.discard(is_known=is_known)
 
 
-@functools.cache
-def wrap_text_files() -> None:
-    """Has `fsspec.open` give a text file of ours. Its own keeps errors of encoding to itself."""
-
-    def new(kind: type[io.TextIOWrapper], buffer: Any, *arguments: Any, **options: Any) -> Any:
-        if isinstance(buffer, NewFile) and not arguments:
-            return NewTextFile(buffer, **options)
-        return io.TextIOWrapper.__new__(kind)
-
-    PickleableTextIOWrapper.__new__ = staticmethod(new)
-
-
-def wrap_codecs() -> None:
-    """Has fsspec's codecs give a new file of ours when they are given one.
-
-    `fsspec.open` adds the codec itself, past the driver. A bare one would not close the file
-    beneath it, nor tell it of a write that was interrupted.
-    """
-    for name, codec in compr.copy().items():
-        if name and not isinstance(codec, _Codec):
-            compr[name] = _Codec(name, codec)
-
-
-class _Codec:
-    def __init__(self, name: str, codec: Callable[..., Any]) -> None:
-        self._name, self._codec = name, codec
-
-    def __call__(self, file: Any, *arguments: Any, **options: Any) -> Any:
-        if not isinstance(file, NewFile):
-            return self._codec(file, *arguments, **options)
-        if self._name == "gzip":
-            # With no time in it, the same file is the same bytes at each retry.
-            options.setdefault("mtime", 0)
-        return NewFile(file.path, "wb", _Compressed(file, self._codec(file, *arguments, **options)))
+def compressed(file: NewFile, name: str, codec: Callable[..., Any]) -> NewFile:
+    """A bare codec would not close the file beneath it, nor tell it of an interrupted write."""
+    # With no time in it, the same file is the same bytes at each retry.
+    options = {"mtime": 0} if name == "gzip" else {}
+    return NewFile(file.path, "wb", _Compressed(file, codec(file, mode=file.mode[0], **options)))
 
 
 class _Compressed(io.RawIOBase):

@@ -44,7 +44,7 @@ def read_steadily(source: BinaryIO) -> Iterator[bytes]:
         first.update(data)
         yield data
     # First, or a writer could add its end and close the file between the two checks.
-    is_open = is_still_written(descriptor)
+    is_open = is_still_written(descriptor, 0.0)
     # A write through a memory map need not change the file's time, so it is read again.
     if start is not None:
         end = source.tell()

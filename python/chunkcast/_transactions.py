@@ -1,56 +1,59 @@
-"""fsspec's transactions, whose files are local drafts until the block ends, and direct uploads."""
+"""fsspec's transactions, whose files are local drafts until the block ends, and direct uploads.
+
+A transaction's file systems are its founder and those that its block makes. The block is known by
+a context variable, which Zarr, Dask and asyncio pass on. A plain thread has none, so only the file
+system that it uses says whose work it does. If that says nothing, its write is refused.
+"""
 
 from __future__ import annotations
 
 import copy
 import errno
 import io
+import itertools
 import os
 import shutil
 import tempfile
 import threading
-import weakref
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager, suppress
-from dataclasses import replace
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
 from pathlib import Path
 from typing import Any, BinaryIO, Literal
 
 from ._client import Client
-from ._errors import BadInput, Closed, Conflict, NotFound
+from ._errors import BadInput, Closed, Conflict
 from ._new_files import Target
-from ._origins import (
-    Origin,
-    blocks_in_hand,
-    current_origin,
-    pass_origins_to_threads,
-    queued_at,
-    tick,
-)
+from ._storing import LocalFile, is_zarr_metadata, store_together
 
-_READ_BYTES = 4 << 20
-_UPLOAD_THREADS = 32
 # The end of a block waits so long for other threads to close their files, and then fails.
 _CLOSING_SECONDS = 10.0
-_ZARR_METADATA = ("zarr.json", ".zarray", ".zgroup", ".zattrs", ".zmetadata")
+
+# Orders events within the process.
+_tick = itertools.count().__next__
+# The transactions within whose blocks this call began.
+_blocks = ContextVar[tuple["Transaction", ...]]("blocks", default=())
+# The program's thread, for which a thread of Zarr's or Dask's may be calling.
+_thread = ContextVar[threading.Thread | None]("thread", default=None)
+
+
+def _caller() -> threading.Thread:
+    return _thread.get() or threading.current_thread()
 
 
 class _Process:
-    """Transactions are the process's and no file system's, since Zarr makes its own of those."""
-
     def __init__(self, clusters_of_parent: Iterable[str] = ()) -> None:
         self.name = os.urandom(16)
         # Guards every transaction. It is reentrant, since a file may be collected at any moment.
         self.changed = threading.Condition()
-        # The latest for each cluster and key.
-        self.transactions: dict[tuple[str, str | None], Transaction] = {}
+        self.transactions: set[Transaction] = set()
         # Those that had a transaction when this process was forked.
         self.clusters_of_parent = set(clusters_of_parent)
 
 
 def _start_afresh() -> None:
     global _process
-    busy = {cluster for (cluster, _), it in _process.transactions.items() if it.is_running}
+    busy = {it.cluster for it in _process.transactions if it.is_running}
     _process = _Process(busy | _process.clusters_of_parent)
 
 
@@ -61,22 +64,23 @@ os.register_at_fork(after_in_child=_start_afresh)
 class Member:
     """One file system's part in the transactions of its process."""
 
-    def __init__(self, client: Client) -> None:
+    def __init__(self, client: Client, *, is_made_for_another_thread: bool) -> None:
+        if not is_made_for_another_thread:
+            _thread.set(threading.current_thread())
         self.client = client
-        self._cluster, self._key = os.path.realpath(client._settings.cluster), client._settings.key
-        self._home, self._made_at = _process.name, tick()
-        self._maker = current_origin.get().thread or threading.current_thread()
-        self._was_pickled_in_a_block = False
-        self._made_by = current_origin.get().blocks
-        # The block that it was made in, until a later one takes it up.
-        self._made_in = self._running()
-        # The last block that it was part of and that failed.
-        self.last_failed: Transaction | None = None
+        self.cluster, self.key = os.path.realpath(client._settings.cluster), client._settings.key
+        self._home, self._was_pickled_in_a_block = _process.name, False
+        self._maker, self._made_at = _caller(), _tick()
+        # The last transaction that it has founded or was made in, and the last such that failed.
+        self._own = self._of_caller()
+        self._failed: Transaction | None = None
+        # A thread of their blocks may have made it.
+        self._made_beside = [] if self._own else self._running()
 
     @property
     def is_far_from_drafts(self) -> bool:
         """Whether it came from another process, during a transaction there."""
-        had_drafts = self._was_pickled_in_a_block or self._cluster in _process.clusters_of_parent
+        had_drafts = self._was_pickled_in_a_block or self.cluster in _process.clusters_of_parent
         return had_drafts and self._home != _process.name
 
     def home_of_drafts(self) -> bytes | None:
@@ -92,26 +96,32 @@ class Member:
         if self.is_far_from_drafts:
             raise Closed(
                 "this file system came from a transaction of another process, whose drafts it "
-                "cannot reach; within `fs.transaction`, use threads"
+                "cannot reach; use threads within `fs.transaction`, or else `client.staging`"
             )
+
+    def check_absent(self, path: str, shown: Iterable[str] = ()) -> None:
+        """Raises if the caller may count on a draft that it has not been shown, at or in `path`."""
+        self.check_knows_drafts()
+        prefix = path and f"{path}/"
+        with _process.changed:
+            hidden = [] if self._seen() else [name for it in self._beside() for name in it.drafts]
+        within = {it[len(prefix) :].partition("/")[0] for it in hidden if it.startswith(prefix)}
+        if path in hidden or {prefix + it for it in within}.difference(shown):
+            raise _outside(path)
 
     def open_draft(self, path: str) -> BinaryIO | None:
         """None if the cluster has the answer."""
         with _process.changed:
             if transaction := self._seen():
-                if path in transaction.removed and not self._sees_removals(transaction):
-                    return None
                 if draft := transaction.drafts.get(path):
                     return draft.local.open("rb")
                 if path in transaction.removed:
                     raise absent(path)
         return None
 
-    def version_of_draft(self, path: str) -> int | None:
-        """It changes whenever a file with that name is closed."""
-        with _process.changed:
-            draft = (transaction := self._seen()) and transaction.drafts.get(path)
-            return draft.closed_at if draft else None
+    def note_read(self, stored: str) -> None:
+        if is_zarr_metadata(stored) and (transaction := self._seen()):
+            transaction.known.add(stored)
 
     def changes(self, prefix: str) -> dict[str, int | None]:
         """The sizes of the drafts under a prefix, and None for stored files that were removed."""
@@ -120,10 +130,11 @@ class Member:
                 return {}
             removed = dict.fromkeys(path for path in transaction.removed if path.startswith(prefix))
             drafts = transaction.drafts.copy().items()
-            sizes = {path: it.size for path, it in drafts if path.startswith(prefix)}
-            if self._sees_removals(transaction):
-                return removed | sizes
-            return {path: size for path, size in sizes.items() if path not in removed}
+            return removed | {path: it.size for path, it in drafts if path.startswith(prefix)}
+
+    def is_drafting(self) -> bool:
+        with _process.changed:
+            return self._join() is not None
 
     def create(self, path: str, mode: str) -> Target:
         upload = Upload(self.client, path)  # It refuses a bad name.
@@ -136,30 +147,35 @@ class Member:
 
     def remove_draft(self, path: str) -> bool:
         with _process.changed:
-            transaction = self._join()
-            return transaction is not None and transaction.forget(path)
+            if not (transaction := self._join()):
+                return False
+            transaction.emptied[path] = transaction.client_for(self.client)
+            return transaction.forget(path)
 
     def remove_stored(self, path: str, *, may_come_again: bool) -> None:
         with _process.changed:
-            transaction = self._join()
+            if transaction := self._join():
+                transaction.emptied.pop(path, None)
             if not (transaction and may_come_again):
                 raise _undeletable(path)
             transaction.removed.add(path)
 
     @contextmanager
     def transaction(self) -> Iterator[None]:
-        process, outer, transaction = _process, current_origin.get(), Transaction(self)
+        process, outer, transaction = _process, _blocks.get(), Transaction(self)
         outcome: Literal["stored", "failed"] = "failed"
         try:
             with process.changed:
-                last = process.transactions.get((self._cluster, self._key))
-                if last and last.is_running:
+                if (last := self._seen()) and last.key == self.key:
                     raise RuntimeError("this file system is in a transaction already")
-                process.transactions[self._cluster, self._key] = transaction
-                pass_origins_to_threads()
-            self._home, self._made_in = process.name, None
-            blocks = (*(it for it in outer.blocks if it.state != "stored"), transaction)
-            current_origin.set(Origin(blocks, outer.left_at, transaction.owner))
+                if (last := self._of_caller()) and last.state == "failed":
+                    raise _late()
+                if self._own and self._own.state == "failed":
+                    self._failed = self._own
+                self._own, self._home, self._made_beside = transaction, process.name, []
+                process.transactions.add(transaction)
+            _thread.set(transaction.owner)
+            _blocks.set((*(it for it in outer if it.state != "stored"), transaction))
             yield
             if process is not _process:
                 raise Closed("a transaction does not survive fork; its drafts are the parent's")
@@ -168,78 +184,53 @@ class Member:
         finally:
             # First, so that a second Ctrl-C cannot leave the process in the transaction.
             transaction.state = outcome
+            _blocks.set(outer)
             if process is _process:
                 transaction.clean_up()
-            current_origin.set(replace(outer, left_at=tick()))
 
-    def _running(self) -> Transaction | None:
-        """That of its own key, or else any on its cluster."""
-        running = [it for it in self._latest() if it.is_running]
-        return max(running, key=lambda it: it.key == self._key, default=None)
+    def _running(self) -> list[Transaction]:
+        running = _process.transactions.copy()
+        return [it for it in running if it.is_running and it.cluster == self.cluster]
+
+    def _of_caller(self) -> Transaction | None:
+        """The innermost of its own key, or else of any on its cluster, unless that is stored."""
+        blocks = [
+            it
+            for it in reversed(_blocks.get())
+            if it.cluster == self.cluster and it.process is _process and it.state != "stored"
+        ]
+        return max(blocks, key=lambda it: it.key == self.key, default=None)
 
     def _seen(self) -> Transaction | None:
-        """The transaction whose drafts this thread's read finds."""
-        running = self._running()
-        is_outside = running and self._stays_out_of(running) and not running.is_at_work_here()
-        return None if is_outside else running
+        """The transaction whose drafts this call finds."""
+        transaction = self._of_caller() or self._own
+        return transaction if transaction and transaction.is_running else None
 
-    def _sees_removals(self, transaction: Transaction) -> bool:
-        """What a block has opened keeps the block's view, whichever thread it is handed to."""
-        return transaction in self._made_by or transaction.is_at_work_here()
-
-    def _latest(self) -> list[Transaction]:
-        latest = _process.transactions.copy().items()
-        return [it for (cluster, _), it in latest if cluster == self._cluster]
+    def _beside(self) -> list[Transaction]:
+        """Those that run, unless another thread made this for itself before they began."""
+        return [
+            it
+            for it in self._running()
+            if not (self._made_at < it.began_at and self._maker is _caller() is not it.owner)
+        ]
 
     def _join(self) -> Transaction | None:
-        """The transaction that this thread's write belongs to. The caller holds the lock."""
+        """The transaction that this write belongs to. The caller holds the lock."""
         self.check_knows_drafts()
-        thread, origin = threading.current_thread(), current_origin.get()
-        while (transaction := self._running()) and not self._stays_out_of(transaction):
-            if transaction.state == "open":
-                break
-            if thread is transaction.owner:
+        while (transaction := self._seen()) and transaction.state == "storing":
+            if threading.current_thread() is transaction.owner:
                 raise Closed("the transaction is being stored, and takes no more files")
             _process.changed.wait(1)
-        else:
-            transaction = None
-        if self._is_stray(transaction):
-            raise Closed(
-                "this write may belong to a transaction that failed, none of whose files is "
-                "stored; write them again in a new one, which starts its threads or uses a pool"
-            )
-        if transaction:
-            transaction.members.add(self)
-            transaction.workers.add(origin.worker)
-            if self._made_in is not transaction:
-                self._made_in = None
+        if block := self._of_caller():
+            if block.state == "failed":
+                raise _late()
+            return block
+        for it in self._own, self._failed, *self._made_beside:
+            if it and it.state == "failed" and it.owner is not _caller():
+                raise _late()
+        if not transaction and self._beside():
+            raise _outside("this write")
         return transaction
-
-    def _is_stray(self, joining: Transaction | None) -> bool:
-        """Whether this write may go on with the work of a block that has failed."""
-        origin = current_origin.get()
-        if any(it.state == "failed" and not self._stays_out_of(it) for it in origin.blocks):
-            return True
-        if joining in origin.blocks:
-            return False
-        # Work can also come through a queue, which does not say where it began.
-        if self._made_in and self._made_in.failed_unseen_by(origin):
-            return True
-        failed = self.last_failed
-        if failed and failed.may_have_queued(self, origin) and not self._stays_out_of(failed):
-            return True
-        return not joining and any(
-            it.left_behind(self, origin) and not self._stays_out_of(it) for it in self._latest()
-        )
-
-    def _stays_out_of(self, transaction: Transaction) -> bool:
-        """Whether another thread made it for itself before the block, and now writes through it."""
-        origin = current_origin.get()
-        callers = threading.current_thread(), origin.thread, origin.submitter
-        is_private = self._maker in callers and self._maker is not transaction.owner
-        is_part = self._made_at > transaction.began_at or self in transaction.members
-        is_called_by_block = transaction in origin.blocks and not origin.is_handed
-        return is_private and not is_part and not is_called_by_block
 
 
 class Transaction:
@@ -247,8 +238,9 @@ class Transaction:
 
     def __init__(self, founder: Member) -> None:
         self.state: Literal["open", "storing", "stored", "failed"] = "open"
-        self.client: Client | None = founder.client
-        self.key, self.owner = founder.client._settings.key, threading.current_thread()
+        self._client: Client | None = founder.client
+        self.process, self.cluster, self.key = _process, founder.cluster, founder.key
+        self.owner, self.began_at = threading.current_thread(), _tick()
         # Those that were closed whole, and those that are being written.
         self.drafts: dict[str, Draft] = {}
         self.open: set[Draft] = set()
@@ -256,40 +248,20 @@ class Transaction:
         self.lost: set[str] = set()
         # Stored files that count as deleted. Each must be written again, with the same bytes.
         self.removed: set[str] = set()
-        self.members = weakref.WeakSet([founder])
-        self.workers = weakref.WeakSet[Origin | threading.Thread]()
-        self.began_at, self._ended_at = tick(), float("inf")
-        self._threads_at_end: weakref.WeakSet[threading.Thread] | None = None
+        # Names that it has deleted and that held nothing. Zarr writes fill values so.
+        self.emptied: dict[str, Client] = {}
+        # The stored metadata of Zarr's that it has read.
+        self.known: set[str] = set()
         # A `TemporaryDirectory` would be deleted by the exit of a forked child.
         self.folder = Path(tempfile.mkdtemp(prefix="chunkcast-"))
 
     @property
     def is_running(self) -> bool:
-        return self.state in ("open", "storing")
+        return self.state in ("open", "storing") and self.process is _process
 
-    def is_at_work_here(self) -> bool:
-        """Whether the caller began within the block, or has written in it."""
-        origin = current_origin.get()
-        return self in origin.blocks or origin.worker in self.workers
-
-    def failed_unseen_by(self, origin: Origin) -> bool:
-        return self.state == "failed" and origin.left_at < self._ended_at
-
-    def left_behind(self, member: Member, origin: Origin) -> bool:
-        """Whether it has failed, and a caller that began outside it may still be at its work."""
-        thread = origin.thread or threading.current_thread()
-        was_there = self._threads_at_end is None or thread in self._threads_at_end
-        has_own_blocks = origin.left_at > 0 and not origin.is_handed
-        may_serve_it = was_there and member in self.members and not has_own_blocks
-        return self.failed_unseen_by(origin) and (origin.worker in self.workers or may_serve_it)
-
-    def may_have_queued(self, member: Member, origin: Origin) -> bool:
-        """The same after a later block has begun, whose own work must not be refused."""
-        thread = origin.thread or threading.current_thread()
-        is_known = origin.submitter is not None or thread is threading.main_thread()
-        holds_failed_item = any(it.state == "failed" for it in blocks_in_hand())
-        may_be_late = queued_at.get() < self._ended_at or holds_failed_item
-        return not is_known and may_be_late and self.left_behind(member, origin)
+    def client_for(self, writer: Client) -> Client:
+        """The block's timeout and rate limit count, but no key lends its rights to another."""
+        return writer._settings.key == self.key and self._client or copy.copy(writer)
 
     def forget(self, path: str) -> bool:
         """Deletes a draft, and says whether there was one."""
@@ -315,25 +287,20 @@ class Transaction:
             raise BadInput(f"{path} was not closed whole, so no file of the block is stored")
         if gone := self.removed - self.drafts.keys():
             raise _undeletable(min(gone))
-        # Zarr takes an absent chunk for one of fill values. So even a new chunk changes a stored
-        # array, and what names chunks must go last.
-        _in_threads(Draft.check, self.drafts.values())
-        turns: dict[float, list[Draft]] = {}
-        for path, draft in self.drafts.items():
-            # Zarr 2 takes absent attributes for none.
-            is_late = is_zarr_metadata(path) and not path.endswith("/.zattrs")
-            turns.setdefault(path.count("/") if is_late else float("inf"), []).append(draft)
-        for turn in sorted(turns, reverse=True):
-            _in_threads(Draft.store, turns[turn])
+        updated = self.known - self.removed
+        files = [
+            LocalFile(it.client, id, it.local, id in updated) for id, it in self.drafts.items()
+        ]
+        empty = [(client, id) for id, client in self.emptied.items() if id not in self.drafts]
+        try:
+            store_together(files, empty)
+        except Conflict as error:
+            raise FileExistsError(errno.EEXIST, str(error), error.args[-1]) from error
 
     def clean_up(self) -> None:
         with _process.changed:
-            self._ended_at = tick()
-            self._threads_at_end = weakref.WeakSet(threading.enumerate())
-            if self.state == "failed":
-                for member in self.members:
-                    member.last_failed = self
-            self.drafts, self.removed, self.client = {}, set(), None
+            _process.transactions.discard(self)
+            self.drafts, self.removed, self.emptied, self._client = {}, set(), {}, None
             _process.changed.notify_all()
         shutil.rmtree(self.folder, ignore_errors=True)
 
@@ -343,10 +310,8 @@ class Draft:
 
     def __init__(self, transaction: Transaction, client: Client, path: str, mode: str) -> None:
         self._transaction, self.path, self.size = transaction, path, 0
-        self.opener, self.is_reported, self.closed_at = threading.current_thread(), False, 0
-        # The block's timeout and rate limit count, but no key lends its rights to another.
-        of_block = transaction.client if client._settings.key == transaction.key else None
-        self._client = of_block or copy.copy(client)
+        self.opener, self.is_reported = threading.current_thread(), False
+        self.client = transaction.client_for(client)
         if mode[0] != "w" and path in transaction.lost:
             raise BadInput(f"{path} was not closed whole; write it from its beginning")
         if mode[0] != "w" and any(it.path == path for it in transaction.open.copy()):
@@ -365,7 +330,7 @@ class Draft:
                 if self.is_reported:
                     return
                 raise Closed(f"{self.path} is NOT stored, since its transaction has failed")
-            self.size, self.closed_at = self.local.stat().st_size, tick()
+            self.size = self.local.stat().st_size
             if not self._is_in_place:
                 transaction.forget(self.path)
             transaction.drafts[self.path] = self
@@ -384,19 +349,6 @@ class Draft:
             self.local.unlink(missing_ok=True)
             transaction.open.discard(self)
             _process.changed.notify_all()
-
-    def check(self) -> None:
-        """Raises if its name holds other bytes."""
-        with suppress(NotFound), self.local.open("rb") as file:
-            pieces = self._client.stream(self.path)
-            if any(piece != file.read(len(piece)) for piece in pieces) or file.read(1):
-                raise _taken(self.path)
-
-    def store(self) -> None:
-        upload = Upload(self._client, self.path)
-        with self.local.open("rb") as file:
-            shutil.copyfileobj(file, upload, _READ_BYTES)
-        upload.commit()
 
 
 class Upload(io.RawIOBase):
@@ -427,10 +379,6 @@ class Upload(io.RawIOBase):
         del self._writer
 
 
-def is_zarr_metadata(path: str) -> bool:
-    return path.rpartition("/")[2] in _ZARR_METADATA
-
-
 def absent(path: str) -> FileNotFoundError:
     return FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), path)
 
@@ -444,32 +392,15 @@ def _undeletable(path: str) -> PermissionError:
     return PermissionError(errno.EPERM, "a file goes only when its run is retired", path)
 
 
-def _in_threads(work: Callable[[Draft], None], drafts: Iterable[Draft]) -> None:
-    """Stops at the first error. A `ThreadPoolExecutor` takes no work once the exit has begun."""
-    waiting, errors, helpers = list(drafts)[::-1], list[BaseException](), []
+def _late() -> Closed:
+    return Closed(
+        "this write may be a late one of a transaction that failed; "
+        "write again through a new file system"
+    )
 
-    def work_off() -> None:
-        try:
-            while not errors:
-                try:
-                    draft = waiting.pop()
-                except IndexError:
-                    return
-                work(draft)
-        except BaseException as error:
-            errors.append(error)
 
-    try:
-        # An exit handler may be unable to start threads.
-        with suppress(RuntimeError):
-            for _ in waiting[1:_UPLOAD_THREADS]:
-                (helper := threading.Thread(target=work_off)).start()
-                helpers.append(helper)
-        work_off()
-    finally:
-        waiting.clear()
-        for helper in helpers:
-            helper.join()
-    if errors:
-        # Ctrl-C goes before any failure.
-        raise min(errors, key=lambda error: isinstance(error, Exception))
+def _outside(what: str) -> Closed:
+    return Closed(
+        f"{what} may belong to a running transaction, but its file system does not; give the "
+        "thread one of the block's, or let it make its own before the block"
+    )

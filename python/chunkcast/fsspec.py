@@ -5,36 +5,33 @@ The storage options are the arguments of `Client`, or `client`. Needs the `fsspe
 
 from __future__ import annotations
 
-import asyncio
 import copy
 import errno
+import io
 import os
 import shutil
-import sys
-import traceback
 import warnings
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, suppress
 from datetime import datetime, timezone
 from pathlib import Path
-from types import FrameType
 from typing import Any
 
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
 from fsspec.core import get_compression
-from fsspec.generic import rsync
 from fsspec.implementations.local import LocalFileSystem
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem, make_instance
 from fsspec.utils import isfilelike, tokenize
 
 from . import BadInput, Client, Denied, NotFound, Record, Retired
-from ._caches import is_a_caches_copy, unwrap, wrap_caches
+from . import _fsspec_guards as guards
 from ._drafts import draft_of
-from ._new_files import NewFile, NewTextFile, wrap_codecs, wrap_text_files
-from ._origins import claim_for_this_thread
+from ._new_files import NewFile, NewTextFile, compressed
+from ._one_hdf5_file import OneHdf5File
 from ._sources import read_steadily
-from ._transactions import Member, Upload, absent, is_zarr_metadata
+from ._storing import is_zarr_metadata
+from ._transactions import Member, absent
 
 __all__ = ["ChunkcastFileSystem"]
 
@@ -49,8 +46,9 @@ _NOT_NAMES = frozenset(["", ".", ".."])
 class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
     """Paths are IDs, and runs are folders. A file is written once, and never deleted by itself.
 
-    Within `with fs.transaction:`, the files that this process writes are drafts in a temporary
-    folder, and may be rewritten or deleted. They are stored if the block ends with no exception.
+    Within `with fs.transaction:`, what is written through `fs`, or through a file system that the
+    block opens, is a draft in a temporary folder, and may be rewritten or deleted. The drafts are
+    stored if the block ends with no exception.
     """
 
     protocol = "chunkcast"
@@ -71,13 +69,7 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
         self.client = client or copy.copy(original)
         self.client._open()
         # Zarr makes it in a thread of its own, for the thread that called Zarr.
-        if not asynchronous:
-            claim_for_this_thread()
-        self._member = Member(self.client)
-        # The tasks that Zarr had under way when each of xarray's stores was refused.
-        self._refused_stores: dict[str, set[asyncio.Task[Any]]] = {}
-        wrap_caches()
-        wrap_text_files()
+        self._member = Member(self.client, is_made_for_another_thread=asynchronous)
 
     # The storage options may leave the cluster to the environment, so only the client knows it.
     @property
@@ -94,7 +86,9 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def ls(self, path: str, detail: bool = True, *, strict: bool = False, **_: Any) -> list[Any]:
         path = self._strip_protocol(path)
         entries = list({(it["name"], it["type"]): it for it in self._within(path)}.values())
-        if path and not entries:
+        if entries or not path:
+            self._member.check_absent(path, (it["name"] for it in entries))
+        else:
             entries = [self.info(path)]
         # The root has no marker. There, that entry stands for IDs that begin with a slash.
         entries = [it for it in entries if not path or it != _folder(path)]
@@ -119,8 +113,9 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
     ) -> Any:
         """It leaves retired runs out, and so raises `Retired` if a mirror would delete them."""
         found = super().find(path, maxdepth, withdirs, detail, strict=strict, **options)
-        if withdirs and self._strip_protocol(path) in self._strip_protocol(_mirrored_folders()):
-            prefix = f"{self._strip_protocol(path)}/".lstrip("/")
+        path = self._strip_protocol(path)
+        if withdirs and path in self._strip_protocol(guards.mirrored_folders()):
+            prefix = f"{path}/".lstrip("/")
             if run := self.client._open().first_retired_run(prefix):
                 raise Retired(f"{run} is retired; `delete_missing` would delete its last copy")
         return found
@@ -142,6 +137,7 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
             # that was denied is denied the listing too.
             if next(self._within(path), None):
                 return _folder(path)
+        self._member.check_absent(path)
         raise absent(path)
 
     # fsspec's own take any error for absence, and a reader would then fill in for real data.
@@ -167,10 +163,12 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if (drafted := self._read_draft(path, offset, length)) is not None:
             return drafted
         try:
-            return self.client.get(path, offset, length)
+            data = self.client.get(path, offset, length)
         except NotFound:
-            self._member.check_knows_drafts()
+            self._member.check_absent(path)
             raise absent(path) from None
+        self._member.note_read(path)
+        return data
 
     def cat_ranges(
         self,
@@ -197,10 +195,10 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
         fetched = self.client.get_many([paths[place] for place in stored], stored.values())
         for place, data in zip(stored, fetched, strict=True):
             read[place] = data
-        if None in read:
-            self._member.check_knows_drafts()
+        for path in (path for path, it in zip(paths, read, strict=True) if it is None):
+            self._member.check_absent(path)
             if on_error == "raise":
-                raise absent(paths[read.index(None)])
+                raise absent(path)
         return [absent(path) if it is None else it for path, it in zip(paths, read, strict=True)]
 
     def cat(self, path: Any, recursive: bool = False, on_error: str = "raise", **kw: Any) -> Any:
@@ -234,7 +232,7 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
         file = self._open(path, mode, **options)
         try:
             if codec:
-                file = compr[codec](file, mode=mode[0])
+                file = compressed(file, codec, compr[codec])
             return file if "b" in mode else NewTextFile(file, **text)
         except BaseException:
             file.discard()
@@ -251,16 +249,12 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
             mode = mode.replace("t", "").replace("b", "") + "b"
             if mode[0] != "w" and path not in self._member.changes(path) and self.isfile(path):
                 raise FileExistsError(errno.EEXIST, "a stored file never changes", path)
-            wrap_codecs()
-            target = self._member.create(path, mode)
-            if isinstance(target, Upload) and self._is_new_in_xarrays_store(path):
-                raise BadInput(
-                    f"{path} is NOT stored: call `to_zarr` within `with fs.transaction:`, since "
-                    "xarray writes its metadata before the data, and then rewrites it"
-                )
-            return NewFile(path, mode, target)
+            guards.refuse_a_bare_codec(path)
+            return NewFile(path, mode, self._member.create(path, mode))
         if draft := self._member.open_draft(path):
-            return draft
+            with draft:
+                guards.refuse_a_caches_read(path)
+                return _DraftFile(io.FileIO(os.dup(draft.fileno())), path)
         if "cache_type" not in options:
             options |= {"cache_type": "blockcache", "cache_options": {"maxblocks": _CACHED_BLOCKS}}
         file = _StoredFile(self, path, mode, block_size or _BLOCK_BYTES, **options)
@@ -268,27 +262,21 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
             raise FileNotFoundError(errno.ENOENT, "it is a folder, and no file", path)
         return file
 
-    def _is_new_in_xarrays_store(self, path: str) -> bool:
-        """Whether it is such metadata. Zarr's other writes go on after one has ended `to_zarr`."""
-        if not is_zarr_metadata(path):
-            return False
-        stores = [it for it in _xarrays_stores() if path.startswith(it)]
-        is_late = any(
-            path.startswith(store) and not all(task.done() for task in tasks)
-            for store, tasks in self._refused_stores.copy().items()
-        )
-        if not (stores or is_late) or self.isfile(path):
-            return False
-        loop = getattr(sys.modules.get("zarr.core.sync"), "loop", [None])[0]
-        self._refused_stores.update(
-            dict.fromkeys(stores, asyncio.all_tasks(loop) if loop else set())
-        )
-        return True
+    def pipe_file(self, path: str, value: Any, mode: str = "overwrite", **options: Any) -> None:
+        """Zarr writes by this call, and writes an array's metadata before its chunks."""
+        path = self._strip_protocol(path)
+        if is_zarr_metadata(path) and not self._member.is_drafting() and not self.isfile(path):
+            raise BadInput(
+                f"{path} is NOT stored, since Zarr would show its array before the data; write "
+                "it in `with client.staging(run) as folder:`, or `with fs.transaction:`"
+            )
+        super().pipe_file(path, value, mode=mode, **options)
 
     def put(
         self, lpath: Any, rpath: Any, recursive: bool = False, *more: Any, **options: Any
     ) -> None:
         """fsspec walks only the links that `lpath` names, and hands inner ones over like files."""
+        guards.refuse_a_caches_upload(lpath)
         if isinstance(lpath, Iterator):
             lpath = list(lpath)
         if recursive and lpath and not isinstance(rpath, list):
@@ -339,15 +327,8 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
             return local.mkdir(parents=True, exist_ok=True)
         local.parent.mkdir(parents=True, exist_ok=True)
         callback.set_size(info["size"])
-        is_stored = "blake3" in info
-        if is_stored and not options.get("compression"):
+        if "blake3" in info and not options.get("compression"):
             self.client.download(info["name"], local)
-        elif not is_stored and is_a_caches_copy(local):
-            # The draft has come since the cache looked for one.
-            try:
-                self.client.download(info["name"], local)
-            except NotFound:
-                raise absent(info["name"]) from None
         else:
             with (
                 self.open(rpath, **options) as source,
@@ -440,8 +421,23 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
                 after = max(after, past)
 
 
-class _StoredFile(AbstractBufferedFile):  # type: ignore[misc]
+class _DraftFile(io.BufferedReader):
+    def __init__(self, raw: io.FileIO, path: str) -> None:
+        super().__init__(raw)
+        self._guard = OneHdf5File(path)
+
     def readinto(self, buffer: Any) -> int:
+        self._guard.check_read(self, buffer)
+        return super().readinto(buffer)
+
+
+class _StoredFile(AbstractBufferedFile):  # type: ignore[misc]
+    def __init__(self, *arguments: Any, **options: Any) -> None:
+        super().__init__(*arguments, **options)
+        self._guard = OneHdf5File(self.path)
+
+    def readinto(self, buffer: Any) -> int:
+        self._guard.check_read(self, buffer)
         if memoryview(buffer).nbytes < self.blocksize or not self.readable():
             return int(super().readinto(buffer))
         count: int = self.fs.client.get_into(self.path, buffer, self.loc)
@@ -458,42 +454,6 @@ class _StoredFile(AbstractBufferedFile):  # type: ignore[misc]
 
     def _fetch_range(self, start: int, end: int) -> bytes:
         return bytes(self.fs.cat_file(self.path, start, end))
-
-
-def _mirrored_folders() -> list[str]:
-    """The sources of the calls of fsspec's `rsync` that delete. It lists them in another thread."""
-    calls = (it.f_locals for it in _running_calls() if it.f_code is rsync.__code__)
-    return [it["source"] for it in calls if it["delete_missing"]]
-
-
-def _xarrays_stores() -> set[str]:
-    """The prefixes to which xarray is writing now. Zarr does that for it in another thread."""
-    return {
-        prefix
-        for it in _running_calls()
-        if it.f_code.co_name in ("to_zarr", "dump_to_store")
-        and it.f_globals.get("__package__") == "xarray.core"
-        and (prefix := _prefix_of(it.f_locals.get("store"))) is not None
-    }
-
-
-def _prefix_of(store: Any) -> str | None:
-    """What the IDs begin with that a URL, a mapper, or one of xarray's or Zarr's stores holds."""
-    store = getattr(store, "zarr_group", store)
-    while (inner := getattr(store, "store", getattr(store, "_store", None))) is not None:
-        store = inner
-    fs, root = unwrap(store, str(getattr(store, "path", getattr(store, "root", store))))
-    if "chunkcast" in root.split("::")[1:]:
-        return ""  # Another link of this chain has the path.
-    if not (isinstance(fs, ChunkcastFileSystem) or "chunkcast://" in root):
-        return None
-    root = root.rpartition("chunkcast://")[2].rstrip("/")
-    return root and f"{root}/"
-
-
-def _running_calls() -> Iterator[FrameType]:
-    stacks = map(traceback.walk_stack, sys._current_frames().values())
-    return (call for stack in stacks for call, _ in stack)
 
 
 def _file(record: Record) -> dict[str, Any]:

@@ -1,4 +1,4 @@
-"""Export of a run to an HDF5 file with a NeXus layout. Needs the `hdf5` extra."""
+"""Export of a run to a NeXus file, and stored files with links. Needs the `hdf5` extra."""
 
 from __future__ import annotations
 
@@ -22,9 +22,10 @@ from numpy.typing import DTypeLike
 
 from . import BadInput, Client, MissingFrames, NotFound, Record, __version__
 from ._drafts import draft_of
+from ._hdf5_masters import open_master
 from ._series import find_series
 
-__all__ = ["Exported", "export"]
+__all__ = ["Exported", "export", "open_master"]
 
 _READS_IN_FLIGHT = 8
 _GAPS_NAMED = 5

@@ -14,7 +14,7 @@ use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 
 use crate::errors::{self, bad_input};
-use crate::files::{FileReader, FileWriter};
+use crate::files::{FileReader, FileWriter, claim_id};
 use crate::follower::Follower;
 use crate::link::{Link, duration};
 use crate::loans::borrow;
@@ -205,6 +205,18 @@ impl Connection {
         Ok(record_fields(&Entry::File(
             self.answer(py, self.files(timeout)?.locate(chunk_id(id)?))?,
         )))
+    }
+
+    fn put_claim(
+        &self,
+        py: Python<'_>,
+        folder: &str,
+        number: u64,
+        claim: Bound<'_, PyBytes>,
+    ) -> PyResult<()> {
+        let (client, id) = (self.client(None)?, chunk_id(&claim_id(folder, number)?)?);
+        let claim = borrow(claim);
+        self.answer(py, async { client.put(id, claim).await.map(drop).map_err(|it| it.error) })
     }
 
     fn create(&self, id: &str, timeout: Option<f64>) -> PyResult<FileWriter> {

@@ -8,20 +8,30 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
-use chunkcast_client::Bytes;
+use chunkcast_client::{Bytes, ChunkId, Hashed};
 use chunkcast_files::saving::{self, SaveError};
-use chunkcast_files::{Reader, Writer};
+use chunkcast_files::{Reader, Writer, internal_id};
 use pyo3::exceptions::PyOSError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyList};
 
 use crate::connection::{PlacementFields, placement_fields};
 use crate::errors::{self, Closed};
-use crate::link::{Link, OfProcess};
+use crate::link::{Link, OfProcess, duration};
 
 #[pyfunction]
-pub fn is_still_written(py: Python<'_>, descriptor: i32) -> bool {
-    py.detach(|| chunkcast_sys::is_still_written(&descriptor, Instant::now()))
+pub fn is_still_written(py: Python<'_>, descriptor: i32, watched_seconds: f64) -> PyResult<bool> {
+    let now = Instant::now();
+    let first_look = now.checked_sub(duration(watched_seconds)?).unwrap_or(now);
+    Ok(py.detach(|| chunkcast_sys::is_still_written(&descriptor, first_look)))
+}
+
+/// The ID of the hidden chunk that holds one of a folder's claims. `_claims.py` says what they are.
+#[pyfunction]
+pub fn claim_id(folder: &str, number: u64) -> PyResult<String> {
+    let name = Hashed::new(format!("claim {number}").into_bytes()).digest();
+    let id = ChunkId::new(&format!("{folder}claim")).and_then(|it| internal_id(&it, name));
+    Ok(id.map_err(|error| errors::of_call(error.into()))?.as_str().to_owned())
 }
 
 #[pyfunction]

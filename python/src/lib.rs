@@ -22,6 +22,7 @@ fn native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     errors::import_all(module.py());
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
     module.add_function(wrap_pyfunction!(connection::digest_of_files, module)?)?;
+    module.add_function(wrap_pyfunction!(files::claim_id, module)?)?;
     module.add_function(wrap_pyfunction!(files::is_still_written, module)?)?;
     module.add_function(wrap_pyfunction!(files::may_be_remote, module)?)?;
     module.add_function(wrap_pyfunction!(files::read_fresh, module)?)?;

@@ -1,8 +1,6 @@
 """Which threads and tasks share the fate of a block that fails."""
 
-import gc
 import threading
-import weakref
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from multiprocessing.pool import ThreadPool
@@ -31,7 +29,9 @@ def new_array(store):
 def test_a_failed_block_spares_a_private_threads_array(fs, run, by_url, has_executor):
     def prepare():
         own = fsspec.filesystem("chunkcast")
-        return new_array(f"chunkcast://{run}" if by_url else own.get_mapper(run))
+        with own.transaction:
+            new_array(own.get_mapper(run))
+        return zarr.open_array(f"chunkcast://{run}" if by_url else own.get_mapper(run))
 
     def call(task, *arguments):
         if has_executor:
@@ -47,7 +47,7 @@ def test_a_failed_block_spares_a_private_threads_array(fs, run, by_url, has_exec
     assert zarr.open_array(f"chunkcast://{run}")[:].tolist() == [1, 2]
 
 
-@pytest.mark.parametrize("route", ["array", "shared", "new"])
+@pytest.mark.parametrize("route", ["array", "shared", "made in the block"])
 @pytest.mark.parametrize("is_during_retry", [False, True])
 @pytest.mark.parametrize("has_pool", [False, True])
 def test_late_work_of_a_failed_block_never_joins_or_follows_the_retry(
@@ -61,7 +61,7 @@ def test_late_work_of_a_failed_block_never_joins_or_follows_the_retry(
             if route == "array":
                 first[1] = 9
             else:
-                writer = fs if route == "shared" else fsspec.filesystem("chunkcast")
+                writer = fs if route == "shared" else of_block
                 writer.pipe(f"{run}/c/1", b"\x09")
         except chunkcast.Closed as error:
             refusals.append(error)
@@ -70,7 +70,7 @@ def test_late_work_of_a_failed_block_never_joins_or_follows_the_retry(
 
     with ThreadPoolExecutor(2) as pool:
         with pytest.raises(EOFError), fs.transaction:
-            first = new_array(url)
+            first, of_block = new_array(url), fsspec.filesystem("chunkcast")
             pool.submit(late) if has_pool else threading.Thread(target=late).start()
             raise EOFError
         with fs.transaction:
@@ -81,6 +81,74 @@ def test_late_work_of_a_failed_block_never_joins_or_follows_the_retry(
         go.set()
         assert done.wait(60)
     assert zarr.open_array(url)[:].tolist() == [1, 0] and refusals
+
+
+@pytest.mark.parametrize("route", ["url", "older", "array", "zarr"])
+def test_a_thread_of_the_block_is_refused_a_file_system_that_is_not_the_blocks(fs, run, route):
+    url, older = f"chunkcast://{run}", fsspec.filesystem("chunkcast")
+    with fs.transaction:
+        new_array(url)
+    array = zarr.open_array(url)
+    write = {
+        "url": lambda: fsspec.filesystem("chunkcast").pipe(f"{run}/c/0", b"\x09"),
+        "older": lambda: older.pipe(f"{run}/c/0", b"\x09"),
+        "array": lambda: array.__setitem__(0, 9),
+        "zarr": lambda: zarr.open_array(url).__setitem__(0, 9),
+    }[route]
+    with ThreadPoolExecutor(1) as pool, fs.transaction, pytest.raises(chunkcast.Closed):
+        pool.submit(write).result()
+    assert fs.find(run) == [f"{run}/zarr.json"]
+
+
+def test_such_a_thread_never_takes_a_draft_for_absent(fs, run):
+    url, older = f"chunkcast://{run}", fsspec.filesystem("chunkcast")
+    with fs.transaction:
+        new_array(url)
+    with ThreadPoolExecutor(1) as pool, fs.transaction:
+        zarr.open_array(url)[:] = 7
+        reads = [(lambda: zarr.open_array(url)[:],), (older.ls, run), (older.exists, f"{run}/c")]
+        for read in [*reads, (older.cat, [f"{run}/c/0"])]:
+            with pytest.raises(chunkcast.Closed):
+                pool.submit(*read).result()
+        assert pool.submit(fs.ls, f"{run}/c", False).result() == fs.ls(f"{run}/c", False)
+
+
+def test_such_a_thread_cannot_write_into_a_group_that_the_block_makes_again(fs, run):
+    url = f"chunkcast://{run}"
+    with fs.transaction:
+        zarr.open_group(url, mode="w")
+    with ThreadPoolExecutor(1) as pool, fs.transaction:
+        group = zarr.open_group(url, mode="w")
+        with pytest.raises(chunkcast.Closed):
+            pool.submit(lambda: zarr.open_group(url).create_group("by name")).result()
+        pool.submit(group.create_group, "handed").result()
+    assert fs.find(run) == [f"{run}/handed/zarr.json", f"{run}/zarr.json"]
+
+
+def test_a_file_system_that_a_thread_made_during_a_failed_block_stays_refused(fs, run):
+    with ThreadPoolExecutor(1) as pool:
+        with pytest.raises(EOFError), fs.transaction:
+            made = pool.submit(fsspec.filesystem, "chunkcast").result()
+            raise EOFError
+        with pytest.raises(chunkcast.Closed):
+            pool.submit(made.pipe, f"{run}/late", b"x").result()
+    assert fs.find(run) == []
+
+
+def test_two_threads_have_a_transaction_each(fs, run):
+    both = threading.Barrier(2, timeout=60)
+
+    def work(name):
+        with suppress(EOFError), fsspec.filesystem("chunkcast").transaction:
+            both.wait()
+            new_array(f"chunkcast://{run}/{name}")
+            both.wait()
+            if name == "failed":
+                raise EOFError
+
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(work, ["failed", "stored"]))
+    assert fs.find(run) == [f"{run}/stored/zarr.json"]
 
 
 @pytest.mark.parametrize("is_made_in_block", [True, False])
@@ -110,16 +178,17 @@ def test_a_queues_thread_does_the_retrys_work_and_not_the_failed_blocks(fs, run)
 
     def serve():
         go.wait(60)
-        for name in iter(queue.get, None):
+        for writer, name in iter(queue.get, None):
             with suppress(chunkcast.Closed):
-                fs.pipe(f"{run}/{name}", b"x")
+                writer.pipe(f"{run}/{name}", b"x")
 
     (thread := threading.Thread(target=serve)).start()
     with pytest.raises(EOFError), fs.transaction:
-        queue.put("late")
+        queue.put((fs, "late"))
         raise EOFError
     with fs.transaction:
-        queue.put("new")
+        queue.put((fs, "refused"))
+        queue.put((fsspec.filesystem("chunkcast"), "new"))
         queue.put(None)
         go.set()
         thread.join()
@@ -129,9 +198,9 @@ def test_a_queues_thread_does_the_retrys_work_and_not_the_failed_blocks(fs, run)
 def test_a_pool_of_multiprocessing_tells_late_work_from_new(fs, run):
     go = threading.Event()
 
-    def write(name):
+    def write(name, writer=fs):
         go.wait(60)
-        fs.pipe(f"{run}/{name}", b"x")
+        writer.pipe(f"{run}/{name}", b"x")
 
     with ThreadPool(1) as pool:
         with pytest.raises(EOFError), fs.transaction:
@@ -139,21 +208,22 @@ def test_a_pool_of_multiprocessing_tells_late_work_from_new(fs, run):
             raise EOFError
         with fs.transaction:
             go.set()
-            pool.map(write, ["new"])
+            pool.apply(write, ["new", fsspec.filesystem("chunkcast")])
         for task in late:
             with pytest.raises(chunkcast.Closed):
                 task.get(60)
     assert fs.find(run) == [f"{run}/new"]
 
 
-def test_a_pool_takes_new_work_after_a_failed_block(fs, run):
+def test_a_pool_needs_a_new_file_system_after_a_failed_block(fs, run):
     with ThreadPoolExecutor(1) as pool:
         with pytest.raises(EOFError), fs.transaction:
             pool.submit(fs.pipe, f"{run}/0", b"x").result()
             raise EOFError
-        pool.submit(fs.pipe, f"{run}/1", b"x").result()
+        with pytest.raises(chunkcast.Closed):
+            pool.submit(fs.pipe, f"{run}/1", b"x").result()
         pool.submit(lambda: fsspec.filesystem("chunkcast").pipe(f"{run}/2", b"x")).result()
-    assert fs.find(run) == [f"{run}/1", f"{run}/2"]
+    assert fs.find(run) == [f"{run}/2"]
 
 
 @pytest.mark.parametrize("is_during_retry", [False, True])
@@ -178,50 +248,6 @@ def test_a_buffer_of_the_retry_does_not_excuse_a_failed_blocks_task(fs, run, is_
     go.set()
     thread.join()
     assert fs.find(run) == [f"{run}/new"]
-
-
-def test_a_finished_task_of_a_failed_block_holds_no_later_work_back(fs, run):
-    queues, stored = [Queue(), Queue()], Future()
-
-    def serve():
-        queues[0].get()
-        queues[0].task_done()
-        try:
-            stored.set_result(fs.pipe(queues[1].get(), b"x"))
-        except chunkcast.Closed as error:
-            stored.set_exception(error)
-
-    threading.Thread(target=serve, daemon=True).start()
-    with pytest.raises(EOFError), fs.transaction:
-        queues[0].put("nothing to write")
-        queues[0].join()
-        raise EOFError
-    with fs.transaction:
-        queues[1].put(f"{run}/new")
-        stored.result(60)
-    assert fs.find(run) == [f"{run}/new"]
-
-
-@pytest.mark.parametrize("is_older", [False, True])
-def test_a_thread_keeps_few_of_the_queues_that_it_has_read(fs, is_older):
-    work, alive, refs = Queue(), Future(), []
-
-    def read_all():
-        for _ in range(1000):
-            work.get(timeout=60).get()
-        gc.collect()
-        alive.set_result(sum(ref() is not None for ref in refs))
-
-    if is_older:
-        threading.Thread(target=read_all, daemon=True).start()
-    with fs.transaction:
-        for _ in range(1000):
-            (replies := Queue()).put("reply")
-            refs.append(weakref.ref(replies))
-            work.put(replies)
-        if not is_older:
-            read_all()
-        assert alive.result(60) < 100
 
 
 def test_a_write_waits_for_another_threads_write_to_the_same_file(fs, run):

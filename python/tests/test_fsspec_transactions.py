@@ -1,10 +1,8 @@
 """Transactions beside threads and processes, and copies to and from local files."""
 
-import asyncio
 import contextvars
 import multiprocessing
 import threading
-import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 import fsspec
@@ -16,7 +14,7 @@ from fsspec.implementations.asyn_wrapper import AsyncFileSystemWrapper
 from fsspec.implementations.dirfs import DirFileSystem
 
 import chunkcast
-from chunkcast._transactions import Draft
+from chunkcast._storing import LocalFile
 
 
 @pytest.fixture
@@ -35,10 +33,10 @@ def test_files_written_while_a_block_is_stored_are_stored(fs, run):
     has_begun, has_ended = threading.Event(), threading.Event()
 
     def monitor():
-        own, saved = fsspec.filesystem("chunkcast"), []
+        saved = []
         while not has_ended.wait(0.002):
             saved.append(f"{run}/monitor/{len(saved):06}")
-            own.pipe(saved[-1], b"ring current")
+            fs.pipe(saved[-1], b"ring current")
             has_begun.set()
         return saved
 
@@ -86,9 +84,14 @@ def test_the_program_writes_on_after_a_failed_block(fs, run, url):
     with pytest.raises(EOFError), fs.transaction:
         zarr.create_array(url, data=np.array([9, 9]), chunks=(1,))
         raise EOFError
-    zarr.create_array(url, data=np.array([1, 0]), chunks=(1,))
+    with fs.transaction:
+        zarr.create_array(url, shape=2, chunks=(1,), dtype=int)
+    zarr.open_array(fs.get_mapper(url))[0] = 1
+    fs.pipe(f"{run}/own", b"x")
     with ThreadPoolExecutor() as pool:
-        pool.submit(fs.pipe, f"{run}/0", b"x").result()
+        with pytest.raises(chunkcast.Closed, match="new file system"):
+            pool.submit(fs.pipe, f"{run}/0", b"refused").result()
+        pool.submit(fsspec.filesystem("chunkcast").pipe, f"{run}/0", b"x").result()
     assert zarr.open_array(url)[:].tolist() == [1, 0] and fs.cat(f"{run}/0") == b"x"
 
 
@@ -204,16 +207,16 @@ def test_a_limited_key_sees_its_own_folder_and_no_other(fs, cluster, run):
             limited.exists(path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log commits one ID at a time")
-def test_a_block_that_loses_a_race_stores_nothing(fs, client, run, monkeypatch):
-    check = Draft.check
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a plain put reads no claims")
+def test_a_block_that_loses_a_race_with_a_plain_put_stores_nothing(fs, client, run, monkeypatch):
+    compare = LocalFile.compare
 
-    def check_and_meet_a_rival(draft):
-        check(draft)
-        if draft.path.endswith("zarr.json"):
-            client.put(draft.path, b"the rival's")
+    def compare_and_meet_a_rival(file):
+        compare(file)
+        if file.id.endswith("zarr.json"):
+            client.put(file.id, b"the rival's")
 
-    monkeypatch.setattr(Draft, "check", check_and_meet_a_rival)
+    monkeypatch.setattr(LocalFile, "compare", compare_and_meet_a_rival)
     with pytest.raises(FileExistsError), fs.transaction:
         fs.pipe({f"{run}/c/0": b"x", f"{run}/zarr.json": b"x"})
     assert not fs.exists(f"{run}/c/0")
@@ -250,34 +253,24 @@ def test_to_zarr_outside_a_block_is_refused_before_it_stores(fs, run, url, route
     assert xarray.open_zarr(url, **options).identical(scan)
 
 
-def test_what_zarr_still_writes_for_a_refused_to_zarr_is_refused_too(fs, run):
-    store = zarr.storage.FsspecStore(AsyncFileSystemWrapper(fs, asynchronous=True), path=run)
-    go, loop = threading.Event(), zarr.core.sync._get_loop()
-
-    def write_late():
-        go.wait(60)
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_zarr_makes_no_array_outside_a_block(fs, run, url, zarr_format):
+    with pytest.raises(chunkcast.BadInput, match="client.staging"):
+        zarr.create_array(url, data=np.array([1, 2]), zarr_format=zarr_format)
+    with pytest.raises(chunkcast.BadInput, match="client.staging"):
         fs.pipe(f"{run}/counts/.zarray", b"{}")
-
-    late = asyncio.run_coroutine_threadsafe(asyncio.to_thread(write_late), loop)
-    with pytest.raises(chunkcast.BadInput, match="fs.transaction"):
-        xarray.Dataset({"counts": ("frame", [1, 2])}).to_zarr(store)
-    go.set()
-    with pytest.raises(chunkcast.BadInput, match="fs.transaction"):
-        late.result(60)
-    while asyncio.all_tasks(loop):
-        time.sleep(0.01)
-    fs.pipe(f"{run}/counts/.zarray", b"{}")
+    assert fs.find(run) == []
 
 
 def test_other_ways_to_write_a_dataset_outside_a_block_leave_no_array(fs, run, url):
     scan = xarray.Dataset({"counts": ("frame", [1, 2])}).chunk(frame=1)
     with pytest.raises(chunkcast.BadInput, match="fs.transaction"):
         scan.to_zarr("chunkcast://", group=f"{run}/a.zarr")
-    with pytest.raises(chunkcast.BadInput, match="fs.transaction"):
+    with pytest.raises(chunkcast.BadInput, match="client.staging"):
         scan.to_zarr(f"simplecache://{run}/b.zarr::chunkcast")
     with pytest.raises(chunkcast.BadInput, match="fs.transaction"):
         scan.dump_to_store(xarray.backends.ZarrStore.open_group(url, mode="w"))
-    assert fs.find(run) == [f"{run}/a.zarr/zarr.json"]
+    assert fs.find(run) == []
 
 
 def test_to_zarr_fills_a_region_outside_a_block(fs, url):
@@ -291,8 +284,12 @@ def test_to_zarr_fills_a_region_outside_a_block(fs, url):
 def test_an_array_of_zarr_2_is_not_stored_without_its_attributes(fs, run, url, monkeypatch):
     turns = []
     monkeypatch.setattr(
-        "chunkcast._transactions._in_threads",
-        lambda work, drafts: work is Draft.store and turns.append({it.path for it in drafts}),
+        "chunkcast._storing.in_threads",
+        lambda work, files: (
+            turns.append({it.id for it in files})
+            if work is LocalFile.store
+            else [*map(work, files)]
+        ),
     )
     with fs.transaction:
         zarr.create_array(url, shape=2, dtype="i4", zarr_format=2, attributes={"scale": 2})

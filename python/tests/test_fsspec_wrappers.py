@@ -1,7 +1,7 @@
 """New files in the hands of libraries and context managers."""
 
+import gc
 import io
-import os
 from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 
 import fsspec
@@ -10,7 +10,6 @@ import pytest
 from interrupting import ctrl_c_at
 
 import chunkcast
-from chunkcast import _caches
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*NOT stored")
 
@@ -89,10 +88,27 @@ def test_a_close_raises_in_a_manager_that_swallows_the_exception(fs, run, manage
     assert not fs.exists(run)
 
 
-@pytest.mark.parametrize("manager", [passes_on, closing, io.TextIOWrapper])
-def test_a_close_keeps_an_exception_that_goes_on(fs, run, manager, enter):
-    with pytest.raises(EOFError), enter(manager(fs.open(f"{run}/a", "wb"))):
+@pytest.mark.parametrize("manager", [passes_on, closing])
+def test_a_bare_close_raises_as_an_exception_passes(fs, run, manager, enter):
+    with pytest.raises(chunkcast.BadInput, match="NOT stored") as raised:
+        with enter(manager(fs.open(f"{run}/a", "wb"))):
+            raise EOFError
+    assert isinstance(raised.value.__context__, EOFError) and not fs.exists(run)
+
+
+def test_a_wrappers_block_keeps_its_exception(fs, run, enter):
+    with pytest.raises(EOFError), enter(io.TextIOWrapper(fs.open(f"{run}/a", "wb"))):
         raise EOFError
+    assert not fs.exists(run)
+
+
+def test_a_wrapper_that_is_closed_in_a_handler_raises(fs, run):
+    file = io.TextIOWrapper(fs.open(f"{run}/a", "wb"))
+    try:
+        raise EOFError
+    except EOFError:
+        with pytest.warns(RuntimeWarning, match="NOT stored"), pytest.raises(EOFError):
+            file.close()
     assert not fs.exists(run)
 
 
@@ -105,32 +121,17 @@ def storage(client, chain):
 
 
 @pytest.mark.parametrize("mode", ["wb", "w"])
-@pytest.mark.parametrize("chain", ["simplecache::", "filecache::"])
-def test_a_cache_stores_only_a_file_whose_block_ended_well(client, run, chain, mode):
+@pytest.mark.parametrize("chain", ["", "simplecache::", "filecache::"])
+def test_in_a_handler_only_the_files_own_block_stores_it(fs, client, run, chain, mode):
     half = b"half" if "b" in mode else "half"
     try:
-        with opened(client, f"{run}/cut", mode, chain) as file:
-            file.write(half)
-            raise KeyError
+        raise KeyError
     except KeyError:
-        with opened(client, f"{run}/whole", mode, chain) as file:
+        with pytest.raises(chunkcast.BadInput), opened(client, f"{run}/a", mode, chain) as file:
+            file.write(half)
+        with fs.open(f"{run}/whole", mode) as file:
             file.write(half * 2)
     assert [it.id for it in client.list(run)] == [f"{run}/whole"]
-
-
-@pytest.mark.parametrize("then", [None, "ab", "wb"])
-def test_a_failed_append_fails_a_caches_transaction_until_a_rewrite(fs, run, tmp_path, then):
-    cache = fsspec.filesystem("simplecache", fs=fs, cache_storage=str(tmp_path))
-    with nullcontext() if then == "wb" else pytest.raises(FileNotFoundError), cache.transaction:
-        for name in "ab":
-            with cache.open(f"{run}/{name}", "wb") as file:
-                file.write(b"whole")
-        with suppress(KeyError), cache.open(f"{run}/b", "ab"):
-            raise KeyError
-        if then:
-            with cache.open(f"{run}/b", then) as file:
-                file.write(b"again")
-    assert [fs.cat(it) for it in fs.find(run)] == ([b"whole", b"again"] if then == "wb" else [])
 
 
 @pytest.mark.usefixtures("fs")
@@ -147,12 +148,12 @@ def test_the_exception_that_was_handled_at_the_opening_fails_a_block_too(client,
     try:
         raise KeyError
     except KeyError as error:
-        with suppress(KeyError), opened(client, f"{run}/cut") as file:
+        with pytest.raises(chunkcast.BadInput), opened(client, f"{run}/cut") as file:
             file.write(b"half")
             raise
-        with opened(client, f"{run}/whole") as file, suppress(KeyError):
+        with pytest.raises(chunkcast.BadInput), opened(client, f"{run}/cut") as file:
             raise error
-    assert [it.id for it in client.list(run)] == [f"{run}/whole"]
+    assert not list(client.list(run))
 
 
 def test_a_file_that_lacks_a_line_is_not_stored(fs, run):
@@ -181,12 +182,19 @@ def test_text_begins_with_its_byte_order_mark(fs, client, run, encoding):
 
 
 @pytest.mark.parametrize("codec", [None, "gzip"])
-@pytest.mark.parametrize("chain", ["", "simplecache::"])
-def test_a_url_that_lacks_a_line_is_not_stored(fs, client, run, chain, codec):
-    url = opened(client, f"{run}/a", "w", chain, encoding="ascii", compression=codec)
-    with pytest.raises(chunkcast.BadInput), url as file, suppress(UnicodeError):
+def test_a_url_is_not_stored_if_an_error_of_encoding_leaves_its_block(fs, client, run, codec):
+    url = opened(client, f"{run}/a", "w", encoding="ascii", compression=codec)
+    with pytest.raises(UnicodeError), url as file:
         file.write("0.97 \u00c5")
     assert not fs.exists(run)
+
+
+def test_a_url_with_a_codec_needs_its_block(fs, client, run):
+    with pytest.raises(chunkcast.BadInput, match="never be closed"):
+        opened(client, f"{run}/a", compression="gzip").open()
+    with opened(client, f"{run}/a", compression="gzip") as file:
+        file.write(b"whole")
+    assert fs.open(f"{run}/a", compression="gzip").read() == b"whole"
 
 
 @pytest.mark.parametrize("codec", [None, "gzip"])
@@ -204,119 +212,77 @@ def test_a_file_that_says_it_can_seek_can(fs, run, codec):
 
 
 @pytest.mark.parametrize("mode", ["wb", "w"])
-@pytest.mark.parametrize("chain", ["simplecache::", "filecache::"])
-def test_a_cache_stores_many_files_only_if_their_block_ended_well(fs, client, run, chain, mode):
+@pytest.mark.parametrize("chain", ["", "simplecache::", "filecache::"])
+def test_many_files_are_stored_only_if_their_block_ended_well(fs, client, run, chain, mode):
     for name in "cut", "whole":
         url = f"{chain}chunkcast://{run}/{name}-*"
         many = fsspec.open_files(url, mode, num=2, **storage(client, chain))
-        with suppress(EOFError), many as files:
+        failure = chunkcast.BadInput if chain else EOFError if name == "cut" else None
+        with pytest.raises(failure) if failure else nullcontext(), many as files:
             for file in files:
                 file.write(b"x" if "b" in mode else "x")
             if name == "cut":
                 raise EOFError
-    assert fs.cat(fs.find(run)) == {f"{run}/whole-0": b"x", f"{run}/whole-1": b"x"}
+    whole = {} if chain else {f"{run}/whole-0": b"x", f"{run}/whole-1": b"x"}
+    assert {it.id: client.get(it) for it in client.list(run)} == whole
 
 
-@pytest.mark.parametrize("is_read_first", [False, True])
-@pytest.mark.parametrize("block", ["simplecache", "filecache", "the cache's own"])
-def test_a_cache_keeps_no_bytes_of_a_refused_block(fs, run, tmp_path, block, is_read_first):
-    kind = "filecache" if block == "filecache" else "simplecache"
-    cache = fsspec.filesystem(kind, fs=fs, cache_storage=str(tmp_path))
-    fs.pipe(f"{run}/mask", b"stored")
-    if is_read_first:
-        cache.cat(f"{run}/mask")
-    with pytest.raises(FileExistsError), (fs if block == kind else cache).transaction:
-        for name, mode in ("mask", "wb"), ("new", "wb"), ("new", "ab"):
-            with cache.open(f"{run}/{name}", mode) as file:
-                file.write(b"no")
-        assert (cache.cat(f"{run}/mask"), cache.cat(f"{run}/new")) == (b"no", b"nono")
-    assert cache.cat(f"{run}/mask") == b"stored"
-    with cache.open(f"{run}/later", "wb") as file:
-        file.write(b"x")
-    assert fs.cat(f"{run}/later") == b"x"
-    assert not list(tmp_path.glob("new-*"))
+@pytest.fixture(params=["simplecache", "filecache"])
+def cache(request, fs, tmp_path):
+    return fsspec.filesystem(request.param, fs=fs, cache_storage=str(tmp_path / "cache"))
 
 
-@pytest.mark.parametrize("kind", ["simplecache", "filecache"])
-def test_a_cache_serves_no_draft_after_its_block_and_no_open_file(fs, run, tmp_path, kind):
-    cache = fsspec.filesystem(kind, fs=fs, cache_storage=str(tmp_path))
-    with suppress(EOFError), fs.transaction:
-        fs.pipe(f"{run}/a", b"draft")
-        assert cache.cat(f"{run}/a") == b"draft"
-        raise EOFError
-    with cache.open(f"{run}/a", "wb") as file:
-        file.write(b"half")
-        file.flush()
-        with pytest.raises(FileNotFoundError):
-            cache.open(f"{run}/a")
-    with cache.transaction, cache.open(f"{run}/b", "wb") as file:
-        file.write(b"b")
-    assert (cache.cat(f"{run}/a"), cache.cat(f"{run}/b")) == (b"half", b"b")
+@pytest.mark.parametrize("mode", ["wb", "w", "xb"])
+@pytest.mark.parametrize("block", ["none", "the driver's", "the cache's"])
+def test_a_write_through_a_cache_raises_and_leaves_no_bytes(fs, cache, run, block, mode):
+    owner = {"the driver's": fs, "the cache's": cache}.get(block)
+    # A second time, since a cache whose transaction has failed can stay in it.
+    for transaction in owner.transaction if owner else nullcontext(), nullcontext():
+        # The transaction of `filecache` then fails to discard the file a second time.
+        with pytest.raises((chunkcast.BadInput, FileNotFoundError)) as raised, transaction:
+            with cache.open(f"{run}/a", mode) as file:
+                file.write(b"refused" if "b" in mode else "refused")
+        assert "NOT stored" in f"{raised.value} {raised.value.__context__}"
+    assert not fs.exists(run)
+    fs.pipe(f"{run}/a", b"stored")
+    assert cache.cat(f"{run}/a") == b"stored"
 
 
-def test_a_cache_copes_with_a_draft_that_comes_or_changes_during_a_read(fs, run, tmp_path):
-    """It first looks for its copy, and then fetches or opens that."""
-    cache, id = fsspec.filesystem("simplecache", fs=fs, cache_storage=str(tmp_path)), f"{run}/a"
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+def test_a_caches_text_file_that_is_collected_is_not_stored(fs, cache, run):
+    cache.open(f"{run}/a", "w").write("half")
+    gc.collect()
+    assert not fs.exists(run)
+
+
+def test_an_append_through_a_cache_raises_and_leaves_the_stored_bytes(fs, cache, run):
+    fs.pipe(f"{run}/a", b"stored")
+    with pytest.raises(chunkcast.BadInput), fs.transaction, cache.open(f"{run}/a", "ab") as file:
+        file.write(b", and more")
+    assert cache.cat(f"{run}/a") == b"stored"
+
+
+def test_put_through_a_cache_stores_the_file_and_keeps_it(fs, cache, run, tmp_path):
+    (tmp_path / "mine").write_bytes(b"x")
+    cache.put([str(tmp_path / "mine")], [f"{run}/a"])
+    assert fs.cat(f"{run}/a") == (tmp_path / "mine").read_bytes()
+
+
+@pytest.mark.parametrize("kind", ["simplecache", "filecache", "blockcache"])
+@pytest.mark.parametrize("codec", [None, "gzip"])
+def test_a_cache_is_refused_a_draft_and_keeps_none(fs, run, tmp_path, kind, codec):
+    cache = fsspec.filesystem(kind, fs=fs, cache_storage=str(tmp_path), compression=codec)
     with fs.transaction:
-        assert not cache._check_file(id)
-        fs.pipe(id, b"draft")
-        with pytest.raises(FileNotFoundError):
-            fs.get_file(id, str(tmp_path / cache._mapper(id)))
-        found = cache._check_file(id)
-        fs.pipe(id, b"final")
-        with open(found, "rb") as file:
-            assert file.read() == b"draft"
-        assert cache.cat(id) == b"final"
-    assert cache.cat(id) == b"final"
+        for content in b"draft", b"final":
+            fs.pipe(f"{run}/a", content, compression=codec)
+            with pytest.raises(chunkcast.BadInput, match="is a draft"):
+                cache.open(f"{run}/a")
+    if (kind, codec) != ("blockcache", "gzip"):
+        assert cache.open(f"{run}/a").read() == b"final"
 
 
-@pytest.mark.parametrize("kind", ["simplecache", "filecache"])
-def test_a_cache_opens_a_draft_whose_block_ends_just_then(fs, run, tmp_path, kind, monkeypatch):
-    cache, plain = fsspec.filesystem(kind, fs=fs, cache_storage=str(tmp_path)), _caches._snapshot
-    with ExitStack() as block:
-
-        def end_block_after(*arguments):
-            local = plain(*arguments)
-            block.close()
-            return local
-
-        block.enter_context(fs.transaction)
-        fs.pipe(f"{run}/a", b"draft")
-        monkeypatch.setattr(_caches, "_snapshot", end_block_after)
-        with cache.open(f"{run}/a") as file:
-            assert file.read() == b"draft"
-
-
-def test_a_cache_sees_an_update_that_keeps_a_drafts_size_and_time(fs, run, tmp_path):
-    cache, id = fsspec.filesystem("simplecache", fs=fs, cache_storage=str(tmp_path)), f"{run}/a"
-    with fs.transaction:
-        for mode, data in ("wb", b"old"), ("r+b", b"new"):
-            with fs.open(id, mode) as file:
-                file.write(data)
-            with fs.open(id) as draft:
-                os.utime(draft.name, (0, 0))
-            assert cache.cat(id) == data
-
-
-@pytest.mark.parametrize("mode", ["ab", "xb"])
-def test_a_cache_refuses_a_second_opener_that_would_lose_the_firsts_bytes(fs, run, tmp_path, mode):
-    cache, id = fsspec.filesystem("simplecache", fs=fs, cache_storage=str(tmp_path)), f"{run}/a"
-    with fs.transaction:
-        with cache.open(id, mode) as file:
-            file.write(b"first")
-            with pytest.raises(chunkcast.BadInput, match="open for writing"):
-                cache.open(id, mode)
-        with cache.open(id, "ab") as file:
-            file.write(b", later")
-    with pytest.raises(FileExistsError):
-        cache.open(id, "xb")
-    assert fs.cat(id) == b"first, later"
-
-
-@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="it passes for the cache's fetch")
-def test_a_draft_can_be_copied_into_a_caches_folder(fs, run, tmp_path):
-    cache = fsspec.filesystem("simplecache", fs=fs, cache_storage=str(tmp_path))
+def test_a_draft_can_be_copied_into_a_caches_folder(fs, cache, run, tmp_path):
     with fs.transaction:
         fs.pipe(f"{run}/a", b"draft")
-        assert cache.cat(f"{run}/a") == b"draft"
-        fs.get_file(f"{run}/a", str(tmp_path / "mine"))
+        fs.get_file(f"{run}/a", str(tmp_path / "cache/mine"))
+    assert (tmp_path / "cache/mine").read_bytes() == b"draft"

@@ -6,4 +6,6 @@
 
 **Fix.** The driver ends the transaction of a cache over it, whatever the outcome.
 
-**Test.** `test_a_cache_keeps_no_bytes_of_a_refused_block`, and `scripts/repro/cache-drops-files-after-a-failed-transaction`.
+**Closed by [the writing path](../../decisions/python-writing-path.md).** That fix patched fsspec, and is deleted. A write through a cache raises, and so does its read of a draft.
+
+**Test.** `test_a_write_through_a_cache_raises_and_leaves_no_bytes` and the tests around it in python/tests/test_fsspec_wrappers.py.

@@ -12,6 +12,6 @@ The caches' hook followed `.fs` to its end, and took that for a driver with a `p
 
 It leaves anything without one alone.
 
-## Test
+**Closed by [the writing path](../../decisions/python-writing-path.md).** The patch that caused it is deleted.
 
-`test_a_cache_writes_to_a_driver_that_wraps_a_foreign_file_system`.
+**Test.** python/tests/test_no_patches.py.

@@ -12,6 +12,6 @@ It also let two openers append to copies of their own, and lost the first one's 
 
 **Cost.** The first read of a file that was written through a cache fetches it. A block's folder of copies stays until the cache is cleared.
 
-**Still open.** `fs.get` finds no draft if its target lies directly in a cache's folder, since it passes for the cache's own fetch. `test_a_draft_can_be_copied_into_a_caches_folder` is expected to fail.
+**Closed by [the writing path](../../decisions/python-writing-path.md).** That fix patched fsspec, and is deleted. A write through a cache raises, and so does its read of a draft.
 
-**Test.** `test_a_cache_keeps_no_bytes_of_a_refused_block`, the five tests after it, and in scripts/repro `cache-serves-a-failed-transactions-bytes`, `cache-stores-an-empty-file-for-a-writer-by-name`, `cache-gives-a-draft-undecompressed`, `cache-loses-a-draft-while-it-reads-it` and `cache-keeps-a-draft-that-came-during-a-read`.
+**Test.** `test_a_write_through_a_cache_raises_and_leaves_no_bytes` and the tests around it in python/tests/test_fsspec_wrappers.py.

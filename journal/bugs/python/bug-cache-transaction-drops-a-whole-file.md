@@ -12,6 +12,6 @@ Discarding the append also took the earlier opening out of the transaction. Both
 
 The transaction raises `FileNotFoundError` and stores nothing, unless the file is written again from its beginning.
 
-## Test
+**Closed by [the writing path](../../decisions/python-writing-path.md).** That fix patched fsspec, and is deleted. A write through a cache raises, and so does its read of a draft.
 
-`scripts/repro/cache-transaction-drops-a-whole-file`, and `test_a_failed_append_fails_a_caches_transaction_until_a_rewrite`.
+**Test.** `test_a_write_through_a_cache_raises_and_leaves_no_bytes` and the tests around it in python/tests/test_fsspec_wrappers.py.

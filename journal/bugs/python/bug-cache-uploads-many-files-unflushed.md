@@ -8,4 +8,6 @@ Found by an independent test of the fixes for Python.
 
 **Fix.** For this driver, the cache opens and closes each file as `fsspec.open` does.
 
-**Test.** `test_a_cache_stores_many_files_only_if_their_block_ended_well`
+**Closed by [the writing path](../../decisions/python-writing-path.md).** That fix patched fsspec, and is deleted. A write through a cache raises, and so does its read of a draft.
+
+**Test.** `test_a_write_through_a_cache_raises_and_leaves_no_bytes` and the tests around it in python/tests/test_fsspec_wrappers.py.

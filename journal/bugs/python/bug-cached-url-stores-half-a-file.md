@@ -11,4 +11,6 @@ A first fix had `put_file` judge the closing from the stack. An independent atte
 
 **Cost and limits.** Such a file cannot be pickled while it is open.
 
-**Test.** `test_a_cache_stores_only_a_file_whose_block_ended_well`, `scripts/repro/cache-still-stores-half-a-file` and `scripts/repro/cached-report-is-dropped-in-a-cleanup`
+**Closed by [the writing path](../../decisions/python-writing-path.md).** That fix patched fsspec, and is deleted. A write through a cache raises, and so does its read of a draft.
+
+**Test.** `test_a_write_through_a_cache_raises_and_leaves_no_bytes` and the tests around it in python/tests/test_fsspec_wrappers.py.

@@ -19,3 +19,5 @@ In a manager that could swallow the exception but would not have, `close` raises
 ## Test
 
 `test_a_close_raises_in_a_manager_that_swallows_the_exception` in python/tests/test_fsspec_wrappers.py.
+
+**Closed by [the writing path](../../decisions/python-writing-path.md).** No bytecode is read. Every `close()` during an exception raises.

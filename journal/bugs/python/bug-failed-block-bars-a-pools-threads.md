@@ -12,6 +12,6 @@ The thread was marked as the block's, and not the task.
 
 [Each task carries its origin](bug-failed-blocks-thread-changes-the-retried-array.md). A thread that takes work from another kind of queue is still refused until the next transaction, since its work may be the block's.
 
-## Test
+**Closed by [the writing path](../../decisions/python-writing-path.md).** Threads and queues are no longer watched. A thread's write goes by its file system alone, and raises if that is a failed block's, or is not the running block's.
 
-`test_a_pool_takes_new_work_after_a_failed_block` in python/tests/test_fsspec_threads.py.
+**Test.** python/tests/test_fsspec_threads.py.

@@ -18,6 +18,6 @@ An older thread may also take work from a queue. The failed block's file systems
 
 The first transaction wraps those methods, and `queue.Queue`, for the whole process. A thread that a failed block started can never write through fsspec again. Nor can an older thread that gets its work by another way, through the failed block's file systems.
 
-## Test
+**Closed by [the writing path](../../decisions/python-writing-path.md).** Threads and queues are no longer watched. A thread's write goes by its file system alone, and raises if that is a failed block's, or is not the running block's.
 
-`test_late_work_of_a_failed_block_never_joins_or_follows_the_retry` and the two tests of queues after it, in python/tests/test_fsspec_threads.py.
+**Test.** python/tests/test_fsspec_threads.py.

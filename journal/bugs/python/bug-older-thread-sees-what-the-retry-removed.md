@@ -1,4 +1,4 @@
-# An older thread sees what a retry removed (open)
+# An older thread sees what a retry removed
 
 ## How it showed
 
@@ -16,6 +16,6 @@ It is open for a thread that is handed only the name. Hiding files from each thr
 
 Hiding only Zarr's metadata from such a thread was tried, and undone. It mended this, but xarray then gave a viewer a stored dataset with no variables and no error, which is worse.
 
-## Test
+**Closed by [the writing path](../../decisions/python-writing-path.md).** Threads and queues are no longer watched. A thread's write goes by its file system alone, and raises if that is a failed block's, or is not the running block's.
 
-`scripts/repro/older-thread-sees-what-the-retry-removed` and `scripts/repro/progress-message-hides-a-stored-dataset` pass. `scripts/repro/older-thread-opens-what-the-retry-removed` is expected to fail.
+**Test.** python/tests/test_fsspec_threads.py.

@@ -1,4 +1,4 @@
-# A recycled buffer confuses a retried transaction (open)
+# A recycled buffer confuses a retried transaction
 
 ## How it showed
 
@@ -16,6 +16,6 @@ The retry's own task is still refused if its buffer came from the failed block, 
 
 A review found that this lasted for good if the thread never read that queue again. An item now stops counting once `task_done` has been called for all that were taken from its queue.
 
-## Test
+**Closed by [the writing path](../../decisions/python-writing-path.md).** Threads and queues are no longer watched. A thread's write goes by its file system alone, and raises if that is a failed block's, or is not the running block's.
 
-`test_a_buffer_of_the_retry_does_not_excuse_a_failed_blocks_task` and `test_a_finished_task_of_a_failed_block_holds_no_later_work_back` pass. `scripts/repro/recycled-buffer-confuses-a-retried-block` is expected to fail.
+**Test.** python/tests/test_fsspec_threads.py.

@@ -9,3 +9,5 @@ Found by an independent test of the clients and connectors.
 **Fix.** It also compares how many blocks are failing with how many were at the opening. Comparing tracebacks would refuse a block that catches that exception.
 
 **Test.** `test_the_exception_that_was_handled_at_the_opening_fails_a_block_too`
+
+**Closed by [the writing path](../../decisions/python-writing-path.md).** No bytecode is read. Every `close()` during an exception raises.

@@ -12,6 +12,6 @@ Found by an independent test of the fixes for Python. A failed block's task was 
 
 Once a queue has brought the thread an item of a block, only that queue dates its work.
 
-## Test
+**Closed by [the writing path](../../decisions/python-writing-path.md).** Threads and queues are no longer watched. A thread's write goes by its file system alone, and raises if that is a failed block's, or is not the running block's.
 
-`scripts/repro/second-queue-confuses-a-retried-block`.
+**Test.** python/tests/test_fsspec_threads.py.

@@ -11,4 +11,6 @@ Found by an independent test of the [fix for a second opener](bug-cache-serves-a
 
 **Cost.** Openings for writing through caches take turns, and one with `a` or `x` asks the cluster meanwhile. Two clusters' files with one ID count as the same.
 
-**Test.** `scripts/repro/second-thread-appends-through-its-own-cache` and `threads-crash-a-caches-opener`. Both failed without the fix.
+**Closed by [the writing path](../../decisions/python-writing-path.md).** That fix patched fsspec, and is deleted. A write through a cache raises, and so does its read of a draft.
+
+**Test.** `test_a_write_through_a_cache_raises_and_leaves_no_bytes` and the tests around it in python/tests/test_fsspec_wrappers.py.

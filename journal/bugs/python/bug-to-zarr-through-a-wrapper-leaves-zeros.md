@@ -7,3 +7,5 @@
 **Fix.** The guard unwraps stores and file systems. A file system that has refused a store goes on refusing new metadata there until Zarr's tasks of that moment have ended. At first it did so for good, which an independent test found to stop later uploads (`scripts/repro/refused-to-zarr-bars-its-folder-for-good`).
 
 **Test.** `test_to_zarr_outside_a_block_is_refused_before_it_stores`, the two tests after it, and `scripts/repro/to-zarr-through-a-wrapped-store-leaves-zeros`.
+
+**Closed by [the writing path](../../decisions/python-writing-path.md).** The driver no longer looks for xarray. It refuses all new metadata of Zarr's outside a transaction.

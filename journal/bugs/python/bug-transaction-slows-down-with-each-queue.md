@@ -6,4 +6,6 @@
 
 **Fix.** Work that began within a block needs no entry for it. Another thread keeps 64, and then one for each block, which counts until that block is stored.
 
-**Test.** `test_a_thread_keeps_few_of_the_queues_that_it_has_read`
+**Closed by [the writing path](../../decisions/python-writing-path.md).** The patch that caused it is deleted.
+
+**Test.** python/tests/test_no_patches.py.

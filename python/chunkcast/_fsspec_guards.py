@@ -1,0 +1,64 @@
+"""Refusals of three uses of fsspec that lose data, and of which fsspec tells a driver nothing.
+
+Each looks whether one named function of fsspec's is running. None changes what is stored.
+"""
+
+from __future__ import annotations
+
+import sys
+import traceback
+from collections.abc import Iterator
+from pathlib import Path
+from types import FrameType
+from typing import Any
+
+from fsspec.core import OpenFile
+from fsspec.generic import rsync
+from fsspec.implementations import cached
+
+from ._errors import BadInput
+
+
+def refuse_a_caches_upload(sources: Any) -> None:
+    """A cache uploads a file however it was closed, and serves its bytes even if that fails."""
+    callers = [it.f_locals.get("self") for it in _calls_of_caches()]
+    if not callers:
+        return
+    for source in sources:
+        Path(source).unlink(missing_ok=True)
+    for caller in callers:
+        if isinstance(caller, cached.WriteCachedTransaction) and caller.fs:
+            # Or else the cache would stay in it, and never upload a later file.
+            caller.complete(commit=False)
+    raise BadInput(
+        "the file is NOT stored, since fsspec's caches upload half-written files too; "
+        "write without `simplecache::` or `filecache::`, or in `client.staging`"
+    )
+
+
+def refuse_a_caches_read(draft: str) -> None:
+    if any(_calls_of_caches()):
+        raise BadInput(f"{draft} is a draft, which a cache would keep for ever; read it directly")
+
+
+def refuse_a_bare_codec(path: str) -> None:
+    """`OpenFile.open` returns the codec's own file, whose `close` does not close the driver's."""
+    if any(
+        it.f_code is OpenFile.open.__code__ and it.f_locals["self"].compression for it in _own()
+    ):
+        raise BadInput(f"{path} would never be closed; use `with fsspec.open(...)`, or `fs.open`")
+
+
+def mirrored_folders() -> list[str]:
+    """The sources of the calls of `rsync` that delete. It lists them in another thread."""
+    calls = (it for top in sys._current_frames().values() for it, _ in traceback.walk_stack(top))
+    arguments = (it.f_locals for it in calls if it.f_code is rsync.__code__)
+    return [it["source"] for it in arguments if it["delete_missing"]]
+
+
+def _calls_of_caches() -> Iterator[FrameType]:
+    return (it for it in _own() if it.f_globals is vars(cached))
+
+
+def _own() -> Iterator[FrameType]:
+    return (it for it, _ in traceback.walk_stack(sys._getframe(1)))

@@ -1,0 +1,176 @@
+"""HDF5 files whose data lies in other files.
+
+HDF5 fills in whatever a virtual dataset's source lacks, with no error. So each source is fetched,
+put where HDF5 will look first, and checked.
+"""
+
+from __future__ import annotations
+
+import filecmp
+import os
+import posixpath
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Any
+
+import h5py
+
+from ._client import Client
+from ._errors import BadInput, NotFound
+
+# With these, HDF5 looks for linked files elsewhere first.
+_SEARCH_PATHS = ("HDF5_EXT_PREFIX", "HDF5_VDS_PREFIX")
+
+
+@contextmanager
+def open_master(
+    client: Client, id: str, *, dir: str | os.PathLike[str] | None = None
+) -> Iterator[h5py.File]:
+    """Opens an HDF5 file read-only, with all that its links and virtual datasets name.
+
+    It downloads those files whole, to `dir` or $TMPDIR, until the block ends. A name counts from
+    the folder of the file that has it, and of an absolute one only the last part counts. If a
+    virtual dataset's source is absent or too small, it raises `NotFound`.
+    """
+    if name := next(filter(os.environ.get, _SEARCH_PATHS), None):
+        raise BadInput(f"unset {name}, or HDF5 may read other files than the cluster's")
+    with TemporaryDirectory(prefix="chunkcast-", dir=dir) as folder:
+        copies = _Copies(client, Path(folder).absolute())
+        master = copies.fetch_all(id)
+        copies.check_sources()
+        with h5py.File(master, "r") as file:
+            yield file
+
+
+@dataclass(frozen=True)
+class Source:
+    """One mapping of a virtual dataset."""
+
+    virtual: str
+    file: str
+    dataset: str
+    # The dataset's creation properties, and the mapping's place among them.
+    properties: Any
+    index: int
+
+
+def external_links(file: h5py.File) -> list[str]:
+    """The names of the files that they lead to."""
+    names: list[str] = []
+
+    def visit(name: bytes, link: Any) -> None:
+        if link.type == h5py.h5l.TYPE_EXTERNAL:
+            names.append(os.fsdecode(file.id.links.get_val(name)[0]))
+
+    file.id.links.visit(visit, info=True)
+    return names
+
+
+def virtual_sources(file: h5py.File) -> list[Source]:
+    sources = []
+    for name, properties in _datasets(file):
+        is_virtual = properties.get_layout() == h5py.h5d.VIRTUAL
+        for index in range(properties.get_virtual_count() if is_virtual else 0):
+            names = properties.get_virtual_filename(index), properties.get_virtual_dsetname(index)
+            sources.append(Source(name, names[0], names[1], properties, index))
+    return sources
+
+
+def _datasets(file: h5py.File) -> list[tuple[str, Any]]:
+    """The name and creation properties of each. No source is opened for these."""
+    found: list[tuple[str, Any]] = []
+
+    def visit(name: bytes, info: Any) -> None:
+        if info.type == h5py.h5o.TYPE_DATASET:
+            found.append((os.fsdecode(name), h5py.h5d.open(file.id, name).get_create_plist()))
+
+    h5py.h5o.visit(file.id, visit, info=True)
+    return found
+
+
+class _Copies:
+    """Local copies of stored files, each under its ID."""
+
+    def __init__(self, client: Client, root: Path) -> None:
+        self._client, self._root, self._ids = client, root, list[str]()
+
+    def fetch_all(self, master: str) -> Path:
+        local = self._fetch(master)
+        # The list grows meanwhile.
+        for id in self._ids:
+            with h5py.File(self._root / id, "r") as file:
+                if any(properties.get_external_count() for _, properties in _datasets(file)):
+                    raise BadInput(f"{id} keeps data in raw files; get its run, and open it there")
+                linked = set(external_links(file))
+                sources = {_literal(id, it.file) for it in virtual_sources(file)} - {"."}
+            for name in sorted(linked | sources):
+                self._fetch_named(id, name)
+        return local
+
+    def check_sources(self) -> None:
+        for id in self._ids:
+            with h5py.File(self._root / id, "r") as file:
+                sources = virtual_sources(file)
+            for source in sources:
+                name, dataset = _literal(id, source.file), _literal(id, source.dataset)
+                holder = id if name == "." else _id_of(id, name)
+                if not (holder in self._ids and _covers(self._root / holder, dataset, source)):
+                    words = f"{source.virtual} of {id} needs data that {dataset} of {holder} lacks"
+                    raise NotFound(f"not-found: {words}")
+
+    def _fetch(self, id: str) -> Path:
+        if not {"", ".", ".."}.isdisjoint(id.split("/")):
+            raise BadInput(f"{id!r} is no path: a name in it is empty, `.` or `..`")
+        local = self._root / id
+        if id not in self._ids:
+            local.parent.mkdir(parents=True, exist_ok=True)
+            self._client.download(id, local)
+            self._ids.append(id)
+        return local
+
+    def _fetch_named(self, by: str, name: str) -> None:
+        """A link to an absent file stays, as an EIGER's do after a short series. It raises."""
+        id, local = _id_of(by, name), None
+        with suppress(NotFound):
+            local = self._fetch(id)
+        # HDF5 tries an absolute name first, and the working folder last.
+        rivals = [name] if os.path.isabs(name) else []
+        if not local:
+            rivals.append(os.path.basename(name) if rivals else name)
+        for rival in filter(os.path.exists, rivals):
+            if not (local and filecmp.cmp(rival, local, shallow=False)):
+                raise BadInput(f"HDF5 would read the local file {rival} in place of {id}")
+
+
+def _id_of(by: str, name: str) -> str:
+    name = posixpath.basename(name) if posixpath.isabs(name) else name
+    return posixpath.normpath(posixpath.join(posixpath.dirname(by), name))
+
+
+def _literal(id: str, name: str) -> str:
+    parts = name.split("%%")
+    if any("%b" in part for part in parts):
+        raise BadInput(f"{id} names its sources by the pattern {name}, so a lost one cannot show")
+    return "%".join(parts)
+
+
+def _covers(path: Path, name: str, source: Source) -> bool:
+    """Whether the file has a dataset with every element that the mapping takes from it."""
+    taken = source.properties.get_virtual_srcspace(source.index)
+    given = source.properties.get_virtual_vspace(source.index)
+    with h5py.File(path, "r") as file:
+        dataset = file.get(name)
+        if not isinstance(dataset, h5py.Dataset):
+            return False
+        if taken.get_select_type() == h5py.h5s.SEL_ALL:
+            return bool(dataset.size == given.get_select_npoints())
+        is_regular = taken.get_select_type() == h5py.h5s.SEL_HYPERSLABS and (
+            taken.is_regular_hyperslab()
+        )
+        if is_regular and any(h5py.h5s.UNLIMITED in it for it in taken.get_regular_hyperslab()):
+            raise BadInput(f"{source.virtual} has no fixed size, so a short source cannot show")
+        _, last = taken.get_select_bounds() or ((), (-1,) * dataset.ndim)
+        return len(last) == dataset.ndim and all(map(int.__lt__, last, dataset.shape))

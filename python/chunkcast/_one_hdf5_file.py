@@ -1,0 +1,58 @@
+"""Keeps h5py from reading a master's data out of the master itself.
+
+h5py gives HDF5 one file object for every name. So the source of a virtual dataset seems to lack
+its data, which HDF5 fills in, and an external link leads back into the master.
+"""
+
+from __future__ import annotations
+
+import sys
+from typing import Any
+
+from ._errors import BadInput
+
+# HDF5 begins each opening of a file by reading so many bytes at its start.
+_SIGNATURE_BYTES = 8
+
+
+class OneHdf5File:
+    """Refuses a second opening through one file object, if the file names other files."""
+
+    def __init__(self, path: str) -> None:
+        self._path, self._was_opened = path, False
+        self._has_links: bool | None = None
+
+    def check_read(self, file: Any, buffer: Any) -> None:
+        if memoryview(buffer).nbytes != _SIGNATURE_BYTES or file.tell() != 0:
+            return
+        if self._was_opened and self._has_links is None and "h5py" in sys.modules:
+            # The search opens the file once more.
+            self._has_links = False
+            try:
+                self._has_links = _names_other_files(file)
+            except BaseException:
+                self._has_links = None
+                raise
+            finally:
+                file.seek(0)
+        self._was_opened = True
+        if self._has_links:
+            raise BadInput(
+                f"{self._path} links to other files, which h5py cannot reach through a file "
+                "object; open it with `chunkcast.hdf5.open_master`"
+            )
+
+
+def _names_other_files(file: Any) -> bool:
+    import h5py
+
+    from ._hdf5_masters import external_links, virtual_sources
+
+    offset = 0
+    # A user block of 512 bytes, or of a larger power of two, may come first.
+    while (signature := file.read(_SIGNATURE_BYTES)) != b"\x89HDF\r\n\x1a\n":
+        if not signature:
+            return False
+        file.seek(offset := max(512, 2 * offset))
+    with h5py.File(file, "r") as h5:
+        return bool(external_links(h5)) or any(it.file != "." for it in virtual_sources(h5))

@@ -1,0 +1,84 @@
+"""Local folders that are stored as one whole."""
+
+from __future__ import annotations
+
+import errno
+import os
+import shutil
+import stat
+import tempfile
+import time
+import warnings
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from ._errors import BadInput, Closed
+from ._native import is_still_written
+from ._storing import LocalFile, in_threads, store_together
+
+if TYPE_CHECKING:
+    from ._client import Client
+
+
+@contextmanager
+def staging(client: Client, run: str, dir: str | os.PathLike[str] | None) -> Iterator[Path]:
+    # A bad name, a retired run or a refused key shows before the work, not after it.
+    client._open().create(f"{_checked(run)}/file", None)
+    client.get_many([f"{run}/file"], [(0, 0)])
+    # A `TemporaryDirectory` would be deleted by the exit of a forked child.
+    folder, process = Path(tempfile.mkdtemp(prefix="chunkcast-", dir=dir)).absolute(), os.getpid()
+    try:
+        yield folder
+    except BaseException:
+        if process == os.getpid():
+            shutil.rmtree(folder, ignore_errors=True)
+        raise
+    if process != os.getpid():
+        raise Closed("a staging is stored by the process that began it, and this is its child")
+    try:
+        upload_folder(client, run, folder)
+    except BaseException:
+        retry = f"client.upload_folder({run!r}, {str(folder)!r})"
+        warnings.warn(f"{run} is NOT stored whole; try `{retry}`", RuntimeWarning, stacklevel=3)
+        raise
+    shutil.rmtree(folder, ignore_errors=True)
+
+
+def upload_folder(client: Client, run: str, folder: Path) -> None:
+    run, stamps, looked_at = _checked(run), dict(_stamps(folder)), time.monotonic()
+
+    def check_closed(path: Path) -> None:
+        with path.open("rb") as file:
+            if is_still_written(file.fileno(), time.monotonic() - looked_at):
+                raise BadInput(f"{path} is open for writing; close it first")
+
+    def check_unchanged() -> None:
+        if changed := stamps.items() ^ dict(_stamps(folder)).items():
+            raise BadInput(f"{min(changed)[0]} changed meanwhile; let its writer finish first")
+
+    in_threads(check_closed, stamps)
+    files = [LocalFile(client, f"{run}/{path.relative_to(folder)}", path) for path in stamps]
+    store_together(files, check_sources=check_unchanged)
+    check_unchanged()
+
+
+def _checked(run: str) -> str:
+    if not {"", ".", ".."}.isdisjoint(run.split("/")):
+        raise BadInput(f"{run!r} is no run: a name in it is empty, `.` or `..`")
+    return run
+
+
+def _stamps(folder: Path, above: tuple[Path, ...] = ()) -> Iterator[tuple[Path, tuple[int, ...]]]:
+    """Each file with its inode, size and time. Links are followed."""
+    if (real := folder.resolve()) in above:
+        raise OSError(errno.ELOOP, "it links to a folder above it", str(folder))
+    for path in folder.iterdir():
+        status = path.stat()
+        if stat.S_ISDIR(status.st_mode):
+            yield from _stamps(path, (*above, real))
+        elif stat.S_ISREG(status.st_mode):
+            yield path, (status.st_ino, status.st_size, status.st_mtime_ns)
+        else:
+            raise BadInput(f"{path} is no plain file, and cannot be stored")

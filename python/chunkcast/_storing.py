@@ -1,0 +1,213 @@
+"""Storing local files as one whole, for stagings and transactions."""
+
+from __future__ import annotations
+
+import hashlib
+import json
+import threading
+from collections.abc import Callable, Collection, Iterable, Iterator
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TYPE_CHECKING, TypeVar
+
+from ._claims import Claim, folder_of
+from ._errors import BadInput, Conflict, NotFound
+from ._native import claim_id
+
+if TYPE_CHECKING:
+    from ._client import Client
+
+_READ_BYTES = 4 << 20
+_THREADS = 32
+_ZARR_METADATA = ("zarr.json", ".zarray", ".zgroup", ".zattrs", ".zmetadata")
+_Item = TypeVar("_Item")
+
+
+@dataclass(eq=False)
+class LocalFile:
+    """A finished file, with the client whose key is to store it."""
+
+    client: Client
+    id: str
+    path: Path
+    # Whether its writer has read the stored file of this name, and so only updates an array.
+    is_update: bool = False
+    digest: str = ""
+    is_stored: bool = False
+
+    def measure(self) -> None:
+        self.client._open().create(self.id, None)  # It refuses a bad name.
+        digest = hashlib.sha256()
+        for data in self._pieces():
+            digest.update(data)
+        self.digest = digest.hexdigest()
+
+    def compare(self) -> None:
+        """Raises if its name holds other bytes."""
+        with suppress(NotFound):
+            digest = hashlib.sha256()
+            for data in self.client.stream(self.id):
+                digest.update(data)
+            if digest.hexdigest() != self.digest:
+                raise _taken(self.id)
+            self.is_stored = True
+
+    def store(self) -> None:
+        writer, digest = self.client._open().create(self.id, None), hashlib.sha256()
+        for data in self._pieces():
+            digest.update(data)
+            writer.write(data)
+        if digest.hexdigest() != self.digest:
+            raise BadInput(f"{self.path} changed while it was being stored")
+        try:
+            writer.finish()
+        except Conflict as error:
+            raise _taken(self.id) from error
+
+    def makes_an_array(self) -> bool:
+        name = self.id.rpartition("/")[2]
+        if name == "zarr.json" and not self.is_update:
+            with suppress(ValueError, LookupError, TypeError):
+                return bool(json.loads(self.path.read_bytes())["node_type"] == "array")
+        return name == ".zarray" and not self.is_update
+
+    def _pieces(self) -> Iterator[bytes]:
+        with self.path.open("rb") as file:
+            yield from iter(lambda: file.read(_READ_BYTES), b"")
+
+
+def store_together(
+    files: list[LocalFile],
+    empty: Collection[tuple[Client, str]] = (),
+    check_sources: Callable[[], None] = lambda: None,
+) -> None:
+    """Stores all the files, or raises. A `Conflict` has the ID as its second argument.
+
+    The names in `empty` must hold nothing. `check_sources` raises if the files are not finished.
+    """
+    in_threads(LocalFile.measure, files)
+    check_sources()
+    arrays = _arrays(files)
+    claims = _claims(files, arrays, empty)
+    in_threads(LocalFile.compare, files)
+    in_threads(lambda name: _check_empty(*name), empty)
+    in_threads(lambda metadata: _check_has_no_other(metadata, arrays[metadata]), arrays)
+    # In one order, so that of two rivals one gets all its claims.
+    for folder in sorted(claims):
+        claim, own = claims[folder]
+        claim.take([it.id for it in own if not it.is_stored])
+    # Zarr takes an absent chunk for one of fill values, so what names chunks goes after them.
+    turns: dict[float, list[LocalFile]] = {}
+    for file in files:
+        # Zarr 2 takes absent attributes for none.
+        is_late = is_zarr_metadata(file.id) and not file.id.endswith("/.zattrs")
+        turns.setdefault(file.id.count("/") if is_late else float("inf"), []).append(file)
+    for turn in sorted(turns, reverse=True):
+        in_threads(LocalFile.store, turns[turn])
+
+
+def is_zarr_metadata(id: str) -> bool:
+    return id.rpartition("/")[2] in _ZARR_METADATA
+
+
+def _arrays(files: list[LocalFile]) -> dict[LocalFile, dict[str, str]]:
+    """The metadata of each new Zarr array, with the digests of all the array's files."""
+    roots = {folder_of(it.id): it for it in files if it.makes_an_array()}
+    arrays: dict[LocalFile, dict[str, str]] = {it: {} for it in roots.values()}
+    for file in files:
+        for end in (place + 1 for place, letter in enumerate(file.id) if letter == "/"):
+            if metadata := roots.get(file.id[:end]):
+                arrays[metadata][file.id] = file.digest
+    return arrays
+
+
+def _claims(
+    files: list[LocalFile],
+    arrays: dict[LocalFile, dict[str, str]],
+    empty: Collection[tuple[Client, str]],
+) -> dict[str, tuple[Claim, list[LocalFile]]]:
+    own: dict[str, list[LocalFile]] = {}
+    wanted: dict[str, dict[str, str | None]] = {}
+    for _, id in empty:
+        wanted.setdefault(folder_of(id), {})[id] = None
+    for file in files:
+        digest = file.digest
+        if file in arrays:
+            # Two arrays can differ only in which chunks they lack, so this stands for them all.
+            digest = hashlib.sha256(json.dumps(arrays[file], sort_keys=True).encode()).hexdigest()
+        own.setdefault(folder := folder_of(file.id), []).append(file)
+        wanted.setdefault(folder, {})[file.id] = digest
+    claims: dict[str, tuple[Claim, list[LocalFile]]] = {}
+
+    def begin(folder: str) -> None:
+        claims[folder] = Claim(_Log(own[folder][0].client), folder, wanted[folder]), own[folder]
+
+    in_threads(begin, own)
+    return claims
+
+
+class _Log:
+    def __init__(self, client: Client) -> None:
+        self._client = client
+
+    def read_claim(self, folder: str, number: int) -> bytes | None:
+        return self._client.get_many([claim_id(folder, number)])[0]
+
+    def add_claim(self, folder: str, number: int, claim: bytes) -> bool:
+        try:
+            self._client._open().put_claim(folder, number, claim)
+        except Conflict:
+            return False
+        return True
+
+    def absent(self, ids: list[str]) -> list[str]:
+        found = self._client.get_many(ids, [(0, 0)] * len(ids))
+        return [id for id, data in zip(ids, found, strict=True) if data is None]
+
+
+def _check_empty(client: Client, id: str) -> None:
+    with suppress(NotFound):
+        raise _taken(client.locate(id).id)
+
+
+def _check_has_no_other(metadata: LocalFile, own: Collection[str]) -> None:
+    """A stored chunk that the new array lacks would show in it."""
+    for record in metadata.client.list(folder_of(metadata.id)):
+        if record.id not in own and not record.id.endswith("/"):
+            raise Conflict(f"conflict: {record.id} is stored, and is of another array", record.id)
+
+
+def _taken(id: str) -> Conflict:
+    return Conflict(f"conflict: {id} holds other bytes, and a stored file never changes", id)
+
+
+def in_threads(work: Callable[[_Item], None], items: Iterable[_Item]) -> None:
+    """Stops at the first error. A `ThreadPoolExecutor` takes no work once the exit has begun."""
+    waiting, errors, helpers = list(items)[::-1], list[BaseException](), []
+
+    def work_off() -> None:
+        try:
+            while not errors:
+                try:
+                    item = waiting.pop()
+                except IndexError:
+                    return
+                work(item)
+        except BaseException as error:
+            errors.append(error)
+
+    try:
+        # An exit handler may be unable to start threads.
+        with suppress(RuntimeError):
+            for _ in waiting[1:_THREADS]:
+                (helper := threading.Thread(target=work_off)).start()
+                helpers.append(helper)
+        work_off()
+    finally:
+        waiting.clear()
+        for helper in helpers:
+            helper.join()
+    if errors:
+        # Ctrl-C goes before any failure.
+        raise min(errors, key=lambda error: isinstance(error, Exception))
