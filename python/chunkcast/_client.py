@@ -7,7 +7,7 @@ import operator
 import os
 import warnings
 from collections.abc import Iterable, Iterator
-from contextlib import AbstractContextManager
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, BinaryIO, Literal, overload
 
@@ -182,15 +182,15 @@ class Client:
             writer.write(data)
         return Placement(*writer.finish())
 
-    def staging(
-        self, run: str, *, dir: str | os.PathLike[str] | None = None
-    ) -> AbstractContextManager[Path]:
+    @contextmanager
+    def staging(self, run: str, *, dir: str | os.PathLike[str] | None = None) -> Iterator[Path]:
         """Gives an empty local folder, in `dir` or $TMPDIR, for any library or process to fill.
 
         If the block ends with no exception, `upload_folder` stores it. The folder is then deleted,
         unless that upload fails.
         """
-        return _staging.staging(self, run, dir)
+        with self.hold(run), _staging.staging(self, run, dir) as folder:
+            yield folder
 
     def upload_folder(self, run: str, folder: str | os.PathLike[str]) -> None:
         """Stores each file of a folder as `run/NAME`, with Zarr's metadata last.
@@ -198,7 +198,8 @@ class Client:
         It stores nothing if a file is open for writing (`BadInput`), or if a name holds other bytes
         or a rival upload has claimed it (`Conflict`). After any other error, call it again.
         """
-        _staging.upload_folder(self, run, Path(folder))
+        with self.hold(run):
+            _staging.upload_folder(self, run, Path(folder))
 
     def download(
         self, id: str, path: str | os.PathLike[str], *, timeout: float | None = None
@@ -310,6 +311,18 @@ class Client:
         if buffer_bytes <= 0:
             raise BadInput("set buffer_bytes above 0")
         return Writer(self._open().writer(buffer_bytes, timeout))
+
+    @contextmanager
+    def hold(self, run: str) -> Iterator[None]:
+        """Keeps `tier` from sealing the run, or any around it, until the block ends.
+
+        Writers, stagings, transactions and open files hold their runs by themselves.
+        """
+        hold = self._open().hold(run)
+        try:
+            yield
+        finally:
+            hold.release()
 
     def retire(self, run: str) -> None:
         """Deletes every chunk under `run/`, for ever, without asking. Needs an admin's key."""

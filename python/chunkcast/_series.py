@@ -10,9 +10,9 @@ from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 
 from . import _exit, _native
 from ._client import Client
-from ._errors import BadInput, Malformed, NotFound
+from ._errors import BadInput, Closed, Malformed, NotFound
 from ._handover import Handover
-from ._values import Data, check_sizes, snapshot
+from ._values import Data, FailedFrame, check_sizes, snapshot
 from ._writer import BufferedWriter
 
 if TYPE_CHECKING:
@@ -187,7 +187,9 @@ class SeriesWriter(BufferedWriter):
 
     def __init__(self, series: Series, native: _native.Writer, packer: _native.Packer) -> None:
         super().__init__(native)
-        self._series, self._packer = series, packer
+        self._series = series
+        # It holds the run, and so goes when the writer has ended.
+        self._packer: _native.Packer | None = packer
         # What an array must be, if frames are pixels.
         self._shape = series.shape if series.codec is None else None
 
@@ -205,6 +207,19 @@ class SeriesWriter(BufferedWriter):
             numbers = (_number(first), _number(step), count)
             self._put(module, numbers, self._checked(frames, (count,)), wait)
 
+    def close(self) -> None:
+        try:
+            super().close()
+        finally:
+            if not self.progress.pending:
+                self._packer = None
+
+    def abandon(self) -> list[FailedFrame]:
+        self._native.close()
+        self._native.abandon()
+        self._packer = None
+        return self.take_failed()
+
     def _checked(self, data: Any, leading: tuple[int, ...]) -> bytes:
         """An array of the right size may still be of another type, or transposed."""
         if self._shape is not None and hasattr(data, "dtype"):
@@ -216,7 +231,9 @@ class SeriesWriter(BufferedWriter):
     def _put(
         self, module: int, frames: tuple[int, int, int], data: bytes, wait: float | None
     ) -> None:
-        self._packer.put(self._native, self._series._module(module), frames, data, wait)
+        if not (packer := self._packer):
+            raise Closed("this writer is closed; make another")
+        packer.put(self._native, self._series._module(module), frames, data, wait)
         if _exit.has_begun:
             # Nothing would wait for these frames later.
             self.flush()

@@ -41,7 +41,7 @@ def staging(client: Client, run: str, dir: str | os.PathLike[str] | None) -> Ite
         upload_folder(client, run, folder)
     except BaseException:
         retry = f"client.upload_folder({run!r}, {str(folder)!r})"
-        warnings.warn(f"{run} is NOT stored whole; try `{retry}`", RuntimeWarning, stacklevel=3)
+        warnings.warn(f"{run} is NOT stored whole; try `{retry}`", RuntimeWarning, stacklevel=5)
         raise
     shutil.rmtree(folder, ignore_errors=True)
 

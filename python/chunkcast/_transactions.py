@@ -21,8 +21,10 @@ from contextvars import ContextVar
 from pathlib import Path
 from typing import Any, BinaryIO, Literal
 
+from ._claims import folder_of
 from ._client import Client
 from ._errors import BadInput, Closed, Conflict
+from ._native import Hold
 from ._new_files import Target
 from ._storing import LocalFile, is_zarr_metadata, store_together
 
@@ -252,6 +254,8 @@ class Transaction:
         self.emptied: dict[str, Client] = {}
         # The stored metadata of Zarr's that it has read.
         self.known: set[str] = set()
+        # On the run of each folder that it has written in.
+        self.holds: dict[str, Hold | None] = {}
         # A `TemporaryDirectory` would be deleted by the exit of a forked child.
         self.folder = Path(tempfile.mkdtemp(prefix="chunkcast-"))
 
@@ -300,6 +304,7 @@ class Transaction:
     def clean_up(self) -> None:
         with _process.changed:
             _process.transactions.discard(self)
+            self.holds.clear()
             self.drafts, self.removed, self.emptied, self._client = {}, set(), {}, None
             _process.changed.notify_all()
         shutil.rmtree(self.folder, ignore_errors=True)
@@ -312,6 +317,8 @@ class Draft:
         self._transaction, self.path, self.size = transaction, path, 0
         self.opener, self.is_reported = threading.current_thread(), False
         self.client = transaction.client_for(client)
+        if (folder := folder_of(path)) not in transaction.holds:
+            transaction.holds[folder] = self.client._open().hold_around(f"{folder}_")
         if mode[0] != "w" and path in transaction.lost:
             raise BadInput(f"{path} was not closed whole; write it from its beginning")
         if mode[0] != "w" and any(it.path == path for it in transaction.open.copy()):

@@ -16,6 +16,7 @@ use pyo3::types::PyBytes;
 use crate::errors::{self, bad_input};
 use crate::files::{FileReader, FileWriter, claim_id};
 use crate::follower::Follower;
+use crate::holds::Hold;
 use crate::link::{Link, duration};
 use crate::loans::borrow;
 use crate::reads::{self, Batch, Wanted};
@@ -261,6 +262,15 @@ impl Connection {
     fn first_retired_run(&self, py: Python<'_>, prefix: &str) -> PyResult<Option<String>> {
         let run = self.answer(py, self.client(None)?.first_retired_run(checked_prefix(prefix)?))?;
         Ok(run.map(|run| run.to_string()))
+    }
+
+    fn hold(&self, run: &str) -> PyResult<Hold> {
+        Hold::new(self.link.clone(), run_named(run)?)
+    }
+
+    /// None for an ID that is in no run.
+    fn hold_around(&self, id: &str) -> PyResult<Option<Hold>> {
+        Run::around(&chunk_id(id)?).map(|run| Hold::new(self.link.clone(), run)).transpose()
     }
 
     fn retire(&self, py: Python<'_>, run: &str) -> PyResult<()> {

@@ -7,6 +7,7 @@ mod connection;
 mod errors;
 mod files;
 mod follower;
+mod holds;
 mod link;
 mod loans;
 mod reads;
@@ -33,6 +34,7 @@ fn native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<files::FileReader>()?;
     module.add_class::<files::FileWriter>()?;
     module.add_class::<follower::Follower>()?;
+    module.add_class::<holds::Hold>()?;
     module.add_class::<series::Packer>()?;
     module.add_class::<series::Series>()?;
     module.add_class::<series::SeriesFollower>()?;

@@ -19,6 +19,7 @@ use tokio::task::AbortHandle;
 
 use crate::connection::chunk_id;
 use crate::errors::{self, BufferFull, Closed};
+use crate::holds::RecentRuns;
 use crate::link::{Link, OfProcess, duration, lock};
 use crate::loans::{Loan, borrow, free_returned};
 use crate::series::Block;
@@ -64,6 +65,8 @@ struct Buffer {
     is_terminating: bool,
     /// The threads that have put or flushed. Those that have ended go when another comes.
     callers: HashMap<ThreadId, Caller>,
+    /// A series' writer has a hold of its own.
+    runs: RecentRuns,
 }
 
 /// A failed frame is handed back once, but every thread that counts on it must hear of it.
@@ -146,6 +149,13 @@ impl Buffer {
         self.acknowledged += frames - failed.len() as u64;
         self.bytes -= bytes - failed.iter().map(|(_, (frame, _))| frame.size).sum::<usize>();
         self.failed.extend(failed.into_iter().map(|(place, failure)| (number + place, failure)));
+        self.release_runs_if_done();
+    }
+
+    fn release_runs_if_done(&mut self) {
+        if self.is_closed && self.pending == 0 {
+            self.runs = RecentRuns::default();
+        }
     }
 
     /// How many frames have failed, handed back or not.
@@ -295,6 +305,9 @@ impl Writer {
     fn put(&self, id: &str, data: Bound<'_, PyBytes>, wait: Option<f64>) -> PyResult<()> {
         let (py, name, bytes) = (data.py(), chunk_id(id)?, borrow(data.clone()));
         let files = Files::new(self.link.threads()?.client.clone());
+        if let Some(mut buffer) = Some(self.buffer()?).filter(|it| !it.is_closed) {
+            buffer.runs.note(files.client(), &name);
+        }
         let (data, put_by) = (Data::OfChunk(Loan::new(py, data.unbind())), thread::current().id());
         let frame = Frame { id: id.into(), data, size: bytes.len(), put_by };
         self.take(py, Write::Chunk(frame), wait, |_| {
@@ -331,7 +344,9 @@ impl Writer {
 
     /// Takes no more frames.
     fn close(&self) -> PyResult<()> {
-        self.buffer()?.is_closed = true;
+        let mut buffer = self.buffer()?;
+        buffer.is_closed = true;
+        buffer.release_runs_if_done();
         Ok(())
     }
 
