@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 
 from ._claims import Claim, folder_of
-from ._errors import BadInput, Conflict, NotFound
+from ._errors import BadInput, Conflict, NotFound, Retired
 from ._native import claim_id
 
 if TYPE_CHECKING:
@@ -162,8 +162,18 @@ class _Log:
         return True
 
     def absent(self, ids: list[str]) -> list[str]:
-        found = self._client.get_many(ids, [(0, 0)] * len(ids))
-        return [id for id, data in zip(ids, found, strict=True) if data is None]
+        absent = []
+
+        def look_up(id: str) -> None:
+            try:
+                # A file with no run is retired by itself.
+                with suppress(Retired):
+                    self._client.locate(id)
+            except NotFound:
+                absent.append(id)
+
+        in_threads(look_up, ids)
+        return absent
 
 
 def _check_empty(client: Client, id: str) -> None:

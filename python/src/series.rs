@@ -171,7 +171,8 @@ impl Series {
         let options = WriterOptions { memory_bytes: usize::MAX, ..WriterOptions::default() };
         let series = self.series.with_timeout(timeout);
         let writer = series.writer_with(options, move |answers| note(&answered, answers))?;
-        let packing = Packing { writer: Some(writer), open, process: std::process::id() };
+        let (waiting, turn, process) = (Mutex::default(), Mutex::default(), std::process::id());
+        let packing = Packing { writer: Some(writer), open, waiting, turn, process };
         // A frame on its way is in memory twice: as it was put, and in its pack.
         let writer = Writer::new(self.link.clone(), buffer_bytes / 2, timeout);
         Ok((writer, Packer(OfProcess::new(series), packing.into())))
@@ -239,12 +240,27 @@ fn note(open: &OpenBlocks, Answers { frames, result, .. }: Answers) {
 struct Packing {
     writer: Option<series::Writer>,
     open: Arc<OpenBlocks>,
+    /// The blocks that are yet to be packed, with their tags. The writer's buffer bounds them.
+    waiting: Mutex<VecDeque<(Arc<Block>, u64)>>,
+    /// Only one task packs at a time.
+    turn: Mutex<()>,
     process: u32,
 }
 
 impl Packing {
     /// Copies the block into packs, off Python's thread, and ends when each frame has its answer.
-    async fn write(self: Arc<Self>, block: Arc<Block>, tag: u64) {
+    fn write(self: Arc<Self>, block: Arc<Block>, tag: u64) -> impl Future<Output = ()> {
+        lock(&self.waiting).push_back((block.clone(), tag));
+        async move {
+            self.pack_next();
+            block.answered.notified().await;
+        }
+    }
+
+    /// Tasks run in any order, but only a replay in the order of its puts can mend a rotten pack.
+    fn pack_next(&self) {
+        let _turn = lock(&self.turn);
+        let (block, tag) = lock(&self.waiting).pop_front().expect("each task has added one");
         lock(&self.open).insert(tag, block.clone());
         let writer = self.writer.as_ref().expect("it goes only in the drop");
         let Block { module, first, step, count, ref bytes, .. } = *block;
@@ -252,9 +268,9 @@ impl Packing {
             1 => writer.put(module, first, bytes, tag),
             _ => writer.put_block(module, first, step, bytes.len() / count, bytes, tag),
         };
-        match taken {
-            Ok(()) => block.answered.notified().await,
-            Err(error) => lock(&block.answers).0.fill(Some(Err(error.into()))),
+        if let Err(error) = taken {
+            lock(&block.answers).0.fill(Some(Err(error.into())));
+            block.answered.notify_one();
         }
     }
 }

@@ -124,6 +124,22 @@ def test_a_childs_exit_leaves_the_folder_to_its_parent(client, run):
     assert names(client, run) == ["a"]
 
 
+def test_a_retired_file_with_no_run_holds_up_no_later_block(cluster, fs, run):
+    with fs.transaction:
+        fs.pipe(run, b"x")
+    cluster.command("retire", "--chunk", run, "--yes")
+    with fs.transaction:
+        fs.pipe(f"{run}-next", b"x")
+
+
+def test_an_archived_run_gives_its_files_back_without_its_claims(cluster, client, run, tmp_path):
+    with client.staging(run) as folder:
+        (folder / "a").write_bytes(b"x")
+    cluster.command("archive", run, tmp_path)
+    cluster.command("archived", "unpack", run, tmp_path, tmp_path / "out")
+    assert [it.name for it in (tmp_path / "out").rglob("*") if it.is_file()] == ["a"]
+
+
 @pytest.fixture
 def race(client, monkeypatch):
     """Runs two writers, neither of which stores a file until both have found its name free."""

@@ -8,7 +8,7 @@
 
 **Cost.** One more listing for each read of a pack that takes over 250 ms.
 
-**Still open.** It takes all the pack's frames at once, in their first order, which is written only in the pack. An independent test found that Python's single puts race for their places, so a replay has another order.
-Sorting each new pack would mend that for later series, at the price of a copy. It has not been tried. Each rotten pack also takes about 0.3 s of the timeout of the frames behind it, so a block with many needs a long one.
+**Still open.** It takes all the pack's frames at once, in their first order, which is written only in the pack. Python's single puts raced for their places, so five of five replays mended nothing. Its writer now packs frames in the order of their puts.
+Sorting each new pack would also mend a replay in another order, at the price of a copy. It has not been tried. Each rotten pack also takes about 0.3 s of the timeout of the frames behind it, so a block with many needs a long one.
 
-**Test.** `a_replay_mends_packs_that_cannot_be_read` and `other_bytes_do_not_mend_a_pack` in crates/series/tests/model.rs, and `scripts/repro/frame-does-not-mend-a-rotten-pack`. `scripts/repro/replay-does-not-mend-a-python-writers-pack` is expected to fail.
+**Test.** `a_replay_mends_packs_that_cannot_be_read` and `other_bytes_do_not_mend_a_pack` in crates/series/tests/model.rs, `scripts/repro/frame-does-not-mend-a-rotten-pack`, and `scripts/repro/replay-does-not-mend-a-python-writers-pack`.
