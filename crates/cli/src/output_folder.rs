@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeSet, HashSet};
 use std::ffi::{OsStr, OsString};
-use std::fs::{self, File};
+use std::fs;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -77,7 +77,9 @@ impl OutputFolder {
     ) -> Result<bool> {
         let path = self.path_of(name);
         let is_linked = self.passes_a_link(name);
-        let _turn = lock(self.lock_for(name.file_name().unwrap_or_default()));
+        // A folder is used only as it is spelt, so only a link leads to one file from two of them.
+        let folder = name.parent().filter(|_| !is_linked);
+        let _turn = lock(self.lock_for(folder, name.file_name().unwrap_or_default()));
         if is_linked && path.symlink_metadata().is_ok() {
             return if is_saved(&path)? { Ok(false) } else { Err(Clash::Link.into()) };
         }
@@ -104,14 +106,8 @@ impl OutputFolder {
     /// The run may be retired next, and a power cut can undo a folder until the one above it is synced.
     pub fn sync(&self) -> Result<()> {
         for folder in lock(&self.folders).iter() {
-            let synced = File::open(folder).and_then(|it| it.sync_all());
-            // `top` may belong to someone else.
-            let is_excused = |error: &io::Error| {
-                matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::InvalidInput)
-            };
-            if !(*folder == self.top && synced.as_ref().is_err_and(is_excused)) {
-                synced.with_context(|| format!("cannot sync {}", folder.display()))?;
-            }
+            chunkcast_sys::sync_folder(folder)
+                .with_context(|| format!("cannot sync {}", folder.display()))?;
         }
         Ok(())
     }
@@ -158,12 +154,12 @@ impl OutputFolder {
         Ok(names.contains(name))
     }
 
-    fn lock_for(&self, file_name: &OsStr) -> &Mutex<()> {
+    fn lock_for(&self, folder: Option<&Path>, file_name: &OsStr) -> &Mutex<()> {
         let mut key = file_name.to_string_lossy().to_uppercase().to_lowercase();
         // Disks differ in which accented letters and closing dots they take for the same.
         let is_ascii = key.is_ascii();
         key.retain(|it| it.is_ascii_digit() || (is_ascii && it.is_ascii_alphabetic()));
-        &self.name_locks[self.hasher.hash_one(key) as usize % NAME_LOCKS]
+        &self.name_locks[self.hasher.hash_one((folder, key)) as usize % NAME_LOCKS]
     }
 }
 

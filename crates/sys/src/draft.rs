@@ -141,7 +141,28 @@ pub fn replace_file(path: &Path, content: &[u8]) -> io::Result<()> {
 pub fn rename_durably(file: &File, draft: &Path, target: &Path) -> io::Result<()> {
     file.sync_all()?;
     std::fs::rename(draft, target)?;
-    File::open(folder(target))?.sync_all()
+    sync_folder(folder(target))
+}
+
+/// Makes the names in a folder durable, as far as its file system can.
+pub fn sync_folder(folder: &Path) -> io::Result<()> {
+    match File::open(folder).and_then(|it| it.sync_all()) {
+        // Its file system has no sync for folders.
+        Err(error) if error.raw_os_error() == Some(libc::EINVAL) => Ok(()),
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => sync_drop_box(folder),
+        synced => synced,
+    }
+}
+
+/// A folder that may not be read cannot be opened either, so its whole file system is synced.
+fn sync_drop_box(folder: &Path) -> io::Result<()> {
+    match tempfile::tempfile_in(folder) {
+        // SAFETY: takes no pointers.
+        Ok(file) => crate::checked(unsafe { libc::syncfs(file.as_raw_fd()) }).map(drop),
+        // Then this user has made no name in it.
+        Err(error) if matches!(error.raw_os_error(), Some(libc::EACCES | libc::EROFS)) => Ok(()),
+        Err(error) => Err(error),
+    }
 }
 
 /// Makes the folder and those above it, so that they outlast a power cut. The umask applies to `mode`.
@@ -149,7 +170,7 @@ pub fn create_folder(folder: &Path, mode: u32) -> io::Result<()> {
     let folder = std::path::absolute(folder)?;
     let missing = folder.ancestors().take_while(|it| !it.exists()).count();
     DirBuilder::new().recursive(true).mode(mode).create(&folder)?;
-    folder.ancestors().skip(1).take(missing).try_for_each(|it| File::open(it)?.sync_all())
+    folder.ancestors().skip(1).take(missing).try_for_each(sync_folder)
 }
 
 fn folder(file: &Path) -> &Path {
