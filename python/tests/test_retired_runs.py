@@ -1,6 +1,7 @@
 """A retired run never looks empty, by any interface."""
 
 import os
+import re
 import shutil
 import subprocess
 from collections.abc import Iterator
@@ -119,18 +120,29 @@ def test_no_s3_listing_passes_over_a_retired_run(
 
 
 @pytest.mark.parametrize("options", [[], ["--fast-list"], ["--delete-before"]])
+@pytest.mark.parametrize("rclone", ["rclone", "rclone-current"])
 def test_rclone_sync_keeps_the_mirror_of_a_retired_run(
-    client: chunkcast.Client, url: str, stored: str, tmp_path: Path, options: list[str]
+    client: chunkcast.Client,
+    url: str,
+    stored: str,
+    tmp_path: Path,
+    options: list[str],
+    rclone: str,
+    request: pytest.FixtureRequest,
 ) -> None:
-    if not shutil.which("rclone"):
+    if not shutil.which(rclone):
         assert not os.environ.get("CI"), "CI must run this test"
-        pytest.skip("rclone is not installed")
+        pytest.skip(f"{rclone} is not installed")
+    version = re.findall(rb"\d+", subprocess.check_output([rclone, "version"]))[:2]
+    if "--delete-before" in options and list(map(int, version)) >= [1, 70]:
+        why = "known issue: this rclone takes a failed listing for an empty one"
+        request.applymarker(pytest.mark.xfail(reason=why, raises=FileNotFoundError))
     settings = {"PROVIDER": "Other", "ENDPOINT": url, "ACCESS_KEY_ID": KEY}
     env = {f"RCLONE_S3_{name}": value for name, value in settings.items()}
     env |= {"RCLONE_S3_SECRET_ACCESS_KEY": SECRET, "PATH": os.environ["PATH"]}
 
     def sync() -> int:
-        line = ["rclone", "--config=", "sync", "--retries=1", *options, f":s3:{stored}", tmp_path]
+        line = [rclone, "--config=", "sync", "--retries=1", *options, f":s3:{stored}", tmp_path]
         return subprocess.run(line, env=env, timeout=60, check=False).returncode
 
     assert sync() == 0

@@ -30,6 +30,18 @@ exit with `retired` if nothing else is there, and Python warns in that case.
 
 A successor log that is still shut used to tell a follower that it had seen everything. It now answers `unavailable`, as it does to a listing.
 
+## What stays open
+
+rclone 1.73.3 with `--delete-before` or `--delete-during` deletes the mirror all the same. It compares a folder's two listings before it looks at the error, so a failed listing counts as an empty one.
+It emptied a mirror's top folder with no server at all, at a closed port. 1.60.1 kept it, and so does 1.73.3 by default.
+
+| Option | Weakness |
+|---|---|
+| Fail the listing of the folder around the run, for such versions | rclone then deletes that folder's own files, and every plain sync of it copies nothing. A sync of the run itself still loses it |
+| Never answer | Every sync hangs, and deletes when the gateway restarts |
+
+Neither was built. The test runs both versions, and expects this failure.
+
 ## Cost
 
 One more request to a voter for each page of an S3 listing, and one for each `ls`.
