@@ -166,6 +166,10 @@ impl Archive {
         Ok(Archive { store, layout, manifest, digest })
     }
 
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
     pub fn place(&self) -> &Place {
         self.store.place()
     }

@@ -12,8 +12,11 @@ use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, Weighter};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::allowance::{Allowance, Step};
+use crate::store::meter::{CALLS_METER, Meter};
 use crate::{Archive, BLOCKING_THREADS, Entry, Error, PageRef, Place, Source, Store};
 
 const MAX_STORES: usize = 64;
@@ -130,7 +133,24 @@ impl Opened {
     }
 }
 
-/// Its calls work on any runtime, and fail at their timeouts. Threads start with the first.
+/// Returns once the call that has this meter has timed out.
+async fn use_up(allowance: &mut Allowance, own: &Meter, store: &Store) -> Error {
+    while let Some(pause) = allowance.next_step() {
+        let (began, own_before, all_before) = (Instant::now(), own.bytes(), store.bytes_read());
+        sleep(pause).await;
+        allowance.charge(Step {
+            length: began.elapsed(),
+            own_bytes: own.bytes() - own_before,
+            all_bytes: store.bytes_read() - all_before,
+            is_reading: own.is_reading(),
+        });
+    }
+    let why = store.explain_timeout("it did not answer in time");
+    Error::Store { object: store.place().to_string(), why, timed_out: true }
+}
+
+/// Its calls work on any runtime, and fail at their timeouts, of which they use only their
+/// share of the link. Threads start with the first.
 #[derive(Default)]
 pub struct Archives(Mutex<Option<(Runtime, Arc<Caches>)>>);
 
@@ -183,25 +203,29 @@ impl Archives {
         timeout: Duration,
         work: impl FnOnce(Opened) -> F + Clone + Send + 'static,
     ) -> Result<T, Error> {
-        let failure =
-            |why, timed_out| Error::Store { object: archived.place.clone(), why, timed_out };
-        let (runtime, caches) = self.start().map_err(|error| failure(error.to_string(), false))?;
+        let failure = |why| Error::Store { object: archived.place.clone(), why, timed_out: false };
+        let (runtime, caches) = self.start().map_err(|error| failure(error.to_string()))?;
         let archived = archived.clone();
-        let work = async move {
+        let task = runtime.spawn(async move {
+            let (mut allowance, meter) = (Allowance::new(timeout), Arc::<Meter>::default());
             loop {
                 let (lane, work) = (caches.lane(&archived.place)?, work.clone());
-                let _turn = lane.turns.acquire().await;
-                let opened = Opened::new(caches.clone(), lane.clone(), &archived);
-                match async { work(opened.await?).await }.await {
+                let call = async {
+                    let _turn = lane.turns.acquire().await;
+                    work(Opened::new(caches.clone(), lane.clone(), &archived).await?).await
+                };
+                let ended = tokio::select! {
+                    biased;
+                    ended = CALLS_METER.scope(meter.clone(), call) => ended,
+                    timed_out = use_up(&mut allowance, &meter, &lane.store) => return Err(timed_out),
+                };
+                match ended {
                     Err(_) if lane.store.has_old_keys() => caches.lanes.remove(&archived.place),
                     ended => return ended,
                 };
             }
-        };
-        let task = runtime.spawn(async move { tokio::time::timeout(timeout, work).await });
-        let ended =
-            AbortOnDropHandle::new(task).await.map_err(|it| failure(it.to_string(), false))?;
-        ended.map_err(|_| failure("it did not answer in time".into(), true))?
+        });
+        AbortOnDropHandle::new(task).await.map_err(|it| failure(it.to_string()))?
     }
 
     fn start(&self) -> std::io::Result<(Handle, Arc<Caches>)> {

@@ -37,6 +37,16 @@ impl Layout {
         }
     }
 
+    /// For what `tier` keeps about its rule for these runs.
+    pub fn of_rule(runs: &str) -> Layout {
+        Layout { folder: format!("{OWN_FOLDER}/rule-{}", Digest::of(runs.as_bytes())) }
+    }
+
+    /// How far a rule's scrub has come, and what it has found.
+    pub fn ledger(&self) -> String {
+        format!("{}/scrub.toml", self.folder)
+    }
+
     pub fn folder(&self) -> &str {
         &self.folder
     }

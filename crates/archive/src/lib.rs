@@ -5,6 +5,7 @@
 //!
 //! Calls must run inside a Tokio runtime, except those of [`Archives`], which has its own.
 
+mod allowance;
 mod archive;
 mod cache;
 mod format;

@@ -4,8 +4,10 @@ mod bucket;
 mod connector;
 mod folder;
 mod medium;
+pub(crate) mod meter;
 mod patience;
 mod threads;
+mod trust;
 
 use std::io;
 use std::ops::Range;
@@ -17,6 +19,7 @@ use bytes::Bytes;
 
 use self::bucket::{Bucket, Upload};
 use self::folder::{DraftFile, Folder};
+use self::meter::Reading;
 use self::patience::{Load, Patience};
 use crate::{Error, Layout, Place};
 
@@ -67,10 +70,12 @@ pub struct Site {
     pub is_bare: bool,
     /// A link leads there from the root, and it has files but has never had the run's archive.
     pub is_borrowed: bool,
+    /// The run's folder is on the root file system, or on one that lives in memory.
+    pub is_on_system_disk: bool,
 }
 
 impl Store {
-    /// It touches nothing yet. Its calls fail once none of them has ended for `patience`.
+    /// It touches nothing yet. Its calls fail once none of them has ended or got a byte for `patience`.
     pub fn open(place: Place, patience: Duration) -> Result<Store, Error> {
         let backend = match &place {
             Place::Folder(root) => Backend::Folder(Arc::new(Folder::new(root.clone()))),
@@ -92,6 +97,26 @@ impl Store {
         matches!(&self.backend, Backend::Bucket(it) if it.has_old_keys())
     }
 
+    /// When and why the bucket will delete an object, if it has said so of any that was used here.
+    pub fn expiry(&self) -> Option<String> {
+        let Backend::Bucket(bucket) = &self.backend else { return None };
+        bucket.remarks().expiry
+    }
+
+    pub(crate) fn bytes_read(&self) -> u64 {
+        self.patience.meter.bytes()
+    }
+
+    /// `why` a call has timed out, with the failure that the store keeps trying to get past.
+    pub(crate) fn explain_timeout(&self, why: &str) -> String {
+        match &self.backend {
+            Backend::Bucket(it) if let Some(last) = it.remarks().failure => {
+                format!("{why}: {last}")
+            }
+            _ => why.into(),
+        }
+    }
+
     async fn call<T>(
         &self,
         key: &str,
@@ -108,10 +133,14 @@ impl Store {
         source: Source,
     ) -> Result<(Bytes, u64), Error> {
         let _load = (source == Source::Medium).then(|| self.patience.load(range.end - range.start));
+        let reading = Reading::new(self.patience.meter.clone());
+        let count = move |bytes| reading.count(bytes);
         let read = async {
             match (&self.backend, key.to_owned()) {
-                (Backend::Folder(it), key) => it.run(move |it| it.read(&key, range, source)).await,
-                (Backend::Bucket(it), key) => it.read(&key, range).await.map_err(io::Error::from),
+                (Backend::Folder(it), key) => {
+                    it.run(move |it| it.read(&key, range, source, &count)).await
+                }
+                (Backend::Bucket(it), key) => Ok(it.read(&key, range, count).await?),
             }
         };
         self.patience.wait_for(read).await.map_err(|error| match error.kind() {
@@ -217,7 +246,8 @@ impl Store {
 
     fn failure(&self, key: &str, why: io::Error) -> Error {
         let timed_out = why.kind() == io::ErrorKind::TimedOut;
-        Error::Store { object: self.place.name_of(key), why: why.to_string(), timed_out }
+        let why = if timed_out { self.explain_timeout(&why.to_string()) } else { why.to_string() };
+        Error::Store { object: self.place.name_of(key), why, timed_out }
     }
 }
 

@@ -2,9 +2,11 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::TryStreamExt;
 use object_store::aws::{AmazonS3Builder, AwsCredential, Checksum};
 use object_store::buffered::BufWriter;
 use object_store::path::Path;
@@ -13,7 +15,7 @@ use object_store::{
 };
 use tokio::io::AsyncWriteExt;
 
-use super::connector::{self, Connector};
+use super::connector::{self, Connector, Remarks};
 use crate::place::variable;
 
 /// A larger object is uploaded in parts.
@@ -28,6 +30,7 @@ pub struct Bucket {
     replacing: Arc<dyn ObjectStore>,
     prefix: String,
     keys: Option<AwsCredential>,
+    remarks: Arc<Mutex<Remarks>>,
 }
 
 /// A program that also uses another S3 service, such as the cluster's gateway, needs the first kind.
@@ -58,22 +61,25 @@ impl Bucket {
         if !in_headers.flat_map(|it| it.bytes()).all(|byte| byte.is_ascii_graphic()) {
             return Err(io::Error::other("its access key or token has a stray character"));
         }
-        let retry = RetryConfig { max_retries: RETRIES, ..RetryConfig::default() };
+        // These retries resume a download that breaks off, however long it has lasted.
+        let retry = RetryConfig {
+            max_retries: RETRIES,
+            retry_timeout: Duration::MAX,
+            ..RetryConfig::default()
+        };
         let none = AwsCredential { key_id: String::new(), secret_key: String::new(), token: None };
         let mut builder = AmazonS3Builder::new()
             .with_bucket_name(bucket)
             .with_retry(retry)
             .with_disable_bulk_delete(true)
+            // The bucket must refuse an upload that was damaged on its way, since that may replace an
+            // only copy. One with Object Lock takes no upload without a checksum.
+            .with_checksum_algorithm(Checksum::SHA256)
             .with_skip_signature(keys.is_none())
             // With no provider, the library would ask a cloud's metadata address for keys.
             .with_credentials(Arc::new(StaticCredentialProvider::new(
                 keys_from_environment().unwrap_or(none),
             )));
-        // The bucket must refuse an upload that was damaged on its way, since that may replace an only
-        // copy. A signature covers the bytes too.
-        if keys.is_none() {
-            builder = builder.with_checksum_algorithm(Checksum::SHA256);
-        }
         if let Some(endpoint) = endpoint {
             builder = builder.with_endpoint(endpoint);
         }
@@ -81,11 +87,18 @@ impl Bucket {
             builder = builder.with_region(region);
         }
         let client = connector::client(endpoint.is_some_and(|it| it.starts_with("http://")))?;
+        let remarks = Arc::<Mutex<Remarks>>::default();
         let build = |may_replace| {
-            let connector = Connector { client: client.clone(), may_replace };
+            let connector =
+                Connector { client: client.clone(), may_replace, remarks: remarks.clone() };
             builder.clone().with_http_connector(connector).build().map(Arc::new)
         };
-        Ok(Bucket { store: build(false)?, replacing: build(true)?, prefix: prefix.into(), keys })
+        let (store, replacing) = (build(false)?, build(true)?);
+        Ok(Bucket { store, replacing, prefix: prefix.into(), keys, remarks })
+    }
+
+    pub fn remarks(&self) -> Remarks {
+        self.remarks.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
     pub fn has_old_keys(&self) -> bool {
@@ -96,7 +109,13 @@ impl Bucket {
         Ok(Path::parse(format!("{}{key}", self.prefix))?)
     }
 
-    pub async fn read(&self, key: &str, range: Range<u64>) -> Result<(Bytes, u64)> {
+    /// `count` is told of the bytes as they come.
+    pub async fn read(
+        &self,
+        key: &str,
+        range: Range<u64>,
+        count: impl Fn(usize),
+    ) -> Result<(Bytes, u64)> {
         let (path, start) = (self.path(key)?, range.start);
         if range.is_empty() {
             return Ok((Bytes::new(), self.store.head(&path).await?.size));
@@ -104,8 +123,14 @@ impl Bucket {
         let options = GetOptions { range: Some(range.into()), ..GetOptions::default() };
         match self.store.get_opts(&path, options).await {
             Ok(found) => {
-                let length = found.meta.size;
-                Ok((found.bytes().await?, length))
+                let (length, size) = (found.meta.size, found.range.end - found.range.start);
+                let (mut bytes, mut pieces) =
+                    (Vec::with_capacity(size as usize), found.into_stream());
+                while let Some(piece) = pieces.try_next().await? {
+                    count(piece.len());
+                    bytes.extend_from_slice(&piece);
+                }
+                Ok((bytes.into(), length))
             }
             Err(error @ Error::NotFound { .. }) => Err(error),
             // S3 refuses a range that starts beyond the end.

@@ -25,6 +25,8 @@ const MAX_UNSYNCED_FOLDERS: usize = 4096;
 /// So that no one sync of a large file takes long enough to look like a hang.
 const MAX_UNSYNCED_BYTES: usize = 256 << 20;
 const PRIVATE_FOLDER: u32 = 0o700;
+/// What `statfs` calls tmpfs and ramfs.
+const IN_MEMORY: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 
 pub struct Folder {
     root: PathBuf,
@@ -49,7 +51,14 @@ impl Folder {
         self.threads.clone().run(move || work(folder)).await
     }
 
-    pub fn read(&self, key: &str, range: Range<u64>, source: Source) -> io::Result<(Bytes, u64)> {
+    /// `count` is told of the bytes as they come.
+    pub fn read(
+        &self,
+        key: &str,
+        range: Range<u64>,
+        source: Source,
+        count: &dyn Fn(usize),
+    ) -> io::Result<(Bytes, u64)> {
         let path = self.root.join(key);
         // Opening a pipe would wait for ever.
         let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NONBLOCK;
@@ -59,14 +68,16 @@ impl Folder {
         let length = file.metadata()?.len();
         let wanted = range.end.min(length).saturating_sub(range.start) as usize;
         if source == Source::Any {
-            return Ok((medium::read_cached(&file, range.start, wanted)?, length));
+            return Ok((medium::read_cached(&file, range.start, wanted, count)?, length));
         }
         // A linked file is no copy: it may be the very file that was put.
         if path.is_symlink() && !path.canonicalize()?.starts_with(self.root.canonicalize()?) {
             return Err(io::Error::other("a symbolic link leads out of the archive's place"));
         }
         self.settle(&file, &path)?;
-        Ok((medium::read_uncached(&file, range.start, wanted)?, length))
+        let bytes = medium::read_uncached(&file, range.start, wanted)?;
+        count(bytes.len());
+        Ok((bytes, length))
     }
 
     pub(super) fn unsynced(&self) -> MutexGuard<'_, BTreeSet<PathBuf>> {
@@ -138,6 +149,7 @@ impl Folder {
                 && entries(&folder).next().is_some()
                 && !self.root.join(own).exists(),
             missing_mount: missing_mount(&folder, FSTAB.as_ref()),
+            is_on_system_disk: nearest.is_some_and(is_on_system_disk),
             mount: mount_around(&folder),
             folder,
             root,
@@ -249,6 +261,12 @@ fn may_both_be_hidden(root: &Path, other: &Path) -> io::Result<bool> {
         && !is_mounted(around_both)?;
     Ok(root.starts_with(other)
         || is_bare && nearest.metadata()?.dev() == around_both.metadata()?.dev())
+}
+
+fn is_on_system_disk(folder: &Path) -> bool {
+    let device = |path: &Path| path.metadata().ok().map(|it| it.dev());
+    device(folder) == device("/".as_ref())
+        || rustix::fs::statfs(folder).is_ok_and(|it| IN_MEMORY.contains(&(it.f_type as u32)))
 }
 
 fn is_mounted(folder: &Path) -> io::Result<bool> {

@@ -4,12 +4,13 @@ use std::fs::File;
 use std::io;
 
 use bytes::Bytes;
-use rustix::buffer::spare_capacity;
 use rustix::fs::{Advice, OFlags, StatVfsMountFlags};
 use rustix::io::{Errno, pread, retry_on_intr};
 
 /// Of a direct read's memory, offset and length. It suits any size of sector or page.
 const ALIGNMENT: usize = 64 << 10;
+/// A slow file system shows after each piece of a read that it does not hang.
+const PIECE_BYTES: usize = 1 << 20;
 
 pub fn sync(file: &File) -> io::Result<()> {
     let is_read_only =
@@ -26,15 +27,23 @@ fn needs_no_sync(error: Errno, is_read_only: bool) -> bool {
     error == Errno::INVAL && is_read_only
 }
 
-pub fn read_cached(file: &File, start: u64, wanted: usize) -> io::Result<Bytes> {
-    let mut bytes = Vec::with_capacity(wanted);
-    while bytes.len() < wanted {
-        let offset = start + bytes.len() as u64;
-        if retry_on_intr(|| pread(file, spare_capacity(&mut bytes), offset))? == 0 {
+pub fn read_cached(
+    file: &File,
+    start: u64,
+    wanted: usize,
+    count: &dyn Fn(usize),
+) -> io::Result<Bytes> {
+    let (mut bytes, mut filled) = (vec![0; wanted], 0);
+    while filled < wanted {
+        let piece = &mut bytes[filled..wanted.min(filled + PIECE_BYTES)];
+        let read = retry_on_intr(|| pread(file, &mut *piece, start + filled as u64))?;
+        if read == 0 {
             break;
         }
+        count(read);
+        filled += read;
     }
-    bytes.truncate(wanted);
+    bytes.truncate(filled);
     Ok(bytes.into())
 }
 
@@ -47,7 +56,7 @@ pub fn read_uncached(file: &File, start: u64, wanted: usize) -> io::Result<Bytes
         Err(Errno::INVAL) => rustix::fs::fcntl_setfl(file, OFlags::empty())?,
         read => return Ok(read?),
     }
-    read_cached(file, start, wanted)
+    read_cached(file, start, wanted, &drop)
 }
 
 fn read_direct(file: &File, start: u64, wanted: usize) -> Result<Bytes, Errno> {

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use tokio::sync::Notify;
 
+use super::meter::Meter;
+
 /// Transfers that share a link may all end together. They get the time that they need at this rate.
 const LEAST_BYTES_PER_S: u64 = 4 << 20;
 const MAX_COUNTED_BYTES: u64 = 256 << 20;
@@ -15,6 +17,7 @@ pub struct Patience {
     least: Duration,
     call_ended: Notify,
     bytes_under_way: AtomicU64,
+    pub meter: Arc<Meter>,
 }
 
 /// Bytes that count as under way until it is dropped.
@@ -28,7 +31,8 @@ impl Drop for Load {
 
 impl Patience {
     pub fn new(least: Duration) -> Patience {
-        Patience { least, call_ended: Notify::new(), bytes_under_way: AtomicU64::new(0) }
+        let (call_ended, bytes_under_way, meter) = Default::default();
+        Patience { least, call_ended, bytes_under_way, meter }
     }
 
     pub fn load(self: &Arc<Self>, bytes: u64) -> Load {
@@ -52,10 +56,12 @@ impl Patience {
     async fn silence(&self) -> Duration {
         loop {
             let mut ended = std::pin::pin!(self.call_ended.notified());
-            if tokio::time::timeout(self.least, &mut ended).await.is_err() {
+            let read = self.meter.bytes();
+            let is_silent = || self.meter.bytes() == read;
+            if tokio::time::timeout(self.least, &mut ended).await.is_err() && is_silent() {
                 let bytes = self.bytes_under_way.load(Relaxed).min(MAX_COUNTED_BYTES);
                 let more = Duration::from_secs(bytes / LEAST_BYTES_PER_S);
-                if tokio::time::timeout(more, ended).await.is_err() {
+                if tokio::time::timeout(more, ended).await.is_err() && is_silent() {
                     return self.least + more;
                 }
             }

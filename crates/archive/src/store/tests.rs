@@ -23,7 +23,7 @@ fn the_names_of_new_folders_around_an_archive_are_synced_too() {
     let folder = Arc::new(Folder::new(old.path().join("all/of/these")));
     folder.prepare().unwrap();
     folder.clone().create("run").unwrap().commit("run/0", false).unwrap();
-    folder.read("run/0", 0..0, Source::Medium).unwrap();
+    folder.read("run/0", 0..0, Source::Medium, &drop).unwrap();
     assert!(folder.unsynced().contains(old.path()));
 }
 
