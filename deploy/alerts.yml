@@ -146,6 +146,20 @@ groups:
         annotations:
           summary: "{{ $value }} runs cannot be archived or evicted, so their space is not freed."
           runbook: The archive is failing or behind
+      - alert: ChunkcastArchiveDamaged
+        expr: max(chunkcast_tier_damaged_archives) > 0
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} archives of evicted runs are damaged, and `status` names them."
+          runbook: The archive is failing or behind
+      - alert: ChunkcastArchiveNotScrubbed
+        expr: sum(increase(chunkcast_tier_scrub_failures_total[15m])) > 0
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: The scrub of an archive has stood still for an hour.
+          runbook: The archive is failing or behind
       - alert: ChunkcastArchiveBehind
         expr: max(chunkcast_tier_overdue_seconds) > 3600
         for: 10m

@@ -83,6 +83,8 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 ## Speed and scale
 
 - [An archive behind the cluster](decisions/the-archive.md)
+- [Clients hold the runs that they use](decisions/holding-runs.md)
+- [Scrubbing archives](decisions/scrubbing-archives.md)
 - [Fair shares for beamlines](decisions/fair-shares.md)
 - [Fewer statuses for a fast writer](decisions/fewer-statuses.md)
 - [Following the bottleneck of flat-out ingest](decisions/ingest-bottlenecks.md)

@@ -4,6 +4,11 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 
 ## Archive
 
+- [`tier` sealed a proposal under its receiver](archive/bug-tier-seals-a-live-proposal.md)
+- [`archive` sealed a run before it had tried its place](archive/bug-archive-seals-before-it-tries-its-place.md)
+- [`evict` freed a run that its bucket would delete](archive/bug-evict-frees-a-run-that-its-bucket-will-delete.md)
+- [A slow or restarting archive failed its reads](archive/bug-slow-archive-fails-its-reads.md)
+- [`archive` failed with Object Lock, and with a self-signed certificate](archive/bug-archive-refuses-ordinary-buckets.md)
 - [A bucket over plain HTTP needed certificates](archive/bug-plain-http-bucket-needs-certificates.md)
 - [A bucket that throttled was called unavailable](archive/bug-throttled-bucket-says-unavailable.md)
 - [A bucket's renewed keys were never read](archive/bug-renewed-bucket-keys-are-never-read.md)
@@ -24,7 +29,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [An archive that was out of reach kept unrelated parts from being retired](archive/bug-dead-archive-keeps-parts-from-being-retired.md)
 - [An archive was made beneath a missing mount](archive/bug-archive-beneath-a-missing-mount.md)
 - [An archive was open to every account](archive/bug-archive-is-open-to-every-account.md)
-- [An evicted run's only copy can rot unnoticed (open)](archive/bug-rotten-archive-goes-unnoticed.md)
+- [An evicted run's only copy could rot unnoticed](archive/bug-rotten-archive-goes-unnoticed.md)
 - [An eviction changed the answers about inner runs](archive/bug-eviction-changes-answers-about-inner-runs.md)
 - [An eviction deals a finished series again (partly open)](archive/bug-eviction-deals-a-finished-series-again.md)
 - [An eviction deleted a late server's last copies](archive/bug-eviction-deletes-a-late-servers-last-copies.md)
@@ -59,8 +64,8 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [An archive went through a link beneath a missing mount](archive/bug-archive-goes-through-a-link-beneath-a-missing-mount.md)
 - [An unreadable file stopped `archived unpack`](archive/bug-unpack-stops-at-an-unreadable-file.md)
 - [`archive` died of SIGSEGV as it ended](archive/bug-archive-crashes-as-it-ends.md)
-- [An archive goes beneath a missing mount that has never served (open)](archive/bug-archive-goes-beneath-a-mount-that-never-served.md)
-- [A lost inner archive wedges its outer run (open)](archive/bug-dead-inner-archive-wedges-its-outer-run.md)
+- [An archive went beneath a missing mount that had never served](archive/bug-archive-goes-beneath-a-mount-that-never-served.md)
+- [A lost inner archive wedged its outer run](archive/bug-dead-inner-archive-wedges-its-outer-run.md)
 - [An outer run was not archived around a moved inner folder](archive/bug-outer-archive-refuses-a-moved-inner-folder.md)
 - [Archiving a rewritten run mixed two series](archive/bug-returned-archive-mixes-two-series.md)
 - [`runs` counted a run that was retired within an evicted one](archive/bug-runs-counts-a-run-retired-within-an-evicted-one.md)
@@ -132,6 +137,8 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 
 ## Interfaces
 
+- [`get` into a drop box failed after it had saved the file](interfaces/bug-get-into-a-drop-box-fails-after-writing.md)
+- [`get -r` copied like-named files one by one](interfaces/bug-get-copies-like-named-files-one-by-one.md)
 - [A Rust follower of new chunks misses some if its first call is cancelled](interfaces/bug-cancelled-follower-of-new-chunks-misses-some.md)
 - [A bucket in the host's name bound the wrong ID](interfaces/bug-s3-bucket-in-the-hosts-name.md)
 - [A buffered writer in a minority handed its frames back as `busy`](interfaces/bug-last-try-says-busy.md)

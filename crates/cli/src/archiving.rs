@@ -1,7 +1,9 @@
 //! The commands that move a run through its life.
 
 pub mod offline;
+mod sealing;
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -9,10 +11,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use chunkcast_client::{Archived, Error, Run, RunStage, RunState};
+use chunkcast_client::{ArchiveAt, Archived, Error, Options, Run, RunStage, RunState};
 use chunkcast_console::block_on;
 use chunkcast_console::node::stop_on_signal;
-use chunkcast_tier::{Metrics, Place, Policy, Progress, Unreadable};
+use chunkcast_tier::{Metrics, Place, Policy, Progress, Risks, Unreadable};
 use chunkcast_wire::Wait;
 use indicatif::{DecimalBytes, HumanCount, ProgressBar, ProgressStyle};
 use serde_json::{Value, json};
@@ -38,6 +40,23 @@ fn on_every_core<T>(work: impl Future<Output = T>) -> Result<T> {
     Ok(outcome)
 }
 
+/// What may be true of a place that gets a run's only copy.
+#[derive(clap::Args)]
+struct Accepted {
+    /// The only copy may lie on the root file system, or in memory
+    #[arg(long)]
+    system_disk: bool,
+    /// The only copy may lie in a bucket whose lifecycle rule will delete it
+    #[arg(long)]
+    may_expire: bool,
+}
+
+impl Accepted {
+    fn risks(&self) -> Risks {
+        Risks { system_disk: self.system_disk, may_expire: self.may_expire }
+    }
+}
+
 fn size_in_words(chunks: u64, bytes: u64) -> String {
     format!("{} and {}", output::count(HumanCount(chunks), "chunk"), DecimalBytes(bytes))
 }
@@ -50,10 +69,14 @@ fn to_json(Archived { run, place, manifest, chunks, bytes, .. }: &Archived) -> V
 #[derive(clap::Args)]
 #[command(after_help = "\
 It cannot be undone. A put of a new ID then exits 10, and one that repeats a stored chunk is still
-acknowledged. If the run has no chunk, it exits 3 and the run stays open.")]
+acknowledged. If the run has no chunk, it exits 3 and the run stays open. On a terminal it asks first, if
+the run has other runs within it or a client is using it.")]
 pub struct Seal {
     /// Such as run42, which is every ID that starts with run42/
     run: Run,
+    /// Do not ask for confirmation
+    #[arg(short, long)]
+    yes: bool,
     #[command(flatten)]
     patience: Patience,
 }
@@ -61,6 +84,9 @@ pub struct Seal {
 impl Seal {
     pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
         let (client, run) = (connection.connect(self.patience.timeout)?, self.run);
+        if !self.yes {
+            sealing::ask_if_wide(&client, &run)?;
+        }
         block_on(client.seal(run.clone())).context(run.clone())?;
         let size = match block_on(client.count_run(&run)) {
             Err(Error::Waiting(Wait::Archive)) => None,
@@ -80,6 +106,8 @@ impl Seal {
 
 #[derive(clap::Args)]
 #[command(after_help = "\
+It seals the run once DEST has taken a write, and asks first as `seal` does.
+
 A folder gets DEST/RUN/REST-OF-ID. Chunks below 1 MiB are packed if the run has over 4,096 of them.
 If it is stopped, run it again: it keeps what is there. That also mends a damaged archive, until the
 run is evicted. A file that was there before, with other bytes, is left alone, and it exits 7.
@@ -94,6 +122,11 @@ pub struct Archive {
     /// Go on although the run's earlier archive cannot be read, and may have chunks that `recover` lost
     #[arg(long)]
     give_up_old: bool,
+    /// Do not ask for confirmation
+    #[arg(short, long)]
+    yes: bool,
+    #[command(flatten)]
+    accepted: Accepted,
     /// How long to keep trying for each chunk, and to wait for an archive that does not answer
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
     timeout: Duration,
@@ -103,6 +136,9 @@ impl Archive {
     pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
         let (place, run) = (Place::from_user(&self.dest)?, &self.run);
         let (client, progress) = (connection.connect(self.timeout)?, Arc::<Progress>::default());
+        if !self.yes {
+            sealing::ask_if_wide(&client, run)?;
+        }
         let style =
             ProgressStyle::with_template("{decimal_bytes} verified, {decimal_bytes_per_sec}");
         let bar = ProgressBar::no_length().with_style(style?);
@@ -111,7 +147,7 @@ impl Archive {
             let mut work = std::pin::pin!(chunkcast_tier::archive(
                 &client,
                 run,
-                &place,
+                (&place, self.accepted.risks()),
                 unreadable,
                 progress.clone()
             ));
@@ -137,14 +173,16 @@ impl Archive {
 
 #[derive(clap::Args)]
 #[command(after_help = "\
-It first reads the whole archive. If the run has none it exits 2, and if that is damaged or out of
-reach, 4. Afterwards the archive has the only copy.")]
+It first reads the whole archive. It exits 4 if that is damaged or out of reach, and 2 if the run has
+none or its place would lose it. Afterwards the archive has the only copy.")]
 pub struct Evict {
     /// Such as run42, which is every ID that starts with run42/
     run: Run,
     /// Do not ask for confirmation
     #[arg(short, long)]
     yes: bool,
+    #[command(flatten)]
+    accepted: Accepted,
     #[command(flatten)]
     patience: Patience,
 }
@@ -159,7 +197,8 @@ impl Evict {
             confirm(&run.to_string(), || Ok(words))?;
         }
         let archived =
-            on_every_core(chunkcast_tier::evict(&client, archived))?.with_context(failure)?;
+            on_every_core(chunkcast_tier::evict(&client, archived, self.accepted.risks()))?
+                .with_context(failure)?;
         if json {
             return output::json(&to_json(&archived));
         }
@@ -174,10 +213,11 @@ A policy:
   evict_down_to = 0.7
 
   [[rule]]
-  runs = \"mx1/*\"            # * is any one name
-  archive = \"/tape/raw\"     # a folder that exists, or s3://BUCKET/PREFIX
-  archive_after_s = 3600    # since its last commit. This seals the run
+  runs = \"mx1/*/*\"          # each scan of each proposal; * is any one name
+  archive = \"/tape/raw\"     # a folder that exists, s3://BUCKET/PREFIX, or a list of such
+  archive_after_s = 3600    # with no commit, and no client using it. This seals the run
   evict_after_s = 345600    # optional
+  scrub_every_s = 2592000   # how often evicted runs' archives are read again
 
 It may be killed at any moment, and several may run at once.")]
 pub struct Tier {
@@ -207,6 +247,43 @@ impl Tier {
             }
         })?
     }
+}
+
+/// Reads the recorded archive of every evicted run, and has `status` show the damaged ones.
+pub fn scrub(connection: &Connection, timeout: Duration) -> Result<()> {
+    let client = connection.connect(Options::default().timeout)?;
+    let (patient, risks) =
+        (client.with_timeout(timeout), Risks { may_expire: true, ..Risks::default() });
+    let damaged = on_every_core(async {
+        let status = client.status().await?;
+        let (mut archives, mut after) =
+            (BTreeSet::from_iter(status.damaged_archives.clone()), None);
+        while let Some(next) = client.evicted_run("", after).await? {
+            let recorded = client.run_state(next.run.clone()).await?.archive;
+            archives.extend(recorded.map(|it| ArchiveAt { run: it.run, place: it.place }));
+            after = Some(next.run);
+        }
+        let mut damaged = 0_u64;
+        for archive in archives {
+            let outcome = chunkcast_tier::scrub(&patient, &archive, &[], risks).await;
+            match &outcome {
+                Err(chunkcast_tier::Error::Cluster(error)) => return Err(error.clone()),
+                Err(why) => {
+                    output::note(format_args!("The archive of {} fails: {why}", archive.run))
+                }
+                Ok(()) if !status.damaged_archives.contains(&archive) => continue,
+                Ok(()) => {}
+            }
+            damaged += u64::from(outcome.is_err());
+            client.note_archive(&status, archive, outcome.is_err()).await;
+        }
+        Ok(damaged)
+    })??;
+    if damaged > 0 {
+        let archives = output::count(damaged, "archive");
+        return Err(Error::Unavailable).context(format!("{archives} failed the scrub"));
+    }
+    output::line("The archive of every evicted run is verified.")
 }
 
 #[derive(clap::Args)]

@@ -231,6 +231,9 @@ fn explain(why: Undrained, server: ServerId) -> anyhow::Error {
 pub struct Scrub {
     /// Such as server:3 [default: every server, one after another]
     servers: Vec<ServerId>,
+    /// Verify the archives of all evicted runs instead, from this host
+    #[arg(long, conflicts_with = "servers")]
+    archives: bool,
     /// How long to wait for each server, which reads its whole disk
     #[arg(long, value_name = "SECONDS", default_value = "86400", value_parser = seconds)]
     timeout: Duration,
@@ -238,6 +241,9 @@ pub struct Scrub {
 
 impl Scrub {
     pub fn run(mut self, connection: &Connection) -> Result<()> {
+        if self.archives {
+            return crate::archiving::scrub(connection, self.timeout);
+        }
         let client = connection.connect(chunkcast_client::Options::default().timeout)?;
         let (mut down, mut failed, mut failed_voters) = (Vec::new(), Vec::new(), Vec::new());
         if self.servers.is_empty() {

@@ -42,8 +42,8 @@ pub use bytes::Bytes;
 pub use chunkcast_net::ClusterFile;
 pub use chunkcast_transfer::{Hold, SenderCounters, Transport};
 pub use chunkcast_wire::{
-    Archived, ChunkId, ClusterStatus, Commit, CommitTime, Cursor, Placement, QuotaUse, Record,
-    RetiredPage, Run, RunPage, RunStage, RunState, RunStep, RunSummary, ServerId, Wait,
+    ArchiveAt, Archived, ChunkId, ClusterStatus, Commit, CommitTime, Cursor, Placement, QuotaUse,
+    Record, RetiredPage, Run, RunPage, RunStage, RunState, RunStep, RunSummary, ServerId, Wait,
 };
 
 pub use self::client::{Client, ConnectError, Options, Page, default_key};

@@ -2,7 +2,9 @@
 
 use std::time::Instant;
 
-use chunkcast_wire::{ArchiveAt, ClusterStatus, Reply, Request, Retirable, Run, RunState, RunStep};
+use chunkcast_wire::{
+    ArchiveAt, ClusterStatus, EvictedRun, Reply, Request, Retirable, Run, RunState, RunStep,
+};
 
 use crate::core::Call;
 use crate::{Client, Error};
@@ -32,6 +34,24 @@ impl Client {
             Reply::ArchivedRun(run) => Ok(run),
             _ => Err(Error::Unavailable),
         }
+    }
+
+    /// The next evicted run that may have IDs which start with `prefix`.
+    pub async fn evicted_run(
+        &self,
+        prefix: &str,
+        after: Option<Run>,
+    ) -> Result<Option<EvictedRun>, Error> {
+        let request = Request::EvictedRun { prefix: prefix.into(), after };
+        match self.reply_to(Call::AskVoter(request)).await? {
+            Reply::EvictedRun(next) => Ok(next),
+            _ => Err(Error::Unavailable),
+        }
+    }
+
+    /// Whether the cluster file has all servers on this machine, as for a trial.
+    pub fn is_on_loopback(&self) -> bool {
+        self.seed().members.values().all(|it| it.location.addr.ip().is_loopback())
     }
 
     /// One page of all the orders that the log has taken, from this number on. The page after the

@@ -9,7 +9,7 @@ use chunkcast_wire::{Digest, MAX_PLACE_BYTES};
 
 use crate::copying::Copier;
 use crate::only_copies::{OnlyCopies, Returned};
-use crate::{Error, Progress, mounts};
+use crate::{Error, Progress, Risks, mounts};
 
 /// What to do if a recorded archive may have only copies, and cannot be read.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -18,18 +18,8 @@ pub enum Unreadable {
     GiveUp,
 }
 
-/// Seals a run, and returns once the log has recorded an archive of it at `place`.
-///
-/// If that is its archive already, damaged objects are written again. Otherwise no file with other
-/// bytes is replaced. An evicted run is copied from its old archive, and then reads from the new one.
-/// So do the evicted runs within it.
-pub async fn archive(
-    client: &Client,
-    run: &Run,
-    place: &Place,
-    unreadable: Unreadable,
-    progress: Arc<Progress>,
-) -> Result<Archived, Error> {
+/// Finds out, while nothing is final yet, whether `place` is the one that is meant and takes objects.
+pub async fn prove(client: &Client, run: &Run, place: &Place) -> Result<Store, Error> {
     // The log would let an admin of some runs seal this one, for ever, and refuse only the record.
     if client.grant().is_some_and(|grant| !grant.covers("")) {
         return Err(chunkcast_client::Error::Denied.into());
@@ -43,14 +33,37 @@ pub async fn archive(
             return Err(Error::Borrowed { folder, mark });
         }
     }
-    // While the run is open, what only that archive has can still be put back.
     let state = client.run_state(run.clone()).await?;
     if state.summary.stage == RunStage::Open
-        && state.summary.chunks > 0
-        && let latest @ Some(_) = latest(&store, run).await?
+        && state.summary.chunks + state.summary.evicted_chunks > 0
     {
-        OnlyCopies::find(client, &state, (&store, latest)).await?;
+        // While the run is open, what only that archive has can still be put back.
+        if state.summary.chunks > 0
+            && let latest @ Some(_) = latest(&store, run).await?
+        {
+            OnlyCopies::find(client, &state, (&store, latest)).await?;
+        }
+        store.prepare().await?;
+        store.has_conditional_writes(&layout).await?;
     }
+    Ok(store)
+}
+
+/// Seals a run, and returns once the log has recorded an archive of it at `place`.
+///
+/// If that is its archive already, damaged objects are written again. Otherwise no file with other
+/// bytes is replaced. An evicted run is copied from its old archive, and then reads from the new one.
+/// So do the evicted runs within it. `risks` concerns only those.
+pub async fn archive(
+    client: &Client,
+    run: &Run,
+    (place, risks): (&Place, Risks),
+    unreadable: Unreadable,
+    progress: Arc<Progress>,
+) -> Result<Archived, Error> {
+    let before = client.run_state(run.clone()).await?.archive;
+    let store = prove(client, run, place).await?;
+    let to = (&store, risks);
     client.seal(run.clone()).await?;
     // The run is listed through the archives of its evicted runs, whose old places may be gone.
     for (stage, inner) in archives_within(client, run).await? {
@@ -59,16 +72,23 @@ pub async fn archive(
             if state.archive.as_ref() == Some(&inner)
                 && let Some(copy) = whole_copy(&store, &inner).await?
             {
-                record(client, &state, (&store, &copy), (0, 0)).await?;
+                record(client, &state, (&copy, risks), (0, 0)).await?;
             }
         }
     }
+    let state = client.run_state(run.clone()).await?;
+    if state.archive != before
+        && let Some(other) = state.archive.as_ref().filter(|it| it.run == *run)
+        && other.place != place.to_string()
+    {
+        return Err(Error::Overtaken(other.place.clone()));
+    }
     let archived =
-        archive_sealed(client, run, &store, unreadable, Vec::new(), progress.clone()).await?;
+        archive_sealed(client, state, to, unreadable, Vec::new(), progress.clone()).await?;
     for (stage, inner) in archives_within(client, run).await? {
         if stage == RunStage::Evicted && inner.place != archived.place {
-            archive_sealed(client, &inner.run, &store, unreadable, Vec::new(), progress.clone())
-                .await?;
+            let state = client.run_state(inner.run).await?;
+            archive_sealed(client, state, to, unreadable, Vec::new(), progress.clone()).await?;
         }
     }
     Ok(archived)
@@ -82,7 +102,9 @@ pub async fn add_to_archive(
 ) -> Result<Archived, Error> {
     let place = Archive::recorded_within(evicted, client.timeout()).await?.place().clone();
     let store = Store::open(place, client.timeout())?;
-    archive_sealed(client, &evicted.run, &store, Unreadable::Refuse, returned, Arc::default()).await
+    let to = (&store, Risks::default());
+    let state = client.run_state(evicted.run.clone()).await?;
+    archive_sealed(client, state, to, Unreadable::Refuse, returned, Arc::default()).await
 }
 
 /// Those that the runs within this one have of their own, with the stages of those runs.
@@ -120,14 +142,15 @@ async fn whole_copy(store: &Store, old: &Archived) -> Result<Option<Archive>, Er
 
 async fn archive_sealed(
     client: &Client,
-    run: &Run,
-    store: &Store,
+    state: RunState,
+    (store, risks): (&Store, Risks),
     unreadable: Unreadable,
     returned: Vec<Returned>,
     progress: Arc<Progress>,
 ) -> Result<Archived, Error> {
     let gained = (returned.len() as u64, returned.iter().map(|it| u64::from(it.copy.size)).sum());
-    let (state, before) = (client.run_state(run.clone()).await?, latest(store, run).await?);
+    let run = &state.summary.run;
+    let before = latest(store, run).await?;
     let (is_evicted, layout) = (state.summary.stage == RunStage::Evicted, Layout::of(run));
     let mut mended = None;
     if let Some(old) = &state.archive {
@@ -138,7 +161,7 @@ async fn archive_sealed(
             && returned.is_empty()
             && let Some(copy) = whole_copy(store, old).await?
         {
-            return record(client, &state, (store, &copy), gained).await;
+            return record(client, &state, (&copy, risks), gained).await;
         }
         if old.place == store.place().to_string() {
             // The place may have been emptied since, and filled by another cluster.
@@ -182,7 +205,7 @@ async fn archive_sealed(
     if has_only_copies {
         archive.verify().await?;
     }
-    record(client, &state, (store, &archive), gained).await
+    record(client, &state, (&archive, risks), gained).await
 }
 
 /// The order follows from the state in which the work began, so the log drops it if another came first.
@@ -190,10 +213,10 @@ async fn archive_sealed(
 async fn record(
     client: &Client,
     began: &RunState,
-    (store, archive): (&Store, &Archive),
+    (archive, risks): (&Archive, Risks),
     gained: (u64, u64),
 ) -> Result<Archived, Error> {
-    let site = store.site(&Layout::of(&began.summary.run)).await?;
+    let site = archive.store().site(&Layout::of(&began.summary.run)).await?;
     let mount = site.and_then(|it| it.mount.into_os_string().into_string().ok());
     let mut new = Archived {
         run: began.summary.run.clone(),
@@ -213,6 +236,9 @@ async fn record(
     match &began.archive {
         Some(old) if is_same(old) => {}
         Some(old) if began.summary.stage == RunStage::Evicted => {
+            if old.place != new.place {
+                risks.check(client, archive.store(), &new.run).await?;
+            }
             (new.chunks, new.bytes) = (old.chunks + gained.0, old.bytes + gained.1);
             client.take_step(RunStep::Evict(new)).await?
         }

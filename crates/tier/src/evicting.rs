@@ -9,7 +9,8 @@ use futures_util::TryStreamExt;
 
 use crate::archiving::archives_within;
 use crate::only_copies::{Retired, Surplus};
-use crate::{Error, plan};
+use crate::plan::Among;
+use crate::{Error, Risks, plan};
 
 /// The archive from which the run would be read once it is evicted.
 pub async fn own_archive(client: &Client, run: &Run) -> Result<Archived, Error> {
@@ -27,13 +28,17 @@ pub async fn own_archive(client: &Client, run: &Run) -> Result<Archived, Error> 
 }
 
 /// Reads the run's whole archive, and only if it has every chunk lets the servers delete theirs.
-pub async fn evict(client: &Client, archived: Archived) -> Result<Archived, Error> {
+pub async fn evict(client: &Client, archived: Archived, risks: Risks) -> Result<Archived, Error> {
     let (run, archive) =
         (&archived.run, Archive::recorded_within(&archived, client.timeout()).await?);
     archive.verify().await?;
+    risks.check(client, archive.store(), run).await?;
     let compared = Standing::of(client, run).await?.0;
-    has_every_chunk(&archive, client).await?;
-    if compared.log.recoveries > 0 {
+    if compared.log.recoveries == 0 {
+        // The run has gained nothing since its seal, so the archives of its evicted runs may be gone.
+        has_chunks(&archive, client, Among::Held).await?;
+    } else {
+        has_every_chunk(&archive, client).await?;
         has_what_inner_archives_have(&archive, client).await?;
     }
     let order = less_retired(&archived, &archive, &compared.retired).await?;
@@ -125,7 +130,11 @@ impl Search<'_> {
 
 /// After `recover`, a sealed run may have gained a chunk.
 pub async fn has_every_chunk(archive: &Archive, client: &Client) -> Result<(), Error> {
-    let mut records = plan::records(client, &archive.manifest.run);
+    has_chunks(archive, client, Among::All).await
+}
+
+async fn has_chunks(archive: &Archive, client: &Client, among: Among) -> Result<(), Error> {
+    let mut records = plan::records_in(client, &archive.manifest.run, among);
     let mut search = Search { archive, page: Vec::new() };
     while let Some(record) = records.try_next().await? {
         search.demand(&record.chunk).await?;

@@ -8,13 +8,15 @@
 mod archiving;
 mod copying;
 mod evicting;
+mod lasting;
 mod metrics;
 mod mounts;
 mod only_copies;
 mod plan;
 mod policy;
+mod scrubbing;
+mod steps;
 mod tier;
-mod unfinished;
 
 use chunkcast_client::{ErrorKind, Run};
 
@@ -23,9 +25,11 @@ pub use chunkcast_archive::Place;
 pub use self::archiving::{Unreadable, add_to_archive, archive};
 pub use self::copying::Progress;
 pub use self::evicting::{evict, own_archive};
+pub use self::lasting::Risks;
 pub use self::metrics::Metrics;
 pub use self::only_copies::Returned;
 pub use self::policy::Policy;
+pub use self::scrubbing::check as scrub;
 pub use self::tier::Tier;
 
 #[derive(Debug, thiserror::Error)]
@@ -92,6 +96,20 @@ pub enum Error {
     Linked(String),
     #[error("the run has changed while it was compared with its archive; try again")]
     Changed,
+    #[error("a client may still be writing to the run")]
+    InUse,
+    #[error(
+        "{} is on the root file system or in memory, where a missing mount or a reboot loses it. Mount \
+         the archive's disk. If the place is right, pass --system-disk, or set `system_disk = true` in \
+         the rule of `tier`",
+        .0.display()
+    )]
+    OnSystemDisk(std::path::PathBuf),
+    #[error(
+        "a lifecycle rule at {place} will delete the archive ({expiry}). Remove that rule. If the run is \
+         meant to expire, pass --may-expire, or set `may_expire = true` in the rule of `tier`"
+    )]
+    Expires { place: String, expiry: String },
 }
 
 impl Error {
@@ -100,6 +118,8 @@ impl Error {
             Error::Cluster(error) => error.kind(),
             Error::Archive(chunkcast_archive::Error::BadPlace(_))
             | Error::NotArchived(_)
+            | Error::OnSystemDisk(_)
+            | Error::Expires { .. }
             | Error::EvictedWithin { .. }
             | Error::ArchivedWithin { .. } => ErrorKind::BadInput,
             Error::Archive(_)
@@ -108,6 +128,7 @@ impl Error {
             | Error::Unmounted { .. }
             | Error::Borrowed { .. }
             | Error::Linked(_)
+            | Error::InUse
             | Error::Changed => ErrorKind::Unavailable,
             Error::InTheWay(_)
             | Error::Rivals(_)

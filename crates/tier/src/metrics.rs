@@ -16,6 +16,10 @@ pub struct Metrics {
     pub(crate) evicted_bytes: AtomicU64,
     pub(crate) failures: AtomicU64,
     pub(crate) failing_runs: AtomicU64,
+    pub(crate) held_runs: AtomicU64,
+    pub(crate) scrubbed_runs: AtomicU64,
+    pub(crate) scrub_failures: AtomicU64,
+    pub(crate) damaged_archives: AtomicU64,
     pub(crate) due_bytes: AtomicU64,
     pub(crate) overdue_seconds: AtomicU64,
 }
@@ -38,11 +42,23 @@ impl Metrics {
             ("tier_evicted_runs", "Runs that were evicted", &self.evicted_runs),
             ("tier_evicted_bytes", "Bytes of those runs", &self.evicted_bytes),
             ("tier_failures", "Attempts to archive or evict that failed", &self.failures),
+            (
+                "tier_scrubbed_runs",
+                "Evicted runs whose archives were read again",
+                &self.scrubbed_runs,
+            ),
+            ("tier_scrub_failures", "Times that a scrub could not go on", &self.scrub_failures),
         ] {
             sheet.counter(name, help, counter.load(Relaxed));
         }
         for (name, help, gauge) in [
             ("tier_failing_runs", "Runs for which the last attempt failed", &self.failing_runs),
+            ("tier_held_runs", "Quiet runs that stay open for a client's hold", &self.held_runs),
+            (
+                "tier_damaged_archives",
+                "Archives that `status` calls damaged",
+                &self.damaged_archives,
+            ),
             ("tier_due_bytes", "Bytes of the runs that wait for an archive", &self.due_bytes),
             (
                 "tier_overdue_seconds",

@@ -23,10 +23,28 @@ const LOOKUPS_IN_FLIGHT: usize = 64;
 
 /// Every chunk of a sealed run, in order of ID.
 pub fn records(client: &Client, run: &Run) -> BoxStream<'static, Result<Record, Error>> {
+    records_in(client, run, Among::All)
+}
+
+#[derive(Clone, Copy)]
+pub enum Among {
+    All,
+    /// Evicted runs are left out, so no archive is read.
+    Held,
+}
+
+pub fn records_in(
+    client: &Client,
+    run: &Run,
+    among: Among,
+) -> BoxStream<'static, Result<Record, Error>> {
     let start = (client.clone(), run.clone(), None);
-    let pages = stream::try_unfold(Some(start), |next| async move {
+    let pages = stream::try_unfold(Some(start), move |next| async move {
         let Some((client, run, after)) = next else { return Ok::<_, Error>(None) };
-        let page = client.list(run.prefix(), after).await?;
+        let page = match among {
+            Among::All => client.list(run.prefix(), after).await?,
+            Among::Held => client.list_held(run.prefix(), after).await?,
+        };
         let last = page.records.last().filter(|_| page.more).map(|it| it.chunk.id.clone());
         let next = last.map(|last| (client, run, Some(last)));
         Ok(Some((stream::iter(page.records).map(Ok), next)))

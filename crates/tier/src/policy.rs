@@ -1,11 +1,15 @@
 //! The policy file of `chunkcast tier`.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
 use chunkcast_archive::Place;
+use chunkcast_client::Run;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer};
+
+use crate::Risks;
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -31,12 +35,38 @@ impl Default for Policy {
 pub(crate) struct Rule {
     /// Names between slashes, of which `*` stands for any.
     pub runs: String,
-    pub archive: String,
+    /// Evicted runs are read from the first. The others must have them too.
+    #[serde(deserialize_with = "places")]
+    pub archive: Vec<String>,
     /// Both count from the run's last commit.
     #[serde(rename = "archive_after_s", deserialize_with = "seconds")]
     pub archive_after: Duration,
     #[serde(rename = "evict_after_s", deserialize_with = "seconds", default = "never")]
     pub evict_after: Duration,
+    /// Zero for never.
+    #[serde(rename = "scrub_every_s", deserialize_with = "seconds", default = "thirty_days")]
+    pub scrub_every: Duration,
+    #[serde(default)]
+    system_disk: bool,
+    #[serde(default)]
+    may_expire: bool,
+}
+
+fn places<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<String>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged, expecting = "archive must be a place, or a list of places")]
+    enum Places {
+        One(String),
+        Several(Vec<String>),
+    }
+    Ok(match Places::deserialize(deserializer)? {
+        Places::One(place) => vec![place],
+        Places::Several(places) => places,
+    })
+}
+
+fn thirty_days() -> Duration {
+    Duration::from_secs(30 * 86_400)
 }
 
 fn seconds<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
@@ -50,6 +80,25 @@ fn never() -> Duration {
 impl Rule {
     pub fn names(&self) -> impl Iterator<Item = &str> {
         self.runs.split_terminator('/')
+    }
+
+    pub fn risks(&self) -> Risks {
+        Risks { system_disk: self.system_disk, may_expire: self.may_expire }
+    }
+
+    /// The places that must all have a run. With only one, any archive that the log records will do.
+    pub fn demanded_places(&self) -> &[String] {
+        if self.archive.len() > 1 { &self.archive } else { &[] }
+    }
+
+    /// What all its runs start with.
+    pub fn fixed_prefix(&self) -> String {
+        self.names().take_while(|it| *it != "*").flat_map(|it| [it, "/"]).collect()
+    }
+
+    /// Whether `run` is one of its runs, or lies within or around one.
+    pub fn concerns(&self, run: &Run) -> bool {
+        self.names().zip(run.stem().split('/')).all(|(own, name)| own == "*" || own == name)
     }
 
     /// Whether one of its runs could lie within one of the other's, or the other way round.
@@ -80,8 +129,8 @@ impl Policy {
         }
         for rule in &policy.rules {
             let is_bad = |name: &str| name.is_empty() || name != "*" && name.contains('*');
-            if rule.names().any(is_bad) || chunkcast_client::Run::new(&rule.runs).is_err() {
-                return Err(format!("runs = {:?}: give whole names or *, like mx1/*", rule.runs));
+            if rule.names().any(is_bad) || Run::new(&rule.runs).is_err() {
+                return Err(format!("runs = {:?}: give whole names or *, like mx1/*/*", rule.runs));
             }
             if let Some(other) = policy.rules.iter().find(|other| rule.nests_with(other)) {
                 return Err(format!(
@@ -90,11 +139,16 @@ impl Policy {
                 ));
             }
         }
-        for Rule { archive, .. } in &mut policy.rules {
-            if !archive.contains("://") && !archive.is_empty() {
-                *archive = folder.join(&*archive).display().to_string();
+        for Rule { archive, runs, .. } in &mut policy.rules {
+            for place in archive.iter_mut() {
+                if !place.contains("://") && !place.is_empty() {
+                    *place = folder.join(&*place).display().to_string();
+                }
+                *place = Place::from_user(place).map_err(|error| error.to_string())?.to_string();
             }
-            *archive = Place::from_user(archive).map_err(|error| error.to_string())?.to_string();
+            if archive.is_empty() || BTreeSet::from_iter(&*archive).len() < archive.len() {
+                return Err(format!("runs = {runs:?}: name one place at least, and each once"));
+            }
         }
         Ok(policy)
     }
@@ -109,7 +163,7 @@ mod tests {
         let rule =
             |runs| format!("[[rule]]\nruns = '{runs}'\narchive = 'tape'\narchive_after_s = 5\n");
         let parse = |text: String| Policy::parse(&text, Path::new("/etc"));
-        assert_eq!(parse(rule("a/*") + &rule("b/*/*")).unwrap().rules[0].archive, "/etc/tape");
+        assert_eq!(parse(rule("a/*") + &rule("b/*/*")).unwrap().rules[0].archive, ["/etc/tape"]);
         for (text, words) in [
             (String::new(), "needs a [[rule]]"),
             (rule("*") + &rule("b/*"), "nest"),
@@ -117,6 +171,8 @@ mod tests {
             (rule(""), "whole names"),
             (rule("*").replace("archive_after_s = 5", ""), "archive_after_s"),
             (rule("*").replace("= 5", "= -5"), "negative"),
+            (rule("*").replace("'tape'", "[]"), "one place at least"),
+            (rule("*").replace("'tape'", "['tape', '/etc/tape/']"), "each once"),
             (rule("*") + "evict_after = 9", "unknown field"),
             (format!("evict_above = 80\n{}", rule("*")), "from 0 to 1"),
         ] {

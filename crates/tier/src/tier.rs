@@ -8,16 +8,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
-use chunkcast_archive::{Place, Presence, Store};
-use chunkcast_client::{Archived, Client, ClusterStatus, Run, RunStage, RunSummary};
-use chunkcast_wire::{MAX_CHUNK_BYTES, QuotaUse};
+use chunkcast_client::{Archived, Client, ClusterStatus, KnownHolds, Run, RunStage, RunSummary};
 use chunkcast_wire::{REPLICAS, ServerStatus, Space};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use crate::policy::Rule;
-use crate::unfinished::lacks_messages;
-use crate::{Error, Metrics, Policy, Unreadable};
+use crate::scrubbing::Scrubber;
+use crate::steps::{Step, take_step};
+use crate::{Error, Metrics, Policy};
 
 /// For each rule and kind of step, so that an archive that hangs holds up no other.
 const MAX_STEPS_AT_ONCE: usize = 4;
@@ -26,24 +25,14 @@ const MAX_PAUSE_FACTOR: u32 = 16;
 
 /// After an outage, writers get one over this of `archive_after` to show that their runs go on.
 const RETURN_SHARE: u32 = 10;
-/// Under a full quota, a run must be quiet for this many times `archive_after`.
-const FULL_QUOTA_FACTOR: u32 = 3;
-/// The same, if it has a series that is not whole and its rule evicts nothing by age.
-const UNFINISHED_FACTOR: u32 = 10;
 /// A survey that begins later than this may have missed an outage.
 const MAX_LATENESS: Duration = Duration::from_secs(2);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Step {
-    Archive,
-    Evict,
-}
 
 /// A run that the cluster still holds.
 struct Candidate {
     summary: RunSummary,
     rule: usize,
-    /// Since its last commit.
+    /// Since its last commit, or if it is open, since its last hold if that is later.
     age: Duration,
 }
 
@@ -74,10 +63,10 @@ pub struct Tier {
     client: Client,
     policy: Policy,
     metrics: Arc<Metrics>,
-    /// The last survey in which each may have been refusing writes.
-    full_quotas: BTreeMap<Run, Instant>,
-    /// The open runs under those, with their counts of chunks, and whether they then lacked messages.
-    examined: BTreeMap<Run, (u64, bool)>,
+    /// The last survey in which a client held each open run, or one within it.
+    held_at: BTreeMap<Run, Instant>,
+    /// The last survey has heard of every connected client's holds.
+    knows_holds: bool,
     /// As of the last survey, oldest first.
     candidates: Vec<Candidate>,
     /// What must yet be evicted for the cluster's fullness, counting each chunk once.
@@ -99,8 +88,8 @@ impl Tier {
             client,
             policy,
             metrics,
-            full_quotas: BTreeMap::new(),
-            examined: BTreeMap::new(),
+            held_at: BTreeMap::new(),
+            knows_holds: false,
             candidates: Vec::new(),
             excess_bytes: 0,
             is_freeing: false,
@@ -115,7 +104,11 @@ impl Tier {
     /// Returns only if the key is refused. It may be dropped at any moment.
     pub async fn run(mut self) -> chunkcast_client::Error {
         use chunkcast_client::Error::{Denied, Stopped};
-        let mut survey_at = Instant::now();
+        let (mut survey_at, mut scrubbers) = (Instant::now(), JoinSet::new());
+        for rule in self.policy.rules.iter().filter(|it| !it.scrub_every.is_zero()) {
+            let (client, metrics) = (self.client.clone(), self.metrics.clone());
+            scrubbers.spawn(Scrubber::new(client, rule.clone(), self.policy.every, metrics).run());
+        }
         loop {
             match self.survey(survey_at).await {
                 Ok(()) => _ = self.metrics.surveys.fetch_add(1, Relaxed),
@@ -161,13 +154,10 @@ impl Tier {
         self.undated
             .retain(|run, _| found.get(run).is_some_and(|it| it.summary.last_commit.is_none()));
         self.candidates = found.into_values().collect();
+        let status = self.client.status().await?;
+        self.heed_holds(&status, began_at).await;
         self.candidates.sort_by_key(|it| std::cmp::Reverse(it.age));
 
-        for QuotaUse { run, .. } in self.client.quotas("").await?.into_iter().filter(may_refuse) {
-            self.full_quotas.insert(run, began_at);
-        }
-        self.examine_quiet_runs(began_at).await;
-        let status = self.client.status().await?;
         // Nor is anything known of a time in which this process was paused.
         let unbroken = self.service.filter(|it| {
             it.term == status.term && began_at.saturating_duration_since(due_at) <= MAX_LATENESS
@@ -193,42 +183,21 @@ impl Tier {
         Ok(())
     }
 
-    /// Finds out which of the runs that a quota may be holding up have a series that is not whole.
-    async fn examine_quiet_runs(&mut self, now: Instant) {
-        let before = std::mem::take(&mut self.examined);
-        for Candidate { summary: RunSummary { run, chunks, stage, .. }, rule, age } in
-            &self.candidates
+    /// An open run ages from the end of its last hold, so that a client that restarts finds it open.
+    async fn heed_holds(&mut self, status: &ClusterStatus, now: Instant) {
+        let KnownHolds { holds, is_complete } = self.client.holds(status, "").await;
+        let (earlier, mut held_runs) = (std::mem::take(&mut self.held_at), 0);
+        for Candidate { summary: RunSummary { run, stage, .. }, rule, age } in &mut self.candidates
         {
-            let rule = &self.policy.rules[*rule];
-            let [if_whole, if_not] =
-                [false, true].map(|it| self.is_held_up(rule, run, *age, now, it));
-            if *stage != RunStage::Open || if_whole == if_not {
-                continue;
-            }
-            let lacks = match before.get(run) {
-                Some(&(then, lacks)) if then == *chunks => Ok(lacks),
-                _ => lacks_messages(&self.client, run).await.inspect(|&lacks| {
-                    if lacks {
-                        tracing::warn!("{run} stays open, since its series may await a quota");
-                    }
-                }),
-            };
-            match lacks {
-                Ok(lacks) => _ = self.examined.insert(run.clone(), (*chunks, lacks)),
-                Err(error) => {
-                    tracing::warn!("{run} stays open, since it may not be whole: {error}")
-                }
+            let held_at = holds.protects(run).then_some(now).or(earlier.get(run).copied());
+            if let (RunStage::Open, Some(at)) = (*stage, held_at) {
+                held_runs += u64::from(at == now && *age >= self.policy.rules[*rule].archive_after);
+                *age = (now - at).min(*age);
+                self.held_at.insert(run.clone(), at);
             }
         }
-    }
-
-    fn is_held_up(&self, rule: &Rule, run: &Run, age: Duration, now: Instant, lacks: bool) -> bool {
-        self.full_quotas.iter().any(|(quota, &full_at)| {
-            let has_had_room_for = now.saturating_duration_since(full_at);
-            overlap(quota, run)
-                && (may_await_quota(rule, age, has_had_room_for)
-                    || lacks && series_may_await_quota(rule, age, has_had_room_for))
-        })
+        self.knows_holds = is_complete;
+        self.metrics.held_runs.store(held_runs, Relaxed);
     }
 
     fn due_step(&self, Candidate { summary, rule, age }: &Candidate) -> Option<Step> {
@@ -238,9 +207,9 @@ impl Tier {
         match summary.stage {
             RunStage::Open => {
                 let Service { since, until, is_full, .. } = self.service?;
-                let lacks = !is_full && self.examined.get(&summary.run).is_none_or(|it| it.1);
-                (has_ended(rule, *age, until - since, is_full.then_some(youngest..oldest))
-                    && !self.is_held_up(rule, &summary.run, *age, until, lacks))
+                let is_free = self.knows_holds && self.held_at.get(&summary.run) != Some(&until);
+                (is_free
+                    && has_ended(rule, *age, until - since, is_full.then_some(youngest..oldest)))
                 .then_some(Step::Archive)
             }
             RunStage::Sealed => Some(Step::Archive),
@@ -273,10 +242,10 @@ impl Tier {
             }
             self.jobs.insert(run.clone(), Job { step, rule, bytes, began_at: now });
             let (client, metrics) = (self.client.clone(), self.metrics.clone());
-            let (run, place) = (run.clone(), self.policy.rules[rule].archive.clone());
+            let (seen, rule) = (candidate.summary.clone(), self.policy.rules[rule].clone());
             self.running.spawn(async move {
-                let outcome = take_step(step, &client, &run, &place, &metrics).await;
-                (run, outcome)
+                let outcome = take_step(step, &client, &seen, &rule, &metrics).await;
+                (seen.run, outcome)
             });
         }
         self.metrics.failing_runs.store(self.failures.len() as u64, Relaxed);
@@ -296,6 +265,8 @@ impl Tier {
                 self.metrics.evicted_bytes.fetch_add(bytes, Relaxed);
                 RunStage::Evicted
             }
+            // The next survey judges it afresh.
+            (_, Err(Error::InUse)) => return self.candidates.retain(|it| it.summary.run != run),
             (_, Err(error)) => {
                 tracing::error!(?step, "{run} stays in the cluster: {error}");
                 self.metrics.failures.fetch_add(1, Relaxed);
@@ -311,32 +282,6 @@ impl Tier {
             candidate.summary.stage = stage;
         }
     }
-}
-
-fn overlap(one: &Run, other: &Run) -> bool {
-    one.prefix().starts_with(other.prefix()) || other.prefix().starts_with(one.prefix())
-}
-
-/// Whether it is mostly used, and some chunk would not fit.
-fn may_refuse(QuotaUse { quota, used_bytes, .. }: &QuotaUse) -> bool {
-    let room = quota.bytes.map(|limit| limit.saturating_sub(*used_bytes));
-    room.is_some_and(|room| room < (MAX_CHUNK_BYTES as u64).min(*used_bytes))
-}
-
-/// A run's writers may hold frames for it until some time after its quota has room again.
-/// But only an eviction may ever make that room, so the wait is bounded.
-fn may_await_quota(rule: &Rule, age: Duration, has_had_room_for: Duration) -> bool {
-    has_had_room_for.max(age / FULL_QUOTA_FACTOR) < rule.archive_after
-}
-
-/// A series that is not whole waits for as long as sealing it would make no room. But it may have
-/// been aborted, so the wait is bounded.
-fn series_may_await_quota(rule: &Rule, age: Duration, has_had_room_for: Duration) -> bool {
-    let is_due = match rule.evict_after {
-        Duration::MAX => age / UNFINISHED_FACTOR >= rule.archive_after,
-        evict_after => age >= evict_after,
-    };
-    has_had_room_for < rule.archive_after && !is_due
 }
 
 /// A run also has no commits while the cluster is down or full, and its writers then hold frames for it.
@@ -374,41 +319,6 @@ fn are_full(servers: &[Option<Space>]) -> Option<bool> {
         return Some(false);
     }
     (heard >= REPLICAS && servers.len() - full < REPLICAS).then_some(true)
-}
-
-async fn take_step(
-    step: Step,
-    client: &Client,
-    run: &Run,
-    place: &str,
-    metrics: &Metrics,
-) -> Result<Archived, Error> {
-    let has_own = !matches!(
-        crate::own_archive(client, run).await,
-        Err(Error::NotArchived(_) | Error::ArchivedWithin { .. })
-    );
-    let place = Place::parse(place)?;
-    let archive = async || {
-        // It would be made on whatever disk lies beneath a file system that is not mounted.
-        let presence = Store::open(place.clone(), client.timeout())?.presence().await?;
-        if presence == Presence::Absent {
-            return Err(chunkcast_archive::Error::Missing(place.to_string()).into());
-        }
-        crate::archive(client, run, &place, Unreadable::Refuse, metrics.progress.clone()).await
-    };
-    if !has_own {
-        archive().await?;
-    }
-    let archived = crate::own_archive(client, run).await?;
-    let is_elsewhere = archived.place != place.to_string();
-    match step {
-        Step::Archive => Ok(archived),
-        Step::Evict => match crate::evict(client, archived).await {
-            // The rule may have been given another place because that one is dead.
-            Err(Error::Archive(_)) if is_elsewhere => crate::evict(client, archive().await?).await,
-            evicted => evicted,
-        },
-    }
 }
 
 /// Those of the rule's runs that have chunks in the cluster.
@@ -482,34 +392,6 @@ mod tests {
         assert!(!has_ended(900, 900, Some(9)), "the cluster is only just back");
         assert!(!has_ended(900, 890, None) && has_ended(900, 800, None), "it is full");
         assert!(has_ended(950, 890, None), "it is full of runs that were open");
-    }
-
-    #[test]
-    fn a_full_quota_holds_a_run_open_but_not_for_ever() {
-        let policy = "[[rule]]\nruns = '*'\narchive = 'tape'\narchive_after_s = 100";
-        let rule = &Policy::parse(policy, "/".as_ref()).unwrap().rules[0];
-        let seconds = Duration::from_secs;
-        let waits = |age, room_for| may_await_quota(rule, seconds(age), seconds(room_for));
-        assert!(waits(299, 0) && !waits(300, 0));
-        assert!(waits(200, 99) && !waits(200, 100));
-    }
-
-    #[test]
-    fn a_series_waits_for_its_quota_until_it_is_due_for_eviction() {
-        let policy =
-            "[[rule]]\nruns = '*'\narchive = 'tape'\narchive_after_s = 100\nevict_after_s = 900";
-        let rule = &Policy::parse(policy, "/".as_ref()).unwrap().rules[0];
-        let seconds = Duration::from_secs;
-        let waits = |age, room_for| series_may_await_quota(rule, seconds(age), seconds(room_for));
-        assert!(waits(899, 99) && !waits(900, 0) && !waits(500, 100));
-    }
-
-    #[test]
-    fn an_aborted_series_is_archived_even_if_its_rule_never_evicts() {
-        let policy = "[[rule]]\nruns = '*'\narchive = 'tape'\narchive_after_s = 100";
-        let rule = &Policy::parse(policy, "/".as_ref()).unwrap().rules[0];
-        let waits = |age| series_may_await_quota(rule, Duration::from_secs(age), Duration::ZERO);
-        assert!(waits(999) && !waits(1000));
     }
 
     #[test]

@@ -1,4 +1,4 @@
-# A lost inner archive wedges its outer run (open)
+# A lost inner archive wedged its outer run
 
 Found by an independent test of the archive.
 
@@ -9,6 +9,7 @@ Found by an independent test of the archive.
 
 **Fix.** Evicted runs of which the destination has a whole copy are turned to that first.
 
-**What stays open.** With no such copy, nothing can show that the outer archive has the lost one's IDs, and evicting the outer run would make the log forget the inner archive. In a log that was never recovered that follows from the seal. Relying on it was weighed and not tried, since every other replacement compares IDs.
+With no such copy, `evict p` still read the inner archive, to compare its IDs. In a log that was never recovered a sealed run gains nothing, so the outer archive has all that the inner one had, and only the cluster's own records are compared now.
+After a `recover` that does not follow, and the lost archive must be restored.
 
-**Test.** `an_outer_run_is_archived_beside_a_copy_of_its_evicted_runs_lost_archive`. `scripts/repro/dead-inner-archive-wedges-its-outer-run` is expected to fail.
+**Test.** `an_outer_run_is_archived_beside_a_copy_of_its_evicted_runs_lost_archive`, `scripts/repro/dead-inner-archive-wedges-its-outer-run`

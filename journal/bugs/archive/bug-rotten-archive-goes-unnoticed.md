@@ -1,17 +1,9 @@
-# An evicted run's only copy can rot unnoticed (open)
+# An evicted run's only copy could rot unnoticed
 
-## How it showed
+**How it showed.** An audit of the documents found it. A byte changed in the archive of an evicted run. The chunk was gone, but `status` said `healthy`.
 
-Found by an independent audit of the documents. A byte changes in the archive of an evicted run. The chunk is gone, but `scrub` passes and `status` says `healthy`.
+**Cause.** An eviction handed the run to one archive, and only `archived verify` read that again.
 
-## Cause
+**Fix.** [`tier` scrubs, `status` shows the findings, and a rule can demand two places](../../decisions/scrubbing-archives.md).
 
-An eviction hands the run to one archive. Only `archived verify` reads that again.
-
-## Fix
-
-Open. `evict` verifies the archive first, and no more is planned.
-
-## Test
-
-`scripts/repro/rotten-archive-goes-unnoticed` is expected to fail.
+**Test.** `scripts/repro/rotten-archive-goes-unnoticed`

@@ -10,4 +10,6 @@ Found by an independent test of the fixes for archives.
 
 **Cost.** A series that waits longer for its quota is sealed.
 
-**Test.** `an_aborted_series_is_archived_even_if_its_rule_never_evicts`
+**Test.** `scripts/repro/tier-seals-a-series-that-waits-for-its-quota`
+
+**Since then** [holds](../../decisions/holding-runs.md) have replaced the waits for a quota.

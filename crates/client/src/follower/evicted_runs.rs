@@ -6,7 +6,7 @@
 
 use std::collections::HashSet;
 
-use chunkcast_wire::{ChunkId, Commit, Cursor, EvictedRun, Reply, Request, Run};
+use chunkcast_wire::{ChunkId, Commit, Cursor, EvictedRun, Reply, Request};
 
 use super::trail::Trail;
 use crate::core::Call;
@@ -116,7 +116,7 @@ impl Detour {
             Self::AllRuns { cursor, search, trail } => {
                 if search.as_ref().is_none_or(|it| it.is_done) {
                     let after = search.as_ref().map(|it| it.evicted.run.clone());
-                    let Some(next) = evicted_run(client, prefix, after).await? else {
+                    let Some(next) = client.evicted_run(prefix, after).await? else {
                         if !trail.as_ref().is_some_and(Trail::is_seeking) {
                             return Ok(None);
                         }
@@ -139,17 +139,5 @@ impl Detour {
     /// Whether the follower may have had what this gives.
     pub fn may_repeat(&self) -> bool {
         !matches!(self, Self::InScan(search) if !search.may_repeat())
-    }
-}
-
-async fn evicted_run(
-    client: &Client,
-    prefix: &str,
-    after: Option<Run>,
-) -> Result<Option<EvictedRun>, Error> {
-    let request = Request::EvictedRun { prefix: prefix.into(), after };
-    match client.reply_to(Call::AskVoter(request)).await? {
-        Reply::EvictedRun(next) => Ok(next),
-        _ => Err(Error::Unavailable),
     }
 }
