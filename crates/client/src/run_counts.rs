@@ -1,14 +1,12 @@
 //! Listing runs with their sizes.
 //!
-//! The log knows an evicted run only as a whole, so its totals may include inner runs that are retired.
-//! Such a run is counted from its archive's index.
+//! If an earlier release or an earlier log evicted a run, the log knows it only as a whole, and its totals
+//! may include inner runs that are retired. So such a run is counted from its archive's index.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use chunkcast_wire::{
-    Archived, Reply, Request, Run, RunPage, RunStage, RunState, RunSummary, Wait,
-};
+use chunkcast_wire::{Reply, Request, Run, RunPage, RunStage, RunState, RunSummary, Wait};
 
 use crate::core::Call;
 use crate::{Client, Error};
@@ -119,7 +117,9 @@ impl Client {
 
     async fn less_retired(&self, logged: &RunSummary) -> Result<RunSummary, Error> {
         let mut it = logged.clone();
-        for Archived { run, chunks, bytes, .. } in self.evicted_around_retired(&it.run).await? {
+        for RunSummary { run, evicted_chunks: chunks, evicted_bytes: bytes, .. } in
+            self.evicted_around_retired(&it.run).await?
+        {
             let left = self.count_evicted(&run).await?;
             it.evicted_chunks =
                 (it.evicted_chunks.wrapping_sub(chunks)).wrapping_add(left.evicted_chunks);
@@ -130,18 +130,20 @@ impl Client {
     }
 
     /// The evicted runs, of this one and those within it, in which another is retired.
-    async fn evicted_around_retired(&self, run: &Run) -> Result<Vec<Archived>, Error> {
-        let (mut found, mut asked) = (Vec::<Archived>::new(), BTreeSet::new());
+    async fn evicted_around_retired(&self, run: &Run) -> Result<Vec<RunSummary>, Error> {
+        let (mut found, mut asked) = (Vec::<RunSummary>::new(), BTreeSet::new());
         let mut from = Some(String::new());
         while let Some(start) = from {
             let page = self.retired_runs_of_prefix(run.prefix(), &start).await?;
             for retired in page.runs.iter().filter(|it| *it != run) {
                 let slash = retired.stem().rfind('/').ok_or(Error::Unavailable)?;
                 let around = Run::new(&retired.prefix()[..=slash])?;
-                let is_found = |it: &Archived| around.prefix().starts_with(it.run.prefix());
+                let is_found = |it: &RunSummary| around.prefix().starts_with(it.run.prefix());
                 if !found.last().is_some_and(is_found) && asked.insert(around.clone()) {
                     let RunState { summary, archive } = self.run_state(around).await?;
-                    found.extend(archive.filter(|_| summary.stage == RunStage::Evicted));
+                    if let Some(it) = archive.filter(|_| summary.stage == RunStage::Evicted) {
+                        found.push(self.run_state(it.run).await?.summary);
+                    }
                 }
             }
             from = page.next;

@@ -542,6 +542,14 @@ impl Records for RecordStore {
                 *totals += Totals { evicted_chunks, evicted_bytes, ..Totals::default() };
             })?;
         }
+        if let Retirable::Run(run) = target
+            && self.stage(run.prefix())? == RunStage::Evicted
+            && self.is_within_freed_run(run.prefix())?
+            && let retired @ Totals { retired_chunks: 1.., .. } =
+                self.run_totals(run.prefix())?.as_retired()
+        {
+            self.change_totals(run.prefix(), |totals| *totals += retired)?;
+        }
         // A run whose inner runs were all retired still has rows in the feed.
         if removed.chunks > 0 || totals::is_run(target.name()) {
             Arc::make_mut(&mut self.fresh.removed).insert(target.name().into(), target.stage());

@@ -28,11 +28,33 @@ pub struct Totals {
     pub evicted_chunks: u64,
     #[serde(skip)]
     pub evicted_bytes: u64,
+    /// How much of those was retired after its eviction. These two come last in a row, unless they are 0.
+    ///
+    /// The rule must not read them: earlier releases kept no rows within an evicted run, so voters can differ.
+    #[serde(skip)]
+    pub retired_chunks: u64,
+    #[serde(skip)]
+    pub retired_bytes: u64,
 }
 
 impl Totals {
     pub fn is_empty(&self) -> bool {
         self.chunks == 0 && self.evicted_chunks == 0
+    }
+
+    /// What retiring this run adds to the runs around it, if it lies in an evicted one.
+    pub(crate) fn as_retired(&self) -> Totals {
+        Totals {
+            retired_chunks: self
+                .chunks
+                .wrapping_add(self.evicted_chunks)
+                .wrapping_sub(self.retired_chunks),
+            retired_bytes: self
+                .bytes
+                .wrapping_add(self.evicted_bytes)
+                .wrapping_sub(self.retired_bytes),
+            ..Totals::default()
+        }
     }
 
     pub fn of_chunk(size: u32) -> Totals {
@@ -52,6 +74,8 @@ impl AddAssign for Totals {
         // An admin states these, and no sum may stop the rule.
         self.evicted_chunks = self.evicted_chunks.wrapping_add(other.evicted_chunks);
         self.evicted_bytes = self.evicted_bytes.wrapping_add(other.evicted_bytes);
+        self.retired_chunks = self.retired_chunks.wrapping_add(other.retired_chunks);
+        self.retired_bytes = self.retired_bytes.wrapping_add(other.retired_bytes);
         self.first_commit = self.first_commit.into_iter().chain(other.first_commit).min();
         self.last_commit = self.last_commit.max(other.last_commit);
     }
@@ -64,6 +88,8 @@ impl SubAssign for Totals {
         self.bytes -= part.bytes;
         self.evicted_chunks = self.evicted_chunks.wrapping_sub(part.evicted_chunks);
         self.evicted_bytes = self.evicted_bytes.wrapping_sub(part.evicted_bytes);
+        self.retired_chunks = self.retired_chunks.wrapping_sub(part.retired_chunks);
+        self.retired_bytes = self.retired_bytes.wrapping_sub(part.retired_bytes);
     }
 }
 
@@ -85,18 +111,30 @@ pub(crate) fn key(run: &str) -> Vec<u8> {
 /// A run with no chunks has no row.
 pub(crate) fn row(run: &str, totals: Totals) -> (Vec<u8>, Option<Vec<u8>>) {
     let mut row = codec::encode(&totals);
-    if totals.evicted_chunks > 0 {
+    if totals.evicted_chunks > 0 || totals.retired_chunks > 0 {
         codec::encode_into(&(totals.evicted_chunks, totals.evicted_bytes), &mut row);
     }
+    if totals.retired_chunks > 0 {
+        codec::encode_into(&(totals.retired_chunks, totals.retired_bytes), &mut row);
+    }
     (key(run), (!totals.is_empty()).then_some(row))
+}
+
+/// Zeros at the end of a row, and what follows the pair.
+fn next_pair(rest: &[u8]) -> io::Result<((u64, u64), &[u8])> {
+    if rest.is_empty() {
+        Ok(((0, 0), rest))
+    } else {
+        postcard::take_from_bytes(rest).map_err(damaged)
+    }
 }
 
 pub(crate) fn read_saved(table: &dyn View, run: &str) -> io::Result<Totals> {
     let Some(row) = table.get(&key(run))? else { return Ok(Totals::default()) };
     let (totals, rest) = postcard::take_from_bytes(&row).map_err(damaged)?;
-    let (evicted_chunks, evicted_bytes) =
-        if rest.is_empty() { (0, 0) } else { codec::decode(rest).map_err(damaged)? };
-    Ok(Totals { evicted_chunks, evicted_bytes, ..totals })
+    let ((evicted_chunks, evicted_bytes), rest) = next_pair(rest)?;
+    let ((retired_chunks, retired_bytes), _) = next_pair(rest)?;
+    Ok(Totals { evicted_chunks, evicted_bytes, retired_chunks, retired_bytes, ..totals })
 }
 
 /// The prefix of the run directly within `outer` that `run` is or lies in. `outer` may be empty.

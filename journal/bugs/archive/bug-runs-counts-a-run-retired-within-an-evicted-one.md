@@ -11,8 +11,11 @@ Correcting the log at the retirement was weighed. That order must go through wit
 
 **Cost.** `runs` asks for the retired names if it lists evicted chunks, and reads the index of each such archive.
 
-**What stays open.** With that archive out of reach, `runs` gives the log's count. The command marks it as an upper bound, and the libraries only log a warning. Failing instead [was tried and undone](bug-runs-failed-without-an-archive.md). `a_retired_run_is_not_counted_with_its_archive_out_of_reach` is expected to fail.
+**Without the archive.** `runs` then gives the log's count, since failing [was tried and undone](bug-runs-failed-without-an-archive.md). So an eviction now keeps the rows of totals within its run, and a retirement there adds its row to a count of retired chunks in each run around it. That costs one row for each folder of an evicted run.
+Taking them off the evicted chunks instead would have changed what the rule reads. Voters that applied one eviction under different releases would then have disagreed.
+
+**What stays open.** A run that an earlier release or an earlier log evicted has no such rows, and only its archive knows. The client cannot tell which kind it has, so the command says `at most` for both.
 
 **Two suspicions.** `stage` of an inner run names the outer run's archive only if reads would come from there or it has none of its own, and says whose it is. An ID that `recover` has withheld has no known size, so it [counts as empty](../recovery/bug-withheld-ids-fill-a-quota.md), as `runs --help` now says.
 
-**Test.** `retired_runs_are_counted_in_no_run_around_them`, `a_run_that_is_retired_within_an_evicted_one_is_no_longer_counted`
+**Test.** `a_retired_run_is_not_counted_with_its_archive_out_of_reach`, `the_log_takes_each_retired_run_off_once_however_evictions_nest`, `retired_runs_are_counted_in_no_run_around_them`, `a_run_that_is_retired_within_an_evicted_one_is_no_longer_counted`

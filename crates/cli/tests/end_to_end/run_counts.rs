@@ -46,12 +46,23 @@ fn retired_runs_are_counted_in_no_run_around_them() {
     assert_eq!(evicted(lab, ""), json!([["o", 1, 5], ["s", 1, 3]]));
 }
 
-// Known issue: only the archive knows the size of a run within an evicted one.
 #[test]
-#[should_panic(expected = "a retired run is counted")]
 fn a_retired_run_is_not_counted_with_its_archive_out_of_reach() {
     let lab = &with_chunks(&["p/a/0", "p/b/0"]);
     run_all(lab, &["archive p tape", "evict p --yes", "retire p/a --yes"]);
     fs::remove_dir_all(lab.dir().join("tape")).unwrap();
     assert_eq!(evicted(lab, "")[0][1], 1, "a retired run is counted");
+}
+
+#[test]
+fn the_log_takes_each_retired_run_off_once_however_evictions_nest() {
+    let lab = &with_chunks(&["o/p/a/0", "o/p/b/0", "o/p/c/d/0", "o/p/c/e/0", "o/q/a/0", "o/r/0"]);
+    run_all(lab, &["archive o/p tape", "evict o/p --yes", "retire o/p/a --yes"]);
+    run_all(lab, &["archive o tape", "evict o --yes", "retire o/p/c/d --yes"]);
+    fs::remove_dir_all(lab.dir().join("tape")).unwrap();
+    assert_eq!(evicted(lab, ""), json!([["o", 4, 28]]));
+    for (run, chunks, bytes) in [("o/p/c", 3, 19), ("o/p", 2, 12), ("o/q/a", 1, 5)] {
+        lab.run(&format!("retire {run} --yes")).ok();
+        assert_eq!(evicted(lab, ""), json!([["o", chunks, bytes]]));
+    }
 }

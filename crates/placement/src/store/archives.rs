@@ -11,8 +11,8 @@ use crate::{Records, Totals};
 impl RecordStore {
     pub fn run_summary(&self, run: Run) -> io::Result<RunSummary> {
         let stage = self.stage(run.prefix())?;
-        let Totals { chunks, bytes, first_commit, last_commit, evicted_chunks, evicted_bytes } =
-            self.totals(&Retirable::Run(run.clone()))?;
+        let totals = self.totals(&Retirable::Run(run.clone()))?;
+        let Totals { chunks, bytes, first_commit, last_commit, .. } = totals;
         Ok(RunSummary {
             run,
             chunks,
@@ -20,8 +20,8 @@ impl RecordStore {
             first_commit,
             last_commit,
             stage,
-            evicted_chunks,
-            evicted_bytes,
+            evicted_chunks: totals.evicted_chunks.saturating_sub(totals.retired_chunks),
+            evicted_bytes: totals.evicted_bytes.saturating_sub(totals.retired_bytes),
         })
     }
 

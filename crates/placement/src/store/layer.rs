@@ -22,7 +22,8 @@ pub(super) struct Layer {
     /// The new totals of the runs that changed, by prefix.
     pub totals: HashMap<Box<str>, Totals>,
     /// The [names](Retirable::name) of what was removed. That hides records in this layer too, so
-    /// removing a run does not touch them. An evicted run keeps its own totals, and its feed.
+    /// removing a run does not touch them. An evicted run keeps its feed, its own totals, and those
+    /// of the runs within it as they were.
     pub removed: Arc<BTreeMap<String, RunStage>>,
     pub feed: Unsaved,
 }
@@ -51,9 +52,9 @@ impl Layer {
         let mut edit = TableEdit::default();
         for (name, stage) in &*self.removed {
             if run_name(name).is_some() {
-                let starts = [name.as_bytes(), &totals::key(name)];
-                edit.cleared.extend(starts.map(prefix_range));
+                edit.cleared.push(prefix_range(name.as_bytes()));
                 if *stage == RunStage::Retired {
+                    edit.cleared.push(prefix_range(&totals::key(name)));
                     edit.cleared.push(prefix_range(&feed::keys(name)));
                 }
             } else {
@@ -70,9 +71,8 @@ impl Layer {
                     .is_some_and(retirements::is_retirement))
         };
         let keeps_totals = |run: &str| {
-            let mut around = Retirable::names_covering(run);
-            let outermost = around.find_map(|name| self.removed.get_key_value(name));
-            outermost.is_none_or(|(name, stage)| name == run && *stage == RunStage::Evicted)
+            Retirable::names_covering(run)
+                .all(|name| self.removed.get(name) != Some(&RunStage::Retired))
         };
         edit.changes.extend(self.feed.changes(table, retired)?);
         // Sorted, so that the same log always gives the same snapshot pages.

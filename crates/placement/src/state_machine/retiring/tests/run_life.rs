@@ -73,7 +73,10 @@ impl Expected {
             let own = own.filter(|_| summary.stage == RunStage::Evicted);
             assert!(around.eq(&own) || summary.stage == RunStage::Retired, "{run}");
             if let Some(own) = own {
-                assert!(own.run != run || own.chunks == summary.evicted_chunks, "{run}");
+                // A successor with no table has only the order's count.
+                let left = self.ids(name, RunStage::Evicted).len() as u64;
+                let count = if self.committed.is_empty() { own.chunks } else { left };
+                assert!(own.run != run || count == summary.evicted_chunks, "{run}");
                 assert_eq!(records.evicted_runs(name, &format!("{name}5"), 99).unwrap(), [own]);
             }
         }
