@@ -15,6 +15,22 @@ import chunkcast
 PATIENCE = 60
 
 
+def pytest_addoption(parser):
+    parser.addoption("--part", default="1/1", metavar="K/N", help="every Nth test, from the Kth")
+
+
+def pytest_collection_modifyitems(config, items):
+    part, parts = map(int, config.getoption("part").split("/"))
+    items[:] = items[part - 1 :: parts]
+
+
+def pytest_sessionfinish(session, exitstatus):
+    """A file may have fewer tests than parts."""
+    is_first = session.config.getoption("part").startswith("1/")
+    if exitstatus == pytest.ExitCode.NO_TESTS_COLLECTED and not is_first:
+        session.exitstatus = pytest.ExitCode.OK
+
+
 class Cluster:
     """A running cluster: `file` is its cluster.toml, and `binary` the chunkcast command."""
 

@@ -1,127 +1,130 @@
-"""Runs stages side by side, each with a log of its own, and adds up their tests."""
+"""Runs every job from one queue, longest first, and each only once."""
 
-import asyncio
-import contextlib
+import json
 import os
-import re
+import shutil
+import subprocess
+import sys
+import tempfile
 import time
-from collections.abc import Sequence
-from dataclasses import dataclass
-from enum import Enum, auto
+from collections.abc import Callable, Iterable
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from dataclasses import replace
 from pathlib import Path
 
-# The closing lines of nextest, cargo test, pytest and scripts/repro/all.
-CLOSING_LINE = re.compile(r"^( *Summary \[.*|test result: .*|=+ .* in .* =+|\d+ passed, .*)$", re.M)
-BACKGROUND_NICENESS = 15
+from job import Count, Job, Kind
+from lanes import LANE_CORES, Booking, Lanes
+from report import Report, Result
+from times import Time
+
+SANDBOX = Path(__file__).with_name("sandbox.py")
+NICENESS = {Kind.REAL: 0, Kind.BUILD: 8, Kind.COMPUTE: 19}
+# These limits only end a hang. On two cores, the longest simulations take over half an hour.
+LIMIT_S = {Kind.REAL: 1800, Kind.BUILD: 7200, Kind.COMPUTE: 7200}
+MAX_RUNNING = 1000
+MEMORY = Path("/dev/shm")
+MIN_MEMORY_FREE = 8 << 30
 
 
-class Load(Enum):
-    USUAL = auto()
-    # It keeps cores busy and minds no clock, so it gets the time that the others leave.
-    BACKGROUND = auto()
-    # It runs real clusters, whose timers a busy machine would upset. One such runs at a time.
-    CLUSTERS = auto()
+def scratch_in_memory() -> Path:
+    """A container's /dev/shm is often tiny, or lets no program run."""
+    it = os.statvfs(MEMORY)
+    is_fit = it.f_bavail * it.f_frsize >= MIN_MEMORY_FREE and not it.f_flag & os.ST_NOEXEC
+    return MEMORY if is_fit else Path(tempfile.gettempdir())
 
 
-@dataclass(frozen=True)
-class Stage:
-    name: str
-    command: str
-    load: Load = Load.USUAL
-    # Stages that must have passed.
-    needs: tuple[str, ...] = ()
-    # Stages that go first if they run at all, whatever comes of them.
-    behind: tuple[str, ...] = ()
-    # Why this machine cannot run it.
-    obstacle: str = ""
-
-
-@dataclass(frozen=True)
-class Count:
-    passed: int = 0
-    failed: int = 0
-
-
-def count(log: str, code: int) -> Count:
-    """A stage with no tests counts as one. Only its exit code says whether it failed."""
-    lines = "\n".join(CLOSING_LINE.findall(log))
-    passed = sum(map(int, re.findall(r"(\d+) passed", lines)))
-    failed = sum(map(int, re.findall(r"(\d+) (?:failed|timed out|error)", lines)))
-    return Count(passed, max(failed, 1)) if code else Count(max(passed, 1))
-
-
-def with_needs(stages: Sequence[Stage], names: Sequence[str]) -> list[Stage]:
-    """The stages with these names, and all that they need. A stage needs only earlier ones."""
-    wanted = set(names)
-    for stage in reversed(stages):
-        if stage.name in wanted:
-            wanted.update(stage.needs)
-    return [stage for stage in stages if stage.name in wanted]
+def obstacle(job: Job) -> str:
+    if job.needs_root and os.geteuid():
+        return "it needs root"
+    return ", ".join(f"install {it}" for it in job.programs if not shutil.which(it))
 
 
 class Runner:
-    def __init__(self, logs: Path):
-        self.logs = logs
-        self.clusters = asyncio.Lock()
-        self.tasks: dict[str, asyncio.Task[Count]] = {}
-        self.began = time.monotonic()
+    def __init__(self, report: Report, time_of: Callable[[Job], Time]):
+        cores = sorted(os.sched_getaffinity(0))
+        self.report, self.time_of = report, time_of
+        self.lanes, self.max_computing = Lanes(cores), len(cores)
+        self.memory = scratch_in_memory()
+        self.waiting: list[Job] = []
+        self.running: dict[Future[Result], tuple[Job, Booking]] = {}
+        self.has_passed: dict[str, bool] = {}
 
-    async def run_all(self, stages: Sequence[Stage]) -> Count:
-        self.tasks = {stage.name: asyncio.create_task(self.run(stage)) for stage in stages}
-        counts = {name: await task for name, task in self.tasks.items()}
-        failed = [name for name, it in counts.items() if it.failed]
-        for name in failed:
-            if self.log(name).exists():
-                print(f"\n======== {self.log(name)}\n{self.read_log(name)}")
-        print(f"\nIt took {time.monotonic() - self.began:.0f} s. The logs are in {self.logs}.")
-        if failed:
-            print("Failed:", *failed)
-        return Count(
-            sum(it.passed for it in counts.values()), sum(it.failed for it in counts.values())
-        )
+    def run(self, jobs: Iterable[Job]) -> None:
+        self.enqueue(jobs)
+        # At an interrupt the pool is not waited for. Each sandbox ends its job when the runner dies.
+        pool = ThreadPoolExecutor(MAX_RUNNING)
+        while self.waiting or self.running:
+            admitted = self.admit(self.ready())
+            for job, booking in admitted:
+                self.waiting.remove(job)
+                self.running[pool.submit(self.execute, job, booking.cores)] = job, booking
+            if self.waiting and not self.running:
+                raise LookupError(f"{self.waiting[0].name} needs a job that is not in the suite")
+            for future in wait(self.running, return_when=FIRST_COMPLETED).done:
+                job, booking = self.running.pop(future)
+                booking.release()
+                self.finish(future.result())
 
-    async def run(self, stage: Stage) -> Count:
-        if stage.obstacle:
-            is_required = bool(os.environ.get("CI"))
-            say(stage, f"{'FAILED' if is_required else 'skipped'}: {stage.obstacle}")
-            return Count(failed=int(is_required))
-        for name in stage.needs:
-            if (await self.tasks[name]).failed:
-                say(stage, f"not run, since {name} failed")
-                return Count(failed=1)
-        for name in self.tasks.keys() & stage.behind:
-            await self.tasks[name]
-        async with self.clusters if stage.load is Load.CLUSTERS else contextlib.nullcontext():
-            start = time.monotonic()
-            code = await self.execute(stage)
-        log = self.read_log(stage.name)
-        result = count(log, code)
-        say(
-            stage,
-            f"{'FAILED' if code else 'ok':6} {time.monotonic() - start:4.0f} s,"
-            f" from {start - self.began:4.0f} s; passed {result.passed}, failed {result.failed}",
-        )
-        for line in re.findall(r"^ *(SKIPPED .*)", log, re.M):
-            print(f"    {line}", flush=True)
-        return result
+    def enqueue(self, jobs: Iterable[Job]) -> None:
+        def urgency(job: Job) -> float:
+            time = self.time_of(job)
+            return time.cpu_s if job.kind is Kind.COMPUTE else time.seconds
 
-    async def execute(self, stage: Stage) -> int:
-        niceness = BACKGROUND_NICENESS if stage.load is Load.BACKGROUND else 0
-        with self.log(stage.name).open("w") as log:
-            process = await asyncio.create_subprocess_exec(
-                *("nice", "-n", str(niceness), "bash", "-euo", "pipefail", "-c", stage.command),
-                stdin=asyncio.subprocess.DEVNULL,
-                stdout=log,
+        self.waiting = sorted([*self.waiting, *jobs], key=urgency, reverse=True)
+
+    def ready(self) -> list[Job]:
+        """Drops the jobs whose needs have failed, and returns those whose needs have passed."""
+        while doomed := [
+            (job, name)
+            for job in self.waiting
+            for name in job.needs
+            if self.has_passed.get(name) is False
+        ]:
+            for job, name in dict(doomed).items():
+                self.waiting.remove(job)
+                self.finish(Result(job, Count(failed=1), not_run=f"{name} failed"))
+        return [job for job in self.waiting if all(map(self.has_passed.get, job.needs))]
+
+    def admit(self, ready: list[Job]) -> list[tuple[Job, Booking]]:
+        builds, computing, real = ([it for it in ready if it.kind is kind] for kind in Kind)
+        room = self.max_computing - sum(it.kind is Kind.COMPUTE for it, _ in self.running.values())
+        shares = [(it, it.cores or min(LANE_CORES, self.time_of(it).share)) for it in real]
+        unpinned = [(job, Booking({})) for job in builds + computing[:room]]
+        return [*unpinned, *self.lanes.admit(shares)]
+
+    def finish(self, result: Result) -> None:
+        self.has_passed[result.job.name] = not result.count.failed
+        self.report.add(result)
+        if not result.count.failed:
+            self.enqueue(result.job.reveals())
+
+    def execute(self, job: Job, cores: list[int]) -> Result:
+        if why := obstacle(job):
+            return Result(job, Count(failed=int(bool(os.environ.get("CI")))), not_run=why)
+        is_real = job.kind is Kind.REAL
+        scratch = self.memory if is_real and not job.needs_disk else Path(tempfile.gettempdir())
+        order = {
+            "command": list(map(str, job.command)),
+            "cores": cores,
+            "niceness": NICENESS[job.kind],
+            "is_offline": is_real,
+            "scratch": str(scratch),
+            "watches_disk": is_real and scratch != MEMORY,
+            "limit_s": LIMIT_S[job.kind],
+        }
+        folder, start = self.report.folder_for(job), time.monotonic()
+        with (folder / "output").open("w") as log:
+            done = subprocess.run(
+                [sys.executable, "-I", "-S", SANDBOX, json.dumps(order)],
+                cwd=job.folder,
+                env={**os.environ, **job.environment, "CHUNKCAST_KEPT_LOGS": str(folder)},
+                stdin=subprocess.DEVNULL,
+                stdout=subprocess.PIPE,
                 stderr=log,
             )
-        return await process.wait()
-
-    def log(self, name: str) -> Path:
-        return self.logs / f"{name}.log"
-
-    def read_log(self, name: str) -> str:
-        return self.log(name).read_text(errors="replace")
-
-
-def say(stage: Stage, text: str) -> None:
-    print(f"{stage.name:14} {text}", flush=True)
+        result = Result(job, Count(failed=1), start=start, end=time.monotonic(), cores=cores)
+        if done.returncode:
+            return result
+        measured = json.loads(done.stdout)
+        count = job.judge(measured["code"], self.report.output_of(job))
+        return replace(result, count=count, cpu_s=measured["cpu_s"], stalls=measured["stalls"])

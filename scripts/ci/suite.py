@@ -1,0 +1,274 @@
+"""Lists every build, lint and test. scripts/test runs this, and says how to choose among them."""
+
+import argparse
+import json
+import math
+import os
+import re
+import signal
+import subprocess
+import sys
+from collections.abc import Iterable, Iterator
+from dataclasses import replace
+from pathlib import Path
+
+import cases
+import times
+from job import Job, Kind, shell
+from lanes import LANE_CORES
+from logs import mark_passed, start_afresh
+from report import Report
+from runner import Runner
+from times import Time
+
+TARGET = Path(os.environ.get("CARGO_TARGET_DIR", "target")).resolve()
+LOGS = TARGET / "test-logs"
+VENV = TARGET / "python/venv/bin"
+ARTIFACTS = TARGET / "test-artifacts.json"
+DEBUG = str(TARGET / "debug/chunkcast")
+RELEASE = str(TARGET / "release/chunkcast")
+# The release that the slow tests upgrade from.
+OLD_COMMIT = "4a446ef2"
+OLD = TARGET / f"release-{OLD_COMMIT}"
+RECORDED = times.read()
+
+# The tests of these packages run on simulated time, and only compute.
+SIMULATED = {"check", "consensus", "placement", "sim", "transfer", "voter", "wire", "workload"}
+# The Rust and Python tests that are about disks.
+ON_DISK = re.compile(r"^rust/(disk|store|sys)/")
+# A longer file of Python tests is run in parts, each with a cluster of its own.
+PYTHON_PART_S = 45
+QUICK_SCENARIOS = "crashes", "one-old-voter"
+# The outside check's judge excuses `busy` on fewer cores.
+SCENARIO_CORES = 8
+
+# What tests need, with the wheel for those in Python.
+COMMAND = "build/tools", "build/rust"
+PACKAGE = *COMMAND, "build/wheel"
+RELEASES = *PACKAGE, "build/release", "build/old-release"
+WITH_RELEASES = {
+    "CHUNKCAST_BINARY": RELEASE,
+    "CHUNKCAST_OLD_BINARY": str(OLD / "target/release/chunkcast"),
+}
+
+
+def builds() -> Iterator[Job]:
+    def build(name: str, command: str, *needs: str) -> Job:
+        return Job(f"build/{name}", Kind.BUILD, shell(command), needs)
+
+    yield build("tools", "scripts/ci/install-tools")
+    yield build("venv", "scripts/test-python --step venv")
+    yield build(
+        "rust",
+        "cargo build --locked --workspace --lib --bins --tests"
+        f" --message-format json-render-diagnostics >'{ARTIFACTS}'",
+    )
+    # It would only wait for the lock on target/debug.
+    yield build("wheel", "scripts/test-python --step wheel", "build/venv", "build/rust")
+    yield replace(build("release", "cargo build --release --locked -p chunkcast"), is_slow=True)
+    old = f"""mkdir -p '{OLD}' && git archive {OLD_COMMIT} | tar x -C '{OLD}' && cd '{OLD}'
+        cargo build --release --locked -p chunkcast --target-dir target"""
+    yield replace(build("old-release", old), is_slow=True)
+
+
+def lints() -> Iterator[Job]:
+    def lint(name: str, command: str, *needs: str, programs: tuple[str, ...] = ()) -> Job:
+        return Job(f"lint/{name}", Kind.COMPUTE, shell(command), needs, programs)
+
+    deny = "cargo deny --locked check --config .config/deny.toml"
+    yield lint("format", "cargo fmt --all --check")
+    yield lint(
+        "clippy", "cargo clippy --profile lint --workspace --all-targets --locked -- -D warnings"
+    )
+    yield lint("product", "scripts/ci/check-product", "lint/clippy")
+    yield lint("doc-tests", "cargo test --doc --workspace --locked", "build/wheel")
+    yield lint("python", "scripts/test-python --step lints", "build/wheel")
+    yield lint(
+        "scripts",
+        f"'{VENV}/python' scripts/ci/lint_scripts.py",
+        "build/venv",
+        "build/tools",
+        programs=("shellcheck",),
+    )
+    yield lint(
+        "links",
+        "lychee --offline --include-fragments --no-progress *.md docs journal scripts"
+        " --extensions md",
+        "build/venv",
+    )
+    yield lint(
+        "dependencies",
+        f"""{deny} bans licenses sources
+        if compgen -G "${{CARGO_HOME:-$HOME/.cargo}}/advisory-dbs/advisory-db*"; then
+            {deny} --disable-fetch advisories
+        else
+            echo 'SKIPPED advisories: get their database with `cargo deny fetch db`'
+        fi""",
+        "build/tools",
+        programs=("cargo-deny",),
+    )
+
+
+def rust_tests() -> Iterator[Job]:
+    """Each test gets a process of its own."""
+
+    def listed(binary: str, *options: str) -> list[str]:
+        listing = subprocess.check_output([binary, "--list", "--format=terse", *options], text=True)
+        return re.findall(r"^(.+): test$", listing, re.M)
+
+    for artifact in map(json.loads, ARTIFACTS.read_text().splitlines()):
+        if not (binary := artifact.get("executable")) or not artifact["profile"]["test"]:
+            continue
+        folder, target = Path(artifact["manifest_path"]).parent, artifact["target"]
+        prefix = f"rust/{folder.name}/{target['name'] if 'test' in target['kind'] else 'unit'}"
+        ignored = listed(binary, "--ignored")
+        for test in listed(binary):
+            yield Job(
+                f"{prefix}/{test}",
+                Kind.COMPUTE if folder.name in SIMULATED else Kind.REAL,
+                [binary, "--exact", test, "--include-ignored", "--nocapture"],
+                COMMAND,
+                is_slow=test in ignored,
+                folder=folder,
+                environment={"CARGO_MANIFEST_DIR": str(folder)},
+            )
+
+
+def python_parts(name: str) -> int:
+    return math.ceil(RECORDED[name].seconds / PYTHON_PART_S) if name in RECORDED else 1
+
+
+def python_tests() -> Iterator[Job]:
+    for file in sorted(Path("python/tests").glob("test_*.py")):
+        name = f"python/{file.stem}"
+        for part in range(parts := python_parts(name)):
+            yield Job(
+                f"{name}#{part + 1}" if parts > 1 else name,
+                Kind.REAL,
+                [VENV / "pytest", "-pno:cacheprovider", "-rfEs", f"--part={part + 1}/{parts}"]
+                + [file.resolve()],
+                PACKAGE,
+                folder=Path("python"),
+            )
+
+
+def repro_cases() -> Iterator[Job]:
+    for case in cases.collect():
+        job = Job(
+            f"repro/{case.path.relative_to(cases.FOLDER)}",
+            Kind.REAL,
+            [case.path],
+            PACKAGE,
+            needs_root=True,
+            needs_disk=case.has_line("Needs a disk."),
+            judge=case.judge,
+        )
+        # Most of the slow cases measure a rate or a time.
+        slow = replace(
+            job, needs=RELEASES, environment=WITH_RELEASES, cores=LANE_CORES, is_slow=True
+        )
+        yield slow if case.has_line("Not in CI:") else job
+
+
+def outside_check() -> Iterator[Job]:
+    def check(name: str, *arguments: str) -> Job:
+        command = f"""scripts/outside-check/run --records "$CHUNKCAST_KEPT_LOGS" \
+            --scratch "$TMPDIR" {" ".join(arguments)}"""
+        return Job(f"outside/{name}", Kind.REAL, shell(command), PACKAGE, cores=SCENARIO_CORES)
+
+    def slow(job: Job) -> Job:
+        return replace(job, needs=RELEASES, environment=WITH_RELEASES, is_slow=True)
+
+    # An open bug breaks this rule when a cut overtakes the news of a commit. See
+    # journal/bugs/consensus/bug-unacknowledged-chunk-in-a-minority.md.
+    known = "--known-issue 'B10 holder-serves-committed'"
+    listing = subprocess.check_output([sys.executable, "scripts/outside-check/run", "--list"])
+    for name in listing.decode().split():
+        yield check(name, known, name) if name in QUICK_SCENARIOS else slow(check(name, known, name))
+    yield slow(check("spoil", "--spoil"))
+
+
+def other_tests() -> Iterator[Job]:
+    yield Job("c/library", Kind.REAL, ["scripts/test-c", "--built"], COMMAND, ("cmake", "pkg-config"))
+    yield Job("slow/fuzz", Kind.COMPUTE, ["scripts/fuzz"], RELEASES, is_slow=True)
+    yield Job("build/s3-tests", Kind.BUILD, ["scripts/s3-tests", "--install"], is_slow=True)
+    yield Job(
+        "slow/s3-tests",
+        Kind.REAL,
+        ["scripts/s3-tests"],
+        (*COMMAND, "build/s3-tests"),
+        cores=LANE_CORES,
+        is_slow=True,
+    )
+
+
+def time_of(job: Job) -> Time:
+    whole = job.name.partition("#")[0]
+    if time := RECORDED.get(whole):
+        parts = python_parts(whole) if job.group == "python" else 1
+        return Time(time.seconds / parts, time.cpu_s / parts)
+    # Most Rust tests are too short to be recorded. Any other job is new, and may be long.
+    is_short = job.group == "rust" and not job.name.startswith("rust/cli/end_to_end/")
+    return Time(1, 0.5) if is_short else Time(40, 20)
+
+
+def choose(options: argparse.Namespace) -> list[Job]:
+    """Returns the jobs that were asked for, and all that they need."""
+    patterns = options.only or [""]
+
+    def wanted(jobs: Iterable[Job]) -> list[Job]:
+        return [
+            replace(job, needs_disk=job.needs_disk or bool(ON_DISK.search(job.name)))
+            for job in jobs
+            if (options.all or not job.is_slow) and any(re.search(it, job.name) for it in patterns)
+        ]
+
+    sources = builds, lints, python_tests, repro_cases, outside_check, other_tests
+    listed = {job.name: job for source in sources for job in source()}
+    chosen = {job.name: job for job in wanted(listed.values())}
+    # The Rust tests have no names until they are built.
+    if any(it == "" or "rust" in it or not any(re.search(it, n) for n in listed) for it in patterns):
+        lister = Job("build/list", Kind.BUILD, ["true"], COMMAND)
+        chosen[lister.name] = replace(lister, reveals=lambda: wanted(rust_tests()))
+    while missing := {name for job in chosen.values() for name in job.needs} - chosen.keys():
+        chosen |= {name: listed[name] for name in missing}
+    return [
+        replace(job, command=["true"]) if options.built and job.kind is Kind.BUILD else job
+        for job in chosen.values()
+    ]
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="scripts/test")
+    parser.add_argument("--all", action="store_true", help="add the slow tests")
+    parser.add_argument("--only", nargs="+", metavar="REGEX", help="the jobs whose names match")
+    parser.add_argument("--built", action="store_true", help="build and install nothing")
+    parser.add_argument("--record", action="store_true", help="update scripts/ci/times.tsv")
+    options = parser.parse_args()
+    # The runner dies at once, and each sandbox then ends its own job.
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    start_afresh(LOGS)
+    os.environ.update(
+        CHUNKCAST_BIN=DEBUG,
+        CHUNKCAST_BINARY=DEBUG,
+        CHUNKCAST_PYTHON=str(VENV / "python"),
+        PATH=f"{VENV}:{os.environ['PATH']}",
+    )
+    print(f"Running on {len(os.sched_getaffinity(0))} cores.", flush=True)
+    report = Report(LOGS)
+    Runner(report, time_of).run(choose(options))
+    total = report.close()
+    if options.only and {it.job.group for it in report.results} <= {"build"}:
+        print("No test or lint has such a name.")
+    if options.record:
+        ran = (it for it in report.results if it.count.passed and it.job.kind is not Kind.BUILD)
+        measured = ((it.job.name, Time(it.seconds, it.cpu_s)) for it in ran)
+        times.record(measured, keep_others=bool(options.only or total.failed or not options.all))
+    if not total.failed:
+        mark_passed(LOGS)
+    print(f"{total.passed} passed, {total.failed} failed")
+    return int(total.failed > 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
