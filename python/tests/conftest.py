@@ -1,8 +1,8 @@
 """Real clusters for the tests, started with `chunkcast dev up`."""
 
-import json
 import os
 import subprocess
+import sys
 import uuid
 from contextlib import contextmanager
 from pathlib import Path
@@ -10,6 +10,12 @@ from pathlib import Path
 import pytest
 
 import chunkcast
+
+if "CHUNKCAST_BIN" not in os.environ:
+    pytest.exit("run scripts/test-python")
+os.environ["CHUNKCAST_BINARY"] = os.environ["CHUNKCAST_BIN"]
+sys.path.append(str(Path(__file__).parents[2] / "scripts" / "repro"))
+import cluster as harness  # noqa: E402
 
 # Long enough for a loaded machine with two cores. Tests of failure set their own.
 PATIENCE = 60
@@ -35,7 +41,9 @@ class Cluster:
     """A running cluster: `file` is its cluster.toml, and `binary` the chunkcast command."""
 
     def __init__(self, folder: Path):
-        self.binary = os.environ.get("CHUNKCAST_BIN") or pytest.exit("run scripts/test-python")
+        self.harness = harness.Cluster(folder)
+        self.binary = harness.BINARY
+        self.dev, self.servers = self.harness.dev, self.harness.dev_servers
         self.folder = folder
         self.file = folder / "cluster.toml"
         self.env = {**os.environ, "CHUNKCAST_CLUSTER": str(self.file)}
@@ -47,13 +55,6 @@ class Cluster:
             line, env=self.env, input=input, stdout=subprocess.PIPE, check=True
         ).stdout
 
-    def dev(self, verb: str, *arguments) -> bytes:
-        """Such as `dev("fault", "kill", "leader")` or `dev("heal")`."""
-        return self.command("dev", verb, self.folder, *arguments)
-
-    def servers(self) -> list[dict]:
-        return json.loads(self.dev("list", "--json"))
-
     def connect(self, **options) -> chunkcast.Client:
         return chunkcast.Client(self.file, **{"timeout": PATIENCE, **options})
 
@@ -61,11 +62,14 @@ class Cluster:
 @contextmanager
 def running(folder: Path, servers: int = 8):
     cluster = Cluster(folder)
-    cluster.dev("up", "--servers", servers)
     try:
+        cluster.dev("up", "--servers", servers)
         yield cluster
     finally:
-        cluster.dev("down")
+        # The runner of scripts/test deletes them again if the tests pass.
+        if "CHUNKCAST_KEPT_LOGS" in os.environ:
+            cluster.harness.keep_logs(folder.parent.name)
+        cluster.harness.close()
 
 
 @pytest.fixture(scope="session")

@@ -15,7 +15,9 @@ from pathlib import Path
 from job import Count
 
 FOLDER = Path("scripts/repro")
-OPEN_BUG = re.compile(r"^# Expected to fail(?P<timing>, depending on timing)?: (?P<words>.+)$", re.M)
+OPEN_BUG = re.compile(
+    r"^# Expected to fail(?P<timing>, depending on timing)?: (?P<words>.+)$", re.M
+)
 
 
 @dataclass(frozen=True)

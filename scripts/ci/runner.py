@@ -51,7 +51,6 @@ class Runner:
 
     def run(self, jobs: Iterable[Job]) -> None:
         self.enqueue(jobs)
-        # At an interrupt the pool is not waited for. Each sandbox ends its job when the runner dies.
         pool = ThreadPoolExecutor(MAX_RUNNING)
         while self.waiting or self.running:
             admitted = self.admit(self.ready())

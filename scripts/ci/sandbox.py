@@ -133,7 +133,9 @@ def main(order: dict[str, Any]) -> None:
         sweep()
         shutil.rmtree(scratch, ignore_errors=True)
     usage = resource.getrusage(resource.RUSAGE_CHILDREN)
-    json.dump({"code": code, "cpu_s": usage.ru_utime + usage.ru_stime, "stalls": stalls}, sys.stdout)
+    json.dump(
+        {"code": code, "cpu_s": usage.ru_utime + usage.ru_stime, "stalls": stalls}, sys.stdout
+    )
 
 
 if __name__ == "__main__":

@@ -141,12 +141,12 @@ def python_parts(name: str) -> int:
 def python_tests() -> Iterator[Job]:
     for file in sorted(Path("python/tests").glob("test_*.py")):
         name = f"python/{file.stem}"
-        for part in range(parts := python_parts(name)):
+        parts = python_parts(name)
+        for part in range(1, parts + 1):
             yield Job(
-                f"{name}#{part + 1}" if parts > 1 else name,
+                f"{name}#{part}" if parts > 1 else name,
                 Kind.REAL,
-                [VENV / "pytest", "-pno:cacheprovider", "-rfEs", f"--part={part + 1}/{parts}"]
-                + [file.resolve()],
+                ["pytest", "-pno:cacheprovider", "-rfEs", f"--part={part}/{parts}", file.resolve()],
                 PACKAGE,
                 folder=Path("python"),
             )
@@ -184,12 +184,16 @@ def outside_check() -> Iterator[Job]:
     known = "--known-issue 'B10 holder-serves-committed'"
     listing = subprocess.check_output([sys.executable, "scripts/outside-check/run", "--list"])
     for name in listing.decode().split():
-        yield check(name, known, name) if name in QUICK_SCENARIOS else slow(check(name, known, name))
+        yield (
+            check(name, known, name) if name in QUICK_SCENARIOS else slow(check(name, known, name))
+        )
     yield slow(check("spoil", "--spoil"))
 
 
 def other_tests() -> Iterator[Job]:
-    yield Job("c/library", Kind.REAL, ["scripts/test-c", "--built"], COMMAND, ("cmake", "pkg-config"))
+    yield Job(
+        "c/library", Kind.REAL, ["scripts/test-c", "--built"], COMMAND, ("cmake", "pkg-config")
+    )
     yield Job("slow/fuzz", Kind.COMPUTE, ["scripts/fuzz"], RELEASES, is_slow=True)
     yield Job("build/s3-tests", Kind.BUILD, ["scripts/s3-tests", "--install"], is_slow=True)
     yield Job(
@@ -227,7 +231,9 @@ def choose(options: argparse.Namespace) -> list[Job]:
     listed = {job.name: job for source in sources for job in source()}
     chosen = {job.name: job for job in wanted(listed.values())}
     # The Rust tests have no names until they are built.
-    if any(it == "" or "rust" in it or not any(re.search(it, n) for n in listed) for it in patterns):
+    if any(
+        it == "" or "rust" in it or not any(re.search(it, n) for n in listed) for it in patterns
+    ):
         lister = Job("build/list", Kind.BUILD, ["true"], COMMAND)
         chosen[lister.name] = replace(lister, reveals=lambda: wanted(rust_tests()))
     while missing := {name for job in chosen.values() for name in job.needs} - chosen.keys():
