@@ -15,6 +15,7 @@ from pathlib import Path
 from job import Count
 
 FOLDER = Path("scripts/repro")
+HARNESS = Path("scripts/repro").resolve()
 OPEN_BUG = re.compile(
     r"^# Expected to fail(?P<timing>, depending on timing)?: (?P<words>.+)$", re.M
 )

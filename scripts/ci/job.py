@@ -45,6 +45,8 @@ class Job:
     # The jobs that must have passed.
     needs: Sequence[str] = ()
     programs: Sequence[str] = ()
+    # The environment variables that the user must set.
+    variables: Sequence[str] = ()
     needs_root: bool = False
     # Its temporary folder must be on a disk, and not in memory.
     needs_disk: bool = False

@@ -7,7 +7,7 @@ from pathlib import Path
 TOOLS = Path(sys.executable).parent
 EXEMPT = set(Path(__file__).with_name("not-linted.txt").read_text().split())
 # Tests need no types.
-TESTS = Path("scripts/repro")
+HARNESS, CASES = Path("scripts/repro"), Path("scripts/repro")
 CONFIG = "python/pyproject.toml"
 # A script may import the exempt modules, which have no types.
 MYPY = "--config-file", CONFIG, "--follow-imports=silent", "--ignore-missing-imports"
@@ -27,10 +27,16 @@ def written_in(language: str, suffix: str) -> list[Path]:
 def main() -> int:
     commands: list[list[str | Path]] = [["shellcheck", *written_in("sh", ".sh")]]
     scripts = written_in("python", ".py")
-    # Folder by folder, since each script imports from its own.
+    # Folder by folder, since each script imports from its own, or from the harness.
     for folder in sorted({script.parent for script in scripts}):
         here = [script for script in scripts if script.parent == folder]
-        ruff = "--quiet", "--no-cache", "--config", CONFIG, f"--config=src=['{folder}']"
+        ruff = (
+            "--quiet",
+            "--no-cache",
+            "--config",
+            CONFIG,
+            f"--config=src=['{folder}', '{HARNESS}']",
+        )
         commands += [
             [TOOLS / "ruff", "format", "--diff", *ruff, *here],
             [TOOLS / "ruff", "check", *ruff, *here],
@@ -39,7 +45,7 @@ def main() -> int:
     commands += [
         [TOOLS / "mypy", *MYPY, *MYPY_ALLOWS, f"--cache-dir={TOOLS.parent}/mypy", script]
         for script in scripts
-        if script.parent != TESTS
+        if script.parent != HARNESS and not script.is_relative_to(CASES)
     ]
     return int(any([subprocess.run(command).returncode for command in commands]))
 

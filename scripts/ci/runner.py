@@ -36,7 +36,8 @@ def scratch_in_memory() -> Path:
 def obstacle(job: Job) -> str:
     if job.needs_root and os.geteuid():
         return "it needs root"
-    return ", ".join(f"install {it}" for it in job.programs if not shutil.which(it))
+    missing = [f"install {it}" for it in job.programs if not shutil.which(it)]
+    return ", ".join(missing + [f"set {it}" for it in job.variables if it not in os.environ])
 
 
 class Runner:

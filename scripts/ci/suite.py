@@ -45,11 +45,16 @@ SCENARIO_CORES = 8
 # What tests need, with the wheel for those in Python.
 COMMAND = "build/tools", "build/rust"
 PACKAGE = *COMMAND, "build/wheel"
-RELEASES = *PACKAGE, "build/release", "build/old-release"
-WITH_RELEASES = {
-    "CHUNKCAST_BINARY": RELEASE,
-    "CHUNKCAST_OLD_BINARY": str(OLD / "target/release/chunkcast"),
-}
+
+
+def on_releases(job: Job) -> Job:
+    """Makes a job slow, and gives it the binary that users get, and an earlier one."""
+    binaries = {
+        "CHUNKCAST_BINARY": RELEASE,
+        "CHUNKCAST_OLD_BINARY": str(OLD / "target/release/chunkcast"),
+    }
+    needs = *job.needs, "build/release", "build/old-release"
+    return replace(job, needs=needs, environment={**job.environment, **binaries}, is_slow=True)
 
 
 def builds() -> Iterator[Job]:
@@ -161,13 +166,11 @@ def repro_cases() -> Iterator[Job]:
             PACKAGE,
             needs_root=True,
             needs_disk=case.has_line("Needs a disk."),
+            environment={"PYTHONPATH": str(cases.HARNESS)},
             judge=case.judge,
         )
         # Most of the slow cases measure a rate or a time.
-        slow = replace(
-            job, needs=RELEASES, environment=WITH_RELEASES, cores=LANE_CORES, is_slow=True
-        )
-        yield slow if case.has_line("Not in CI:") else job
+        yield on_releases(replace(job, cores=LANE_CORES)) if case.has_line("Not in CI:") else job
 
 
 def outside_check() -> Iterator[Job]:
@@ -176,34 +179,41 @@ def outside_check() -> Iterator[Job]:
             --scratch "$TMPDIR" {" ".join(arguments)}"""
         return Job(f"outside/{name}", Kind.REAL, shell(command), PACKAGE, cores=SCENARIO_CORES)
 
-    def slow(job: Job) -> Job:
-        return replace(job, needs=RELEASES, environment=WITH_RELEASES, is_slow=True)
-
     # An open bug breaks this rule when a cut overtakes the news of a commit. See
     # journal/bugs/consensus/bug-unacknowledged-chunk-in-a-minority.md.
     known = "--known-issue 'B10 holder-serves-committed'"
     listing = subprocess.check_output([sys.executable, "scripts/outside-check/run", "--list"])
     for name in listing.decode().split():
         yield (
-            check(name, known, name) if name in QUICK_SCENARIOS else slow(check(name, known, name))
+            check(name, known, name)
+            if name in QUICK_SCENARIOS
+            else on_releases(check(name, known, name))
         )
-    yield slow(check("spoil", "--spoil"))
+    yield on_releases(check("spoil", "--spoil"))
 
 
 def other_tests() -> Iterator[Job]:
-    yield Job(
-        "c/library", Kind.REAL, ["scripts/test-c", "--built"], COMMAND, ("cmake", "pkg-config")
+    def slow(name: str, command: str, *needs: str, kind: Kind = Kind.REAL) -> Job:
+        job = Job(f"slow/{name}", kind, shell(command), needs, cores=SCENARIO_CORES, is_slow=True)
+        return replace(job, environment={"CHUNKCAST": RELEASE, "CHUNKCAST_BIN": RELEASE})
+
+    c_tools = "cmake", "pkg-config"
+    yield Job("c/library", Kind.REAL, ["scripts/test-c", "--built"], COMMAND, c_tools)
+    yield slow("fuzz", "scripts/fuzz", "build/release", kind=Kind.COMPUTE)
+    yield slow("rolling-restart", "scripts/rolling-restart", "build/release")
+    where = '--binary "$CHUNKCAST" --dir "$TMPDIR"'
+    yield slow("archive-soak", f"scripts/archive-soak {where}", "build/release", "build/wheel")
+    yield replace(
+        slow("soak", f"scripts/soak --minutes 20 {where}", "build/release"), needs_root=True
     )
-    yield Job("slow/fuzz", Kind.COMPUTE, ["scripts/fuzz"], RELEASES, is_slow=True)
-    yield Job("build/s3-tests", Kind.BUILD, ["scripts/s3-tests", "--install"], is_slow=True)
-    yield Job(
-        "slow/s3-tests",
-        Kind.REAL,
-        ["scripts/s3-tests"],
-        (*COMMAND, "build/s3-tests"),
-        cores=LANE_CORES,
-        is_slow=True,
-    )
+    # It installs from the registries, so it cannot have a network of its own.
+    yield slow("installs", "scripts/check-release --git", "build/tools", kind=Kind.BUILD)
+    install = 'scripts/s3-tests "$S3_TESTS" --install'
+    for job in (
+        slow("s3-tests-venv", install, kind=Kind.BUILD),
+        slow("s3-tests", 'scripts/s3-tests "$S3_TESTS"', "build/release", "slow/s3-tests-venv"),
+    ):
+        yield replace(job, variables=("S3_TESTS",))
 
 
 def time_of(job: Job) -> Time:
