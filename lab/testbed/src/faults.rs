@@ -53,7 +53,7 @@ impl Cluster {
             FaultKind::PowerLoss => {
                 servers.iter().try_for_each(|&server| folder::remove(&self.note_folder(server)))
             }
-            FaultKind::Pause => self.signal(&fault.targets, Signal::STOP),
+            FaultKind::Pause => self.pause(&fault.targets),
             FaultKind::Wipe => servers.iter().try_for_each(|&server| self.wipe(server)),
             FaultKind::Rollback => self.roll_back(&servers, fault.id),
             FaultKind::SlowDisk => self.ail(&servers, |disk| disk.slow = Some(fault.factor)),
@@ -113,6 +113,12 @@ impl Cluster {
 
     fn old_disks(&self, id: u64) -> PathBuf {
         self.dir.join(format!("rollback-{id}"))
+    }
+
+    fn pause(&self, hosts: &[Host]) -> Result<()> {
+        self.signal(hosts, Signal::STOP)?;
+        hosts.iter().filter_map(|&host| self.slot(host).running()).for_each(|it| it.await_pause());
+        Ok(())
     }
 
     fn signal(&self, hosts: &[Host], signal: Signal) -> Result<()> {

@@ -18,6 +18,7 @@ use crate::json_file;
 
 /// Long enough for a killed process to get out of a slow fsync.
 const KILL_PATIENCE: Duration = Duration::from_secs(60);
+const PAUSE_PATIENCE: Duration = Duration::from_secs(2);
 const FREEZE_PATIENCE: Duration = Duration::from_secs(30);
 const TAIL_LINES: usize = 12;
 const TAIL_BYTES: u64 = 8192;
@@ -265,6 +266,17 @@ impl Process {
 
     pub fn is_paused(&self) -> bool {
         Stat::read(format!("/proc/{}/stat", self.pid)).is_some_and(|stat| stat.state == 'T')
+    }
+
+    /// A stop signal takes effect only once the main thread gets a core. Until then the others go on
+    /// answering. The wait is bounded, since that thread may be stuck in a hung disk.
+    pub fn await_pause(&self) {
+        let deadline = Instant::now() + PAUSE_PATIENCE;
+        while !self.is_paused() && Instant::now() < deadline {
+            if self.ends_within(Duration::from_micros(200)) {
+                return;
+            }
+        }
     }
 
     /// Pauses the process and waits until no thread of it is still in the middle of a write.

@@ -83,6 +83,13 @@ pub fn frame(key: u64, size: u32) -> Vec<u8> {
 
 pub fn signal(pid: u32, signal: Signal) {
     rustix::process::kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+    // A process goes on answering until its main thread gets a core, and takes the signal.
+    let runs = |stat: String| !stat.rsplit(") ").next().unwrap().starts_with(['T', 'Z']);
+    while signal == Signal::STOP
+        && std::fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(runs)
+    {
+        std::thread::sleep(Duration::from_millis(1));
+    }
 }
 
 #[track_caller]
