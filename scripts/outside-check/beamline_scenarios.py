@@ -225,6 +225,8 @@ def overheard(c: Cluster) -> None:
     pipes = dict(stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, bufsize=1)
     tap = c.spawn(*c.at("writer:7"), *words, **pipes)
     key = c.cli("keys", "issue", "writer", "--name", "mx1", "--prefix", "mx1").stdout.decode()
+    print("listen", 0, file=tap.stdin)
+    tap.stdout.readline()  # or the puts could be over before the tap has started
 
     def sightings(*options: str) -> int:
         secret = os.urandom(8).hex()

@@ -157,8 +157,8 @@ class FacilityJudge:
             wrong = "ok" if use.op == "put" else "NotFound"
             self.rule(promise, "minority-decides-nothing", use.answer != wrong, use)
             if use.op == "put":
-                fair = REFUSALS | {"NoMajority", "Denied"}
-                self.rule(promise, "minority-says-so", use.answer in fair, use)
+                fair = use.answer in REFUSALS | {"NoMajority", "Denied"} or self.has_lapsed(use)
+                self.rule(promise, "minority-says-so", fair, use)
         view = record.view(use.client, use.start - GRACE_S, use.end)
         damages = self.orders(use.run, "damage")
         if any(it.start < use.end and use.start < it.end for it in damages):
@@ -167,8 +167,16 @@ class FacilityJudge:
         elif view.majority and len(view.troubled) <= 2:
             busy = (use.op, use.answer) == ("put", "Busy")
             excused = busy and record.short_of_cores(use.start, use.end)
-            excused = excused or (use.answer == "Busy" and view.strained)
+            excused = excused or (use.answer == "Busy" and view.strained) or self.has_lapsed(use)
             self.rule(promise, "is-answered", use.answer not in TRANSIENT or excused, use)
+
+    def has_lapsed(self, use: Use) -> bool:
+        """A write in flight when its key lapses may be stored, so it ends as `unavailable`."""
+        if (use.op, use.answer) != ("put", "Unavailable"):
+            return False
+        key = self.record.clients[use.client]["key"]
+        ends = [it for it in self.orders("", "revoke", "expire") if key and it.detail == key]
+        return first_start(ends) < use.end and use.start < first_success(ends) + REVOCATION_S
 
     def may_be_adopted(self, item: Item) -> bool:
         """Promise 20 allows `recover` to adopt the copy of a refused write."""
