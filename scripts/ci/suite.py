@@ -34,8 +34,10 @@ RECORDED = times.read()
 
 # The tests of these packages run on simulated time, and only compute.
 SIMULATED = {"check", "consensus", "placement", "sim", "transfer", "voter", "wire", "workload"}
-# The Rust and Python tests that are about disks.
-ON_DISK = re.compile(r"^rust/(disk|store|sys)/")
+# The Rust and Python tests that are about disks. A store writes to tmpfs in another way.
+ON_DISK = re.compile(
+    r"^rust/(disk|store|sys)/|^rust/cli/end_to_end/(faults|old_disks|real_machines|space|upgrade)::"
+)
 # A longer file of Python tests is run in parts, each with a cluster of its own.
 PYTHON_PART_S = 45
 QUICK_SCENARIOS = "crashes", "one-old-voter"
@@ -68,6 +70,8 @@ def builds() -> Iterator[Job]:
         "cargo build --locked --workspace --lib --bins --tests"
         f" --message-format json-render-diagnostics >'{ARTIFACTS}'",
     )
+    # The compilers' output would hold up the fsyncs of a test on the same disk.
+    yield build("sync", f"sync --file-system '{TARGET}'", "build/rust")
     # It would only wait for the lock on target/debug.
     yield build("wheel", "scripts/test-python --step wheel", "build/venv", "build/rust")
     yield replace(build("release", "cargo build --release --locked -p chunkcast"), is_slow=True)
@@ -230,9 +234,14 @@ def choose(options: argparse.Namespace) -> list[Job]:
     """Returns the jobs that were asked for, and all that they need."""
     patterns = options.only or [""]
 
+    def placed(job: Job) -> Job:
+        if job.needs_disk or ON_DISK.search(job.name):
+            return replace(job, needs_disk=True, needs=(*job.needs, "build/sync"))
+        return job
+
     def wanted(jobs: Iterable[Job]) -> list[Job]:
         return [
-            replace(job, needs_disk=job.needs_disk or bool(ON_DISK.search(job.name)))
+            placed(job)
             for job in jobs
             if (options.all or not job.is_slow) and any(re.search(it, job.name) for it in patterns)
         ]
@@ -245,6 +254,7 @@ def choose(options: argparse.Namespace) -> list[Job]:
         it == "" or "rust" in it or not any(re.search(it, n) for n in listed) for it in patterns
     ):
         lister = Job("build/list", Kind.BUILD, ["true"], COMMAND)
+        chosen["build/sync"] = listed["build/sync"]
         chosen[lister.name] = replace(lister, reveals=lambda: wanted(rust_tests()))
     while missing := {name for job in chosen.values() for name in job.needs} - chosen.keys():
         chosen |= {name: listed[name] for name in missing}
