@@ -28,6 +28,8 @@ pub enum Flaw {
     FirstAttemptTrustsSilentHolders,
     /// A holder that has confirmed its copy is not asked again, however long the others take.
     ConfirmationsNeverAge,
+    /// A holder that is asked again goes by its note, although it has found the copy damaged.
+    NoteVouchesForDamagedCopy,
     /// A restarted voter that has waited for a while takes the word of others that have not recovered.
     OldDisksVouchAfterGrace,
     /// A voter ignores the note which shows that its disk is not old.

@@ -30,6 +30,7 @@ pub struct History {
     /// The disks as they were once healing had ended.
     pub audit: Option<Audit>,
     pub unsynced: Vec<Unsynced>,
+    pub known_bad: Vec<KnownBad>,
     pub peaks: Vec<Peak>,
     pub room: Vec<Room>,
 }
@@ -242,6 +243,17 @@ pub struct Unsynced {
     pub committed: Option<Placement>,
 }
 
+/// An acknowledgement named a holder whose disk had told it that the copy was damaged. Only a
+/// simulator can see this.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KnownBad {
+    pub at_ns: Nanos,
+    pub id: String,
+    pub writer: Host,
+    pub server: u16,
+    pub known_since_ns: Nanos,
+}
+
 /// A time in which a server had room for chunks, and the voters for their records. Only a simulator
 /// records these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -289,6 +301,7 @@ enum Line {
     Record(Record),
     Copy(DiskCopy),
     Unsynced(Unsynced),
+    KnownBad(KnownBad),
     Peak(Peak),
     Room(Room),
 }
@@ -329,6 +342,7 @@ impl History {
                 Line::Record(record) => history.audit.get_or_insert_default().records.push(record),
                 Line::Copy(copy) => history.audit.get_or_insert_default().copies.push(copy),
                 Line::Unsynced(unsynced) => history.unsynced.push(unsynced),
+                Line::KnownBad(known_bad) => history.known_bad.push(known_bad),
                 Line::Peak(peak) => history.peaks.push(peak),
                 Line::Room(room) => history.room.push(room),
             }
@@ -351,6 +365,7 @@ impl History {
             .chain(self.healed_ns.map(Line::HealedNs))
             .chain(self.ops.iter().cloned().map(Line::Op))
             .chain(self.unsynced.iter().cloned().map(Line::Unsynced))
+            .chain(self.known_bad.iter().cloned().map(Line::KnownBad))
             .chain(self.peaks.iter().copied().map(Line::Peak))
             .chain(self.room.iter().copied().map(Line::Room))
             .chain(audit);
@@ -371,6 +386,7 @@ impl History {
         self.faults.extend(part.faults);
         self.healed_ns = self.healed_ns.or(part.healed_ns);
         self.unsynced.extend(part.unsynced);
+        self.known_bad.extend(part.known_bad);
         self.peaks.extend(part.peaks);
         self.room.extend(part.room);
         if let Some(theirs) = part.audit {

@@ -58,6 +58,7 @@ pub fn judge(history: &History) -> Judgement {
         refusals.check(story, &lost_packs, &mut found);
         audit::check(story, history, faults, &lost_packs, &mut found);
     });
+    safety::acknowledgements_name_no_known_bad_copy(&history.known_bad, faults, &mut found);
     progress::check(history, faults, outages, &space.into_fullness(), &lost_packs, &mut found);
     for peak in history.peaks.iter().filter(|peak| peak.over_bound() > 1.0) {
         found.add(Rule::RateBound, &peak.host.to_string(), || {

@@ -4,10 +4,13 @@ use std::collections::BTreeMap;
 
 use crate::faults::{Faults, REPLICAS};
 use crate::story::{Span, Story, Timed};
-use crate::{Call, Content, Findings, Nanos, Outcome, Placement, Rule, SECOND};
+use crate::violation::seconds;
+use crate::{Call, Content, Findings, KnownBad, Nanos, Outcome, Placement, Rule, SECOND};
 
 /// No acknowledgement may rest on a holder's word that is older than this.
 const HEARD_WITHIN: Nanos = 2 * SECOND;
+/// A holder's word counts for half of this, and may have spent the rest on its way.
+const CONFIRMED_WITHIN: Nanos = SECOND;
 
 pub(crate) fn check(story: &Story, faults: &Faults, found: &mut Findings) {
     answers_fit_their_calls(story, found);
@@ -84,6 +87,24 @@ fn acknowledgements_have_live_holders(story: &Story, faults: &Faults, found: &mu
             let is_retry = committed_by < whole.from;
             let rule = if is_retry { Rule::RetryHoldersLive } else { Rule::HoldersLive };
             found.add(rule, story.id, || format!("{}, while server:{holder} was down", op.op));
+        }
+    }
+}
+
+pub(crate) fn acknowledgements_name_no_known_bad_copy(
+    seen: &[KnownBad],
+    faults: &Faults,
+    found: &mut Findings,
+) {
+    for KnownBad { at_ns, id, writer, server, known_since_ns } in seen {
+        let known = Span { from: *known_since_ns, to: *at_ns };
+        if known.to - known.from > CONFIRMED_WITHIN
+            && !faults.may_hold_back(*server, *writer, known)
+        {
+            let (from, to) = (seconds(known.from), seconds(known.to));
+            found.add(Rule::NoKnownBadCopy, id, || {
+                format!("acknowledged at {to:.6} s, and server:{server} knew from {from:.6} s")
+            });
         }
     }
 }

@@ -21,6 +21,8 @@ pub enum Rule {
     HoldersLive,
     /// The same for a retry of a committed chunk.
     RetryHoldersLive,
+    /// A write is not acknowledged with a copy that its holder has known for a second to be bad.
+    NoKnownBadCopy,
     /// An ID has one content for ever.
     OneContent,
     /// Nobody is given bytes that nobody wrote.

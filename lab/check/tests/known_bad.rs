@@ -112,6 +112,21 @@ fn holders_are_three_and_synced() {
 }
 
 #[test]
+fn an_acknowledgement_names_no_copy_that_its_holder_has_long_known_to_be_bad() {
+    let judge = |known_for_ms: u64, faults: &[Fault]| {
+        let (at_ns, id) = (12 * SECOND, "run/1".into());
+        let known_since_ns = at_ns - known_for_ms * MILLISECOND;
+        let seen = KnownBad { at_ns, id, writer: Writer(0), server: 6, known_since_ns };
+        let ops = [put(A, (0, 12_000), Acked(at(1, [5, 6, 7])))];
+        rules(&History { known_bad: vec![seen], ..history(&ops, faults) })
+            .contains(&Rule::NoKnownBadCopy)
+    };
+    assert!(judge(1100, &[fault(FaultKind::BitRot, &[Server(6)])]));
+    assert!(!judge(400, &[]));
+    assert!(!judge(1100, &[fault(FaultKind::Pause, &[Writer(0)])]));
+}
+
+#[test]
 fn an_id_has_one_content_that_somebody_wrote() {
     let rival = |outcome| put(B, (0, 10), outcome);
     assert_eq!(calm(&[acked(), rival(Acked(at(1, [5, 6, 7])))]), [Rule::OneContent]);

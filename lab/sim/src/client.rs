@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use chunkcast_check::{self as check, Content, Outcome, Unsynced};
+use chunkcast_check::{self as check, Content, KnownBad, Outcome, Unsynced};
 use chunkcast_client::Error;
 use chunkcast_client::core::{Answer, Call, ClientConfig, ClientCore, Command, Finished};
 use chunkcast_transfer::{SenderConfig, SenderCounters};
@@ -222,7 +222,7 @@ impl World {
             return;
         }
         match (client.puts.remove(&token), &result) {
-            (Some(chunk), Ok(Answer::Placed(placement))) => self.audit_ack(&chunk, placement),
+            (Some(chunk), Ok(Answer::Placed(placement))) => self.audit_ack(host, &chunk, placement),
             (
                 Some(chunk),
                 Err(Error::NoMajority | Error::AwaitingVoters | Error::RecoveryInMinority),
@@ -307,7 +307,18 @@ impl World {
         self.client(host).pryings.insert(token, began);
     }
 
-    pub fn audit_ack(&mut self, chunk: &Chunk, placement: &Placement) {
+    pub fn audit_ack(&mut self, writer: Host, chunk: &Chunk, placement: &Placement) {
+        for ServerId(server) in placement.servers() {
+            let machine = self.machine(server);
+            // Another of its disks may have a good copy.
+            if let Some(&since) = machine.known_bad.get(chunk)
+                && !machine.chunks.iter().any(|disk| disk.has_synced(chunk))
+            {
+                let (at_ns, id) = (self.elapsed(), chunk.id.to_string());
+                let known_since_ns = since.0.saturating_sub(self.origin.0);
+                self.history.known_bad.push(KnownBad { at_ns, id, writer, server, known_since_ns });
+            }
+        }
         if !self.hollow && self.now < self.audit_ack_at {
             return;
         }

@@ -2,13 +2,13 @@
 //!
 //! Work takes effect when its time is over. A crash before then runs a random part of it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use chunkcast_server::JobDone;
-use chunkcast_store::{Job, jobs_passed, write_lanes_for};
+use chunkcast_store::{Failure, Job, jobs_passed, write_lanes_for};
 use chunkcast_voter::{VoterInput, WORKERS, Work};
-use chunkcast_wire::{Core, DiskNumber};
+use chunkcast_wire::{Chunk, Core, DiskNumber};
 use chunkcast_workload::{Host, mix};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -46,6 +46,18 @@ pub struct Task {
     pub tag: u64,
     pub disk: DiskNumber,
     pub job: Job,
+}
+
+impl Task {
+    /// The whole copy that the job reads or writes, with the task's tag.
+    fn checked_copy(&self) -> Option<(u64, Chunk)> {
+        match &self.job {
+            Job::Keep { chunk, .. } | Job::Verify(chunk) | Job::Read(chunk) => {
+                Some((self.tag, chunk.clone()))
+            }
+            _ => None,
+        }
+    }
 }
 
 /// A machine's disks share each worker.
@@ -216,7 +228,17 @@ impl World {
         let (now, machine) = (self.now, self.machine(number));
         let tasks = std::mem::take(&mut machine.queues.jobs[worker].under_way);
         tasks.iter().for_each(|task| trace(&task.job));
+        let checked = BTreeMap::from_iter(tasks.iter().filter_map(Task::checked_copy));
         let results = machine.run_tasks(tasks);
+        for JobDone { tag, result } in &results {
+            match (checked.get(tag), result) {
+                (Some(chunk), Ok(_)) => _ = machine.known_bad.remove(chunk),
+                (Some(chunk), Err(Failure::Damaged)) => {
+                    machine.known_bad.entry(chunk.clone()).or_insert(now);
+                }
+                _ => {}
+            }
+        }
         let Some(process) = self.process_mut(pid) else { return };
         let (now, Program::Server(server)) = (process.clock.read(now), &mut process.program) else {
             return;

@@ -114,6 +114,7 @@ pub fn draw_hazards(seed: u64) -> Hazards {
         routine_scrub: dice.0.random_bool(0.3),
         extra_disks: dice.one_of(&[0, 0, 1, 2]),
         followers: dice.0.random_bool(0.5),
+        prompt_scrub: dice.0.random_bool(0.4),
         ..least
     }
 }

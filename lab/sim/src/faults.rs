@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use chunkcast_check::ROLLBACK_NS;
+use chunkcast_client::core::Call;
 use chunkcast_fabric::{Fault, FaultId};
 use chunkcast_voter::VoterCore;
+use chunkcast_wire::{Request, ServerId};
 use chunkcast_workload::{FaultKind, Host, Membership, SECOND, Step, seconds};
 use rand::Rng;
 
+use crate::hazards::ORDER_TIMEOUT;
 use crate::process::{Pid, Program};
 use crate::world::World;
 
@@ -65,6 +68,10 @@ impl World {
                     self.machine(number).chunks.iter_mut().try_for_each(|disk| disk.rot(seed))
                 {
                     tracing::warn!("{host} has no store to rot: {why}");
+                }
+                if self.hazards.prompt_scrub {
+                    let scrub = Call::AskServer(ServerId(number), Request::Scrub);
+                    self.start_inspection(Host::Conductor, scrub, ORDER_TIMEOUT);
                 }
             }
             _ => unreachable!("a valid workload aims no {kind} at {host}"),

@@ -18,7 +18,7 @@ use rand::seq::IndexedRandom;
 use crate::process::Pid;
 use crate::world::World;
 
-const ORDER_TIMEOUT: Duration = Duration::from_millis(450);
+pub const ORDER_TIMEOUT: Duration = Duration::from_millis(450);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Hazards {
@@ -37,6 +37,8 @@ pub struct Hazards {
     pub short_log: bool,
     /// Nobody asks for a scrub after `bit_rot`.
     pub routine_scrub: bool,
+    /// An admin asks for a scrub at the moment of `bit_rot`, so that open writes meet known damage.
+    pub prompt_scrub: bool,
     /// Each server has so many more disks. Errors, wipes and rollbacks then strike only some folders.
     pub extra_disks: u8,
     /// Each reader also follows the log's commits.

@@ -1,6 +1,6 @@
 //! A server's machine: its folders, and the processes on it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use chunkcast_voter::{
     self as voter, Genesis, MemoryNote, VoterConfig, VoterCore, VoterDisk, VoterEffect,
 };
 use chunkcast_wire::{
-    Addr, ClusterId, ClusterMap, Equipment, Location, Role, SeatId, ServerId, SimulatedAdmin,
+    Addr, Chunk, ClusterId, ClusterMap, Equipment, Location, Role, SeatId, ServerId, SimulatedAdmin,
     SimulatedKey, Time, VoterState, seats_for,
 };
 use chunkcast_workload::{Host, Workload};
@@ -50,6 +50,8 @@ pub struct Machine {
     pub disk_speed: f64,
     pub backups: VecDeque<(Time, Vec<ChunkSnapshot>, Snapshot)>,
     pub queues: Queues,
+    /// The copies that the disks have told the running server are damaged, and since when.
+    pub known_bad: BTreeMap<Chunk, Time>,
 }
 
 impl Machine {
@@ -108,6 +110,7 @@ impl World {
             chunks,
             voter_folder,
             note: MemoryNote::default(),
+            known_bad: BTreeMap::new(),
             server: None,
             voter: None,
             known_seat: None,
@@ -246,6 +249,7 @@ impl World {
         let machine = self.machine(number);
         machine.queues = Queues::default();
         machine.known_seat = None;
+        machine.known_bad.clear();
         if let Some(pid) = machine.server.take() {
             self.end_process(pid);
         }

@@ -222,7 +222,7 @@ impl World {
             Purpose::Create(run) => self.on_created(host, run, reply.err()),
             Purpose::Write(run, token, pack) => {
                 if let (Some(pack), Ok(series::Reply::Placed(placement))) = (pack, &reply) {
-                    self.audit_ack(&pack, placement);
+                    self.audit_ack(host, &pack, placement);
                 }
                 self.tell_writer(host, &run, |core, now, out| core.on_reply(now, token, reply, out))
             }

@@ -33,6 +33,7 @@ impl ServerCore {
         for disk in self.disks.dropped.drain(..) {
             self.session_manager.on_disk_dropped(disk);
             self.copies.on_disk_dropped(disk);
+            self.data_path.retract_verdicts(now, |_| true);
             self.custody.log_bindings.on_disk_dropped(disk);
         }
     }
@@ -75,7 +76,7 @@ impl ServerCore {
                 self.answer(to, id, otherwise, net);
             }
             (Purpose::Verify { to, chunk }, result) => {
-                self.on_verified(to, chunk, result.is_ok().then_some(disk), net)
+                self.on_verified(to, chunk, result.map(|_| disk), net)
             }
             (Purpose::VerifyNote { to, chunk }, result) => {
                 self.on_note_found(now, (to, chunk), result, net)

@@ -10,6 +10,7 @@
 //! own mark, is not evidence against a copy that is marked committed: it is the log that has lost
 //! something. So a release first goes through `Releasing`, which reads the mark.
 
+mod damage;
 mod inherited;
 mod table;
 #[cfg(test)]
@@ -23,7 +24,7 @@ use chunkcast_store::{Done, Failure, Job, PartialRecord};
 use chunkcast_transfer::Ticket;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
-    Chunk, ChunkId, ClaimKind, DiskNumber, Outcome, Placement, Receipt, Record, Refusal, Run,
+    Chunk, ChunkId, ClaimKind, Digest, DiskNumber, Outcome, Placement, Receipt, Record, Refusal, Run,
     Stage, Suspects, Time, Verdict,
 };
 use smallvec::SmallVec;
@@ -85,6 +86,8 @@ pub struct Copies {
     pub receipts: HashMap<u64, Receipt>,
     /// What to tell writers.
     pub reports: Vec<(Ticket, Stage)>,
+    /// The copies for which a verdict that has yet to reach its writer no longer holds.
+    pub retractions: Vec<Digest>,
     /// Rises with every damaged copy found.
     pub damage_found: u64,
     /// Committed copies that were kept although the log has no record of them.
@@ -97,7 +100,7 @@ pub struct Copies {
     is_reporting: bool,
     /// Whether some claim, or a refused note or release, is left to a later walk.
     has_forgotten: bool,
-    /// Whether a damaged copy has ever been forgotten for [`MAX_DAMAGED_REMEMBERED`].
+    /// Whether a damaged copy has ever been forgotten for want of room.
     has_forgotten_damage: bool,
     writers_waiting: usize,
 }
@@ -115,6 +118,8 @@ struct Copy {
     /// Whether the last check found no such copy on any disk.
     is_absent: bool,
     inherited: Option<Inherited>,
+    /// Whether a read has found it damaged since its last check began.
+    is_doubted: bool,
     /// Whether the log has settled it, and the disk has refused to record that.
     was_refused: bool,
     /// Whether a report has found its note on the disk.
@@ -167,6 +172,8 @@ enum Check {
     Replace,
     Reclaim,
     Inspect,
+    /// Inspecting a copy that a read has found damaged.
+    Doubt,
 }
 
 impl Copy {
@@ -218,20 +225,6 @@ impl Copies {
     pub fn awaits_verdict(&self, chunk: &Chunk) -> bool {
         let copy = self.table.get(chunk);
         copy.is_some_and(|it| matches!(it.phase, Phase::Checking { .. } | Phase::Claimed { .. }))
-    }
-
-    /// False only if no check has found the copy damaged since it was last written.
-    pub fn may_be_damaged(&self, chunk: &Chunk) -> bool {
-        let is_sound = |copy: &Copy| {
-            matches!(
-                copy.phase,
-                Phase::Checking { job: Check::Keep | Check::Inspect }
-                    | Phase::Claimed { .. }
-                    | Phase::Noting { .. }
-                    | Phase::Unnoted { .. }
-            )
-        };
-        self.has_forgotten_damage || self.table.get(chunk).is_some_and(|copy| !is_sound(copy))
     }
 
     /// The record in which the log has named this server a holder, if the disk may not say so yet.
@@ -392,6 +385,7 @@ impl Copies {
             suspects,
             is_absent: false,
             inherited,
+            is_doubted: false,
             was_refused: false,
             is_noted,
             is_found,
@@ -437,7 +431,10 @@ impl Copies {
                     Some(Phase::Freeing)
                 }
             }
-            (Phase::Checking { job: Check::Inspect }, Ok(_)) => None,
+            (Phase::Checking { .. } | Phase::Noting { .. }, Ok(_)) if copy.is_doubted => {
+                Some(self.check_doubted(&mut copy, jobs))
+            }
+            (Phase::Checking { job: Check::Inspect | Check::Doubt }, Ok(_)) => None,
             (Phase::Checking { .. }, Ok(_)) => {
                 self.reports.extend(copy.tickets.iter().map(|&ticket| (ticket, Stage::Stored)));
                 self.claims.open(chunk.clone(), copy.claim_kind(false), disk);
@@ -455,7 +452,9 @@ impl Copies {
                     tracing::error!(id = %chunk.id, "a copy is damaged and will be rebuilt");
                     self.damage_found += 1;
                 }
-                copy.is_absent = failure == Failure::Missing;
+                self.retractions.push(chunk.digest);
+                self.tell_last(&mut copy.tickets, Stage::Failed(Refusal::Unavailable));
+                (copy.is_absent, copy.is_doubted) = (failure == Failure::Missing, false);
                 self.claims.open(chunk.clone(), copy.claim_kind(true), disk);
                 Some(Phase::Damaged { counted: false })
             }
@@ -476,7 +475,10 @@ impl Copies {
             (Phase::Freeing, Err(Failure::Full)) => self.on_refused(&mut copy, Phase::Unfreed),
             // A failed disk cannot record that its copies were claimed again after an expiry
             // either, so the next start claims them.
-            _ => None,
+            _ => {
+                self.tell_last(&mut copy.tickets, Stage::Failed(Refusal::Unavailable));
+                None
+            }
         };
         if let Some(phase) = next {
             (copy.phase, copy.disk) = (phase, disk);

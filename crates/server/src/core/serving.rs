@@ -11,16 +11,12 @@ use chunkcast_wire::{
 };
 
 use super::ServerCore;
-use super::copies::{MAX_COPIES_IN_PROGRESS, Want};
 use super::jobs::{Purpose, Read};
 use super::lookups::Lookups;
 use super::scrubber::ScrubReason;
 
 /// How many `Ask`s wait for the disks at once. Further clients are told to wait.
 const MAX_OPEN_ANSWERS: usize = 1024;
-/// Beyond this many copies in progress, failed reads add none. A ruined disk fails every read,
-/// and that must not crowd out the writes.
-const MAX_COPIES_TO_INSPECT: usize = MAX_COPIES_IN_PROGRESS / 4;
 /// How many copies are read at once for writers. Further writers are told to wait.
 const MAX_OPEN_VERIFICATIONS: usize = 64;
 const MAX_SCRUB_REQUESTS: usize = 16;
@@ -228,7 +224,7 @@ impl ServerCore {
         let reply = reply.unwrap_or_else(|failure| {
             match failure {
                 Failure::Missing => self.ask_about_missing_copy(now, read.chunk.id, net),
-                _ => self.inspect(read.chunk),
+                _ => self.on_unreadable(read.chunk, &failure),
             }
             Reply::Refused(Refusal::Unavailable)
         });
@@ -253,13 +249,15 @@ impl ServerCore {
         let Some(member) = self.attachment.map().members.get(&me) else { return };
         let is_me = |it: &Holder| it.server == me && member.incarnations.contains(it.incarnation);
         if record.placement.holders.iter().any(is_me) {
-            self.inspect(record.chunk);
+            self.copies.inspect(record.chunk, &mut self.jobs);
         }
     }
 
-    fn inspect(&mut self, chunk: Chunk) {
-        if self.copies.len() < MAX_COPIES_TO_INSPECT {
-            self.copies.want(chunk, Want::Inspect, &mut self.jobs);
+    /// A job for a reader or a writer could not read the copy.
+    fn on_unreadable(&mut self, chunk: Chunk, failure: &Failure) {
+        match failure {
+            Failure::Damaged => self.copies.on_damaged(chunk, &mut self.jobs),
+            _ => self.copies.inspect(chunk, &mut self.jobs),
         }
     }
 
@@ -320,21 +318,25 @@ impl ServerCore {
         }
     }
 
-    /// `good_on` is the disk with the good copy. That must have the note too, or the server could not
-    /// serve the chunk in a minority.
+    /// The disk with the good copy must have the note too, or the server could not serve the chunk in
+    /// a minority.
     pub(super) fn on_verified(
         &mut self,
         to: Source,
         chunk: Chunk,
-        good_on: Option<DiskNumber>,
+        good_on: Result<DiskNumber, Failure>,
         net: &mut NetOut,
     ) {
-        if good_on.is_some() {
-            let lookup = Job::Lookup(chunk.id.clone());
-            return self.jobs.submit_to(good_on, lookup, Purpose::VerifyNote { to, chunk });
+        match good_on {
+            Ok(disk) => {
+                let lookup = Job::Lookup(chunk.id.clone());
+                self.jobs.submit_to(Some(disk), lookup, Purpose::VerifyNote { to, chunk });
+            }
+            Err(failure) => {
+                self.on_unreadable(chunk.clone(), &failure);
+                self.answer_verify(to, chunk, Holding::Nothing, net);
+            }
         }
-        self.inspect(chunk.clone());
-        self.answer_verify(to, chunk, Holding::Nothing, net);
     }
 
     pub(super) fn on_note_found(
@@ -344,8 +346,9 @@ impl ServerCore {
         result: Result<Done, Failure>,
         net: &mut NetOut,
     ) {
-        let holding = match result {
-            Ok(Done::Found(Some(note))) if note.chunk == chunk => Holding::Verified(chunk.digest),
+        let is_noted = matches!(result, Ok(Done::Found(Some(note))) if note.chunk == chunk);
+        let holding = match is_noted {
+            true if !self.copies.is_found_damaged(&chunk) => Holding::Verified(chunk.digest),
             _ if self.copies.in_progress(&chunk) && self.in_touch(now) => Holding::Expecting,
             _ => Holding::Undecided,
         };

@@ -1,6 +1,6 @@
 //! The chunks of a whole transfer, on their way through the disk and the log.
 
-use chunkcast_wire::{ChunkSet, Progress, Refusal, Stage, Verdict};
+use chunkcast_wire::{Chunk, ChunkSet, Digest, Progress, Refusal, Stage, Verdict};
 
 use super::keep::Ticket;
 
@@ -8,6 +8,7 @@ use super::keep::Ticket;
 pub struct KeptChunks {
     /// The chunks' tickets are consecutive, and start with this one.
     pub first_ticket: Ticket,
+    digests: Vec<Digest>,
     /// `None` while the disk has the chunk.
     stages: Vec<Option<Stage>>,
     /// How many chunks have each rank of [`ranked`].
@@ -16,15 +17,16 @@ pub struct KeptChunks {
 }
 
 impl KeptChunks {
-    pub fn new(first_ticket: Ticket, chunks: usize) -> KeptChunks {
-        let (stages, at_rank) = (vec![None; chunks], [0, chunks, 0, 0, 0]);
-        KeptChunks { first_ticket, stages, at_rank, progress: Progress::Writing }
+    pub fn new(first_ticket: Ticket, chunks: &[Chunk]) -> KeptChunks {
+        let digests = chunks.iter().map(|chunk| chunk.digest).collect();
+        let (stages, at_rank) = (vec![None; chunks.len()], [0, chunks.len(), 0, 0, 0]);
+        KeptChunks { first_ticket, digests, stages, at_rank, progress: Progress::Writing }
     }
 
     /// For a transfer whose list of chunks makes no sense. It fails as one with wrong bytes does.
     pub fn unreadable(ticket: Ticket) -> KeptChunks {
         let progress = Progress::Failed(Refusal::Unavailable);
-        KeptChunks { progress, ..KeptChunks::new(ticket, 0) }
+        KeptChunks { progress, ..KeptChunks::new(ticket, &[]) }
     }
 
     /// Returns the transfer's progress if this changed it.
@@ -44,6 +46,12 @@ impl KeptChunks {
 
     pub fn progress(&self) -> Progress {
         self.progress
+    }
+
+    /// The chunks that have verdicts.
+    pub fn decided(&self) -> impl Iterator<Item = (Ticket, &Digest)> {
+        let all = (self.first_ticket.0..).map(Ticket).zip(&self.digests).zip(&self.stages);
+        all.filter(|(_, stage)| matches!(stage, Some(Stage::Decided(_)))).map(|(it, _)| it)
     }
 
     pub fn verdicts(&self) -> Vec<(Verdict, ChunkSet)> {
@@ -78,7 +86,8 @@ mod tests {
 
     #[test]
     fn the_slowest_chunk_speaks_for_the_transfer_unless_one_fails() {
-        let (mut kept, conflict) = (KeptChunks::new(Ticket(1), 3), Verdict::Conflict);
+        let chunks = vec![Chunk::of("run/0".parse().unwrap(), b"").unwrap(); 3];
+        let (mut kept, conflict) = (KeptChunks::new(Ticket(1), &chunks), Verdict::Conflict);
         assert_eq!(kept.on_stage(0, Stage::Decided(conflict)), None);
         assert_eq!(kept.on_stage(2, Stage::Decided(conflict)), None);
         assert_eq!(kept.on_stage(3, Stage::Failed(Refusal::Busy)), None, "not one of its chunks");

@@ -22,7 +22,7 @@ use bytes::Bytes;
 use chunkcast_store::{Done, Failure, Job, PartialRecord};
 use chunkcast_transfer::{ArrivalId, Keep, Receiver, ReceiverConfig, Ticket};
 use chunkcast_wire::{
-    Assembler, BeamlineVitals, Chunk, Coalescing, Control, Destination, Grant, Ingest, KeyId,
+    Assembler, BeamlineVitals, Chunk, Coalescing, Control, Destination, Digest, Grant, Ingest, KeyId,
     NetOut, Offer, Pieces, Refusal, Reply, Source, Stage, StreamId, Suspects, Time, TransferId,
 };
 
@@ -124,6 +124,11 @@ impl DataPath {
     pub fn on_stage(&mut self, now: Time, ticket: Ticket, stage: Stage) {
         self.metrics.on_stage(now, ticket, stage);
         self.receiver.report(now, ticket, stage);
+    }
+
+    /// See [`Receiver::retract_verdicts`].
+    pub fn retract_verdicts(&mut self, now: Time, is_lost: impl Fn(&Digest) -> bool) {
+        self.receiver.retract_verdicts(now, is_lost);
     }
 
     /// A job for [`Purpose::WriteAhead`] has ended, well or not.

@@ -2,9 +2,10 @@
 
 use chunkcast_disk::sim::SimDisk;
 use chunkcast_store::{Store, StoreConfig};
-use chunkcast_wire::ClaimKind;
+use chunkcast_wire::{ClaimKind, Duty, Offer, Poll, Stamp, Transmit};
 
 use super::*;
+use crate::core::copies::MAX_COPIES_IN_PROGRESS;
 
 #[test]
 fn a_holder_does_not_confirm_a_copy_that_it_has_found_damaged_or_whose_disk_has_failed() {
@@ -25,6 +26,105 @@ fn a_holder_does_not_confirm_a_copy_that_it_has_found_damaged_or_whose_disk_has_
             _ => None,
         });
         assert_eq!(Vec::from_iter(said), [Holding::Nothing], "{failure}");
+    }
+}
+
+/// A reader finds the copy damaged, and the disk is slow to read it again.
+#[test]
+fn a_holder_does_not_confirm_a_copy_that_a_reader_has_found_damaged() {
+    for others_in_progress in [0, MAX_COPIES_IN_PROGRESS / 2] {
+        let disk = |job: &Job| match job {
+            Job::Read(_) => Some(Err(Failure::Damaged)),
+            Job::Verify(_) => None,
+            Job::Lookup(_) => Some(Ok(Done::Found(Some(Record::new(chunk(0), placement()))))),
+            job => empty_disk(job),
+        };
+        let mut rig = Rig::registered();
+        for n in 1..=others_in_progress {
+            rig.core.copies.want(chunk(n), Want::Reclaim, &mut rig.core.jobs);
+        }
+        rig.read(0);
+        rig.run(1, disk);
+        rig.core.on_control(rig.now, writer(), Control::Ask(chunk(0).id), &mut rig.out.net);
+        rig.run(1, disk);
+        let confirms = |transmit: &Transmit| {
+            matches!(transmit.body, Body::Control(Control::Answer { holding: Holding::Noted(_), .. }))
+        };
+        assert!(!rig.out.net.transmits.iter().any(confirms), "beside {others_in_progress} others");
+    }
+}
+
+fn writer() -> Source {
+    Source { addr: "10.0.0.2:7000".parse().unwrap(), key: KeyId::new(1, true) }
+}
+
+/// The writer has missed whatever it was told before, and polls.
+#[test]
+fn no_verdict_is_given_or_repeated_once_a_reader_has_found_the_copy_damaged() {
+    #[derive(Clone, Copy, Debug, PartialEq)]
+    enum Found {
+        Never,
+        WhileClaimed,
+        WhileNoting,
+        AfterTheVerdict,
+    }
+    for found in [Found::Never, Found::WhileClaimed, Found::WhileNoting, Found::AfterTheVerdict] {
+        let disk = |notes: bool| {
+            move |job: &Job| match job {
+                Job::Keep { .. } => Some(Ok(Done::Kept { mark: Mark::default() })),
+                Job::Read(_) | Job::Verify(_) => Some(Err(Failure::Damaged)),
+                Job::Note(_) | Job::NoteAt(..) if !notes => None,
+                job => empty_disk(job),
+            }
+        };
+        let (mut rig, transfer) = (Rig::registered(), TransferId(1));
+        let poll = |rig: &mut Rig| {
+            let poll = Poll { stamp: Stamp::of(rig.now), transfers: vec![transfer] };
+            rig.core.on_control(rig.now, writer(), Control::Poll(poll), &mut rig.out.net);
+        };
+        let step = |rig: &mut Rig, step: Found| {
+            if step == found {
+                rig.read(0);
+            }
+            poll(rig);
+            rig.run(1, disk(step == Found::AfterTheVerdict));
+        };
+        let offer = Offer {
+            transfer,
+            serial: 1,
+            chunks: vec![chunk(0)],
+            chunk_list: None,
+            piece_bytes: 1400,
+            duties: vec![Duty { server: ServerId(0), keep: true, answer: true }],
+            sent: 0,
+            repaired: true,
+            stamp: Stamp::of(rig.now),
+            data_stamp: Stamp::of(rig.now),
+            round_trip_us: 100,
+            oldest_open: 0,
+            age_ms: 0,
+            usual_kb_s: 0,
+            suspects: None,
+        };
+        rig.core.on_control(rig.now, writer(), Control::Offer(offer), &mut rig.out.net);
+        rig.run(1, disk(false));
+        let number = rig.claims.last().expect("the empty chunk is whole at once").number;
+        step(&mut rig, Found::WhileClaimed);
+        let holder = Outcome::Holder { placement: placement(), whole: true, existing: false };
+        let outcomes = vec![(number, holder)];
+        rig.core.on_voter(rig.now, Message::Outcomes { session: 1, outcomes });
+        step(&mut rig, Found::WhileNoting);
+        rig.run(1, disk(true));
+        step(&mut rig, Found::AfterTheVerdict);
+
+        rig.out.net.transmits.clear();
+        poll(&mut rig);
+        rig.run(1, disk(true));
+        let has_verdict = rig.out.net.transmits.iter().any(|transmit| match &transmit.body {
+            Body::Control(Control::Status(it)) => it.transfers.iter().any(|it| !it.verdicts.is_empty()),
+            _ => false,
+        });
+        assert_eq!(has_verdict, found == Found::Never, "{found:?}");
     }
 }
 
