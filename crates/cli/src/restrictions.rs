@@ -8,7 +8,7 @@ use chunkcast_client::{Client, ClusterFile, Error, ServerId};
 use chunkcast_console::block_on;
 use chunkcast_net::keys::Authority;
 use chunkcast_wire::{
-    Dismissal, KeyFingerprint, Location, MAX_RESTRICTIONS, REPLICAS, RecoveryReply, Reply,
+    ClusterStatus, Dismissal, KeyFingerprint, Location, MAX_QUOTAS, REPLICAS, RecoveryReply, Reply,
     Restriction,
 };
 use futures_util::future::join_all;
@@ -36,24 +36,43 @@ fn ask_all<T, F: Future<Output = Result<T, Error>>>(
     let members = block_on(hasty.status()).unwrap_or_default().servers;
     let members = members.iter().map(|it| it.member.location.server);
     answers.extend(ask_each(&hasty, members.filter(|it| !listed.contains(it)).collect()));
-    if answers.iter().filter(|(_, answer)| answer.is_ok()).count() < REPLICAS {
+    let enough = REPLICAS.max(answers.len() / 2 + 1);
+    if answers.iter().filter(|(_, answer)| answer.is_ok()).count() < enough {
         let silent = answers.extract_if(.., |(_, answer)| answer.is_err()).map(|it| it.0).collect();
         answers.extend(ask_each(client, silent));
     }
     answers
 }
 
-/// Fails unless these are the servers of most voters. Otherwise the others could go on without them.
+/// Fails unless these are most of the servers, and those of most voters. Otherwise the other voters could
+/// go on without them, or the other servers could recover the log without them.
 ///
-/// Seats move, so neither the cluster file nor a lone voter knows who has them. Without a majority's
-/// word, any server may have one.
-fn check_majority(client: &Client, file: &ClusterFile, servers: &[ServerId]) -> Result<(), Error> {
-    let voters = match present_voters(client) {
+/// Seats move and servers join, so neither the cluster file nor a lone voter knows who counts. Without a
+/// majority's word, any server may.
+fn check_majority(client: &Client, file: &ClusterFile, servers: &[ServerId]) -> Result<()> {
+    let status = match confirmed_status(client) {
         Err(Error::NoMajority) if are_all(client, file, servers) => return Ok(()),
-        voters => voters?,
+        status => status?,
     };
-    let among = voters.iter().filter(|it| servers.contains(it)).count();
-    if 2 * among > voters.len() { Ok(()) } else { Err(Error::NoMajority) }
+    let voters = status.seats.iter().filter(|it| it.joining.is_none()).map(|it| it.server);
+    for (all, what, error) in [
+        (voters.collect(), "voters", Error::NoMajority),
+        (counted_servers(&status), "servers", Error::Unavailable),
+    ] {
+        let missing = Vec::from_iter(all.iter().filter(|it| !servers.contains(it)));
+        if 2 * missing.len() >= all.len() {
+            let (count, missing) = (all.len(), output::list(missing));
+            return Err(error)
+                .context(format!("it takes most of the {count} {what}; start or reach {missing}"));
+        }
+    }
+    Ok(())
+}
+
+/// All but those that were drained and have left.
+fn counted_servers(status: &ClusterStatus) -> Vec<ServerId> {
+    let members = status.servers.iter().map(|it| it.member);
+    members.filter(|it| !(it.draining && it.fenced)).map(|it| it.location.server).collect()
 }
 
 /// Whether neither the cluster file nor the map of any server in it names a further server.
@@ -69,7 +88,7 @@ fn are_all(client: &Client, file: &ClusterFile, servers: &[ServerId]) -> bool {
 }
 
 /// By the word of a leader that a majority has just confirmed.
-fn present_voters(client: &Client) -> Result<Vec<ServerId>, Error> {
+fn confirmed_status(client: &Client) -> Result<ClusterStatus, Error> {
     let deadline = Instant::now() + client.timeout();
     loop {
         // Unlike `status`, this is answered only with a majority's word. No ID has a zero byte.
@@ -78,16 +97,15 @@ fn present_voters(client: &Client) -> Result<Vec<ServerId>, Error> {
             _ => Error::NoMajority,
         })?;
         let status = block_on(client.status())?;
-        let seats = status.seats.iter().filter(|it| it.joining.is_none());
         match status.leader {
-            Some(_) => return Ok(seats.map(|it| it.server).collect()),
+            Some(_) => return Ok(status),
             None if Instant::now() >= deadline => return Err(Error::NoMajority),
             None => std::thread::sleep(ASK_FOR_A_LEADER_EVERY),
         }
     }
 }
 
-/// Succeeds if the order is on so many disks that any two may be lost, and most voters have it.
+/// Succeeds once three servers, most servers and most voters have the order on all their working disks.
 pub fn impose(client: &Client, file: &ClusterFile, restriction: &Restriction) -> Result<()> {
     let order = async |client: Client, server| client.restrict(server, restriction.clone()).await;
     tell_all(client, file, order)
@@ -130,7 +148,9 @@ fn tell_all<F: Future<Output = Result<(), Error>>>(
         let told = Vec::from_iter(told.iter().map(|(server, _)| *server));
         check_majority(client, file, &told).with_context(|| {
             let silent = if failed.is_empty() { "some server" } else { &silent };
-            format!("{count} servers have saved this, but most voters may lack it: no answer from {silent}")
+            format!(
+                "{count} servers have saved this, which may be too few: no answer from {silent}"
+            )
         })?;
         if !failed.is_empty() {
             output::note(format_args!(
@@ -141,7 +161,9 @@ fn tell_all<F: Future<Output = Result<(), Error>>>(
     } else if any_said(Error::Denied) {
         Err(Error::Denied.into())
     } else if any_said(Error::NoSpace) {
-        anyhow::bail!("the cluster keeps {MAX_RESTRICTIONS} revocations and quotas; make new keys")
+        anyhow::bail!(
+            "the cluster has {MAX_QUOTAS} quotas in force, and takes no more; remove some"
+        )
     } else {
         Err(Error::Unavailable)
             .context(format!("only {count} servers have saved this, not {silent}"))

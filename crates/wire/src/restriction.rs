@@ -4,6 +4,7 @@
 //! so they spread from server to server with no log, and outlive any log.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -13,10 +14,13 @@ use crate::{
     VoterCertificateSigner, codec,
 };
 
-/// The most that a server keeps. They take about 600 bytes each.
-pub const MAX_RESTRICTIONS: usize = 16_384;
+/// A server with this many quotas in force takes no order for a further one. Revocations and removed
+/// quotas do not count. Like retirements, they are kept for ever, and take about 100 bytes each on disk.
+pub const MAX_QUOTAS: usize = 16_384;
 /// The most in one message. Their signatures take about 5 ms to check.
 pub const MAX_PAGE_RESTRICTIONS: usize = 32;
+/// The most that one [`RestrictionGossip::Has`] names.
+const MAX_PAGE_PLACES: usize = 1024;
 
 /// It is stored and signed, so its encoding must not change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +95,17 @@ impl Restriction {
         let digest = Digest::of(&codec::encode(self));
         u64::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"))
     }
+
+    /// Its place in the order in which servers exchange them. Dismissals come first, since a void quota
+    /// keeps out a good one, and no revocation waits behind quotas.
+    fn place(&self) -> u64 {
+        let rank = match self {
+            Restriction::Dismissal(_) => 0,
+            Restriction::Revocation(..) => 1,
+            Restriction::Quota(..) => 2,
+        };
+        rank << 62 | self.hash() >> 2
+    }
 }
 
 impl SignedRestriction {
@@ -111,23 +126,22 @@ impl SignedRestriction {
 pub enum RestrictionGossip {
     /// Sent on a new stream and after each change, unless the sender has none.
     Summary(u64),
-    Has(BTreeSet<u64>),
-    Missing(Vec<SignedRestriction>),
+    /// The sender has these, and no others, in this range of places.
+    Has(RangeInclusive<u64>, BTreeSet<u64>),
+    /// Some of those that it lacks there, and the place from which it should go on, if any.
+    Missing(Vec<SignedRestriction>, Option<u64>),
 }
 
 /// Restrictions whose signatures have been checked.
 #[derive(Clone, Debug, Default)]
 pub struct Restrictions {
-    by_hash: BTreeMap<u64, SignedRestriction>,
+    by_place: BTreeMap<u64, SignedRestriction>,
     summary: u64,
     revoked_keys: BTreeSet<KeyId>,
     revoked_fingerprints: BTreeSet<KeyFingerprint>,
     quotas: BTreeMap<Run, Quota>,
     dismissals: BTreeMap<u64, Dismissal>,
 }
-
-#[derive(Debug, PartialEq, Eq)]
-pub struct TooManyRestrictions;
 
 impl Restrictions {
     /// Whether a dismissal has voided it.
@@ -148,13 +162,13 @@ impl Restrictions {
     }
 
     pub fn dismissals(&self) -> impl Iterator<Item = &SignedRestriction> {
-        self.dismissals.keys().map(|hash| &self.by_hash[hash])
+        self.dismissals.keys().map(|place| &self.by_place[place])
     }
 
     /// Call after adding a dismissal.
     pub fn drop_void(&mut self, verifier: &RetirementVerifier) {
         let all = std::mem::take(self);
-        all.iter().filter(|it| !all.voids(it, verifier)).for_each(|it| _ = self.add(it.clone()));
+        all.iter().filter(|it| !all.voids(it, verifier)).for_each(|it| self.add(it.clone()));
     }
 
     pub(crate) fn dismissals_of(
@@ -164,35 +178,44 @@ impl Restrictions {
         self.dismissals.values().filter(move |it| Some(it.key) == key)
     }
 
-    /// Returns whether it changed anything.
-    pub fn add(&mut self, signed: SignedRestriction) -> Result<bool, TooManyRestrictions> {
-        let hash = signed.restriction.hash();
-        if let Restriction::Quota(run, new) = &signed.restriction
-            && let Some(&old) = self.quotas.get(run)
-        {
-            if old >= *new {
-                return Ok(false);
-            }
-            let replaced = Restriction::Quota(run.clone(), old).hash();
-            self.by_hash.remove(&replaced);
-            self.summary ^= replaced;
+    /// Whether an admin's new order may be added. What a peer has is always added, so that sets merge.
+    pub fn has_room_for(&self, restriction: &Restriction) -> bool {
+        let Restriction::Quota(run, Quota { bytes: Some(_), .. }) = restriction else {
+            return true;
+        };
+        let others = self.quotas.iter().filter(|(it, quota)| quota.bytes.is_some() && *it != run);
+        others.count() < MAX_QUOTAS || self.quotas.get(run).is_some_and(|it| it.bytes.is_some())
+    }
+
+    /// Whether adding it would change anything.
+    pub fn lacks(&self, restriction: &Restriction) -> bool {
+        match restriction {
+            Restriction::Quota(run, new) => self.quotas.get(run) < Some(new),
+            _ => !self.by_place.contains_key(&restriction.place()),
         }
-        if self.by_hash.contains_key(&hash) {
-            return Ok(false);
+    }
+
+    pub fn add(&mut self, signed: SignedRestriction) {
+        if !self.lacks(&signed.restriction) {
+            return;
         }
+        let place = signed.restriction.place();
         match &signed.restriction {
-            // The dismissed key may have filled the set.
-            Restriction::Dismissal(it) => _ = self.dismissals.insert(hash, it.clone()),
-            _ if self.by_hash.len() >= MAX_RESTRICTIONS => return Err(TooManyRestrictions),
+            Restriction::Dismissal(it) => _ = self.dismissals.insert(place, it.clone()),
             &Restriction::Revocation(key, fingerprint) => {
                 self.revoked_keys.insert(key);
                 self.revoked_fingerprints.insert(fingerprint);
             }
-            Restriction::Quota(run, quota) => _ = self.quotas.insert(run.clone(), *quota),
+            Restriction::Quota(run, quota) => {
+                if let Some(old) = self.quotas.insert(run.clone(), *quota) {
+                    let replaced = Restriction::Quota(run.clone(), old).place();
+                    self.by_place.remove(&replaced);
+                    self.summary ^= replaced;
+                }
+            }
         }
-        self.by_hash.insert(hash, signed);
-        self.summary ^= hash;
-        Ok(true)
+        self.by_place.insert(place, signed);
+        self.summary ^= place;
     }
 
     pub fn revokes_key(&self, key: KeyId) -> bool {
@@ -208,7 +231,7 @@ impl Restrictions {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &SignedRestriction> {
-        self.by_hash.values()
+        self.by_place.values()
     }
 
     /// The same for equal sets, and zero for an empty one.
@@ -216,21 +239,26 @@ impl Restrictions {
         self.summary
     }
 
-    pub fn hashes(&self) -> BTreeSet<u64> {
-        self.by_hash.keys().copied().collect()
+    /// Asks a peer for what this set lacks, from a place on.
+    pub fn ask_from(&self, from: u64) -> RestrictionGossip {
+        let mut places = self.by_place.range(from..).map(|(&place, _)| place);
+        let has = BTreeSet::from_iter(places.by_ref().take(MAX_PAGE_PLACES));
+        let through = places.next().map_or(u64::MAX, |next| next - 1);
+        RestrictionGossip::Has(from..=through, has)
     }
 
-    /// A page of those that a peer lacks. Dismissals come first, since a void quota keeps out a good one.
-    pub fn missing_from(&self, has: &BTreeSet<u64>) -> Vec<SignedRestriction> {
-        let others = self.by_hash.keys().filter(|hash| !self.dismissals.contains_key(hash));
-        let missing = self.dismissals.keys().chain(others).filter(|hash| !has.contains(hash));
-        missing.map(|hash| self.by_hash[hash].clone()).take(MAX_PAGE_RESTRICTIONS).collect()
+    /// Answers that.
+    pub fn missing_from(
+        &self,
+        range: &RangeInclusive<u64>,
+        has: &BTreeSet<u64>,
+    ) -> RestrictionGossip {
+        let within = self.by_place.range(range.start()..).take_while(|(it, _)| range.contains(it));
+        let mut missing = within.filter(|(place, _)| !has.contains(place));
+        let page = missing.by_ref().take(MAX_PAGE_RESTRICTIONS).map(|(_, it)| it.clone()).collect();
+        let next = missing.next().map(|(&place, _)| place).or(range.end().checked_add(1));
+        RestrictionGossip::Missing(page, next)
     }
-}
-
-/// What a peer has sent and the set has not taken, so that it is not asked for again.
-pub fn hashes_of(page: &[SignedRestriction]) -> impl Iterator<Item = u64> {
-    page.iter().map(|signed| signed.restriction.hash())
 }
 
 #[cfg(test)]
@@ -252,11 +280,55 @@ mod tests {
         for _ in 0..all.len() {
             all.rotate_left(1);
             let mut set = Restrictions::default();
-            all.iter().chain(&all).for_each(|it| _ = set.add(it.clone().signed_by(&ADMIN)));
+            all.iter().chain(&all).for_each(|it| set.add(it.clone().signed_by(&ADMIN)));
             assert!(set.quotas().values().eq(&[Quota { serial: 2, bytes: Some(5) }]));
-            outcomes.insert((set.summary(), set.hashes()));
+            outcomes.insert((set.summary(), set.iter().count()));
         }
-        assert_eq!(Vec::from_iter(outcomes.iter().map(|(_, hashes)| hashes.len())), [2]);
+        assert_eq!(Vec::from_iter(outcomes.iter().map(|&(_, count)| count)), [2]);
+    }
+
+    fn quota_of(run: usize, serial: u64, bytes: Option<u64>) -> Restriction {
+        Restriction::Quota(format!("run{run}").parse().unwrap(), Quota { serial, bytes })
+    }
+
+    fn with_quotas(runs: std::ops::Range<usize>, serial: u64) -> Restrictions {
+        let mut set = Restrictions::default();
+        runs.for_each(|run| set.add(quota_of(run, serial, Some(1)).signed_by(&ADMIN)));
+        set
+    }
+
+    #[test]
+    fn only_a_further_quota_in_force_can_find_no_room() {
+        let (mut set, further) = (with_quotas(0..MAX_QUOTAS, 1), quota_of(MAX_QUOTAS, 1, Some(1)));
+        assert!(!set.has_room_for(&further));
+        let revocation = Restriction::Revocation(KeyId(1), KeyFingerprint(2));
+        for order in [revocation, quota_of(0, 2, Some(2)), quota_of(0, 3, None)] {
+            assert!(set.has_room_for(&order), "{order:?}");
+            set.add(order.signed_by(&ADMIN));
+        }
+        assert!(set.has_room_for(&further) && set.revokes_key(KeyId(1)));
+        assert!(!set.lacks(&quota_of(0, 2, Some(2))), "a late order brings no removed quota back");
+    }
+
+    #[test]
+    fn one_pass_brings_all_that_a_peer_has_and_its_revocations_first() {
+        let (mut ours, mut theirs) = (with_quotas(0..3000, 2), with_quotas(2900..3100, 1));
+        theirs.add(Restriction::Revocation(KeyId(1), KeyFingerprint(2)).signed_by(&ADMIN));
+        let pull = |into: &mut Restrictions, from: &Restrictions| {
+            let mut next = Some(0);
+            while let Some(place) = next {
+                let RestrictionGossip::Has(range, has) = into.ask_from(place) else { panic!() };
+                let RestrictionGossip::Missing(page, then) = from.missing_from(&range, &has) else {
+                    panic!()
+                };
+                page.into_iter().for_each(|it| into.add(it));
+                assert!(into.revokes_key(KeyId(1)));
+                next = then;
+            }
+        };
+        pull(&mut ours, &theirs);
+        pull(&mut theirs, &ours);
+        assert_eq!((ours.summary(), ours.iter().count()), (theirs.summary(), 3101));
     }
 
     #[test]

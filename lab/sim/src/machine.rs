@@ -12,8 +12,8 @@ use chunkcast_voter::{
     self as voter, Genesis, MemoryNote, VoterConfig, VoterCore, VoterDisk, VoterEffect,
 };
 use chunkcast_wire::{
-    Addr, Chunk, ClusterId, ClusterMap, Equipment, Location, Role, SeatId, ServerId, SimulatedAdmin,
-    SimulatedKey, Time, VoterState, seats_for,
+    Addr, Chunk, ClusterId, ClusterMap, Equipment, Location, Role, SeatId, ServerId,
+    SimulatedAdmin, SimulatedKey, Time, VoterState, seats_for,
 };
 use chunkcast_workload::{Host, Workload};
 use rand::Rng;

@@ -415,7 +415,10 @@ fn only_an_admins_key_can_revoke_or_set_a_quota() {
         if let Role::Server(_) = role {
             peer.order(move |net| {
                 let stream = net.open(at.voter_addr());
-                net.send(stream, Message::Restrictions(RestrictionGossip::Missing(signed.into())));
+                net.send(
+                    stream,
+                    Message::Restrictions(RestrictionGossip::Missing(signed.into(), None)),
+                );
                 net.send(stream, Message::Request { number: 0, request: Request::Status });
             });
             peer.heard.recv_timeout(PATIENCE).unwrap();

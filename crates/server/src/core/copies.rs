@@ -24,8 +24,8 @@ use chunkcast_store::{Done, Failure, Job, PartialRecord};
 use chunkcast_transfer::Ticket;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
-    Chunk, ChunkId, ClaimKind, Digest, DiskNumber, Outcome, Placement, Receipt, Record, Refusal, Run,
-    Stage, Suspects, Time, Verdict,
+    Chunk, ChunkId, ClaimKind, Digest, DiskNumber, Outcome, Placement, Receipt, Record, Refusal,
+    Run, Stage, Suspects, Time, Verdict,
 };
 use smallvec::SmallVec;
 

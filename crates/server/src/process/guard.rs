@@ -4,15 +4,14 @@
 //! takes [restrictions](Restrictions) from admins, and spreads them over the streams between servers
 //! and voters. On streams, the core behind it checks only roles.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use chunkcast_wire::{
-    Control, Core, Destination, Grant, KeyFingerprint, Lapse, MAX_PAGE_RESTRICTIONS,
-    MAX_RESTRICTIONS, Message, NetOut, Outbox, Pieces, Refusal, Reply, Request, RestrictionGossip,
-    Restrictions, Role, ServerId, SignedRestriction, Source, StreamEvent, StreamId, StreamOp, Time,
-    TransferId, hashes_of,
+    Control, Core, Destination, DiskNumber, Grant, KeyFingerprint, Lapse, MAX_PAGE_RESTRICTIONS,
+    Message, NetOut, Outbox, Pieces, Refusal, Reply, Request, RestrictionGossip, Restrictions,
+    Role, ServerId, SignedRestriction, Source, StreamEvent, StreamId, StreamOp, Time, TransferId,
 };
 
 use super::restrictions::SharedRestrictions;
@@ -33,6 +32,11 @@ fn calendar() -> Duration {
 pub trait Guarded: Core {
     /// Called before any event, after each change, and a few times a second.
     fn on_restrictions(&mut self, calendar: Duration, restrictions: Arc<Restrictions>);
+
+    /// An admin's order is not confirmed until each disk that works has it.
+    fn is_disk_working(&self, _disk: DiskNumber) -> bool {
+        true
+    }
 
     /// Whether it is a voter of a log that a dismissed admin has founded. Clients know of no
     /// dismissals and would believe it, so it is left with no stream.
@@ -67,8 +71,28 @@ struct Peer {
     role: Role,
     key: KeyFingerprint,
     grant: Option<Box<Grant>>,
-    /// Between a voter and any server: the restrictions that have come since the peer's last summary.
-    gossiped: Option<BTreeSet<u64>>,
+    /// Only between a voter and any server.
+    pass: Option<Pass>,
+}
+
+/// Fetching the restrictions that a peer has and this process lacks, from the first place to the last.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pass {
+    Idle,
+    UnderWay,
+    /// The sets have changed since it began, so another follows.
+    Outdated,
+}
+
+impl Pass {
+    fn begin(&mut self, stream: StreamId, own: &Restrictions, net: &mut NetOut) {
+        if *self == Pass::Idle {
+            net.send(stream, Message::Restrictions(own.ask_from(0)));
+            *self = Pass::UnderWay;
+        } else {
+            *self = Pass::Outdated;
+        }
+    }
 }
 
 impl Peer {
@@ -79,6 +103,12 @@ impl Peer {
             Some(grant) if grant.has_expired(calendar) => Some(Lapse::Expired),
             _ => None,
         }
+    }
+}
+
+fn send_summary(stream: StreamId, own: &Restrictions, net: &mut NetOut) {
+    if let summary @ 1.. = own.summary() {
+        net.send(stream, Message::Restrictions(RestrictionGossip::Summary(summary)));
     }
 }
 
@@ -131,8 +161,8 @@ impl<C: Guarded> Guard<C> {
         // Tools that have a server's key call at a server's port too, and expect only their replies.
         let may_reach_a_voter = self.me.1 == Port::Voter || matches!(stream, StreamId::Opened(_));
         if matches!(peer.role, Role::Server(_)) && may_reach_a_voter {
-            peer.gossiped = Some(BTreeSet::new());
-            self.send_summary(stream, net);
+            peer.pass = Some(Pass::Idle);
+            send_summary(stream, &self.restrictions, net);
         }
         self.peers.insert(stream, peer);
         true
@@ -160,9 +190,9 @@ impl<C: Guarded> Guard<C> {
                 return true;
             }
             // A successor announces itself, and may not know that its admin is dismissed.
-            Message::Map(_) if matches!(peer.role, Role::Server(_)) && peer.gossiped.is_none() => {
-                self.peers.entry(stream).and_modify(|it| it.gossiped = Some(BTreeSet::new()));
-                self.send_summary(stream, net);
+            Message::Map(_) if matches!(peer.role, Role::Server(_)) && peer.pass.is_none() => {
+                self.peers.entry(stream).and_modify(|it| it.pass = Some(Pass::Idle));
+                send_summary(stream, &self.restrictions, net);
                 return true;
             }
             _ => return true,
@@ -192,48 +222,43 @@ impl<C: Guarded> Guard<C> {
 
     /// The reply, unless it must wait for the disk.
     fn restrict(&mut self, stream: StreamId, number: u64, it: &SignedRestriction) -> Option<Reply> {
-        let refusal = match self.shared.add(vec![it.clone()]) {
-            Ok(true) if self.unsaved.len() < MAX_UNSAVED => {
-                tracing::info!(restriction = ?it.restriction, "an admin's order");
-                self.unsaved.push((stream, number, self.shared.version()));
-                return None;
-            }
-            Ok(true) => Refusal::Busy,
-            Ok(false) => Refusal::Denied,
-            Err(_) => Refusal::NoSpace,
+        let refusal = if !self.shared.current().has_room_for(&it.restriction) {
+            Refusal::NoSpace
+        } else if !self.shared.add(vec![it.clone()]) {
+            Refusal::Denied
+        } else if self.unsaved.len() >= MAX_UNSAVED {
+            Refusal::Busy
+        } else {
+            tracing::info!(restriction = ?it.restriction, "an admin's order");
+            self.unsaved.push((stream, number, self.shared.version()));
+            return None;
         };
         Some(Reply::Refused(refusal))
     }
 
-    fn send_summary(&self, stream: StreamId, net: &mut NetOut) {
-        if let summary @ 1.. = self.restrictions.summary() {
-            net.send(stream, Message::Restrictions(RestrictionGossip::Summary(summary)));
-        }
-    }
-
     fn on_gossip(&mut self, stream: StreamId, gossip: &mut RestrictionGossip, net: &mut NetOut) {
-        let Some(Peer { gossiped: Some(heard), .. }) = self.peers.get_mut(&stream) else { return };
+        let Some(Peer { pass: Some(pass), .. }) = self.peers.get_mut(&stream) else { return };
+        let mut send = |gossip| net.send(stream, Message::Restrictions(gossip));
         match gossip {
             RestrictionGossip::Summary(theirs) if *theirs != self.shared.current().summary() => {
-                heard.clear()
+                pass.begin(stream, &self.shared.current(), net)
             }
-            RestrictionGossip::Has(has) => {
-                let missing = self.shared.current().missing_from(has);
-                return net
-                    .send(stream, Message::Restrictions(RestrictionGossip::Missing(missing)));
+            RestrictionGossip::Has(range, has) => {
+                send(self.shared.current().missing_from(range, has))
             }
-            RestrictionGossip::Missing(page) if page.len() <= MAX_PAGE_RESTRICTIONS => {
-                let is_last = page.len() < MAX_PAGE_RESTRICTIONS || heard.len() >= MAX_RESTRICTIONS;
-                heard.extend(hashes_of(page));
-                if self.shared.add(std::mem::take(page)) != Ok(true) || is_last {
-                    return heard.clear();
+            RestrictionGossip::Missing(page, next) if page.len() <= MAX_PAGE_RESTRICTIONS => {
+                // A peer with a forged restriction gets no further page checked.
+                let are_genuine = self.shared.add(std::mem::take(page));
+                match next.filter(|_| are_genuine) {
+                    Some(next) => send(self.shared.current().ask_from(next)),
+                    None if std::mem::replace(pass, Pass::Idle) == Pass::Outdated => {
+                        pass.begin(stream, &self.shared.current(), net)
+                    }
+                    None => {}
                 }
             }
-            _ => return,
+            _ => {}
         }
-        // Quotas that ours have replaced would otherwise come again and again.
-        let has = &self.shared.current().hashes() | heard;
-        net.send(stream, Message::Restrictions(RestrictionGossip::Has(has)));
     }
 
     fn review(&mut self, now: Time, out: &mut Outbox<C::Effect>) {
@@ -281,7 +306,7 @@ impl<C: Guarded> Core for Guard<C> {
     ) {
         let is_for_core = match &mut event {
             StreamEvent::Up { peer, key, grant } => {
-                let peer = Peer { role: *peer, key: *key, grant: grant.clone(), gossiped: None };
+                let peer = Peer { role: *peer, key: *key, grant: grant.clone(), pass: None };
                 self.on_up(now, stream, peer, &mut out.net)
             }
             StreamEvent::Message(message) => self.on_message(stream, message, &mut out.net),
@@ -327,18 +352,19 @@ impl<C: Guarded> Core for Guard<C> {
             (self.restrictions, self.review_at) = (self.shared.current(), now);
             // An order that is void now may have kept out a good one, which no peer offers again.
             let may_lack_some = self.restrictions.dismissals().count() > dismissed;
-            for (&stream, _) in self.peers.iter().filter(|(_, peer)| peer.gossiped.is_some()) {
-                self.send_summary(stream, &mut out.net);
+            for (&stream, peer) in &mut self.peers {
+                let Some(pass) = &mut peer.pass else { continue };
+                send_summary(stream, &self.restrictions, &mut out.net);
                 if may_lack_some {
-                    let has = RestrictionGossip::Has(self.restrictions.hashes());
-                    out.net.send(stream, Message::Restrictions(has));
+                    pass.begin(stream, &self.restrictions, &mut out.net);
                 }
             }
         }
         if now >= self.review_at {
             self.review(now, out);
         }
-        for (stream, number, _) in self.unsaved.extract_if(.., |it| self.shared.is_saved(it.2)) {
+        let is_saved = |version| self.shared.is_saved(version, |it| self.core.is_disk_working(it));
+        for (stream, number, _) in self.unsaved.extract_if(.., |it| is_saved(it.2)) {
             out.net.send(stream, Message::Reply { number, reply: Reply::Done });
         }
         let wake = self.with_core(out, |core, out| core.poll(now, out)).min(self.review_at);

@@ -249,8 +249,8 @@ fn start(
     let (open_files, streams_max) = share_descriptors(file);
     let voter_space = VoterSpace::default();
     let stores = open_stores(file, &cluster, &voter_space, open_files, &open_disk)?;
-    let opened = file.data_folders().zip(&stores).filter(|(_, store)| store.is_some());
-    let opened = opened.map(|(folder, _)| folder.clone()).collect();
+    let opened = (0..).zip(file.data_folders()).zip(&stores).filter(|(_, store)| store.is_some());
+    let opened = opened.map(|((disk, folder), _)| (disk, folder.clone())).collect();
     let restrictions = SharedRestrictions::open(opened, credential.verifier())?;
     let sites = stores.iter().map(|it| it.as_ref()?.1).collect();
     let stores = Vec::from_iter(stores.into_iter().map(|it| Some(it?.0)));

@@ -11,8 +11,8 @@ use std::time::Duration;
 use chunkcast_net::{Handle, NetCounters};
 use chunkcast_watch::{Response, Sheet};
 use chunkcast_wire::{
-    BeamlineVitals, Control, Core, Destination, NetOut, Outbox, Pieces, Refusal, Restrictions,
-    Source, StreamEvent, StreamId, Time, TransferId, Vitals,
+    BeamlineVitals, Control, Core, Destination, DiskNumber, NetOut, Outbox, Pieces, Refusal,
+    Restrictions, Source, StreamEvent, StreamId, Time, TransferId, Vitals,
 };
 
 use super::generation::{Generation, USUAL_DEVICE};
@@ -71,6 +71,10 @@ impl Monitored {
 impl Guarded for Monitored {
     fn on_restrictions(&mut self, calendar: Duration, restrictions: Arc<Restrictions>) {
         self.core.set_restrictions(calendar, restrictions);
+    }
+
+    fn is_disk_working(&self, disk: DiskNumber) -> bool {
+        self.core.is_disk_working(disk)
     }
 }
 

@@ -2,25 +2,21 @@
 //!
 //! Each data folder has a copy in a file of its own. That belongs to no log, so `recover` leaves it be.
 
+mod file;
+
 use std::collections::BTreeMap;
-use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::thread;
 use std::time::Duration;
-use std::{fs, thread};
 
 use chunkcast_wire::{
-    Quota, Restriction, Restrictions, RetirementVerifier, Run, SignedRestriction,
-    TooManyRestrictions, codec,
+    DiskNumber, Quota, Restriction, Restrictions, RetirementVerifier, Run, SignedRestriction,
 };
 
 use super::{ServerError, spawn};
 
-const FILE: &str = "restrictions";
-const DRAFT: &str = "restrictions.new";
-const VERSION: u8 = 1;
 const RETRY_SAVING_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
@@ -34,48 +30,45 @@ struct Shared {
     changed: Condvar,
     /// Counts the changes since the start. It rises only under the lock.
     version: AtomicU64,
-    /// The newest version that some disk has.
-    saved: AtomicU64,
+    /// The newest version that each disk has.
+    saved: BTreeMap<DiskNumber, AtomicU64>,
 }
 
 impl SharedRestrictions {
     /// Reads the folders' copies, and keeps them up to date. Each has a thread for that, so that one
     /// disk that hangs holds up no other.
     pub fn open(
-        folders: Vec<PathBuf>,
+        folders: Vec<(DiskNumber, PathBuf)>,
         verifier: RetirementVerifier,
     ) -> Result<SharedRestrictions, ServerError> {
         let mut copies = Vec::new();
-        for folder in &folders {
-            match read(folder) {
+        for (_, folder) in &folders {
+            match file::read(folder) {
                 Ok(copy) => copies.push(copy),
                 Err(error) if chunkcast_disk::is_shortage(&error) => {
                     return Err(ServerError::Folder { path: folder.clone(), error });
                 }
                 Err(error) => tracing::error!(
                     "cannot read {}: {error}; other disks and servers will make up for it",
-                    folder.join(FILE).display()
+                    file::path(folder).display()
                 ),
             }
         }
         copies.dedup();
+        // Those of an earlier authority drop out here, as its keys have.
+        let (genuine, others): (Vec<_>, Vec<_>) =
+            copies.into_iter().map(|copy| copy.sort_out(&verifier)).unzip();
         let mut former = Restrictions::default();
-        for signed in copies.iter().flatten() {
-            if matches!(signed.restriction, Restriction::Quota(..))
-                && !signed.is_by_an_admin(&verifier)
-            {
-                _ = former.add(signed.clone());
-            }
-        }
-        let (current, changed, version, saved) = Default::default();
+        others.into_iter().flatten().for_each(|signed| former.add(signed));
+        let (current, changed, version) = Default::default();
+        let saved = folders.iter().map(|&(disk, _)| (disk, AtomicU64::new(0))).collect();
         let former_quotas = former.quotas().clone();
         let shared = Shared { verifier, current, former_quotas, changed, version, saved };
         let shared = SharedRestrictions(Arc::new(shared));
-        // Those of an earlier authority drop out here, as its keys have.
-        copies.into_iter().for_each(|copy| _ = shared.add(copy));
-        for folder in folders {
+        genuine.into_iter().for_each(|copy| shared.add_genuine(copy));
+        for (disk, folder) in folders {
             let shared = shared.clone();
-            spawn("restrictions", move || shared.keep_saving(&folder))?;
+            spawn("restrictions", move || shared.keep_saving(disk, &folder))?;
         }
         Ok(shared)
     }
@@ -94,20 +87,28 @@ impl SharedRestrictions {
         self.0.version.load(SeqCst)
     }
 
-    pub fn is_saved(&self, version: u64) -> bool {
-        self.0.saved.load(SeqCst) >= version
+    /// Whether some disk works, and each that does has synced this version. So the server still has it
+    /// when any of them is all that is left.
+    pub fn is_saved(&self, version: u64, is_working: impl Fn(DiskNumber) -> bool) -> bool {
+        let working = self.0.saved.iter().filter(|&(&disk, _)| is_working(disk));
+        working.map(|(_, saved)| saved.load(SeqCst)).min().is_some_and(|oldest| oldest >= version)
     }
 
     /// Adds those that an admin has signed, and returns whether that is all of them.
-    pub fn add(&self, mut page: Vec<SignedRestriction>) -> Result<bool, TooManyRestrictions> {
+    pub fn add(&self, mut page: Vec<SignedRestriction>) -> bool {
         let offered = page.len();
         page.retain(|signed| signed.is_by_an_admin(&self.0.verifier));
-        let (are_genuine, mut current) = (page.len() == offered, self.lock());
+        let are_genuine = page.len() == offered;
+        self.add_genuine(page);
+        are_genuine
+    }
+
+    fn add_genuine(&self, page: Vec<SignedRestriction>) {
+        let mut current = self.lock();
         for signed in page {
             let dismisses = matches!(signed.restriction, Restriction::Dismissal(_));
-            if !current.voids(&signed, &self.0.verifier)
-                && Arc::make_mut(&mut current).add(signed)?
-            {
+            if current.lacks(&signed.restriction) && !current.voids(&signed, &self.0.verifier) {
+                Arc::make_mut(&mut current).add(signed);
                 if dismisses {
                     Arc::make_mut(&mut current).drop_void(&self.0.verifier);
                 }
@@ -115,14 +116,14 @@ impl SharedRestrictions {
                 self.0.changed.notify_all();
             }
         }
-        Ok(are_genuine)
     }
 
     fn lock(&self) -> MutexGuard<'_, Arc<Restrictions>> {
         self.0.current.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn keep_saving(&self, folder: &Path) {
+    fn keep_saving(&self, disk: DiskNumber, folder: &Path) {
+        file::reserve_room(folder);
         let mut saved = 0;
         loop {
             let current = self.0.changed.wait_while(self.lock(), |_| self.version() == saved);
@@ -136,13 +137,13 @@ impl SharedRestrictions {
                     signature,
                 }
             });
-            match write(folder, current.iter().cloned().chain(unsigned).collect()) {
+            match file::write(folder, current.iter().cloned().chain(unsigned)) {
                 Ok(()) => {
                     saved = version;
-                    self.0.saved.fetch_max(version, SeqCst);
+                    self.0.saved[&disk].store(version, SeqCst);
                 }
                 Err(error) => {
-                    tracing::error!("cannot save {}: {error}", folder.join(FILE).display());
+                    tracing::error!("cannot save {}: {error}", file::path(folder).display());
                     thread::sleep(RETRY_SAVING_EVERY);
                 }
             }
@@ -150,23 +151,30 @@ impl SharedRestrictions {
     }
 }
 
-fn read(folder: &Path) -> io::Result<Vec<SignedRestriction>> {
-    match fs::read(folder.join(FILE)) {
-        Ok(bytes) if bytes.first() == Some(&VERSION) => {
-            codec::decode(&bytes[1..]).map_err(io::Error::other)
-        }
-        Ok(_) => Err(io::Error::other("it is damaged, or of another release")),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
-        Err(error) => Err(error),
-    }
-}
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::time::Instant;
 
-fn write(folder: &Path, restrictions: Vec<SignedRestriction>) -> io::Result<()> {
-    let mut options = fs::File::options();
-    let mut file =
-        options.write(true).create(true).truncate(true).mode(0o600).open(folder.join(DRAFT))?;
-    file.write_all(&codec::encode(&(VERSION, restrictions)))?;
-    file.sync_all()?;
-    fs::rename(folder.join(DRAFT), folder.join(FILE))?;
-    fs::File::open(folder)?.sync_all()
+    use chunkcast_wire::{ClusterId, KeyFingerprint, KeyId, Role, SimulatedAdmin, SimulatedKey};
+
+    use super::*;
+
+    #[test]
+    fn an_order_is_saved_only_when_every_working_disk_has_it() {
+        let (good, bad) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        fs::create_dir(bad.path().join("restrictions.new")).unwrap();
+        let folders = vec![(0, good.path().into()), (2, bad.path().into())];
+        let shared =
+            SharedRestrictions::open(folders, SimulatedAdmin.verifier(ClusterId(1))).unwrap();
+        let revocation = Restriction::Revocation(KeyId(1), KeyFingerprint(2));
+        assert!(shared.add(vec![revocation.signed_by(&SimulatedKey(ClusterId(1), Role::Admin))]));
+        let began = Instant::now();
+        while !shared.is_saved(shared.version(), |disk| disk == 0) {
+            assert!(began.elapsed() < Duration::from_secs(60), "the good disk saves it");
+            thread::sleep(Duration::from_millis(1));
+        }
+        assert!(!shared.is_saved(shared.version(), |_| true));
+        assert!(!shared.is_saved(shared.version(), |_| false));
+    }
 }

@@ -8,7 +8,7 @@ use super::cluster::{CLUSTER, Cluster, chunk};
 fn set_quota(cluster: &mut Cluster, serial: u64, bytes: Option<u64>) {
     let order = Restriction::Quota("run".parse().unwrap(), Quota { serial, bytes });
     let mut orders = Restrictions::default();
-    orders.add(order.signed_by(&SimulatedKey(CLUSTER, Role::Admin))).unwrap();
+    orders.add(order.signed_by(&SimulatedKey(CLUSTER, Role::Admin)));
     cluster.voters.values_mut().for_each(|it| it.core.set_restrictions(orders.clone().into()));
     cluster.run(SECOND);
 }

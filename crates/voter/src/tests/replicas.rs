@@ -78,9 +78,7 @@ impl Trial {
             2 => {
                 let bytes = self.rng.random_bool(0.7).then(|| self.rng.random_range(0..5000));
                 let quota = Restriction::Quota(run, Quota { serial: self.serial.into(), bytes });
-                self.restrictions
-                    .add(quota.signed_by(&SimulatedKey(CLUSTER, Role::Admin)))
-                    .unwrap();
+                self.restrictions.add(quota.signed_by(&SimulatedKey(CLUSTER, Role::Admin)));
                 for voter in self.cluster.voters.values_mut() {
                     voter.core.set_restrictions(Arc::new(self.restrictions.clone()));
                 }

@@ -22,8 +22,9 @@ use bytes::Bytes;
 use chunkcast_store::{Done, Failure, Job, PartialRecord};
 use chunkcast_transfer::{ArrivalId, Keep, Receiver, ReceiverConfig, Ticket};
 use chunkcast_wire::{
-    Assembler, BeamlineVitals, Chunk, Coalescing, Control, Destination, Digest, Grant, Ingest, KeyId,
-    NetOut, Offer, Pieces, Refusal, Reply, Source, Stage, StreamId, Suspects, Time, TransferId,
+    Assembler, BeamlineVitals, Chunk, Coalescing, Control, Destination, Digest, Grant, Ingest,
+    KeyId, NetOut, Offer, Pieces, Refusal, Reply, Source, Stage, StreamId, Suspects, Time,
+    TransferId,
 };
 
 use self::metrics::Metrics;

@@ -48,7 +48,10 @@ fn a_holder_does_not_confirm_a_copy_that_a_reader_has_found_damaged() {
         rig.core.on_control(rig.now, writer(), Control::Ask(chunk(0).id), &mut rig.out.net);
         rig.run(1, disk);
         let confirms = |transmit: &Transmit| {
-            matches!(transmit.body, Body::Control(Control::Answer { holding: Holding::Noted(_), .. }))
+            matches!(
+                transmit.body,
+                Body::Control(Control::Answer { holding: Holding::Noted(_), .. })
+            )
         };
         assert!(!rig.out.net.transmits.iter().any(confirms), "beside {others_in_progress} others");
     }
@@ -121,7 +124,9 @@ fn no_verdict_is_given_or_repeated_once_a_reader_has_found_the_copy_damaged() {
         poll(&mut rig);
         rig.run(1, disk(true));
         let has_verdict = rig.out.net.transmits.iter().any(|transmit| match &transmit.body {
-            Body::Control(Control::Status(it)) => it.transfers.iter().any(|it| !it.verdicts.is_empty()),
+            Body::Control(Control::Status(it)) => {
+                it.transfers.iter().any(|it| !it.verdicts.is_empty())
+            }
             _ => false,
         });
         assert_eq!(has_verdict, found == Found::Never, "{found:?}");
