@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_wire::{
-    Backoff, ClusterMap, Holder, Message, NetOut, Record, Refusal, Reply, Request, ServerId, Slice,
-    StreamEvent, StreamId, Time, TimeoutEstimator, timeouts,
+    Backoff, Chunk, ClusterMap, Holder, Message, NetOut, Receipt, Record, Refusal, Reply, Request,
+    ServerId, Slice, StreamEvent, StreamId, Time, TimeoutEstimator, timeouts,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -93,6 +93,8 @@ pub struct Fetcher {
     stalled: Vec<u64>,
     admission: Admission,
     finished: VecDeque<Fetched>,
+    /// The fetches whose owner has yet to hear that they need a receipt.
+    unproven: Vec<(u64, Chunk)>,
     requests_sent: u64,
     nanos_per_byte: f64,
     /// How long holders take to answer a ping.
@@ -120,6 +122,7 @@ struct Fetch {
     deadline: Time,
     /// The holders that have the bytes but have not heard of the commit, and so are told of it.
     undecided: Vec<ServerId>,
+    proof: Proof,
     busy: bool,
     /// The holders that have said that they cannot serve the chunk, for another reason than being busy.
     disowned: BTreeSet<ServerId>,
@@ -128,6 +131,16 @@ struct Fetch {
     backoff: Backoff,
     asked_at: Time,
     ask_again_at: Time,
+}
+
+/// How far a fetch has come with the receipt that an undecided holder demands.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Proof {
+    Lacking,
+    /// The owner looks for one, and the undecided holders are not asked meanwhile.
+    Sought,
+    /// The record has it, or none is needed or to be had.
+    Settled,
 }
 
 impl Fetch {
@@ -169,6 +182,7 @@ impl Fetcher {
             stalled: Vec::new(),
             admission: Admission::default(),
             finished: VecDeque::new(),
+            unproven: Vec::new(),
             requests_sent: 0,
             nanos_per_byte: FIRST_NANOS_PER_BYTE,
             ping_timeout: TimeoutEstimator::new(timeouts::PING),
@@ -179,18 +193,19 @@ impl Fetcher {
         }
     }
 
-    /// Starts a fetch from the record's holders, `except` one. A token may be used again, but only
-    /// for the same chunk.
+    /// Starts a server's fetch from the record's holders, `except` one. A token may be used again, but
+    /// only for the same chunk.
     pub fn start(&mut self, token: u64, record: Record, except: Option<ServerId>) {
         let slice = Slice::whole(&record.chunk);
         self.start_slice(token, record, slice, Vec::new(), Time::NEVER);
-        self.fetches
-            .entry(token)
-            .and_modify(|it| it.untried.retain(|&server| Some(server) != except));
+        self.fetches.entry(token).and_modify(|fetch| {
+            fetch.untried.retain(|&server| Some(server) != except);
+            fetch.proof = Proof::Settled;
+        });
     }
 
-    /// The same for a slice, which is the same each time that the token is used. The `distrusted`
-    /// holders are asked last.
+    /// The same for a client's slice, which is the same each time that the token is used. The `distrusted`
+    /// holders are asked last. The owner must answer [`Self::next_unproven`].
     pub fn start_slice(
         &mut self,
         token: u64,
@@ -204,6 +219,7 @@ impl Fetcher {
         let (open, refused, undecided, disowned, unable) = Default::default();
         let backoff = Backoff::new(timeouts::REQUEST_RETRY);
         let fetch = Fetch {
+            proof: if record.receipt.is_some() { Proof::Settled } else { Proof::Lacking },
             record,
             slice,
             distrusted,
@@ -271,6 +287,20 @@ impl Fetcher {
             lines_to(&self.lines, server).find(|(_, line)| line.requests.contains_key(&number))
         };
         asked.filter_map(line_of).any(|(_, line)| now - line.active_at < span)
+    }
+
+    /// A fetch that may wait until [`Self::show_receipt`] is called.
+    pub fn next_unproven(&mut self) -> Option<(u64, Chunk)> {
+        self.unproven.pop()
+    }
+
+    /// Has the undecided holders asked again. With no receipt, they serve only if they know by now.
+    pub fn show_receipt(&mut self, token: u64, receipt: Option<Box<Receipt>>) {
+        if let Some(fetch) = self.fetches.get_mut(&token).filter(|it| it.proof == Proof::Sought) {
+            (fetch.record.receipt, fetch.proof) = (receipt, Proof::Settled);
+            fetch.untried.extend(&fetch.undecided);
+            self.stalled.extend(fetch.open.is_empty().then_some(token));
+        }
     }
 
     pub fn next_fetched(&mut self) -> Option<Fetched> {
@@ -374,7 +404,14 @@ impl Fetcher {
                 fetch.unable.remove(&server);
                 if reply == Reply::Undecided && !fetch.undecided.contains(&server) {
                     fetch.undecided.push(server);
-                    fetch.untried.push(server);
+                    match fetch.proof {
+                        Proof::Lacking => {
+                            fetch.proof = Proof::Sought;
+                            self.unproven.push((token, fetch.record.chunk.clone()));
+                        }
+                        Proof::Sought => {}
+                        Proof::Settled => fetch.untried.push(server),
+                    }
                 } else {
                     fetch.refused.push(server);
                     let busy = reply == Reply::Refused(Refusal::Busy);
@@ -460,7 +497,7 @@ impl Fetcher {
             Some(((distrusted, unsound, suspect, owed, self.rng.random::<u32>()), member.location))
         });
         let Some((_, holder)) = ranked.min_by_key(|(rank, _)| *rank) else {
-            if fetch.open.is_empty() {
+            if fetch.open.is_empty() && fetch.proof != Proof::Sought {
                 let failure = if fetch.busy { Failure::Busy } else { Failure::Unavailable };
                 self.fail(token, failure);
             }
@@ -491,6 +528,14 @@ impl Fetcher {
         fetch.untried.retain(|&server| server != holder.server);
         fetch.asked_at = now;
         fetch.open.push((number, holder.server));
+        if let Some(receipt) = &fetch.record.receipt
+            && fetch.undecided.contains(&holder.server)
+        {
+            net.send(
+                line.stream,
+                Message::Proof(fetch.record.chunk.clone(), Receipt::clone(receipt)),
+            );
+        }
         let request = fetch.request_to(holder.server);
         net.send(line.stream, Message::Request { number, request });
         self.check_at = self.check_at.min(now + timeouts::FETCH_CHECK);

@@ -58,7 +58,7 @@ pub(crate) struct Connections {
     /// These leave before the outcomes.
     positions: BTreeMap<ServerId, Vec<LogPosition>>,
     /// So do these.
-    receipts: Receipts,
+    pub receipts: Receipts,
     /// The number of pings that each stream has sent during this turn.
     owed_pongs: BTreeMap<StreamId, usize>,
     status: LeaderStatus,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use chunkcast_wire::{
-    Branch, Chunk, ClusterMap, Founding, ServerId, VoterCertificateSigner, Voucher, codec,
+    Branch, Chunk, ClusterMap, Founding, Receipt, ServerId, VoterCertificateSigner, Voucher, codec,
 };
 
 pub(crate) struct Receipts {
@@ -32,6 +32,12 @@ impl Receipts {
             self.voucher = codec::encode(&voucher).into();
         }
         self.unsigned.entry(server).or_default().push((number, chunk));
+    }
+
+    /// For a reader, who shows it to a holder that has not heard of the commit.
+    pub fn sign(&self, chunk: &Chunk, map: &ClusterMap) -> Option<Receipt> {
+        let voucher = Voucher::new(map.founding?, self.me, &*self.signer, &map.voter_certificates);
+        Some(Receipt::alone(chunk, &voucher, &*self.signer))
     }
 
     pub fn voucher(&self) -> &Bytes {

@@ -53,6 +53,7 @@ impl Grant {
             Request::Locate(id) | Request::Suspect(id, _) => self.covers(id.as_str()),
             Request::Read(chunk)
             | Request::ReadCommitted(chunk)
+            | Request::Receipt(chunk)
             | Request::WhyBarred(chunk)
             | Request::Readmit { chunk, .. }
             | Request::ReadSlice { chunk, .. } => self.covers(chunk.id.as_str()),

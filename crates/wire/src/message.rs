@@ -124,7 +124,7 @@ pub enum Message {
     },
     /// To a server: a successor log has only its word for these. It is repeated until that changes.
     ShowReceipts(Vec<ChunkId>),
-    /// Answers that, for each chunk that has one.
+    /// Answers that, for each chunk that has one. A reader sends it just before a `ReadCommitted`.
     Proof(Chunk, Receipt),
     /// `Register`, from a server that knows where its stores lie. They are given by disk.
     RegisterAt(Registration, Vec<Option<Site>>),
@@ -311,8 +311,8 @@ pub enum Request {
     /// To a voter: is there anything under this name to retire? It changes nothing. The answer is
     /// `Retirable`, or else `Located(None)`.
     FindRetirable(Retirable),
-    /// To a server that has answered `Read` with `Undecided`, from a reader that has the chunk's
-    /// committed record. The digest in that record shows which bytes are the committed ones.
+    /// To a server that has answered `Read` with `Undecided`. It counts only just after the chunk's
+    /// [`Message::Proof`], unless it comes from a server or an admin, who may read any copy.
     ReadCommitted(Chunk),
     /// `Read`, or `ReadCommitted`, of only the [slice](crate::Slice::covering) that covers `range`.
     ReadSlice {
@@ -320,6 +320,8 @@ pub enum Request {
         range: Range<u64>,
         committed: bool,
     },
+    /// To a voter, which needs no majority for it: its signed word that the chunk is committed.
+    Receipt(Chunk),
     /// To a voter, from a writer: these holders have not confirmed their copies, and fresh ones may
     /// take their places. The answer is `Done` once the log has that.
     Suspect(ChunkId, Suspects),
@@ -423,6 +425,8 @@ pub enum Reply {
     Retirable,
     /// The server has a good copy, but has not heard whether the chunk is committed.
     Undecided,
+    /// `None` if the voter's own table lacks the chunk.
+    Receipt(Option<Box<Receipt>>),
     /// The part has a [pin](Retirable::pin), and was not retired.
     Pinned,
     HasReceipts(bool),

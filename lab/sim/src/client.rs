@@ -301,7 +301,7 @@ impl World {
         let began = (chunk.id.clone(), self.now);
         let token = self.start_inspection(
             host,
-            Call::AskServer(server, Request::Read(chunk)),
+            Call::AskServer(server, Request::ReadCommitted(chunk)),
             READ_TIMEOUT,
         );
         self.client(host).pryings.insert(token, began);

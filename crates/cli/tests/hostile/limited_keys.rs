@@ -207,6 +207,7 @@ fn a_limited_key_cannot_read_list_follow_or_find_an_id_outside_its_prefixes() {
             (holder, Request::Lookup(both.clone())),
             (voter, Request::Lookup(both)),
             (voter, Request::Locate(chunk.id.clone())),
+            (voter, Request::Receipt(chunk.clone())),
             (voter, Request::WhyBarred(chunk.clone())),
             (voter, Request::RunState(run.parse().unwrap())),
             (voter, Request::Quotas { prefix: prefix.clone() }),

@@ -230,7 +230,7 @@ impl ClientCore {
     }
 
     fn on_reply(&mut self, now: Time, token: u64, reply: Reply) {
-        if !matches!(reply, Reply::Unconfirmed(_)) {
+        if !matches!(reply, Reply::Unconfirmed(_) | Reply::Receipt(_)) {
             self.asked_of_voter.remove(&token);
         }
         let may_have_a_rival = self.attachment.status().may_have_a_rival();
@@ -307,6 +307,11 @@ impl ClientCore {
                 SenderEvent::Decided { by, verdict, .. } => put.on_verdict(now, by, verdict),
                 SenderEvent::Refused { refusal, .. } => put.on_refused(refusal),
                 SenderEvent::Shed { .. } => put.on_shed(),
+            }
+        }
+        while let Some((token, chunk)) = self.fetcher.next_unproven() {
+            if let Some(Task::Read(read)) = self.calls.stir(token) {
+                read.receipt.start(chunk);
             }
         }
         while let Some(fetched) = self.fetcher.next_fetched() {

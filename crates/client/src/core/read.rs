@@ -9,6 +9,7 @@
 //! minority a voter's receipt will do. A copy that is older than receipts or than the keys lacks one
 //! until its holder has earned it, and meanwhile cannot be read from that holder alone.
 
+mod receipt;
 #[cfg(test)]
 mod tests;
 
@@ -20,6 +21,7 @@ use chunkcast_wire::{
     ServerId, Slice, StreamId, Time, timeouts,
 };
 
+use self::receipt::ReceiptSearch;
 use super::fallback::SearchId;
 use super::question::Question;
 use super::{Answer, Context, Ending, Located, Turn, Unverified, Wanted, unavailable};
@@ -54,6 +56,7 @@ pub struct Read {
     has_failed_fetch: bool,
     /// The holders that could not serve the last fetch.
     unable: BTreeSet<ServerId>,
+    pub receipt: ReceiptSearch,
     state: State,
 }
 
@@ -117,6 +120,7 @@ impl Read {
             holder_busy_at: None,
             has_failed_fetch: false,
             unable: BTreeSet::new(),
+            receipt: ReceiptSearch::default(),
             state: State::Locating,
         }
     }
@@ -151,6 +155,7 @@ impl Read {
             {
                 self.on_located(Some(record));
             }
+            (_, Reply::Receipt(receipt)) => self.receipt.on_reply(receipt),
             (_, Reply::Retired) => self.state = State::Retired,
             (_, Reply::Evicted(archived)) => self.state = State::Evicted(archived),
             (_, Reply::Unconfirmed(records)) => {
@@ -186,9 +191,10 @@ impl Read {
             let others = self.found.iter().filter(|(other, _)| **other != server).map(|it| it.1);
             let believed = self.unconfirmed.values().map(|(record, _)| record);
             let mut others = others.chain(believed).map(|it| &it.chunk).chain(&self.located);
-            if others.any(|it| it == chunk)
-                || trust.zip(receipt).is_some_and(|(trust, it)| trust.is_committed(map, chunk, &it))
-            {
+            let receipt =
+                receipt.filter(|it| trust.is_some_and(|by| by.is_committed(map, chunk, it)));
+            if others.any(|it| it == chunk) || receipt.is_some() {
+                self.receipt.on_found(receipt);
                 let record = self.found.remove(&server).expect("it was just seen");
                 self.told_by_holders.insert(server, record.clone());
                 self.on_unconfirmed(record);
@@ -233,6 +239,7 @@ impl Read {
         if context.attachment.majority_lost(turn.now) {
             self.ask_every_voters_table(turn, context);
         }
+        self.receipt.advance(turn, context);
         match std::mem::replace(&mut self.state, State::Locating) {
             State::Fetched(unverified) => Ending::Now(Ok(Answer::Fetched(unverified))),
             State::Shed => Ending::Now(Err(Error::Busy)),

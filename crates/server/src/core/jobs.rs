@@ -13,7 +13,7 @@ pub struct Read {
     pub number: u64,
     pub chunk: Chunk,
     pub slice: Slice,
-    /// The reader has the committed record.
+    /// The reader has shown the chunk's receipt, or may read any copy.
     pub committed: bool,
 }
 

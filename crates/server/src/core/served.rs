@@ -1,7 +1,7 @@
 //! Remembering the copies that readers were given before this server had heard of their commit.
 //!
-//! Such a copy has no note, so a log that has lost the commit would release it. A reader's word is too
-//! weak for a note, but it is enough to keep the copy. The bytes leave once that word is on the disk.
+//! Such a copy has no note, so a log that has lost the commit would release it. A reader's receipt names
+//! no placement for a note, but it is enough to keep the copy. The bytes leave once the disk lists it.
 
 use std::collections::BTreeSet;
 

@@ -6,8 +6,8 @@ use chunkcast_store::{Done, Failure, Job};
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
     Chunk, ChunkId, Control, DiskNumber, Holder, Holding, KeyFingerprint, MAX_CHUNK_BYTES, Message,
-    NetOut, Record, Refusal, Reply, Request, Requester, Role, Slice, Source, StreamEvent, StreamId,
-    Time, timeouts,
+    NetOut, Receipt, Record, Refusal, Reply, Request, Requester, Role, Slice, Source, StreamEvent,
+    StreamId, Time, timeouts,
 };
 
 use super::ServerCore;
@@ -34,6 +34,8 @@ pub struct Serving {
     locate_missing_at: Time,
     /// The copies that are being read to answer a writer's `Verify`.
     verifying: BTreeSet<(Chunk, Source)>,
+    /// A receipt can take milliseconds to check, so a key may show only one false one in a tick.
+    pub forgers: BTreeSet<KeyFingerprint>,
 }
 
 /// A request to scrub, which is answered when a walk with at least this number ends.
@@ -49,6 +51,8 @@ struct Connection {
     key: KeyFingerprint,
     /// A map is large and a request for it is not, so each stream gets only one.
     has_map: bool,
+    /// The chunk whose receipt came just before the next request.
+    proven: Option<Chunk>,
 }
 
 impl ServerCore {
@@ -64,7 +68,7 @@ impl ServerCore {
                 grant.inspect(|grant| self.data_path.on_grant(grant));
                 self.serving
                     .connections
-                    .insert(stream, Connection { role: peer, key, has_map: false });
+                    .insert(stream, Connection { role: peer, key, has_map: false, proven: None });
             }
             StreamEvent::Message(Message::Map(update)) => {
                 match self.serving.connections.get(&stream).map(|it| it.role) {
@@ -77,12 +81,29 @@ impl ServerCore {
                     net.send(stream, Message::Reply { number, reply });
                 }
             }
+            StreamEvent::Message(Message::Proof(chunk, receipt)) => {
+                self.on_proof(stream, chunk, &receipt)
+            }
             StreamEvent::Message(Message::Ping) => {
                 let status = self.attachment.status();
                 net.send(stream, Message::Pong { status, majority_age_ms: None });
             }
             StreamEvent::BytesSent(size) => self.data_path.on_reply_sent(now, stream, size),
             StreamEvent::Message(_) | StreamEvent::Closed { .. } => self.close_stream(stream, net),
+        }
+    }
+
+    fn on_proof(&mut self, stream: StreamId, chunk: Chunk, receipt: &Receipt) {
+        let Serving { connections, forgers, .. } = &mut self.serving;
+        let Some(connection) = connections.get_mut(&stream).filter(|it| !forgers.contains(&it.key))
+        else {
+            return;
+        };
+        let (trust, map) = (self.attachment.trust(), self.attachment.map());
+        if trust.is_some_and(|trust| trust.is_committed(map, &chunk, receipt)) {
+            connection.proven = Some(chunk);
+        } else {
+            forgers.insert(connection.key);
         }
     }
 
@@ -106,13 +127,20 @@ impl ServerCore {
         let connection = self.serving.connections.get_mut(&stream)?;
         let (from, is_admin) =
             (Requester { key: connection.key, stream }, connection.role == Role::Admin);
-        let committed = matches!(request, Request::ReadCommitted(_));
+        let may_read_any = matches!(connection.role, Role::Admin | Role::Server(_));
+        let proven = connection.proven.take();
+        let committed = match &request {
+            Request::ReadCommitted(chunk) | Request::ReadSlice { chunk, committed: true, .. } => {
+                may_read_any || proven.as_ref() == Some(chunk)
+            }
+            _ => false,
+        };
         match request {
             Request::Read(chunk) | Request::ReadCommitted(chunk) => {
                 let slice = Slice::whole(&chunk);
                 self.queue_read(Read { from, number, chunk, slice, committed })
             }
-            Request::ReadSlice { chunk, range, committed } => {
+            Request::ReadSlice { chunk, range, .. } => {
                 let slice = Slice::covering(&chunk, &range);
                 self.queue_read(Read { from, number, chunk, slice, committed })
             }

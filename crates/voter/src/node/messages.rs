@@ -374,8 +374,11 @@ impl VoterCore {
             Request::Lookup(_) if !self.can_serve() || self.replica.is_recovering() => {
                 return asker.reply(Reply::Unconfirmed(Vec::new()), net);
             }
+            Request::Receipt(_) if !self.can_serve() || self.replica.is_recovering() => {
+                return asker.reply(Reply::Receipt(None), net);
+            }
             // These need no majority, but are large, so they too wait for their turn.
-            Request::Status | Request::Lookup(_) => {
+            Request::Status | Request::Lookup(_) | Request::Receipt(_) => {
                 return self.queries.skip_majority(asker, request);
             }
             Request::Suspect(..) => return self.queries.skip_majority(asker, request),

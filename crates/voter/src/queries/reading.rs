@@ -134,6 +134,16 @@ pub(super) fn is_in_memory(records: &RecordStore, request: &Request) -> bool {
     }
 }
 
+/// What this voter knows by itself to be committed under the ID.
+pub(super) fn look_up(
+    knowledge: &Knowledge,
+    records: &impl Records,
+    id: &ChunkId,
+) -> io::Result<Option<Record>> {
+    let entry = if records.is_freed(id.as_str())? { None } else { records.find(id)? };
+    Ok(entry.and_then(|entry| knowledge.settled_record(id.clone(), &entry)))
+}
+
 /// In lookups of a record.
 pub(super) fn expected_cost(request: &Request) -> usize {
     match request {
@@ -216,11 +226,7 @@ fn look_up(
             let mut found = Vec::new();
             for id in ids_of(request) {
                 *cost += 1;
-                if !records.is_freed(id.as_str())?
-                    && let Some(entry) = records.find(id)?
-                {
-                    found.extend(knowledge.settled_record(id.clone(), &entry));
-                }
+                found.extend(look_up(knowledge, records, id)?);
             }
             Reply::Unconfirmed(found)
         }

@@ -176,13 +176,19 @@ fn a_minority_reads_from_a_holder_that_the_majority_has_replaced() {
 #[test]
 fn a_minority_reads_from_an_undecided_holder_if_any_of_its_voters_knows_of_the_commit() {
     for knowing in [VOTER, OTHER_VOTER] {
+        let mut has_receipt = false;
         let result = get(5000, None, |request, server| match (request, server) {
+            (Request::Receipt(_), _) => {
+                has_receipt |= server == knowing;
+                let receipt = Receipt { voucher: "voucher".into(), proof: "proof".into() };
+                Some(Reply::Receipt((server == knowing).then(|| Box::new(receipt))))
+            }
             (Request::Lookup(_), _) if server == knowing => {
                 Some(Reply::Unconfirmed(vec![record(1, [1, 3, 4])]))
             }
             (Request::Lookup(_), VOTER | OTHER_VOTER | 1) => Some(Reply::Unconfirmed(vec![])),
-            (Request::Read(_), 1) => Some(Reply::Undecided),
-            (Request::ReadCommitted(_), 1) => Some(Reply::Bytes("frame".into())),
+            (Request::ReadCommitted(_), 1) if has_receipt => Some(Reply::Bytes("frame".into())),
+            (Request::Read(_) | Request::ReadCommitted(_), 1) => Some(Reply::Undecided),
             _ => None,
         });
         assert!(matches!(result, Some(Ok(Answer::Fetched(_)))), "{knowing}: {result:?}");

@@ -148,7 +148,8 @@ fn a_copy_that_was_read_before_its_verdict_came_outlives_a_log_that_has_lost_the
         if is_read {
             let request = Message::Request { number: 0, request: Request::ReadCommitted(chunk(0)) };
             let up = StreamEvent::up_with_usual_key(chunkcast_wire::Role::Reader);
-            for event in [up, StreamEvent::Message(request)] {
+            let proof = StreamEvent::Message(proof(chunk(0), 0));
+            for event in [up, proof, StreamEvent::Message(request)] {
                 rig.core.on_stream(rig.now, StreamId::Accepted(0), event, &mut rig.out);
             }
             rig.run(1, |job| store.run(vec![job.clone()]).pop());
