@@ -1,9 +1,11 @@
 //! HTTP connections, and the bounds on what someone with no key can make the gateway hold.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::net::IpAddr;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::{Duration, SystemTime};
 
+use chunkcast_watch::most_crowded;
 use chunkcast_wire::MAX_CHUNK_BYTES;
 use http::Request;
 use hyper::body::Incoming;
@@ -22,13 +24,15 @@ use crate::hosts::Hosts;
 use crate::signatures::check_expiry;
 use crate::{MAX_XML_BYTES, asked, dialect, forms};
 
-/// When all are taken, a new connection replaces the oldest that has never made a signed request.
+/// When all are taken, a new connection replaces [one](most_crowded) that has never made a signed request.
 /// If there is none, it waits.
 const MAX_CONNECTIONS: usize = 1024;
 /// For each connection. It also bounds a request's headers.
 const BUFFER_BYTES: usize = 64 << 10;
 /// `s3s` gathers a browser's form upload, of up to 64 MiB, before it checks who sent it.
-const MAX_FORM_UPLOADS: usize = 2;
+const MAX_FORM_UPLOADS: usize = 3;
+/// So one address cannot take every turn.
+const MAX_FORM_UPLOADS_OF_AN_ADDRESS: usize = 2;
 /// Browsers do not retry, so a form waits a while for its turn. It holds only its connection then.
 const WAIT_FOR_FORM_TURN: Duration = Duration::from_secs(5);
 const FORM_UPLOAD_TIMEOUT: Duration = Duration::from_secs(120);
@@ -47,7 +51,7 @@ pub struct Connections {
 #[derive(Default)]
 struct Unauthenticated {
     /// By the connection's number, so the oldest is first. A notification closes the connection.
-    open: BTreeMap<u64, Arc<Notify>>,
+    open: BTreeMap<u64, (IpAddr, Arc<Notify>)>,
     evicted: u64,
 }
 
@@ -61,6 +65,8 @@ pub struct Census {
 struct Connection {
     all: Arc<Connections>,
     number: u64,
+    /// All connections from one address share it.
+    form_uploads: Arc<Semaphore>,
 }
 
 /// Admits only signed requests whose meaning is certain. `s3s` has verified the signature by then.
@@ -99,8 +105,9 @@ impl Connections {
     }
 
     pub async fn accept_all(self: Arc<Self>, listener: TcpListener) {
+        let mut by_address = BTreeMap::<IpAddr, Weak<Semaphore>>::new();
         for number in 0.. {
-            let Ok((socket, _)) = listener.accept().await else {
+            let Ok((socket, from)) = listener.accept().await else {
                 // The descriptors may have run out before the slots.
                 self.evict_one();
                 tokio::time::sleep(PAUSE_AFTER_FAILED_ACCEPT).await;
@@ -111,8 +118,15 @@ impl Connections {
             }
             let slot = self.slots.clone().acquire_owned().await.expect("it is never closed");
             let evicted = Arc::new(Notify::new());
-            self.unauthenticated().open.insert(number, evicted.clone());
-            let connection = Connection { all: self.clone(), number };
+            self.unauthenticated().open.insert(number, (from.ip(), evicted.clone()));
+            let form_uploads = by_address.get(&from.ip()).and_then(Weak::upgrade);
+            let form_uploads = form_uploads.unwrap_or_else(|| {
+                let new = Arc::new(Semaphore::new(MAX_FORM_UPLOADS_OF_AN_ADDRESS));
+                by_address.retain(|_, it| it.strong_count() > 0);
+                by_address.insert(from.ip(), Arc::downgrade(&new));
+                new
+            });
+            let connection = Connection { all: self.clone(), number, form_uploads };
             tokio::spawn(async move {
                 tokio::select! {
                     () = connection.serve(socket) => {}
@@ -126,7 +140,8 @@ impl Connections {
 
     fn evict_one(&self) {
         let mut unauthenticated = self.unauthenticated();
-        if let Some((_, oldest)) = unauthenticated.open.pop_first() {
+        let oldest = most_crowded(unauthenticated.open.iter().map(|(&number, it)| (number, it.0)));
+        if let Some((_, oldest)) = oldest.and_then(|number| unauthenticated.open.remove(&number)) {
             oldest.notify_one();
             unauthenticated.evicted += 1;
         }
@@ -136,7 +151,11 @@ impl Connections {
         self.unauthenticated.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    async fn respond(&self, mut request: Request<Body>) -> Result<HttpResponse, HttpError> {
+    async fn respond(
+        &self,
+        mut request: Request<Body>,
+        own_form_uploads: &Semaphore,
+    ) -> Result<HttpResponse, HttpError> {
         if let Err(error) = check_expiry(request.uri(), request.headers(), SystemTime::now()) {
             return refuse(error);
         }
@@ -145,8 +164,9 @@ impl Connections {
         if !is_form {
             return dialect::call(&self.service, request).await;
         }
-        let turn = tokio::time::timeout(WAIT_FOR_FORM_TURN, self.form_uploads.acquire()).await;
-        let Ok(Ok(_turn)) = turn else {
+        let turns = async { (own_form_uploads.acquire().await, self.form_uploads.acquire().await) };
+        let Ok((Ok(_own_turn), Ok(_turn))) = tokio::time::timeout(WAIT_FOR_FORM_TURN, turns).await
+        else {
             return refuse(s3_error!(SlowDown, "too many form uploads at once"));
         };
         let upload = async {
@@ -170,10 +190,11 @@ impl Connection {
             return tracing::debug!(%error, "a connection could not be set up");
         }
         let service = service_fn(|mut request: Request<Incoming>| {
-            let all = self.all.clone();
+            let Connection { all, form_uploads, .. } = self.clone();
             request.extensions_mut().insert(self.clone());
             async move {
-                let response = all.respond(request.map(Body::from)).await.map(dialect::finish);
+                let response =
+                    all.respond(request.map(Body::from), &form_uploads).await.map(dialect::finish);
                 response.inspect(|response| all.counters.count_response(response.status()))
             }
         });

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::future::ready;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -17,7 +18,9 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
-/// One more closes the oldest, so that idle connections never shut out a health check.
+use crate::most_crowded;
+
+/// One more closes [another](most_crowded), so that no stranger shuts out a health check.
 const MAX_CONNECTIONS: usize = 64;
 const MAX_HEADER_BYTES: usize = 16 << 10;
 /// For a connection's one request and its response.
@@ -62,19 +65,20 @@ pub fn serve(listener: std::net::TcpListener, respond: impl Fn(&str) -> Response
         let listener = listener.expect("a bound listener can be polled");
         let mut connections = FuturesUnordered::new();
         // Oldest first. Dropping one closes its connection.
-        let mut closers = VecDeque::<oneshot::Sender<()>>::new();
+        let mut closers = VecDeque::<(oneshot::Sender<()>, IpAddr)>::new();
         loop {
             tokio::select! {
                 // What has been asked is answered before a newcomer can close it.
                 biased;
                 Some(()) = connections.next() => {}
-                stream = accept(&listener) => {
-                    closers.retain(|closer| !closer.is_closed());
+                (stream, from) = accept(&listener) => {
+                    closers.retain(|(closer, _)| !closer.is_closed());
                     if closers.len() == MAX_CONNECTIONS {
-                        closers.pop_front();
+                        let oldest = most_crowded(closers.iter().map(|it| it.1).enumerate());
+                        oldest.and_then(|place| closers.remove(place));
                     }
                     let (closer, closed) = oneshot::channel();
-                    closers.push_back(closer);
+                    closers.push_back((closer, from));
                     connections.push(serve_connection(stream, closed, &respond));
                 }
             }
@@ -82,10 +86,10 @@ pub fn serve(listener: std::net::TcpListener, respond: impl Fn(&str) -> Response
     })
 }
 
-async fn accept(listener: &TcpListener) -> TcpStream {
+async fn accept(listener: &TcpListener) -> (TcpStream, IpAddr) {
     loop {
         match listener.accept().await {
-            Ok((stream, _)) => return stream,
+            Ok((stream, from)) => return (stream, from.ip()),
             Err(_) => sleep(PAUSE_AFTER_FAILED_ACCEPT).await,
         }
     }
@@ -180,12 +184,22 @@ mod tests {
         assert!(idle[1..].iter().all(is_open));
     }
 
+    #[tokio::test]
+    async fn a_flood_from_one_address_closes_no_connection_of_another() {
+        let (addr, socket) = (echo_server(), tokio::net::TcpSocket::new_v4().unwrap());
+        socket.bind("127.0.0.2:0".parse().unwrap()).unwrap();
+        let scraper = socket.connect(addr).await.unwrap().into_std().unwrap();
+        let _flood = [(); MAX_CONNECTIONS].map(|()| TcpStream::connect(addr).unwrap());
+        assert_live(addr);
+        assert!(is_open(&scraper));
+    }
+
     #[tokio::test(start_paused = true)]
     async fn an_unfinished_request_is_closed_at_the_timeout() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         client.write_all(b"GET /live HT").unwrap();
-        let (stream, (_closer, closed)) = (accept(&listener).await, oneshot::channel());
+        let (stream, (_closer, closed)) = (accept(&listener).await.0, oneshot::channel());
         let start = tokio::time::Instant::now();
         serve_connection(stream, closed, &|_| unreachable!()).await;
         assert_eq!(start.elapsed().as_secs(), CONNECTION_TIMEOUT.as_secs());
