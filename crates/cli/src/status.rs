@@ -15,6 +15,7 @@ use chunkcast_admin::status::{Probed, custody, health, role, state, summary, to_
 use chunkcast_client::{Client, ClusterStatus, Error, ServerId};
 use chunkcast_console::block_on;
 use chunkcast_net::ClusterFile;
+use chunkcast_wire::Member;
 use indicatif::DecimalBytes;
 
 use self::receipts::Receipts;
@@ -162,17 +163,25 @@ pub struct Drain {
 impl Drain {
     pub fn run(self, connection: &Connection) -> Result<()> {
         let (client, server) = (connection.connect(self.patience.timeout)?, self.server);
-        if !self.undo {
-            ensure!(
-                !is_needed_for_writes(&block_on(client.status())?, server),
-                "without {server}, fewer than three servers would take copies, and every write \
-                 would stop; add a server first"
-            );
-        }
-        block_on(client.drain(server, !self.undo))?;
         if self.undo {
+            block_on(client.drain(server, false))?;
             return output::line(format_args!("{server} takes new copies again."));
         }
+        let status = block_on(client.status())?;
+        // Another drain may have come since.
+        let leaves_enough = |members: &[Member]| {
+            let mut status = status.clone();
+            for it in &mut status.servers {
+                let is_same = |new: &&Member| new.location.server == it.member.location.server;
+                it.member = *members.iter().find(is_same).unwrap_or(&it.member);
+            }
+            !is_needed_for_writes(&status, server)
+        };
+        ensure!(
+            block_on(client.drain_if(server, true, leaves_enough))?,
+            "without {server}, fewer than three servers would take copies, and every write would \
+             stop; add a server first"
+        );
         if !self.wait {
             return output::line(format_args!(
                 "{server} is draining; `status` shows what is left."
