@@ -620,6 +620,18 @@ impl Copies {
         }
     }
 
+    /// For when the jobs that they wait behind may be stuck on one disk. A single write that waits for
+    /// long would make the whole server refuse writes.
+    pub fn refuse_deferred_writes(&mut self) {
+        for copy in self.table.copies_where(|copy| !copy.deferred.is_empty()) {
+            copy.deferred.retain(|want| {
+                let &Want::Keep { ticket: Some(ticket), .. } = want else { return true };
+                self.reports.push((ticket, Stage::Failed(Refusal::Busy)));
+                false
+            });
+        }
+    }
+
     fn tell_last(&mut self, tickets: &mut Tickets, stage: Stage) {
         self.writers_waiting -= tickets.len();
         self.reports.extend(tickets.drain(..).map(|ticket| (ticket, stage)));

@@ -43,6 +43,9 @@ pub struct DiskSet {
     /// The writes that a stalled disk still has although another took them over, by their own tags.
     /// It gets no more until it answers.
     overtaken: BTreeMap<u64, Chunk>,
+    /// Likewise the duplicates that a stalled disk has yet to free, and that no note waits for any more.
+    /// Until it answers it gets no other job on them, so no claim can come to rest on such a copy.
+    abandoned: BTreeMap<u64, (DiskNumber, Chunk)>,
     last_tag: u64,
     /// For the shell.
     pub to_run: Vec<(u64, DiskNumber, Job)>,
@@ -78,6 +81,7 @@ impl DiskSet {
             complain_at: Time::ZERO,
             duplicates: BTreeSet::new(),
             overtaken: BTreeMap::new(),
+            abandoned: BTreeMap::new(),
             last_tag: 0,
             to_run: Vec::new(),
             finished: Vec::new(),
@@ -106,6 +110,12 @@ impl DiskSet {
 
     pub fn is_working(&self, disk: DiskNumber) -> bool {
         self.disks.get(&disk).is_some_and(|it| !it.is_broken())
+    }
+
+    /// Whether a disk has stalled while another could take its writes.
+    pub fn is_partly_stalled(&self) -> bool {
+        let stalled = self.disks.values().filter(|disk| disk.is_stalled()).count();
+        (1..self.disks.len()).contains(&stalled)
     }
 
     /// How many disks a read asks.
@@ -148,10 +158,23 @@ impl DiskSet {
             Job::Keep { chunk, .. } | Job::WriteAhead { chunk, .. } if only.is_none() => {
                 untried.sort_by_key(|&it| (!self.is_disk_full(it), answers(it), rank(chunk, it)));
             }
+            // A write that is meant for a stalled disk is overtaken too.
+            Job::Keep { .. } => {
+                untried.insert_many(0, self.disks.keys().copied().filter(|&it| Some(it) != only));
+            }
+            Job::Lookup(_) => untried.sort_by_key(|&disk| answers(disk)),
             Job::Verify(chunk) | Job::Read(chunk) | Job::ReadSlice(chunk, _) => {
                 untried.sort_by_key(|&disk| (answers(disk), rank(chunk, disk)))
             }
             _ => {}
+        }
+        if let Job::Keep { chunk, .. }
+        | Job::WriteAhead { chunk, .. }
+        | Job::Verify(chunk)
+        | Job::Free(chunk) = &job
+        {
+            untried
+                .retain(|disk| !self.abandoned.values().any(|it| it.0 == *disk && it.1 == *chunk));
         }
         if is_read(&job) {
             untried.insert_many(0, self.read_only.keys().copied());
@@ -175,6 +198,7 @@ impl DiskSet {
 
     pub fn on_done(&mut self, now: Time, own_tag: u64, outcome: Outcome) {
         let Some((disk, tag)) = self.open.remove(own_tag) else { return };
+        self.abandoned.remove(&own_tag);
         if let Some(chunk) = self.overtaken.remove(&own_tag).filter(|_| outcome.is_ok()) {
             self.on_written_again(&chunk);
             self.late_copies.push(chunk);
@@ -255,6 +279,14 @@ impl DiskSet {
                 pending_job.untried[place..].rotate_left(1);
                 pending_job.awaited -= 1;
                 self.go_on(tag, 1);
+            } else if let Some(pending_job) = self.pending_jobs.get_mut(tag)
+                && let (Job::Free(chunk), true) = (&pending_job.job, pending_job.is_decided)
+                && let Some(open) = self.open.get_mut(own_tag)
+            {
+                *open = (disk, NO_SERVER_JOB);
+                self.abandoned.insert(own_tag, (disk, chunk.clone()));
+                pending_job.awaited -= 1;
+                self.go_on(tag, 1);
             }
         }
     }
@@ -273,6 +305,7 @@ impl DiskSet {
     fn give_up_jobs_of(&mut self, disk: DiskNumber) {
         let open = self.open.remove_where(|(on, _)| *on == disk).into_iter();
         self.overtaken.retain(|&own_tag, _| self.open.get(own_tag).is_some());
+        self.abandoned.retain(|_, (on, _)| *on != disk);
         let postponed = self.postponed.extract_if(.., |(on, _)| *on == disk);
         for (_, tag) in Vec::from_iter(open.chain(postponed)) {
             self.take_outcome(tag, disk, Err(Failure::Missing));
@@ -296,8 +329,10 @@ impl DiskSet {
             && let Some(chunk) = self.duplicates.take(&record.chunk)
         {
             pending_job.job = Job::Free(chunk);
-            pending_job.untried =
-                self.disks.keys().copied().filter(|&other| other != disk).collect();
+            // What a stalled disk has is left to a later walk.
+            let others =
+                self.disks.iter().filter(|&(&other, it)| other != disk && !it.is_stalled());
+            pending_job.untried = others.map(|(&other, _)| other).collect();
             pending_job.best = Some((disk, outcome));
             pending_job.is_decided = true;
         } else if !pending_job.is_decided

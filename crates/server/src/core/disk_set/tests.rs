@@ -141,9 +141,7 @@ fn a_stalled_disks_writes_go_to_another_and_what_it_stores_late_is_claimed() {
     assert_eq!(disk_set.late_copies, [chunk(1)]);
 }
 
-// Known issue: see journal/bugs/storage/bug-retry-beside-a-hung-disk-stops-all-writes.md.
 #[test]
-#[should_panic(expected = "the note waits for the other disk")]
 fn the_note_of_a_retry_waits_for_no_stalled_disk() {
     let mut disk_set = DiskSet::new(0..2);
     disk_set.on_written_again(&chunk(1));
@@ -158,6 +156,13 @@ fn the_note_of_a_retry_waits_for_no_stalled_disk() {
         }
     }
     assert_eq!(disk_set.finished.len(), 1, "the note waits for the other disk");
+
+    // That disk may still free its copy, so no claim may rest on it.
+    disk_set.finished.clear();
+    for job in [keep(), Job::Verify(chunk(1))] {
+        let failure = if job == keep() { Failure::Full } else { Failure::Missing };
+        assert_eq!(run(&mut disk_set, job, |_| Err(failure.clone())).0, [0]);
+    }
 }
 
 #[test]
