@@ -375,7 +375,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [`status` said `healthy` for a server that had just been emptied](placement/bug-06-healthy-after-emptying.md)
 - [`drain` took one of the last three servers if a dead one was never drained](placement/bug-drain-beside-a-dead-server-stops-writes.md)
 - [A late copy of `drain --undo` ended a later drain](placement/bug-late-undo-revives-a-drained-server.md)
-- [Two drains at once can leave two servers (open)](placement/bug-racing-drains-leave-two-servers.md)
+- [Two drains at once could leave two servers](placement/bug-racing-drains-leave-two-servers.md)
 
 ## Python
 
@@ -541,7 +541,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 ## Security
 
 - [A mistake in the gateway's file of access keys kept removed keys alive](security/bug-removed-access-key-lives-on.md)
-- [A reader with a made-up record gets uncommitted bytes (open)](security/bug-reader-gets-uncommitted-bytes.md)
+- [A reader with a made-up record got uncommitted bytes](security/bug-reader-gets-uncommitted-bytes.md)
 - [A receipt counted for more than a majority, or than three true copies](security/bug-receipt-overrules-the-living.md)
 - [A revoked admin could give orders through a server that missed the revocation](security/bug-revoked-admin-at-a-cut-off-server.md)
 - [A revoked admin's void orders still had effects](security/bug-void-orders-still-acted.md)
@@ -560,6 +560,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [Bug 33: a second's burst from a writer wedged a server for minutes](security/bug-33-repeated-wrong-chunk.md)
 - [Bug 34: a writer held all of a server's memory with one poll a second](security/bug-34-stalled-transfers-hold-memory.md)
 - [Floods, reflected answers and cloned machines are not guarded against (open)](security/bug-floods-and-clones.md)
+- [Removed quotas slowed every start, and at last no key could be revoked](security/bug-quotas-slow-every-start.md)
 - [Frames that are told `denied` can be stored](security/bug-denied-frames-are-stored.md)
 - [Idle connections failed a disk until the next restart](security/bug-32-strangers-use-up-descriptors.md)
 - [No alert fires for a key whose writes are denied](security/bug-refused-key-raises-no-alert.md)
@@ -622,7 +623,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A full disk could not rebuild its index, and served nothing](storage/bug-full-disk-cannot-rebuild-its-index.md)
 - [An unreadable `standing` file stopped a store](storage/bug-unreadable-standing-stops-a-store.md)
 - [A hung disk kept its server's sound disks from taking writes](storage/bug-hung-disk-holds-up-writes.md)
-- [A retry beside a hung disk makes its server refuse all writes (open)](storage/bug-retry-beside-a-hung-disk-stops-all-writes.md)
+- [A retry beside a hung disk made its server refuse all writes](storage/bug-retry-beside-a-hung-disk-stops-all-writes.md)
 
 ## Transport
 

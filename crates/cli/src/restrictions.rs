@@ -149,7 +149,7 @@ fn tell_all<F: Future<Output = Result<(), Error>>>(
         check_majority(client, file, &told).with_context(|| {
             let silent = if failed.is_empty() { "some server" } else { &silent };
             format!(
-                "{count} servers have saved this, which may be too few: no answer from {silent}"
+                "{count} servers have saved this, but most servers or most voters may lack it: no answer from {silent}"
             )
         })?;
         if !failed.is_empty() {

@@ -320,8 +320,6 @@ pub enum Request {
         range: Range<u64>,
         committed: bool,
     },
-    /// To a voter, which needs no majority for it: its signed word that the chunk is committed.
-    Receipt(Chunk),
     /// To a voter, from a writer: these holders have not confirmed their copies, and fresh ones may
     /// take their places. The answer is `Done` once the log has that.
     Suspect(ChunkId, Suspects),
@@ -384,6 +382,8 @@ pub enum Request {
         draining: bool,
         map_version: u64,
     },
+    /// To a voter, which needs no majority for it: its signed word that the chunk is committed.
+    Receipt(Chunk),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -425,8 +425,6 @@ pub enum Reply {
     Retirable,
     /// The server has a good copy, but has not heard whether the chunk is committed.
     Undecided,
-    /// `None` if the voter's own table lacks the chunk.
-    Receipt(Option<Box<Receipt>>),
     /// The part has a [pin](Retirable::pin), and was not retired.
     Pinned,
     HasReceipts(bool),
@@ -455,6 +453,8 @@ pub enum Reply {
         /// Those that new keys have voided, and that no admin has set again.
         void_quotas: Vec<(Run, Quota)>,
     },
+    /// `None` if the voter's own table lacks the chunk.
+    Receipt(Option<Box<Receipt>>),
 }
 
 /// The cluster's health, as the leader sees it, or as one voter does when there is no leader.

@@ -30,6 +30,8 @@ pub enum Flaw {
     ConfirmationsNeverAge,
     /// A holder that is asked again goes by its note, although it has found the copy damaged.
     NoteVouchesForDamagedCopy,
+    /// A holder repeats its verdict to a writer that polls, although it has found the copy damaged since.
+    VerdictOutlivesItsCopy,
     /// A restarted voter that has waited for a while takes the word of others that have not recovered.
     OldDisksVouchAfterGrace,
     /// A voter ignores the note which shows that its disk is not old.

@@ -1,11 +1,11 @@
-# Two drains at once can leave two servers (open)
+# Two drains at once could leave two servers
 
 Found by an independent attempt to break the fixes of `drain`.
 
-**How it showed.** Two of four servers are drained at the same moment. Both commands succeed, and every write fails until one is undone.
+**How it showed.** Two of four servers were drained at the same moment. Both commands succeeded, and every write failed until one was undone.
 
-**Cause.** The command checks [the floor of three](bug-drain-leaves-too-few-servers.md) once, before it reads the map whose version its order names.
+**Cause.** The command checked [the floor of three](bug-drain-leaves-too-few-servers.md) once, before it read the map whose version its order names.
 
-**Fix.** Open. No fix has been tried. The check could be made anew for each version that `Client::drain` orders against.
+**Fix.** It checks the members of each map that it orders against (`Client::drain_if`), and the log takes an order only at that version. The log's rule is unchanged, since it does not know who is up, and `recover` must carry over any drain.
 
-**Test.** `scripts/repro/racing-drains-leave-two-servers` is expected to fail.
+**Test.** `scripts/repro/racing-drains-leave-two-servers`.

@@ -1,17 +1,13 @@
-# A reader with a made-up record gets uncommitted bytes (open)
+# A reader with a made-up record got uncommitted bytes
 
-## How it showed
+**Found by** an independent audit of the documents. A client that sent `ReadCommitted` with the right ID, size and digest got a copy that was never committed.
 
-Found by an independent audit of the documents. By reading, a client that sends `ReadCommitted` with the right ID, size and digest gets a copy that was never committed.
+**Cause.** A holder that had not heard of a commit [took the reader's record](../consensus/bug-unacknowledged-chunk-in-a-minority.md) for it.
 
-## Cause
+**Fix.** Such a holder demands a voter's receipt. The reader shows the one that another holder gave it, or asks the voters in its reach, who sign from their own tables and need no majority. Meanwhile it tries the other holders. Servers and admins need none, since their keys read any copy.
 
-A holder that has not heard of a commit [takes the reader's record](../consensus/bug-unacknowledged-chunk-in-a-minority.md) for it.
+**Not chosen.** A signature on every record would cost each read. To refuse outright would deny committed chunks in a minority.
 
-## Fix
+**Cost.** Only a read that comes before the holder has the verdict takes the further round trip. A reader that has a record from an earlier listing, and can now reach no voter and only such a holder, gets `unavailable`. An acknowledged chunk's first three holders all have their notes.
 
-Open. No fix has been tried. A holder that is cut off can ask nobody, so each record that a reader gets would need a voter's signature. To refuse instead would deny committed chunks in a minority.
-
-## Test
-
-`a_reader_with_a_made_up_record_gets_no_bytes` is expected to fail.
+**Test.** `a_reader_with_a_made_up_record_gets_no_bytes`. The simulator's writers now try this on their refused chunks, under the rule *only-committed-bytes*.

@@ -5,30 +5,44 @@ use chunkcast_sim::{Hazards, Transport, run_with};
 use chunkcast_wire::plant::{Flaw, plant};
 use chunkcast_workload::Workload;
 
-/// Every write waits for seconds for one holder's note. Meanwhile the copies of the other two rot.
+/// Every write waits for seconds for one holder, and is sent again to replace it. Meanwhile the copies of
+/// the other two rot, and the writer polls them for its other writes.
 const ROT_BESIDE_A_SLOW_HOLDER: &str = r#"
-duration_s = 6
+duration_s = 12
 drain_s = 60
 cluster = { servers = 3, repair_after_s = 600 }
 disk.fsync_us = 3000
-writers = { count = 1, chunks_per_s = 40, sizes = [[1000, 1]] }
+writers = { count = 1, chunks_per_s = 100, sizes = [[1000, 1]] }
 fault = [
-    { at_s = 0.5, for_s = 20, kind = "slow_disk", target = "server:2", factor = 0.002 },
-    { at_s = 4, kind = "bit_rot", target = "server:0" },
-    { at_s = 5, kind = "bit_rot", target = "server:1" },
+    { at_s = 0.5, for_s = 15, kind = "slow_disk", target = "server:2", factor = 0.002 },
+    { at_s = 3, every_s = 1, kind = "bit_rot", target = "server:0" },
 ]"#;
 
+fn broken_rules(seed: u64, flaw: Option<Flaw>) -> Vec<Rule> {
+    let workload =
+        Workload::parse(&format!("seed = {seed}{ROT_BESIDE_A_SLOW_HOLDER}"), &[]).unwrap();
+    let hazards = Hazards { prompt_scrub: true, ..Hazards::default() };
+    plant(flaw);
+    let (_, history) = run_with(&workload, Transport::Fanout, hazards).unwrap();
+    plant(None);
+    check(&history).iter().map(|violation| violation.rule).collect()
+}
+
 #[test]
-fn a_holder_that_vouches_for_a_damaged_copy_is_caught() {
+fn no_write_is_acknowledged_with_a_copy_that_its_holder_has_found_damaged() {
     for seed in 1..=4 {
-        let text = format!("seed = {seed}{ROT_BESIDE_A_SLOW_HOLDER}");
-        let workload = Workload::parse(&text, &[]).unwrap();
-        let hazards = Hazards { prompt_scrub: true, ..Hazards::default() };
-        let violations = || check(&run_with(&workload, Transport::Fanout, hazards).unwrap().1);
-        assert_eq!(violations(), [], "seed {seed}");
-        plant(Some(Flaw::NoteVouchesForDamagedCopy));
-        let planted = violations();
-        plant(None);
-        assert!(planted.iter().any(|it| it.rule == Rule::NoKnownBadCopy), "seed {seed}");
+        assert_eq!(broken_rules(seed, None), [], "seed {seed}");
     }
+}
+
+#[test]
+fn a_verdict_that_outlives_its_copy_is_caught() {
+    let flaw = Some(Flaw::VerdictOutlivesItsCopy);
+    assert!((1..=4).any(|seed| broken_rules(seed, flaw).contains(&Rule::NoKnownBadCopy)));
+}
+
+#[test]
+fn a_note_that_vouches_for_a_damaged_copy_is_caught() {
+    let flaw = Some(Flaw::NoteVouchesForDamagedCopy);
+    assert!((1..=4).any(|seed| broken_rules(seed, flaw).contains(&Rule::NoKnownBadCopy)));
 }

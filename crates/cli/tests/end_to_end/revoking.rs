@@ -27,6 +27,19 @@ fn a_revocation_among_founders_that_have_lost_their_seats_is_no_success() {
     lab.run("keys revoke writer --host writer:1 --timeout 3").fails(5, "most voters");
 }
 
+/// The other half could elect a successor log that has never heard of the order.
+#[test]
+fn an_order_that_half_the_servers_lack_is_no_success_although_all_voters_have_it() {
+    let lab = Lab::up("--servers 10 --repair-after 600");
+    let half = [5, 6, 7, 8, 9].map(|server| format!("server:{server}"));
+    half.iter().for_each(|name| lab.kill(name));
+    for order in ["keys revoke writer", "quota set mx --bytes 1GB"] {
+        lab.run(&format!("{order} --timeout 2")).fails(4, "server:9");
+    }
+    lab.run("dev start . server:5").ok();
+    eventually("six of ten have it", || lab.run("keys revoke writer --timeout 2").code == 0);
+}
+
 #[test]
 fn a_revocation_that_every_server_has_needs_no_log() {
     let lab = Lab::up("--servers 6");

@@ -9,7 +9,7 @@ use std::io;
 use chunkcast_placement::{Knowledge, RecordStore, RecordView, Records, Scope};
 use chunkcast_wire::{
     Archived, Bar, Chunk, ChunkId, MAX_ID_BYTES, MAX_LOOKUP_IDS, MAX_PAGE_RECORDS,
-    MAX_PAGE_RETIREMENTS, RecoveryStage, Refusal, Reply, Request, Retirable, Run, RunStage,
+    MAX_PAGE_RETIREMENTS, Record, RecoveryStage, Refusal, Reply, Request, Retirable, Run, RunStage,
     RunState, ServerId,
 };
 
@@ -135,9 +135,9 @@ pub(super) fn is_in_memory(records: &RecordStore, request: &Request) -> bool {
 }
 
 /// What this voter knows by itself to be committed under the ID.
-pub(super) fn look_up(
+pub(super) fn known_record(
     knowledge: &Knowledge,
-    records: &impl Records,
+    records: &RecordStore,
     id: &ChunkId,
 ) -> io::Result<Option<Record>> {
     let entry = if records.is_freed(id.as_str())? { None } else { records.find(id)? };
@@ -226,7 +226,7 @@ fn look_up(
             let mut found = Vec::new();
             for id in ids_of(request) {
                 *cost += 1;
-                found.extend(look_up(knowledge, records, id)?);
+                found.extend(known_record(knowledge, records, id)?);
             }
             Reply::Unconfirmed(found)
         }
