@@ -10,10 +10,11 @@ use chunkcast_workload::Workload;
 const ROT_BESIDE_A_SLOW_HOLDER: &str = r#"
 duration_s = 12
 drain_s = 60
-cluster = { servers = 3, repair_after_s = 600 }
+cluster = { servers = 4, repair_after_s = 600 }
 disk.fsync_us = 3000
 writers = { count = 1, chunks_per_s = 100, sizes = [[1000, 1]] }
 fault = [
+    { at_s = 0, for_s = 30, kind = "kill", target = "server:3" },
     { at_s = 0.5, for_s = 15, kind = "slow_disk", target = "server:2", factor = 0.002 },
     { at_s = 3, every_s = 1, kind = "bit_rot", target = "server:0" },
 ]"#;

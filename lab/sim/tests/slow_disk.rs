@@ -69,9 +69,7 @@ fn no_write_waits_two_seconds_for_a_holder_whose_disk_hangs() {
     }
 }
 
-// Known issue: every write needs that disk. See journal/bugs/storage/bug-write-never-ends-on-a-very-slow-disk.md.
 #[test]
-#[should_panic(expected = "a write waited for over three fsyncs")]
 fn a_write_waits_for_few_fsyncs_of_a_very_slow_disk() {
     let stall = longest_stall(5.0);
     assert!(stall <= 16.0, "a write waited for over three fsyncs: {stall:.0} s");

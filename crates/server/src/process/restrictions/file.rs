@@ -121,11 +121,11 @@ mod tests {
 
     #[test]
     fn both_formats_give_the_same_and_no_flipped_bit_is_believed() {
-        let quota = |(run, cluster): (&str, u64)| {
+        let quota = |(run, role): (&str, Role)| {
             Restriction::Quota(run.parse().unwrap(), Quota { serial: 1, bytes: Some(5) })
-                .signed_by(&SimulatedKey(ClusterId(cluster as _), Role::Admin))
+                .signed_by(&SimulatedKey(ClusterId(1), role))
         };
-        let all = [("a", 1), ("b", 1), ("c", 2)].map(quota).to_vec();
+        let all = [("a", Role::Admin), ("b", Role::Admin), ("c", Role::Writer)].map(quota).to_vec();
         let verifier = SimulatedAdmin.verifier(ClusterId(1));
         for bytes in [codec::encode(&(1_u8, &all)), encode(all.iter().cloned())] {
             let (genuine, others) = decode(&bytes).unwrap().sort_out(&verifier);
