@@ -14,7 +14,10 @@ In the simulator, with fsyncs of 20 s, a single write of 1,000 bytes had not end
 A write that has begun afresh while it waited for a disk waits twice as long the next time, up to 240 s. The single write now ends after 173 s. With four writes a second, the longest stall fell from
 all 600 s of the fault to 323 s, and with fsyncs of 3 or 10 s it is as it was.
 
-Such a cluster is still very slow. A writer keeps few writes open, and a server whose disk is behind says `busy`, so a writer that comes later can be refused for minutes. The first form of the scenario was not run again.
+The rest of the delay came from the writer's roll call. It gave the slow holder up after 2 s, 4 s and so on, and each time sent the chunk again, which cost that disk another write and another note.
+Now a holder that answers gets its longest time at once if the map has no server that could replace it. With fsyncs of 5 s, a write now takes under 16 s, where its test used to allow 50 s: the two fsyncs of its copy and the one of its note.
+
+Every write needs that disk, so the cluster is as slow as it is, and a writer whose timeout is shorter than three of its fsyncs gets `busy`. The first form of the scenario was not run again.
 
 ## Cost
 
@@ -22,5 +25,4 @@ If a disk hangs and no other server can take the chunk, a write's later attempts
 
 ## Test
 
-`a_write_ends_although_a_disk_takes_a_minute_for_it` in `lab/sim/tests/slow_disk.rs`.
-`a_write_waits_for_few_fsyncs_of_a_very_slow_disk` there is expected to fail.
+`a_write_ends_although_a_disk_takes_a_minute_for_it` and `a_write_waits_for_few_fsyncs_of_a_very_slow_disk` in `lab/sim/tests/slow_disk.rs`.

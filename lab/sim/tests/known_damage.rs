@@ -6,17 +6,17 @@ use chunkcast_wire::plant::{Flaw, plant};
 use chunkcast_workload::Workload;
 
 /// Every write waits for seconds for one holder, and is sent again to replace it. Meanwhile the copies of
-/// the other two rot, and the writer polls them for its other writes.
+/// another holder rot, and the writer polls that one for its other writes.
 const ROT_BESIDE_A_SLOW_HOLDER: &str = r#"
-duration_s = 12
-drain_s = 60
+duration_s = 50
+drain_s = 80
 cluster = { servers = 4, repair_after_s = 600 }
 disk.fsync_us = 3000
-writers = { count = 1, chunks_per_s = 100, sizes = [[1000, 1]] }
+writers = { count = 1, chunks_per_s = 3, sizes = [[1000, 1]] }
 fault = [
-    { at_s = 0, for_s = 30, kind = "kill", target = "server:3" },
-    { at_s = 0.5, for_s = 15, kind = "slow_disk", target = "server:2", factor = 0.002 },
-    { at_s = 3, every_s = 1, kind = "bit_rot", target = "server:0" },
+    { at_s = 0, for_s = 70, kind = "kill", target = "server:3" },
+    { at_s = 2, for_s = 55, kind = "slow_disk", target = "server:2", factor = 0.003 },
+    { at_s = 3, every_s = 0.2, kind = "bit_rot", target = "server:0" },
 ]"#;
 
 fn broken_rules(seed: u64, flaw: Option<Flaw>) -> Vec<Rule> {
