@@ -34,7 +34,7 @@ impl StandingOrders {
                 format!("cannot ask {server} for its revocations; repeat this, or stop it")
             })?;
             for dismissal in signed.into_iter().filter(|it| it.is_by_an_admin(trust.verifier())) {
-                _ = dismissals.add(dismissal);
+                dismissals.add(dismissal);
             }
             for (run, quota) in quotas {
                 let newest = void_quotas.entry(run).or_insert(quota);
