@@ -85,6 +85,8 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 ## Speed and scale
 
 - [An archive behind the cluster](decisions/the-archive.md)
+- [Clients hold the runs that they use](decisions/holding-runs.md)
+- [Scrubbing archives](decisions/scrubbing-archives.md)
 - [Fair shares for beamlines](decisions/fair-shares.md)
 - [Fewer statuses for a fast writer](decisions/fewer-statuses.md)
 - [Following the bottleneck of flat-out ingest](decisions/ingest-bottlenecks.md)
@@ -121,6 +123,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 ## For users and operators
 
 - [The Python binding](decisions/python-binding.md)
+- [A writing path in Python that guesses nothing](decisions/python-writing-path.md)
 - [Files in parts, and a gateway with no state](decisions/files-in-parts.md)
 - [The detector's receiver](decisions/detector-receiver.md)
 - [Watching a cluster](decisions/watching-a-cluster.md)

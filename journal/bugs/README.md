@@ -4,6 +4,11 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 
 ## Archive
 
+- [`tier` sealed a proposal under its receiver](archive/bug-tier-seals-a-live-proposal.md)
+- [`archive` sealed a run before it had tried its place](archive/bug-archive-seals-before-it-tries-its-place.md)
+- [`evict` freed a run that its bucket would delete](archive/bug-evict-frees-a-run-that-its-bucket-will-delete.md)
+- [A slow or restarting archive failed its reads](archive/bug-slow-archive-fails-its-reads.md)
+- [`archive` failed with Object Lock, and with a self-signed certificate](archive/bug-archive-refuses-ordinary-buckets.md)
 - [A bucket over plain HTTP needed certificates](archive/bug-plain-http-bucket-needs-certificates.md)
 - [A bucket that throttled was called unavailable](archive/bug-throttled-bucket-says-unavailable.md)
 - [A bucket's renewed keys were never read](archive/bug-renewed-bucket-keys-are-never-read.md)
@@ -24,7 +29,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [An archive that was out of reach kept unrelated parts from being retired](archive/bug-dead-archive-keeps-parts-from-being-retired.md)
 - [An archive was made beneath a missing mount](archive/bug-archive-beneath-a-missing-mount.md)
 - [An archive was open to every account](archive/bug-archive-is-open-to-every-account.md)
-- [An evicted run's only copy can rot unnoticed (open)](archive/bug-rotten-archive-goes-unnoticed.md)
+- [An evicted run's only copy could rot unnoticed](archive/bug-rotten-archive-goes-unnoticed.md)
 - [An eviction changed the answers about inner runs](archive/bug-eviction-changes-answers-about-inner-runs.md)
 - [An eviction deals a finished series again (partly open)](archive/bug-eviction-deals-a-finished-series-again.md)
 - [An eviction deleted a late server's last copies](archive/bug-eviction-deletes-a-late-servers-last-copies.md)
@@ -59,8 +64,8 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [An archive went through a link beneath a missing mount](archive/bug-archive-goes-through-a-link-beneath-a-missing-mount.md)
 - [An unreadable file stopped `archived unpack`](archive/bug-unpack-stops-at-an-unreadable-file.md)
 - [`archive` died of SIGSEGV as it ended](archive/bug-archive-crashes-as-it-ends.md)
-- [An archive goes beneath a missing mount that has never served (open)](archive/bug-archive-goes-beneath-a-mount-that-never-served.md)
-- [A lost inner archive wedges its outer run (open)](archive/bug-dead-inner-archive-wedges-its-outer-run.md)
+- [An archive went beneath a missing mount that had never served](archive/bug-archive-goes-beneath-a-mount-that-never-served.md)
+- [A lost inner archive wedged its outer run](archive/bug-dead-inner-archive-wedges-its-outer-run.md)
 - [An outer run was not archived around a moved inner folder](archive/bug-outer-archive-refuses-a-moved-inner-folder.md)
 - [Archiving a rewritten run mixed two series](archive/bug-returned-archive-mixes-two-series.md)
 - [`runs` counted a run that was retired within an evicted one](archive/bug-runs-counts-a-run-retired-within-an-evicted-one.md)
@@ -132,6 +137,8 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 
 ## Interfaces
 
+- [`get` into a drop box failed after it had saved the file](interfaces/bug-get-into-a-drop-box-fails-after-writing.md)
+- [`get -r` copied like-named files one by one](interfaces/bug-get-copies-like-named-files-one-by-one.md)
 - [A Rust follower of new chunks misses some if its first call is cancelled](interfaces/bug-cancelled-follower-of-new-chunks-misses-some.md)
 - [A bucket in the host's name bound the wrong ID](interfaces/bug-s3-bucket-in-the-hosts-name.md)
 - [A buffered writer in a minority handed its frames back as `busy`](interfaces/bug-last-try-says-busy.md)
@@ -368,7 +375,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [`status` said `healthy` for a server that had just been emptied](placement/bug-06-healthy-after-emptying.md)
 - [`drain` took one of the last three servers if a dead one was never drained](placement/bug-drain-beside-a-dead-server-stops-writes.md)
 - [A late copy of `drain --undo` ended a later drain](placement/bug-late-undo-revives-a-drained-server.md)
-- [Two drains at once can leave two servers (open)](placement/bug-racing-drains-leave-two-servers.md)
+- [Two drains at once could leave two servers](placement/bug-racing-drains-leave-two-servers.md)
 
 ## Python
 
@@ -391,6 +398,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A full disk stored a cut draft](python/bug-full-tmpdir-stores-a-cut-draft.md)
 - [A pickled file system changed its cluster](python/bug-pickled-file-system-changes-its-cluster.md)
 - [A recursive `fs.put` left out a linked folder](python/bug-fsspec-put-skips-a-linked-folder.md)
+- [A master file read as zeros](python/bug-master-file-reads-as-zeros.md)
 - [A refused transaction changed an array](python/bug-refused-transaction-changes-an-array.md)
 - [A region of a masked array lost its pixels](python/bug-masked-view-loses-its-pixels.md)
 - [A second queue confused a retried transaction](python/bug-second-queue-confuses-a-retried-block.md)
@@ -429,9 +437,9 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A cache failed for other drivers](python/bug-cache-fails-for-other-drivers.md)
 - [A cache's transaction dropped a whole file](python/bug-cache-transaction-drops-a-whole-file.md)
 - [A new file says that it can seek](python/bug-new-file-says-it-can-seek.md)
-- [An older thread sees what a retry removed (open)](python/bug-older-thread-sees-what-the-retry-removed.md)
+- [An older thread sees what a retry removed](python/bug-older-thread-sees-what-the-retry-removed.md)
 - [`fs.put` found no files in a generator](python/bug-put-of-a-glob-generator-fails.md)
-- [A recycled buffer confuses a retried transaction (open)](python/bug-recycled-buffer-confuses-a-retried-block.md)
+- [A recycled buffer confuses a retried transaction](python/bug-recycled-buffer-confuses-a-retried-block.md)
 - [A cache uploaded many files before it flushed them](python/bug-cache-uploads-many-files-unflushed.md)
 - [An empty folder from S3 stopped fsspec's recursive reads](python/bug-empty-folder-stops-a-recursive-get.md)
 - [The wrapped `os._exit` could not be pickled](python/bug-wrapped-os-exit-cannot-be-pickled.md)
@@ -533,7 +541,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 ## Security
 
 - [A mistake in the gateway's file of access keys kept removed keys alive](security/bug-removed-access-key-lives-on.md)
-- [A reader with a made-up record gets uncommitted bytes (open)](security/bug-reader-gets-uncommitted-bytes.md)
+- [A reader with a made-up record got uncommitted bytes](security/bug-reader-gets-uncommitted-bytes.md)
 - [A receipt counted for more than a majority, or than three true copies](security/bug-receipt-overrules-the-living.md)
 - [A revoked admin could give orders through a server that missed the revocation](security/bug-revoked-admin-at-a-cut-off-server.md)
 - [A revoked admin's void orders still had effects](security/bug-void-orders-still-acted.md)
@@ -552,6 +560,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [Bug 33: a second's burst from a writer wedged a server for minutes](security/bug-33-repeated-wrong-chunk.md)
 - [Bug 34: a writer held all of a server's memory with one poll a second](security/bug-34-stalled-transfers-hold-memory.md)
 - [Floods, reflected answers and cloned machines are not guarded against (open)](security/bug-floods-and-clones.md)
+- [Removed quotas slowed every start, and at last no key could be revoked](security/bug-quotas-slow-every-start.md)
 - [Frames that are told `denied` can be stored](security/bug-denied-frames-are-stored.md)
 - [Idle connections failed a disk until the next restart](security/bug-32-strangers-use-up-descriptors.md)
 - [No alert fires for a key whose writes are denied](security/bug-refused-key-raises-no-alert.md)
@@ -614,7 +623,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A full disk could not rebuild its index, and served nothing](storage/bug-full-disk-cannot-rebuild-its-index.md)
 - [An unreadable `standing` file stopped a store](storage/bug-unreadable-standing-stops-a-store.md)
 - [A hung disk kept its server's sound disks from taking writes](storage/bug-hung-disk-holds-up-writes.md)
-- [A retry beside a hung disk makes its server refuse all writes (open)](storage/bug-retry-beside-a-hung-disk-stops-all-writes.md)
+- [A retry beside a hung disk made its server refuse all writes](storage/bug-retry-beside-a-hung-disk-stops-all-writes.md)
 
 ## Transport
 

@@ -14,8 +14,9 @@ use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 
 use crate::errors::{self, bad_input};
-use crate::files::{FileReader, FileWriter};
+use crate::files::{FileReader, FileWriter, claim_id};
 use crate::follower::Follower;
+use crate::holds::Hold;
 use crate::link::{Link, duration};
 use crate::loans::borrow;
 use crate::reads::{self, Batch, Wanted};
@@ -207,6 +208,18 @@ impl Connection {
         )))
     }
 
+    fn put_claim(
+        &self,
+        py: Python<'_>,
+        folder: &str,
+        number: u64,
+        claim: Bound<'_, PyBytes>,
+    ) -> PyResult<()> {
+        let (client, id) = (self.client(None)?, chunk_id(&claim_id(folder, number)?)?);
+        let claim = borrow(claim);
+        self.answer(py, async { client.put(id, claim).await.map(drop).map_err(|it| it.error) })
+    }
+
     fn create(&self, id: &str, timeout: Option<f64>) -> PyResult<FileWriter> {
         let writer = self.files(timeout)?.writer(chunk_id(id)?).map_err(errors::of_call)?;
         Ok(FileWriter::new(self.link.clone(), writer))
@@ -249,6 +262,15 @@ impl Connection {
     fn first_retired_run(&self, py: Python<'_>, prefix: &str) -> PyResult<Option<String>> {
         let run = self.answer(py, self.client(None)?.first_retired_run(checked_prefix(prefix)?))?;
         Ok(run.map(|run| run.to_string()))
+    }
+
+    fn hold(&self, run: &str) -> PyResult<Hold> {
+        Hold::new(self.link.clone(), run_named(run)?)
+    }
+
+    /// None for an ID that is in no run.
+    fn hold_around(&self, id: &str) -> PyResult<Option<Hold>> {
+        Run::around(&chunk_id(id)?).map(|run| Hold::new(self.link.clone(), run)).transpose()
     }
 
     fn retire(&self, py: Python<'_>, run: &str) -> PyResult<()> {

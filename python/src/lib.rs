@@ -7,6 +7,7 @@ mod connection;
 mod errors;
 mod files;
 mod follower;
+mod holds;
 mod link;
 mod loans;
 mod reads;
@@ -22,6 +23,7 @@ fn native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     errors::import_all(module.py());
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
     module.add_function(wrap_pyfunction!(connection::digest_of_files, module)?)?;
+    module.add_function(wrap_pyfunction!(files::claim_id, module)?)?;
     module.add_function(wrap_pyfunction!(files::is_still_written, module)?)?;
     module.add_function(wrap_pyfunction!(files::may_be_remote, module)?)?;
     module.add_function(wrap_pyfunction!(files::read_fresh, module)?)?;
@@ -32,6 +34,7 @@ fn native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<files::FileReader>()?;
     module.add_class::<files::FileWriter>()?;
     module.add_class::<follower::Follower>()?;
+    module.add_class::<holds::Hold>()?;
     module.add_class::<series::Packer>()?;
     module.add_class::<series::Series>()?;
     module.add_class::<series::SeriesFollower>()?;

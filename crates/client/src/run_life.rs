@@ -3,7 +3,8 @@
 use std::time::Instant;
 
 use chunkcast_wire::{
-    ArchiveAt, CatalogueEntry, ClusterStatus, Reply, Request, Retirable, Run, RunState, RunStep,
+    ArchiveAt, CatalogueEntry, ClusterStatus, EvictedRun, Reply, Request, Retirable, Run, RunState,
+    RunStep,
 };
 
 use crate::core::Call;
@@ -32,6 +33,19 @@ impl Client {
     pub async fn archived_run(&self, within: Run, after: Run) -> Result<Option<Run>, Error> {
         match self.reply_to(Call::AskVoter(Request::ArchivedRun { within, after })).await? {
             Reply::ArchivedRun(run) => Ok(run),
+            _ => Err(Error::Unavailable),
+        }
+    }
+
+    /// The next evicted run that may have IDs which start with `prefix`.
+    pub async fn evicted_run(
+        &self,
+        prefix: &str,
+        after: Option<Run>,
+    ) -> Result<Option<EvictedRun>, Error> {
+        let request = Request::EvictedRun { prefix: prefix.into(), after };
+        match self.reply_to(Call::AskVoter(request)).await? {
+            Reply::EvictedRun(next) => Ok(next),
             _ => Err(Error::Unavailable),
         }
     }

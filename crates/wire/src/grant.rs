@@ -53,6 +53,7 @@ impl Grant {
             Request::Locate(id) | Request::Suspect(id, _) => self.covers(id.as_str()),
             Request::Read(chunk)
             | Request::ReadCommitted(chunk)
+            | Request::Receipt(chunk)
             | Request::WhyBarred(chunk)
             | Request::Readmit { chunk, .. }
             | Request::ReadSlice { chunk, .. } => self.covers(chunk.id.as_str()),
@@ -79,7 +80,6 @@ impl Grant {
             Request::Retire(it) | Request::RetireEvenIfAbsent(it) => self.may_order(&it.target),
             Request::FindRetirable(target) => self.may_order(target),
             Request::Catalogue { .. }
-            | Request::Drain { .. }
             | Request::DrainAsOf { .. }
             | Request::Beamlines
             | Request::NoteArchive { .. }

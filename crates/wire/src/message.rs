@@ -122,7 +122,7 @@ pub enum Message {
     },
     /// To a server: a successor log has only its word for these. It is repeated until that changes.
     ShowReceipts(Vec<ChunkId>),
-    /// Answers that, for each chunk that has one.
+    /// Answers that, for each chunk that has one. A reader sends it just before a `ReadCommitted`.
     Proof(Chunk, Receipt),
     /// `Register`, from a server that knows where its stores lie. They are given by disk.
     RegisterAt(Registration, Vec<Option<Site>>),
@@ -281,11 +281,6 @@ pub enum Request {
     Retire(Retirement),
     /// To a voter.
     Status,
-    /// To a voter, from an admin: start or stop emptying a server.
-    Drain {
-        server: ServerId,
-        draining: bool,
-    },
     /// To a server: the bytes of a chunk that it knows to be committed.
     Read(Chunk),
     /// To a server, from an admin: verify every copy now. Answered when each damaged one is known
@@ -324,8 +319,8 @@ pub enum Request {
     /// To a voter: is there anything under this name to retire? It changes nothing. The answer is
     /// `Retirable`, or else `Located(None)`.
     FindRetirable(Retirable),
-    /// To a server that has answered `Read` with `Undecided`, from a reader that has the chunk's
-    /// committed record. The digest in that record shows which bytes are the committed ones.
+    /// To a server that has answered `Read` with `Undecided`. It counts only just after the chunk's
+    /// [`Message::Proof`], unless it comes from a server or an admin, who may read any copy.
     ReadCommitted(Chunk),
     /// `Read`, or `ReadCommitted`, of only the [slice](crate::Slice::covering) that covers `range`.
     ReadSlice {
@@ -387,9 +382,9 @@ pub enum Request {
         prefix: String,
         after: Option<ChunkId>,
     },
-    /// `Drain`, which counts only while the map has this version, so that no late copy of it undoes a
-    /// later order. The reply is the map if that has another version. It is `Done` once the map has moved
-    /// on, by this order or otherwise.
+    /// To a voter, from an admin: start or stop emptying a server. The order counts only while the map
+    /// has this version, so that no late copy of it undoes a later order. The reply is the map if that
+    /// has another version. It is `Done` once the map has moved on, by this order or otherwise.
     DrainAsOf {
         server: ServerId,
         draining: bool,
@@ -411,6 +406,8 @@ pub enum Request {
         decision: SignedDecision,
         adopted: u64,
     },
+    /// To a voter, which needs no majority for it: its signed word that the chunk is committed.
+    Receipt(Chunk),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -483,6 +480,8 @@ pub enum Reply {
     },
     /// An empty page is the end.
     Doubts(Vec<Doubt>),
+    /// `None` if the voter's own table lacks the chunk.
+    Receipt(Option<Box<Receipt>>),
 }
 
 /// The cluster's health, as the leader sees it, or as one voter does when there is no leader.

@@ -69,6 +69,9 @@ impl World {
     /// A put or a get has returned these bytes.
     pub fn tell(&mut self, l: usize, id: usize, bytes: u8) {
         let r = id / PER_RUN;
+        if self.is_of_a_lost_majority(l) {
+            self.told.limits[r][0] = Some(Breach::LostMajority);
+        }
         if self.logs[l].epoch >= self.told.decided_by[r]
             && let Some(other) = self.told.contents[id].replace(bytes).filter(|&it| it != bytes)
         {

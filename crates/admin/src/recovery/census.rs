@@ -94,7 +94,7 @@ impl Census {
                 Ok(Reply::StandingOrders { dismissals, void_quotas }) => {
                     let signed = dismissals.into_iter();
                     let signed = signed.filter(|it| it.is_by_an_admin(self.trust.verifier()));
-                    signed.for_each(|it| _ = all.add(it));
+                    signed.for_each(|it| all.add(it));
                     for (run, quota) in void_quotas {
                         let newest = self.void_quotas.entry(run).or_insert(quota);
                         *newest = quota.max(*newest);

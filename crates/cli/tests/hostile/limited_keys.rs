@@ -207,6 +207,7 @@ fn a_limited_key_cannot_read_list_follow_or_find_an_id_outside_its_prefixes() {
             (holder, Request::Lookup(both.clone())),
             (voter, Request::Lookup(both)),
             (voter, Request::Locate(chunk.id.clone())),
+            (voter, Request::Receipt(chunk.clone())),
             (voter, Request::WhyBarred(chunk.clone())),
             (voter, Request::RunState(run.parse().unwrap())),
             (voter, Request::Quotas { prefix: prefix.clone() }),
@@ -415,7 +416,10 @@ fn only_an_admins_key_can_revoke_or_set_a_quota() {
         if let Role::Server(_) = role {
             peer.order(move |net| {
                 let stream = net.open(at.voter_addr());
-                net.send(stream, Message::Restrictions(RestrictionGossip::Missing(signed.into())));
+                net.send(
+                    stream,
+                    Message::Restrictions(RestrictionGossip::Missing(signed.into(), None)),
+                );
                 net.send(stream, Message::Request { number: 0, request: Request::Status });
             });
             peer.heard.recv_timeout(PATIENCE).unwrap();
@@ -486,7 +490,7 @@ fn a_limited_admin_seals_and_retires_its_own_runs_and_does_nothing_else() {
         (at.voter_addr(), Request::Retire(theirs.clone())),
         (at.voter_addr(), Request::RetireEvenIfAbsent(theirs.clone())),
         (at.voter_addr(), Request::FindRetirable(theirs.target.clone())),
-        (at.voter_addr(), Request::Drain { server: at.server, draining: true }),
+        (at.voter_addr(), Request::DrainAsOf { server: at.server, draining: true, map_version: 0 }),
         (at.voter_addr(), Request::Recovery(RecoveryRequest::Describe)),
         (at.addr, Request::Recovery(RecoveryRequest::Describe)),
         (at.addr, Request::Discard),

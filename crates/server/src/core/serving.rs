@@ -6,21 +6,17 @@ use chunkcast_store::{Done, Failure, Job};
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
     Chunk, ChunkId, Control, DiskNumber, Holder, Holding, KeyFingerprint, MAX_CHUNK_BYTES, Message,
-    NetOut, Record, Refusal, Reply, Request, Requester, Role, Slice, Source, StreamEvent, StreamId,
-    Time, timeouts,
+    NetOut, Receipt, Record, Refusal, Reply, Request, Requester, Role, Slice, Source, StreamEvent,
+    StreamId, Time, timeouts,
 };
 
 use super::ServerCore;
-use super::copies::{MAX_COPIES_IN_PROGRESS, Want};
 use super::jobs::{Purpose, Read};
 use super::lookups::Lookups;
 use super::scrubber::ScrubReason;
 
 /// How many `Ask`s wait for the disks at once. Further clients are told to wait.
 const MAX_OPEN_ANSWERS: usize = 1024;
-/// Beyond this many copies in progress, failed reads add none. A ruined disk fails every read,
-/// and that must not crowd out the writes.
-const MAX_COPIES_TO_INSPECT: usize = MAX_COPIES_IN_PROGRESS / 4;
 /// How many copies are read at once for writers. Further writers are told to wait.
 const MAX_OPEN_VERIFICATIONS: usize = 64;
 const MAX_SCRUB_REQUESTS: usize = 16;
@@ -38,6 +34,8 @@ pub struct Serving {
     locate_missing_at: Time,
     /// The copies that are being read to answer a writer's `Verify`.
     verifying: BTreeSet<(Chunk, Source)>,
+    /// A receipt can take milliseconds to check, so a key may show only one false one in a tick.
+    pub forgers: BTreeSet<KeyFingerprint>,
 }
 
 /// A request to scrub, which is answered when a walk with at least this number ends.
@@ -53,6 +51,8 @@ struct Connection {
     key: KeyFingerprint,
     /// A map is large and a request for it is not, so each stream gets only one.
     has_map: bool,
+    /// The chunk whose receipt came just before the next request.
+    proven: Option<Chunk>,
 }
 
 impl ServerCore {
@@ -68,7 +68,7 @@ impl ServerCore {
                 grant.inspect(|grant| self.data_path.on_grant(grant));
                 self.serving
                     .connections
-                    .insert(stream, Connection { role: peer, key, has_map: false });
+                    .insert(stream, Connection { role: peer, key, has_map: false, proven: None });
             }
             StreamEvent::Message(Message::Map(update)) => {
                 match self.serving.connections.get(&stream).map(|it| it.role) {
@@ -81,12 +81,29 @@ impl ServerCore {
                     net.send(stream, Message::Reply { number, reply });
                 }
             }
+            StreamEvent::Message(Message::Proof(chunk, receipt)) => {
+                self.on_proof(stream, chunk, &receipt)
+            }
             StreamEvent::Message(Message::Ping) => {
                 let status = self.attachment.status();
                 net.send(stream, Message::Pong { status, majority_age_ms: None });
             }
             StreamEvent::BytesSent(size) => self.data_path.on_reply_sent(now, stream, size),
             StreamEvent::Message(_) | StreamEvent::Closed { .. } => self.close_stream(stream, net),
+        }
+    }
+
+    fn on_proof(&mut self, stream: StreamId, chunk: Chunk, receipt: &Receipt) {
+        let Serving { connections, forgers, .. } = &mut self.serving;
+        let Some(connection) = connections.get_mut(&stream).filter(|it| !forgers.contains(&it.key))
+        else {
+            return;
+        };
+        let (trust, map) = (self.attachment.trust(), self.attachment.map());
+        if trust.is_some_and(|trust| trust.is_committed(map, &chunk, receipt)) {
+            connection.proven = Some(chunk);
+        } else {
+            forgers.insert(connection.key);
         }
     }
 
@@ -110,13 +127,20 @@ impl ServerCore {
         let connection = self.serving.connections.get_mut(&stream)?;
         let (from, is_admin) =
             (Requester { key: connection.key, stream }, connection.role == Role::Admin);
-        let committed = matches!(request, Request::ReadCommitted(_));
+        let may_read_any = matches!(connection.role, Role::Admin | Role::Server(_));
+        let proven = connection.proven.take();
+        let committed = match &request {
+            Request::ReadCommitted(chunk) | Request::ReadSlice { chunk, committed: true, .. } => {
+                may_read_any || proven.as_ref() == Some(chunk)
+            }
+            _ => false,
+        };
         match request {
             Request::Read(chunk) | Request::ReadCommitted(chunk) => {
                 let slice = Slice::whole(&chunk);
                 self.queue_read(Read { from, number, chunk, slice, committed })
             }
-            Request::ReadSlice { chunk, range, committed } => {
+            Request::ReadSlice { chunk, range, .. } => {
                 let slice = Slice::covering(&chunk, &range);
                 self.queue_read(Read { from, number, chunk, slice, committed })
             }
@@ -228,7 +252,7 @@ impl ServerCore {
         let reply = reply.unwrap_or_else(|failure| {
             match failure {
                 Failure::Missing => self.ask_about_missing_copy(now, read.chunk.id, net),
-                _ => self.inspect(read.chunk),
+                _ => self.on_unreadable(read.chunk, &failure),
             }
             Reply::Refused(Refusal::Unavailable)
         });
@@ -253,13 +277,15 @@ impl ServerCore {
         let Some(member) = self.attachment.map().members.get(&me) else { return };
         let is_me = |it: &Holder| it.server == me && member.incarnations.contains(it.incarnation);
         if record.placement.holders.iter().any(is_me) {
-            self.inspect(record.chunk);
+            self.copies.inspect(record.chunk, &mut self.jobs);
         }
     }
 
-    fn inspect(&mut self, chunk: Chunk) {
-        if self.copies.len() < MAX_COPIES_TO_INSPECT {
-            self.copies.want(chunk, Want::Inspect, &mut self.jobs);
+    /// A job for a reader or a writer could not read the copy.
+    fn on_unreadable(&mut self, chunk: Chunk, failure: &Failure) {
+        match failure {
+            Failure::Damaged => self.copies.on_damaged(chunk, &mut self.jobs),
+            _ => self.copies.inspect(chunk, &mut self.jobs),
         }
     }
 
@@ -320,21 +346,25 @@ impl ServerCore {
         }
     }
 
-    /// `good_on` is the disk with the good copy. That must have the note too, or the server could not
-    /// serve the chunk in a minority.
+    /// The disk with the good copy must have the note too, or the server could not serve the chunk in
+    /// a minority.
     pub(super) fn on_verified(
         &mut self,
         to: Source,
         chunk: Chunk,
-        good_on: Option<DiskNumber>,
+        good_on: Result<DiskNumber, Failure>,
         net: &mut NetOut,
     ) {
-        if good_on.is_some() {
-            let lookup = Job::Lookup(chunk.id.clone());
-            return self.jobs.submit_to(good_on, lookup, Purpose::VerifyNote { to, chunk });
+        match good_on {
+            Ok(disk) => {
+                let lookup = Job::Lookup(chunk.id.clone());
+                self.jobs.submit_to(Some(disk), lookup, Purpose::VerifyNote { to, chunk });
+            }
+            Err(failure) => {
+                self.on_unreadable(chunk.clone(), &failure);
+                self.answer_verify(to, chunk, Holding::Nothing, net);
+            }
         }
-        self.inspect(chunk.clone());
-        self.answer_verify(to, chunk, Holding::Nothing, net);
     }
 
     pub(super) fn on_note_found(
@@ -344,8 +374,9 @@ impl ServerCore {
         result: Result<Done, Failure>,
         net: &mut NetOut,
     ) {
-        let holding = match result {
-            Ok(Done::Found(Some(note))) if note.chunk == chunk => Holding::Verified(chunk.digest),
+        let is_noted = matches!(result, Ok(Done::Found(Some(note))) if note.chunk == chunk);
+        let holding = match is_noted {
+            true if !self.copies.is_found_damaged(&chunk) => Holding::Verified(chunk.digest),
             _ if self.copies.in_progress(&chunk) && self.in_touch(now) => Holding::Expecting,
             _ => Holding::Undecided,
         };

@@ -279,8 +279,7 @@ impl VoterCore {
 
     fn on_request(&mut self, asker: Asker, role: Role, request: Request, net: &mut NetOut) {
         let refusal = match request {
-            Request::Drain { .. }
-            | Request::DrainAsOf { .. }
+            Request::DrainAsOf { .. }
             | Request::Retire(_)
             | Request::RetireEvenIfAbsent(_)
             | Request::FindRetirable(_)
@@ -356,7 +355,6 @@ impl VoterCore {
             | Request::ListKnown { .. }
             | Request::Decide { .. }
             | Request::Follow { .. }
-            | Request::Drain { .. }
             | Request::DrainAsOf { .. }
             | Request::FindRetirable(_)
             | Request::Retire(_)
@@ -370,8 +368,11 @@ impl VoterCore {
             Request::Lookup(_) if !self.can_serve() || self.replica.is_recovering() => {
                 return asker.reply(Reply::Unconfirmed(Vec::new()), net);
             }
+            Request::Receipt(_) if !self.can_serve() || self.replica.is_recovering() => {
+                return asker.reply(Reply::Receipt(None), net);
+            }
             // These need no majority, but are large, so they too wait for their turn.
-            Request::Status | Request::Lookup(_) => {
+            Request::Status | Request::Lookup(_) | Request::Receipt(_) => {
                 return self.queries.skip_majority(asker, request);
             }
             Request::Suspect(..) => return self.queries.skip_majority(asker, request),

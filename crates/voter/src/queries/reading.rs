@@ -9,8 +9,8 @@ use std::io;
 use chunkcast_placement::{Knowledge, RecordStore, RecordView, Records, Scope};
 use chunkcast_wire::{
     Archived, Bar, Chunk, ChunkId, MAX_ID_BYTES, MAX_LOOKUP_IDS, MAX_PAGE_ENTRIES,
-    MAX_PAGE_RECORDS, RecoveryStage, Refusal, Reply, Request, Retirable, Run, RunStage, RunState,
-    Scope as Ids, ServerId, fill_page,
+    MAX_PAGE_RECORDS, Record, RecoveryStage, Refusal, Reply, Request, Retirable, Run, RunStage,
+    RunState, Scope as Ids, ServerId, fill_page,
 };
 
 use super::{Asker, entries_needed};
@@ -151,6 +151,16 @@ pub(super) fn is_in_memory(records: &RecordStore, request: &Request) -> bool {
     }
 }
 
+/// What this voter knows by itself to be committed under the ID.
+pub(super) fn known_record(
+    knowledge: &Knowledge,
+    records: &RecordStore,
+    id: &ChunkId,
+) -> io::Result<Option<Record>> {
+    let entry = if records.is_freed(id.as_str())? { None } else { records.find(id)? };
+    Ok(entry.and_then(|entry| knowledge.settled_record(id.clone(), &entry)))
+}
+
 /// In lookups of a record.
 pub(super) fn expected_cost(request: &Request) -> usize {
     match request {
@@ -236,11 +246,7 @@ fn look_up(
             let mut found = Vec::new();
             for id in ids_of(request) {
                 *cost += 1;
-                if !records.is_freed(id.as_str())?
-                    && let Some(entry) = records.find(id)?
-                {
-                    found.extend(knowledge.settled_record(id.clone(), &entry));
-                }
+                found.extend(known_record(knowledge, records, id)?);
             }
             Reply::Unconfirmed(found)
         }
