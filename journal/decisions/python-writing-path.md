@@ -43,10 +43,13 @@ One wrapper stays, and is no part of the driver: that of `os._exit`, once a proc
 A claim repeats only what the one before has not stored, so a writer reads one, which it finds in 2 log n lookups. No claim expires, since that would rest on a clock: a name that a dead writer has claimed takes only the same bytes from a later staging or transaction.
 Claiming the files alone was not enough. `[1, 0]` and `[0, 2]` share only their metadata, and both would be stored, as `[1, 2]`. So the claim of a new array's metadata is a digest of all its files, and a transaction also checks the chunks that Zarr has deleted.
 
+Claims and digests cost time. On five servers and three busy cores, storing 3,000 small chunks took 3.9 s in place of 2.8, and a block of one file 41 ms in place of 6. The first figures are of a debug build, and the second of a release build, so those costs are upper bounds.
+
 A claim is the JSON `{"claim": 1, "files": {NAME: SHA-256}}`, in the hidden chunk of its folder that is named by the BLAKE3 of `claim NUMBER`. `test_claims.py` draws 200 races of eight writers that may die at any step.
 
 ## HDF5 masters
 
 h5py gives HDF5 the same file object for every name, so a virtual dataset found the master in place of its source, and was filled in. An external link could even return the master's own dataset of that name.
 A driver for HDF5 would be bound to the build within each h5py wheel, and proxies of h5py's objects would leak unchecked ones. So `open_master` downloads the files, checks each source's extent, and opens the master by path. Its cost is the whole download.
+Its first version still gave zeros in two cases, which it now refuses: 58 of 100 sources beyond the limit of open files, and a name such as `empty/../0.h5`.
 A file object sees HDF5 read the signature again when it opens a "second" file. It then looks whether the file has links, and raises if so.

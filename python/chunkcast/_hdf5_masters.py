@@ -9,6 +9,7 @@ from __future__ import annotations
 import filecmp
 import os
 import posixpath
+import resource
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
@@ -23,6 +24,8 @@ from ._errors import BadInput, NotFound
 
 # With these, HDF5 looks for linked files elsewhere first.
 _SEARCH_PATHS = ("HDF5_EXT_PREFIX", "HDF5_VDS_PREFIX")
+# So many descriptors must be left for the program, with every source open.
+_SPARE_DESCRIPTORS = 32
 
 
 @contextmanager
@@ -111,6 +114,9 @@ class _Copies:
         return local
 
     def check_sources(self) -> None:
+        needed = len(os.listdir("/proc/self/fd")) + len(self._ids) + _SPARE_DESCRIPTORS
+        if needed > resource.getrlimit(resource.RLIMIT_NOFILE)[0]:
+            raise BadInput(f"raise `ulimit -n` above {needed}, or HDF5 cannot open every source")
         for id in self._ids:
             with h5py.File(self._root / id, "r") as file:
                 sources = virtual_sources(file)
@@ -136,6 +142,8 @@ class _Copies:
         id, local = _id_of(by, name), None
         with suppress(NotFound):
             local = self._fetch(id)
+        if local and not ((self._root / by).parent / name).exists() and not os.path.isabs(name):
+            raise BadInput(f"{by} names {name}, by way of a folder that holds none of its files")
         # HDF5 tries an absolute name first, and the working folder last.
         rivals = [name] if os.path.isabs(name) else []
         if not local:

@@ -74,7 +74,7 @@ class Member:
         self._home, self._was_pickled_in_a_block = _process.name, False
         self._maker, self._made_at = _caller(), _tick()
         # The last transaction that it has founded or was made in, and the last such that failed.
-        self._own = self._of_caller()
+        self._own = self._made_in = self._of_caller()
         self._failed: Transaction | None = None
         # A thread of their blocks may have made it.
         self._made_beside = [] if self._own else self._running()
@@ -174,7 +174,8 @@ class Member:
                     raise _late()
                 if self._own and self._own.state == "failed":
                     self._failed = self._own
-                self._own, self._home, self._made_beside = transaction, process.name, []
+                self._own, self._home = transaction, process.name
+                self._made_in, self._made_beside = None, []
                 process.transactions.add(transaction)
             _thread.set(transaction.owner)
             _blocks.set((*(it for it in outer if it.state != "stored"), transaction))
@@ -223,9 +224,11 @@ class Member:
             if threading.current_thread() is transaction.owner:
                 raise Closed("the transaction is being stored, and takes no more files")
             _process.changed.wait(1)
-        if block := self._of_caller():
-            if block.state == "failed":
-                raise _late()
+        block = self._of_caller()
+        # What a failed block has opened, such as an array, may count on drafts that are gone.
+        if any(it and it.state == "failed" for it in (block, self._made_in)):
+            raise _late()
+        if block:
             return block
         for it in self._own, self._failed, *self._made_beside:
             if it and it.state == "failed" and it.owner is not _caller():

@@ -294,3 +294,14 @@ def test_an_array_of_zarr_2_is_not_stored_without_its_attributes(fs, run, url, m
     with fs.transaction:
         zarr.create_array(url, shape=2, dtype="i4", zarr_format=2, attributes={"scale": 2})
     assert turns == [{f"{run}/a.zarr/.zattrs"}, {f"{run}/a.zarr/.zarray"}]
+
+
+def test_an_array_of_a_failed_block_takes_no_write_from_the_blocks_own_thread(fs, run, url):
+    with pytest.raises(EOFError), fs.transaction:
+        array = zarr.create_array(url, shape=2, chunks=(1,), dtype="u1")
+        raise EOFError
+    with pytest.raises(chunkcast.Closed):
+        array[0] = 1
+    with pytest.raises(chunkcast.Closed), fs.transaction:
+        array[0] = 1
+    assert fs.find(run) == []

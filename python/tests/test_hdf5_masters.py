@@ -1,7 +1,10 @@
 """A master file gives the right pixels or an error, by whichever route it is opened."""
 
+import os
+import resource
 import shutil
 import traceback
+from contextlib import suppress
 
 import fsspec
 import h5py
@@ -132,3 +135,32 @@ def test_a_file_object_with_no_links_can_be_opened_again(client, fs, run, tmp_pa
         for _ in range(3):
             assert file.seek(0) == 0 and file.readinto(head := bytearray(8)) == 8
             assert head == b"12345678"
+
+
+def write_many(folder, names):
+    virtual = h5py.VirtualLayout((len(names),), "u2")
+    for place, name in enumerate(names):
+        with h5py.File(folder / os.path.basename(name), "w") as file:
+            file["data"] = [7]
+        virtual[place] = h5py.VirtualSource(name, "data", (1,))
+    with h5py.File(folder / "master.h5", "w") as master:
+        master.create_virtual_dataset("virtual", virtual)
+
+
+def test_a_source_by_way_of_an_empty_folder_gives_no_zeros(client, run):
+    with client.staging(run) as folder:
+        write_many(folder, ["empty/../0.h5"])
+    with suppress(chunkcast.BadInput), open_master(client, f"{run}/master.h5") as h5:
+        assert h5["virtual"][0] == 7
+
+
+def test_more_sources_than_may_be_open_give_no_zeros(client, run):
+    with client.staging(run) as folder:
+        write_many(folder, [f"{n}.h5" for n in range(100)])
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (len(os.listdir("/proc/self/fd")) + 50, limits[1]))
+    try:
+        with suppress(chunkcast.BadInput), open_master(client, f"{run}/master.h5") as h5:
+            assert h5["virtual"][:].tolist() == [7] * 100
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)
