@@ -10,6 +10,6 @@ Found by an independent test of the clients and connectors.
 
 **Cost and limits.** Each write of text is a call in Python. A text wrapper that the program or a cache's own `open` adds still keeps its errors of encoding to itself.
 
-**Test.** `test_a_file_that_lacks_a_line_is_not_stored` and `test_a_url_that_lacks_a_line_is_not_stored`.
+**Test.** `test_a_file_that_lacks_a_line_is_not_stored` and `test_a_url_is_not_stored_if_an_error_of_encoding_leaves_its_block`.
 
 **Closed by [the writing path](../../decisions/python-writing-path.md).** The text wrapper of `fsspec.open` is no longer patched, so this holds for `fs.open`.
