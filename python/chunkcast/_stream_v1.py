@@ -81,7 +81,8 @@ def _start(detail: str | None, parts: Sequence[bytes]) -> dict[str, Any]:
     while detail == "all" and len(rest) > 1:
         form = _object(rest[0])
         for name, mark in (("flatfield", "flatfield"), ("pixel_mask", "pixelmask")):
-            if mark in form["htype"]:
+            # Some firmware sends a table that it lacks with no shape and no bytes.
+            if mark in form["htype"] and (form.get("shape") or rest[1]):
                 start[name] = {_CHANNEL: _array(form, rest[1])}
         rest = rest[2:]
     return start | _appendix(rest)
