@@ -1,7 +1,7 @@
 """Runs Diamond's simulator of an EIGER2 16M, and takes one series with it.
 
 Start `chunkcast ingest dectris tcp://127.0.0.1:31001 --run PREFIX` first. This needs
-`pip install tickit-devices 'cbor2<6'`.
+`pip install tickit-devices 'cbor2<6' 'graphql-core<3.3'`.
 """
 
 import argparse
