@@ -46,6 +46,7 @@ tests:
       - { series: 'chunkcast_ingest_over_quota_total', values: 0+1x120 }
       - { series: 'chunkcast_ingest_denied_total', values: 0+1x120 }
       - { series: 'chunkcast_ingest_stalls_total', values: 0+1x120 }
+      - { series: 'chunkcast_ingest_lag_milliseconds', values: 1500x120 }
       - { series: 'chunkcast_ingest_dropped_total', values: 0+1x120 }
       - { series: 'chunkcast_ingest_foreign_total', values: 0+1x120 }
       - { series: 'chunkcast_ingest_set_aside_total', values: 0+1x120 }
@@ -57,7 +58,7 @@ tests:
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 30m
-        exp_samples: [{ labels: "{}", value: 14 }]
+        exp_samples: [{ labels: "{}", value: 15 }]
 
   - name: a loss or a stall from before the first scrape fires, although no counter rises
     interval: 15s

@@ -66,6 +66,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has made its detector wait, which may drop frames."
           runbook: A receiver is spooling
+      - alert: ChunkcastReceiverLagging
+        expr: chunkcast_ingest_lag_milliseconds > 1000
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A kill or a power cut of {{ $labels.instance }} would lose {{ $value }} ms of frames."
+          runbook: A receiver is spooling
       - alert: ChunkcastReceiverLostFrames
         expr: increase(chunkcast_ingest_dropped_total[1h]) + increase(chunkcast_ingest_set_aside_total[1h]) + increase(chunkcast_ingest_incomplete_series_total[1h]) > 0 or chunkcast_ingest_lost_recently == 1
         labels: { severity: page }

@@ -124,6 +124,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [A writing path in Python that guesses nothing](decisions/python-writing-path.md)
 - [Files in parts, and a gateway with no state](decisions/files-in-parts.md)
 - [The detector's receiver](decisions/detector-receiver.md)
+- [The receiver's cores, and their simulation](decisions/receiver-cores.md)
 - [Watching a cluster](decisions/watching-a-cluster.md)
 - [Series: frames in chains of packs](decisions/series.md)
 - [Verified ranges](decisions/verified-ranges.md)

@@ -316,7 +316,10 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [An object's metadata changed after a read had shown it](interfaces/bug-s3-metadata-changes-after-a-read.md)
 - [An S3 read got 503 as a cut began, though its holder was in reach](interfaces/bug-s3-read-fails-as-a-cut-begins.md)
 - [In a minority, an S3 upload was refused only after 3 s](interfaces/bug-s3-upload-is-refused-late-in-a-minority.md)
-- [A starved receiver falls behind with its spool beside other work (open)](interfaces/bug-starved-receiver-falls-behind-beside-other-work.md)
+- [A starved receiver fell behind with its spool beside other work](interfaces/bug-starved-receiver-falls-behind-beside-other-work.md)
+- [A stalled receiver lost its detector's queue](interfaces/bug-stalled-receiver-loses-a-detectors-queue.md)
+- [A receiver was deaf behind a port forwarder](interfaces/bug-receiver-is-deaf-behind-a-port-forwarder.md)
+- [A receiver's unit needed the spool's disk](interfaces/bug-receivers-unit-needs-the-spools-disk.md)
 
 ## Laboratory
 

@@ -3,6 +3,8 @@
 import itertools
 import json
 import os
+import re
+import signal
 import socket
 import stat
 import subprocess
@@ -172,9 +174,10 @@ class CoreClock:
         return self.now()
 
 
-# See journal/bugs/interfaces/bug-starved-receiver-falls-behind-beside-other-work.md.
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="it can fall behind beside others")
-def test_a_receiver_that_is_short_of_processor_time_does_not_fall_behind_with_its_spool(
+UNIT = Path(__file__).parents[2] / "deploy/chunkcast-ingest@.service"
+
+
+def test_a_receiver_with_its_units_priority_does_not_fall_behind_on_a_busy_core(
     own_cluster,
     detector,  # noqa: F811
     tmp_path,
@@ -190,11 +193,14 @@ def test_a_receiver_that_is_short_of_processor_time_does_not_fall_behind_with_it
         for thread in Path(f"/proc/{receiver.process.pid}/task").iterdir():
             with suppress(ProcessLookupError):
                 os.sched_setaffinity(int(thread.name), core)
-        rivals = []
+        # Only the difference counts, and lowering a priority needs no privilege.
+        reserved = re.search(r"^Nice=-(\d+)$", UNIT.read_text(), re.MULTILINE)
+        rivals, niceness = [], os.nice(0) + int(reserved[1])
         for _ in range(30):
             rival = cleanup.enter_context(subprocess.Popen(["sh", "-c", "while :; do :; done"]))
             cleanup.callback(rival.kill)
             os.sched_setaffinity(rival.pid, core)
+            os.setpriority(os.PRIO_PROCESS, rival.pid, niceness)
             rivals.append(rival)
         clock = CoreClock([receiver.process, *rivals])
         for index in range(200):
@@ -208,15 +214,38 @@ def test_a_receiver_that_is_short_of_processor_time_does_not_fall_behind_with_it
     assert delays[-10] < 1
 
 
+def test_the_lag_shows_how_long_messages_waited_in_the_socket(
+    cluster,
+    run,
+    detector,  # noqa: F811
+    tmp_path,
+):
+    push, port = detector
+    with receiving(cluster, port, run, tmp_path) as receiver:
+        receiver.await_log("connected")
+        assert receiver.metric("lag_milliseconds") == 0
+        began = time.monotonic()
+        send(push, series(1, 1))
+        await_acknowledged(receiver, 3)
+        receiver.process.send_signal(signal.SIGSTOP)
+        os.waitpid(receiver.process.pid, os.WUNTRACED)
+        send(push, series(2, 1))
+        time.sleep(1.5)
+        receiver.process.send_signal(signal.SIGCONT)
+        await_acknowledged(receiver, 6)
+        assert 1500 <= receiver.metric("lag_milliseconds") < 1000 * (time.monotonic() - began + 5)
+
+
 # The spool renames each message that it has written. This holds that up while a file exists.
 STUCK_DISK = r"""
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <stdlib.h>
+#include <string.h>
 #include <unistd.h>
 
 int rename(const char *from, const char *to) {
-    while (access(getenv("STUCK_WHILE"), F_OK) == 0) usleep(500000);
+    while (strstr(to, ".message") && access(getenv("STUCK_WHILE"), F_OK) == 0) usleep(500000);
     return ((int (*)(const char *, const char *))dlsym(RTLD_NEXT, "rename"))(from, to);
 }
 """

@@ -25,7 +25,7 @@ from test_receiver_faults import (
     with_library,
 )
 from test_receiver_verdicts import await_true, booted, line, v1_series  # noqa: F401
-from test_stream_v1 import is_whole_but_resumed
+from test_stream_v1 import join_whole
 
 CUT_OFF = ["--host", "writer:0", "--timeout", "2"]
 
@@ -190,7 +190,7 @@ def test_every_message_is_accounted_for(own_cluster, ports, tmp_path, seed):  # 
     """Each fault falls once within a series, in an order and at places that the seed chooses."""
     rng, is_v1 = random.Random(seed), seed % 2
     faults = ["detector", "stop", "kill", "outage", "seal", "archive", "evict", "retire", "none"]
-    sent, verdicts, retired, whole, resumed = [], [], set(), set(), set()
+    sent, verdicts, retired, whole, split = [], [], set(), set(), set()
 
     def messages_of(number):
         if is_v1:
@@ -202,7 +202,7 @@ def test_every_message_is_accounted_for(own_cluster, ports, tmp_path, seed):  # 
         return [cbor2.dumps(parts) if is_v1 else parts[0] for parts in messages]
 
     def stored(prefix):
-        return {client.get(it.id) for it in client.list(prefix) if not it.id.endswith("/resumed")}
+        return {client.get(it.id) for it in client.list(prefix)}
 
     def start_receiver():
         options = ["--host", "writer:0", "--spool-gb", "0.00001"]
@@ -255,10 +255,10 @@ def test_every_message_is_accounted_for(own_cluster, ports, tmp_path, seed):  # 
                 if fault == "evict":
                     own_cluster.command("evict", name, "--yes")
             hand(late)
-            if fault in ("stop", "kill", "outage", "none") or (fault == "detector" and not is_v1):
-                whole.add(name)
             if is_v1 and fault in ("stop", "kill", "outage") and len(late) > 1:
-                resumed.add(name)
+                split.add(number)
+            elif fault in ("stop", "kill", "outage", "none") or (fault == "detector" and not is_v1):
+                whole.add(name)
         receiver.await_metric("memory_bytes", 0)
         receiver.await_metric("spool_messages", 0)
         end_receiver(receiver.stop)
@@ -269,7 +269,11 @@ def test_every_message_is_accounted_for(own_cluster, ports, tmp_path, seed):  # 
             assert set(messages) - retired <= everything, f"series {number} has lost a message"
             names = [it for it in last if it.startswith(f"run/{number}-")]
             assert names, f"series {number} has no verdict"
-            assert all(stored(f"{it}/") == set(messages) for it in names if it in whole)
-        assert {it["series"] for it in verdicts if it["complete"]} == whole - resumed
-        assert all(last[it]["complete"] for it in whole - resumed)
-        assert all(is_whole_but_resumed(last[it]) for it in resumed)
+            if number in split:
+                joined = join_whole(own_cluster, names, f"joined/{number}")
+                assert stored(f"{joined}/") == set(messages)
+            # The `end` of a Stream V1 series is kept apart if it comes alone after a kill.
+            rest = set(messages[-1:] * is_v1)
+            assert all(stored(f"{it}/") | rest == set(messages) for it in names if it in whole)
+        assert {it["series"] for it in verdicts if it["complete"]} == whole
+        assert all(last[it]["complete"] for it in whole)

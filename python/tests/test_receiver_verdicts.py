@@ -7,6 +7,7 @@ import time
 from contextlib import contextmanager
 from types import SimpleNamespace
 
+import cbor2
 import pytest
 import zmq
 from test_detector import detector, image, message, ports, receiving  # noqa: F401
@@ -18,7 +19,7 @@ from test_receiver_faults import (
     series,
     with_library,
 )
-from test_stream_v1 import is_whole_but_resumed, names_in, part, resumed_names
+from test_stream_v1 import join_whole, part, parts_of
 
 
 def v1_series(number, images, pixels=b"pixels"):
@@ -231,7 +232,7 @@ def test_images_join_no_series_from_before_the_detectors_restart(
 
 
 @pytest.mark.parametrize("ending", ["stopped", "killed", "killed after the end"])
-def test_a_header_takes_first_images_from_the_next_receiver_only_after_a_clean_stop(
+def test_a_header_takes_no_images_from_the_next_receiver(
     line, cluster, client, run, tmp_path, ending
 ):
     header, *images, end = v1_series(1, 4)
@@ -247,22 +248,21 @@ def test_a_header_takes_first_images_from_the_next_receiver_only_after_a_clean_s
         send_v1(line.push, [*images, end])
         await_acknowledged(receiver, 5)
         verdicts = last_verdicts(receiver)
-    assert any(map(is_whole_but_resumed, verdicts)) == (ending == "stopped")
     assert not any(it["complete"] for it in verdicts)
-    if ending == "stopped":
-        assert names_in(client, verdicts[-1]["series"]) == resumed_names(4)
+    parts = parts_of(client, f"{run}/1-v1-")
+    assert sorted(map(len, parts.values())) == [len(early), 5]
+    join_whole(cluster, parts, f"{run}/joined")
 
 
-def test_a_late_image_0_joins_its_series_after_a_clean_restart(line, client):
+def test_a_late_image_0_is_joined_to_its_series_after_a_clean_restart(line, cluster, client, run):
     header, first, second, *rest = v1_series(1, 3)
     for share in ([header, second], [first, *rest]):
         with line.receiving() as receiver:
             receiver.await_log("connected")
             send_v1(line.push, share)
             await_acknowledged(receiver, len(share))
-            verdicts = last_verdicts(receiver)
-    assert is_whole_but_resumed(verdicts[-1]) and len({it["series"] for it in verdicts}) == 1
-    assert names_in(client, verdicts[-1]["series"]) == resumed_names(3)
+            assert [it["complete"] for it in last_verdicts(receiver)] == [False]
+    join_whole(cluster, parts_of(client, f"{run}/1-v1-"), f"{run}/joined")
 
 
 HALVES = v1_series(1, 4, b"old")[:3], v1_series(1, 4, b"new")[3:]
@@ -287,30 +287,33 @@ def across_a_restart(cluster, run, ports, tmp_path):  # noqa: F811
     return receive
 
 
+def assert_halves_are_apart(client, run, verdicts):
+    assert [(it["complete"], it["images"]) for it in verdicts] == [(False, 2)] * 2
+    parts = parts_of(client, f"{run}/")
+    assert set(parts) == {it["series"] for it in verdicts}
+    halves = [["000000", "000001", "start"], ["000002", "000003", "end"]]
+    assert sorted(map(sorted, parts.values())) == halves
+
+
 @pytest.mark.parametrize("options", [[], ["--shared"]], ids=["alone", "shared"])
-def test_no_series_is_complete_across_a_restart_that_no_receiver_saw(across_a_restart, options):
-    verdicts = across_a_restart(*options)
-    assert is_whole_but_resumed(verdicts[-1]) and not any(it["complete"] for it in verdicts)
-
-
-OPEN_BUG = "journal/bugs/interfaces/bug-stream-v1-joins-the-wrong-series.md"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason=OPEN_BUG)
-@pytest.mark.parametrize("options", [[], ["--shared"]], ids=["alone", "shared"])
+@pytest.mark.parametrize("second_spool", ["spool", "another"])
 def test_images_join_no_series_from_before_a_restart_that_no_receiver_saw(
-    across_a_restart, options
+    across_a_restart, client, run, options, second_spool
 ):
-    assert max(it["images"] for it in across_a_restart(*options)) == 2
+    assert_halves_are_apart(client, run, across_a_restart(*options, spools=("spool", second_spool)))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason=OPEN_BUG)
-def test_no_shared_series_is_complete_across_a_restart_and_a_change_of_spool(across_a_restart):
-    assert not across_a_restart("--shared", spools=("one", "another"))[-1]["complete"]
+def test_images_join_no_shared_series_of_an_earlier_release(line, client, run):
+    client.put(f"{run}/1-v1/start", cbor2.dumps(HALVES[0][0]))
+    with line.receiving("--shared") as receiver:
+        send_v1(line.push, HALVES[1])
+        await_acknowledged(receiver, 3)
+    assert parts_of(client, f"{run}/1-v1/") == {f"{run}/1-v1": {"start"}}
 
 
 def test_no_shared_series_is_complete_across_a_restart_of_its_detector(
     cluster,
+    client,
     run,
     ports,  # noqa: F811
     tmp_path,
@@ -321,29 +324,7 @@ def test_no_shared_series_is_complete_across_a_restart_of_its_detector(
                 send_v1(push, half)
                 await_acknowledged(receiver, 3 * count)
         verdicts = last_verdicts(receiver)
-    assert is_whole_but_resumed(verdicts[-1]) and not any(it["complete"] for it in verdicts)
-
-
-def test_images_from_the_spool_bring_their_mark_with_them(line, own_cluster, run):
-    """A kill or a bad disk may leave any part of a spool. Here that is the images."""
-    with line.receiving(on=own_cluster) as receiver:
-        send_v1(line.push, HALVES[0])
-        await_acknowledged(receiver, 3)
-        receiver.stop()
-    with line.receiving("--host", "writer:0", on=own_cluster) as receiver:
-        receiver.await_log("connected")
-        own_cluster.dev("fault", "partition", "writer:0")
-        send_v1(line.push, HALVES[1][:2])
-        await_true(
-            lambda: sum(b"new" in it.read_bytes() for it in line.spool.rglob("*.message")) == 2
-        )
-    for path in line.spool.rglob("*.message"):
-        if b"dimage" not in path.read_bytes():
-            path.unlink()
-    own_cluster.dev("heal")
-    with line.receiving(on=own_cluster) as receiver:
-        await_acknowledged(receiver, 2)
-        assert is_whole_but_resumed(last_verdicts(receiver)[-1])
+    assert_halves_are_apart(client, run, verdicts)
 
 
 def test_an_end_that_comes_again_to_the_next_receiver_is_no_series(line, run):
@@ -368,8 +349,8 @@ def test_a_series_goes_on_beside_a_spool_that_is_slow_to_open(line, cluster, cli
         await_true(lambda: receiver.metric("received_total"))
         disk.suffer("")
         await_acknowledged(receiver, 3)
-        verdict = last_verdicts(receiver)[-1]
-    assert is_whole_but_resumed(verdict) and names_in(client, verdict["series"]) == resumed_names(4)
+        assert [(it["complete"], it["images"]) for it in last_verdicts(receiver)] == [(False, 2)]
+    join_whole(cluster, parts_of(client, f"{run}/1-v1-"), f"{run}/joined")
 
 
 def test_missing_takes_no_conflict_for_a_frame_and_names_all_that_a_bare_start_lacks(

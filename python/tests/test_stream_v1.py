@@ -4,6 +4,7 @@ import json
 import re
 import subprocess
 import sys
+from collections.abc import Iterable
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
@@ -89,24 +90,27 @@ END = [part("dseries_end", series=1)]
 PIXELS = [0, 0x101, 0x202, 0x303]
 
 
-def is_whole_but_resumed(verdict: dict[str, Any]) -> bool:
-    """Only the mark keeps it from being complete. With no `extra`, the count leaves no gap."""
-    flaws = [
-        verdict["conflicts"],
-        verdict["extra"],
-        verdict.get("diverted"),
-        verdict.get("unchecked"),
-    ]
-    is_whole = verdict["images"] == verdict["expected"] and not any(flaws)
-    return is_whole and verdict.get("resumed", False) and not verdict["complete"]
-
-
 def names_in(client: chunkcast.Client, series: str) -> list[str]:
     return [it.id.removeprefix(f"{series}/") for it in client.list(f"{series}/")]
 
 
-def resumed_names(images: int) -> list[str]:
-    return [*(f"{index:06}" for index in range(images)), "end", "resumed", "start"]
+def parts_of(client: chunkcast.Client, prefix: str) -> dict[str, set[str]]:
+    """The names of the messages in each series that begins so."""
+    parts: dict[str, set[str]] = {}
+    for series, _, name in (it.id.rpartition("/") for it in client.list(prefix)):
+        parts.setdefault(series, set()).add(name)
+    return parts
+
+
+def join(cluster: Cluster, parts: Iterable[str], into: str) -> subprocess.CompletedProcess[str]:
+    line = [cluster.binary, "ingest", "join", *parts, "--into", into, "--json"]
+    return subprocess.run(line, env=cluster.env, capture_output=True, text=True)
+
+
+def join_whole(cluster: Cluster, parts: Iterable[str], into: str) -> str:
+    done = join(cluster, parts, into)
+    assert done.returncode == 0 and json.loads(done.stdout)["complete"], done
+    return into
 
 
 @pytest.mark.parametrize(
@@ -188,13 +192,15 @@ def test_a_series_outlasts_an_outage_and_a_crash(
             push.send_multipart(parts)
         receiver.await_metric("received_total", 3)
         own_cluster.dev("up")
-        verdict = receiver.verdict()
-        assert (is_whole_but_resumed(verdict), receiver.process.wait()) == (True, 3)
+        verdicts = [json.loads(line) for line in receiver.process.stdout]
+        assert receiver.process.wait() == 3
+    assert [(it["complete"], it["images"]) for it in verdicts] == [(False, 2)] * 2
+    whole = join_whole(own_cluster, [it["series"] for it in verdicts], "run/joined")
     with own_cluster.connect() as client:
-        assert list(open_array(client, verdict["series"])[:, 0, 0]) == PIXELS
+        assert list(open_array(client, whole)[:, 0, 0]) == PIXELS
 
 
-def test_a_series_goes_on_after_its_receiver_was_stopped(
+def test_a_series_goes_on_in_a_new_part_after_its_receiver_was_stopped(
     cluster: Cluster,
     client: chunkcast.Client,
     run: str,
@@ -212,11 +218,36 @@ def test_a_series_goes_on_after_its_receiver_was_stopped(
         receiver.await_log("connected")
         for parts in [image(1), image(2), image(3), END]:
             push.send_multipart(parts)
-        verdict = receiver.verdict()
-        assert (verdict["series"], is_whole_but_resumed(verdict)) == (series, True)
-        assert receiver.process.wait() == 3
-    assert names_in(client, series) == resumed_names(4)
+        rest = receiver.verdict()
+        assert (rest["complete"], rest["images"], receiver.process.wait()) == (False, 3, 3)
+    assert names_in(client, series) == ["000000", "start"]
+    for _ in range(2):
+        whole = join_whole(cluster, [series, rest["series"]], f"{run}/joined")
+    assert nxmx.export(client, whole, tmp_path / "whole.nxs").frames == 4
 
+
+def test_a_join_stores_nothing_of_parts_that_cannot_be_one_series(
+    cluster: Cluster, client: chunkcast.Client, run: str
+) -> None:
+    for id in ["1-v1-a/000000", "1-v1-b/000000", "1-v1-c/000001", "2-v1-d/000001", "1-X/000001"]:
+        client.put(f"{run}/{id}", id.encode())
+    first = f"{run}/1-v1-a"
+    for other, status in [("1-v1-b", 7), ("2-v1-d", 7), ("1-X", 2), ("1-v1-none", 2)]:
+        assert join(cluster, [first, f"{run}/{other}"], f"{run}/joined").returncode == status
+    assert not names_in(client, f"{run}/joined")
+    assert join(cluster, [first, f"{run}/1-v1-c"], f"{run}/1-v1-b").returncode == 7
+    assert names_in(client, f"{run}/1-v1-b") == ["000000"]
+    assert join(cluster, [first, f"{run}/1-v1-c"], f"{run}/joined").returncode == 3
+
+
+def test_a_series_that_an_earlier_release_has_resumed_is_exported_only_on_request(
+    client: chunkcast.Client, run: str, tmp_path: Path
+) -> None:
+    series = f"{run}/1-v1-6789abcd01234567"
+    stored = {"start": header(), "end": END} | {f"{it:06}": image(it) for it in range(4)}
+    for name, parts in stored.items():
+        client.put(f"{series}/{name}", cbor2.dumps(parts))
+    client.put(f"{series}/resumed", b"The detector may have restarted")
     with pytest.raises(chunkcast.Conflict, match="--ignore resumed"):
         nxmx.export(client, series, tmp_path / "series.nxs")
     assert nxmx.export(client, series, tmp_path / "series.nxs", ignore="resumed").frames == 4
@@ -258,6 +289,31 @@ def test_two_receivers_share_a_series(
             push.send_multipart(parts)
         for verdict in (first.verdict(), second.verdict()):
             assert (verdict["series"], verdict["complete"]) == (f"{run}/1-v1", True)
+
+
+def test_receivers_that_share_a_detector_need_no_new_run_after_its_restart(
+    cluster: Cluster,
+    client: chunkcast.Client,
+    run: str,
+    ports: list[str],  # noqa: F811
+    tmp_path: Path,
+) -> None:
+    with (
+        receiving(cluster, ports[0], run, tmp_path, "--shared") as first,
+        receiving(cluster, ports[0], run, tmp_path, "--shared") as second,
+    ):
+        for name, encoding in [("1-v1", "<"), ("1-v1-2", "lz4<")]:
+            with zmq.Context() as context, context.socket(zmq.PUSH) as push:
+                with push.get_monitor_socket(zmq.EVENT_HANDSHAKE_SUCCEEDED) as handshakes:
+                    push.bind(f"tcp://127.0.0.1:{ports[0]}")
+                    for _ in (first, second):
+                        handshakes.recv_multipart()
+                assert push.poll(flags=zmq.POLLOUT)
+                for parts in [header(), *(image(it, encoding) for it in range(4)), END]:
+                    push.send_multipart(parts)
+                for verdict in (first.verdict(), second.verdict()):
+                    assert (verdict["series"], verdict["complete"]) == (f"{run}/{name}", True)
+            assert len(names_in(client, f"{run}/{name}")) == 6
 
 
 def test_the_simulators_series_is_complete(
@@ -303,17 +359,21 @@ def test_a_series_outlasts_a_receiver_that_got_none_of_it(
 ) -> None:
     push, port = detector
     sent = [header(), *map(image, range(4)), END]
+    statuses, verdicts = [], []
     for share in (sent[: 1 + taken], [], sent[1 + taken :]):
         with receiving(cluster, port, run, tmp_path) as receiver:
             receiver.await_log("connected")
             for parts in share:
                 push.send_multipart(parts)
             receiver.await_metric("acknowledged_total", len(share))
-            status = receiver.stop()
-            verdicts = [json.loads(line) for line in receiver.process.stdout]
-    [series] = {it.id.rpartition("/")[0] for it in client.list(f"{run}/1-v1-")}
-    assert (status, verdicts[-1]["series"]) == (0 if taken == 4 else 3, series)
-    assert verdicts[-1]["complete"] if taken == 4 else is_whole_but_resumed(verdicts[-1])
+            statuses.append(receiver.stop())
+            verdicts.append([json.loads(line)["complete"] for line in receiver.process.stdout])
+    # No receiver repeats the verdict of an earlier one.
+    assert verdicts == ([[True], [], []] if taken == 4 else [[False], [], [False]])
+    assert statuses == ([0, 0, 0] if taken == 4 else [3, 0, 3])
+    stored = parts_of(client, f"{run}/1-v1-")
+    assert sorted(map(len, stored.values())) == ([6] if taken == 4 else [3, 3])
+    series = next(iter(stored)) if taken == 4 else join_whole(cluster, stored, f"{run}/joined")
     assert list(open_array(client, series)[:, 0, 0]) == PIXELS
 
 
@@ -345,7 +405,7 @@ def test_images_never_join_a_series_that_has_ended(
     assert len(list(client.list(start.removesuffix("start")))) == 2
 
 
-def test_the_parts_of_a_series_are_joined_as_the_guide_says(
+def test_the_parts_of_a_series_can_be_joined_through_a_folder(
     cluster: Cluster,
     client: chunkcast.Client,
     run: str,

@@ -11,7 +11,9 @@ use anyhow::{Context, Result};
 use chunkcast_client::{Client, Error, Options, Run, RunStage};
 use chunkcast_console::node::stop_on_signals;
 use chunkcast_console::{TransportKind, block_on};
-use chunkcast_ingest::{CLIENT_MEMORY_BYTES, Config, Progress, Receiver, Stream, Verdict};
+use chunkcast_ingest::{
+    CLIENT_MEMORY_BYTES, Config, JoinError, Progress, Receiver, Stream, Verdict,
+};
 use chunkcast_net::{ClusterFile, Credential};
 use indicatif::DecimalBytes;
 
@@ -33,6 +35,43 @@ const READ_ON_IN_VAIN_FOR: Duration = Duration::from_secs(5);
 pub enum Ingest {
     /// Store a DECTRIS detector's stream, and say of each series whether it is complete
     Dectris(Dectris),
+    /// Copy the parts of one Stream V1 series into a new series, and give its verdict
+    Join(Join),
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+A receiver stores a Stream V1 series in parts if it cannot know that the detector did not restart in
+its course. By joining them you vouch that it did not. The parts stay as they are. It exits with 7 if
+they cannot be one series, and with 3 if the new series is incomplete.")]
+pub struct Join {
+    #[arg(value_name = "PART", required = true, num_args = 2..)]
+    parts: Vec<Run>,
+    /// The run that gets the whole series
+    #[arg(long, value_name = "SERIES")]
+    into: Run,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+impl Join {
+    fn run(self, connection: &Connection, json: bool) -> Result<()> {
+        let file = connection.file()?;
+        let options =
+            Options { timeout: self.patience.timeout, ..connection.options(&file, None)? };
+        let client = connection.connect_with(&file, options)?;
+        let verdict = match block_on(chunkcast_ingest::join(client, &self.parts, &self.into)) {
+            Err(JoinError::Cluster(error)) => return Err(error.into()),
+            Err(JoinError::NotOneSeries(why)) => return Err(Error::Conflict).context(why),
+            Err(JoinError::NoPart(why)) => return Err(bad_input(why)),
+            Ok(verdict) => verdict,
+        };
+        if json { output::json(&verdict) } else { output::line(&verdict) }?;
+        match verdict.complete {
+            true => Ok(()),
+            false => Err(Error::NotFound).context(format!("incomplete: {}", verdict.series)),
+        }
+    }
 }
 
 #[derive(clap::Args)]
@@ -46,8 +85,8 @@ pub struct Dectris {
     /// Each series is stored as the run PREFIX/SERIES
     #[arg(long, value_name = "PREFIX")]
     run: Run,
-    /// Other receivers read the same Stream V1 detector. Series are then named by their numbers
-    /// alone, so give a new --run whenever the detector restarts. Stream V2 does not need this
+    /// Other receivers read the same Stream V1 detector. They then agree on each series' name
+    /// through the cluster. Stream V2 does not need this
     #[arg(long)]
     shared: bool,
     /// Where messages wait while the cluster cannot take them [default:
@@ -72,7 +111,10 @@ pub struct Dectris {
 
 impl Ingest {
     pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
-        let Ingest::Dectris(arguments) = self;
+        let arguments = match self {
+            Ingest::Dectris(arguments) => arguments,
+            Ingest::Join(join) => return join.run(connection, json),
+        };
         let stop = stop_on_signals(2)?;
         let (mut receiver, client) = arguments.start(connection)?;
         let (mut look_at_quotas, mut warned) = (Instant::now(), 0);

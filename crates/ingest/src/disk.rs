@@ -7,13 +7,13 @@ use std::io;
 use std::sync::{Arc, OnceLock};
 
 use tokio::sync::Semaphore;
-use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::task::spawn_blocking;
 
+use crate::cores::Limits;
 use crate::spool::{Place, Spool};
 
 #[derive(Clone, Copy)]
-pub enum Job {
-    /// Each keeps its message in memory until the disk answers, even once it is acknowledged.
+pub enum Lane {
     Add,
     Read,
     Remove,
@@ -23,8 +23,8 @@ pub enum Job {
     Probe,
 }
 
-/// How many threads each [`Job`] may hold.
-const MAX_THREADS: [usize; 6] = [16, 16, 4, 1, 1, 2];
+/// How many threads each [`Lane`] may hold.
+const MAX_THREADS: [usize; 6] = [Limits::USUAL.adds, 16, 4, 1, 1, 2];
 
 pub struct Disk {
     pub place: Place,
@@ -39,26 +39,19 @@ impl Disk {
         Disk { place, spool: OnceLock::new(), turns }
     }
 
-    /// Waits for a turn, and begins the work. `None` if the spool is not open.
-    pub async fn begin<T: Send + 'static>(
-        &self,
-        job: Job,
-        work: impl FnOnce(&Spool) -> T + Send + 'static,
-    ) -> Option<JoinHandle<T>> {
-        let spool = self.spool.get()?.clone();
-        let turn = self.turns[job as usize].clone().acquire_owned().await;
-        Some(spawn_blocking(move || {
-            let _turn = turn;
-            work(&spool)
-        }))
-    }
-
+    /// Waits for a turn, and does the work.
     pub async fn run<T: Send + 'static>(
         &self,
-        job: Job,
+        lane: Lane,
         work: impl FnOnce(&Spool) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        let begun = self.begin(job, work).await;
-        begun.ok_or_else(|| io::Error::other("it has not been opened"))?.await?
+        let spool = self.spool.get().ok_or_else(|| io::Error::other("it has not been opened"))?;
+        let (spool, turns) = (spool.clone(), self.turns[lane as usize].clone());
+        let turn = turns.acquire_owned().await;
+        spawn_blocking(move || {
+            let _turn = turn;
+            work(&spool)
+        })
+        .await?
     }
 }

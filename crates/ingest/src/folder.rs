@@ -13,7 +13,7 @@ use chunkcast_client::Run;
 use chunkcast_sys::create_folder;
 use chunkcast_wire::MAX_ID_BYTES;
 
-use crate::naming::parent;
+use crate::names::parent;
 
 pub const MESSAGE: &str = "message";
 /// A message has this extension until all of it is written.

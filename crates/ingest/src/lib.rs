@@ -2,25 +2,34 @@
 //!
 //! Each message becomes the file `RUN/SERIES/start`, `RUN/SERIES/000017` or `RUN/SERIES/end`.
 //! `docs/guide/detector.md` is the guide.
+//!
+//! `cores` makes the decisions, with no I/O and no clock. `storing`, `seating`, `note`,
+//! `judging` and `verdict` are the steps that need the cluster, written against `cluster`. `simulation` runs all of those.
+//! `driver`, `stream` and `spool` are the shell.
 
-mod counters;
-mod delivery;
+mod cluster;
+mod cores;
 mod disk;
+mod driver;
 mod folder;
 mod foreign;
 mod header;
-mod link;
+mod join;
+mod judging;
 mod message;
 mod metrics;
 mod mounts;
-mod naming;
+mod names;
 mod note;
-mod reading;
-mod resumed;
-mod series;
+mod seating;
+#[cfg(test)]
+mod simulation;
+mod socket;
 mod spool;
+mod storing;
 mod stream;
 mod stream_v1;
+mod taking;
 mod verdict;
 mod zmtp;
 
@@ -28,29 +37,30 @@ use std::net::TcpListener;
 use std::ops::Deref;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, Instant};
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 use std::{io, thread};
 
-use chunkcast_client::{Client, Run};
+use chunkcast_client::{Client, Run, RunHold};
 use chunkcast_files::Files;
-use chunkcast_wire::MAX_ID_BYTES;
+use chunkcast_wire::{MAX_ID_BYTES, Time};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
-use self::delivery::{Delivery, LIVE_MEMORY_BYTES, RESEND_MEMORY_BYTES};
+use self::cores::{Cores, Limits, Settings};
 use self::disk::Disk;
-use self::link::Departure;
+use self::driver::Driver;
+pub use self::join::{JoinError, join};
 use self::message::MAX_SERIES_NAME_BYTES;
 pub use self::metrics::Progress;
-use self::series::Tracker;
 use self::spool::Place;
 pub use self::stream::Stream;
-pub use self::verdict::{Verdict, is_unfinished};
+pub use self::verdict::Verdict;
 
 /// What the client must be allowed to hold, so that no message waits inside it for memory.
-pub const CLIENT_MEMORY_BYTES: usize = (LIVE_MEMORY_BYTES + RESEND_MEMORY_BYTES) as usize;
+pub const CLIENT_MEMORY_BYTES: usize =
+    (Limits::USUAL.live_bytes + Limits::USUAL.resend_bytes) as usize;
 /// This leaves room for a series' name and the longest name within a series.
 const MAX_RUN_BYTES: usize = MAX_ID_BYTES - MAX_SERIES_NAME_BYTES - 65;
 /// They hash messages. The client and ZeroMQ each have a thread of their own.
@@ -65,8 +75,8 @@ const EXPLAIN_WAITING_AFTER: Duration = Duration::from_secs(30);
 const OPEN_PATIENCE: Duration = Duration::from_secs(1);
 /// How long a receiver that is stopping waits for the disk when no message depends on it.
 const TIDY_PATIENCE: Duration = Duration::from_secs(5);
-/// And how long when some are only in the spool.
-const SYNC_PATIENCE: Duration = Duration::from_secs(30);
+/// How long it waits for messages to move onto a disk that has been mounted over them.
+const MOVE_PATIENCE: Duration = Duration::from_secs(240);
 
 #[derive(Debug, thiserror::Error)]
 pub enum IngestError {
@@ -96,10 +106,9 @@ pub struct Receiver {
     runtime: Threads,
     _writers: Threads,
     started_at: Instant,
-    files: Files,
     run: Run,
-    delivery: Arc<Delivery>,
-    departure: Departure,
+    _hold: RunHold,
+    driver: Arc<Driver>,
     reader: Option<thread::JoinHandle<()>>,
 }
 
@@ -138,39 +147,29 @@ impl Receiver {
         let writers = Threads::start("hash", WORKER_THREADS)?;
         let unusable = |error| IngestError::Spool { folder: folder.clone(), error };
         let root = std::path::absolute(&folder).map_err(unusable)?;
-        let (files, disk) =
-            (Files::new(client), Disk::new(Place { root, state, run: run.clone() }));
-        let delivery = runtime.block_on(async {
-            let (tracker, writers) = (Tracker::new(run.clone()), writers.handle().clone());
-            Delivery::start(files.clone(), disk, spool_bytes, tracker, writers)
-        });
-        let opening = runtime.spawn(delivery.clone().open_spool());
-        runtime.block_on(await_spool(opening, delivery.clone())).map_err(unusable)?;
+        let disk = Disk::new(Place { root, state, run: run.clone() });
+        let (limits, seed, hold) = (Limits::USUAL, rand::random(), client.hold(run.clone()));
+        let cores =
+            Cores::new(now(), Settings { run: run.clone(), is_shared, limits, spool_bytes, seed });
+        let handles = [&runtime, &writers].map(|it| it.handle().clone());
+        let driver = Driver::start(cores, Files::new(client), disk, stream.wishes.clone(), handles);
+        let opening = runtime.spawn(driver.clone().open_spool(true));
+        runtime.block_on(await_spool(opening, driver.clone())).map_err(unusable)?;
         if let Some(listener) = metrics {
-            let delivery = delivery.clone();
-            let serve = move || chunkcast_watch::serve(listener, |path| delivery.respond(path));
+            let driver = driver.clone();
+            let serve = move || chunkcast_watch::serve(listener, |path| driver.respond(path));
             thread::Builder::new().name("metrics".into()).spawn(serve)?;
         }
-        let departure = stream.departure.clone();
         let reader = thread::Builder::new().name("detector".into()).spawn({
-            let (handle, delivery) = (runtime.handle().clone(), delivery.clone());
-            move || handle.block_on(reading::read(stream, is_shared, &delivery))
+            let (handle, driver) = (runtime.handle().clone(), driver.clone());
+            move || handle.block_on(taking::take_all(stream, is_shared, &driver))
         })?;
         let (reader, started_at) = (Some(reader), Instant::now());
-        Ok(Receiver {
-            runtime,
-            _writers: writers,
-            started_at,
-            files,
-            run,
-            delivery,
-            departure,
-            reader,
-        })
+        Ok(Receiver { runtime, _writers: writers, started_at, run, _hold: hold, driver, reader })
     }
 
     pub fn progress(&self) -> Progress {
-        self.delivery.progress()
+        self.driver.progress()
     }
 
     /// Whether it has stopped reading, which before [`Receiver::stop`] only an error makes it do.
@@ -180,41 +179,33 @@ impl Receiver {
 
     /// Asks whether the run that holds every series was retired, so that nothing can be stored.
     pub fn is_retired(&self) -> bool {
-        let located = self.runtime.block_on(self.files.client().locate(self.run.first_id()));
+        let located = self.runtime.block_on(self.driver.client().locate(self.run.first_id()));
         matches!(located, Err(chunkcast_client::Error::Retired))
     }
 
-    /// The same for one that was sealed.
+    /// Asks whether that run was sealed.
     pub fn is_sealed(&self) -> bool {
-        let state = self.runtime.block_on(self.files.client().run_state(self.run.clone()));
+        let state = self.runtime.block_on(self.driver.client().run_state(self.run.clone()));
         state.is_ok_and(|it| it.summary.stage != chunkcast_client::RunStage::Open)
     }
 
     /// Whether some message in the spool has yet to be sent, or may be in one that is slow to open.
     pub fn is_resending(&self) -> bool {
-        let is_opening = self.delivery.disk.spool.get().is_none();
+        let is_opening = self.driver.disk.spool.get().is_none();
         (is_opening && self.started_at.elapsed() < TIDY_PATIENCE)
-            || self.delivery.is_resending()
-            || self.delivery.is_forwarding()
+            || self.driver.cores().is_resending()
+            || self.driver.is_forwarding()
     }
 
     /// Reports the verdicts that are new. A series that was incomplete gets another when it has
     /// grown. After [`Receiver::stop`], this gives the last verdict on every series that is left,
     /// unless the spool is still sending. It does not wait for that.
     pub fn verdicts(&self, mut report: impl FnMut(Verdict)) -> Result<(), chunkcast_client::Error> {
-        let (tracker, counters) = (&self.delivery.tracker, &self.delivery.counters);
         let is_stopping = self.reader.is_none();
-        let mut report = |verdict: Verdict| {
-            match verdict.complete {
-                true => drop(counters.complete_series.fetch_add(1, Relaxed)),
-                false => counters.count_loss(&counters.incomplete_series),
-            }
-            report(verdict);
-        };
-        self.runtime.block_on(self.delivery.check_foreign(is_stopping, &mut report));
         loop {
-            self.runtime.block_on(tracker.check(&self.files, is_stopping, &mut report))?;
-            if !is_stopping || tracker.has_judged_all() || self.delivery.is_resending() {
+            self.runtime.block_on(self.driver.check(is_stopping, &mut report))?;
+            let cores = self.driver.cores();
+            if !is_stopping || cores.has_judged_all() || cores.is_resending() {
                 return Ok(());
             }
         }
@@ -222,7 +213,7 @@ impl Receiver {
 
     /// Lets [`Receiver::stop`] take a short gap between two series for a pause.
     pub fn want_no_more_series(&self) {
-        self.departure.has_enough.store(true, Relaxed);
+        self.driver.wishes.has_enough.store(true, Relaxed);
     }
 
     /// Leaves the detector, and returns when every message is acknowledged or synced in the spool,
@@ -231,16 +222,14 @@ impl Receiver {
     /// A detector drops what it has queued for a receiver that leaves. So this reads on until the stream
     /// pauses, unless its `patience` runs out or it `is_hurried`.
     pub fn stop(&mut self, patience: Duration, is_hurried: impl Fn() -> bool) {
-        let (delivery, began) = (&self.delivery, Instant::now());
-        let most_bytes =
-            delivery.spool_bytes.swap(u64::MAX, Relaxed).saturating_add(MAX_SPOOL_EXCESS_BYTES);
-        self.departure.within(patience);
+        let (driver, began) = (&self.driver, Instant::now());
+        let bound = driver.change(|cores, _| cores.lift_spools_bound());
+        let most_bytes = bound.saturating_add(MAX_SPOOL_EXCESS_BYTES);
+        driver.wishes.leave_within(patience);
         let mut explain_after = Some(EXPLAIN_LEAVING_AFTER);
         while !self.has_stopped() {
-            if is_hurried()
-                || delivery.disk.spool.get().is_some_and(|it| it.usage().bytes > most_bytes)
-            {
-                self.departure.within(Duration::ZERO);
+            if is_hurried() || driver.cores().spool_usage().bytes > most_bytes {
+                driver.wishes.leave_within(Duration::ZERO);
             }
             if explain_after.take_if(|it| began.elapsed() > *it).is_some() {
                 tracing::info!(
@@ -252,7 +241,7 @@ impl Receiver {
         }
         self.reader.take().into_iter().for_each(|it| it.join().expect("the reader never panics"));
         let (left_at, mut explain_after) = (Instant::now(), Some(EXPLAIN_WAITING_AFTER));
-        while delivery.live_bytes() > 0 {
+        while driver.cores().memory_bytes() > 0 {
             if explain_after.take_if(|it| left_at.elapsed() > *it).is_some() {
                 tracing::error!("waiting for the cluster or the spool to take what is in memory");
             }
@@ -260,38 +249,54 @@ impl Receiver {
         }
     }
 
-    /// Follows the last verdicts. It fails if the spool may hold messages that are not synced, or
-    /// was never opened.
+    /// Follows the last verdicts. It fails if the spool was never opened, or if messages lie where the
+    /// next receiver will not look.
     pub fn close_spool(&self) -> Result<(), IngestError> {
-        let (delivery, disk) = (&self.delivery, &self.delivery.disk);
-        let closed = self.runtime.block_on(async {
-            if timeout(TIDY_PATIENCE, delivery.tidy()).await.is_err() {
+        let (driver, disk) = (&self.driver, &self.driver.disk);
+        let began = Instant::now();
+        while !driver.cores().is_tidy() {
+            if began.elapsed() > TIDY_PATIENCE {
                 tracing::warn!("the spool's disk is behind, so the next receiver may repeat work");
+                break;
             }
-            if disk.spool.get().is_some() && delivery.only_in_spool() == 0 {
-                return Ok(());
-            }
-            delivery.secure_spool(SYNC_PATIENCE).await
-        });
-        closed.map_err(|error| IngestError::Spool { folder: disk.place.root.clone(), error })
+            thread::sleep(POLL_EVERY / 5);
+        }
+        if disk.spool.get().is_some() && driver.cores().only_in_spool() == 0 {
+            return Ok(());
+        }
+        let moved =
+            self.runtime.block_on(async { timeout(MOVE_PATIENCE, driver.follow_mount()).await? });
+        moved.map_err(|error| IngestError::Spool { folder: disk.place.root.clone(), error })
     }
 }
 
 /// A wrong folder is refused before any frame is taken. A disk in trouble is not waited for.
 async fn await_spool(
     mut opening: JoinHandle<io::Result<()>>,
-    delivery: Arc<Delivery>,
+    driver: Arc<Driver>,
 ) -> io::Result<()> {
     if let Ok(opened) = timeout(OPEN_PATIENCE, &mut opening).await {
         return opened?;
     }
     tracing::error!("the spool is not open yet, so until then messages wait only in memory");
     tokio::spawn(async move {
-        if let Ok(Err(error)) = opening.await {
-            delivery.report_spool_error("open the spool", &error);
+        // A disk that is mounted late may lack the folder until a person has made it.
+        if let Ok(Err(_)) = opening.await {
+            drop(driver.open_spool(false).await);
         }
     });
     Ok(())
+}
+
+/// The shell's clock.
+fn now() -> Time {
+    static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+    Time::ZERO + ORIGIN.elapsed()
+}
+
+/// The wall clock only gives names an order that people expect.
+fn unix_seconds() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

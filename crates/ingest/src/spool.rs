@@ -1,10 +1,10 @@
-//! A bounded folder of messages that the cluster has not acknowledged yet.
+//! A folder of messages that the cluster has not acknowledged yet.
 //!
 //! Each message is one file: its ID, a newline, and its bytes. The file's name is the time of its
 //! writing and a hash of its content.
 //!
-//! Beside the messages is a note for each series that has had no last verdict: a line with its name,
-//! and one with its [`Stage`]. The root has a file for each run, which names the series that ended last.
+//! Beside the messages is a note for each series that has had no last verdict: a line with its name.
+//! Earlier releases wrote a second line, which is not read. The root has a file for each run, which names the series that ended last.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -16,18 +16,17 @@ use std::time::SystemTime;
 use chunkcast_client::{Bytes, ChunkId, Run};
 use chunkcast_wire::Digest;
 
+use crate::cores::{self, BLOCK_BYTES, Inheritance, file_bytes};
 use crate::folder::{
     DRAFT, Folder, Left, MESSAGE, NOTE, first_line, has_extension, open_for_writing, remove_file,
     write_whole,
 };
 use crate::message::short_hash;
-use crate::note::Stage;
+use crate::note::is_a_series;
 use crate::{lock, mounts};
 
 /// A message that has failed its checksum, and has been reported.
 const DAMAGED: &str = "damaged";
-/// A file takes whole blocks. Counting them also bounds the number of tiny messages.
-const BLOCK_BYTES: u64 = 4096;
 /// Syncs that wait at the same time share one commit of the file system, and one flush of the disk.
 const MAX_SYNC_THREADS: usize = 128;
 
@@ -53,43 +52,18 @@ pub struct Spool {
 }
 
 struct State {
-    usage: Usage,
-    unsynced: Vec<(Entry, Arc<Folder>)>,
     folder: Arc<Folder>,
     /// Earlier folders, one for each mount that has come since the start. Files only move onwards.
     covered: Vec<Arc<Folder>>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Usage {
-    pub messages: u64,
-    pub bytes: u64,
-}
-
 /// A message in the spool. It stays there until it is given to [`Spool::remove`].
-#[derive(Clone, Debug)]
-pub struct Entry {
-    name: PathBuf,
-    pub bytes: u64,
-    is_synced: Arc<OnceLock<bool>>,
-}
-
-impl Entry {
-    fn new(name: PathBuf, bytes: u64) -> Entry {
-        Entry { name, bytes, is_synced: Arc::default() }
-    }
-
-    /// Whether its first sync succeeded, if that has ended. A later one would not repeat an error.
-    pub fn sync_outcome(&self) -> Option<bool> {
-        self.is_synced.get().copied()
-    }
-}
+type Entry = cores::File;
 
 impl Spool {
     pub fn open(place: &Place) -> io::Result<(Spool, Left)> {
         let (folder, left) = place.claim()?;
-        let (usage, unsynced, covered) = Default::default();
-        let state = Mutex::new(State { usage, unsynced, folder: Arc::new(folder), covered });
+        let state = Mutex::new(State { folder: Arc::new(folder), covered: Vec::new() });
         Ok((Spool { place: place.clone(), state }, left))
     }
 
@@ -107,53 +81,34 @@ impl Spool {
         Ok(Some(left))
     }
 
-    pub fn was_covered(&self) -> bool {
-        !self.state().covered.is_empty()
-    }
-
     /// Moves what a mount has covered to where the next receiver will look.
     pub fn uncover(&self) -> io::Result<()> {
         let covered = self.state().covered.clone();
         covered.iter().try_for_each(|it| it.move_files_to(&self.folder()))
     }
 
-    /// Counts the messages that were left, and returns them to be sent.
-    pub fn adopt(&self, left: &Left) -> Vec<Entry> {
+    /// Reads the notes that were left, and finds the messages.
+    pub fn adopt(&self, left: &Left) -> Inheritance {
         let names = left.own.iter().filter(|it| !has_extension(it, NOTE));
         let adopt = |name: PathBuf| {
             // If this fails, so does reading it, and that is reported.
             let length = self.at(&name, |it| fs::metadata(it)).map_or(1, |it| it.len());
-            let entry = Entry::new(name, length.next_multiple_of(BLOCK_BYTES));
-            self.reserve(entry.bytes, u64::MAX);
-            entry
+            Entry { name, bytes: length.next_multiple_of(BLOCK_BYTES) }
         };
-        names.filter_map(|name| self.settle(name)).map(adopt).collect()
+        Inheritance {
+            files: names.filter_map(|name| self.settle(name)).map(adopt).collect(),
+            noted_series: self.noted_series(left),
+            last_ended: first_line(&self.last_ended_file()).filter(|it| is_a_series(it)),
+        }
     }
 
-    /// `None` if the spool would exceed `capacity_bytes`. The message outlasts this process at once,
-    /// and outlasts a power cut after the next [`Spool::sync`].
-    pub fn add(
-        &self,
-        id: &ChunkId,
-        message: &[u8],
-        capacity_bytes: u64,
-    ) -> io::Result<Option<Entry>> {
-        let bytes = room_for(id, message);
-        if !self.reserve(bytes, capacity_bytes) {
-            return Ok(None);
-        }
+    /// The message outlasts this process at once, and outlasts a power cut after [`Spool::sync`].
+    pub fn add(&self, id: &ChunkId, message: &[u8]) -> io::Result<Entry> {
         let now = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         let name = format!("{:020}-{}.{MESSAGE}", now.as_nanos(), checksum(id, message));
-        let (entry, line) = (Entry::new(name.into(), bytes), format!("{id}\n"));
-        let write = |it: &Path| write_whole(&it.join(&entry.name), &[line.as_bytes(), message]);
-        let folder = self.folder();
-        folder.within(write).inspect_err(|_| self.release(&entry))?;
-        self.state().unsynced.push((entry.clone(), folder));
-        Ok(Some(entry))
-    }
-
-    pub fn could_take(&self, id: &ChunkId, message: &[u8], capacity_bytes: u64) -> bool {
-        self.usage().bytes + room_for(id, message) <= capacity_bytes
+        let line = format!("{id}\n");
+        self.folder().within(|it| write_whole(&it.join(&name), &[line.as_bytes(), message]))?;
+        Ok(Entry { name: name.into(), bytes: file_bytes(id, message) })
     }
 
     /// Fails with `InvalidData` if the file is not what was written, as after a power cut.
@@ -161,30 +116,21 @@ impl Spool {
         self.at(&entry.name, read_message)
     }
 
-    pub fn path_of(&self, entry: &Entry) -> PathBuf {
-        self.folder().path.join(&entry.name)
-    }
-
     /// For a message that the cluster has acknowledged.
-    pub fn remove(&self, entry: Entry) -> io::Result<()> {
-        self.remove_named(&entry.name)?;
-        self.release(&entry);
-        Ok(())
+    pub fn remove(&self, entry: &Entry) -> io::Result<()> {
+        self.remove_named(&entry.name)
     }
 
     /// Keeps a damaged message for a person to look at, where no later receiver tries it again.
     pub fn mark_damaged(&self, entry: &Entry) -> io::Result<()> {
-        self.at(&entry.name, |path| fs::rename(path, path.with_extension(DAMAGED)))?;
-        self.release(entry);
-        Ok(())
+        self.at(&entry.name, |path| fs::rename(path, path.with_extension(DAMAGED)))
     }
 
     /// Notes that a series needs a verdict, for the next receiver if this one gives none.
-    pub fn note_series(&self, series: &str, stage: Stage) -> io::Result<()> {
+    pub fn note_series(&self, series: &str) -> io::Result<()> {
         let folder = self.folder();
         let mut file = folder.within(|it| open_for_writing(&it.join(note_of(series))))?;
-        // Each stage's word is as long as the others, so no power cut can take the note's first line.
-        file.write_all(format!("{series}\n{}\n", stage.word()).as_bytes())?;
+        file.write_all(format!("{series}\n").as_bytes())?;
         // Only a sync shows that the disk works.
         file.sync_data().and_then(|()| folder.handle.sync_all())
     }
@@ -194,16 +140,16 @@ impl Spool {
     }
 
     /// A note that cannot be read stays for the next receiver, and holds nothing up.
-    pub fn noted_series(&self, left: &Left) -> Vec<(String, Stage)> {
+    fn noted_series(&self, left: &Left) -> Vec<String> {
         let mut all = Vec::new();
         for name in left.own.iter().filter(|it| has_extension(it, NOTE)) {
             let shown = self.folder().path.join(name).display().to_string();
             match self.at(name, |it| fs::read(it)) {
                 Ok(text) => {
                     let text = String::from_utf8_lossy(&text);
-                    let (series, stage) = text.split_once('\n').unwrap_or((&text, ""));
+                    let series = text.split('\n').next().unwrap_or_default();
                     if name.ends_with(note_of(series)) {
-                        all.push((series.into(), Stage::of_word(stage.trim_end())));
+                        all.push(series.into());
                     } else {
                         tracing::warn!("{shown} is torn, so a series may get no verdict");
                         drop(self.remove_named(name));
@@ -217,63 +163,43 @@ impl Spool {
         all
     }
 
-    /// The series of this run whose `end` came last.
-    pub fn last_ended(&self) -> Option<String> {
-        first_line(&self.last_ended_file()).filter(|it| !it.is_empty())
-    }
-
+    /// Records the series of this run that ended last.
     pub fn set_last_ended(&self, series: Option<&str>) -> io::Result<()> {
         let line = format!("{}\n", series.unwrap_or_default());
         open_for_writing(&self.last_ended_file())?.write_all(line.as_bytes())
     }
 
-    /// Makes every message that was added before this call durable.
-    pub fn sync(&self) -> io::Result<()> {
-        let unsynced = std::mem::take(&mut self.state().unsynced);
-        if unsynced.is_empty() {
-            return Ok(());
-        }
-        let (queue, failure) = (Mutex::new(unsynced.iter()), OnceLock::new());
+    /// Makes these messages durable. Returns for each whether it is, and the first error.
+    pub fn sync(&self, entries: &[Entry]) -> (Vec<bool>, io::Result<()>) {
+        let (queue, failure) = (Mutex::new(entries.iter().enumerate()), OnceLock::new());
+        let are_synced = Mutex::new(vec![false; entries.len()]);
         let sync_files = || {
-            for (entry, _) in std::iter::from_fn(|| lock(&queue).next()) {
+            for (index, entry) in std::iter::from_fn(|| lock(&queue).next()) {
                 match self.at(&entry.name, |it| File::open(it)).and_then(|file| file.sync_data()) {
-                    Ok(()) => continue,
-                    // It was acknowledged, or else it has to be written again.
+                    Ok(()) => lock(&are_synced)[index] = true,
+                    // The message was acknowledged, or else it has to be written again.
                     Err(error) if error.kind() == ErrorKind::NotFound => {}
                     Err(error) => drop(failure.set(error)),
                 }
-                entry.is_synced.get_or_init(|| false);
             }
         };
         thread::scope(|scope| {
             // If the system has no thread to spare, the others do its share.
             let start =
                 |_| thread::Builder::new().name("sync".into()).spawn_scoped(scope, sync_files);
-            let others = Vec::from_iter((1..unsynced.len().min(MAX_SYNC_THREADS)).flat_map(start));
+            let others = Vec::from_iter((1..entries.len().min(MAX_SYNC_THREADS)).flat_map(start));
             sync_files();
             // The scope alone would detach them, which is not safe: see `chunkcast_sys::drop_aside`.
             others.into_iter().for_each(|it| it.join().expect("syncing does not panic"));
         });
-        let mut by_folder = unsynced.chunk_by(|one, next| Arc::ptr_eq(&one.1, &next.1));
-        let named = by_folder.try_for_each(|it| it[0].1.handle.sync_all());
-        let outcome = failure.into_inner().map_or(named, Err);
-        for (entry, _) in &unsynced {
-            entry.is_synced.get_or_init(|| outcome.is_ok());
-        }
-        outcome
+        let named = self.folders().iter().try_for_each(|it| it.handle.sync_all());
+        let are_synced = lock(&are_synced).iter().map(|&it| it && named.is_ok()).collect();
+        (are_synced, failure.into_inner().map_or(named, Err))
     }
 
     /// For the files of a receiver that was killed, which may be millions, of which any may be unsynced.
     pub fn sync_adopted(&self) -> io::Result<()> {
         Ok(rustix::fs::syncfs(&self.folder().handle)?)
-    }
-
-    pub fn is_synced(&self) -> bool {
-        self.state().unsynced.is_empty()
-    }
-
-    pub fn usage(&self) -> Usage {
-        self.state().usage
     }
 
     /// Asks the disk for something, to learn whether it still answers.
@@ -314,22 +240,6 @@ impl Spool {
         self.place.root.join(format!("{}.ended", short_hash(self.place.run.prefix().as_bytes())))
     }
 
-    fn reserve(&self, bytes: u64, capacity_bytes: u64) -> bool {
-        let usage = &mut self.state().usage;
-        let fits = usage.bytes + bytes <= capacity_bytes;
-        if fits {
-            usage.messages += 1;
-            usage.bytes += bytes;
-        }
-        fits
-    }
-
-    fn release(&self, entry: &Entry) {
-        let usage = &mut self.state().usage;
-        usage.messages -= 1;
-        usage.bytes -= entry.bytes;
-    }
-
     fn folder(&self) -> Arc<Folder> {
         self.state().folder.clone()
     }
@@ -346,10 +256,6 @@ impl Spool {
 
 fn note_of(series: &str) -> PathBuf {
     format!("{}.{NOTE}", short_hash(series.as_bytes())).into()
-}
-
-fn room_for(id: &ChunkId, message: &[u8]) -> u64 {
-    ((id.as_str().len() + 1 + message.len()) as u64).next_multiple_of(BLOCK_BYTES)
 }
 
 fn checksum(id: &ChunkId, message: &[u8]) -> String {
@@ -376,24 +282,33 @@ mod tests {
         let place = Place { root: root.into(), state: None, run: run.parse().unwrap() };
         let (spool, left) = Spool::open(&place).unwrap();
         let id_of = |entry: &Entry| spool.read(entry).unwrap().0.to_string();
-        let ids = spool.adopt(&left).iter().map(id_of).collect();
+        let ids = spool.adopt(&left).files.iter().map(id_of).collect();
         (spool, ids)
     }
 
     fn add(spool: &Spool, id: &str) -> Entry {
-        spool.add(&id.parse().unwrap(), b"frame", u64::MAX).unwrap().unwrap()
+        spool.add(&id.parse().unwrap(), b"frame").unwrap()
+    }
+
+    impl Spool {
+        fn path_of(&self, entry: &Entry) -> PathBuf {
+            self.folder().path.join(&entry.name)
+        }
     }
 
     #[test]
-    fn it_is_bounded_and_room_comes_back() {
+    fn the_notes_of_all_releases_are_read() {
         let root = tempfile::tempdir().unwrap();
-        let (spool, _) = open(root.path(), "run");
-        let add = |id: &str| spool.add(&id.parse().unwrap(), b"frame", BLOCK_BYTES).unwrap();
-        let entry = add("run/s/0").unwrap();
-        assert!(add("run/s/1").is_none());
-        spool.remove(entry).unwrap();
-        spool.sync().unwrap();
-        assert_eq!(spool.usage(), Usage::default());
+        drop(open(root.path(), "run"));
+        for (series, rest) in [("run/1", ""), ("run/2", "\n"), ("run/3", "\narmed\n")] {
+            fs::write(root.path().join("0").join(note_of(series)), [series, rest].concat())
+                .unwrap();
+        }
+        let place = Place { root: root.path().into(), state: None, run: "run".parse().unwrap() };
+        let (spool, left) = Spool::open(&place).unwrap();
+        let mut noted = spool.adopt(&left).noted_series;
+        noted.sort();
+        assert_eq!(noted, ["run/1", "run/2", "run/3"]);
     }
 
     #[test]

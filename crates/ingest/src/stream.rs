@@ -1,17 +1,20 @@
 //! The thread on which a detector's messages arrive, in order with the news of its connection.
 
-use std::io::{self, BufRead, BufReader, ErrorKind, Read};
+use std::io::{self, BufReader, ErrorKind, Read};
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
-use std::thread;
+use std::thread::{self, Thread};
 use std::time::Duration;
 
 use chunkcast_client::Bytes;
+use chunkcast_wire::Time;
 
-use crate::IngestError;
+use crate::cores::link::{Awaited, Input};
 use crate::header::{Header, Kind};
-use crate::link::{Awaited, Departure, Event, Link};
-use crate::message;
+use crate::names::unique_id;
+use crate::socket::{Socket, Wishes, await_byte, is_drained};
 use crate::zmtp::{self, Frame};
+use crate::{IngestError, message, now, unix_seconds};
 
 /// Messages that wait between the two threads. They are lost if this process is killed, so they are few.
 const MAX_QUEUED_MESSAGES: usize = 16;
@@ -23,7 +26,8 @@ const PIECE_BYTES: u64 = 16 << 20;
 const MAX_END_BYTES: usize = 512;
 const READ_BUFFER_BYTES: usize = 64 << 10;
 const RECONNECT_AFTER: Duration = Duration::from_millis(100);
-const RECONNECT_AFTER_VIOLATION: Duration = Duration::from_secs(1);
+/// This is for a peer that breaks the protocol, and for a name or a route that is missing.
+const RECONNECT_SLOWLY_AFTER: Duration = Duration::from_secs(1);
 
 /// A connection to a detector, which is made again whenever it breaks.
 ///
@@ -34,18 +38,39 @@ pub struct Stream {
     pub shares_descriptors: bool,
     go: SyncSender<bool>,
     arrivals: Receiver<Arrival>,
-    pub(crate) departure: Departure,
+    thread: Thread,
+    pub(crate) wishes: Arc<Wishes>,
 }
 
 pub(crate) enum Arrival {
-    /// The parts of one ZeroMQ message.
-    Parts(Vec<Bytes>),
+    /// The parts of one ZeroMQ message, which reached this host after `came_after`.
+    Parts {
+        parts: Vec<Bytes>,
+        came_after: Time,
+    },
     /// Some bytes of an oversized message. The names of its pieces sort in their order.
     Piece {
         name: String,
         bytes: Bytes,
+        came_after: Time,
     },
     Event(Event),
+}
+
+pub(crate) enum Event {
+    /// The detector has greeted on a new connection, and deals it no message until `go` is dropped.
+    Greeted {
+        token: String,
+        go: SyncSender<()>,
+    },
+    Connected,
+    /// Whether the detector answers on a connection that still stands.
+    InReach(bool),
+    /// The connection broke or could not be made.
+    Broken(io::Error),
+    /// The connection ended in the middle of a message.
+    CutShort,
+    LeftInMidStream,
 }
 
 impl Stream {
@@ -54,18 +79,18 @@ impl Stream {
         let address = host_and_port(address).ok_or_else(|| IngestError::Address(address.into()))?;
         let (go, may_go) = sync_channel(1);
         let (queue, arrivals) = sync_channel(MAX_QUEUED_MESSAGES);
-        let departure = Departure::default();
-        let reader = Reader { address: address.into(), departure: departure.clone(), queue };
+        let wishes = Arc::new(Wishes::default());
+        let reader = Reader { address: address.into(), wishes: wishes.clone(), queue };
         let run = move || may_go.recv().map(|needs_guard| reader.run(needs_guard));
-        thread::Builder::new().name("socket".into()).spawn(run)?;
-        Ok(Stream { shares_descriptors: false, go, arrivals, departure })
+        let thread = thread::Builder::new().name("socket".into()).spawn(run)?.thread().clone();
+        Ok(Stream { shares_descriptors: false, go, arrivals, thread, wishes })
     }
 
     /// From now on the detector gives this receiver its share of the messages. They end after the
     /// departure, with the last that the detector has sent.
     pub(crate) fn connect(self) -> impl Iterator<Item = Arrival> {
         self.go.send(self.shares_descriptors).expect("the thread waits for this");
-        self.arrivals.into_iter()
+        self.arrivals.into_iter().inspect(move |_| self.thread.unpark())
     }
 }
 
@@ -81,100 +106,115 @@ enum Taken {
     Command(Vec<u8>),
 }
 
-struct Reader {
-    address: String,
-    departure: Departure,
-    queue: SyncSender<Arrival>,
+pub(crate) struct Reader {
+    pub address: String,
+    pub wishes: Arc<Wishes>,
+    pub queue: SyncSender<Arrival>,
 }
 
 impl Reader {
     fn run(&self, needs_guard: bool) {
-        let report = |event| self.hand_on(Arrival::Event(event));
-        while !self.departure.is_wanted() {
-            let error = match Link::connect(&self.address, needs_guard, &self.departure, &report) {
-                Ok(link) => {
-                    let mut link = BufReader::with_capacity(READ_BUFFER_BYTES, link);
-                    let Err(error) = self.read_all(&mut link);
-                    if link.get_ref().has_left {
+        while !self.wishes.is_to_leave() {
+            let (error, is_reached) = match Socket::connect(self, needs_guard) {
+                Ok(socket) => {
+                    let mut socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
+                    let Err(error) = self.read_all(&mut socket);
+                    self.wishes.proofs.send_replace(None);
+                    if socket.get_ref().link.has_left() {
                         return;
                     }
-                    Some(error)
+                    (error, true)
                 }
-                Err(error) => Some(error).filter(|it| it.kind() == ErrorKind::ConnectionRefused),
+                Err(error) => (error, false),
             };
-            let is_violation = error.as_ref().is_some_and(|it| it.kind() == ErrorKind::InvalidData);
-            error.into_iter().map(Event::Broken).for_each(report);
-            thread::sleep(if is_violation { RECONNECT_AFTER_VIOLATION } else { RECONNECT_AFTER });
+            let is_soon = match error.kind() {
+                ErrorKind::ConnectionRefused | ErrorKind::TimedOut => true,
+                kind => is_reached && kind != ErrorKind::InvalidData,
+            };
+            if self.queue.send(Arrival::Event(Event::Broken(error))).is_err() {
+                return;
+            }
+            thread::sleep(if is_soon { RECONNECT_AFTER } else { RECONNECT_SLOWLY_AFTER });
         }
     }
 
-    fn read_all(&self, link: &mut BufReader<Link>) -> io::Result<std::convert::Infallible> {
-        link.get_mut().answers_pings = zmtp::shake_hands(link.get_mut())?;
-        self.hand_on(Arrival::Event(Event::Connected));
-        link.get_mut().awaited = Awaited::NextMessage;
+    fn read_all(&self, socket: &mut BufReader<Socket>) -> io::Result<std::convert::Infallible> {
+        self.shake_hands(socket.get_mut())?;
         loop {
-            if link.fill_buf()?.is_empty() {
-                return Err(io::Error::other("it closed the connection"));
-            }
-            link.get_mut().awaited = Awaited::RestOfMessage;
-            let taken = self
-                .read_message(link)
-                .inspect_err(|_| self.hand_on(Arrival::Event(Event::CutShort)))?;
-            let is_drained = link.buffer().is_empty();
-            link.get_mut().awaited = Awaited::NextMessage;
-            match taken {
-                Taken::Message { ends_series } => {
-                    link.get_mut().after_message(ends_series, is_drained)
-                }
-                Taken::Command(command) => link.get_mut().after_command(&command, is_drained)?,
-            }
-        }
-    }
-
-    /// Reads a whole message, or a command between two.
-    fn read_message(&self, link: &mut BufReader<Link>) -> io::Result<Taken> {
-        let (mut parts, mut count, mut oversized) = (Vec::new(), 0, None);
-        loop {
-            let (bytes, is_last) = match zmtp::read_frame(link)? {
-                Frame::Part { bytes, is_last } => (bytes, is_last),
-                Frame::Command(command) => {
-                    // Messages may still wait to be read on a connection that takes no answer.
-                    drop(zmtp::answer(&command, link.get_mut()));
-                    if count == 0 {
-                        return Ok(Taken::Command(command));
+            socket.get_mut().link.awaited = Awaited::NextMessage;
+            await_byte(socket)?;
+            socket.get_mut().link.awaited = Awaited::RestOfMessage;
+            let taken = read_message(socket)
+                .inspect_err(|_| socket.get_mut().hand_on(Arrival::Event(Event::CutShort)))?;
+            let (now, is_drained) = (now(), is_drained(socket));
+            socket.get_mut().link.awaited = Awaited::NextMessage;
+            socket.get_mut().tell_as_of(
+                now,
+                match taken {
+                    Taken::Message { ends_series } => Input::Message { ends_series, is_drained },
+                    Taken::Command(it) => {
+                        Input::Command { command: zmtp::kind_of(&it), is_drained }
                     }
-                    link.get_mut().after_command(&command, false)?;
-                    continue;
-                }
-            };
-            if bytes > MAX_PART_BYTES || oversized.is_some() {
-                link.get_mut().awaited = Awaited::RestOfOversizedMessage;
-                let id: u64 = *oversized.get_or_insert_with(rand::random);
-                let hand_on = |part: usize, offset: u64, bytes| {
-                    let name = format!("oversized-{id:016x}-{part:03}-{offset:015}");
-                    self.hand_on(Arrival::Piece { name, bytes });
-                };
-                parts.drain(..).enumerate().for_each(|(part, bytes)| hand_on(part, 0, bytes));
-                for offset in (0..bytes.max(1)).step_by(PIECE_BYTES as usize) {
-                    hand_on(count, offset, read_bytes(link, PIECE_BYTES.min(bytes - offset))?);
-                }
-            } else {
-                parts.push(read_bytes(link, bytes)?);
-            }
-            count += 1;
-            if is_last {
-                let ends_series = is_end(&parts);
-                if oversized.is_none() {
-                    self.hand_on(Arrival::Parts(parts));
-                }
-                return Ok(Taken::Message { ends_series });
-            }
+                },
+            )?;
         }
     }
 
-    fn hand_on(&self, arrival: Arrival) {
-        if self.queue.send(arrival).is_err() {
-            self.departure.within(Duration::ZERO);
+    fn shake_hands(&self, socket: &mut Socket) -> io::Result<()> {
+        socket.link.answers_pings = zmtp::greet(socket)?;
+        let (token, (go, may_go)) = (unique_id(unix_seconds(), rand::random()), sync_channel(0));
+        self.wishes.proofs.send_replace(Some((token.clone(), 0)));
+        socket.hand_on(Arrival::Event(Event::Greeted { token, go }));
+        // A receiver that is stalled would keep the detector's handshake waiting for too long.
+        let _ = may_go.recv_timeout(2 * crate::taking::ANNOUNCE_PATIENCE);
+        zmtp::say_ready(socket)?;
+        socket.hand_on(Arrival::Event(Event::Connected));
+        Ok(())
+    }
+}
+
+/// Reads a whole message, or a command between two.
+fn read_message(socket: &mut BufReader<Socket>) -> io::Result<Taken> {
+    let (mut parts, mut count, mut oversized) = (Vec::new(), 0, None);
+    let came_after = socket.get_ref().link.caught_up_at();
+    loop {
+        let (bytes, is_last) = match zmtp::read_frame(socket)? {
+            Frame::Part { bytes, is_last } => (bytes, is_last),
+            Frame::Command(command) => {
+                // Messages may still wait to be read on a connection that takes no answer.
+                drop(zmtp::answer(&command, socket.get_mut()));
+                if count == 0 {
+                    return Ok(Taken::Command(command));
+                }
+                let command = zmtp::kind_of(&command);
+                socket.get_mut().tell(Input::Command { command, is_drained: false })?;
+                continue;
+            }
+        };
+        if bytes > MAX_PART_BYTES || oversized.is_some() {
+            socket.get_mut().link.awaited = Awaited::RestOfOversizedMessage;
+            let id: u64 = *oversized.get_or_insert_with(rand::random);
+            let piece = |part: usize, offset: u64, bytes| {
+                let name = format!("oversized-{id:016x}-{part:03}-{offset:015}");
+                Arrival::Piece { name, bytes, came_after }
+            };
+            for (part, bytes) in parts.drain(..).enumerate() {
+                socket.get_mut().hand_on(piece(part, 0, bytes));
+            }
+            for offset in (0..bytes.max(1)).step_by(PIECE_BYTES as usize) {
+                let bytes = read_bytes(socket, PIECE_BYTES.min(bytes - offset))?;
+                socket.get_mut().hand_on(piece(count, offset, bytes));
+            }
+        } else {
+            parts.push(read_bytes(socket, bytes)?);
+        }
+        count += 1;
+        if is_last {
+            let ends_series = is_end(&parts);
+            if oversized.is_none() {
+                socket.get_mut().hand_on(Arrival::Parts { parts, came_after });
+            }
+            return Ok(Taken::Message { ends_series });
         }
     }
 }
@@ -185,7 +225,7 @@ fn is_end(parts: &[Bytes]) -> bool {
         && message::split(parts).last().is_some_and(is_end)
 }
 
-fn read_bytes(link: &mut impl Read, count: u64) -> io::Result<Bytes> {
+fn read_bytes(socket: &mut impl Read, count: u64) -> io::Result<Bytes> {
     let mut bytes = vec![0; count as usize];
-    link.read_exact(&mut bytes).map(|()| bytes.into())
+    socket.read_exact(&mut bytes).map(|()| bytes.into())
 }

@@ -43,17 +43,6 @@ impl Settings {
     }
 }
 
-/// Whether a receiver made up this series' ID. No other receiver adds to such a series, and only its
-/// note tells the next one where the rest belongs.
-pub fn has_made_up_id(series: &str) -> bool {
-    series.rsplit('/').next().is_some_and(|name| name.contains("-v1-"))
-}
-
-/// Whether receivers with `--shared` named it, by its number alone.
-pub fn is_shared_v1(series: &str) -> bool {
-    series.ends_with("-v1")
-}
-
 pub fn is_first_part(part: &[u8]) -> bool {
     serde_json::from_slice::<FirstPart>(part).is_ok()
 }

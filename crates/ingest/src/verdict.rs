@@ -6,16 +6,13 @@
 use std::fmt;
 use std::sync::OnceLock;
 
-use chunkcast_client::{ChunkId, Error, Record, Run, RunStage};
-use chunkcast_files::{Files, is_undecided};
+use chunkcast_client::{ChunkId, Error, Run};
 use serde::Serialize;
 
+use crate::cluster::{Cluster, Page, unless_closed};
 use crate::header::{Header, Kind};
-use crate::note::{Mark, exists, is_closed};
-use crate::resumed::RESUMED_MARK;
-
-/// Follows the name of a message whose own ID held other bytes.
-pub const CONFLICT_MARK: &str = ".conflict-";
+use crate::names::{CONFLICT_MARK, RESUMED_MARK};
+use crate::note::Mark;
 
 /// What the cluster holds of a series.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -35,7 +32,8 @@ pub struct Verdict {
     /// what it held by then, which may be an earlier series of the same name.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub diverted: bool,
-    /// It went on over another connection, so it is a mixture of two if the detector restarted meanwhile.
+    /// An earlier release let it go on over another connection, so it is a mixture of two if the
+    /// detector restarted meanwhile.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub resumed: bool,
     /// It was retired, or evicted to an archive that cannot be read here, so nothing was counted.
@@ -81,76 +79,62 @@ pub type Announced = OnceLock<Option<u64>>;
 pub struct Found {
     pub verdict: Verdict,
     pub has_ended: bool,
+    has_start: bool,
+}
+
+impl Found {
+    /// Whether the series is known to have neither a `start` nor an image.
+    pub fn is_bare(&self) -> bool {
+        let Verdict { images, diverted, unchecked, .. } = self.verdict;
+        !self.has_start && images == 0 && !diverted && !unchecked
+    }
 }
 
 /// `None` if the series `awaits_end` and has none yet, in which case it is not listed.
 pub async fn look(
-    files: &Files,
+    cluster: &impl Cluster,
     series: &str,
     announced: &Announced,
     awaits_end: bool,
 ) -> Result<Option<Found>, Error> {
-    let client = files.client();
-    let is_marked = async |mark: Mark| {
-        let is_open = client.run_state(Run::new(series)?).await?.summary.stage == RunStage::Open;
-        Ok::<_, Error>(!is_open && unless_freed(mark.is_set(client, series).await)? == Some(true))
-    };
-    let end = exists(client, ChunkId::new(&format!("{series}/end"))?).await;
-    let has_ended = unless_freed(end)? == Some(true) || is_marked(Mark::Ended).await?;
+    let end = cluster.exists(ChunkId::new(&format!("{series}/end"))?).await;
+    let has_ended = unless_closed(end)? == Some(true) || has(cluster, series, Mark::Ended).await?;
     if awaits_end && !has_ended {
         return Ok(None);
     }
     let unchecked = || Verdict { series: series.into(), unchecked: true, ..Verdict::default() };
-    let mut verdict =
-        unless_freed(count(files, series, announced).await)?.unwrap_or_else(unchecked);
-    verdict.diverted = is_marked(Mark::Diverted).await?;
+    let counted = unless_closed(count(cluster, series, announced).await)?;
+    let mut verdict = counted.unwrap_or_else(unchecked);
+    verdict.diverted = has(cluster, series, Mark::Diverted).await?;
     verdict.complete &= !verdict.diverted;
-    Ok(Some(Found { verdict, has_ended }))
+    Ok(Some(Found { verdict, has_ended, has_start: announced.get().is_some() }))
 }
 
-/// Whether this run is a series that lacks its `start`, its `end`, or images that were announced.
-pub async fn is_unfinished(files: &Files, run: &Run) -> Result<bool, Error> {
-    let Ok(start) = ChunkId::new(&format!("{}start", run.prefix())) else { return Ok(false) };
-    if !exists(files.client(), start).await? {
-        // A quota may have refused it, and taken smaller messages.
-        let page = files.client().list(&format!("{}0", run.prefix()), None).await?;
-        let is_image = |id: &ChunkId| id.as_str()[run.prefix().len()..].parse::<u64>().is_ok();
-        let image = page.records.into_iter().map(|it| it.chunk.id).find(is_image);
-        let Some(image) = image else { return Ok(false) };
-        return Ok(Header::parse(&files.client().get(image).await?).is_ok());
+async fn has(cluster: &impl Cluster, series: &str, mark: Mark) -> Result<bool, Error> {
+    let is_open = cluster.is_open(Run::new(series)?).await?;
+    Ok(!is_open && unless_closed(cluster.exists(mark.id(series)?).await)? == Some(true))
+}
+
+async fn count(
+    cluster: &impl Cluster,
+    series: &str,
+    announced: &Announced,
+) -> Result<Verdict, Error> {
+    if announced.get().is_none()
+        && let Some(start) = cluster.get(ChunkId::new(&format!("{series}/start"))?).await?
+    {
+        announced.get_or_init(|| match Header::parse(&start) {
+            Ok(Header { kind: Kind::Start { images }, .. }) => images,
+            _ => None,
+        });
     }
-    let found = look(files, run.stem(), &Announced::new(), false).await?;
-    Ok(found.is_some_and(|Found { verdict, has_ended }| {
-        verdict.expected.is_some_and(|expected| !has_ended || verdict.images < expected)
-    }))
-}
-
-/// `None` if the run has left the cluster, and cannot be read here. Waiting may never change that.
-fn unless_freed<T>(outcome: Result<T, Error>) -> Result<Option<T>, Error> {
-    match outcome {
-        Err(error) if is_closed(&error) => Ok(None),
-        outcome => outcome.map(Some),
-    }
-}
-
-async fn count(files: &Files, series: &str, announced: &Announced) -> Result<Verdict, Error> {
-    let expected = match announced.get() {
-        Some(&announced) => announced,
-        None => match files.get(ChunkId::new(&format!("{series}/start"))?).await {
-            Ok(start) => *announced.get_or_init(|| match Header::parse(&start) {
-                Ok(Header { kind: Kind::Start { images }, .. }) => images,
-                _ => None,
-            }),
-            Err(Error::NotFound) => None,
-            Err(error) => return Err(error),
-        },
-    };
+    let expected = announced.get().copied().flatten();
     let mut verdict = Verdict { series: series.into(), expected, ..Verdict::default() };
     let (prefix, mut after, mut last) = (format!("{series}/"), None, None);
     loop {
-        let page = files.list_records(&prefix, after).await?;
-        last = last.max(count_images(&page.files, &mut verdict));
-        after = page.next;
+        let Page { ids, next } = cluster.list_page(&prefix, after).await?;
+        last = last.max(count_images(&ids, &mut verdict));
+        after = next;
         if after.is_none() {
             let has_gap = last.is_some_and(|it| it >= verdict.images + verdict.extra);
             verdict.complete = expected == Some(verdict.images)
@@ -163,10 +147,10 @@ async fn count(files: &Files, series: &str, announced: &Announced) -> Result<Ver
 }
 
 /// Adds a page of the series' listing to its verdict, and returns the highest index in that page.
-fn count_images(records: &[Record], verdict: &mut Verdict) -> Option<u64> {
+fn count_images(ids: &[ChunkId], verdict: &mut Verdict) -> Option<u64> {
     let mut last = None;
-    for record in records.iter().filter(|it| !is_undecided(it)) {
-        let name = &record.chunk.id.as_str()[verdict.series.len() + 1..];
+    for id in ids {
+        let name = &id.as_str()[verdict.series.len() + 1..];
         // Only one spelling of an index counts, so that no image is counted twice.
         let index = name.parse::<u64>().ok().filter(|index| format!("{index:06}") == name);
         match index {
@@ -179,24 +163,4 @@ fn count_images(records: &[Record], verdict: &mut Verdict) -> Option<u64> {
         verdict.conflicts += u64::from(name.contains(CONFLICT_MARK));
     }
     last
-}
-
-#[cfg(test)]
-mod tests {
-    use chunkcast_wire::{Chunk, Digest, Holder, Placement, ServerId, WITHHELD_DIGEST};
-
-    use super::*;
-
-    #[test]
-    fn an_id_that_recover_withholds_is_no_image() {
-        let record = |id: &str, digest| {
-            let holders = [Holder { server: ServerId(0), incarnation: 0 }; 3];
-            let chunk = Chunk { id: id.parse().unwrap(), digest, size: 0 };
-            Record::new(chunk, Placement { generation: 1, holders })
-        };
-        let page = [record("run/000000", Digest::of(b"")), record("run/000001", WITHHELD_DIGEST)];
-        let mut verdict = Verdict { series: "run".into(), ..Verdict::default() };
-        count_images(&page, &mut verdict);
-        assert_eq!(verdict.images, 1);
-    }
 }

@@ -4,6 +4,8 @@
 
 use std::io::{self, Read, Write};
 
+use crate::cores::link::Command;
+
 const GREETING_BYTES: usize = 64;
 /// The signature and the major version. A peer of an older version sends less than a whole greeting.
 const VERSION_END: usize = 11;
@@ -28,8 +30,9 @@ pub enum Frame {
     Command(Vec<u8>),
 }
 
-/// Returns whether the peer answers a [`ping`], which came with version 3.1.
-pub fn shake_hands(peer: &mut (impl Read + Write)) -> io::Result<bool> {
+/// Returns whether the peer answers a [`ping`], which came with version 3.1. The peer deals this
+/// connection no message until [`say_ready`].
+pub fn greet(peer: &mut (impl Read + Write)) -> io::Result<bool> {
     let mut greeting = [0; GREETING_BYTES];
     greeting[..=VERSION_END].copy_from_slice(b"\xff\0\0\0\0\0\0\0\x01\x7f\x03\x01");
     greeting[MECHANISM_AT..][..MECHANISM.len()].copy_from_slice(MECHANISM);
@@ -42,11 +45,13 @@ pub fn shake_hands(peer: &mut (impl Read + Write)) -> io::Result<bool> {
     if !greeting[MECHANISM_AT..].starts_with(MECHANISM) {
         return Err(violation("it asks for a password or a key"));
     }
+    Ok((greeting[10], greeting[11]) >= (3, 1))
+}
+
+pub fn say_ready(peer: &mut (impl Read + Write)) -> io::Result<()> {
     write_command(peer, READY, b"\x0bSocket-Type\0\0\0\x04PULL")?;
     match read_frame(peer)? {
-        Frame::Command(ready) if socket_type(&ready) == Some(b"PUSH") => {
-            Ok((greeting[10], greeting[11]) >= (3, 1))
-        }
+        Frame::Command(ready) if socket_type(&ready) == Some(b"PUSH") => Ok(()),
         _ => Err(violation("it is no PUSH socket")),
     }
 }
@@ -80,13 +85,22 @@ pub fn answer(command: &[u8], peer: &mut impl Write) -> io::Result<()> {
     }
 }
 
-/// Its time to live is 0, so the peer expects no further one.
-pub fn ping(peer: &mut impl Write) -> io::Result<()> {
-    write_command(peer, PING, &[0; PING_TTL_BYTES])
+/// The ping's time to live is 0, so the peer expects no further one. Its answer repeats the number.
+pub fn ping(peer: &mut impl Write, number: u64) -> io::Result<()> {
+    write_command(peer, PING, &[&[0; PING_TTL_BYTES][..], &number.to_be_bytes()].concat())
 }
 
-pub fn is_pong(command: &[u8]) -> bool {
-    command.starts_with(PONG)
+/// A peer with heartbeats takes any traffic for a sign of life, and does not answer a pong.
+pub fn show_life(peer: &mut impl Write) -> io::Result<()> {
+    write_command(peer, PONG, &[])
+}
+
+pub fn kind_of(command: &[u8]) -> Command {
+    match command.strip_prefix(PONG).and_then(|it| it.try_into().ok()) {
+        Some(number) => Command::Pong(u64::from_be_bytes(number)),
+        None if command.starts_with(PING) => Command::Ping,
+        None => Command::Other,
+    }
 }
 
 pub fn violation(why: &str) -> io::Error {

@@ -13,6 +13,19 @@ pub enum Flaw {
     WipedVoterVotes,
     DuplicateClaimCounts,
     ServeBeforeCommit,
+    // The next twelve are flaws of a detector's receiver.
+    MessageLeavesMemoryUnsynced,
+    FailedSyncCounts,
+    FailedResendLeavesTheSpool,
+    ConflictCountsAsStored,
+    SeriesIsWrittenUnnoted,
+    VerdictIgnoresPending,
+    SeriesOutlastsItsConnection,
+    SeatNeedsNoProof,
+    StalledReceiverIsSilent,
+    ReceiverTrustsTcpProbes,
+    ReceiverForgetsRetransmissions,
+    ReceiverLeavesAtOnce,
     /// Every receiver NACKs every gap at once, and the writer answers each NACK.
     NoNackSuppression,
     /// Writers ignore credit.

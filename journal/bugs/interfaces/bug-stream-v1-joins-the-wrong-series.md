@@ -20,25 +20,45 @@ The spool also names the series that ended last, so an `end` that comes again to
 
 **Test.** `test_images_join_no_series_from_before_the_detectors_restart` and the three tests after it, in `python/tests/test_receiver_verdicts.py`.
 
-## A restart that no receiver saw (open)
+## A restart that no receiver saw
 
 The detector restarts while no receiver runs, and the new series has the same number, and loses its header and exactly the images that the old one has. The next receiver then sees what it would see of one series that paused.
 A series that lost its image 0 also stays armed, and takes that of the next.
 
 No message can tell the two apart: an image's times count from its series' start. So the images either join in both cases, or split a series at every restart of a receiver, which the guide promises not to do.
 
-They join, and the series gets the file `resumed`. It is then not called complete, and the export refuses it without `--ignore resumed`.
+At first they joined, and the series got the file `resumed`. It is then not called complete, and the export refuses it without `--ignore resumed`.
 The same holds with `--shared`, for a series that the receiver has inherited, or knew before its connection broke. Such a series keeps its note until it is over or complete.
 
-A review found that the mark was a message like any other, so a kill or a bad spool could keep the images and lose the mark. Now each such image has `.resumed` after its ID until it is stored, also in the spool, and whoever stores it stores the mark first (crates/ingest/src/resumed.rs).
+A review found that the mark was a message like any other, so a kill or a bad spool could keep the images and lose the mark. Now each such image has `.resumed` after its ID until it is stored, also in the spool, and whoever stores it stores the mark first.
 
 **Cost.** A whole series that spans a restart of a receiver is called incomplete, and the receiver exits 3. A shared series that was broken off is judged again by each receiver until another series comes, as an unshared one is.
 
 An independent test found two flaws in the first version for `--shared`. It waited for the notes, and spooled nothing meanwhile (`scripts/repro/shared-receiver-spools-nothing-at-its-start`). And it kept the note of a complete series (`scripts/repro/shared-receiver-fails-for-a-series-that-was-complete`).
 
-**Still open.** The images share a name, and `open_array` reads them. With `--shared`, the series is called complete if the next receiver has no note of it: it has another spool or one that is slow to open, or the old series had ended.
-To mark every series whose header a receiver did not see would mark each one that is shared.
+That left the images under one name, which `open_array` read. With `--shared`, the mixture was even called complete if the next receiver had no note of the old series.
 
-**Test.** `test_no_series_is_complete_across_a_restart_that_no_receiver_saw`, `test_no_shared_series_is_complete_across_a_restart_of_its_detector` and `test_images_from_the_spool_bring_their_mark_with_them` pass.
-`test_images_join_no_series_from_before_a_restart_that_no_receiver_saw` and `test_no_shared_series_is_complete_across_a_restart_and_a_change_of_spool` are expected to fail.
-So are `scripts/repro/slow-spool-lets-a-shared-mixture-be-complete`, and for the repeated verdict `scripts/repro/aborted-shared-series-fails-the-next-receiver`.
+## A name lasts as long as its connection
+
+The mark kept a convenience at the price of a wrong answer. Now images that come over another connection are stored apart, and `chunkcast ingest join` joins them on a person's word.
+So no receiver inherits a name. The stages of notes went, as did the wait for notes before a message is named, and the note that had each receiver repeat a verdict.
+
+Receivers with `--shared` cannot use that rule alone, since most never see the header.
+
+| Option | Against |
+|---|---|
+| Each connection has its own name | Every shared series would need a join |
+| At each connect, list the series that exist, and keep out of them | An old series that is still in a spool is not listed, and joins later |
+| Compare the times of the connections | It rests on the hosts' clocks |
+| **Prove through the cluster that two connections stood at one moment** | A few round trips before a series' first write. Without the proof the series is stored in parts |
+
+crates/ingest/src/seating.rs has the proof. A connection is announced between the detector's greeting and the receiver's READY: by then it belongs to one boot of the detector, and it has been dealt nothing.
+Only the last option was built.
+
+**Wrong guess.** For a detector that answers no ping, anything that TCP heard counted as its answer. The simulation joined two series in 6 of 3,400 seeds: its TCP hears the end of a connection
+while old messages are still unread. Now TCP's word counts only while the socket is empty.
+
+**Limit.** A detector that counts from 1 again and keeps its connections gives shared receivers no sign. The two series then share a name, and their headers conflict.
+
+**Test.** `test_images_join_no_series_from_before_a_restart_that_no_receiver_saw`, `test_receivers_that_share_a_detector_need_no_new_run_after_its_restart`,
+`scripts/repro/slow-spool-lets-a-shared-mixture-be-complete`, `scripts/repro/aborted-shared-series-fails-the-next-receiver`, and [the simulation](../../decisions/receiver-cores.md).

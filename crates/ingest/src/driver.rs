@@ -1,0 +1,365 @@
+//! The shell around [`Cores`]: it carries out their jobs, and tells them the time and what came of each.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use chunkcast_client::{Client, Error, Run, RunHold};
+use chunkcast_files::Files;
+use chunkcast_wire::Time;
+use tokio::runtime::Handle;
+use tokio::sync::Notify;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+use crate::cluster::is_closed;
+use crate::cores::{Cores, Done, FAILED_POLL, Job, RETRY, ReadError};
+use crate::disk::{Disk, Lane};
+use crate::folder::Left;
+use crate::judging::Round;
+use crate::seating::{self, Seating};
+use crate::socket::Wishes;
+use crate::spool::Spool;
+use crate::storing::Keeper;
+use crate::verdict::Verdict;
+use crate::{lock, note, now, unix_seconds};
+
+const UPDATE_HOLDS_EVERY: Duration = Duration::from_millis(100);
+
+pub struct Driver {
+    cores: Mutex<Cores>,
+    pub keeper: Keeper<Files>,
+    seating: Seating,
+    pub disk: Disk,
+    pub wishes: Arc<Wishes>,
+    /// Where the disk's jobs are begun. They would be late behind the work of the `writers`.
+    spooler: Handle,
+    /// Where messages are hashed and written.
+    writers: Handle,
+    /// When the timer next wakes by itself.
+    alarm_at: AtomicU64,
+    alarm: Notify,
+    /// Says that there may be room for a message now.
+    pub progress_made: Notify,
+    /// The cluster has answered since the start.
+    has_met_cluster: AtomicBool,
+    /// How many tasks are sending the messages of other runs.
+    forwarders: AtomicU64,
+}
+
+impl Driver {
+    pub fn start(
+        cores: Cores,
+        files: Files,
+        disk: Disk,
+        wishes: Arc<Wishes>,
+        [spooler, writers]: [Handle; 2],
+    ) -> Arc<Driver> {
+        let driver = Arc::new(Driver {
+            cores: Mutex::new(cores),
+            keeper: Keeper::new(files, disk.place.run.clone()),
+            seating: Seating::default(),
+            disk,
+            wishes,
+            spooler,
+            writers,
+            alarm_at: AtomicU64::new(0),
+            alarm: Notify::new(),
+            progress_made: Notify::new(),
+            has_met_cluster: AtomicBool::new(false),
+            forwarders: AtomicU64::new(0),
+        });
+        driver.spooler.spawn(driver.clone().keep_time());
+        driver.spooler.spawn(driver.clone().keep_holds());
+        driver.spooler.spawn(driver.clone().keep_following_mount());
+        driver.spooler.spawn(driver.clone().meet_cluster());
+        driver.spooler.spawn(driver.clone().inherit_from_cluster());
+        driver
+    }
+
+    pub fn client(&self) -> &Client {
+        self.keeper.cluster.client()
+    }
+
+    /// For a call that gives the cores no new work.
+    pub fn cores(&self) -> MutexGuard<'_, Cores> {
+        lock(&self.cores)
+    }
+
+    /// Makes a call of the cores, and begins the jobs that follow from it.
+    pub fn change<T>(self: &Arc<Self>, call: impl FnOnce(&mut Cores, Time) -> T) -> T {
+        let (mut cores, now) = (self.cores(), now());
+        let outcome = call(&mut cores, now);
+        let (jobs, deadline) = (cores.advance(now), cores.next_deadline());
+        if deadline.0 < self.alarm_at.fetch_min(deadline.0, Relaxed) {
+            self.alarm.notify_one();
+        }
+        drop(cores);
+        for job in jobs {
+            let runtime = if matches!(job, Job::Write(_)) { &self.writers } else { &self.spooler };
+            runtime.spawn(self.clone().finish(job));
+        }
+        outcome
+    }
+
+    /// Whether a message could go anywhere but into memory.
+    pub fn has_a_place(&self) -> bool {
+        self.disk.spool.get().is_some() || self.has_met_cluster.load(Relaxed)
+    }
+
+    pub fn is_forwarding(&self) -> bool {
+        self.forwarders.load(Relaxed) > 0
+    }
+
+    pub async fn seat(&self, series: &str) -> Result<String, Error> {
+        self.seating.seat(&self.keeper.cluster, &*self.wishes, series).await
+    }
+
+    pub async fn announce(self: Arc<Self>, token: String) {
+        let is_current = || self.wishes.proofs.borrow().as_ref().is_some_and(|it| it.0 == token);
+        for failures in 0.. {
+            match seating::announce(&self.keeper.cluster, self.run().stem(), &token).await {
+                Err(error) if !is_closed(&error) && is_current() => pause(failures).await,
+                _ => return,
+            }
+        }
+    }
+
+    /// Looks at the series that are due, and reports the verdicts that are new.
+    pub async fn check(
+        self: &Arc<Self>,
+        is_stopping: bool,
+        report: &mut impl FnMut(Verdict),
+    ) -> Result<(), Error> {
+        let (cores, cluster, seating) = (&self.cores, &self.keeper.cluster, &self.seating);
+        let round = Round { cores, cluster, seating, detector: &*self.wishes, is_stopping };
+        let outcome = round.run(now, report).await;
+        self.change(|_, _| outcome)
+    }
+
+    /// Opens the spool, and starts to send what was left in it. This tries for as long as the disk
+    /// fails. If it `may_give_up`, it does so when the folder is a wrong choice.
+    pub async fn open_spool(self: Arc<Self>, may_give_up: bool) -> io::Result<()> {
+        loop {
+            let driver = self.clone();
+            let open = move || {
+                let (spool, left) = Spool::open(&driver.disk.place)?;
+                driver.inherit(&Arc::new(spool), left);
+                Ok(())
+            };
+            match spawn_blocking(open).await? {
+                Err(error) if !may_give_up || !is_wrong_folder(&error) => {
+                    self.report_spool_error("open the spool", &error);
+                }
+                outcome => return outcome,
+            }
+            sleep(FAILED_POLL).await;
+        }
+    }
+
+    /// If a disk has been mounted over the spool, moves the spool onto it.
+    pub async fn follow_mount(self: &Arc<Self>) -> io::Result<()> {
+        let driver = self.clone();
+        let follow = move |spool: &Spool| {
+            if let Some(left) = spool.follow_path()? {
+                driver.inherit(driver.disk.spool.get().expect("it is open"), left);
+            }
+            spool.uncover()
+        };
+        self.disk.run(Lane::Note, follow).await
+    }
+
+    fn run(&self) -> &Run {
+        &self.disk.place.run
+    }
+
+    /// This waits for the disk.
+    fn inherit(self: &Arc<Self>, spool: &Arc<Spool>, left: Left) {
+        let inheritance = spool.adopt(&left);
+        let count = inheritance.files.len();
+        self.forwarders.fetch_add(1, Relaxed);
+        // Both happen at once, so that the spool never looks open and empty.
+        self.change(|cores, now| {
+            self.disk.spool.get_or_init(|| spool.clone());
+            cores.inherit_spool(now, inheritance);
+        });
+        self.progress_made.notify_one();
+        let driver = self.clone();
+        self.writers.spawn(async move {
+            driver.clone().send_foreign(left.foreign).await;
+            driver.forwarders.fetch_sub(1, Relaxed);
+        });
+        if count > 0 {
+            tracing::info!("sending {count} messages that were left in the spool");
+            let driver = self.clone();
+            self.spooler.spawn(async move {
+                driver.on_disk(Lane::Probe, "sync", Spool::sync_adopted).await;
+            });
+        }
+    }
+
+    async fn finish(self: Arc<Self>, job: Job) {
+        let done = self.carry_out(job).await;
+        self.change(|cores, now| cores.finish(now, done));
+        self.progress_made.notify_one();
+    }
+
+    async fn carry_out(&self, job: Job) -> Done {
+        match job {
+            Job::Write(write) => {
+                let written = self.keeper.store(&write.id, &write.message, unix_seconds()).await;
+                Done::Written(write, written)
+            }
+            Job::Seat(series) => Done::Seated { seat: self.seat(&series).await, series },
+            Job::NoteInCluster { series, id } => {
+                let outcome = note::put(&self.keeper.cluster, id.clone(), &series).await;
+                Done::NotedInCluster { series, id, outcome }
+            }
+            Job::Add { key, id, message } => {
+                let add = move |spool: &Spool| spool.add(&id, &message);
+                Done::Added { key, file: self.on_disk(Lane::Add, "write a message", add).await }
+            }
+            Job::Sync(all) => {
+                let (keys, files): (Vec<_>, Vec<_>) = all.into_iter().unzip();
+                let synced = self.disk.run(Lane::Sync, move |it| Ok(it.sync(&files))).await;
+                let (are_synced, outcome) =
+                    synced.unwrap_or_else(|it| (vec![false; keys.len()], Err(it)));
+                outcome.unwrap_or_else(|error| self.report_spool_error("sync", &error));
+                Done::Synced(keys.into_iter().zip(are_synced).collect())
+            }
+            Job::Read { key, file } => {
+                let read = self.disk.run(Lane::Read, move |spool| spool.read(&file)).await;
+                let classify = |error: io::Error| match error.kind() {
+                    ErrorKind::InvalidData | ErrorKind::NotFound => {
+                        ReadError::Damaged(error.to_string())
+                    }
+                    _ => {
+                        self.report_spool_error("read a message", &error);
+                        ReadError::Failed(error.to_string())
+                    }
+                };
+                Done::Read { key, outcome: read.map_err(classify) }
+            }
+            Job::Remove(file) => {
+                let copy = file.clone();
+                let removed =
+                    self.on_disk(Lane::Remove, "remove a message", move |it| it.remove(&copy));
+                Done::Removed { file, is_gone: removed.await.is_some() }
+            }
+            Job::MarkDamaged(file) => {
+                // If this fails, the next receiver reports the file again.
+                let copy = file.clone();
+                let marked = self.disk.run(Lane::Remove, move |spool| spool.mark_damaged(&copy));
+                Done::Removed { file, is_gone: marked.await.is_ok() }
+            }
+            Job::NoteInSpool(series) => {
+                let copy = series.clone();
+                let noted =
+                    self.on_disk(Lane::Note, "write a note", move |it| it.note_series(&copy));
+                Done::NotedInSpool { series, is_kept: noted.await.is_some() }
+            }
+            Job::ForgetInSpool(series) => {
+                self.on_disk(Lane::Note, "remove a note", move |it| it.forget_series(&series))
+                    .await;
+                Done::Tidied
+            }
+            Job::SetLastEnded(series) => {
+                let set = move |spool: &Spool| spool.set_last_ended(series.as_deref());
+                self.on_disk(Lane::Note, "write a note", set).await;
+                Done::Tidied
+            }
+            Job::Probe => {
+                self.on_disk(Lane::Probe, "sync", Spool::probe).await;
+                Done::Probed
+            }
+        }
+    }
+
+    /// `None` if the work has failed, which is reported.
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        lane: Lane,
+        action: &str,
+        work: impl FnOnce(&Spool) -> io::Result<T> + Send + 'static,
+    ) -> Option<T> {
+        self.disk.run(lane, work).await.inspect_err(|it| self.report_spool_error(action, it)).ok()
+    }
+
+    /// A full disk fails every message, so the log gets the 1st, 2nd, 4th, 8th error and so on.
+    fn report_spool_error(&self, action: &str, error: &io::Error) {
+        let (count, root) = (self.cores().spool_failed(), self.disk.place.root.display());
+        if count.is_power_of_two() {
+            tracing::error!(count, "cannot {action} in {root}: {error}");
+        }
+    }
+
+    async fn keep_time(self: Arc<Self>) {
+        loop {
+            self.change(|_, _| self.alarm_at.store(u64::MAX, Relaxed));
+            self.progress_made.notify_one();
+            // The change has left a permit, which this takes.
+            self.alarm.notified().await;
+            let wait = Time(self.alarm_at.load(Relaxed)) - now();
+            let _ = timeout(wait, self.alarm.notified()).await;
+        }
+    }
+
+    /// Keeps `tier` from sealing a series that may get more messages.
+    async fn keep_holds(self: Arc<Self>) {
+        let mut holds = BTreeMap::<String, Option<RunHold>>::new();
+        loop {
+            let in_use = self.cores().in_use(now());
+            holds.retain(|series, _| in_use.contains(series));
+            for series in in_use {
+                let hold = |it: &String| Run::new(it).ok().map(|run| self.client().hold(run));
+                holds.entry(series).or_insert_with_key(hold);
+            }
+            sleep(UPDATE_HOLDS_EVERY).await;
+        }
+    }
+
+    async fn keep_following_mount(self: Arc<Self>) {
+        loop {
+            sleep(FAILED_POLL).await;
+            if self.disk.spool.get().is_some()
+                && let Err(error) = self.follow_mount().await
+            {
+                self.report_spool_error("move the spool to where its path leads", &error);
+            }
+        }
+    }
+
+    async fn meet_cluster(self: Arc<Self>) {
+        for failures in 0.. {
+            match self.client().locate(self.run().first_id()).await {
+                Err(error) if error.is_transient() => pause(failures).await,
+                _ => return self.has_met_cluster.store(true, Relaxed),
+            }
+        }
+    }
+
+    async fn inherit_from_cluster(self: Arc<Self>) {
+        let inherit =
+            |series: &str, id| self.change(|it, now| it.inherit_from_cluster(now, series, id));
+        for failures in 0.. {
+            match note::read_all(&self.keeper.cluster, self.run(), inherit).await {
+                Err(error) if error.is_transient() && !is_closed(&error) => pause(failures).await,
+                _ => return,
+            }
+        }
+    }
+}
+
+pub async fn pause(failures: u32) {
+    let pause = RETRY.pause(failures, &mut rand::rng());
+    sleep(pause).await;
+}
+
+/// Whether the error comes from the choice of the folder, and not from the state of its disk.
+fn is_wrong_folder(error: &io::Error) -> bool {
+    use ErrorKind::{AlreadyExists, InvalidFilename, NotADirectory, NotFound, PermissionDenied};
+    [AlreadyExists, InvalidFilename, NotADirectory, NotFound, PermissionDenied]
+        .contains(&error.kind())
+}

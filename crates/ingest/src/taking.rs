@@ -1,0 +1,133 @@
+//! The thread that hands the stream's messages and the news of its connection to the cores.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use chunkcast_wire::Time;
+use tokio::time::{sleep, timeout};
+
+use crate::cores::{Cores, Write};
+use crate::driver::Driver;
+use crate::stream::{Arrival, Event, Stream};
+use crate::{POLL_EVERY, message, unix_seconds};
+
+/// How long a receiver that shares its detector takes no message, so that the others know of it first.
+pub const ANNOUNCE_PATIENCE: Duration = Duration::from_secs(1);
+const STALLED_AFTER: Duration = Duration::from_millis(20);
+
+/// Returns when the receiver has left the detector, and every message is in the cores' charge.
+pub async fn take_all(stream: Stream, is_shared: bool, driver: &Arc<Driver>) {
+    if !driver.has_a_place() {
+        tracing::error!("neither the spool nor the cluster answers, so no message is taken yet");
+        driver.cores().counts().is_stalled = true;
+        while !driver.has_a_place() && !driver.wishes.is_to_leave() {
+            sleep(POLL_EVERY).await;
+        }
+        driver.cores().counts().set_stalled(false);
+    }
+    let mut news = News::default();
+    for arrival in stream.connect() {
+        match arrival {
+            Arrival::Parts { parts, came_after } => {
+                for message in message::split(&parts) {
+                    let write =
+                        driver.change(|cores, now| cores.name(now, unix_seconds(), message));
+                    accept(driver, write, came_after).await;
+                }
+            }
+            Arrival::Piece { name, bytes, came_after } => {
+                let write =
+                    driver.cores().name_malformed(&name, &"it has over 1 GiB in all", bytes);
+                accept(driver, write, came_after).await;
+            }
+            Arrival::Event(Event::Greeted { token, go }) => {
+                driver.cores().connect(token.clone());
+                if is_shared {
+                    let announced = tokio::spawn(driver.clone().announce(token));
+                    drop(timeout(ANNOUNCE_PATIENCE, announced).await);
+                }
+                drop(go);
+            }
+            Arrival::Event(event) => driver.change(|cores, now| news.take_note(cores, now, event)),
+        }
+    }
+    driver.change(|cores, now| {
+        cores.counts().is_connected = false;
+        cores.disconnect(now);
+    });
+}
+
+async fn accept(driver: &Arc<Driver>, write: Write, came_after: Time) {
+    let offer = || driver.change(|cores, now| cores.accept(now, &write, came_after));
+    if offer() {
+        return driver.cores().counts().set_stalled(false);
+    }
+    let mut accepted = std::pin::pin!(async {
+        while !offer() {
+            driver.progress_made.notified().await;
+        }
+    });
+    if timeout(STALLED_AFTER, &mut accepted).await.is_err() {
+        driver.cores().counts().set_stalled(true);
+        accepted.await;
+    }
+    driver.cores().counts().set_stalled(false);
+}
+
+/// Keeps the log from repeating itself.
+#[derive(Default)]
+struct News {
+    violations: u64,
+    /// The causes of failed attempts that have been logged since the last connection.
+    causes: Vec<String>,
+}
+
+impl News {
+    fn take_note(&mut self, cores: &mut Cores, now: Time, event: Event) {
+        match event {
+            Event::Greeted { .. } => unreachable!("the caller deals with it"),
+            Event::Connected => {
+                cores.counts().is_connected = true;
+                self.causes.clear();
+                tracing::info!("connected to the detector");
+            }
+            Event::InReach(true) => {
+                cores.counts().is_connected = true;
+                tracing::info!("the detector answers again");
+            }
+            Event::InReach(false) => {
+                cores.counts().is_connected = false;
+                tracing::warn!("lost the detector: it is off, or the network is cut");
+            }
+            Event::Broken(why) => {
+                cores.disconnect(now);
+                self.explain(std::mem::take(&mut cores.counts().is_connected), &why);
+            }
+            Event::CutShort => {
+                cores.counts().dropped += 1;
+                cores.counts().last_loss_at = Some(now);
+                tracing::error!("the connection ended in the middle of a message, which is lost");
+            }
+            Event::LeftInMidStream => tracing::warn!(
+                "left in mid-stream, so the detector drops what it had queued for this receiver"
+            ),
+        }
+    }
+
+    fn explain(&mut self, was_connected: bool, why: &io::Error) {
+        if was_connected {
+            tracing::warn!("lost the detector, and will connect again: {why}");
+        }
+        if why.kind() == ErrorKind::InvalidData {
+            self.violations += 1;
+            if self.violations.is_power_of_two() {
+                let violations = self.violations;
+                tracing::error!(violations, "cannot read the detector: {why}; connecting again");
+            }
+        } else if !was_connected && !self.causes.contains(&why.to_string()) {
+            self.causes.push(why.to_string());
+            tracing::warn!("cannot connect to the detector, and keeps trying: {why}");
+        }
+    }
+}
