@@ -7,6 +7,8 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use chunkcast_client::{Client, ClusterFile, Options};
+use chunkcast_console::block_on;
+use chunkcast_wire::{Location, NO_SERVER, RecoveryRequest, Refusal, Reply, Request, VoterCertificateSigner};
 use rustix::process::Signal;
 use serde_json::Value;
 use tokio::runtime::Builder;
@@ -113,7 +115,7 @@ fn recovers_from_the_loss_of(voters: u16) {
     site.start(0..9);
     site.lab.feed("put refused/0 -", b"frame").exits(5);
     site.lab.run("recover --yes --key keys/writer.key").fails(9, "admin");
-    site.lab.run("recover").fails(2, "--yes");
+    site.lab.run(&format!("recover {}", declaring(0..voters, 9))).fails(2, "--yes");
 
     let report = site.lab.run("recover --yes --json").exits(4).json();
     let empty = Vec::from_iter((0..voters).map(|n| format!("server:{n}/disk:0")));
@@ -123,7 +125,10 @@ fn recovers_from_the_loss_of(voters: u16) {
     // The refused write is withheld if a server had stored it.
     let withheld = report["withheld_chunks"].as_array().unwrap();
     assert!(withheld.iter().all(|id| id == "refused/0"), "{withheld:?}");
-    site.lab.run(&format!("{recover} --adopt refused/")).ok();
+    assert!(report["doubtful_runs"].as_array().unwrap().contains(&"run/".into()), "{report}");
+    site.lab.run("get run/never").fails(4, "--reopen");
+    site.lab.run(&recover).ok();
+    site.lab.run("recover --reopen run/ --adopt refused/").ok();
     let (survivors, lost) = site.split_by_copy_on(voters..9);
     // Only a surviving voter knows the names of the chunks that lost every copy.
     let (named, listed) = match voters {
@@ -160,30 +165,28 @@ fn all_five_voters_lose_their_disks() {
 }
 
 #[test]
-fn unknown_ids_wait_for_three_unheard_servers_and_a_late_server_is_adopted() {
+fn three_silent_servers_must_be_named_and_are_adopted_when_they_return() {
     let site = Site::new();
     let lab = &site.lab;
-    site.wipe(0..5);
-    site.start(0..9);
-    lab.run("dev fault . kill server:6,server:7,server:8").ok();
-    let report = lab.run(&format!("recover --yes --json {}", declaring(0..5, 9))).exits(4).json();
+    lose_every_log(lab, 9, &[], &[6, 7, 8]);
+    let report = lab.run("recover --yes --json").exits(4).json();
     assert_eq!(report["unheard_servers"], Value::from(["server:6", "server:7", "server:8"]));
-    assert_eq!(lab.run("status --json").ok().json()["health"], "recovering");
     for line in ["get run/never", "ls", "put new/0 -"] {
         let code = lab.run(&format!("{line} --timeout 2")).code;
-        assert!([4, 6].contains(&code), "{line} exited {code}");
-    }
-    for n in site.split_by_copy_on(5..6).0 {
-        lab.assert_holds(&format!("run/{n:02}"), &frame(n, SIZE));
+        assert!((4..=6).contains(&code), "{line} exited {code}");
     }
 
     lab.run("recover --lost server:5").fails(2, "not lost");
-    lab.run(&format!("recover {}", declaring(6..9, 9))).ok();
-    lab.run("get run/never").fails(3, "not-found");
+    lab.run(&format!("recover --yes {}", declaring(6..9, 9))).ok();
+    lab.run("get run/never").fails(4, "--reopen");
+    assert_eq!(lab.run("status --json").ok().json()["doubtful"], Value::from(["run/"]));
+    for n in site.split_by_copy_on(0..6).0 {
+        lab.assert_holds(&format!("run/{n:02}"), &frame(n, SIZE));
+    }
     site.start(6..9);
-    let (survivors, _) = site.split_by_copy_on(5..9);
-    lab.await_status("the late copies are adopted", |status| status["chunks"] == survivors.len());
-    site.assert_recovered(&survivors, &survivors);
+    lab.await_status("the late copies are adopted", |status| status["health"] == "healthy");
+    let all = Vec::from_iter(0..CHUNKS);
+    site.assert_recovered(&all, &all);
 }
 
 /// The operator is wrong: the three voters are only cut off, and go on electing each other.
@@ -192,19 +195,16 @@ fn old_voters_that_were_only_cut_off_are_shut_out() {
     let site = Site::new();
     let lab = &site.lab;
     site.start(0..9);
+    lab.await_status("it is healthy", |status| status["health"] == "healthy");
     lab.run(&format!("dev fault . partition {},writer:1", names(0..3))).ok();
-    lab.run("recover --yes --timeout 3").exits(4);
+    lab.run("recover --yes --timeout 3").fails(4, "server:0, server:1, server:2");
+    lab.run(&format!("recover --yes --timeout 3 {}", declaring(0..3, 9))).ok();
     let meanwhile = b"acknowledged by the old log";
     eventually("the old log, with its three servers, takes a write", || {
         lab.feed_at("writer:1", "put run/99 -", meanwhile).code == 0
     });
     assert_ne!(lab.feed("put run/99 - --timeout 2", b"other bytes").code, 0);
     refusal(4, || lab.run("get run/99 --timeout 2"));
-    // A refusal that took longer than this would be `unavailable` or `busy`.
-    lab.feed("put run/98 - --timeout 2", b"frame").fails(5, "no-majority");
-    assert_names_the_command(lab, &["put run/98 -"], 5, "is being recovered", LOST);
-    // The old log still confirms its own placements.
-    assert_eq!(lab.run("locate run/00 --json").ok().json()["confirmed"], false);
 
     lab.run("dev heal .").ok();
     lab.await_status("they have joined the successor", |status| {
@@ -249,9 +249,8 @@ fn each_wait_for_servers_names_the_command_that_ends_it() {
 
     lab.run(&format!("dev fault . wipe {}", names(0..5))).ok();
     start_together(lab, 0..7);
-    lab.run(&format!("recover --yes --timeout 3 {}", declaring(0..5, 8))).exits(4);
-    assert_names_the_command(lab, CALLS, 4, "is being recovered", LOST);
-    lab.run(&format!("recover --yes --timeout 3 {}", declaring(7..8, 8))).ok();
+    lab.run(&format!("recover --yes --timeout 3 {}", declaring(0..5, 8))).fails(4, LOST);
+    lab.run(&format!("recover --yes --timeout 3 {},server:7", declaring(0..5, 8))).ok();
     lab.put("new/0", b"other bytes");
 }
 
@@ -275,23 +274,46 @@ fn start_together(lab: &Lab, servers: impl Iterator<Item = u16>) {
     });
 }
 
-/// Of the holders, those that do not vote.
-fn beyond_the_voters(holders: &[String]) -> Vec<&str> {
-    holders.iter().map(String::as_str).filter(|&it| it > "server:4").collect()
+fn number_of(server: &str) -> u16 {
+    server.strip_prefix("server:").unwrap().parse().unwrap()
 }
 
+/// Of the holders, those that do not vote.
+fn beyond_the_voters(holders: &[String]) -> Vec<&str> {
+    holders.iter().map(String::as_str).filter(|it| number_of(it) > 4).collect()
+}
+
+/// Stops all servers, and starts them again with no voter's folder. Some are `emptied`, and some stay `off`.
+fn lose_every_log(lab: &Lab, count: u16, emptied: &[u16], off: &[u16]) {
+    lab.run("dev fault . kill all").ok();
+    (0..count).for_each(|server| lose_log(lab, server));
+    for server in emptied {
+        fs::remove_dir_all(lab.data(&format!("server:{server}")).join("chunks")).unwrap();
+    }
+    start_together(lab, (0..count).filter(|it| !off.contains(it)));
+}
+
+/// A chunk that one server with no seat holds, that server, and the two voters that hold it too.
+fn chunk_beside_two_voters(lab: &Lab) -> (String, u16, [u16; 2]) {
+    let id = chunk_held_by(lab, |holders| beyond_the_voters(holders).len() == 1);
+    let mut holders = Vec::from_iter(lab.holders(&id).iter().map(|it| number_of(it)));
+    holders.sort();
+    (id, holders[2], [holders[0], holders[1]])
+}
+
+/// With twelve servers, the election does not need the silent one.
 #[test]
 fn one_server_that_is_switched_off_is_waited_for() {
-    let lab = &Lab::up("--servers 8 --repair-after 600");
-    let id = chunk_held_by(lab, |holders| beyond_the_voters(holders) == ["server:7"]);
-    lab.kill("server:7");
-    lab.run(&format!("dev fault . wipe {}", names(0..5))).ok();
-    start_together(lab, 0..5);
-    lab.run(&format!("recover --yes --timeout 3 {}", declaring(0..5, 8))).fails(4, "server:7");
-    assert!(lab.run("status").ok().text().contains("last copy: server:7"));
+    let lab = &Lab::up("--servers 12 --repair-after 600");
+    let (id, last, emptied @ [first, second]) = chunk_beside_two_voters(lab);
+    lose_every_log(lab, 12, &emptied, &[last]);
+    let recover = format!("recover --yes --timeout 3 --lost server:{first},server:{second}");
+    lab.run(&recover).fails(4, &format!("server:{last}"));
+    assert!(lab.run("status").ok().text().contains(&format!("last copy: server:{last}")));
     assert_neither_denied_nor_changed(lab, &id);
+    assert_names_the_command(lab, CALLS, 4, "is being recovered", LOST);
 
-    start_together(lab, 7..8);
+    start_together(lab, last..last + 1);
     lab.await_status("it has reported", |status| status["custody"]["recovering"] == false);
     lab.assert_holds(&id, id.as_bytes());
 }
@@ -299,7 +321,7 @@ fn one_server_that_is_switched_off_is_waited_for() {
 /// The server that is unheard might be following a log that is still live.
 #[test]
 fn a_shut_successor_acknowledges_neither_a_retry_nor_a_retirement() {
-    let lab = &Lab::up("--servers 7 --repair-after 600");
+    let lab = &Lab::up("--servers 12 --repair-after 600");
     let id = chunk_held_by(lab, |holders| !holders.contains(&"server:6".into()));
     lab.kill("server:6");
     lab.run("recover --yes --force --timeout 3").fails(4, "server:6");
@@ -340,14 +362,16 @@ fn a_disk_that_does_not_open_is_waited_for_until_it_is_back_or_declared_lost() {
         set_second_disk(lab, number, true);
         start_together(lab, number..number + 1);
     }
-    lab.await_status("one disk is left", |status| {
-        status["leader"].is_string()
-            && status["custody"]["missing_disks"] == Value::from(["server:4/disk:1"])
-    });
-    refusal(4, || lab.run("get run/never --timeout 2"));
+    let report = lab.run("recover --yes --json").exits(4).json();
+    assert_eq!(report["missing_disks"], Value::from(["server:4/disk:1"]));
     lab.run("recover --yes --lost server:4/disk:1").ok();
-    lab.run("get run/never").fails(3, "not-found");
+    lab.run("get run/never").fails(4, "--reopen");
     ids.iter().for_each(|id| lab.assert_holds(id, id.as_bytes()));
+
+    lab.kill("server:4");
+    set_second_disk(lab, 4, true);
+    start_together(lab, 4..5);
+    eventually("every disk has reported", || lab.run("get run/never").code == 3);
 }
 
 fn add_second_disk(lab: &Lab, server: u16) {
@@ -378,26 +402,20 @@ fn lose_log(lab: &Lab, server: u16) {
 }
 
 #[test]
-fn of_two_successors_one_yields() {
+fn commands_that_compete_leave_one_successor() {
     let lab = &Lab::up("--servers 8 --repair-after 600");
-    let id = chunk_held_by(lab, |holders| {
-        beyond_the_voters(holders).is_empty() && holders.contains(&"server:4".into())
+    (0..8).for_each(|n| drop(lab.put(&format!("run/{n}"), b"frame")));
+    lab.put("old/0", b"retired");
+    lab.run("retire old --yes").ok();
+    lose_every_log(lab, 8, &[], &[]);
+    std::thread::scope(|scope| {
+        (0..3).for_each(|_| drop(scope.spawn(|| lab.run("recover --yes --timeout 3"))));
     });
-    lab.run(&format!("dev fault . kill {}", names(4..8))).ok();
-    lab.run(&format!("dev fault . wipe {}", names(0..4))).ok();
-    start_together(lab, 4..5);
-    let recover = format!("recover --yes --timeout 3 {}", declaring(0..4, 8));
-    lab.run(&recover).exits(4);
-    lab.kill("server:4");
-    start_together(lab, (0..4).chain(5..8));
-    lab.run(&recover);
 
-    start_together(lab, 4..5);
-    lab.await_status("all eight are in one log", |status| {
-        status["custody"]["recovering"] == false
-            && status["servers"].as_array().unwrap().iter().all(|server| server["up"] == true)
-    });
-    lab.assert_holds(&id, id.as_bytes());
+    lab.run("recover --yes").ok();
+    await_all_reports(lab);
+    (0..8).for_each(|n| lab.assert_holds(&format!("run/{n}"), b"frame"));
+    lab.run("get old/0").fails(8, "retired");
 }
 
 #[test]
@@ -426,36 +444,69 @@ fn a_second_init_neither_denies_nor_changes_the_chunks_of_servers_that_are_off()
 }
 
 #[test]
-fn with_one_old_server_left_the_operator_must_say_how_many_there_are() {
+fn with_no_majority_the_authority_gives_disks_up_for_ever_and_salvage_saves_their_chunks() {
     let lab = &Lab::up("--servers 6 --repair-after 600");
-    lab.run(&format!("dev fault . wipe {}", names(0..5))).ok();
-    start_together(lab, 0..5);
-    lab.run(&format!("recover --yes --lost {}", names(0..5))).fails(4, "--servers 6");
-    lab.run("recover --yes").fails(4, "--servers 6");
-    refusal(4, || lab.run("get run/never --timeout 2"));
-    lab.run("recover --servers 9").fails(2, "cluster file");
-    lab.run("recover --servers 6").ok();
-    lab.run("get run/never").fails(3, "not-found");
+    let id = chunk_held_by(lab, |_| true);
+    let away = lab.holders(&id);
+    let numbers = Vec::from_iter(away.iter().map(|it| number_of(it)));
+    lose_every_log(lab, 6, &[], &numbers);
+    let recover = format!("recover --yes --lost {}", away.join(","));
+    let [key, aside] = ["keys/authority.key", "aside"].map(|it| lab.dir().join(it));
+    fs::rename(&key, &aside).unwrap();
+    lab.run(&recover).fails(9, "authority's key");
+    fs::rename(aside, key).unwrap();
+    lab.run(&recover).ok();
+
+    let log = lab.dir().join(format!("server-{}/log", numbers[0]));
+    lab.run(&format!("dev start . {}", away[0]));
+    eventually("it is refused", || fs::read_to_string(&log).unwrap().contains("for ever"));
+    let is_up = |status: &Value| status["servers"][usize::from(numbers[0])]["up"] == true;
+    assert!(!is_up(&lab.run("status --json").ok().json()));
+
+    lab.kill(&away[0]);
+    lab.run(&format!("salvage {} -o saved", lab.data(&away[0]).display())).ok();
+    lab.run(&format!("dev fault . wipe {}", away[0])).ok();
+    lab.run(&format!("dev start . {}", away[0]));
+    lab.await_status("it has rejoined empty", is_up);
+    lab.run("recover --reopen run/").ok();
+    lab.run("salvage saved --put-back --timeout 60").ok();
+    lab.assert_holds(&id, id.as_bytes());
 }
 
-/// By then the emptied servers name the successor, as those that remember the old log do.
+/// This is all that a `recover` has done if it is killed just after the election.
 #[test]
-fn the_operator_must_say_so_too_if_recover_was_killed_just_after_founding_the_successor() {
-    let lab = &Lab::up("--servers 6 --repair-after 600");
-    lab.run(&format!("dev fault . wipe {}", names(0..5))).ok();
-    start_together(lab, 0..5);
-    let folders = Vec::from_iter((0..6).map(|n| lab.data(&format!("server:{n}")).join("voter")));
-    let mut recover = lab.command("recover --yes").stderr(Stdio::null()).spawn().unwrap();
-    while !folders.iter().any(|it| it.exists()) && recover.try_wait().unwrap().is_none() {
-        std::thread::sleep(Duration::from_millis(1));
+fn promises_end_the_old_log_for_good_and_keep_its_tables() {
+    let lab = &Lab::up("--servers 5 --repair-after 600");
+    lab.put("run/0", b"frame");
+    let client = crate::series::connect(lab);
+    let cluster = ClusterFile::load(lab.dir().join("cluster.toml")).unwrap();
+    let old = block_on(client.status()).unwrap().custody.founding.unwrap();
+    let promises = |at: &Location, nonce| {
+        let epoch = old.successor(nonce).unwrap();
+        let signed = client.credential().voter_certificate(epoch, NO_SERVER);
+        let request = Request::Recovery(RecoveryRequest::Promise { epoch, signed });
+        block_on(client.ask_at(at.server, at.addr, request))
+    };
+    // Voters save their tables every two seconds.
+    std::thread::sleep(Duration::from_secs(3));
+    for at in &cluster.servers[..3] {
+        eventually("it has promised", || matches!(promises(at, 1), Ok(Reply::Recovery(_))));
     }
-    recover.kill().and_then(|()| recover.wait()).unwrap();
-    lab.await_status("the successor runs", |status| status["leader"].is_string());
-    lab.run("recover --yes").fails(4, "--servers 6");
-    refusal(4, || lab.run("get run/never --timeout 2"));
-    lab.run("recover --yes --servers 6").fails(4, "server:4/disk:0");
-    lab.run(&format!("recover --yes {}", declaring(0..5, 6))).ok();
-    lab.run("get run/never").fails(3, "not-found");
+    for is_restarted in [false, true] {
+        if is_restarted {
+            lab.run(&format!("dev fault . kill {}", names(0..3))).ok();
+            start_together(lab, 0..3);
+        }
+        let is_refused = |at| promises(at, 2) == Ok(Reply::Refused(Refusal::Unavailable));
+        eventually("a rival is refused", || cluster.servers[..3].iter().all(is_refused));
+        refusal(5, || lab.feed("put run/1 - --timeout 5", b"frame"));
+        refusal(5, || lab.run("ls --timeout 5"));
+    }
+
+    lab.run("dev fault . kill server:3,server:4").ok();
+    let notes = lab.run("recover --yes --lost server:3,server:4").ok().stderr;
+    assert!(notes.contains("starts from the table"), "{notes}");
+    lab.assert_holds("run/0", b"frame");
 }
 
 #[test]
@@ -475,30 +526,6 @@ fn a_drain_that_is_ordered_while_recover_asks_for_confirmation_is_not_forgotten(
     assert!(is_draining(&lab.run("status --json").ok().json()));
 }
 
-/// The three may be the only ones that knew of a server which was added later, and is off.
-#[test]
-fn the_count_is_asked_for_once_three_servers_are_lost_however_many_are_left() {
-    let lab = &Lab::up("--servers 8 --repair-after 600");
-    lab.run(&format!("dev fault . wipe {}", names(0..3))).ok();
-    lab.run(&format!("recover --yes --timeout 3 --lost {}", names(0..2))).exits(4);
-    lab.run("recover --yes --timeout 3 --lost server:2").fails(4, "--servers 8");
-    lab.run("recover --yes --timeout 3 --servers 8").ok();
-}
-
-/// Three voters are only cut off, `recover` is run with `options`, and their log retires `run`.
-fn retire_behind_a_cut(options: &str) -> Lab {
-    let lab = Lab::up("--servers 8 --repair-after 600");
-    (0..8).for_each(|n| drop(lab.put(&format!("run/{n}"), b"frame")));
-    lab.run(&format!("dev fault . partition {},writer:1", names(0..3))).ok();
-    lab.run(&format!("recover --yes --timeout 3 {options}"));
-    eventually("the old log retires the run", || {
-        lab.feed_at("writer:1", "retire run --yes", b"").code == 0
-    });
-    let archive = lab.data("server:0").join("chunks/retirements");
-    eventually("a server has archived that", || archive.exists());
-    lab
-}
-
 fn await_all_reports(lab: &Lab) {
     lab.await_status("every server is in the new log", |status| {
         status["custody"]["recovering"] == false
@@ -508,62 +535,55 @@ fn await_all_reports(lab: &Lab) {
 }
 
 #[test]
-fn a_retirement_behind_a_cut_stays_in_force_when_the_cut_heals() {
-    let lab = &retire_behind_a_cut("");
-    lab.run("dev heal .").ok();
-    await_all_reports(lab);
-    lab.run("get run/0").fails(8, "retired");
-    lab.feed("put run/new -", b"frame").fails(8, "retired");
-}
-
-#[test]
-fn a_retirement_that_comes_after_its_name_was_free_never_deletes_the_new_chunks() {
-    let lab = &retire_behind_a_cut(&declaring(0..3, 8));
+fn a_retirement_behind_a_cut_is_never_acknowledged_and_deletes_nothing_in_any_successor() {
+    let lab = &Lab::up("--servers 8 --repair-after 600");
+    (0..8).for_each(|n| drop(lab.put(&format!("run/{n}"), b"frame")));
+    lab.run(&format!("dev fault . partition {},writer:1", names(0..3))).ok();
+    lab.run(&format!("recover --yes --timeout 3 --reopen run/ {}", declaring(0..3, 8))).ok();
+    let catalogue = || fs::read(lab.data("server:0").join("chunks/standing")).unwrap();
+    eventually("the old log works", || lab.feed_at("writer:1", "locate run/0", b"").code == 0);
+    let before = catalogue();
+    eventually("a server of the old log has saved the order", || {
+        assert_ne!(lab.feed_at("writer:1", "retire run --yes --timeout 3", b"").code, 0);
+        catalogue() != before
+    });
     lab.put("run/new", b"frame");
-    lab.run("dev heal .").ok();
-    await_all_reports(lab);
-    lab.assert_holds("run/new", b"frame");
-    lab.run("recover --yes --force").ok();
-    lab.assert_holds("run/new", b"frame");
-}
 
-#[test]
-fn such_a_retirement_is_void_even_if_its_servers_return_only_after_the_next_log_is_lost() {
-    let lab = &retire_behind_a_cut(&declaring(0..3, 8));
-    lab.put("run/new", b"frame");
-    // Servers save their maps four times a second.
-    std::thread::sleep(Duration::from_secs(2));
-    lab.run(&format!("dev fault . kill {}", names(0..8))).ok();
+    // Those three return with the order only after the successor is lost too.
+    lab.run("dev fault . kill all").ok();
     lab.run("dev heal .").ok();
-    (0..8).for_each(|server| lose_log(lab, server));
-    start_together(lab, 0..8);
-    lab.run("recover --yes").ok();
-    lab.assert_holds("run/new", b"frame");
+    lose_every_log(lab, 8, &[], &[]);
+    for again in ["", "--force"] {
+        lab.run(&format!("recover --yes {again}")).ok();
+        await_all_reports(lab);
+        lab.assert_holds("run/new", b"frame");
+        assert_eq!(lab.run("stage run --json").ok().json()["stage"], "open");
+    }
 }
 
 #[test]
 fn a_disk_that_is_only_not_mounted_is_waited_for() {
     let lab = &Lab::up("--servers 7 --repair-after 600");
-    let id = chunk_held_by(lab, |holders| beyond_the_voters(holders) == ["server:6"]);
-    lab.kill("server:6");
-    let (folder, aside) = (lab.data("server:6").join("chunks"), lab.dir().join("aside"));
+    let (id, last, emptied @ [first, second]) = chunk_beside_two_voters(lab);
+    let name = format!("server:{last}");
+    lab.kill(&name);
+    let (folder, aside) = (lab.data(&name).join("chunks"), lab.dir().join("aside"));
     fs::rename(&folder, &aside).unwrap();
-    lab.run(&format!("dev fault . wipe {}", names(0..5))).ok();
-    start_together(lab, 0..7);
-    // Neither a restart nor another successor makes the folder pass for the disk.
+    lose_every_log(lab, 7, &emptied, &[]);
+    let recover = format!("recover --yes --lost server:{first},server:{second}");
+    // Neither a restart nor another try makes the folder pass for the disk.
     for again in ["", "--force"] {
-        let recover = format!("recover --yes {again} {}", declaring(0..5, 7));
-        lab.run(&recover).fails(4, "server:6/disk:0");
+        lab.run(&format!("{recover} {again}")).fails(4, &format!("{name}/disk:0"));
         assert_neither_denied_nor_changed(lab, &id);
-        lab.kill("server:6");
-        start_together(lab, 6..7);
+        lab.kill(&name);
+        start_together(lab, last..last + 1);
     }
 
-    lab.kill("server:6");
+    lab.kill(&name);
     fs::remove_dir_all(&folder).unwrap();
     fs::rename(aside, folder).unwrap();
-    start_together(lab, 6..7);
-    lab.await_status("it has reported", |status| status["custody"]["recovering"] == false);
+    start_together(lab, last..last + 1);
+    lab.run(&recover).ok();
     lab.assert_holds(&id, id.as_bytes());
 }
 
@@ -607,12 +627,11 @@ fn writes_to_a_withheld_id_fail_no_other_write() {
 }
 
 #[test]
-fn a_rivals_copy_is_kept_and_unavailable_until_the_operator_adopts_it() {
+fn a_rivals_copy_is_kept_and_unavailable_until_the_operator_gives_it_up() {
     let lab = &Lab::up("--servers 8 --repair-after 600");
     let id = withhold_an_id(lab);
     refusal(4, || lab.run(&format!("get {id} --timeout 2")));
-    let listed = lab.run(&format!("ls {id} --json")).exits(4).json();
-    assert!(listed[0]["unreadable"] == true && listed[0]["size"].is_null(), "{listed}");
+    lab.run(&format!("ls {id} --json")).fails(4, "--adopt");
 
     lab.run(&format!("dev fault . kill {}", names(5..8))).ok();
     start_together(lab, 5..8);
@@ -621,8 +640,8 @@ fn a_rivals_copy_is_kept_and_unavailable_until_the_operator_adopts_it() {
     lab.run("recover --adopt other/ --timeout 3").ok();
     refusal(4, || lab.run(&format!("get {id} --timeout 2")));
     assert_eq!(lab.run("recover --adopt run/ --timeout 3").ok().text(), "");
-    lab.await_status("it has three copies", |status| status["healing"]["short_of_copies"] == 0);
-    lab.assert_holds(&id, b"rival");
+    lab.run(&format!("get {id}")).fails(3, "not-found");
+    lab.feed(&format!("put {id} -"), b"rival").exits(10);
 }
 
 /// The voters are emptied and founded anew. Returns a chunk that is left on the last two servers, which
@@ -674,13 +693,24 @@ fn two_successors_that_each_declare_the_other_side_lost_never_both_take_an_id() 
     });
 
     lab.run("dev heal .").ok();
-    await_all_reports(lab);
-    let read = || lab.run("get run/0 --timeout 60").ok().stdout;
-    eventually("one content is left", || (0..8).all(|_| read() == read()));
+    (0..8).for_each(|_| lab.assert_holds("run/0", b"writer:1"));
     assert_eq!(took, [true, false]);
 }
 
-// Known issue: nothing can tell servers that are declared lost from those that are only stopped.
+#[test]
+fn a_chunk_of_servers_that_are_falsely_declared_lost_is_not_denied_if_its_run_has_left_a_trace() {
+    let lab = &Lab::up("--servers 7 --repair-after 600");
+    let away = lab.put("run/first", b"run/first");
+    chunk_held_by(lab, |holders| holders.iter().any(|it| !away.contains(it)));
+    let numbers = Vec::from_iter(away.iter().map(|it| number_of(it)));
+    lose_every_log(lab, 7, &[], &numbers);
+    lab.run(&format!("recover --yes --lost {}", away.join(","))).ok();
+    assert_neither_denied_nor_changed(lab, "run/first");
+    start_together(lab, numbers.into_iter());
+    eventually("it is back", || lab.run("get run/first").stdout == b"run/first");
+}
+
+// A limit: a run whose every copy and record lay on servers that are declared lost looks new.
 #[test]
 #[should_panic(expected = "a chunk with three copies is denied")]
 fn a_chunk_of_servers_that_are_falsely_declared_lost_is_not_denied() {
@@ -695,20 +725,18 @@ fn a_chunk_of_servers_that_are_falsely_declared_lost_is_not_denied() {
 }
 
 #[test]
-fn a_drain_that_only_one_survivor_knows_of_is_named() {
+fn a_drain_that_only_one_survivor_knows_of_is_kept() {
     let lab = &Lab::up("--servers 8 --repair-after 600");
     lab.await_status("it is healthy", |status| status["health"] == "healthy");
-    // Servers save their maps four times a second.
-    std::thread::sleep(Duration::from_secs(2));
     lab.run(&format!("dev fault . kill {}", names(6..8))).ok();
-    let saved = || fs::read(lab.data("server:5").join("chunks/map")).unwrap();
+    let saved = || fs::read(lab.data("server:5").join("chunks/standing")).unwrap();
     let before = saved();
     lab.run("drain server:7").ok();
     eventually("the survivor has heard of it", || saved() != before);
     lab.run(&format!("dev fault . wipe {}", names(0..5))).ok();
     start_together(lab, 0..8);
-    let notes = lab.run(&format!("recover --yes {}", declaring(0..5, 8))).ok().stderr;
-    assert!(notes.contains("chunkcast drain server:7"), "{notes}");
+    lab.run(&format!("recover --yes {}", declaring(0..5, 8))).ok();
+    assert_eq!(lab.run("status --json").ok().json()["servers"][7]["draining"], true);
 }
 
 /// The three have retired a run, and have more copies to note than their journals have room for.

@@ -43,16 +43,25 @@ fn what_a_revoked_admin_orders_at_a_cut_off_server_is_void_and_earlier_orders_st
     assert_eq!(Vec::from_iter(revoked.map(|it| &it["name"])), ["former", "marker", "old"]);
 }
 
+const OTHERS: &str = "server:0,server:1,server:2,server:3,server:4";
+
+/// One server is no majority, so this works only because the former admin can read the authority's key.
+fn found_a_false_log(lab: &Lab) {
+    // While they run, they cannot be declared lost.
+    lab.run(&format!("dev fault . kill {OTHERS}")).ok();
+    lab.run(&format!("recover --force --yes --lost {OTHERS} {AS_FORMER}")).ok();
+    OTHERS.split(',').for_each(|server| drop(lab.run(&format!("dev start . {server}")).ok()));
+}
+
 #[test]
 fn no_other_server_follows_the_log_of_a_revoked_admin() {
     let lab = with_a_server_that_missed_the_revocation();
-    let lost = "server:0,server:1,server:2,server:3,server:4";
-    lab.run(&format!("recover --force --yes --servers 6 --lost {lost} {AS_FORMER}"));
+    found_a_false_log(&lab);
     let saved = || fs::read(lab.data("server:5").join("restrictions")).unwrap();
     let before = saved();
     let status = lab.run(&format!("status --json {AS_FORMER}")).json();
     assert_eq!(status["leader"], "server:5", "{status}");
-    lab.feed_at("writer:0", "put run/1 -", b"later").ok();
+    lab.feed_at("writer:0", "put run/1 - --timeout 60", b"later").ok();
     lab.run("dev heal .").ok();
     eventually("it had met the others", || saved() != before);
     lab.put("run/2", b"last");
@@ -104,12 +113,8 @@ fn with_a_run_retired_in_a_false_log() -> Lab {
     let is_held = |n| lab.put(&format!("run/more/{n}"), b"frame").contains(&"server:5".into());
     assert!((0..200).any(is_held));
     let lab = miss_the_revocation(lab);
-    let lost = "server:0,server:1,server:2,server:3,server:4";
-    // While they run, they cannot be declared lost.
-    lab.run(&format!("dev fault . kill {lost}")).ok();
-    lab.run(&format!("recover --force --yes --servers 6 --lost {lost} {AS_FORMER}")).ok();
+    found_a_false_log(&lab);
     lab.run(&format!("retire run --yes {AS_FORMER}")).ok();
-    lost.split(',').for_each(|server| drop(lab.run(&format!("dev start . {server}")).ok()));
     lab
 }
 
@@ -124,19 +129,21 @@ fn recover_inherits_no_retirement_from_the_log_of_a_revoked_admin() {
     lab.kill("server:5");
     lab.run("recover --force --yes --timeout 5 --lost server:5").ok();
     lab.run("dev start . server:5");
-    eventually("it had joined", || lab.run("status").text().contains("6 up"));
+    lab.await_status("it had reported", |status| status["health"] == "healthy");
     lab.put("run/1", b"later");
     lab.assert_holds("run/0", b"frame");
 }
 
 #[test]
-fn a_server_of_the_false_log_that_starts_in_mid_recovery_hands_over_no_retirement() {
+fn a_false_log_that_was_off_during_a_recovery_yields_with_its_retirement() {
     let lab = with_a_run_retired_in_a_false_log();
     lab.kill("server:5");
     lab.run("dev heal .").ok();
     lab.run("recover --force --yes --timeout 5").fails(4, "server:5");
+    lab.run("recover --force --yes --timeout 5 --lost server:5").ok();
     lab.run("dev start . server:5");
     eventually("it had joined", || lab.run("status").text().contains("6 up"));
+    lab.run("recover --force --yes").ok();
     lab.put("run/1", b"later");
     lab.assert_holds("run/0", b"frame");
 }

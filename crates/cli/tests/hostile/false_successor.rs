@@ -239,14 +239,15 @@ fn made_up_copies_take_no_id_in_a_successor() {
 /// one's receipt.
 #[test]
 fn while_the_other_holders_are_off_a_successor_takes_a_last_copy_and_no_made_up_one() {
-    let mut cluster = Cluster::found(6);
+    // With ten servers, the election does without two voters' servers that nobody has named.
+    let mut cluster = Cluster::found(10);
     let [last, forged] = ["last", "forged"].map(|run| cluster.chunk_held_by(run, &[3, 4, 5]));
     cluster.stop(0);
     let voter = |server| cluster.room.path().join(format!("data/server-{server}/voter"));
     (0..5).for_each(|server| fs::remove_dir_all(voter(server)).unwrap());
     cluster.forge_copies(THIEF.0, std::slice::from_ref(&forged));
     cluster.start(3);
-    cluster.start_one(THIEF.0);
+    (THIEF.0..10).for_each(|server| cluster.start_one(server));
     let is_waiting = |complaint: String| complaint.contains("last copy");
     assert!(within(120, || outcome(cluster.run("recover --yes")).is_err_and(is_waiting)));
 

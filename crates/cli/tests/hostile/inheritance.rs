@@ -40,19 +40,20 @@ impl Cluster {
 
 /// With `sets_voters`, the cluster file is brought up to date as the manual says.
 fn adopts_a_late_server_after_new_keys(sets_voters: bool) {
-    let mut cluster = Cluster::found(6);
+    let mut cluster = Cluster::found(7);
     let last = cluster.chunk_held_by("last", &[3, 4, 5]);
     cluster.stop(0);
     (0..3).for_each(|server| cluster.remove(server, "voter"));
     (3..5).for_each(|server| cluster.remove(server, ""));
     cluster.start(5);
-    cluster.insist("recover --yes --timeout 3 --servers 6 --lost server:3,server:4,server:5");
+    cluster.start_one(6);
+    cluster.insist("recover --yes --timeout 3 --lost server:3,server:4,server:5");
     if !sets_voters {
         cluster.file.voters = vec![ServerId(0)];
         cluster.save_file();
     }
     cluster.make_new_keys();
-    cluster.start(6);
+    cluster.start(7);
     if !sets_voters {
         assert!(within(60, || cluster.put("new/0", b"frame").is_ok()));
         cluster.insist("recover --yes");
