@@ -57,6 +57,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [Signed retirements, without limit](decisions/signed-retirements.md)
 - [An identity for each founding](decisions/foundings.md)
 - [Recovering when the voters' disks are lost](decisions/recovery.md)
+- [`recover` as an election among the servers](decisions/recovery-election.md)
 - [After a recovery, no name is freed unasked](decisions/doubtful-runs.md)
 - [The log with 600 servers, and with few large chunks](decisions/log-with-many-servers.md)
 - [A busy log works in cycles](decisions/log-in-cycles.md)

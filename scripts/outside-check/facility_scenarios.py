@@ -152,7 +152,7 @@ class Facility(Notebook):
         withheld = [id.rpartition("/") for id in report.get("withheld_chunks", [])]
         self.note(*(Use("withheld", inner, item, begin, now()) for inner, _, item in withheld))
         if withheld:
-            c.recover_with_faults("--adopt", f"{run}/")
+            c.recover_with_faults("--reopen", f"{run}/")
         c.healthy(promise="D18")
 
     @contextmanager

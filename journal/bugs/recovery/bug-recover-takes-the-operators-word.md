@@ -27,7 +27,7 @@ Every recovery after a lost disk needs `--lost`. Scripts that ran `recover --yes
 
 ## Both sides of a cut
 
-`recover` declares silent servers lost only if it reaches the machines of most servers that are not drained, or of half with the lowest number among them (`cli/src/recover/reach.rs`). Two sides of one cut never both do.
+`recover` declares silent servers lost only if it reaches the machines of most servers that are not drained, or of half with the lowest number among them (`check_reach` in `admin/src/recovery/election.rs`). Two sides of one cut never both do.
 On the other side the successor stays shut, and serves the chunks that it has found.
 At first that successor was not told the count of servers either, and of two halves it could be the one to which the other yields. The cluster then stayed shut when the cut healed. Both are mended.
 
@@ -36,20 +36,20 @@ It would make every recovery from the loss of most disks wait for empty stand-in
 
 That wait remains where most machines are destroyed: the operator starts servers with empty folders in their places.
 
+## Since the election
+
+A successor no longer frees what it does not know, so a false `--lost` leaves a run [doubtful](../../decisions/doubtful-runs.md), and the servers' chunks return with them.
+Two sides of a cut cannot both have [a majority of promises](../../decisions/recovery-election.md). The check of reach now guards only the case with none.
+
 ## What cannot be fixed
 
-An untrue `--lost` on the larger side. Split the servers into A and a smaller B.
+Split the servers into A and a smaller B. Whether B is destroyed or only cut off, A has the same disks, the same command and the same silence. To wait in both cases would make the loss of one server final.
+So a run that only B has looks new. If B has most of the old voters, their log denies the new one's chunks until the cut heals.
 
-1. B is destroyed. The operator at A names B in `--lost`.
-2. B is only cut off, or stopped. The operator at A does the same.
-
-A has the same disks, the same command and the same silence in both. To wait in both would make the loss of one server final. So IDs that only B has can take other bytes, and [those then stand](bug-frame-changes-its-bytes-at-the-next-recover.md).
-If B has most of the old voters, their log goes on too until the cut heals. A firewall that refuses connections in the name of the machines behind it makes each side look the larger.
-
-An untrue `--servers` is [the same](bug-26-servers-that-nobody-knows.md#what-cannot-be-fixed).
+With no majority, a firewall that refuses connections in the name of the machines behind it makes each side look the larger.
 
 ## Test
 
-`a_disk_that_is_only_not_mounted_is_waited_for` and `an_empty_disk_is_refused_until_it_is_mounted_or_declared_lost`.
-`two_successors_that_each_declare_the_other_side_lost_never_both_take_an_id` has both sides of a cut.
-For what stays open, `a_chunk_of_servers_that_are_falsely_declared_lost_is_not_denied` is expected to fail.
+`a_disk_that_is_only_not_mounted_is_waited_for`, `two_successors_that_each_declare_the_other_side_lost_never_both_take_an_id`, and
+`a_chunk_of_servers_that_are_falsely_declared_lost_is_not_denied_if_its_run_has_left_a_trace`.
+For a run with no trace, `a_chunk_of_servers_that_are_falsely_declared_lost_is_not_denied` is expected to fail.

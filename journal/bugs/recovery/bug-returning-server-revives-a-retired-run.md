@@ -1,4 +1,4 @@
-# Lost servers that returned brought a retired run back (partly open)
+# Lost servers that returned brought a retired run back
 
 Found by an independent test of recovery and archives.
 
@@ -6,11 +6,13 @@ Found by an independent test of recovery and archives.
 
 **Cause.** `on_archive_page` in `crates/voter/src/node/recovery.rs` [inherited such a server's eviction](bug-returning-servers-eviction-is-void.md), but voided its later retirement.
 
-**Fix.** The retirement is inherited too, if the log has nothing of the run but that same eviction. So it cannot [take a later run of that name](bug-old-retirement-takes-a-later-evicted-run.md).
+**First fix.** The retirement is inherited too, if the log has nothing of the run but that same eviction. So it cannot [take a later run of that name](bug-old-retirement-takes-a-later-evicted-run.md).
 
-**What is left.** The retirement is still void in two cases, and the run must be retired again.
+**What that left.** The retirement was still void in two cases.
 
 - An earlier successor was told of a loss, or an earlier release kept no record of that. A later run of that name may then lie on servers that are away, and the retirement would delete it.
 - The server hands over the two orders in different pages. The log does not record whose eviction it has inherited.
+
+**Fix.** An order is acknowledged only once most servers have it, and a successor [inherits one catalogue](../../decisions/recovery-election.md). A returning server's orders are never read.
 
 **Test.** `scripts/repro/returning-server-revives-a-retired-run`.

@@ -55,11 +55,11 @@ started from the false log's table, and deleted the run everywhere. The command 
 | A voter that missed the revocation passes a retirement on | The leader refuses a revoked key's. No test covers this. |
 
 So a retirement from before the dismissal is lost if no table and only a minority of the servers have it.
-The tests are `recover_heeds_a_dismissal_that_the_false_logs_server_lacks` and `a_server_of_the_false_log_that_starts_in_mid_recovery_hands_over_no_retirement`.
+The tests are `recover_heeds_a_dismissal_that_the_false_logs_server_lacks` and `a_false_log_that_was_off_during_a_recovery_yields_with_its_retirement`.
 
-## What stays open
+## Since the election
 
-A false log opens only if it [reaches most servers' machines](../recovery/bug-recover-takes-the-operators-word.md#both-sides-of-a-cut), so the servers that know better must be stopped or few.
-A `recover` that reaches no server with the dismissal takes the false log for the cluster's. It hears just what it would if the key were good.
-`scripts/repro/recover-at-a-false-logs-server-inherits-its-retirement` is expected to fail.
-A client or a server that meets the false log before either has heard of the dismissal follows it. That was not staged.
+A `recover` that reached no server with the dismissal still took the false log for the cluster's. Now a revocation is on most servers, and [a log needs most servers' promises](../../decisions/recovery-election.md).
+So some server refuses the key, and one that missed the revocation founds nothing without the authority's key. Servers hand over no orders, so the second and third rows above are gone.
+
+`scripts/repro/recover-at-a-false-logs-server-inherits-its-retirement` tests that. The tests in `revoked_admins.rs` let the former admin read the authority's key.
