@@ -31,10 +31,17 @@ def recover_without(cluster, disk, erased):
     def recover():
         return cluster.cli("recover", "--yes", "--servers", SIZE, "--timeout", 5, *declaring(emptied))
 
-    say(f"recover: {outcome(recover())}")
+    first = recover()
+    say(f"recover: {outcome(first)}")
     if cluster.cli("get", id, "--timeout", 2).returncode == 3 or cluster.put(id, b"other", timeout=2).returncode == 0:
         raise Bug(f"{id} was denied or changed")
+    # A server that waits for its mount goes on by itself. One that runs beneath it must be restarted.
+    runs_bare = f"server:{LAST}/disk:0".encode() in first.stderr
+    if runs_bare:
+        cluster.kill(LAST)
     system("mount", "--bind", disk, cluster.data(LAST))
+    if runs_bare:
+        cluster.start(LAST)
     if not within(40, lambda: recover().returncode == 0 and cluster.cli("get", id).stdout == b"frame"):
         raise Bug(f"with its disk mounted, {id} gives {outcome(cluster.cli('get', id))}")
     return f"{id} was never denied"

@@ -123,7 +123,7 @@ impl Ballot {
             servers: unnamed.iter().filter(|it| it.disk.is_none()).map(|it| it.server).collect(),
             disks: unnamed.iter().filter_map(|it| Some((it.server, it.disk?))).collect(),
             why: format!(
-                "silent, empty or failed: {}. Start or mount them, or name what is gone with \
+                "silent, empty or failed: {}. Start them with their disks mounted, or name what is gone with \
                  `chunkcast recover --lost`. {why}",
                 list(&unnamed)
             ),

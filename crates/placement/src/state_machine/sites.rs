@@ -28,7 +28,7 @@ impl StateMachine {
         Some(sites).filter(|it| it != known && self.session(recalled.server).0 == 0)
     }
 
-    /// Whether this shut successor has taken a store that lacks a mount which a server recalls, and
+    /// Whether this successor, which still needs reports, has taken a store that lacks a mount which a server recalls, and
     /// whose disk is not declared lost.
     pub fn has_admitted_without(&self, recalled: &ServerSites) -> bool {
         let server = recalled.server;
@@ -47,7 +47,9 @@ impl StateMachine {
     }
 
     fn opening_that_awaits(&self, server: ServerId) -> Option<&Opening> {
-        let is_shut = self.recovery_stage() != RecoveryStage::Complete;
+        // Doubt must not end on the word of a folder beneath a mount point.
+        let is_shut = self.recovery_stage() != RecoveryStage::Complete
+            || self.frees_no_name() && !self.has_heard_every_disk();
         let is_awaited = is_shut && self.map().members.contains_key(&server);
         self.opening.as_ref().filter(|it| is_awaited && !it.lost.contains(&server))
     }
