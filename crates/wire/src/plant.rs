@@ -11,6 +11,8 @@ pub enum Flaw {
     FreeOnLocalTimeout,
     NotFoundFromLaggingVoter,
     WipedVoterVotes,
+    /// `recover` inherits the worst catalogue among the promises.
+    ShortestCatalogueWins,
     DuplicateClaimCounts,
     ServeBeforeCommit,
     /// Every receiver NACKs every gap at once, and the writer answers each NACK.

@@ -25,7 +25,10 @@ By reading: if the new log and all its tables were lost in the quarter of a seco
 and a holder marks no new copy until its disk has that map. So every holder of an acknowledged chunk knows. The first writes after the log opens wait for one more sync.
 The test is `no_new_copy_is_marked_until_the_disk_knows_who_is_outlived`.
 
+## Since the election
+
+A log behind a cut cannot make a retirement firm, so it neither acknowledges nor obeys one, and [the successor never reads it](../../decisions/recovery-election.md).
+
 ## Test
 
-`a_retirement_behind_a_cut_stays_in_force_when_the_cut_heals`, `a_retirement_that_comes_after_its_name_was_free_never_deletes_the_new_chunks`,
-`an_inherited_retirement_deletes_nothing_once_its_name_has_been_free`, `such_a_retirement_is_void_even_if_its_servers_return_only_after_the_next_log_is_lost`, and `scripts/repro/retirement-undone-when-cut-heals`.
+`a_retirement_behind_a_cut_is_never_acknowledged_and_deletes_nothing_in_any_successor`.

@@ -199,7 +199,7 @@ impl Cluster {
             self.wait_on(&self.slots(), "the cluster to take writes", || {
                 let status = crate::block_on(client.status());
                 is_denied.set(matches!(status, Err(chunkcast_client::Error::Denied)));
-                is_denied.get() || status.is_ok_and(|it| takes_writes(&it, &self.servers()))
+                is_denied.get() || status.is_ok_and(|it| takes_writes(&it, &self.servers()) && lists_all(&it))
             })?;
             if !is_denied.get() {
                 return Ok(());
@@ -354,6 +354,14 @@ pub fn takes_writes(status: &ClusterStatus, servers: &[u16]) -> bool {
     let up = status.servers.iter().filter(|server| server.up && !server.member.fenced);
     let up = up.filter(|server| servers.contains(&server.member.location.server.0));
     status.leader.is_some() && status.groups > 0 && up.count() == servers.len()
+}
+
+/// A server takes no copy before the catalogue lists it firmly. A log that may have gone back lists nobody.
+fn lists_all(status: &ClusterStatus) -> bool {
+    let (catalogue, history) = (&status.custody.catalogue, &status.custody.history);
+    (catalogue.has_firm_members && catalogue.joining.is_empty())
+        || history.needs_recovery()
+        || !history.awaited.is_empty()
 }
 
 pub fn membership(status: &ClusterStatus) -> Membership {

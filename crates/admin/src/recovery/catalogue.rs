@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
     CatalogueEntry, CataloguePosition, DiskCatalogue, DiskNumber, Fact, Location, RecoveryReply,
     RecoveryRequest, Reply, Retirable, Retirement, SavedCatalogue, ServerId, Trust,
@@ -35,6 +36,9 @@ impl Best {
         let mut saved =
             Vec::from_iter(saved.filter(|it| census.founding.continues(Some(it.0.epoch))));
         saved.sort_by_key(|(position, ..)| Reverse(*position));
+        if planted(Flaw::ShortestCatalogueWins) {
+            saved.drain(..saved.len().saturating_sub(1));
+        }
         let Some(&(best, best_server, _)) = saved.first() else { return Ok(None) };
         saved.retain(|(position, ..)| position.epoch == best.epoch);
 

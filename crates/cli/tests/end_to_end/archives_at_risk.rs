@@ -276,14 +276,10 @@ fn an_eviction_under_replaced_keys_outlasts_the_loss_of_every_voter() {
     lab.run("keys create").ok();
     lab.run("dev up .").ok();
     let recover = wipe_voters_and(lab, Vec::new());
-    lab.run(&recover).fails(4, "--archive");
-    refusal(4, || lab.run("get gone/0 --timeout 2"));
-    lab.run(&format!("{recover} --archive tape")).fails(4, "elsewhere");
-    let report = lab.run(&format!("{recover} --forget-evictions")).ok().stderr;
-    assert!(!report.contains("run (sealed)") && report.contains("doubted (evicted)"), "{report}");
+    let report = lab.run(&format!("{recover} --archive tape --forget-evictions")).ok().stderr;
+    assert!(!report.contains("Not recovered"), "{report}");
     lab.feed("put run/new - --timeout 60", b"frame").fails(10, "sealed");
-    assert!(!report.contains("retirements of") && !report.contains("gone ("), "{report}");
-    lab.assert_holds("gone/0", b"frame");
+    ["gone/0", "doubted/0"].iter().for_each(|id| lab.assert_holds(id, b"frame"));
     lab.feed("put gone/0 - --timeout 60", b"other").fails(7, "conflict");
 }
 
