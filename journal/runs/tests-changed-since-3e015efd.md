@@ -14,3 +14,33 @@
 | `equal_archives_are_sent_once_and_each_with_a_void_retirement_is_cleared`, `the_receipt_of_a_retired_chunk_is_neither_demanded_nor_put_in_the_log` | none | Servers hand no orders over, so none reaches a successor after its records. |
 | `a_successor_passes_over_what_its_group_did_if_the_first_worker_wants_only_new_commits` | `..._whatever_the_first_worker_wants` | The start is firm, with a table or without. |
 | `a_retirement_that_a_full_disk_refuses_holds_up_no_other_and_is_not_saved_as_done` | the same name | Saving and obeying have separate cursors, so one more order comes before the saved cursor is read. |
+
+## The election
+
+| Old | New | Why |
+|---|---|---|
+| `three_voters_lose_their_disks`, and those for four and five | the same names | The run is doubtful, which they now check, until `--reopen`. |
+| `unknown_ids_wait_for_three_unheard_servers_and_a_late_server_is_adopted` | `three_silent_servers_must_be_named_and_are_adopted_when_they_return` | It left one server of nine, so the others would be lost for ever. It now leaves six, and every chunk must return. |
+| `old_voters_that_were_only_cut_off_are_shut_out` | the same name | No log is founded until the three are named. The successor is then open, and must still refuse the old log's ID. |
+| `one_server_that_is_switched_off_is_waited_for`, `a_shut_successor_acknowledges_neither_a_retry_nor_a_retirement`, `while_the_other_holders_are_off_a_successor_takes_a_last_copy_and_no_made_up_one`, `last-copies-wait-their-turn`, `drained-before-its-report` | the same names | They need a successor that waits for a server which nobody has named. That takes 10 or 12 servers, with a majority's disks left. |
+| `each_wait_for_servers_names_the_command_that_ends_it` | the same name | Its shut successor is now in `one_server_that_is_switched_off_is_waited_for`. |
+| `a_disk_that_does_not_open_...`, `a_disk_that_is_only_not_mounted_is_waited_for`, `unmounted.py`, `unmounted-disk-and-late-witnesses` | the same names | `recover` founds nothing while it lacks the disk, so it is run again after the mount. No log ends a server that runs beneath its mount, so that is restarted. |
+| `unmounted-disk-on-a-stopped-server` | the same name | It left two servers of seven. It now leaves four, and checks that the old store does not end the doubt. |
+| `of_two_successors_one_yields` | `commands_that_compete_leave_one_successor` | One server of eight founds nothing. |
+| `two_successors_that_each_declare_the_other_side_lost_never_both_take_an_id` | the same name | The other half never rejoins. The ID must have the first half's bytes. |
+| `with_one_old_server_left_the_operator_must_say_how_many_there_are`, `the_operator_must_say_so_too_...`, `the_count_is_asked_for_...` | `with_no_majority_the_authority_gives_disks_up_...`, `promises_end_the_old_log_for_good_and_keep_its_tables` | They guarded `--servers`. |
+| `a_retirement_behind_a_cut_stays_in_force_...`, `a_retirement_that_comes_after_its_name_was_free_...`, `such_a_retirement_is_void_...`, `retirement-undone-when-cut-heals` | `a_retirement_behind_a_cut_is_never_acknowledged_and_deletes_nothing_in_any_successor` | Three of eight servers can no longer retire. |
+| `returning-server-revives-a-retired-run` | the same name | Four of seven now take the orders. One of them survives, and the run must be retired at once. |
+| `a_rivals_copy_is_kept_and_unavailable_until_the_operator_adopts_it` | `..._gives_it_up` | `--adopt` stores no copy, and a doubtful run is not listed. |
+| `a_drain_that_only_one_survivor_knows_of_is_named` | `..._is_kept` | The best catalogue has it. |
+| `an_eviction_under_replaced_keys_outlasts_the_loss_of_every_voter`, `repeated-first-recover-opens-a-sealed-run` | the same names | `recover` no longer asks for `--archive`. Every eviction must hold without it. |
+| `drained-while-off` | the same name | Each step writes to a new run, since the old one is doubtful. |
+| `recover-at-a-false-logs-server-inherits-its-retirement` | the same name | The revoked admin could read the authority's key. Without it, both of its tries must be denied. |
+| `no_other_server_follows_the_log_of_a_revoked_admin` | the same name | The false log is founded while the others are stopped, as in the file's other tests. |
+| `a_server_of_the_false_log_that_starts_in_mid_recovery_hands_over_no_retirement` | `a_false_log_that_was_off_during_a_recovery_yields_with_its_retirement` | Servers hand over nothing. A further `recover` must not inherit the order either. |
+| The three `a_server_that_lies_to_recover_...` | the same names | The liar now promises too, with a false table and an empty, longest catalogue. A seal must hold. |
+| `a_server_that_one_report_alone_names_stays_out_of_the_map_and_keeps_the_log_shut` | `..._stays_out_of_the_map` | A server that no catalogue lists has no copy, and is not waited for. |
+| `a_late_server_is_adopted_after_new_keys`, `recover_signs_again_...` | the same names | They have seven servers, since three of six are no majority. |
+| The two tests beside a late disk in `inheritance.rs` | the same names | The folder that stood in for the disk counts as missing, so the run under the quota is reopened first. |
+| The unit tests of `accounts.rs` and `fitness.rs` | those of `admin/src/recovery/catalogue.rs` | No maps are merged, and the promise says whether a server has room. |
+| The outside check's `recover`, and `promise-check` | the same | They give `--reopen` for `--adopt`, since their writers go on. A new rule allows no doubtful run unless a disk was named. |

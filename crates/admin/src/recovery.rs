@@ -165,14 +165,14 @@ struct Command {
 
 impl Command {
     async fn run(&self) -> Result<Recovered, Failure> {
-        let mut census = Census::take(&self.asking, &self.means).await?;
+        let mut census = Census::take(&self.asking, &self.means, &[]).await?;
         let found = Log::find(&self.asking, &census, !self.plan.force).await?;
         let recovery = found.as_ref().and_then(|(_, status)| status.custody.recovery.clone());
         let declared = recovery.map_or(Vec::new(), |it| it.lost_disks);
         let live = found.filter(|(_, it)| !self.plan.force && !census.is_usurped && is_live(it));
         let (mut log, lost, unverified) = match live {
             Some((mut log, status)) => {
-                let lost = self.carry_on(&census, &mut log, &status, &declared).await?;
+                let lost = self.carry_on(&mut census, &mut log, &status, &declared).await?;
                 (log, lost, Vec::new())
             }
             None => self.replace_log(&mut census, &declared).await?,
@@ -189,7 +189,7 @@ impl Command {
     /// A log that lives needs no election. It may need a smaller electorate, or the admin's signature.
     async fn carry_on(
         &self,
-        census: &Census,
+        census: &mut Census,
         log: &mut Log,
         status: &ClusterStatus,
         declared: &[(ServerId, DiskNumber)],
@@ -204,6 +204,14 @@ impl Command {
             });
         }
         self.asking.note("The log has a leader; carrying on with it");
+        let depth = status.custody.recovery.as_ref().map(|it| it.run_depth);
+        if let Some(depth) =
+            depth.filter(|&it| ![it, DEFAULT_RUN_DEPTH].contains(&self.plan.run_depth))
+        {
+            return Err(Failure::BadInput(format!(
+                "this log was founded with --run-depth {depth}; another takes a new log, with --force"
+            )));
+        }
         // A server that returns late needs this to leave its old log.
         if let Some(leader) = status.leader.filter(|_| census.lacks_a_signature()) {
             let signed = self.means.signer.voter_certificate(log.founding, leader);
@@ -212,7 +220,7 @@ impl Command {
         if self.plan.lost.is_empty() {
             return Ok(Losses::default());
         }
-        let ballot = Ballot::count(&self.asking, census, census.disks()).await?;
+        let ballot = Ballot::of_census(&self.asking, &self.means, census).await?;
         let lost = Losses::check(&self.plan.lost, census, ballot.as_ref(), declared, &self.means)?;
         if let Some(ballot) = ballot.filter(|it| !it.sustains_a_live_log()) {
             self.check_giving_up(census, &ballot, &lost).await?;
@@ -227,7 +235,11 @@ impl Command {
         census: &mut Census,
         declared: &[(ServerId, DiskNumber)],
     ) -> Result<(Log, Losses, Vec<Retirable>), Failure> {
-        let ballot = Ballot::of_an_election(&self.asking, census, census.disks()).await?;
+        let ballot = Ballot::of_census(&self.asking, &self.means, census).await?.ok_or_else(|| {
+            let why = "no server that answers has a catalogue. Start the others, or if the log was lost \
+                       before an upgrade, recover it with the release that wrote it";
+            Failure::Unavailable(why.into())
+        })?;
         let lost = Losses::check(&self.plan.lost, census, Some(&ballot), declared, &self.means)?;
         let (answering, all) = (census.servers.len(), ballot.members(census).len());
         self.asking.note(format_args!("{answering} of {all} servers answer."));
@@ -250,7 +262,8 @@ impl Command {
                 Err(Failure::FounderFailed(_)) if !from_table && failed.insert(founder) => {
                     self.asking
                         .note(format_args!("{founder} did not start the new log; trying another"));
-                    *census = Census::take(&self.asking, &self.means).await?;
+                    *census = Census::take(&self.asking, &self.means, &[]).await?;
+                    Ballot::of_census(&self.asking, &self.means, census).await?;
                 }
                 founded => return founded.map(|(log, unverified)| (log, lost, unverified)),
             }

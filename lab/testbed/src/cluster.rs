@@ -199,7 +199,8 @@ impl Cluster {
             self.wait_on(&self.slots(), "the cluster to take writes", || {
                 let status = crate::block_on(client.status());
                 is_denied.set(matches!(status, Err(chunkcast_client::Error::Denied)));
-                is_denied.get() || status.is_ok_and(|it| takes_writes(&it, &self.servers()) && lists_all(&it))
+                is_denied.get()
+                    || status.is_ok_and(|it| takes_writes(&it, &self.servers()) && lists_all(&it))
             })?;
             if !is_denied.get() {
                 return Ok(());

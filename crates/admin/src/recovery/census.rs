@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use chunkcast_wire::{
-    ClusterMap, DescribedDisk, DiskCatalogue, Founding, Location, MapUpdate, Quota, RecoveryReply,
-    RecoveryRequest, Reply, Request, Restrictions, Run, ServerId, ServerSites, Trust,
-    VoterCertificate, VoterState,
+    Addr, ClusterMap, DescribedDisk, DiskCatalogue, Founding, Location, MapUpdate, Quota,
+    RecoveryReply, RecoveryRequest, Reply, Request, Restrictions, Run, ServerId, ServerSites,
+    Trust, VoterCertificate, VoterState,
 };
 
 use super::asking::{Asking, Silence, each};
@@ -17,6 +17,7 @@ pub struct Census {
     pub founding: Founding,
     /// Those that answered.
     pub servers: BTreeMap<ServerId, Server>,
+    pub asked: BTreeSet<(ServerId, Addr)>,
     /// Where they say that the stores of all servers last lay.
     pub sites: Vec<ServerSites>,
     pub void_quotas: BTreeMap<Run, Quota>,
@@ -57,8 +58,14 @@ pub fn denied(by: ServerId) -> Failure {
 }
 
 impl Census {
-    pub async fn take(asking: &Asking, means: &Means) -> Result<Census, Failure> {
-        let mut servers = ask_around(asking, &means.seed).await?;
+    /// Asks the servers of the cluster file and `more`, then those that their maps add, and so on.
+    pub async fn take(
+        asking: &Asking,
+        means: &Means,
+        more: &[Location],
+    ) -> Result<Census, Failure> {
+        let in_file = means.seed.members.values().map(|it| it.location);
+        let (mut servers, asked) = ask_around(asking, in_file.chain(more.iter().copied())).await?;
         let founding = newest_believed(&servers, &means.trust).ok_or_else(|| {
             let why = "no server that has ever belonged to a log answers; start them first";
             Failure::Unavailable(why.into())
@@ -78,7 +85,7 @@ impl Census {
         let sites = mounts::merge(servers.values().map(|it| &it.known_sites[..]));
         let (trust, seed, void_quotas) = (means.trust.clone(), means.seed.clone(), BTreeMap::new());
         let mut census =
-            Census { founding, servers, sites, void_quotas, trust, is_usurped: false, seed };
+            Census { founding, servers, asked, sites, void_quotas, trust, is_usurped: false, seed };
         census.gather_restrictions(asking).await?;
         census.check_for_usurped(&means.trust)?;
         Ok(census)
@@ -174,20 +181,20 @@ impl Census {
     }
 }
 
-/// Asks the servers of the cluster file, then those that their maps add, and so on.
+/// Returns those that answered, and all that were asked.
 async fn ask_around(
     asking: &Asking,
-    seed: &ClusterMap,
-) -> Result<BTreeMap<ServerId, Server>, Failure> {
+    first: impl Iterator<Item = Location> + Clone,
+) -> Result<(BTreeMap<ServerId, Server>, BTreeSet<(ServerId, Addr)>), Failure> {
     let (mut servers, mut asked) = (BTreeMap::<_, Server>::new(), BTreeSet::new());
     loop {
         // The newest map may be a liar's, so a silent server is tried at each of its addresses.
         let in_maps = servers.values().flat_map(|server| &server.map.members);
-        let locations = seed.members.values().chain(in_maps).map(|member| member.location);
+        let locations = first.clone().chain(in_maps.map(|member| member.location));
         let locations = locations.filter(|at| !servers.contains_key(&at.server));
         let new = Vec::from_iter(locations.filter(|at| asked.insert((at.server, at.addr))));
         if new.is_empty() {
-            return Ok(servers);
+            return Ok((servers, asked));
         }
         for answer in each(new.into_iter().map(|at| describe(asking, at))).await {
             servers.extend(answer?.map(|it| (it.location.server, it)));

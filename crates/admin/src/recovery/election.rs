@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use chunkcast_wire::{
-    DiskCatalogue, Founding, GivingUp, ListedDisk, Listing, Member, NO_SERVER, Promise,
+    DiskCatalogue, Founding, GivingUp, ListedDisk, Listing, Location, Member, NO_SERVER, Promise,
     RecoveryReply, RecoveryRequest, Reply, Request, Roster, ServerId, ServerMap, VoterState,
 };
 
@@ -14,7 +14,7 @@ use super::asking::{Asking, Silence, each};
 use super::catalogue::Best;
 use super::census::{Census, denied};
 use super::loss::{Loss, Losses};
-use super::{Command, Failure};
+use super::{Command, Failure, Means};
 use crate::words::{list, names};
 
 /// The best catalogue among some servers, and their votes.
@@ -37,7 +37,7 @@ pub struct Elected {
 
 impl Ballot {
     /// `None` if no disk has a catalogue.
-    pub async fn count(
+    async fn count(
         asking: &Asking,
         census: &Census,
         mut disks: BTreeMap<ServerId, Vec<DiskCatalogue>>,
@@ -55,16 +55,40 @@ impl Ballot {
         Ok(Some(Ballot { roster: best.catalogue.roster(), best, present, votes }))
     }
 
-    pub async fn of_an_election(
+    /// Completes the census. A server that has just joined may be in the catalogue and in no saved map. And
+    /// no log admits one with a disk that is lost for ever, so that is left out.
+    pub async fn of_census(
         asking: &Asking,
-        census: &Census,
-        disks: BTreeMap<ServerId, Vec<DiskCatalogue>>,
-    ) -> Result<Ballot, Failure> {
-        Ballot::count(asking, census, disks).await?.ok_or_else(|| {
-            let why = "no server that answers has a catalogue. Start the others, or if the log was \
-                       lost before an upgrade, recover it with the release that wrote it";
-            Failure::Unavailable(why.into())
-        })
+        means: &Means,
+        census: &mut Census,
+    ) -> Result<Option<Ballot>, Failure> {
+        let mut more = Vec::new();
+        let mut ballot = loop {
+            let Some(ballot) = Ballot::count(asking, census, census.disks()).await? else {
+                return Ok(None);
+            };
+            let listed = ballot.roster.listings().map(|it| it.location);
+            let is_new = |at: &Location| {
+                !census.servers.contains_key(&at.server)
+                    && !census.asked.contains(&(at.server, at.addr))
+            };
+            let unasked = Vec::from_iter(listed.filter(is_new));
+            if unasked.is_empty() {
+                break ballot;
+            }
+            more.extend(unasked);
+            *census = Census::take(asking, means, &more).await?;
+        };
+        let has_barred =
+            |it: &&Listing| it.barred.iter().any(|disk| ballot.has(it.location.server, disk));
+        let barred = ballot.roster.listings().filter(has_barred).map(|it| it.location.server);
+        for server in Vec::from_iter(barred) {
+            asking.note(format_args!("{server} has a disk that is lost for ever; it is left out"));
+            census.servers.remove(&server);
+            ballot.present.remove(&server);
+            ballot.votes.remove(&server);
+        }
+        Ok(Some(ballot))
     }
 
     pub fn is_majority(&self) -> bool {
@@ -257,11 +281,8 @@ impl Command {
                 names(&refusing)
             ))
         };
-        if promises.is_empty() {
-            return Err(lost_election());
-        }
         let disks = promises.iter().map(|(&server, it)| (server, it.catalogues.clone())).collect();
-        let ballot = Ballot::of_an_election(&self.asking, census, disks).await?;
+        let ballot = Ballot::count(&self.asking, census, disks).await?.ok_or_else(lost_election)?;
         // Nothing is given up for ever unless the operator was told, nor while another `recover` competes.
         if !ballot.is_majority() && (foreseen.is_majority() || !refusing.is_empty()) {
             return Err(lost_election());

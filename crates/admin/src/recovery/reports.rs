@@ -26,6 +26,14 @@ pub async fn await_all(
     let (mut busy_at, mut told_at, mut offered) = (asking.now(), asking.now(), Offered::default());
     loop {
         let status = log.status().await?;
+        // Whoever can answer a roll call does so at once.
+        if !status.custody.history.awaited.is_empty() {
+            if asking.now() - busy_at >= STOPPED_SERVERS_WITHIN {
+                return Err(Failure::Unavailable(roll_call(&status)));
+            }
+            asking.pause().await;
+            continue;
+        }
         offered.watch(&status.seats);
         let doing = match work_in_progress(&status, &offered.failed) {
             Some(doing) => {
@@ -145,7 +153,9 @@ fn name_stopped_servers_in_dispute(
 
 pub fn roll_call(status: &ClusterStatus) -> String {
     let awaited = list(&status.custody.history.awaited);
-    format!("the log waits to hear from {awaited}; start them, or repeat this with --lost")
+    format!(
+        "the log waits to hear from {awaited}; start them, name them in --lost, or run `chunkcast resume`"
+    )
 }
 
 /// Finds the servers that lose a seat before it has a vote, as when their `voter_data` is full.
@@ -175,9 +185,7 @@ fn work_in_progress(status: &ClusterStatus, failed: &BTreeSet<ServerId>) -> Opti
     let up = up.filter(|it| !is_open || !failed.contains(&it.member.location.server));
     let up = up.filter(|it| it.member.could_vote()).count();
     let voters = status.seats.iter().filter(|seat| seat.joining.is_none()).count();
-    if !status.custody.history.awaited.is_empty() {
-        Some(roll_call(status))
-    } else if reporting > 0 {
+    if reporting > 0 {
         Some(format!(
             "{} chunks so far; {reporting} servers are still verifying and reporting their copies",
             HumanCount(status.chunks),

@@ -13,7 +13,7 @@ use chunkcast_console::block_on;
 use chunkcast_series::Description;
 
 use crate::archives::{MINIO_KEYS, start_minio, store};
-use crate::lab::{Lab, eventually, finish, frame, has_program, refusal};
+use crate::lab::{Lab, eventually, finish, frame, has_program};
 use crate::series::{connect, create, put};
 
 pub const NINE_SERVERS: &str = "--servers 9 --repair-after 600";

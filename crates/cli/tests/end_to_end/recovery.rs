@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use chunkcast_client::{Client, ClusterFile, Options};
 use chunkcast_console::block_on;
-use chunkcast_wire::{Location, NO_SERVER, RecoveryRequest, Refusal, Reply, Request, VoterCertificateSigner};
+use chunkcast_wire::{
+    Location, NO_SERVER, RecoveryRequest, Refusal, Reply, Request, VoterCertificateSigner,
+};
 use rustix::process::Signal;
 use serde_json::Value;
 use tokio::runtime::Builder;
@@ -461,6 +463,9 @@ fn with_no_majority_the_authority_gives_disks_up_for_ever_and_salvage_saves_thei
     lab.run(&format!("dev start . {}", away[0]));
     eventually("it is refused", || fs::read_to_string(&log).unwrap().contains("for ever"));
     let is_up = |status: &Value| status["servers"][usize::from(numbers[0])]["up"] == true;
+    assert!(!is_up(&lab.run("status --json").ok().json()));
+    let notes = lab.run(&format!("{recover} --force")).ok().stderr;
+    assert!(notes.contains(&format!("{} has a disk that is lost for ever", away[0])), "{notes}");
     assert!(!is_up(&lab.run("status --json").ok().json()));
 
     lab.kill(&away[0]);

@@ -181,7 +181,7 @@ fn lie_to_recover(recoveries: u16, distort: fn(&mut MapUpdate)) {
     let mut notes = BufReader::new(recover.stderr.take().unwrap()).lines().map(Result::unwrap);
     let start =
         notes.find(|it| it.contains("The new log starts")).expect("no successor was elected");
-    assert!(start.contains("from the table") && !start.contains("server:5"), "{start}");
+    assert!(!start.contains("server:5"), "{start}");
     liar.stop();
     notes.for_each(drop);
     recover.wait().unwrap();
@@ -241,13 +241,19 @@ fn made_up_copies_take_no_id_in_a_successor() {
 fn while_the_other_holders_are_off_a_successor_takes_a_last_copy_and_no_made_up_one() {
     // With ten servers, the election does without two voters' servers that nobody has named.
     let mut cluster = Cluster::found(10);
-    let [last, forged] = ["last", "forged"].map(|run| cluster.chunk_held_by(run, &[3, 4, 5]));
+    let voters_beside_the_thief = |n| {
+        let id = cluster.chunk_held_by(&format!("last{n}"), &[THIEF.0]);
+        let located = cluster.locate(&id);
+        let voters = (0..5).filter(|it| located.contains(&format!("\"server:{it}\"")));
+        Some((id, <[u16; 2]>::try_from(Vec::from_iter(voters)).ok()?))
+    };
+    let (last, off) = (0..200).find_map(voters_beside_the_thief).unwrap();
+    let forged = cluster.chunk_held_by("forged", &[off[0], off[1], THIEF.0]);
     cluster.stop(0);
     let voter = |server| cluster.room.path().join(format!("data/server-{server}/voter"));
     (0..5).for_each(|server| fs::remove_dir_all(voter(server)).unwrap());
     cluster.forge_copies(THIEF.0, std::slice::from_ref(&forged));
-    cluster.start(3);
-    (THIEF.0..10).for_each(|server| cluster.start_one(server));
+    (0..10).filter(|it| !off.contains(it)).for_each(|server| cluster.start_one(server));
     let is_waiting = |complaint: String| complaint.contains("last copy");
     assert!(within(120, || outcome(cluster.run("recover --yes")).is_err_and(is_waiting)));
 
@@ -256,10 +262,10 @@ fn while_the_other_holders_are_off_a_successor_takes_a_last_copy_and_no_made_up_
     assert!(within(60, || is_true(&cluster, &last)));
     assert!(get(&cluster, &forged).is_err(), "readers get made-up bytes");
     let is_healed =
-        || !["server:3", "server:4"].iter().any(|it| cluster.locate(&last).contains(it));
+        || !off.iter().any(|it| cluster.locate(&last).contains(&format!("server:{it}")));
     assert!(within(60, is_healed), "the last copy was not copied");
 
-    (3..5).for_each(|server| cluster.start_one(server));
+    off.into_iter().for_each(|server| cluster.start_one(server));
     assert!(within(120, || is_true(&cluster, &forged)));
 }
 

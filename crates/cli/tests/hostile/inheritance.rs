@@ -138,7 +138,8 @@ fn keeps_or_names_every_order_beside(late: Late, table: Table, has_new_keys: boo
         }
         (5..7).for_each(|server| cluster.start_one(server));
         cluster.insist("scrub server:5");
-        cluster.insist("recover --yes");
+        // The empty folder has run in the disk's place, and is missing now.
+        cluster.insist(if late == Late::Disk { "recover --reopen full/" } else { "recover --yes" });
     }
 
     let may_be_void = has_new_keys && table != Table::Current;
