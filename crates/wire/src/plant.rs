@@ -11,6 +11,8 @@ pub enum Flaw {
     FreeOnLocalTimeout,
     NotFoundFromLaggingVoter,
     WipedVoterVotes,
+    /// `recover` inherits the worst catalogue among the promises.
+    ShortestCatalogueWins,
     DuplicateClaimCounts,
     ServeBeforeCommit,
     // The next twelve are flaws of a detector's receiver.
