@@ -56,7 +56,9 @@ impl Model<'_> {
             }
             17 if !self.is_one_away => {
                 self.lab.kill("server:8");
-                self.lab.run("recover --force --yes --servers 9 --lost server:8 --adopt run/").ok();
+                self.lab
+                    .run("recover --force --yes --servers 9 --lost server:8 --reopen run/")
+                    .ok();
                 self.is_one_away = true;
             }
             18 if !self.is_one_away => self.lose_disks(),
@@ -94,7 +96,8 @@ impl Model<'_> {
                 self.archived_only.extend(archive.map(|it| (id, (it.run.to_string(), bytes))));
             }
         }
-        self.lab.run(&format!("{} --force", wipe_voters_and(self.lab, Vec::new()))).ok();
+        let recover = wipe_voters_and(self.lab, Vec::new()).replace("--adopt", "--reopen");
+        self.lab.run(&format!("{recover} --force")).ok();
     }
 
     fn check(&mut self) {

@@ -29,6 +29,11 @@ pub fn wipe_voters_and(lab: &Lab, others: Vec<String>) -> String {
 
 /// Afterwards the cluster has neither a copy nor a record of the chunk.
 pub fn lose(lab: &Lab, id: &str) {
+    lab.run(&lose_every_trace_of(lab, id)).ok();
+}
+
+/// Returns the command that recovers from that.
+fn lose_every_trace_of(lab: &Lab, id: &str) -> String {
     let (client, name) = (connect(lab), [id.parse().unwrap()]);
     let servers = ClusterFile::load(lab.dir().join("cluster.toml")).unwrap().servers;
     let has_copy = |&at: &_| {
@@ -39,7 +44,7 @@ pub fn lose(lab: &Lab, id: &str) {
         servers.iter().copied().filter(has_copy).count() == 3
     });
     drop(client);
-    lab.run(&wipe_voters_and(lab, lab.holders(id))).ok();
+    wipe_voters_and(lab, lab.holders(id))
 }
 
 #[test]
@@ -170,43 +175,16 @@ fn a_chunk_that_only_the_archive_has_is_read_before_the_eviction() {
     lab.run("get run/never --timeout 60").fails(3, "not-found");
 }
 
-// Known issue: only `evict` brings such chunks back into listings.
 #[test]
-#[should_panic(expected = "a chunk that can be read is not listed")]
-fn a_chunk_that_only_the_archive_has_is_listed_before_the_eviction() {
+fn an_archived_run_that_has_lost_a_chunk_is_read_but_not_listed_as_whole() {
     let lab = &Lab::up(NINE_SERVERS);
-    store(lab, (0..200).map(|n| format!("run/{n}")), 100);
+    let stored = store(lab, (0..200).map(|n| format!("run/{n}")), 100);
     lab.run("archive run tape").ok();
-    lose(lab, "run/0");
-    let listed = lab.run("ls run/ --timeout 60").ok().text();
-    assert!(listed.lines().any(|it| it == "run/0"), "a chunk that can be read is not listed");
-}
-
-#[test]
-fn adopting_does_not_succeed_without_a_server_that_keeps_returned_copies() {
-    let lab = &Lab::up("--servers 6 --repair-after 600");
-    store(lab, (0..100).map(|n| format!("run/{n}")), 100);
-    let away = &lab.holders("run/0")[0];
-    lab.kill(away);
-    lab.run(&format!("recover --force --yes --servers 6 --lost {away}")).ok();
-    lab.run("archive run tape --timeout 60").ok();
-    lab.run("evict run --yes --timeout 60").ok();
-    lab.run(&format!("dev start . {away}")).ok();
-    lab.await_status("it had counted them", |it| it["health"] == "unexplained-copies");
-    lab.kill(away);
-    lab.await_status("it is down", |status| {
-        status["servers"]
-            .as_array()
-            .unwrap()
-            .iter()
-            .any(|it| it["name"] == *away && it["up"] == false)
-    });
-    eventually("it was missed", || {
-        let adopted = lab.run("recover --yes --adopt run/ --timeout 3");
-        assert_ne!(adopted.code, 0, "the returned server was passed over");
-        adopted.stderr.contains(&format!("no answer from {away}"))
-    });
-    lab.run(&format!("recover --yes --adopt run/ --lost {away}")).ok();
+    let recover = lose_every_trace_of(lab, "run/0");
+    lab.run(recover.trim_end_matches(" --adopt run/")).ok();
+    lab.assert_holds(&stored[0].0, &stored[0].1);
+    lab.run("ls run/ --timeout 60").fails(4, "--adopt");
+    lab.run("evict run --yes --timeout 60").fails(4, "--adopt");
 }
 
 #[test]
@@ -227,38 +205,19 @@ fn the_stand_in_for_a_lost_pack_does_not_replace_the_archived_pack() {
 }
 
 #[test]
-fn a_chunk_that_returns_to_an_archived_run_is_not_evicted() {
+fn a_run_is_not_archived_without_the_chunks_of_servers_that_are_away() {
     let lab = &Lab::up(NINE_SERVERS);
     let stored = store(lab, (0..200).map(|n| format!("run/{n}")), 100);
-    let has_few_voters = |id| lab.holders(id).iter().any(|it| it.as_str() > "server:4");
-    let (id, bytes) = stored.iter().find(|(id, _)| has_few_voters(id)).unwrap();
-    let away = lab.holders(id);
-    let mut spared = block_on(connect(lab).list("run/", None)).unwrap().records;
-    assert_eq!(spared.len(), stored.len());
+    let away = lab.holders("run/0");
     away.iter().for_each(|server| lab.kill(server));
-    let voters = (0..5).map(|n| format!("server:{n}"));
-    let wiped = Vec::from_iter(voters.filter(|it| !away.contains(it)));
-    // Three wiped voters may have had every copy of some other chunk.
-    spared.retain(|it| it.placement.servers().iter().any(|it| !wiped.contains(&it.to_string())));
-    lab.run(&format!("dev fault . wipe {}", wiped.join(","))).ok();
-    wiped.iter().for_each(|server| drop(lab.run(&format!("dev start . {server}"))));
-    let lost = [&wiped[..], &away].concat().join(",");
-    lab.run(&format!("recover --yes --servers 9 --lost {lost} --adopt run/")).ok();
-    // Small chunks share their holders, so the servers that are left may have none of the run.
-    lab.put("run/later", b"frame");
-    lab.run("archive run tape").ok();
+    lab.run(&format!("recover --force --yes --lost {}", away.join(","))).ok();
+    lab.run("archive run tape").fails(4, "--adopt");
     away.iter().for_each(|server| drop(lab.run(&format!("dev start . {server}"))));
-    eventually("the chunks were back", || {
-        lab.run("recover --adopt run/");
-        let listed = lab.run("ls run/").text();
-        spared.iter().all(|it| listed.split_whitespace().any(|id| id == it.chunk.id.as_str()))
-            && lab.run(&format!("get {id}")).code == 0
-    });
-    lab.run("evict run --yes").fails(4, "the archive lacks");
-    for line in ["recover --adopt run/", "archive run tape", "evict run --yes"] {
+    eventually("the doubt had ended", || lab.run("ls run/").code == 0);
+    for line in ["archive run tape", "evict run --yes"] {
         lab.run(line).ok();
     }
-    lab.assert_holds(id, bytes);
+    stored.iter().step_by(20).for_each(|(id, bytes)| lab.assert_holds(id, bytes));
 }
 
 #[test]

@@ -152,7 +152,7 @@ fn a_server_that_returns_after_an_eviction_keeps_what_the_archive_may_lack() {
     lab.kill("server:3");
     let before = copies_on(lab, 3);
     assert!(!before.is_empty());
-    lab.run("recover --force --yes --servers 4 --lost server:3").ok();
+    lab.run("recover --force --yes --lost server:3 --adopt run/").ok();
     run_all(lab, &["archive run tape", "evict run --yes --timeout 60"]);
     for _start in 0..2 {
         lab.run("dev start . server:3").ok();
@@ -165,36 +165,6 @@ fn a_server_that_returns_after_an_eviction_keeps_what_the_archive_may_lack() {
         run_all(lab, &["dev up .", "dev down ."]);
         (0..3).all(|server| copies_on(lab, server).is_empty())
     });
-}
-
-#[test]
-fn a_chunk_that_returns_after_its_runs_eviction_is_read() {
-    let lab = &Lab::up(NINE_SERVERS);
-    store(lab, (0..200).map(|n| format!("run/{n}")), 100);
-    let away = lab.holders("run/0");
-    lab.run("dev fault . kill all").ok();
-    for server in (0..9).map(|n| format!("server:{n}")) {
-        let _only_voters_have_it = fs::remove_dir_all(lab.data(&server).join("voter"));
-        if !away.contains(&server) {
-            lab.run(&format!("dev start . {server}")).ok();
-        }
-    }
-    lab.run(&format!("recover --yes --servers 9 --lost {} --adopt run/", away.join(","))).ok();
-    run_all(lab, &["archive run tape", "evict run --yes --timeout 60"]);
-    lab.run(&format!("dev start . {}", away[0])).ok();
-    lab.await_status("the log had heard of its copies", |status| {
-        status["custody"]["unexplained_copies"][&away[0]].is_u64()
-    });
-    assert_eq!(lab.run("get run/0").code, 0, "a chunk with a copy is not found");
-    let bytes = lab.run("get run/0").stdout;
-    lab.run("get run/never").fails(3, "not-found");
-
-    eventually("it had reported", || lab.run(&format!("scrub {}", away[0])).code == 0);
-    let discard = format!("discard {} --yes", away[0]);
-    run_all(lab, &["recover --adopt run/ --timeout 60", &discard, "archived verify run tape"]);
-    lab.assert_holds("run/0", &bytes);
-    assert_eq!(lab.run("ls run/").ok().text().lines().count(), 200);
-    assert_eq!(lab.run("runs --json").ok().json()[0]["evicted_chunks"], 200);
 }
 
 #[test]

@@ -253,24 +253,6 @@ fn a_file_that_has_lost_a_part_is_named_by_recover_and_by_ls_missing() {
 }
 
 #[test]
-fn status_shows_a_file_that_has_lost_a_part_until_it_is_mended_or_gone() {
-    let lab = Lab::up("--servers 3");
-    put_by_hand(&lab, "mended/0", &[b"a", b"b"], |bytes| bytes == b"b");
-    put_by_hand(&lab, "retired/0", &[b"a", b"c"], |bytes| bytes.len() > 1);
-    lab.run("recover --yes --force --timeout 60").ok();
-    let names = |file: &str| {
-        let status = lab.run("status --timeout 60");
-        status.stderr.contains(file) && status.text().contains("chunks-unavailable")
-    };
-    eventually("it names the first file", || names("mended/0"));
-    put_by_hand(&lab, "mended/0", &[b"a", b"b"], |_| false);
-    eventually("it names the second file", || names("retired/0"));
-    lab.run("retire retired --yes --timeout 60").ok();
-    lab.await_status("it is healthy", |it| it["health"] == "healthy");
-    assert_eq!(lab.run("ls --timeout 60").ok().text(), "mended/0\n");
-}
-
-#[test]
 fn an_older_file_with_no_run_gets_its_lost_part_back_when_it_is_written_again() {
     let lab = Lab::up("--servers 3");
     let content = [vec![0; LARGE], vec![1]].concat();

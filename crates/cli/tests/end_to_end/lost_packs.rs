@@ -1,7 +1,9 @@
-//! Packs of series that come back after `recover --adopt` has given them up.
+//! Packs of series whose holders are away during `recover`.
+
+use std::time::Duration;
 
 use chunkcast_console::block_on;
-use chunkcast_series::{Description, Follower, Series};
+use chunkcast_series::{Description, Error, Follower, Series};
 
 use crate::archives_at_risk::NINE_SERVERS;
 use crate::lab::{Lab, eventually, frame};
@@ -14,9 +16,9 @@ fn start(lab: &Lab, servers: &[String]) {
     servers.iter().for_each(|name| drop(lab.run(&format!("dev start . {name}")).ok()));
 }
 
-/// Writes packs of two frames, runs `command`, and recovers without the holders of one pack. Returns
-/// those, and the pack's first frame.
-fn lose_a_pack(lab: &Lab, command: &str) -> (Vec<String>, u64) {
+/// Writes packs of two frames, runs `command`, and recovers with `options` and without the holders of one
+/// pack. Returns those, and the pack's first frame.
+fn lose_a_pack(lab: &Lab, command: &str, options: &str) -> (Vec<String>, u64) {
     let client = &connect(lab);
     let writer = create(client, "run", Description::default()).unwrap().writer(drop).unwrap();
     for first in (0..FRAMES).step_by(2) {
@@ -41,7 +43,7 @@ fn lose_a_pack(lab: &Lab, command: &str) -> (Vec<String>, u64) {
     servers.iter().for_each(|name| drop(std::fs::remove_dir_all(lab.data(name).join("voter"))));
     servers.retain(|name| !away.contains(name));
     start(lab, &servers);
-    lab.run(&format!("recover --yes --servers 9 --lost {} --adopt run/", away.join(","))).ok();
+    lab.run(&format!("recover --yes --servers 9 --lost {} {options}", away.join(","))).ok();
     (away, (0..FRAMES).find(|&n| bytes.starts_with(&frame(n, 16))).unwrap())
 }
 
@@ -56,10 +58,15 @@ fn open_reader(lab: &Lab) -> Series {
     series
 }
 
+/// The frames of the pack that begins at `changed` are gone, but for its first, which has other bytes.
 fn assert_whole(series: &Series, changed: Option<u64>) {
-    for (number, bytes) in (0..).zip(block_on(series.read(0, 0..FRAMES)).unwrap()) {
-        let key = if changed == Some(number) { FRAMES } else { number };
-        assert_eq!(bytes, Some(frame(key, 16).into()), "frame {number}");
+    for (number, bytes) in (0_u64..).zip(block_on(series.read(0, 0..FRAMES)).unwrap()) {
+        let key = match changed.map(|first| number.wrapping_sub(first)) {
+            Some(0) => Some(FRAMES),
+            Some(1) => None,
+            _ => Some(number),
+        };
+        assert_eq!(bytes, key.map(|key| frame(key, 16).into()), "frame {number}");
     }
 }
 
@@ -73,55 +80,50 @@ fn count_new_frames(follower: &mut Follower) -> u64 {
     }
 }
 
-/// A reader and a follower from before `bring_back` must get every frame.
-fn assert_brings_back(lab: &Lab, changed: Option<u64>, bring_back: impl FnOnce()) {
-    let series = open_reader(lab);
-    let mut follower = series.follow(0);
-    let mut given = count_new_frames(&mut follower);
-    bring_back();
-    assert_whole(&series, changed);
+fn assert_follows_all(follower: &mut Follower, mut given: u64) {
     eventually("the follower has every frame", || {
-        given += count_new_frames(&mut follower);
+        given += count_new_frames(follower);
         given == FRAMES
     });
 }
 
-fn return_and_adopt(lab: &Lab, away: &[String]) {
-    start(lab, away);
-    eventually("no frame is missing", || {
-        lab.run("recover --adopt run/").code == 0 && lab.run("series missing run").code == 0
-    });
-}
-
 #[test]
-fn a_returning_pack_brings_its_frames_back_and_changes_none() {
-    let lab = &Lab::up(NINE_SERVERS);
-    let (away, first) = lose_a_pack(lab, "stage run");
-    assert_eq!(put(&open_reader(lab), 0, [(first, frame(FRAMES, 16))]), [Ok(())]);
-    assert_brings_back(lab, Some(first), || return_and_adopt(lab, &away));
-}
-
-#[test]
-fn a_returning_pack_brings_its_frames_back_to_a_sealed_run() {
-    let lab = &Lab::up(NINE_SERVERS);
-    let (away, _) = lose_a_pack(lab, "seal run");
-    assert_brings_back(lab, None, || return_and_adopt(lab, &away));
+fn a_returning_pack_brings_its_frames_back_and_none_changes_meanwhile() {
+    for command in ["stage run", "seal run"] {
+        let lab = &Lab::up(NINE_SERVERS);
+        let (away, first) = lose_a_pack(lab, command, "");
+        let (series, other) = (open(lab), (first, frame(FRAMES, 16)));
+        let hasty = series.with_timeout(Duration::from_secs(2));
+        assert!(put(&hasty, 0, [other])[0].as_ref().is_err_and(Error::is_transient));
+        assert!(block_on(hasty.read(0, [first])).is_err_and(|it| it.is_transient()));
+        assert!(block_on(hasty.missing(0)).is_err_and(|it| it.is_transient()));
+        start(lab, &away);
+        eventually("no frame is missing", || lab.run("series missing run").code == 0);
+        assert_whole(&series, None);
+        assert_follows_all(&mut series.follow(0), 0);
+    }
 }
 
 #[test]
 fn an_open_series_finds_the_frames_that_an_eviction_brings_back() {
     let lab = &Lab::up(NINE_SERVERS);
-    lose_a_pack(lab, "archive run tape");
-    assert_brings_back(lab, None, || drop(lab.run("evict run --yes --timeout 60").ok()));
+    lose_a_pack(lab, "archive run tape", "--adopt run/");
+    let series = open_reader(lab);
+    let mut follower = series.follow(0);
+    let given = count_new_frames(&mut follower);
+    lab.run("evict run --yes --timeout 60").ok();
+    assert_whole(&series, None);
+    assert_follows_all(&mut follower, given);
 }
 
 #[test]
-fn a_sealed_run_with_a_changed_frame_gets_the_rest_back_and_keeps_it_all() {
+fn a_changed_frame_stays_through_its_packs_return_a_recovery_and_an_eviction() {
     let lab = &Lab::up(NINE_SERVERS);
-    let (away, first) = lose_a_pack(lab, "stage run");
+    let (away, first) = lose_a_pack(lab, "stage run", "--reopen run/");
     assert_eq!(put(&open_reader(lab), 0, [(first, frame(FRAMES, 16))]), [Ok(())]);
     lab.run("archive run tape").ok();
-    assert_brings_back(lab, Some(first), || return_and_adopt(lab, &away));
+    start(lab, &away);
+    lab.await_status("the pack is kept", |it| it["health"] == "unexplained-copies");
     lose_every_table(lab);
     eventually("it had recovered", || lab.run("recover --yes").code == 0);
     for line in ["stage run", "archive run tape", "evict run --yes --timeout 60"] {
@@ -133,25 +135,16 @@ fn a_sealed_run_with_a_changed_frame_gets_the_rest_back_and_keeps_it_all() {
 #[test]
 fn a_changed_frame_stays_if_its_pack_returns_only_for_the_next_recovery() {
     let lab = &Lab::up(NINE_SERVERS);
-    let (away, first) = lose_a_pack(lab, "stage run");
+    let (away, first) = lose_a_pack(lab, "stage run", "--reopen run/");
     assert_eq!(put(&open_reader(lab), 0, [(first, frame(FRAMES, 16))]), [Ok(())]);
     lab.run("dev fault . kill all").ok();
     let servers = Vec::from_iter((0..9).map(|n| format!("server:{n}")));
     servers.iter().for_each(|name| drop(std::fs::remove_dir_all(lab.data(name).join("voter"))));
-    // The pack's holders report while all but one of the others are off.
+    // The pack's holders report while one of the others is off.
     let others = Vec::from_iter(servers.into_iter().filter(|name| !away.contains(name)));
-    start(lab, &[&away[..], &others[..1]].concat());
+    start(lab, &[&away[..], &others[1..]].concat());
     lab.run("recover --yes").exits(4);
-    return_and_adopt(lab, &others[1..]);
+    start(lab, &others[..1]);
+    eventually("it had recovered", || lab.run("recover --yes --adopt run/").code == 0);
     assert_whole(&open(lab), Some(first));
-}
-
-#[test]
-fn a_pack_that_returns_after_its_runs_eviction_joins_the_archive() {
-    let lab = &Lab::up(NINE_SERVERS);
-    let (away, _) = lose_a_pack(lab, "stage run");
-    lab.run("archive run tape").ok();
-    lab.run("evict run --yes --timeout 60").ok();
-    assert_brings_back(lab, None, || return_and_adopt(lab, &away));
-    lab.run("archived verify run tape").ok();
 }

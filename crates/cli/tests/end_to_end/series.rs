@@ -386,7 +386,7 @@ fn a_writer_and_a_reader_outlive_a_recovery_that_loses_the_end_of_their_chain() 
     let lost = Vec::from_iter(lost).join(",");
     lab.run(&format!("dev fault . wipe {lost}")).ok();
     lost.split(',').for_each(|server| drop(lab.run(&format!("dev start . {server}"))));
-    lab.run(&format!("recover --yes --servers 9 --lost {lost}")).ok();
+    lab.run(&format!("recover --yes --lost {lost} --reopen run/")).ok();
 
     put_and_read(2);
     let newcomer = create(&connect(lab), "run", Description::default()).unwrap();
@@ -425,15 +425,14 @@ fn recover_brings_back_the_frames_behind_a_pack_whose_record_is_lost() {
         let name = format!("series.pack.000000000000000.000.{link:06}");
         lab.put(&format!("run/{name}"), &lab.run(&format!("get whole/{name}")).ok().stdout);
     }
-    let withheld = lab.run("recover --yes --force --timeout 60").ok().text();
-    assert_eq!(Vec::from_iter(withheld.lines().map(|id| &id[id.len() - 1..])), ["0", "2", "3"]);
+    lab.kill("server:4");
+    lab.run("recover --yes --force --lost server:4 --timeout 60").ok();
     let hasty = series.with_timeout(Duration::from_secs(2));
     assert!(block_on(hasty.get(0, 4)).is_err_and(|error| error.is_transient()));
     assert!(put(&hasty, 0, [(5, frame(0, 10))])[0].as_ref().is_err_and(Error::is_transient));
 
-    assert_eq!(lab.run("recover --adopt run/ --timeout 60").ok().text(), "");
+    assert_eq!(lab.run("recover --reopen run/ --timeout 60").ok().text(), "");
     assert_eq!(lab.run("series missing run --timeout 60").exits(3).text(), "0\n2-3\n");
-    // A server may yet return with that pack.
     assert_eq!(block_on(series.get(0, 3)), Err(chunkcast_client::Error::Unavailable.into()));
     let results = put(&series, 0, [(2, frame(2, 10)), (4, frame(4, 10)), (5, frame(0, 10))]);
     assert!(matches!(results[..], [Ok(()), Ok(()), Err(Error::Conflict(_))]), "{results:?}");
