@@ -44,3 +44,21 @@
 | The two tests beside a late disk in `inheritance.rs` | the same names | The folder that stood in for the disk counts as missing, so the run under the quota is reopened first. |
 | The unit tests of `accounts.rs` and `fitness.rs` | those of `admin/src/recovery/catalogue.rs` | No maps are merged, and the promise says whether a server has room. |
 | The outside check's `recover`, and `promise-check` | the same | They give `--reopen` for `--adopt`, since their writers go on. A new rule allows no doubtful run unless a disk was named. |
+## Doubtful runs
+
+| Old | New | Why |
+|---|---|---|
+| `lost-chunks-id-takes-other-bytes` | the same name | It was expected to fail, and its run could be lost without trace. It now loses a chosen chunk, and also checks listings, orders, `status` and the return. |
+| `frame-changes-its-bytes-at-the-next-recover`, `returned-pack-is-lost-at-the-next-recover`, `returned-pack-reads-empty-in-a-minority`, `returned-pack-and-archives` | `lost-pack-hides-later-frames`, `returned-last-pack-is-never-put-back` | No pack is put back after it was given up. A pack now returns by itself before that, or never. |
+| `returned-archive-mixes-two-series`, `returned-archive-replaces-an-empty-file`, `returned-archive-wedges-a-rewritten-run` | `returning-servers-eviction-is-void` | They evicted a run with three of seven servers, which is refused, so no archive returns with a server. |
+| `failed-write-is-adopted-once-a-loss-is-forgotten` | the same name | It lost seven of ten servers and brought them back, which is barred. It loses five of eleven, recovers twice, and demands `unavailable` and then the right bytes. |
+| `healthy-with-a-lost-part`, `healthy-with-a-lost-part-of-an-archived-run`, `status_shows_a_file_that_has_lost_a_part_until_it_is_mended_or_gone` | the two scripts | `status` says `doubtful` until the operator gives the parts up, and no longer watches files after that. The Rust test made its holes by hand, with no lost disk. |
+| `quota-use-is-too-low-during-recover`, `recover-waits-for-a-late-witness` | the same names | Without `--lost`, `recover` no longer founds a log that could not open. The first declares the holders lost, and the second does not wait for a registration. |
+| `archive-cursor-skips-returned-chunks`, `batches-never-pass-returned-chunks`, `drained-with-unexplained-copies`, `superseded-copies-hang-the-next-recover`, `new-run-waits-for-recover`, `no_id_that_has_a_copy_becomes_unreadable`, `a_writer_and_a_reader_outlive_a_recovery_that_loses_the_end_of_their_chain`, `a_server_that_returns_after_an_eviction_keeps_what_the_archive_may_lack` | the same names | Their `recover` gets `--adopt`, `--reopen` or `--run-depth`. The fourth has seven servers, so that a majority is left. The first reads until its last chunk, in place of four seconds. |
+| `recover_brings_back_the_frames_behind_a_pack_whose_record_is_lost` | the same name | Gaps are filled only where a disk is missing, so one is. |
+| Four tests of `lost_packs.rs` in which a pack returned after `--adopt` | `a_returning_pack_brings_its_frames_back_and_none_changes_meanwhile`, `a_changed_frame_stays_through_its_packs_return_a_recovery_and_an_eviction` | As for the scripts of returned packs. |
+| `a_chunk_that_returns_to_an_archived_run_is_not_evicted` | `a_run_is_not_archived_without_the_chunks_of_servers_that_are_away` | A sealed run never grows, so the archive is refused, and not the eviction. |
+| `a_chunk_that_returns_after_its_runs_eviction_is_read`, `adopting_does_not_succeed_without_a_server_that_keeps_returned_copies` | `given-up-chunk-returns` | What was given up is not read. Its copies stay, and `salvage` gets them. |
+| `a_chunk_that_only_the_archive_has_is_listed_before_the_eviction`, which was expected to fail | `an_archived_run_that_has_lost_a_chunk_is_read_but_not_listed_as_whole` | The listing is refused until the operator gives the chunk up. After that it lacks the chunk until an eviction. |
+| `a_copy_with_a_doubted_mark_is_reported_again`, `no_new_copy_is_marked_until_the_disk_knows_who_is_outlived` | `an_older_mark_waits_for_every_server_that_may_have_a_newer_one` | Marks are judged by their age, so servers neither walk for old ones nor remember who is outlived. |
+| placement's `recovery/tests` | the same | They set the earlier edition, and so test what replays old logs. |

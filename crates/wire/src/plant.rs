@@ -36,6 +36,10 @@ pub enum Flaw {
     OldDisksVouchAfterGrace,
     /// A voter ignores the note which shows that its disk is not old.
     EveryRestartIsSuspect,
+    /// No root is doubtful once the silent servers are declared lost.
+    LostDisksEndDoubt,
+    /// A marked copy is adopted in spite of a later seal or decision.
+    OldMarksCount,
 }
 
 #[cfg(not(feature = "plant"))]

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use chunkcast_client::Bytes;
 use chunkcast_console::block_on;
 use chunkcast_series::{Description, Error, Follower, Series};
 
@@ -39,7 +40,7 @@ fn lose_a_pack(lab: &Lab, command: &str, options: &str) -> (Vec<String>, u64) {
     let away = lab.holders(id.as_str());
     lab.run(command).ok();
     let mut servers = Vec::from_iter((0..9).map(|n| format!("server:{n}")));
-    servers.iter().for_each(|name| lab.kill(name));
+    lab.run("dev fault . kill all").ok();
     servers.iter().for_each(|name| drop(std::fs::remove_dir_all(lab.data(name).join("voter"))));
     servers.retain(|name| !away.contains(name));
     start(lab, &servers);
@@ -58,16 +59,22 @@ fn open_reader(lab: &Lab) -> Series {
     series
 }
 
-/// The frames of the pack that begins at `changed` are gone, but for its first, which has other bytes.
-fn assert_whole(series: &Series, changed: Option<u64>) {
-    for (number, bytes) in (0_u64..).zip(block_on(series.read(0, 0..FRAMES)).unwrap()) {
-        let key = match changed.map(|first| number.wrapping_sub(first)) {
-            Some(0) => Some(FRAMES),
-            Some(1) => None,
-            _ => Some(number),
-        };
-        assert_eq!(bytes, key.map(|key| frame(key, 16).into()), "frame {number}");
-    }
+fn read_all(series: &Series) -> Vec<Option<Bytes>> {
+    block_on(series.read(0, 0..FRAMES)).unwrap()
+}
+
+fn assert_whole(series: &Series) {
+    assert!(read_all(series).into_iter().eq((0..FRAMES).map(|n| Some(frame(n, 16).into()))));
+}
+
+/// Gives a lost frame other bytes, and returns all frames as they are then.
+fn change(lab: &Lab, number: u64) -> Vec<Option<Bytes>> {
+    let series = open_reader(lab);
+    assert_eq!(put(&series, 0, [(number, frame(FRAMES, 16))]), [Ok(())]);
+    let frames = read_all(&series);
+    assert_eq!(frames[number as usize], Some(frame(FRAMES, 16).into()));
+    assert_eq!(frames.last(), Some(&Some(frame(FRAMES - 1, 16).into())));
+    frames
 }
 
 fn count_new_frames(follower: &mut Follower) -> u64 {
@@ -99,7 +106,7 @@ fn a_returning_pack_brings_its_frames_back_and_none_changes_meanwhile() {
         assert!(block_on(hasty.missing(0)).is_err_and(|it| it.is_transient()));
         start(lab, &away);
         eventually("no frame is missing", || lab.run("series missing run").code == 0);
-        assert_whole(&series, None);
+        assert_whole(&series);
         assert_follows_all(&mut series.follow(0), 0);
     }
 }
@@ -112,7 +119,7 @@ fn an_open_series_finds_the_frames_that_an_eviction_brings_back() {
     let mut follower = series.follow(0);
     let given = count_new_frames(&mut follower);
     lab.run("evict run --yes --timeout 60").ok();
-    assert_whole(&series, None);
+    assert_whole(&series);
     assert_follows_all(&mut follower, given);
 }
 
@@ -120,7 +127,7 @@ fn an_open_series_finds_the_frames_that_an_eviction_brings_back() {
 fn a_changed_frame_stays_through_its_packs_return_a_recovery_and_an_eviction() {
     let lab = &Lab::up(NINE_SERVERS);
     let (away, first) = lose_a_pack(lab, "stage run", "--reopen run/");
-    assert_eq!(put(&open_reader(lab), 0, [(first, frame(FRAMES, 16))]), [Ok(())]);
+    let frames = change(lab, first);
     lab.run("archive run tape").ok();
     start(lab, &away);
     lab.await_status("the pack is kept", |it| it["health"] == "unexplained-copies");
@@ -128,7 +135,7 @@ fn a_changed_frame_stays_through_its_packs_return_a_recovery_and_an_eviction() {
     eventually("it had recovered", || lab.run("recover --yes").code == 0);
     for line in ["stage run", "archive run tape", "evict run --yes --timeout 60"] {
         lab.run(line).ok();
-        assert_whole(&open(lab), Some(first));
+        assert_eq!(read_all(&open(lab)), frames);
     }
 }
 
@@ -136,7 +143,7 @@ fn a_changed_frame_stays_through_its_packs_return_a_recovery_and_an_eviction() {
 fn a_changed_frame_stays_if_its_pack_returns_only_for_the_next_recovery() {
     let lab = &Lab::up(NINE_SERVERS);
     let (away, first) = lose_a_pack(lab, "stage run", "--reopen run/");
-    assert_eq!(put(&open_reader(lab), 0, [(first, frame(FRAMES, 16))]), [Ok(())]);
+    let frames = change(lab, first);
     lab.run("dev fault . kill all").ok();
     let servers = Vec::from_iter((0..9).map(|n| format!("server:{n}")));
     servers.iter().for_each(|name| drop(std::fs::remove_dir_all(lab.data(name).join("voter"))));
@@ -146,5 +153,5 @@ fn a_changed_frame_stays_if_its_pack_returns_only_for_the_next_recovery() {
     lab.run("recover --yes").exits(4);
     start(lab, &others[..1]);
     eventually("it had recovered", || lab.run("recover --yes --adopt run/").code == 0);
-    assert_whole(&open(lab), Some(first));
+    assert_eq!(read_all(&open(lab)), frames);
 }

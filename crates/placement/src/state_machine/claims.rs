@@ -57,7 +57,8 @@ impl StateMachine {
             // in three.
             let contested = self.pending.has(&id);
             let stage = if contested { RunStage::Open } else { records.stage(id.as_str())? };
-            if trace.is_some() && self.owes_report(server) {
+            // A server names all its copies, with marks or without, before it has reported its marks.
+            if trace.is_some() && self.owes_marks(server) {
                 self.note_old_name(id.as_str(), records)?;
             }
             if stage.is_freed() && self.defer_for_order(id.as_str(), Subject::Chunks) {

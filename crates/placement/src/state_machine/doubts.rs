@@ -9,6 +9,7 @@ mod scopes;
 use std::io;
 use std::sync::Arc;
 
+use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
     Chunk, ChunkId, Decision, Digest, Doubt, Fact, Reach, RecoveryStage, Retirable, Run, RunStage,
     Scope, ServerId, SignedDecision,
@@ -402,7 +403,10 @@ impl StateMachine {
 
     /// Follows the commands that can make [`Self::has_heard_every_disk`] true.
     pub(super) fn review_roots(&mut self, notices: &mut Vec<Notice>) {
-        if self.doubts.0.roots.len() > 0 && self.has_heard_every_disk() {
+        let has_heard_enough = |log: &StateMachine| {
+            log.has_heard_every_disk() || planted(Flaw::LostDisksEndDoubt) && log.takes_new_ids()
+        };
+        if self.doubts.0.roots.len() > 0 && has_heard_enough(self) {
             self.doubts.change().roots = ScopeMap::default();
             let doubts = self.doubts.clone();
             self.demand_unmarked_copies(&doubts.0.withheld, notices);

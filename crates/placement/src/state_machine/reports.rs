@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
+use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
     Bar, Chunk, ChunkId, ClaimKind, Digest, Outcome, RecoveryStage, RunStage, Scope, ServerId,
 };
@@ -106,7 +107,9 @@ impl StateMachine {
             sealed_in = seal.map_or(sealed_in, |it| it.recoveries.max(sealed_in));
         }
         let given_up_in = decided.map_or(0, |it| it.recoveries).max(self.catalogue().upgraded_in());
-        Ok(if marked_in < given_up_in {
+        Ok(if planted(Flaw::OldMarksCount) {
+            None
+        } else if marked_in < given_up_in {
             Some(if self.defer_for_decision(id) { Outcome::Pending } else { Outcome::Superseded })
         } else if marked_in < sealed_in {
             // Its server keeps a marked copy that is released like this.

@@ -398,6 +398,20 @@ fn an_unmarked_copy_counts_only_if_every_disk_has_reported_and_nothing_can_have_
 }
 
 #[test]
+fn the_holder_of_a_withheld_copy_is_asked_to_claim_it_only_once() {
+    let mut log = Log::with(&[]).succeed(ALL, 1, false);
+    [(3, "a"), (4, "b")]
+        .into_iter()
+        .for_each(|(at, bytes)| _ = log.claim(at, "run/0", bytes, UNMARKED));
+    for server in ALL.map(ServerId) {
+        let session = log.state_machine.session(server).0;
+        log.apply(Command::Report { server, session, complete: false });
+    }
+    assert_eq!(log.claim(3, "run/0", "a", UNMARKED), Outcome::Withheld);
+    assert_eq!(log.state_machine.replaced_count(ServerId(3)), 0, "its report would never end");
+}
+
+#[test]
 fn a_late_marked_copy_beats_the_unmarked_ones() {
     let mut log = Log::with(&[]).succeed(0..7, 1, false);
     log.claim(3, "run/0", "refused", UNMARKED);
