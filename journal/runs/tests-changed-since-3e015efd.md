@@ -62,3 +62,5 @@
 | `a_chunk_that_only_the_archive_has_is_listed_before_the_eviction`, which was expected to fail | `an_archived_run_that_has_lost_a_chunk_is_read_but_not_listed_as_whole` | The listing is refused until the operator gives the chunk up. After that it lacks the chunk until an eviction. |
 | `a_copy_with_a_doubted_mark_is_reported_again`, `no_new_copy_is_marked_until_the_disk_knows_who_is_outlived` | `an_older_mark_waits_for_every_server_that_may_have_a_newer_one` | Marks are judged by their age, so servers neither walk for old ones nor remember who is outlived. |
 | placement's `recovery/tests` | the same | They set the earlier edition, and so test what replays old logs. |
+| `an_unmarked_copy_that_was_on_the_disk_outlasts_an_eviction`, `an_eviction_spares_copies_only_on_a_server_that_may_have_a_lost_logs` | `failed-put-leaves-unexplained-copies` | An archive lacks nothing, so such a copy is that of a failed write, and must go. |
+| `a_successor_is_in_a_minority_until_most_former_voters_have_joined_or_are_declared_lost` | `..._until_most_servers_...` | The election stops former voters, so a successor no longer counts them. |

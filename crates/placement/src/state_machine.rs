@@ -285,6 +285,8 @@ impl StateMachine {
             self.history.on_command(self.index);
         }
         let earlier_notices = notices.len();
+        let may_complete_reports =
+            matches!(command, Command::Report { .. } | Command::Catalogue(_) | Command::Recover(_));
         match command {
             Command::Begin { epoch, doubts } => self.begin_epoch(epoch, doubts),
             Command::Shown { server, position } => self.on_shown(server, position, true),
@@ -422,7 +424,9 @@ impl StateMachine {
             }
         }
         self.list_drains(records);
-        self.review_roots(notices);
+        if may_complete_reports {
+            self.review_roots(notices);
+        }
         self.witness_retirements();
         self.watch_racks(&notices[earlier_notices..]);
         Ok(())

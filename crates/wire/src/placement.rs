@@ -246,8 +246,6 @@ pub enum Outcome {
     Withheld,
     /// Released: the ID has no record, and may not get one.
     Barred(Bar),
-    /// `Retired`, for an evicted run. Only old logs say it.
-    Evicted,
     /// `Conflict` for a copy that a lost log had committed: its ID has other bytes, or an operator has given it up.
     /// The copy stays but gives up its mark, so that no reader and no later successor takes it.
     Superseded,

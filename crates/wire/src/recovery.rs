@@ -133,36 +133,56 @@ impl Losses {
 pub enum RecoveryStep {
     /// The retirements are in, so servers may report their copies. These have answered the admin,
     /// and are waited for.
-    Adopt { heard: Vec<ServerId> },
+    Adopt {
+        heard: Vec<ServerId>,
+    },
     /// These servers' disks are gone for good. Do not wait for them.
     DeclareLost(Vec<ServerId>),
     /// The same for single disks of servers that run.
     DeclareDisksLost(Vec<(ServerId, DiskNumber)>),
-    /// Whether there may be servers that the map does not name. While so, the log does not open.
+    /// Only old logs have this and the next two. While the count of servers was in doubt, they did not open.
     DoubtCount(bool),
-    /// Wait for these servers too, which some map or cluster file names.
     Introduce(Vec<Location>),
-    /// These were the voters of the log that is replaced.
     FormerVoters(Vec<ServerId>),
     /// The stores of these servers last lay here. It must come before `Adopt`, which admits them.
     RecallSites(Vec<ServerSites>),
-    /// The [withheld](crate::Outcome::Withheld) copies of these IDs have the right bytes.
+    /// The records that an earlier release has withheld under these IDs have the right bytes.
     AdoptWithheld(Vec<ChunkId>),
     /// The log has not gone back, so this one roll call need not wait for these. They are not lost.
-    Excuse { roll_call: u64, servers: Vec<ServerId> },
-    /// Gives an empty link of a sealed series its pack's bytes again. Only old logs have it.
+    Excuse {
+        roll_call: u64,
+        servers: Vec<ServerId>,
+    },
+    /// Only old logs have this and the next two, which put back packs and orders.
     ReturnLink(Chunk, Vec<ServerId>),
-    /// A sealed series takes this new link, which repeats a pack that has returned.
     AddLink(Chunk),
-    /// Most servers have these seals and retirements, whose signatures new keys have voided. They hold as
-    /// if a table had kept them, and delete no copy. It must come before `Adopt`.
     RecallOrders(Vec<Retirable>),
     /// The next page of the catalogue that the successor inherits. All must come before `Adopt`.
     Inherit(InheritedPage),
     /// These servers, these disks and all missing ones are lost for ever. The others are the electorate.
-    Shrink { servers: Vec<ServerId>, disks: Vec<(ServerId, DiskName)> },
+    Shrink {
+        servers: Vec<ServerId>,
+        disks: Vec<(ServerId, DiskName)>,
+    },
     /// These doubtful IDs become empty chunks, so that the later packs of their series stay readable.
     FillGaps(Vec<ChunkId>),
+}
+
+impl RecoveryStep {
+    pub fn is_only_in_old_logs(&self) -> bool {
+        use RecoveryStep::{
+            AddLink, DoubtCount, FormerVoters, Introduce, RecallOrders, ReturnLink,
+        };
+        matches!(
+            self,
+            DoubtCount(_)
+                | Introduce(_)
+                | FormerVoters(_)
+                | ReturnLink(..)
+                | AddLink(_)
+                | RecallOrders(_)
+        )
+    }
 }
 
 /// How far a successor log has come. The stages follow each other in this order.

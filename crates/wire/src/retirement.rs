@@ -11,8 +11,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Archived, ChunkId, ClusterId, Comparison, Digest, Founding, Grant, KeyFingerprint,
-    MAX_PLACE_BYTES, Role, Run, RunStage, RunStep, Scope, ServerId, VoterCertificate, codec,
+    Archived, ChunkId, ClusterId, Comparison, Founding, Grant, KeyFingerprint, MAX_PLACE_BYTES,
+    Role, Run, RunStage, RunStep, Scope, ServerId, VoterCertificate,
 };
 
 /// A certificate takes about 400 bytes, and a signature 64.
@@ -21,8 +21,6 @@ pub const MAX_SIGNATURE_BYTES: usize = 1024;
 pub const INTERNAL_PREFIX: &str = ".chunkcast-part-";
 /// A part's ID with this after it is that of its [pin](Retirable::pin).
 pub const PIN_SUFFIX: &str = "-pin";
-
-const MARKS_OF_FORGETTING: &str = ".chunkcast-forgotten/";
 
 /// What one retirement deletes.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -118,16 +116,6 @@ impl Retirable {
         let Retirable::Chunk(id) = self else { return None };
         let is_part = id.as_str().trim_start_matches('/').starts_with(INTERNAL_PREFIX);
         ChunkId::new(&format!("{id}{PIN_SUFFIX}")).ok().filter(|_| is_part && self.is_valid())
-    }
-
-    /// The seal of a reserved run, by which `recover` records that an admin has given this order up.
-    pub fn mark_of_forgetting(&self) -> Retirable {
-        let name = format!("{MARKS_OF_FORGETTING}{}", Digest::of(&codec::encode(self)));
-        Retirable::Step(RunStep::Seal(Run::new(&name).expect("it is short")).into())
-    }
-
-    pub fn is_mark_of_forgetting(&self) -> bool {
-        self.stage() == RunStage::Sealed && self.name().starts_with(MARKS_OF_FORGETTING)
     }
 
     /// What an admin signs. No TLS handshake signs anything that begins this way.

@@ -65,7 +65,7 @@ impl StateMachine {
                 notices.push(tell(&claim, Outcome::Pending));
                 continue;
             } else if stage.is_freed() {
-                notices.push(tell(&claim, self.outcome_in_freed_run(stage, server)));
+                notices.push(tell(&claim, Outcome::Retired));
                 continue;
             }
             let committed = if contested { None } else { records.get(&id)? };
@@ -197,7 +197,6 @@ impl StateMachine {
             | Outcome::Conflict
             | Outcome::Expired
             | Outcome::Retired
-            | Outcome::Evicted
             | Outcome::Superseded
             | Outcome::Barred(_)
             | Outcome::Withheld => {}

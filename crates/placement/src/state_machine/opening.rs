@@ -51,7 +51,7 @@ pub(crate) struct Opening {
     /// Where a successor's generations and cursors start.
     pub first_generation: u32,
     pub first_cursor: u64,
-    /// In a successor that is shut: the voters of the log that it replaces.
+    /// Only old logs have these: the voters of the log that a successor replaced.
     pub former_voters: BTreeSet<ServerId>,
 }
 

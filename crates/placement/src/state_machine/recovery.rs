@@ -15,7 +15,7 @@ use std::ops::Range;
 use chunkcast_wire::{
     ChunkId, ClaimKind, ClusterMap, Digest, DiskNumber, DiskState, Founding, Holder, Location,
     MAX_DISKS, Member, Outcome, Placement, REPLICAS, RecoveryStage, RecoveryStatus, RecoveryStep,
-    Registration, Retirable, ServerId, VOTERS,
+    Registration, ServerId, VOTERS,
 };
 use serde::{Deserialize, Serialize};
 
@@ -161,17 +161,12 @@ impl StateMachine {
         self.custody.recovery.as_ref().map_or(RecoveryStage::Complete, |recovery| recovery.stage)
     }
 
-    /// Whether this is a shut successor that no majority of the servers, or of the former voters,
-    /// has joined. Another log may then have one. A server that is declared lost counts as joined.
+    /// Whether this is a shut successor that no majority of the servers has joined. Another log may then
+    /// have one. A server that is declared lost counts as joined.
     pub fn is_in_minority(&self) -> bool {
-        let Some(Opening { former_voters, lost, .. }) = &self.opening else { return false };
-        let is_away = |voter: &&ServerId| self.session(**voter).0 == 0 && !lost.contains(voter);
-        let lacks_voters = || {
-            let away = former_voters.iter().filter(is_away).count();
-            away > 0 && 2 * away >= former_voters.len()
-        };
-        let lacks_servers = 2 * (self.accounts.len() + lost.len()) <= self.map().members.len();
-        self.recovery_stage() != RecoveryStage::Complete && (lacks_servers || lacks_voters())
+        let Some(Opening { lost, .. }) = &self.opening else { return false };
+        self.recovery_stage() != RecoveryStage::Complete
+            && 2 * (self.accounts.len() + lost.len()) <= self.map().members.len()
     }
 
     pub fn allows_healing(&self) -> bool {
@@ -243,24 +238,10 @@ impl StateMachine {
         self.opening.as_ref().is_some_and(|it| it.missing_disks.range(disks).next().is_some())
     }
 
-    /// Whether retirements that only this server has archived may still be in force. They are not
-    /// if an earlier log has opened without them, and so called their names free.
-    pub fn inherits_from(&self, server: ServerId) -> bool {
-        self.owes_report(server) && !self.map().outlived.contains(&server)
-    }
-
-    /// Whether it is too late to inherit this retirement, because the log is open and has chunks
-    /// under the name that it would delete.
-    pub fn has_overtaken(&self, records: &impl Records, target: &Retirable) -> io::Result<bool> {
-        let is_open = self.recovery_stage() == RecoveryStage::Complete
-            || self.new_runs.overlap(target.name());
-        Ok(is_open && target.stage().is_freed() && records.totals(target)?.chunks > 0)
-    }
-
     pub fn has_taken_step(&self, step: &RecoveryStep) -> bool {
         let is_over = self.recovery_stage() == RecoveryStage::Complete;
         match (step, &self.opening) {
-            (RecoveryStep::Adopt { .. } | RecoveryStep::RecallOrders(_), _) => {
+            (RecoveryStep::Adopt { .. }, _) => {
                 self.recovery_stage() > RecoveryStage::InheritingRetirements
             }
             (RecoveryStep::DeclareLost(servers), opening) => servers.iter().all(|&server| {
@@ -274,15 +255,6 @@ impl StateMachine {
             (RecoveryStep::DeclareDisksLost(disks), Some(opening)) => {
                 disks.iter().all(|disk| opening.lost_disks.contains(disk))
             }
-            (RecoveryStep::DoubtCount(doubt), Some(_)) => {
-                is_over || self.map().count_is_in_doubt == *doubt
-            }
-            (RecoveryStep::Introduce(servers), _) => {
-                is_over || servers.iter().all(|at| self.map().members.contains_key(&at.server))
-            }
-            (RecoveryStep::FormerVoters(voters), Some(opening)) => {
-                is_over || voters.iter().all(|voter| opening.former_voters.contains(voter))
-            }
             (RecoveryStep::RecallSites(page), _) => {
                 is_over || page.iter().all(|it| self.sites_with(it).is_none())
             }
@@ -293,15 +265,9 @@ impl StateMachine {
             (RecoveryStep::Inherit(page), _) => self.has_inherited(page),
             (RecoveryStep::Shrink { servers, disks }, _) => self.has_shrunk(servers, disks),
             // Only the records can tell.
-            (
-                RecoveryStep::AdoptWithheld(_)
-                | RecoveryStep::AddLink(_)
-                | RecoveryStep::FillGaps(_),
-                _,
-            ) => false,
-            // So no voter proposes it.
-            (RecoveryStep::ReturnLink(..), _) => true,
-            (_, None) => true,
+            (RecoveryStep::AdoptWithheld(_) | RecoveryStep::FillGaps(_), _) => false,
+            // No voter proposes the steps that only old logs have.
+            _ => true,
         }
     }
 

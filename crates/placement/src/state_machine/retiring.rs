@@ -3,8 +3,7 @@
 use std::io;
 
 use chunkcast_wire::{
-    Archived, Bar, CatalogueEntry, Fact, Outcome, RecoveryStage, Retirable, Retirement, Run,
-    RunStage, Scope, ServerId,
+    Archived, Bar, CatalogueEntry, Fact, Outcome, RecoveryStage, Retirable, Retirement, Run, Scope,
 };
 
 use super::custody::unsigned;
@@ -77,32 +76,6 @@ impl StateMachine {
             == (then.retirements, then.chunks, then.bytes);
         // In a log that `init` made, a sealed run gains nothing.
         Ok(self.founding() != Some(then.log) || then.log.recoveries > 0 && !is_same)
-    }
-
-    /// Once a server has reported and can explain all that it keeps, it has no copy that only a lost log knew.
-    pub(super) fn outcome_in_freed_run(&self, stage: RunStage, server: ServerId) -> Outcome {
-        let is_successor = self.founding().is_some_and(|it| it.recoveries > 0);
-        let may_have_older = self.edition < Edition::WithholdsDoubts
-            || self.owes_report(server)
-            || self.unexplained_copies(server) > 0;
-        match is_successor && stage == RunStage::Evicted && may_have_older && !self.frees_no_name()
-        {
-            true => Outcome::Evicted,
-            false => Outcome::Retired,
-        }
-    }
-
-    pub(super) fn recall_orders(
-        &mut self,
-        targets: Vec<Retirable>,
-        records: &mut impl Records,
-        notices: &mut Vec<Notice>,
-    ) -> io::Result<()> {
-        let is_due = self.recovery_stage() == RecoveryStage::InheritingRetirements;
-        for target in targets.into_iter().filter(|it| is_due && it.archive().is_none()) {
-            self.retire(&Retirement::unsigned(target), records, notices)?;
-        }
-        Ok(())
     }
 
     /// Whether the log would make nothing of this retirement, because it has the same already or

@@ -577,7 +577,7 @@ impl Copies {
             }
             Outcome::Surplus { placement } => Stage::Decided(Verdict::Found(placement)),
             Outcome::Conflict => Stage::Decided(Verdict::Conflict),
-            Outcome::Retired | Outcome::Evicted => Stage::Decided(Verdict::Retired),
+            Outcome::Retired => Stage::Decided(Verdict::Retired),
             Outcome::Barred(_) => Stage::Decided(Verdict::Barred),
             Outcome::Expired => Stage::Failed(Refusal::Unavailable),
         };
@@ -588,7 +588,7 @@ impl Copies {
             Outcome::Surplus { placement } => Some(placement.generation),
             _ => None,
         };
-        let retired = matches!(outcome, Outcome::Retired | Outcome::Evicted);
+        let retired = outcome == Outcome::Retired;
         copy.phase = Phase::Releasing { retired, held_in };
         let mut tickets = std::mem::take(&mut copy.tickets);
         self.tell_last(&mut tickets, stage);

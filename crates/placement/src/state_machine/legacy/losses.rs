@@ -20,12 +20,6 @@ impl StateMachine {
         self.opening.as_ref().is_none_or(|it| !it.lost.is_empty() || !it.lost_disks.is_empty())
     }
 
-    /// Whether an earlier successor may have been told of a loss. Earlier releases kept no record of that.
-    pub fn may_follow_losses(&self) -> bool {
-        let has_predecessor = self.founding().is_some_and(|it| it.recoveries > 1);
-        self.follows_losses() || has_predecessor && self.successor_that_remembers().is_none()
-    }
-
     /// Whether an earlier successor was told of a loss.
     pub(crate) fn follows_losses(&self) -> bool {
         let first = self.map().losses.first_declared_in;
@@ -60,7 +54,7 @@ impl StateMachine {
     }
 
     /// Whether others may yet report marks that supersede this server's.
-    pub fn awaits_later_marks_than(&self, server: ServerId) -> bool {
+    pub(crate) fn awaits_later_marks_than(&self, server: ServerId) -> bool {
         self.is_outlived(server)
             && self.awaits_witnesses()
             && self

@@ -215,23 +215,12 @@ fn generations_and_cursors_start_beyond_those_of_a_sibling_that_yields() {
 }
 
 #[test]
-fn a_successor_is_in_a_minority_until_most_former_voters_have_joined_or_are_declared_lost() {
-    for joins in [true, false] {
-        let mut log = Log::successor(0..2);
-        (5..7).for_each(|server| log.register(server));
-        assert!(log.state_machine.is_in_minority(), "it has only half of the servers");
-        log.register(7);
-        assert!(!log.state_machine.is_in_minority(), "it does not know the voters yet");
-        let step = RecoveryStep::FormerVoters(servers(0..5));
-        assert!(!log.state_machine.has_taken_step(&step));
-        log.apply(Command::Recover(step.clone()));
-        assert!(log.state_machine.has_taken_step(&step) && log.state_machine.is_in_minority());
-        match joins {
-            true => log.register(2),
-            false => _ = log.apply(Command::Recover(RecoveryStep::DeclareLost(servers([2])))),
-        }
-        assert!(log.is_shut() && !log.state_machine.is_in_minority());
-    }
+fn a_successor_is_in_a_minority_until_most_servers_have_joined_or_are_declared_lost() {
+    let mut log = Log::successor(0..3);
+    log.register(3);
+    assert!(log.state_machine.is_in_minority());
+    log.apply(Command::Recover(RecoveryStep::DeclareLost(servers([7]))));
+    assert!(!log.state_machine.is_in_minority());
 }
 
 #[test]
@@ -314,13 +303,6 @@ fn an_inherited_retirement_deletes_nothing_once_its_name_has_been_free() {
     log.apply(inherit("used/"));
     log.apply(inherit("unused/"));
     assert_eq!((log.state_machine.counters().chunks, log.state_machine.retirements()), (1, 2));
-
-    let founding = log.state_machine.founding().unwrap().successor(0).unwrap();
-    let seed = log.state_machine.map().clone().for_successor(founding, ServerId(0));
-    let next = StateMachine::found(seed.clone())
-        .into_successor(seed, 1, &mut MemoryRecords::default())
-        .unwrap();
-    assert!(next.inherits_from(ServerId(0)) && !next.inherits_from(ServerId(SERVERS - 1)));
 }
 
 #[test]

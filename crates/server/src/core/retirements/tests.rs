@@ -1,7 +1,5 @@
 use chunkcast_store::Done;
-use chunkcast_wire::{
-    Archived, ClusterId, Comparison, Fact, Outcome, Placement, RunStep, SimulatedAdmin,
-};
+use chunkcast_wire::{Archived, ClusterId, Comparison, Fact, Placement, RunStep, SimulatedAdmin};
 
 use super::*;
 use crate::core::tests::{chunk, placement};
@@ -71,19 +69,4 @@ fn an_eviction_frees_only_the_copies_that_its_own_log_has_marked() {
     let mut with_late_disk = [SECOND; 3000];
     with_late_disk[999] = FIRST;
     assert_eq!(evict(&with_late_disk, SECOND), (vec![chunk(999)], 1));
-}
-
-#[test]
-fn an_unmarked_copy_that_was_on_the_disk_outlasts_an_eviction() {
-    for (outcome, is_kept) in [(Outcome::Evicted, true), (Outcome::Retired, false)] {
-        let (copies, jobs) = (&mut Copies::default(), &mut Jobs::default());
-        copies.want(chunk(0), Want::Reclaim, jobs);
-        copies.on_done(chunk(0), 0, Ok(Done::Saved), jobs);
-        let number = copies.claims.take_batch(Time::ZERO).unwrap().1[0].number;
-        copies.on_outcome(Time::ZERO, number, outcome, jobs);
-        let listed = vec![Copy { chunk: chunk(0), noted: None }];
-        copies.on_done(chunk(0), 0, Ok(Done::Listed(listed)), jobs);
-        assert_eq!(jobs.drain_new().all(|(_, _, job)| job != Job::Free(chunk(0))), is_kept);
-        assert_eq!(copies.unexplained, u64::from(is_kept));
-    }
 }

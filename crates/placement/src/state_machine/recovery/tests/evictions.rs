@@ -42,5 +42,5 @@ fn an_eviction_is_void_if_its_run_has_gained_a_chunk_since_the_comparison() {
 
     log.apply(eviction(&log));
     assert!(log.records.is_freed("run/x").unwrap());
-    assert_eq!(log.claim(7, "run/y", b"y", UNMARKED), Outcome::Evicted);
+    assert_eq!(log.claim(7, "run/y", b"y", UNMARKED), Outcome::Retired);
 }

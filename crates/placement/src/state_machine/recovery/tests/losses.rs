@@ -65,24 +65,3 @@ fn withheld_bytes_take_nothing_of_a_quota_until_they_are_adopted() {
     assert_eq!(log.claim(0, "run/3", b"frame", ClaimKind::Holds), Outcome::Barred(Bar::OverQuota));
     assert_eq!(log.state_machine.counters().bytes, 3 + 5);
 }
-
-#[test]
-fn an_eviction_spares_copies_only_on_a_server_that_may_have_a_lost_logs() {
-    let mut log = Log::successor(0..SERVERS);
-    let (run, place) = (Run::new("run").unwrap(), "/tape".into());
-    let archived = Archived {
-        run,
-        place,
-        mount: None,
-        manifest: Digest([7; 32]),
-        chunks: 1,
-        bytes: 1,
-        serial: 1,
-    };
-    let eviction = Retirable::Step(RunStep::Evict(archived).into());
-    log.apply(Command::Inherit(SimulatedAdmin.retire(ClusterId(1), eviction)));
-    log.apply(Command::Unexplained { server: ServerId(1), copies: 1 });
-    log.report(1..SERVERS, true);
-    let outcomes = [0, 1, 2].map(|server| log.claim(server, "run/1", b"frame", ClaimKind::Holds));
-    assert_eq!(outcomes, [Outcome::Evicted, Outcome::Evicted, Outcome::Retired]);
-}
