@@ -57,14 +57,15 @@ impl StateMachine {
             // in three.
             let contested = self.pending.has(&id);
             let stage = if contested { RunStage::Open } else { records.stage(id.as_str())? };
-            if trace.is_some() && self.owes_report(server) {
+            // A server names all its copies, with marks or without, before it has reported its marks.
+            if trace.is_some() && self.owes_marks(server) {
                 self.note_old_name(id.as_str(), records)?;
             }
             if stage.is_freed() && self.defer_for_order(id.as_str(), Subject::Chunks) {
                 notices.push(tell(&claim, Outcome::Pending));
                 continue;
             } else if stage.is_freed() {
-                notices.push(tell(&claim, self.outcome_in_freed_run(stage, server)));
+                notices.push(tell(&claim, Outcome::Retired));
                 continue;
             }
             let committed = if contested { None } else { records.get(&id)? };
@@ -196,7 +197,6 @@ impl StateMachine {
             | Outcome::Conflict
             | Outcome::Expired
             | Outcome::Retired
-            | Outcome::Evicted
             | Outcome::Superseded
             | Outcome::Barred(_)
             | Outcome::Withheld => {}
