@@ -147,3 +147,45 @@ fn mends_for(
         .chain(withheld.chunks(MAX_STEP_IDS).map(|it| RecoveryStep::AdoptWithheld(it.into())))
         .collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use chunkcast_wire::{Chunk, Placement, Reach};
+
+    use super::*;
+
+    fn link(block: u32, link: u32) -> ChunkId {
+        format!("run/series.pack.{block:015}.000.{link:06}").parse().unwrap()
+    }
+
+    #[test]
+    fn every_free_name_before_a_known_pack_is_filled_across_pages() {
+        let record = |id| Record::new(Chunk::of(id, b"pack").unwrap(), Placement::EVICTED);
+        let page = [link(0, 4), link(0, 5), link(9, 1)].map(record);
+        let gaps = vec![link(0, 3), link(0, 2), link(9, 0)];
+        assert_eq!(
+            mends_for(&page, Some(&link(0, 1)), "run/", true),
+            [RecoveryStep::FillGaps(gaps)]
+        );
+    }
+
+    #[test]
+    fn adopting_closes_only_what_is_doubtful_under_its_prefix() {
+        let root = |id| Doubt::Root(Scope::root_of(id, 1).owned());
+        let withheld = |id: &str| Doubt::Withheld(id.parse().unwrap());
+        let doubts = vec![root("frame"), root("run1/0"), withheld("run1/7"), withheld("run2/7")];
+        let scopes = |prefix: &str, closes| {
+            Deciding { doubts: doubts.clone(), ..Deciding::new(prefix.into(), closes) }.scopes()
+        };
+        let flat = Scope { prefix: "run", reach: Reach::Flat };
+        assert_eq!(
+            scopes("run", true),
+            [Scope::one("run2/7"), Scope::under("run1/"), flat].map(Scope::owned)
+        );
+        assert_eq!(scopes("run1/a/", true), [Scope::under("run1/a/").owned()]);
+        assert_eq!(
+            (scopes("new/", true), scopes("", false)),
+            (vec![], vec![Scope::under("").owned()])
+        );
+    }
+}

@@ -34,6 +34,23 @@ fn jobs_keep_their_contract() {
 }
 
 #[test]
+fn a_provisional_mark_replaces_no_note_and_leaves_its_copy_to_be_claimed() {
+    let disk = SimDisk::new(0);
+    let (store, _) = open(&disk);
+    let frames = [Frame::new(1, 5000), Frame::new(2, 5000)];
+    store.run(vec![frames[0].keep(), frames[1].keep()]);
+    one(&store, frames[1].note(1)).unwrap();
+    let found = frames.each_ref().map(|Frame { chunk, .. }| {
+        one(&store, Job::Note(Record::new(chunk.clone(), placement(2).provisional()))).unwrap();
+        one(&store, Job::Lookup(chunk.id.clone())).unwrap()
+    });
+    let noted = Record::new(frames[1].chunk.clone(), placement(1));
+    assert_eq!(found, [Done::Found(None), Done::Found(Some(noted))]);
+    disk.drop_unsynced();
+    assert_eq!(open(&disk).1.undecided, [frames[0].chunk.clone()]);
+}
+
+#[test]
 fn a_folder_opens_only_for_its_own_server() {
     let disk = SimDisk::new(0);
     open(&disk);

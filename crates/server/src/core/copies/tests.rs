@@ -305,3 +305,23 @@ fn a_report_does_not_undo_a_retirement_that_a_full_disk_has_refused() {
     assert!(bench.copies.in_progress(&chunk(1)), "the retired copy stays for ever");
     assert!(matches!(bench.finish(Ok(Done::Saved)), Job::Free(_)));
 }
+
+#[test]
+fn a_rebuilt_copy_is_marked_before_it_is_claimed_and_is_reported_as_marked() {
+    let mut bench = Bench::default();
+    bench.copies.keep_rebuilt(Record::new(chunk(1), placement()), Bytes::new(), &mut bench.jobs);
+    bench.finish(Ok(Done::Saved));
+    assert_eq!(bench.claim(), None);
+    let mark = Record::new(chunk(1), placement().provisional());
+    assert_eq!(bench.finish(Ok(Done::Saved)), Job::Note(mark));
+    assert_eq!(bench.claim().unwrap().1, ClaimKind::Holds);
+    bench.copies.begin_report(&mut bench.jobs);
+    let (number, kind) = bench.claim().unwrap();
+    assert!(kind.is_marked());
+
+    // The chunk was made whole again without it, in the same generation.
+    bench.outcome(number, Outcome::Surplus { placement: placement() });
+    let copy = chunkcast_store::Copy { chunk: chunk(1), noted: Some(placement().provisional()) };
+    bench.finish(Ok(Done::Listed(vec![copy])));
+    assert_eq!(bench.finish(Ok(Done::Saved)), Job::Free(chunk(1)));
+}
