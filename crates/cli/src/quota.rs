@@ -139,8 +139,8 @@ pub fn in_force(quotas: &[QuotaUse]) -> impl Iterator<Item = (&QuotaUse, u64)> {
 
 fn state(it: &QuotaUse) -> &'static str {
     match it.quota.bytes {
-        Some(bytes) if it.used_bytes >= bytes => "full",
         _ if !it.is_use_known => "unknown",
+        Some(bytes) if it.used_bytes >= bytes => "full",
         _ if it.is_nearly_full() => "nearly-full",
         _ => "ok",
     }

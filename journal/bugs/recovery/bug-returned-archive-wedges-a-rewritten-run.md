@@ -1,4 +1,4 @@
-# A run that was written again could not be archived once lost servers returned (partly open)
+# A run that was written again could not be archived once lost servers returned
 
 Found by an independent test of recovery and archives.
 
@@ -9,6 +9,6 @@ Found by an independent test of recovery and archives.
 **Fix.** At another place, the new archive gets the cluster's bytes, which are the ones that readers get (`crates/tier/src/only_copies.rs`), if [every ID of the old one was written again](../archive/bug-returned-archive-mixes-two-series.md). The old archive stays as it is, and a warning says that only it has the former bytes.
 At the same place `archive` still refuses, and asks for another. `stage` names the old archive until then, and `evict` refuses it.
 
-**Still open.** If only some of its IDs were written again, the run cannot be archived or evicted. Taking over the others was tried, and joined two measurements.
+**What that left.** If only some of its IDs were written again, the run cannot be archived or evicted. Taking over the others was tried, and joined two measurements.
 
-**Test.** `scripts/repro/returned-archive-wedges-a-rewritten-run`.
+**How it ended.** An eviction is on most servers before it counts, and no returning server's orders are read. So no archive returns to a run that was written again. `scripts/repro/returning-servers-eviction-is-void` tests that.
