@@ -31,7 +31,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [An archive was open to every account](archive/bug-archive-is-open-to-every-account.md)
 - [An evicted run's only copy could rot unnoticed](archive/bug-rotten-archive-goes-unnoticed.md)
 - [An eviction changed the answers about inner runs](archive/bug-eviction-changes-answers-about-inner-runs.md)
-- [An eviction deals a finished series again (partly open)](archive/bug-eviction-deals-a-finished-series-again.md)
+- [An eviction deals a finished series again](archive/bug-eviction-deals-a-finished-series-again.md)
 - [An eviction deleted a late server's last copies](archive/bug-eviction-deletes-a-late-servers-last-copies.md)
 - [An open series denied frames that an eviction had brought back](archive/bug-open-series-denies-frames-that-evict-brought-back.md)
 - [An overtaken `archive` took over an evicted run](archive/bug-overtaken-archive-takes-over-an-evicted-run.md)
@@ -247,7 +247,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [Metadata that could not be read counted as none](interfaces/bug-s3-hides-metadata-it-cannot-read.md)
 - [NXmx files were wrong, and the export exited 0](interfaces/bug-nxmx-has-wrong-geometry.md)
 - [No alert pages while the log waits for an operator](interfaces/bug-nothing-pages-while-the-log-refuses-writes.md)
-- [`status` said `healthy` while a large file lacked a part (partly open)](interfaces/bug-healthy-with-a-lost-part.md)
+- [`status` said `healthy` while a large file lacked a part](interfaces/bug-healthy-with-a-lost-part.md)
 - [One bad file kept the whole spool shut](interfaces/bug-one-bad-file-shuts-the-spool.md)
 - [One dead server of three ended a series' followers early](interfaces/bug-one-dead-server-ends-series-followers-early.md)
 - [One failed read set a spooled message aside](interfaces/bug-one-failed-read-of-the-spool.md)
@@ -489,15 +489,15 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A superseded copy kept the next `recover` from ending](recovery/bug-superseded-copies-hang-the-next-recover.md)
 - [A voter whose own disk was mounted late never started](recovery/bug-late-mount-of-the-voters-disk.md)
 - [After `recover`, `runs` gives untrue times of commits](recovery/bug-recover-makes-up-commit-times.md)
-- [After `recover`, a group of new chunks is dealt the old ones (partly open)](recovery/bug-new-group-is-dealt-old-frames-after-recover.md)
+- [After `recover`, a group of new chunks is dealt the old ones](recovery/bug-new-group-is-dealt-old-frames-after-recover.md)
 - [After `recover`, an ID that lost every copy read as a rival's bytes](recovery/bug-recover-adopts-a-rival.md)
 - [After `recover`, intact frames of a series were `not-found` and took other bytes](recovery/bug-recover-breaks-a-chain.md)
 - [After a disk had failed, `recover` could name the wrong disk as not mounted](recovery/bug-recover-names-the-wrong-disk.md)
 - [After new keys, a successor opened without an eviction that only later servers had](recovery/bug-late-evictions-are-dropped-after-new-keys.md)
-- [An eviction that only lost servers knew was void when they returned (partly open)](recovery/bug-returning-servers-eviction-is-void.md)
+- [An eviction that only lost servers knew was void when they returned](recovery/bug-returning-servers-eviction-is-void.md)
 - [After new keys, a repeated first `recover` opened a sealed run](recovery/bug-repeated-first-recover-opens-a-sealed-run.md)
-- [A run that was written again could not be archived once lost servers returned (partly open)](recovery/bug-returned-archive-wedges-a-rewritten-run.md)
-- [Lost servers that returned brought a retired run back (partly open)](recovery/bug-returning-server-revives-a-retired-run.md)
+- [A run that was written again could not be archived once lost servers returned](recovery/bug-returned-archive-wedges-a-rewritten-run.md)
+- [Lost servers that returned brought a retired run back](recovery/bug-returning-server-revives-a-retired-run.md)
 - [Chunks under a name that `recover` had freed were deleted](recovery/bug-20-freed-name-swallows-chunks.md)
 - [During `recover`, a rival could beat a last copy whose disk is not mounted](recovery/bug-rival-beats-an-unmounted-disk.md)
 - [During `recover`, lookups could keep new runs shut](recovery/bug-lookups-use-up-the-open-runs.md)
@@ -506,7 +506,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [IDs that `recover` withholds count against a quota](recovery/bug-withheld-ids-fill-a-quota.md)
 - [One completely full disk could keep a successor log shut](recovery/bug-full-disk-after-a-retirement-holds-up-recover.md)
 - [One slow disk kept a successor from seating its voters](recovery/bug-slow-learner-holds-up-recover.md)
-- [Rivals that returned under an earlier release could change an ID (partly open)](recovery/bug-upgraded-rivals-change-an-id-at-the-next-recover.md)
+- [Rivals that returned under an earlier release could change an ID](recovery/bug-upgraded-rivals-change-an-id-at-the-next-recover.md)
 - [The marked copies of returning disks were withheld](recovery/bug-returning-disks-marked-copies-are-withheld.md)
 - [Two successors of one log both stayed live](recovery/bug-19-two-successors.md)
 - [`--forget-evictions` forgot those of a named archive that was out of reach](recovery/bug-named-archive-is-forgotten-when-it-is-down.md)
@@ -526,19 +526,19 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [`recover` skipped a disk that its server's file omitted](recovery/bug-recover-skips-a-disk-that-the-file-omits.md)
 - [`recover` took a run beyond its quota](recovery/bug-recover-passes-a-quota.md)
 - [`recover` took an empty folder for a lost disk, and must take `--lost` on trust](recovery/bug-recover-takes-the-operators-word.md)
-- [`recover` undoes a retirement that no survivor has heard of (open)](recovery/bug-recover-undoes-an-unheard-retirement.md)
+- [`recover` undoes a retirement that no survivor has heard of](recovery/bug-recover-undoes-an-unheard-retirement.md)
 - [`recover` waited while fewer than four servers had room for a voter](recovery/bug-full-disks-leave-too-few-voters.md)
-- [`recover` with no voter's table loses every group (partly open)](recovery/bug-recover-loses-a-group.md)
-- [After `recover`, a group of new chunks needs old archives (open)](recovery/bug-new-group-needs-an-old-archive.md)
-- [A failed write entered an evicted run (partly open)](recovery/bug-failed-write-enters-an-evicted-run.md)
+- [`recover` with no voter's table loses every group](recovery/bug-recover-loses-a-group.md)
+- [After `recover`, a group of new chunks needs old archives](recovery/bug-new-group-needs-an-old-archive.md)
+- [A failed write entered an evicted run](recovery/bug-failed-write-enters-an-evicted-run.md)
 - [`recover --adopt` passed over a returned server that was not up](recovery/bug-adopt-skips-a-server-that-is-not-up.md)
 - [After `recover`, a run that was only archived needed its archive](recovery/bug-archived-run-needs-its-archive-after-recover.md)
 - [`quota set` brought back a bound that had just been removed](recovery/bug-quota-set-revives-a-removed-bound.md)
 - [`quota list` showed too little use during `recover`](recovery/bug-quota-use-is-too-low-during-recover.md)
 - [`--forget-evictions` forgot evictions that the admin had never seen](recovery/bug-recover-forgets-a-latecomers-eviction.md)
 - [`recover` replaced a log that was only electing a leader](recovery/bug-recover-replaces-a-log-in-mid-election.md)
-- [After `recover`, chunks that only an archive has can be `not-found` (open)](recovery/bug-archived-chunks-are-not-found-after-recover.md)
-- [Answers around `recover` that break the stated rules (open)](recovery/bug-answers-about-withheld-ids.md)
+- [After `recover`, chunks that only an archive has can be `not-found`](recovery/bug-archived-chunks-are-not-found-after-recover.md)
+- [Answers around `recover` that break the stated rules](recovery/bug-answers-about-withheld-ids.md)
 - [After `recover`, a resumed follower repeated evicted chunks for ever](recovery/bug-resumed-follower-loops-in-evicted-runs.md)
 
 ## Security

@@ -1,6 +1,7 @@
 """Losing chosen chunks in a recovery, for the scripts beside this file.
 
-Of seven servers, three are declared lost. They are a majority of the voters, so they can commit alone.
+Of seven servers, three are declared lost. They are a majority of the voters, so they can commit
+alone.
 """
 
 import contextlib

@@ -11,3 +11,5 @@ Found by an independent test of the fixes for archives.
 **Cost.** Such a run cannot be archived or evicted. It must be copied to a new name, and retired.
 
 **Test.** `scripts/repro/returned-archive-mixes-two-series`
+
+**How it ended.** An eviction is now on most servers before it counts, so no archive returns with a server. `scripts/repro/returning-servers-eviction-is-void` has replaced that script.

@@ -9,3 +9,5 @@ Only servers that were declared lost knew of an eviction, and one of its IDs was
 **Fix.** It asks `is_undecided`, which also compares the digest.
 
 **Test.** `scripts/repro/returned-archive-replaces-an-empty-file`, which failed without the fix.
+
+**How it ended.** An eviction is now on most servers before it counts, so no archive returns with a server. `scripts/repro/returning-servers-eviction-is-void` has replaced that script.
