@@ -21,11 +21,11 @@ pub struct ChunkDisk {
 enum Contents {
     Closed,
     Open(Box<Store>),
-    Hollow(HollowStore),
+    Hollow(Box<HollowStore>),
 }
 
 #[derive(Clone)]
-pub struct ChunkSnapshot(Snapshot, Option<HollowStore>);
+pub struct ChunkSnapshot(Snapshot, Option<Box<HollowStore>>);
 
 impl ChunkDisk {
     pub fn new(
@@ -34,8 +34,7 @@ impl ChunkDisk {
         capacity_bytes: Option<u64>,
         seed: u64,
     ) -> ChunkDisk {
-        let store =
-            if hollow { Contents::Hollow(HollowStore::default()) } else { Contents::Closed };
+        let store = if hollow { Contents::Hollow(Box::default()) } else { Contents::Closed };
         let mut config = StoreConfig { capacity_bytes, ..StoreConfig::new(CLUSTER, server) };
         if seed.is_multiple_of(2) {
             // Half the stores do in a short run what others do once in a gigabyte.
@@ -113,7 +112,7 @@ impl ChunkDisk {
     pub fn wipe(&mut self) {
         self.folder.wipe();
         if let Contents::Hollow(store) = &mut self.store {
-            *store = HollowStore::default();
+            **store = HollowStore::default();
         }
     }
 

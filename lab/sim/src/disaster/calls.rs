@@ -163,7 +163,8 @@ impl Story {
                 vec![(id, Fact::Read(Digest::of(&bytes.unchecked())))]
             }
             (Asked::Locate(id), Ok(Answer::Located(it))) => {
-                vec![(id, Fact::Recorded(it.record.chunk.digest))]
+                let fact = if it.confirmed { Fact::Recorded } else { Fact::Read };
+                vec![(id, fact(it.record.chunk.digest))]
             }
             (Asked::Get(id) | Asked::Locate(id), Err(Error::NotFound)) => vec![(id, Fact::Absent)],
             (Asked::Put(id, _) | Asked::Get(id) | Asked::Locate(id), Err(Error::Retired)) => {

@@ -22,7 +22,7 @@ pub enum Fact {
     Stored(Digest),
     /// A majority has shown the record.
     Recorded(Digest),
-    /// A get has given the bytes, perhaps from a minority of any earlier log.
+    /// A get or an unconfirmed lookup has shown the chunk, perhaps from a minority of any earlier log.
     Read(Digest),
     Absent,
     /// A listing lacks the ID, as it also does if an inner run is retired.
@@ -74,6 +74,8 @@ pub enum Breach {
     #[error("{0}")]
     Failure(String),
 }
+
+type BreachOf = fn(String) -> Breach;
 
 #[derive(Default)]
 pub struct Record {
@@ -149,7 +151,7 @@ impl Record {
     }
 
     /// The breach that two answers make, and whether it is excused.
-    fn compare(&self, first: &Told, then: &Told) -> Option<(fn(String) -> Breach, bool)> {
+    fn compare(&self, first: &Told, then: &Told) -> Option<(BreachOf, bool)> {
         let is_after = first.returned < then.invoked && first.log <= then.log;
         let orders_may_be_lost =
             || self.causes_between(&then.name, first.log, then.log).contains(&Cause::LostOrders);
