@@ -562,7 +562,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [Bug 31: lookups of IDs with many slashes stopped all writes](security/bug-31-deep-ids-stall-voters.md)
 - [Bug 33: a second's burst from a writer wedged a server for minutes](security/bug-33-repeated-wrong-chunk.md)
 - [Bug 34: a writer held all of a server's memory with one poll a second](security/bug-34-stalled-transfers-hold-memory.md)
-- [Floods, reflected answers and cloned machines are not guarded against (open)](security/bug-floods-and-clones.md)
+- [Answers could be reflected, one stranger could shut others out, and cloned machines repeat nonces](security/bug-floods-and-clones.md)
 - [Removed quotas slowed every start, and at last no key could be revoked](security/bug-quotas-slow-every-start.md)
 - [Frames that are told `denied` can be stored](security/bug-denied-frames-are-stored.md)
 - [Idle connections failed a disk until the next restart](security/bug-32-strangers-use-up-descriptors.md)

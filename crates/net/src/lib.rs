@@ -24,4 +24,5 @@ pub use driver::{Driver, Handle, Relieved};
 pub use endpoint::{AMPLE_SOCKET_BYTES, Endpoint, EndpointConfig};
 pub use error::NetError;
 pub use keys::Credential;
+pub use random::random;
 pub use stream::STREAMS_MAX;

@@ -13,7 +13,7 @@ use std::net::Ipv4Addr;
 use crate::{Addr, KeyId, Stamp, TransferId};
 
 /// Covers the header, the seal and the encoding of [`Control`](crate::Control).
-pub const VERSION: u8 = 8;
+pub const VERSION: u8 = 9;
 pub const HEADER_BYTES: usize = 60;
 pub const SEAL_BYTES: usize = 16;
 /// What IPv4 and UDP put in front of a datagram.

@@ -175,6 +175,9 @@ pub enum Control {
     Certificate(Bytes),
     /// From a client that has denied a write by itself, so that the server's metrics show it.
     WriteDenied,
+    /// From a server, to an address that it has yet to answer. The client's driver echoes it.
+    Cookie(u64),
+    CookieEcho(u64),
 }
 
 impl Control {

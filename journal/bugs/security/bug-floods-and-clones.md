@@ -1,17 +1,22 @@
-# Floods, reflected answers and cloned machines are not guarded against (open)
+# Answers could be reflected, one stranger could shut others out, and cloned machines repeat nonces
 
-## How it showed
+**Found by** an independent audit of the documents. By reading, a client with a key could have a server's answers sent to a third machine. A stranger who held two S3 forms, or flooded the metrics port, shut others out of those. A running virtual machine that is cloned repeats its nonces.
 
-Found by an independent audit of the documents. By reading, a client with a key can have a server's answers sent to a third machine. A stranger who holds two S3 forms, or the metrics port, shuts others out of those. A running virtual machine that is cloned repeats its nonces.
+## Reflected answers
 
-## Cause
+A datagram's header names the address for its answers. Now a server sends an address only a cookie, a keyed hash of it, until the cookie is echoed, and holds the answers back meanwhile (`server/src/process/cookies.rs`). So a third machine gets a small datagram for each question, and no answer.
+That costs one round trip for each client and server, during which the first chunk is already being stored. Later writes cost one lookup for each datagram that the server sends. The simulator has no cookies, since they stand outside the cores.
 
-A client's address is taken on its word, strangers share one bound, and a nonce comes from memory.
+QUIC lets three times the bytes received go to an address that is not proven. That was not chosen: it needs a count for each address, and still reflects small answers.
 
-## Fix
+## Strangers
 
-Open. None is planned.
+The metrics port and the gateway now close the oldest connection of the address that has most, in place of the oldest of all. One address gets two of the gateway's three turns for forms. A stranger with two addresses can still take all three, since the S3 library gathers a form before it checks the signature.
 
-## Test
+## Clones
 
-None.
+Open. A clone's memory is the original's, so it cannot know that its nonces are used elsewhere.
+
+## Tests
+
+`an_address_gets_one_cookie_for_each_question_until_it_echoes_its_own`, `a_flood_of_false_addresses_takes_bounded_memory_and_shuts_nobody_out` and `a_flood_from_one_address_closes_no_connection_of_another`. On real processes, `a_server_sends_a_third_address_nothing_but_a_cookie`. The gateway's bounds for each address have no test.

@@ -234,6 +234,25 @@ fn a_limited_key_cannot_read_list_follow_or_find_an_id_outside_its_prefixes() {
 }
 
 #[test]
+fn a_server_sends_a_third_address_nothing_but_a_cookie() {
+    let cluster = Cluster::found(3);
+    let peer = cluster.peer(&cluster.file.credential(Role::Reader).unwrap());
+    let third = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    third.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+    let asker = Addr::new([127, 0, 0, 1].into(), third.local_addr().unwrap().port());
+    let at = cluster.file.servers[0];
+    let cookie_bytes = codec::encode(&Control::Cookie(u64::MAX)).len();
+    let most = chunkcast_wire::frame::HEADER_BYTES + chunkcast_wire::frame::SEAL_BYTES + cookie_bytes;
+    for token in 0..3 {
+        assert!(within(60, || {
+            peer.tell(at.addr, Control::Bounced { token, by: at.server, asker, padding: "".into() });
+            let size = third.recv(&mut [0; 9000]);
+            size.inspect(|&size| assert!(size <= most, "it got {size} bytes")).is_ok()
+        }));
+    }
+}
+
+#[test]
 fn another_runs_digest_or_cursor_takes_a_limited_key_nowhere() {
     let others = ["a/theirs/0", "a/theirs-gone/0", "mx0/theirs/0", "z/theirs/0", "z/theirs-gone/0"];
     let cluster = Cluster::with_chunks(3, &[&others[..], &["mx/own/0"]].concat());

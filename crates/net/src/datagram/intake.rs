@@ -158,6 +158,10 @@ impl Intake {
         }
         let Ok(control) = codec::decode(payload) else { return to.counters.bad_datagrams += 1 };
         to.counters.datagrams_received += 1;
+        if let Control::Cookie(cookie) = control {
+            let Source { addr, key } = source_of(header);
+            return to.net.control(addr, key, Control::CookieEcho(cookie));
+        }
         let offered =
             if let Control::Offer(offer) = &control { Some(offer.transfer) } else { None };
         if let Some(transfer) = offered {

@@ -20,7 +20,7 @@ use super::{KeyError, Secret};
 use crate::ClusterFile;
 
 /// The version of all that a stream carries, agreed in the handshake.
-const PROTOCOL: &[u8] = b"chunkcast/12";
+const PROTOCOL: &[u8] = b"chunkcast/13";
 
 /// One node's proof of its role. Cheap to clone.
 #[derive(Clone)]

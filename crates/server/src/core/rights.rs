@@ -115,7 +115,9 @@ impl ServerCore {
             | Control::Status(_)
             | Control::Nack(_)
             | Control::Examined { .. }
-            | Control::ShowCertificate => return,
+            | Control::ShowCertificate
+            | Control::Cookie(_)
+            | Control::CookieEcho(_) => return,
         };
         match control {
             control if is_allowed => self.on_allowed_control(now, from, control, net),

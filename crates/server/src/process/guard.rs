@@ -2,7 +2,7 @@
 //!
 //! It turns away keys that are revoked or have expired, and requests outside a key's prefixes. It also
 //! takes [restrictions](Restrictions) from admins, and spreads them over the streams between servers
-//! and voters. On streams, the core behind it checks only roles.
+//! and voters. On streams, the core behind it checks only roles. Its datagrams leave through [`Cookies`].
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,6 +14,7 @@ use chunkcast_wire::{
     Role, ServerId, SignedRestriction, Source, StreamEvent, StreamId, StreamOp, Time, TransferId,
 };
 
+use super::cookies::Cookies;
 use super::restrictions::SharedRestrictions;
 
 /// How often the keys of open streams are compared with the calendar. A stream that was turned away is
@@ -65,6 +66,7 @@ pub struct Guard<C> {
     unsaved: Vec<(StreamId, u64, u64)>,
     review_at: Time,
     is_usurper: bool,
+    cookies: Cookies,
 }
 
 struct Peer {
@@ -129,6 +131,7 @@ impl<C: Guarded> Guard<C> {
             unsaved,
             review_at,
             is_usurper,
+            cookies: Cookies::new(chunkcast_net::random()),
         }
     }
 
@@ -322,6 +325,7 @@ impl<C: Guarded> Core for Guard<C> {
     }
 
     fn on_control(&mut self, now: Time, from: Source, control: Control, net: &mut NetOut) {
+        self.cookies.on_control(now, from, &control, &mut net.transmits);
         self.core.on_control(now, from, control, net);
     }
 
@@ -368,6 +372,7 @@ impl<C: Guarded> Core for Guard<C> {
             out.net.send(stream, Message::Reply { number, reply: Reply::Done });
         }
         let wake = self.with_core(out, |core, out| core.poll(now, out)).min(self.review_at);
+        self.cookies.screen(now, &mut out.net.transmits);
         if self.unsaved.is_empty() { wake } else { wake.min(now + LOOK_FOR_SAVE_EVERY) }
     }
 

@@ -4,6 +4,7 @@
 //! come and go. The calling thread touches no disk, so it can always stop.
 
 mod address;
+mod cookies;
 mod file;
 mod generation;
 mod guard;
