@@ -54,6 +54,8 @@ pub enum Job {
     /// It is the first change that a server makes, and tells the store what the log thinks of its
     /// history. Until a first change, the store frees and overwrites nothing.
     SaveIdentity(Identity),
+    /// Ends in [`Done::Disowned`] if another history of this disk gave that mark, and else in [`Done::Saved`].
+    CheckMark(Mark),
     /// Durably replaces the server's encoded map. Ends in [`Done::Saved`].
     SaveMap(Bytes),
     /// Durably records the last copy that the server has verified. Ends in [`Done::Saved`].

@@ -300,6 +300,10 @@ impl Connections {
                     self.update_map(stream, state_machine.map_history(), net);
                 }
                 self.update_position(server, state_machine);
+                let marks = state_machine.claimed_marks(server).to_vec();
+                if marks.iter().any(|mark| mark.pages() > 0) {
+                    self.tell(server, Message::ClaimedMarks { nonce, marks }, net);
+                }
                 self.tell(server, Message::Admitted { nonce, admission }, net);
             }
             Notice::SessionEnded { server, session } => {

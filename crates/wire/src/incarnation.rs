@@ -50,5 +50,31 @@ impl Incarnations {
 )]
 pub struct Mark {
     pub session: Session,
+    /// A count, or in a store's marks [that and a checksum](Mark::new).
     pub writes: u64,
+}
+
+/// Marks from before checksums lack this bit, and are plain counts.
+const HAS_CHECKSUM: u64 = 1 << 55;
+
+impl Mark {
+    /// Two histories of a disk can be equally long. The checksum of the last page tells them apart.
+    /// A mark with none is the greatest of its length.
+    pub fn new(session: Session, pages: u64, checksum: Option<u16>) -> Mark {
+        let last = u64::from(checksum.unwrap_or(u16::MAX));
+        Mark { session, writes: if pages == 0 { 0 } else { HAS_CHECKSUM | pages << 16 | last } }
+    }
+
+    /// The length of the disk's journal.
+    pub fn pages(self) -> u64 {
+        if self.writes & HAS_CHECKSUM == 0 {
+            self.writes
+        } else {
+            (self.writes ^ HAS_CHECKSUM) >> 16
+        }
+    }
+
+    pub fn checksum(self) -> Option<u16> {
+        Some(self.writes as u16).filter(|&it| self.writes & HAS_CHECKSUM != 0 && it != u16::MAX)
+    }
 }

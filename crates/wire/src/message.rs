@@ -163,6 +163,12 @@ pub enum Message {
     TooManyStreams,
     /// From a client, on each stream to a voter and at each change: all the runs that it holds.
     Holds(crate::Holds),
+    /// To a server, just before the `Admitted` with this nonce: by disk, the last marks that its claims
+    /// rested on. The log has seen that the disks are no shorter, and the server checks their content.
+    ClaimedMarks {
+        nonce: u64,
+        marks: Vec<crate::Mark>,
+    },
 }
 
 /// How a voter sees the log.

@@ -28,12 +28,23 @@ log's last number, and the server checks that, and every outcome, against the nu
 Only the voter read the generation counter of `/dev/vmclock0`. Now every server does, before each turn, and takes new incarnations when it changes. That costs one `pread` a turn on machines that have the device.
 `a_voter_that_the_hypervisor_says_was_resumed_doubts_its_disk` checks it.
 
+## A server that restarts before it reaches a voter
+
+A registration showed only how many pages each journal had, so a resumed server that had written as many as it had lost passed. Now a mark ends in 16 bits of its last page's checksum. The log keeps marks as it did, and tells a server that it admits which ones its claims rested on.
+Each disk reads that page of its own journal before it saves the session, and takes a new incarnation if the page is another. That costs five bytes for each batch of claims, and one read for each registration. No format changed: a bit tells such a mark from an earlier release's plain count.
+
+Not chosen:
+
+- Saving the claims' own checksum needs a sync before each claim is sent, since the log may have a claim that the server never hears of again.
+- Taking new incarnations after every stop with open claims would have a power cut rebuild the whole cluster.
+- Searching the log's commits since the server's last position misses rebuilt copies, and grows with the time away.
+
 ## What remains
 
-Two checksums agree once in 16,384. Without that device, it still goes unnoticed if the resumed server stores as much as it had lost and then restarts before it reaches a voter, since a registration shows only marks.
+Two checksums agree once in 16,384 or 65,536. A page that a checkpoint has trimmed shows nothing, which needs the resumed server to pass a checkpoint, one in 16,384 changes, before it restarts or reaches a voter.
 A voter on such a machine has [signs of its own](../consensus/bug-resumed-voter.md). No real virtual machine was tried.
 
 ## Test
 
-`a_server_that_is_resumed_from_a_snapshot_is_told_so` and `a_server_that_has_gone_back_gives_up_its_incarnation`.
-`a_disk_that_went_back_and_stored_as_much_again_shows_that_at_its_next_start` is expected to fail.
+`a_server_that_is_resumed_from_a_snapshot_is_told_so`, `a_server_that_has_gone_back_gives_up_its_incarnation` and `a_disk_that_went_back_and_stored_as_much_again_shows_that_at_its_next_start`.
+On real processes, `a_disk_that_went_back_and_wrote_more_than_it_lost_gets_its_copies_again`.

@@ -84,6 +84,7 @@ fn worker_and_bytes(job: &Job) -> (usize, u64) {
         Job::Verify(chunk) | Job::Read(chunk) => (READS, chunk.size.into()),
         Job::ReadSlice(_, slice) => (READS, slice.whole_subtrees().len() as u64),
         Job::Lookup(_)
+        | Job::CheckMark(_)
         | Job::ReadArchive { .. }
         | Job::List { .. }
         | Job::Walk { .. }

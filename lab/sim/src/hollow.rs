@@ -198,6 +198,7 @@ impl HollowStore {
             }
             // A hollow store has no bytes to verify, so it need not remember how far that got.
             Job::SaveScrubCursor(_) | Job::SaveServed(_) => Ok(Done::Saved),
+            Job::CheckMark(_) => Ok(Done::Saved),
             Job::SaveMap(map) => {
                 self.map = Some(map);
                 Ok(Done::Saved)

@@ -25,6 +25,7 @@ mod operators;
 mod quotas;
 mod real_machines;
 mod recovery;
+mod resumed_server;
 mod revoked_admins;
 mod revoking;
 mod run_counts;

@@ -242,10 +242,14 @@ fn a_server_sends_a_third_address_nothing_but_a_cookie() {
     let asker = Addr::new([127, 0, 0, 1].into(), third.local_addr().unwrap().port());
     let at = cluster.file.servers[0];
     let cookie_bytes = codec::encode(&Control::Cookie(u64::MAX)).len();
-    let most = chunkcast_wire::frame::HEADER_BYTES + chunkcast_wire::frame::SEAL_BYTES + cookie_bytes;
+    let most =
+        chunkcast_wire::frame::HEADER_BYTES + chunkcast_wire::frame::SEAL_BYTES + cookie_bytes;
     for token in 0..3 {
         assert!(within(60, || {
-            peer.tell(at.addr, Control::Bounced { token, by: at.server, asker, padding: "".into() });
+            peer.tell(
+                at.addr,
+                Control::Bounced { token, by: at.server, asker, padding: "".into() },
+            );
             let size = third.recv(&mut [0; 9000]);
             size.inspect(|&size| assert!(size <= most, "it got {size} bytes")).is_ok()
         }));

@@ -209,6 +209,11 @@ impl StateMachine {
         })
     }
 
+    /// By disk, the highest marks that the server's claims rest on.
+    pub fn claimed_marks(&self, server: ServerId) -> &[chunkcast_wire::Mark] {
+        self.accounts.get(&server).map_or(&[], |account| &account.marks)
+    }
+
     /// The number of the last claim that the log has taken in this session.
     pub fn last_claim(&self, server: ServerId, session: Session) -> Option<u64> {
         self.accounts.get(&server).filter(|it| it.session == session)?.claimed

@@ -51,6 +51,9 @@ impl ServerCore {
             Message::Admitted { nonce, admission } => {
                 self.session_manager.on_admitted(nonce, admission)
             }
+            Message::ClaimedMarks { nonce, marks } => {
+                self.session_manager.on_claimed_marks(nonce, &marks)
+            }
             Message::SessionEnded { session } => self.session_manager.on_session_ended(session),
             Message::Outcomes { session, outcomes }
                 if Some(session) == self.session_manager.session() =>

@@ -33,6 +33,8 @@ struct DiskSession {
     saving: Option<Identity>,
     save_at: Time,
     mark: Mark,
+    /// The log counts on this mark, so the disk must show that it is its own before it saves a session.
+    unchecked: Option<Mark>,
 }
 
 enum State {
@@ -55,6 +57,7 @@ impl SessionManager {
             saved: identity,
             saving: None,
             save_at: Time::ZERO,
+            unchecked: None,
             mark,
         };
         let replaces = disks.iter().flatten().map(|it| it.identity.session).max().unwrap_or(0);
@@ -107,6 +110,15 @@ impl SessionManager {
             .iter_mut()
             .flatten()
             .for_each(|disk| disk.identity.expiries_made_good = expiries);
+    }
+
+    pub fn on_claimed_marks(&mut self, nonce: u64, marks: &[Mark]) {
+        if nonce == self.nonce && matches!(self.state, State::Asking { .. }) {
+            for (disk, &mark) in self.disks.iter_mut().zip(marks) {
+                disk.iter_mut()
+                    .for_each(|it| it.unchecked = Some(mark).filter(|it| it.pages() > 0));
+            }
+        }
     }
 
     pub fn on_admitted(&mut self, nonce: u64, admission: Admission) {
@@ -203,8 +215,11 @@ impl SessionManager {
         for (number, disk) in (0..).zip(&mut self.disks) {
             let Some(disk) = disk else { continue };
             if disk.identity != disk.saved && disk.saving.is_none() && now >= disk.save_at {
-                disk.saving = Some(disk.identity);
-                let job = Job::SaveIdentity(disk.identity);
+                let (saving, job) = match disk.unchecked.take() {
+                    Some(mark) => (disk.saved, Job::CheckMark(mark)),
+                    None => (disk.identity, Job::SaveIdentity(disk.identity)),
+                };
+                disk.saving = Some(saving);
                 jobs.submit_to(Some(number), job, Purpose::Identity(number));
             }
         }

@@ -163,6 +163,11 @@ impl Page {
     }
 }
 
+/// The part of an encoded page's checksum that a mark has room for.
+pub(super) fn short_checksum(block: &[u8; BLOCK_BYTES]) -> u16 {
+    u16::from_le_bytes([block[0], block[1]])
+}
+
 fn seal(body: &[u8]) -> [u8; BLOCK_BYTES] {
     let mut block = [0; BLOCK_BYTES];
     block[4..6].copy_from_slice(&(body.len() as u16).to_le_bytes());

@@ -129,6 +129,14 @@ pub(crate) fn soundness(
     Ok(worst)
 }
 
+/// `None` if the page is trimmed, or cannot be read.
+pub(crate) fn checksum_of(disk: &dyn Disk, page: u64) -> Option<u16> {
+    let file = disk.open_read_only(&file_name(page / FILE_PAGES), Access::Direct).ok()?;
+    let mut pairs = Vec::new();
+    read_pairs(&*file, page..page + 1, &mut pairs).ok()?;
+    Some(super::page::short_checksum(&pairs.first()?.page()?.encode()))
+}
+
 fn read_pairs(
     file: &dyn File,
     numbers: std::ops::Range<u64>,

@@ -57,6 +57,8 @@ pub struct Store {
     history_confirmed: AtomicBool,
     /// Salvage has not got back all that the log counts, and the server has not been told yet.
     has_lost_copies: AtomicBool,
+    /// The end of the journal and its last page's checksum, once this process has written a page.
+    last_page: std::sync::Mutex<Option<(u64, u16)>>,
     maintenance_requested: AtomicBool,
     /// Whether a copy has come or gone since compaction last looked.
     copies_changed: AtomicBool,
@@ -113,6 +115,7 @@ pub(crate) enum SoloJob {
     Read(Chunk),
     ReadSlice(Chunk, Slice),
     Lookup(ChunkId),
+    CheckMark(Mark),
     List { after: Option<Chunk>, limit: usize },
     Walk { after: Option<Chunk>, limit: usize, begins: bool },
     SaveFile(&'static str, Bytes),
@@ -141,6 +144,7 @@ impl From<Job> for Task {
             Job::Verify(chunk) => Task::SoloJob(SoloJob::Verify(chunk)),
             Job::Read(chunk) => Task::SoloJob(SoloJob::Read(chunk)),
             Job::ReadSlice(chunk, slice) => Task::SoloJob(SoloJob::ReadSlice(chunk, slice)),
+            Job::CheckMark(mark) => Task::SoloJob(SoloJob::CheckMark(mark)),
             Job::Lookup(id) => Task::SoloJob(SoloJob::Lookup(id)),
             Job::List { after, limit } => Task::SoloJob(SoloJob::List { after, limit }),
             Job::Walk { after, limit, begins } => {
@@ -212,6 +216,7 @@ impl Store {
                 Ok(Done::Found(None))
             }
             SoloJob::Verify(chunk) => self.verify(&chunk),
+            SoloJob::CheckMark(mark) => Ok(self.check_mark(mark)),
             SoloJob::Read(chunk) => {
                 let (bytes, slot) = self.read(&chunk)?;
                 Ok(Done::Read { bytes, noted: slot.noted.is_some() })
@@ -253,7 +258,7 @@ impl Store {
             SoloJob::SaveLogBinding { log_binding, first, retirements } => {
                 self.check_writable()?;
                 let mut saved = crate::lock(&self.log_binding);
-                saved.journal_pages = self.mark().writes;
+                saved.journal_pages = self.mark().pages();
                 saved
                     .save(&*self.disk, log_binding, first, &retirements)
                     .map_err(|e| self.fail_unless_full(e))?;
@@ -386,7 +391,24 @@ impl Store {
 
     fn mark(&self) -> Mark {
         let head = self.index.head();
-        Mark { session: head.identity.session, writes: head.next_page }
+        let last_page = crate::lock(&self.last_page).filter(|&(end, _)| end == head.next_page);
+        Mark::new(head.identity.session, head.next_page, last_page.map(|(_, checksum)| checksum))
+    }
+
+    /// A machine that is resumed from a snapshot can write as many pages as it has lost. A page that
+    /// is trimmed or unreadable shows nothing.
+    fn check_mark(&self, mark: Mark) -> Done {
+        let is_other = |checksum| {
+            let own = crate::journal::checksum_of(&*self.disk, mark.pages().saturating_sub(1));
+            own.is_some_and(|own| own != checksum)
+        };
+        if mark.pages() <= self.mark().pages() && !mark.checksum().is_some_and(is_other) {
+            return Done::Saved;
+        }
+        tracing::error!(
+            "the log knows another history of this disk; all copies will be claimed anew"
+        );
+        Done::Disowned
     }
 
     fn check_writable(&self) -> Result<(), Failure> {

@@ -183,6 +183,7 @@ impl Store {
             failure: OnceLock::new(),
             history_confirmed: AtomicBool::new(false),
             has_lost_copies: AtomicBool::new(false),
+            last_page: Default::default(),
             maintenance_requested: AtomicBool::new(false),
             copies_changed: AtomicBool::new(false),
             lacks_retirements: false.into(),

@@ -81,6 +81,7 @@ impl<'a> Model<'a> {
         let audited = audit(disk).unwrap().copies;
         let (store, recovered) = open(disk);
         assert!(recovered.mark >= self.mark, "the mark went back");
+        assert_eq!(one(&store, Job::CheckMark(self.mark)), Ok(Done::Saved), "its own mark");
         assert!(self.sessions.contains(&recovered.identity.session));
         (self.mark, self.sessions) = (recovered.mark, [recovered.identity.session].into());
 
@@ -185,23 +186,28 @@ fn what_a_restart_shows_stays_through_errors_kills_and_full_disks() {
             disk.set_error_chance(0.0);
             disk.set_full(false);
         }
-        assert!(model.mark.writes > 1024);
+        assert!(model.mark.pages() > 1024);
     }
 }
 
-// Known issue: a mark only counts writes. See journal/bugs/placement/bug-resumed-server.md.
 #[test]
-#[should_panic(expected = "it passes for the disk that the log knows")]
 fn a_disk_that_went_back_and_stored_as_much_again_shows_that_at_its_next_start() {
     let disk = SimDisk::new(0);
     one(&open(&disk).0, Job::SaveIdentity(identity(1))).unwrap();
     let snapshot = disk.snapshot();
-    let [claimed, shown] = [1, 2].map(|number| {
+    let [lost, own] = [1, 2].map(|number| {
         disk.restore(&snapshot);
-        one(&open(&disk).0, Frame::new(number, 1000).keep()).unwrap();
+        let kept = one(&open(&disk).0, Frame::new(number, 1000).keep());
+        let Ok(Done::Kept { mark }) = kept else { panic!("{kept:?}") };
         disk.kill();
-        open(&disk).1
+        mark
     });
-    let is_noticed = shown.mark < claimed.mark || shown.identity != claimed.identity;
-    assert!(is_noticed, "it passes for the disk that the log knows");
+    let (store, shown) = open(&disk);
+    assert!(shown.mark >= lost, "the log sees no difference");
+    assert_eq!(one(&store, Job::CheckMark(lost)), Ok(Done::Disowned));
+    assert_eq!(one(&store, Job::CheckMark(own)), Ok(Done::Saved));
+
+    let by_an_earlier_release = |pages| Job::CheckMark(Mark { session: 1, writes: pages });
+    assert_eq!(one(&store, by_an_earlier_release(own.pages())), Ok(Done::Saved));
+    assert_eq!(one(&store, by_an_earlier_release(own.pages() + 1)), Ok(Done::Disowned));
 }

@@ -204,11 +204,11 @@ fn zero_each_end_after_compaction(at_end: usize) {
     let outcomes = store.run(freed.iter().map(|&n| frames[n].free()).collect());
     let Ok(Done::Freed { mark: reported }) = outcomes[0] else { panic!() };
     disk.kill();
-    let pages = Store::open(disk.shared(), config.clone()).unwrap().1.mark.writes;
-    assert!(pages > reported.writes + 4, "compaction has run");
+    let pages = Store::open(disk.shared(), config.clone()).unwrap().1.mark.pages();
+    assert!(pages > reported.pages() + 4, "compaction has run");
 
     let compacted = disk.snapshot();
-    for first_lost in reported.writes..pages {
+    for first_lost in reported.pages()..pages {
         let disk = SimDisk::new(0);
         disk.restore(&compacted);
         let zeros = vec![0; (pages - first_lost) as usize * 8192];

@@ -148,7 +148,7 @@ fn a_scrub_mends_a_header_and_a_destroyed_page_of_the_journal() {
     let (folder, store, frames) = filled();
     let journal = fs::File::options().write(true).open(folder.path().join(JOURNAL)).unwrap();
     let Ok(Done::Kept { mark }) = verify(&store, &frames[49]) else { panic!() };
-    journal.write_all_at(&[7; 8192], (mark.writes - 1) * 8192).unwrap();
+    journal.write_all_at(&[7; 8192], (mark.pages() - 1) * 8192).unwrap();
     Harm::FlipFront.apply(&folder.path().join(SEGMENT));
     assert!(passes_a_scrub(&store, &frames));
     drop(store);

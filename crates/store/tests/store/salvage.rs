@@ -43,7 +43,7 @@ fn after_compaction() -> (SimDisk, Vec<Frame>) {
     let outcomes = store.run(freed.iter().map(|&n| frames[n].free()).collect());
     let Ok(Done::Freed { mark: reported }) = outcomes[0] else { panic!() };
     disk.kill();
-    zero_pages(&disk, reported.writes..reopen(&disk).1.mark.writes);
+    zero_pages(&disk, reported.pages()..reopen(&disk).1.mark.pages());
     (disk, kept.into_iter().map(|n| frames[n].clone()).collect())
 }
 
