@@ -27,6 +27,11 @@ If one of the three is lost for good in that time, it takes `recover`. A voter w
 A log that has never had four voters is unchanged, and so is one that an earlier release left with three, until it has four again.
 No layout changed. Earlier releases take the bit for a high version, and go on with a majority of two.
 
+## Two of four
+
+Two voters that have kept their folders have every commit between them, so letting them seat new voters by themselves was considered, and not built. That change would be committed on two disks, and an empty folder may only be a late mount.
+If both folders came back and one of the two had an old disk, those three would be a majority of the old seats. Ruling that out takes the word of the servers, as in `recover`.
+
 ## Test
 
 In the voter's `tests/full_disks.rs`, `two_old_disks_lose_no_commit_while_the_idle_vote_is_replaced` and `two_old_disks_lose_no_commit_while_one_of_four_voters_is_replaced`.

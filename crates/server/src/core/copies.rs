@@ -441,7 +441,8 @@ impl Copies {
                 Some(Phase::Claimed { counted: false })
             }
             (&Phase::Checking { job: job @ (Check::Keep | Check::Replace) }, Err(failure)) => {
-                deferred.extend((job == Check::Replace).then_some(Want::Reclaim));
+                let has_old_copy = job == Check::Replace || copy.is_doubted;
+                deferred.extend(has_old_copy.then_some(Want::Reclaim));
                 let wrong = failure == Failure::WrongBytes;
                 let refusal = if wrong { Refusal::Unavailable } else { Refusal::NoSpace };
                 self.tell_last(&mut copy.tickets, Stage::Failed(refusal));
