@@ -120,6 +120,15 @@ typedef struct chunkcast_info {
 
 chunkcast_status chunkcast_stat(chunkcast_client *client, const char *id, chunkcast_info *info);
 
+/* Until a hold is freed, `chunkcast tier` seals neither its run nor any run around that, however long
+ * the puts pause. It may outlive its client. A series' writer needs none. */
+typedef struct chunkcast_hold chunkcast_hold;
+
+chunkcast_status chunkcast_hold_run(chunkcast_client *client, const char *run, chunkcast_hold **hold);
+
+/* NULL is allowed. */
+void chunkcast_hold_free(chunkcast_hold *hold);
+
 /* Following */
 
 /* Gives each ID under a prefix once, in the order of commit. It is for one thread at a time, and may

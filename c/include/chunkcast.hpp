@@ -31,6 +31,7 @@ inline void check(chunkcast_status status) {
 struct Free {
     void operator()(chunkcast_client *client) const noexcept { chunkcast_close(client); }
     void operator()(chunkcast_follower *follower) const noexcept { chunkcast_follower_free(follower); }
+    void operator()(chunkcast_hold *hold) const noexcept { chunkcast_hold_free(hold); }
     void operator()(chunkcast_series *series) const noexcept { chunkcast_series_free(series); }
     void operator()(chunkcast_frames *frames) const noexcept { chunkcast_frames_free(frames); }
     void operator()(chunkcast_worker *worker) const noexcept { chunkcast_worker_close(worker); }
@@ -79,6 +80,8 @@ private:
     friend class Series;
     chunkcast_bytes bytes_;
 };
+
+using Hold = std::unique_ptr<chunkcast_hold, detail::Free>;
 
 class Follower {
 public:
@@ -236,6 +239,12 @@ public:
         chunkcast_info info;
         detail::check(chunkcast_stat(handle(), id.c_str(), &info));
         return info;
+    }
+
+    Hold hold(const std::string &run) {
+        chunkcast_hold *taken = nullptr;
+        detail::check(chunkcast_hold_run(handle(), run.c_str(), &taken));
+        return Hold(taken);
     }
 
     Follower follow(const std::string &prefix, uint64_t from = CHUNKCAST_OLDEST) {

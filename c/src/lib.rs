@@ -7,6 +7,7 @@ mod callbacks;
 mod connection;
 mod follower;
 mod hidden;
+mod hold;
 mod loan;
 mod process;
 mod reads;

@@ -125,6 +125,9 @@ static void bad_input_gets_an_error_and_no_callback() {
     assert(refuses(chunkcast_put_async(handle, "a", "", SIZE_MAX, never, nullptr), "negative"));
     assert(refuses(chunkcast_put_async(handle, "a", "", 0, nullptr, nullptr), "`callback`"));
     assert(refuses(chunkcast_get(handle, "a", nullptr), "`bytes`"));
+    chunkcast_hold *hold;
+    assert(refuses(chunkcast_hold_run(handle, "", &hold), "empty"));
+    assert(connect().hold("outlives/its/client"));
     assert(refuses(chunkcast_follower_next(nullptr, 0, nullptr), "`follower`"));
     chunkcast::Options options;
     options.key = "none.key";
@@ -136,6 +139,7 @@ static void bad_input_gets_an_error_and_no_callback() {
     assert(handle == client.handle() && chunkcast_close(nullptr) == CHUNKCAST_OK);
     chunkcast_bytes_free(nullptr);
     chunkcast_follower_free(nullptr);
+    chunkcast_hold_free(nullptr);
 }
 
 static void a_callback_may_read_and_write_but_not_wait() {
