@@ -83,6 +83,7 @@ fn worker_and_bytes(job: &Job) -> (usize, u64) {
         Job::Verify(chunk) | Job::Read(chunk) => (READS, chunk.size.into()),
         Job::ReadSlice(_, slice) => (READS, slice.whole_subtrees().len() as u64),
         Job::Lookup(_)
+        | Job::CheckMark(_)
         | Job::ReadCatalogue { .. }
         | Job::List { .. }
         | Job::Walk { .. }
