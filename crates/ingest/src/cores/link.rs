@@ -318,8 +318,7 @@ impl Link {
             // The detector's wait goes on doubling if it sends into a second cut.
             let heard_at = Time::ZERO + (at.now - (Time::ZERO + at.unheard));
             let began = self.cut.map_or(heard_at, |(began, _)| began);
-            let wait = (at.now - began).min(LONGEST_RETRANSMISSION_WAIT) + PROBE_EVERY;
-            self.cut = Some((began, at.now + wait));
+            self.cut = Some((began, at.now + two_repeats(at.now - began) + PROBE_EVERY));
         }
         match self.awaited {
             Awaited::Handshake if silence >= HANDSHAKE_PATIENCE => {
@@ -381,14 +380,11 @@ impl Link {
     }
 
     fn after_knock(&mut self, at: &Moment, is_answered: bool) {
-        // After a cut, what was sent into it is repeated only after as long again. This waits for two
-        // repeats, since one may fall into a cut between two knocks.
         let since =
             self.unconfirmed_since.filter(|_| !planted(Flaw::ReceiverForgetsRetransmissions));
         let waited = since.map_or(Duration::ZERO, |it| at.now - it.min(self.heard_at));
-        let wait = (3 * waited).min(2 * LONGEST_RETRANSMISSION_WAIT);
         if let Some(search) = &mut self.search {
-            let left = search.knocks_left.unwrap_or(KNOCKS + wait.as_secs());
+            let left = search.knocks_left.unwrap_or(KNOCKS + two_repeats(waited).as_secs());
             search.knocks_left = is_answered.then(|| left.saturating_sub(1));
             search.knock_at = at.now + PROBE_EVERY;
         }
@@ -447,6 +443,12 @@ impl Link {
             self.actions.push(Action::Leave { is_mid_stream });
         }
     }
+}
+
+/// How long TCP may take to repeat twice what it has sent in vain for so long. One repeat may fall
+/// into a second cut that is too short to be seen.
+fn two_repeats(waited: Duration) -> Duration {
+    (3 * waited).min(2 * LONGEST_RETRANSMISSION_WAIT)
 }
 
 #[cfg(test)]
