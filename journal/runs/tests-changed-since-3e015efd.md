@@ -34,6 +34,7 @@
 | `a_rivals_copy_is_kept_and_unavailable_until_the_operator_adopts_it` | `..._gives_it_up` | `--adopt` stores no copy, and a doubtful run is not listed. |
 | `a_drain_that_only_one_survivor_knows_of_is_named` | `..._is_kept` | The best catalogue has it. |
 | `an_eviction_under_replaced_keys_outlasts_the_loss_of_every_voter`, `repeated-first-recover-opens-a-sealed-run` | the same names | `recover` no longer asks for `--archive`. Every eviction must hold without it. |
+| `a_copy_that_the_log_has_lost_is_kept_and_reported_until_it_is_discarded` | the same name | It left one server of seven, so the holder could not return. It now loses only the three holders, and reopens the run. |
 | `drained-while-off` | the same name | Each step writes to a new run, since the old one is doubtful. |
 | `recover-at-a-false-logs-server-inherits-its-retirement` | the same name | The revoked admin could read the authority's key. Without it, both of its tries must be denied. |
 | `no_other_server_follows_the_log_of_a_revoked_admin` | the same name | The false log is founded while the others are stopped, as in the file's other tests. |
@@ -43,7 +44,7 @@
 | `a_late_server_is_adopted_after_new_keys`, `recover_signs_again_...` | the same names | They have seven servers, since three of six are no majority. |
 | The two tests beside a late disk in `inheritance.rs` | the same names | The folder that stood in for the disk counts as missing, so the run under the quota is reopened first. |
 | The unit tests of `accounts.rs` and `fitness.rs` | those of `admin/src/recovery/catalogue.rs` | No maps are merged, and the promise says whether a server has room. |
-| The outside check's `recover`, and `promise-check` | the same | They give `--reopen` for `--adopt`, since their writers go on. A new rule allows no doubtful run unless a disk was named. |
+| The outside check's `recover` | the same | It gives `--reopen` for `--adopt`, since its writers go on. A new rule allows no doubtful run unless a disk was named. |
 ## Doubtful runs
 
 | Old | New | Why |

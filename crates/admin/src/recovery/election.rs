@@ -163,17 +163,15 @@ impl Ballot {
         )
     }
 
-    /// The successor's first members: every server that answers, or whose disks may hide a chunk.
+    /// The successor's first members: every server that answers or is listed. One that is struck off may
+    /// yet run an old voter, which stops only if the successor announces itself there.
     pub fn members(&self, census: &Census) -> ServerMap<Member> {
         let answering = census.servers.values().map(|it| Member::unregistered(it.location));
         let mut members = ServerMap::from_iter(answering.map(|it| (it.location.server, it)));
-        for listing @ &Listing { mut location, draining, .. } in self.roster.listings() {
+        for &Listing { mut location, draining, .. } in self.roster.listings() {
             let answered = census.servers.get(&location.server);
             location.addr = answered.map_or(location.addr, |it| it.location.addr);
-            if answered.is_some() || !listing.is_struck_off() {
-                members
-                    .insert(location.server, Member { draining, ..Member::unregistered(location) });
-            }
+            members.insert(location.server, Member { draining, ..Member::unregistered(location) });
         }
         members
     }

@@ -41,6 +41,10 @@ impl Command {
         let mut log = Log::await_founder(&self.asking, epoch, at).await?;
 
         let giving_up = (!ballot.is_majority()).then(|| self.giving_up(&ballot, epoch));
+        // These can hide no chunk, so nobody need name them.
+        let struck_off = ballot.roster.listings().filter(|it| it.is_struck_off());
+        let struck_off = struck_off.map(|it| it.location.server);
+        let struck_off = Vec::from_iter(struck_off.filter(|it| !promises.contains_key(it)));
         let (catalogue, unverified) = ballot.best.vouched_for(&census.trust);
         for page in catalogue.into_pages() {
             log.take(RecoveryStep::Inherit(page)).await?;
@@ -58,6 +62,7 @@ impl Command {
         });
         let heard = each(switches).await.into_iter().flatten().collect();
         log.take(RecoveryStep::Adopt { heard }).await?;
+        log.take_in_steps(&struck_off, RecoveryStep::DeclareLost).await?;
         Ok((log, unverified))
     }
 }

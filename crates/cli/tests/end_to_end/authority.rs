@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use chunkcast_client::ClusterFile;
 
 use crate::lab::{Lab, eventually, frame, refusal};
+use crate::recovery::{lose_every_log, number_of};
 
 const VOTERS: &str = "server:0,server:1,server:2,server:3,server:4";
 
@@ -121,13 +122,10 @@ fn a_copy_that_the_log_has_lost_is_kept_and_reported_until_it_is_discarded() {
     let mut ids = (0..200).map(|n| format!("run/late{n}"));
     let is_last = |holders: Vec<String>| holders.iter().max() == Some(&holder);
     let late = ids.find(|id| is_last(lab.put(id, b"frame"))).unwrap();
-    lab.kill(&holder);
-    lab.run("dev fault . wipe server:0,server:1,server:2,server:3,server:4").ok();
-    (0..5).for_each(|n| drop(lab.run(&format!("dev start . server:{n}"))));
-    lab.run(
-        "recover --yes --servers 7 --lost server:0,server:1,server:2,server:3,server:4,server:5",
-    )
-    .ok();
+    let lost = lab.holders(&late);
+    let emptied = Vec::from_iter(lost.iter().map(|it| number_of(it)).filter(|&it| it != number));
+    lose_every_log(&lab, 7, &emptied, &[number]);
+    lab.run(&format!("recover --yes --lost {} --reopen run/", lost.join(","))).ok();
     lab.put("run/early", b"frame");
     lab.put(&late, b"other bytes");
 

@@ -276,7 +276,7 @@ fn start_together(lab: &Lab, servers: impl Iterator<Item = u16>) {
     });
 }
 
-fn number_of(server: &str) -> u16 {
+pub fn number_of(server: &str) -> u16 {
     server.strip_prefix("server:").unwrap().parse().unwrap()
 }
 
@@ -286,7 +286,7 @@ fn beyond_the_voters(holders: &[String]) -> Vec<&str> {
 }
 
 /// Stops all servers, and starts them again with no voter's folder. Some are `emptied`, and some stay `off`.
-fn lose_every_log(lab: &Lab, count: u16, emptied: &[u16], off: &[u16]) {
+pub fn lose_every_log(lab: &Lab, count: u16, emptied: &[u16], off: &[u16]) {
     lab.run("dev fault . kill all").ok();
     (0..count).for_each(|server| lose_log(lab, server));
     for server in emptied {
