@@ -322,8 +322,6 @@ class FacilityJudge:
     def quotas(self) -> None:
         refused = [it for it in self.by_op["put"] if it.answer == "OverQuota"]
         explained = set()
-        # The operator adopts these beyond the quota. Until then they excuse no refusal.
-        adopted = {self.runs[it.run].get(it.item): it.end for it in self.by_op["withheld"]}
         for quota in self.by_op["quota"]:
             later = [it for it in self.by_op["quota"] if it.run == quota.run and it.end > quota.end]
             items = [self.runs[run][name] for run, name in self.whole(quota.run)]
@@ -331,12 +329,11 @@ class FacilityJudge:
                 until = first_start(later)
                 self.bound("quota-holds", quota, items, min(until, self.recovery[0]))
                 if until > self.recovery[0]:
-                    unasked = [it for it in items if it not in adopted]
-                    self.bound("quota-holds-through-recover", quota, unasked, until)
+                    self.bound("quota-holds-through-recover", quota, items, until)
                     decided = [it for it in items if not self.may_be_adopted(it)]
                     self.bound("quota-outlasts-recover", quota, decided, until)
-            items.sort(key=lambda it: adopted.get(it, it.born))
-            births, until = [adopted.get(it, it.born) for it in items], first_success(later)
+            items.sort(key=lambda it: it.born)
+            births, until = [it.born for it in items], first_success(later)
             most = [0, *itertools.accumulate(it.size for it in items)]
             for n, put in enumerate(refused):
                 used = most[bisect.bisect(births, put.end)] + size(put.content)
@@ -346,16 +343,13 @@ class FacilityJudge:
             self.rule("D30", "over-quota-has-a-cause", n in explained, put)
 
     def withholdings(self) -> None:
-        limits = {it.run: it.detail for it in self.answers("quota")}
-        overfull = [
-            outer
-            for outer, limit in limits.items()
-            if sum(self.runs[run][name].size for run, name in self.whole(outer)) > limit
-        ]
+        quotas = {it.run for it in self.answers("quota")}
         for use in self.by_op["withheld"]:
             item = self.runs[use.run].get(use.item, Item([]))
-            fair = use.end < item.known < FOREVER and any(within(use.run, it) for it in overfull)
-            self.rule("D18", "withholds-only-unseen-excess", fair, use, item.proof)
+            has_rivals = len({it.content for it in item.calls if it.op == "put"}) > 1
+            has_cause = has_rivals or any(within(use.run, it) for it in quotas)
+            fair = use.end < item.known and has_cause
+            self.rule("D18", "withholds-only-unseen-with-cause", fair, use, item.proof)
 
     def listings(self) -> None:
         for use in self.answers("list"):

@@ -140,8 +140,8 @@ class Facility(Notebook):
         self.lose_the_log()
         self.c.recover(may_withhold=False)
 
-    def recover_and_adopt(self, run: str) -> None:
-        """Follows the runbook where a quota leaves no room. The judge checks each withheld ID."""
+    def recover_and_reopen(self) -> None:
+        """Follows the page on disasters where a quota withholds IDs. The judge checks each withheld ID."""
         self.lose_the_log()
         c, begin = self.c, now()
         done = c.cli("recover", "--yes", "--json", "--host", OPERATOR, must=False)
@@ -152,7 +152,7 @@ class Facility(Notebook):
         withheld = [id.rpartition("/") for id in report.get("withheld_chunks", [])]
         self.note(*(Use("withheld", inner, item, begin, now()) for inner, _, item in withheld))
         if withheld:
-            c.recover_with_faults("--reopen", f"{run}/")
+            c.recover_with_faults("--reopen", "")
         c.healthy(promise="D18")
 
     @contextmanager
@@ -268,7 +268,7 @@ def rights(c: Cluster) -> None:
     c.start()
     for turn in f.during_faults(2):
         f.quota("mx1", 1000 if turn % 4 == 3 else (turn + 2) * 1_000_000)
-    f.recover_and_adopt("mx1")
+    f.recover_and_reopen()
     use_doomed_keys()
     c.wait(4)
     f.end_loads()

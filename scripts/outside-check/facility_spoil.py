@@ -91,7 +91,7 @@ LIES: dict[str, Lie] = {
     "quota-holds-through-recover": smaller_quota,
     "quota-outlasts-recover": smaller_quota,
     "over-quota-has-a-cause": changed(start=0, end=0),
-    "withholds-only-unseen-excess": changed(end=1e12),
+    "withholds-only-unseen-with-cause": changed(end=float("inf")),
     "retry-needs-no-room": changed(answer="OverQuota"),
     "refused-is-absent": stored_anyway,
     "sealed-takes-nothing": stored_anyway,
