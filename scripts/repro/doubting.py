@@ -33,8 +33,8 @@ def on_lost_servers(cluster):
 
 
 def on_kept_servers(cluster):
-    """Some copy of all that is written within lies on a server that will be kept."""
-    return without(cluster, LOST[:1])
+    """All that is written within lies on servers of both kinds, so either can read it alone."""
+    return without(cluster, LOST[2:] + KEPT[2:])
 
 
 def lose_every_log(cluster, then_start):
