@@ -52,9 +52,10 @@ impl Log {
     }
 
     fn start(&mut self, server: u16, disk: ListedDisk) -> Admission {
-        let (location, replaces) = (location(server), self.rule.session(ServerId(server)).0);
+        let newest = self.rule.session(ServerId(server)).0;
+        let (location, replaces) = (location(server), newest.max(self.rule.counter_base()));
         let mark =
-            Mark { session: if disk.incarnation == 0 { 0 } else { replaces.max(1) }, writes: 0 };
+            Mark { session: if disk.incarnation == 0 { 0 } else { newest.max(1) }, writes: 0 };
         let disks = vec![Some(DiskState { incarnation: disk.incarnation, mark })];
         let request = Registration { location, nonce: self.rule.index(), replaces, disks };
         let [Notice::Admitted { admission, .. }] = self.apply(Command::Register(request))[..]
