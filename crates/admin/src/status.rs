@@ -98,7 +98,7 @@ fn lack_of_electors(status: &ClusterStatus) -> Option<String> {
         !is_up || status.custody.catalogue.missing_disks.iter().any(|it| it.0 == server)
     };
     let away = Vec::from_iter(unsynced.iter().filter(is_away).copied());
-    (status.leader.is_some() && !away.is_empty() && 2 * away.len() >= *electors).then(|| {
+    (status.leader.is_some() && !away.is_empty() && 2 * away.len() >= electors.len()).then(|| {
         format!(
             "for {}: orders and new disks count only once most servers have them. Start those servers \
              with their disks, or if the disks are gone for good, name them in `chunkcast recover --lost`",

@@ -69,10 +69,12 @@ fn check_majority(client: &Client, file: &ClusterFile, servers: &[ServerId]) -> 
     Ok(())
 }
 
-/// All but those that were drained and have left.
+/// The catalogue's electors, of which `recover` needs most too. A log that has none yet counts all its servers.
 fn counted_servers(status: &ClusterStatus) -> Vec<ServerId> {
-    let members = status.servers.iter().map(|it| it.member);
-    members.filter(|it| !(it.draining && it.fenced)).map(|it| it.location.server).collect()
+    match &status.custody.catalogue.electors[..] {
+        [] => status.servers.iter().map(|it| it.member.location.server).collect(),
+        electors => electors.into(),
+    }
 }
 
 /// Whether neither the cluster file nor the map of any server in it names a further server.

@@ -294,7 +294,7 @@ impl Catalogue {
             firm: self.firm,
             begun: self.begun(),
             has_firm_members: self.begun > 0 && self.members <= self.firm,
-            electors: self.electorate.electors().count(),
+            electors: self.electorate.electors().map(|it| it.location.server).collect(),
             unsynced: self
                 .electorate
                 .electors()

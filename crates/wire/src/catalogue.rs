@@ -101,7 +101,8 @@ pub struct CatalogueStatus {
     pub begun: Option<u64>,
     /// Whether that entry and every change of members are firm.
     pub has_firm_members: bool,
-    pub electors: usize,
+    /// As of the last firm entry.
+    pub electors: Vec<ServerId>,
     /// The electors that lack the first entry which is not firm.
     pub unsynced: Vec<ServerId>,
     /// Undrained servers with sessions whose disks are not firmly listed, or lack the last change of members.

@@ -157,7 +157,7 @@ pub fn to_json(status: &CustodyStatus) -> serde_json::Value {
         "awaited_servers": status.history.awaited.iter().map(ToString::to_string).collect::<Vec<_>>(),
         "founding": status.founding.map(|founding| founding.to_string()),
         "retirements": status.retirements,
-        "catalogue": { "length": status.catalogue.length, "firm": status.catalogue.firm, "electors": status.catalogue.electors },
+        "catalogue": { "length": status.catalogue.length, "firm": status.catalogue.firm, "electors": status.catalogue.electors.len() },
         "foreign_servers": status.foreign.iter().map(ToString::to_string).collect::<Vec<_>>(),
         "unexplained_copies": unexplained.collect::<serde_json::Map<_, _>>(),
     })
