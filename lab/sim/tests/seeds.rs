@@ -593,16 +593,20 @@ fault = [
 #[test]
 #[should_panic(expected = "a minority refused a committed chunk that it holds")]
 fn a_minority_serves_a_committed_chunk_although_nobody_there_has_heard_of_the_commit() {
-    let workload = Workload::parse(VERDICTS_THAT_NEVER_ARRIVE, &[]).unwrap();
-    let (report, history) = run(&workload, Transport::Multicast).unwrap();
-    assert_eq!(report.first_violations, []);
-    let records = history.audit.unwrap().records;
-    let held = records.iter().filter(|it| it.placement.holders.contains(&5));
-    let held = BTreeSet::from_iter(held.map(|record| &record.id));
-    let refused = history.ops.iter().find(|op| {
-        (op.call, &op.outcome) == (Call::Get, &Outcome::Unavailable) && held.contains(&op.id)
-    });
-    assert_eq!(refused, None, "a minority refused a committed chunk that it holds");
+    // With one seed in three, no verdict for that server is on its way at the cut.
+    for seed in 1..=6 {
+        let workload =
+            Workload::parse(VERDICTS_THAT_NEVER_ARRIVE, &[format!("seed={seed}")]).unwrap();
+        let (report, history) = run(&workload, Transport::Multicast).unwrap();
+        assert_eq!(report.first_violations, []);
+        let records = history.audit.unwrap().records;
+        let held = records.iter().filter(|it| it.placement.holders.contains(&5));
+        let held = BTreeSet::from_iter(held.map(|record| &record.id));
+        let refused = history.ops.iter().find(|op| {
+            (op.call, &op.outcome) == (Call::Get, &Outcome::Unavailable) && held.contains(&op.id)
+        });
+        assert_eq!(refused, None, "a minority refused a committed chunk that it holds");
+    }
 }
 
 /// Nine servers in ten are full, as the old ones are after a cluster has grown. The voters keep their room.
