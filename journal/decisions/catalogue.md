@@ -22,6 +22,9 @@ argument and on tests, not on timings.
 **What went wrong.** A rationed log dropped `Synced` once it had room only for elections. The last retirement that it had admitted then never became firm, and every listing said `unavailable`.
 `retirements_end_as_busy_before_they_stop_a_voter` found that. `Synced` is now always proposed, and is needed only a bounded number of times for each entry.
 
+Goodput fell from 42 to 35 MB/s in `late_frames_of_a_retired_run_do_not_take_the_disks_from_the_next_run`. The first guess was that firmness is slow on saturated disks, but a retirement took 5 ms, against 2 ms before.
+A server now hears of the firm order before the log has answered its repeated claims. It freed those copies with `unavailable`, so the writer sent the run again. It now says `retired`.
+
 A group that inherited its start passed over the chunks of a run that was evicted before it had dealt them. With no table those have no order, and so lie before every start. Reading the code found that, and
 `group-skips-an-evicted-run-after-recover` showed it. An inherited eviction now has the earlier groups deal its run again, if the successor lacks any of its records.
 

@@ -9,6 +9,7 @@
 | `returning-servers-eviction-is-void`, `recover-forgets-a-latecomers-eviction` | the first | Three of seven servers can no longer evict. It checks that, and reads and lists the run afterwards. |
 | `a_forgotten_eviction_is_not_signed_anew_by_a_later_recover` | `no_recover_frees_an_evicted_runs_name_after_new_keys` | No eviction is forgotten, so its run takes no new chunk that a later `recover` could delete. |
 | `a_minority_serves_a_committed_chunk_although_nobody_there_has_heard_of_the_commit` | the same name | It is expected to fail, and its one seed stopped staging the case when the founding grew longer. 3e015efd misses it with two of the seeds 1 to 6 as well. It now runs all six. |
+| `chunks_written_to_one_rack_spread_as_far_as_the_cluster_allows_and_no_further` | the same name | It needs 100 chunks that are born in one rack. With three racks the full voters stop writes after about 45, and the rest came only from a race as the disks got room again, which a longer founding shifts. It now writes four times as fast, for 6 s, with the same checks. |
 | `lost-group-is-skipped-in-silence` | `recover-loses-a-waiting-group` | It checked a warning. The chunk is now dealt. |
 | `scrub-misses-rot-in-the-retirements`, `a_scrub_has_damaged_retirements_fetched_again` | the same, and `a_scrub_has_a_damaged_catalogue_fetched_again` | The file is `catalogue`. Its last bytes are its reserve, so no byte is flipped there. |
 | `the_archive_takes_each_retirement_once_and_never_passes_a_gap`, `the_archive_reads_back_in_pages_and_rot_is_noticed` | `store/src/catalogue/tests.rs` | The format is new. |

@@ -36,7 +36,9 @@ readers = { count = 1, reads_per_s = 100 }"#;
 fn chunks_written_to_one_rack_spread_as_far_as_the_cluster_allows_and_no_further() {
     for (racks, others) in [(1, "server:8"), (2, "rack:1"), (3, "rack:1,rack:2")] {
         let fault = format!("fault=[{{at_s=1, for_s=3, kind='disk_full', target='{others}'}}]");
-        let (_, history) = simulate(STEADY, &[fault, format!("cluster.racks={racks}")]);
+        // Two full racks of three have most voters, and stop all writes within half a second.
+        let (rate, time) = ("writers.chunks_per_s=400".into(), "duration_s=6".into());
+        let (_, history) = simulate(STEADY, &[fault, format!("cluster.racks={racks}"), rate, time]);
         let born = Vec::from_iter(acked_after(&history, 0).map(|it| racks_of(it, racks)));
         assert!(born.iter().filter(|&&count| count == 1).count() > 100, "{racks} racks");
         let needed: u32 = born.iter().map(|count| u32::from(racks) - count).sum();

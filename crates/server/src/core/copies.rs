@@ -348,6 +348,14 @@ impl Copies {
     /// Frees those of a retired run's copies that are not at rest. The disks free all others.
     pub fn discard_run(&mut self, run: &Run, jobs: &mut Jobs) {
         for chunk in self.table.chunks_where(|it| it.chunk.id.as_str().starts_with(run.prefix())) {
+            // The log answers a claim only once the order is firm, so this may come first. A writer that
+            // is not told goes on to send the rest of the run.
+            if let Some(copy @ Copy { phase: Phase::Claimed { .. }, .. }) =
+                self.table.get_mut(&chunk)
+            {
+                let mut tickets = std::mem::take(&mut copy.tickets);
+                self.tell_last(&mut tickets, Stage::Decided(Verdict::Retired));
+            }
             self.want(chunk, Want::Discard, jobs);
         }
     }
