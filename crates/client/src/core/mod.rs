@@ -88,7 +88,7 @@ pub struct ClientCore {
 
 enum Task {
     Put(Put),
-    Read(Read),
+    Read(Box<Read>),
     QuestionTask(QuestionTask),
 }
 
@@ -456,11 +456,13 @@ impl Core for ClientCore {
                 Task::Put(put)
             }
             Call::Confirm(record) => Task::Put(Put::confirming(now, *record)),
-            Call::Get(id) => Task::Read(Read::new(now, id, Some(Wanted::ALL))),
-            Call::GetPart(id, wanted) => Task::Read(Read::new(now, id, Some(wanted))),
-            Call::GetListed(record, wanted) => Task::Read(Read::of_listed(now, *record, wanted)),
-            Call::Locate(id) => Task::Read(Read::new(now, id, None)),
-            Call::LocateByMajority(id) => Task::Read(Read::by_majority(now, id)),
+            Call::Get(id) => Task::Read(Read::new(now, id, Some(Wanted::ALL)).into()),
+            Call::GetPart(id, wanted) => Task::Read(Read::new(now, id, Some(wanted)).into()),
+            Call::GetListed(record, wanted) => {
+                Task::Read(Read::of_listed(now, *record, wanted).into())
+            }
+            Call::Locate(id) => Task::Read(Read::new(now, id, None).into()),
+            Call::LocateByMajority(id) => Task::Read(Read::by_majority(now, id).into()),
             Call::AskVoter(request) => Task::QuestionTask(QuestionTask::new(None, request)),
             Call::AskVoterLater(pause, request) => {
                 Task::QuestionTask(QuestionTask::new(None, request).not_before(now + pause))
