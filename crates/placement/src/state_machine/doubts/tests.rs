@@ -2,6 +2,7 @@ use std::ops::Range;
 
 use chunkcast_wire::*;
 
+use crate::state_machine::opening::Edition;
 use crate::{CatalogueCommand, Command, MemoryRecords, Notice, Records, StateMachine};
 
 const SERVERS: u16 = 8;
@@ -77,16 +78,25 @@ impl Records for Keeping<'_> {
 impl Log {
     /// A first log that has these chunks, whose bytes are their IDs.
     fn with(ids: &[&str]) -> Log {
+        let mut log = Log::without_a_catalogue();
+        log.begin_catalogue();
+        ids.iter().for_each(|id| assert!(matches!(log.put(id, id), Outcome::Holder { .. })));
+        log
+    }
+
+    fn without_a_catalogue() -> Log {
         let seed = ClusterMap::seed(location(0).addr, &Vec::from_iter(ALL.map(location)), &[]);
         let (records, entries, running) = Default::default();
         let mut log =
             Log { state_machine: StateMachine::found(seed), records, entries, running, number: 0 };
         log.apply(Command::FoundWithAll(Founding::first(1)));
         log.start(ALL);
-        log.apply(Command::Catalogue(CatalogueCommand::Begin));
-        log.sync();
-        ids.iter().for_each(|id| assert!(matches!(log.put(id, id), Outcome::Holder { .. })));
         log
+    }
+
+    fn begin_catalogue(&mut self) {
+        self.apply(Command::Catalogue(CatalogueCommand::Begin));
+        self.sync();
     }
 
     /// The servers from `heard.end` on are declared lost. Nobody has reported yet.
@@ -436,6 +446,28 @@ fn a_root_opens_early_only_while_no_server_has_shown_a_copy_of_it() {
     }
     assert_eq!(log.put("old/b/0", ""), Outcome::Expired);
     assert!(matches!(log.put("new/b/0", ""), Outcome::Holder { .. }) && log.denies("new/c/0"));
+}
+
+#[test]
+fn an_upgrade_voids_earlier_marks_unless_the_old_successor_is_still_shut() {
+    let upgraded_after_reports_of = |servers| {
+        let mut log = Log::without_a_catalogue().succeed(0..5, 1, false);
+        log.state_machine.edition = Edition::RemembersLosses;
+        log.finish_reports(servers);
+        log.begin_catalogue();
+        log
+    };
+    let mut log = upgraded_after_reports_of(0..5);
+    log.start(5..6);
+    assert_eq!(log.claim(5, "run/0", "first", marked(0)), Outcome::Superseded);
+    assert!(log.doubts().is_empty() && matches!(log.put("run/0", "later"), Outcome::Holder { .. }));
+    let mut log = log.succeed(ALL, 1, false);
+    assert_eq!(log.claim(6, "run/0", "first", marked(0)), Outcome::Superseded);
+
+    let mut log = upgraded_after_reports_of(0..4);
+    log.report_marked(4, &["run/0"]);
+    log.finish_reports(4..5);
+    assert_eq!(log.put("any/0", ""), DOUBTFUL);
 }
 
 #[test]
