@@ -86,9 +86,10 @@ pub struct ClientCore {
     had_leader: bool,
 }
 
+#[allow(clippy::large_enum_variant, reason = "an open call boxes its whole task")]
 enum Task {
     Put(Put),
-    Read(Box<Read>),
+    Read(Read),
     QuestionTask(QuestionTask),
 }
 
@@ -456,13 +457,11 @@ impl Core for ClientCore {
                 Task::Put(put)
             }
             Call::Confirm(record) => Task::Put(Put::confirming(now, *record)),
-            Call::Get(id) => Task::Read(Read::new(now, id, Some(Wanted::ALL)).into()),
-            Call::GetPart(id, wanted) => Task::Read(Read::new(now, id, Some(wanted)).into()),
-            Call::GetListed(record, wanted) => {
-                Task::Read(Read::of_listed(now, *record, wanted).into())
-            }
-            Call::Locate(id) => Task::Read(Read::new(now, id, None).into()),
-            Call::LocateByMajority(id) => Task::Read(Read::by_majority(now, id).into()),
+            Call::Get(id) => Task::Read(Read::new(now, id, Some(Wanted::ALL))),
+            Call::GetPart(id, wanted) => Task::Read(Read::new(now, id, Some(wanted))),
+            Call::GetListed(record, wanted) => Task::Read(Read::of_listed(now, *record, wanted)),
+            Call::Locate(id) => Task::Read(Read::new(now, id, None)),
+            Call::LocateByMajority(id) => Task::Read(Read::by_majority(now, id)),
             Call::AskVoter(request) => Task::QuestionTask(QuestionTask::new(None, request)),
             Call::AskVoterLater(pause, request) => {
                 Task::QuestionTask(QuestionTask::new(None, request).not_before(now + pause))
