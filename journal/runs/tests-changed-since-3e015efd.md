@@ -47,6 +47,7 @@
 | The two tests beside a late disk in `inheritance.rs` | the same names | The folder that stood in for the disk counts as missing, so the run under the quota is reopened first. |
 | The unit tests of `accounts.rs` and `fitness.rs` | those of `admin/src/recovery/catalogue.rs` | No maps are merged, and the promise says whether a server has room. |
 | The outside check's `recover` | the same | It gives `--reopen` for `--adopt`, since its writers go on. A new rule allows no doubtful run unless a disk was named. |
+| Its `recover-beside-the-log` | the same name | The minority's command must now exit 4 and change nothing, so the judge excuses no refusal afterwards. |
 | Its `withholds-only-unseen-excess` | `withholds-only-unseen-with-cause` | Any unmarked copy under a quota is withheld, as are rivals. Nothing is stored by the operator any more, so `quota-holds-through-recover` now excuses no ID. |
 ## Doubtful runs
 

@@ -141,7 +141,7 @@ class Facility(Notebook):
         self.c.recover(may_withhold=False)
 
     def recover_and_reopen(self) -> None:
-        """Follows the page on disasters where a quota withholds IDs. The judge checks each withheld ID."""
+        """Gives up the IDs that are withheld, as under a quota. The judge checks each of them."""
         self.lose_the_log()
         c, begin = self.c, now()
         done = c.cli("recover", "--yes", "--json", "--host", OPERATOR, must=False)
