@@ -145,11 +145,12 @@ class Facility(Notebook):
         self.lose_the_log()
         c, begin = self.c, now()
         done = c.cli("recover", "--yes", "--json", "--host", OPERATOR, must=False)
-        c.event("recover", [OPERATOR], begin, options=())
         report = json.loads(done.stdout or "{}")
+        ids = report.get("withheld_chunks", [])
+        c.event("recover", [OPERATOR], begin, options=(), withheld=ids)
         lost = report.get("chunks_without_a_copy") or report.get("files_that_lost_a_part")
         c.expect("D18", "recovers", done.returncode == 0 and not lost, done.stderr.decode()[-400:])
-        withheld = [id.rpartition("/") for id in report.get("withheld_chunks", [])]
+        withheld = [id.rpartition("/") for id in ids]
         self.note(*(Use("withheld", inner, item, begin, now()) for inner, _, item in withheld))
         if withheld:
             c.recover_with_faults("--reopen", "")
