@@ -11,7 +11,7 @@ At 3e015efd the known issues had about twenty losses and wrong answers around `r
 
 | Option | Result | |
 |---|---|---|
-| Go on patching | A model of those rules broke a promise in a tenth of its histories with a true `--lost`, and a quarter with any | Rejected |
+| Go on patching | A model of those rules denied a chunk in a tenth of its histories with a true `--lost`, and a quarter with any | Rejected |
 | Ship the whole log to most servers | Waiting for it slows every write, and a late copy lacks the tail that matters | Rejected |
 | A catalogue that also lists every folder | It is clean in the model. But Zarr gives each chunk a folder, so at 10,000 a second the catalogue takes 86 GB a day on every disk | Rejected |
 | End a power cut with two thirds of the servers | 1,855 of 200,000 histories denied a chunk, and 4,862 with whole disks restored | Rejected |
@@ -34,7 +34,7 @@ The catalogue's list of folders did two jobs. It said which runs were doubtful, 
 |---|---|---|---|---|---|---|
 | Nothing | voters' folders | 0 | 284 | 0 | 0 | 39 |
 | Any silent minority | voters' folders | 0 | 281 | 2,445 | 0 | 156 |
-| Any silent disks | voters' folders | MAJORITY |
+| Any silent disks | voters' folders | 0 | 263 | 34,165 | 11,245 | 1,723 |
 | Nothing | their stores too | 0 | 19,767 | 0 | 0 | 3,642 |
 | Any silent minority | their stores too | 0 | 19,779 | 5,603 | 0 | 3,757 |
 

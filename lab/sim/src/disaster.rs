@@ -66,6 +66,8 @@ struct Story {
     gone_back: BTreeSet<u16>,
     /// Servers that were declared lost for ever, and have not been emptied since.
     barred: Vec<Loss>,
+    /// The operator has put the servers that joined later into the cluster file.
+    lists_added_servers: bool,
     last_attempt: Result<(), Failure>,
     newest_log: judge::Log,
 }
@@ -111,6 +113,7 @@ impl Story {
             is_restoring: false,
             gone_back: BTreeSet::new(),
             barred: Vec::new(),
+            lists_added_servers: false,
             last_attempt: Ok(()),
             newest_log: 0,
         })

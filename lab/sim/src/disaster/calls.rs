@@ -1,6 +1,6 @@
 //! What clients ask during a disaster, and the record of their answers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use chunkcast_client::Error;
@@ -36,6 +36,8 @@ pub struct Calls {
     open: BTreeMap<(Host, u64), (Asked, Time)>,
     /// Runs begin one after another, so that some are new at each recovery.
     newest_run: usize,
+    /// The run and the holders of the last write that was acknowledged.
+    pub last_stored: Option<(String, BTreeSet<u16>)>,
 }
 
 impl Calls {
@@ -94,8 +96,10 @@ impl Story {
     }
 
     pub(super) fn start_order(&mut self) {
-        let run = self.some_run() + one_of(&mut self.dice, &["", "", INNER_RUN]);
-        let order = one_of(&mut self.dice, &[Order::Seal, Order::Seal, Order::Retire]);
+        let written = self.calls.last_stored.clone().filter(|_| self.dice.random());
+        let run = written.map_or_else(|| self.some_run(), |(run, _)| run);
+        let run = run + one_of(&mut self.dice, &["", "", INNER_RUN]);
+        let order = one_of(&mut self.dice, &[Order::Seal, Order::Retire]);
         self.ask(Host::Conductor, Asked::Order(order, run));
     }
 
@@ -148,6 +152,10 @@ impl Story {
             self.say(format_args!("{host} in log {log}: {asked:?} gives {}", brief(&result)));
             if let Asked::Put(id, _) = &asked {
                 self.record.note_write(id, log);
+                if let (Ok(Answer::Placed(it)), Some((run, _))) = (&result, id.split_once('/')) {
+                    let holders = it.servers().into_iter().map(|server| server.0).collect();
+                    self.calls.last_stored = Some((format!("{run}/"), holders));
+                }
             }
             for (name, fact) in self.facts(asked, result) {
                 self.record.told.push(Told { name, fact, log, invoked, returned });

@@ -26,6 +26,7 @@ impl Story {
                 let lost = self.absent_disks();
                 self.run_recover(Orders { lost, force, has_authority, ..Orders::default() });
                 works = self.takes_writes_and_orders(step);
+                self.lists_added_servers |= !works;
             }
         }
         if !works {
@@ -52,7 +53,6 @@ impl Story {
         self.wait_until(2 * TIMEOUT, |story| story.calls.are_answered());
     }
 
-    /// An earlier `--adopt` of everything has closed no run that did not exist.
     fn takes_writes_and_orders(&mut self, step: usize) -> bool {
         [NEAR, Host::Conductor].into_iter().for_each(|it| self.restart_client(it));
         let run = format!("{step}-{LAST_RUN}");

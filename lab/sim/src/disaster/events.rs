@@ -11,6 +11,8 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 
+use super::calls::Asked;
+use super::judge::Order;
 use super::{FAR, NEAR, Story, one_of};
 use crate::chunk_disk::ChunkSnapshot;
 
@@ -37,6 +39,8 @@ pub enum Event {
     LoseVoters,
     /// Most voters' servers stop for good, or so the operator thinks.
     LoseMajority,
+    /// The log is lost with all three holders of a chunk, which return after its run is sealed.
+    LoseHolders,
     AddServer,
     BackUp,
     Restore,
@@ -68,6 +72,7 @@ impl Event {
             LoseDisks,
             LoseVoters,
             LoseMajority,
+            LoseHolders,
             AddServer,
             BackUp,
             Restore,
@@ -113,6 +118,7 @@ impl Story {
                 let victims = BTreeSet::from_iter(voters.choose_multiple(&mut self.dice, 3));
                 self.strike(victims);
             }
+            Event::LoseHolders => self.lose_holders(),
             Event::AddServer if self.world.machines.len() < MAX_SERVERS && self.cut.is_empty() => {
                 self.world.add_machine();
             }
@@ -121,7 +127,11 @@ impl Story {
             Event::Restore => self.restore(),
             Event::Recover => _ = self.recover(),
             Event::StartRecovering => self.start_recovering(),
-            Event::Decide => self.decide(),
+            Event::Decide => {
+                let prefix =
+                    if self.dice.random_bool(0.7) { self.some_run() } else { String::new() };
+                self.decide(prefix);
+            }
             Event::NewClients => [NEAR, FAR].into_iter().for_each(|it| self.restart_client(it)),
             Event::Calm => self.wait(Duration::from_secs(5)),
         }
@@ -138,6 +148,9 @@ impl Story {
 
     /// Three voters and a few more servers are left with the order, and then they are gone.
     fn order_in_flight(&mut self) {
+        self.mend();
+        self.wait(Duration::from_secs(1));
+        self.work();
         let voters = self.world.voters().map(|(number, _)| number);
         let mut witnesses = BTreeSet::from_iter(voters.choose_multiple(&mut self.dice, 3));
         witnesses.extend(self.servers().choose(&mut self.dice).filter(|_| self.dice.random()));
@@ -145,12 +158,34 @@ impl Story {
         if is_cut {
             self.set_cut(self.servers().filter(|it| !witnesses.contains(it)).collect());
         }
+        if is_cut {
+            self.wait(Duration::from_secs(2));
+        }
         self.start_order();
-        let pause = one_of(&mut self.dice, if is_cut { &[30, 1500, 2500] } else { &[1, 3, 20] });
+        let pause = one_of(&mut self.dice, if is_cut { &[30, 300, 2000] } else { &[1, 3, 20] });
         self.wait(Duration::from_millis(pause));
         self.start_work();
         self.wait(Duration::from_millis(pause / 10));
         self.strike(witnesses);
+    }
+
+    fn lose_holders(&mut self) {
+        self.work();
+        let Some((run, holders)) = self.calls.last_stored.clone() else { return };
+        self.stop(&holders);
+        self.servers().for_each(|it| self.lose_voter(it));
+        self.recover();
+        if self.dice.random() {
+            self.decide(run.clone());
+        }
+        self.ask(Host::Conductor, Asked::Order(Order::Seal, run));
+        self.work();
+        self.look_up_all();
+        if self.dice.random() {
+            self.start_all();
+            self.wait(Duration::from_secs(3));
+            self.look_up_all();
+        }
     }
 
     fn strike(&mut self, victims: BTreeSet<u16>) {
@@ -171,6 +206,7 @@ impl Story {
     fn recover_soon(&mut self) {
         if self.dice.random_bool(0.8) {
             self.recover();
+            self.look_up_all();
             self.work();
         }
     }

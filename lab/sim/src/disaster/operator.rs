@@ -68,9 +68,9 @@ impl Story {
     }
 
     /// The operator first looks at what is there, as the command's report does.
-    pub(super) fn decide(&mut self) {
+    pub(super) fn decide(&mut self, prefix: String) {
         self.look_up_all();
-        let prefix = vec![if self.dice.random_bool(0.7) { self.some_run() } else { String::new() }];
+        let prefix = vec![prefix];
         let orders = Orders { force: false, ..self.draw_orders() };
         let closes = self.dice.random();
         self.run_recover(match closes {
@@ -140,7 +140,11 @@ impl Story {
             "recover --lost {named} --adopt {adopt:?} --reopen {reopen:?} (force: {force}, authority: {has_authority})"
         ));
         let plan = Plan { lost, force, adopt, reopen, timeout: TIMEOUT, ..Plan::default() };
-        let seed = seed_map(&self.world.workload);
+        let mut file = self.world.workload.clone();
+        if self.lists_added_servers {
+            file.cluster.servers = self.world.machines.len() as u16;
+        }
+        let seed = seed_map(&file);
         let founders = Vec::from_iter(seed.seats.iter().map(|seat| seat.server));
         let means = Means {
             trust: Trust::new(
