@@ -26,6 +26,10 @@ class Case:
     path: Path
     text: str
 
+    @property
+    def is_simulated(self) -> bool:
+        return "\nfrom simulated import " in self.text
+
     def has_line(self, start: str) -> bool:
         return f"\n# {start}" in self.text
 

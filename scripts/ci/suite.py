@@ -165,7 +165,7 @@ def repro_cases() -> Iterator[Job]:
     for case in cases.collect():
         job = Job(
             f"repro/{case.path.relative_to(cases.FOLDER)}",
-            Kind.REAL,
+            Kind.COMPUTE if case.is_simulated else Kind.REAL,
             [case.path],
             PACKAGE,
             needs_root=True,
@@ -225,9 +225,7 @@ def time_of(job: Job) -> Time:
     if time := RECORDED.get(whole):
         parts = python_parts(whole) if job.group == "python" else 1
         return Time(time.seconds / parts, time.cpu_s / parts)
-    # Most Rust tests are too short to be recorded. Any other job is new, and may be long.
-    is_short = job.group == "rust" and not job.name.startswith("rust/cli/end_to_end/")
-    return Time(1, 0.5) if is_short else Time(40, 20)
+    return times.guess(whole)
 
 
 def choose(options: argparse.Namespace) -> list[Job]:
@@ -269,7 +267,6 @@ def main() -> int:
     parser.add_argument("--all", action="store_true", help="add the slow tests")
     parser.add_argument("--only", nargs="+", metavar="REGEX", help="the jobs whose names match")
     parser.add_argument("--built", action="store_true", help="build and install nothing")
-    parser.add_argument("--record", action="store_true", help="update scripts/ci/times.tsv")
     options = parser.parse_args()
     # The runner dies at once, and each sandbox then ends its own job.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
@@ -286,10 +283,6 @@ def main() -> int:
     total = report.close()
     if options.only and {it.job.group for it in report.results} <= {"build"}:
         print("No test or lint has such a name.")
-    if options.record:
-        ran = (it for it in report.results if it.count.passed and it.job.kind is not Kind.BUILD)
-        measured = ((it.job.name, Time(it.seconds, it.cpu_s)) for it in ran)
-        times.record(measured, keep_others=bool(options.only or total.failed or not options.all))
     if not total.failed:
         mark_passed(LOGS)
     print(f"{total.passed} passed, {total.failed} failed")
