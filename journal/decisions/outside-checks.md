@@ -7,6 +7,36 @@ run, and never act on what `status` or `drain` tells them. Users start a new cli
 line, and has a small judge of its own. Three of the four bugs that were then found in the system needed it; see
 [bugs-found.md](../bugs/bugs-found.md). No run of the real system gave a wrong answer or lost a chunk.
 
+## Two judges are left
+
+`scripts/black-box` and `scripts/promise-check` ran in no stage, and 1,800 lines went with them. Each of their rules was first looked up in the two that stay.
+
+| Their rule | `lab/check` | The outside check |
+|---|---|---|
+| An acknowledged chunk is read back, and a record names it | *survives*, *holders-hold* | *read-back*, *on-the-named-disks* |
+| Three distinct, living holders | *three-holders*, *holders-live*, *retry-holders-live* | *three-holders*, the three rules on living holders |
+| One content, only written bytes, a conflict has a winner | *one-content*, *only-written-bytes*, *conflict-has-winner* | *one-content*, *only-written-bytes*, *conflict-needs-other-bytes* |
+| A known chunk stays found | *stays-found* | *stays-found* |
+| One placement a generation, and no going back | *one-placement*, *generations-advance* | the same names |
+| A minority takes no write, denies nothing, and refuses in 2 s | *minority-decides-nothing*, *minority-refuses* | the four rules that begin with *minority* |
+| A holder in reach serves, and each refusal has a cause | *holder-serves*, *unavailable-has-cause*, *no-majority-has-cause* | *holder-serves-acknowledged*, *majority-is-not-refused*, *read-is-answered* |
+| A majority writes, and a writer that gets nowhere is told | *majority-writes*, *writes-settle* | *majority-writes*, *ends-in-time* |
+| Only the documented answers | *known-answers* | *known-answer* |
+| Nothing leaks, of a retired run either | *surplus-freed*, *retired-freed* | |
+| Retired only if asked, and for ever | *retired-only-if-asked*, *stays-retired* | the same names |
+| A writer keeps to its rate | *rate-bound* | *rate-bound* |
+| Followers see each chunk once, in one order | | the rules that begin with *follow* |
+| A key allows only its role | | the scenario `keys` |
+
+Three things had no counterpart, and were moved:
+
+- A follower's order agrees with real time. That is now *follow-in-real-order*, with a lie that it must catch.
+- Clusters of three and five servers lose each disk in turn. Those are the scenarios `three-servers` and `five-servers`.
+- A fenced server returns to a full disk. That is `scripts/repro/full-disk-keeps-freed-copies`.
+
+The rule that a failed command prints nothing has `an_id_keeps_its_first_bytes_and_a_failed_get_writes_nothing`.
+`promise-check` measured the machine's capacity and drew its loads from that. Its schedules are gone; `overload` and `starved` use fixed loads.
+
 ## Every run of `chaos.toml` on the relay
 
 Each offers 12,000 frames. Apart from the checker, a script with no excuses compared the records with the disks: for the runs on

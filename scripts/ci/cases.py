@@ -6,6 +6,8 @@ A case passes if it exits 0. These lines in its header change that, or how it is
     # Expected to fail, depending on timing: REGEX   it may also say `ok:` or `setup:`
     # Not in CI: REASON                              only `scripts/test --all` runs it
     # Needs a disk.                                  its temporary folder is not in memory
+
+A case that needs an earlier release in CHUNKCAST_OLD_BINARY is not in CI either.
 """
 
 import re
@@ -25,6 +27,10 @@ OPEN_BUG = re.compile(
 class Case:
     path: Path
     text: str
+
+    @property
+    def is_slow(self) -> bool:
+        return self.has_line("Not in CI:") or 'environ["CHUNKCAST_OLD_BINARY"]' in self.text
 
     @property
     def is_simulated(self) -> bool:

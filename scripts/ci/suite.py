@@ -174,7 +174,7 @@ def repro_cases() -> Iterator[Job]:
             judge=case.judge,
         )
         # Most of the slow cases measure a rate or a time.
-        yield on_releases(replace(job, cores=LANE_CORES)) if case.has_line("Not in CI:") else job
+        yield on_releases(replace(job, cores=LANE_CORES)) if case.is_slow else job
 
 
 def outside_check() -> Iterator[Job]:
