@@ -10,6 +10,7 @@ from pathlib import Path
 
 FILE = Path(__file__).with_name("times.tsv")
 MIN_RECORDED_S = 2
+MOSTLY_LONG = "rust/cli/", "rust/sim/", "rust/transfer/network/"
 # A job's use of the cores comes in bursts, so it books this many times its mean.
 HEADROOM = 1.5
 # This bounds the jobs that share a core, and their memory.
@@ -28,7 +29,7 @@ class Time:
 
 def is_short_unless_recorded(name: str) -> bool:
     """Most Rust tests are too short to be worth a line. Any other job without one is new."""
-    return name.startswith("rust/") and not name.startswith("rust/cli/")
+    return name.startswith("rust/") and not name.startswith(MOSTLY_LONG)
 
 
 def guess(name: str) -> Time:

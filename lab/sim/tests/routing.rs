@@ -185,6 +185,7 @@ fn tiny_buffers_on_narrow_uplinks_leave_nine_tenths_of_the_goodput_of_unicast() 
 }
 
 #[test]
+#[ignore = "its 48 seeds take many core-minutes; another test has the first few"]
 fn no_writer_starves_behind_full_uplinks() {
     let check = |seed: u64| {
         // The workload's bytes in flight, from twice as many writers.
@@ -233,6 +234,7 @@ fn no_write_starves_behind_tiny_buffers_once_the_ports_have_settled() {
 }
 
 #[test]
+#[ignore = "its 48 seeds take many core-minutes; another test has the first few"]
 fn no_write_starves_behind_tiny_buffers() {
     // Few writers with many writes each. With six servers, every later write uses the same ports.
     let check_few_writers = |servers: &str, seed: u64| {
