@@ -44,7 +44,7 @@ class Runner:
     def __init__(self, report: Report, time_of: Callable[[Job], Time]):
         cores = sorted(os.sched_getaffinity(0))
         self.report, self.time_of = report, time_of
-        self.lanes, self.max_computing = Lanes(cores), len(cores)
+        self.lanes, self.cores = Lanes(cores), len(cores)
         self.memory = scratch_in_memory()
         self.waiting: list[Job] = []
         self.running: dict[Future[Result], tuple[Job, Booking]] = {}
@@ -87,7 +87,10 @@ class Runner:
 
     def admit(self, ready: list[Job]) -> list[tuple[Job, Booking]]:
         builds, computing, real = ([it for it in ready if it.kind is kind] for kind in Kind)
-        room = self.max_computing - sum(it.kind is Kind.COMPUTE for it, _ in self.running.values())
+        room = self.cores - sum(it.kind is Kind.COMPUTE for it, _ in self.running.values())
+        # A job that wants more cores than there are waits until it can at least have them to itself.
+        if builds or computing or any(it.kind is not Kind.REAL for it, _ in self.running.values()):
+            real = [it for it in real if it.cores <= self.cores]
         shares = [(it, it.cores or min(LANE_CORES, self.time_of(it).share)) for it in real]
         unpinned = [(job, Booking({})) for job in builds + computing[:room]]
         return [*unpinned, *self.lanes.admit(shares)]
