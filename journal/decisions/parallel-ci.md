@@ -44,3 +44,60 @@ No change was timed by itself.
 At a372d63d, `one-old-voter` broke B10 in 1 of 115 cases. A write had ended with `no-majority`, the other side of the cut had committed it, and a reader beside one of its
 holders was refused. That is [a known issue with no possible fix](../bugs/consensus/bug-unacknowledged-chunk-in-a-minority.md), and any scenario with a cut meets it now and then.
 CI reports that rule and goes on. B10 for acknowledged chunks still fails it.
+
+## Later: one queue, and lanes of cores
+
+CI failed now and then, so a lock was added: five stages with clusters took turns, after all compilers. It then took 20 to 29 minutes, and still failed.
+
+### Where the time goes
+
+All of it was measured on one lane of four cores, on a machine that other builds kept at a load of 30 to 180. The whole was not run.
+
+| Part | Jobs | Seconds, added up | Core-seconds |
+|---|---|---|---|
+| The tests' build | | | 2,440 |
+| Clippy | | | 540 |
+| Python's packages | | | 75 |
+| Real Rust tests | 1,035 | about 3,500 | about 1,500 |
+| Python tests | 49 | 1,710 | 1,170 |
+| Cases in `scripts/repro` | 315 | 6,100 | 3,460 |
+| The outside check's two scenarios | 2 | 100 | 200 |
+| Simulations, of which about 130 long ones were not timed | | | over 2,900 |
+
+We had guessed that real tests use a fifth of a core. They use over half of one, most of it in bursts as servers start.
+With their headroom they book about 10,500 core-seconds, which is 330 s of 32 cores. They cannot start before the build ends, at about 170 s by its critical path.
+So the estimate is 9 to 10 minutes.
+
+### The options for the queue
+
+| Option | Verdict |
+|---|---|
+| A whole core or two for each cluster | 11,400 seconds of jobs at two cores each are 12 minutes before any build. |
+| Shares of the whole machine, with no pinning | Not tried. One burst could take every core, and servers would start as many threads as the machine has cores. |
+| Lanes of two cores | Not tried. A server would never start a second receiving lane. |
+| Lanes of four cores, and shares of 1.5 times the recorded use | Chosen. With no records yet, and so up to twice too much work in the lane, the worst late wake-up in 1,400 real jobs was 0.23 s. |
+| Compilers behind the clusters by `nice` alone | It had never worked. Linux shares time among sessions first, and the tests ran in the compilers' session. Each real job now has its own. |
+| The release binary in the quick suite | Dropped: it cost 23 core-minutes, and 5 minutes before any script began. All 314 cases that ran passed on the debug binary. `--all` still runs the release binary. |
+| Everything in memory | A store writes to tmpfs in another way. So the tests of `disk`, `store` and `sys`, and five files of end-to-end tests, stay on a disk. |
+| nextest | Dropped. It cannot share a queue with other tests, and a test binary lists and runs its own tests. |
+| The scripts of mended bugs that have a unit test | All 120 now run in the quick suite. Most are of losses or wrong answers, and none had run in any stage. |
+| Two sweeps of 48 seeds for fairness | Moved to `--all`. One was stopped after 510 core-seconds. Other tests run their first seeds. |
+
+### The build
+
+`opt-level = 3` under `package."*"` also applied to macros and build scripts. `syn` took 59 s and the derive macros 44 to 56 s after it, so our first crate began at 121 s.
+Only the crates that handle every byte are now at level 3. One simulated seed takes 0.54 s, against 0.60 s before and 0.29 s with the release binary.
+We had hoped that this would also cut the build's 40 core-minutes. It did not: our own crates take 57% of them.
+Naming `aws-lc-sys` at level 3 optimised its build script too, which took 44 s at the head of the critical path. Its hot code is assembly, so it is at level 1.
+
+Clippy has its own profile at level 0, and so its own folder and lock. It starts at once, where it used to follow three builds.
+
+### The failures that were met
+
+| Test | Cause |
+|---|---|
+| `a_follower_of_new_chunks_misses_none_if_its_first_call_is_cancelled_or_fails` | By inference: a call was answered after `dev fault pause` had returned. A stop signal takes effect only once the main thread gets a core. Every way to pause a server now waits for that, but the outside check's own. |
+| Two tests with Diamond's simulator | graphql-core 3.3 had come out. CI now pins every Python package. |
+| `test_a_spool_that_is_behind_does_not_keep_messages_from_the_cluster` | It hung with its folder on tmpfs. |
+| `old-retirement-takes-a-later-evicted-run` | It needs an earlier release, and had never run in a stage. |
+| `archive-cursor-skips-returned-chunks`, once before | Not found. It passed 24 times of 24 on full cores. It gives `follow` a fixed 4 s, and says `setup:` if that has not caught up. |

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import socket
 import statistics
 import subprocess
@@ -217,7 +218,7 @@ def costs(c: Cluster) -> None:
 
 
 def overheard(c: Cluster) -> None:
-    """A tap on the switch sees what a key with no limits writes, and nothing of a limited one's."""
+    """A tap on the switch sees a plain datagram, and nothing that any key writes."""
     c.up(servers=6, multicast=True)
     c.own_ports()
     c.load("s", 100, [0, 1])
@@ -240,11 +241,16 @@ def overheard(c: Cluster) -> None:
         fault.result()
         return int(tap.stdout.readline())
 
-    if not sightings():
+    server = re.findall(r"address = .([\d.]+):", (c.home / "cluster.toml").read_text())[0]
+    plain = f"for _ in {{1..20}}; do echo {'plain' * 20} >/dev/udp/{server}/9; sleep 0.1; done"
+    print("count plain 3", file=tap.stdin)
+    subprocess.run([*c.at("writer:2"), "bash", "-c", plain], check=True)
+    if not int(tap.stdout.readline()):
         raise Setup("the tap sees nothing")
-    c.healthy()
-    seen = sightings("--key", key.strip())
-    c.expect("D47", "nothing-is-overheard", not seen, seen)
+    for options in (), ("--key", key.strip()):
+        seen = sightings(*options)
+        c.expect("D47", "nothing-is-overheard", not seen, seen)
+        c.healthy()
     c.retire("mx1")
 
 
