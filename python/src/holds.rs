@@ -1,6 +1,7 @@
 //! Holding runs in use, so that `tier` does not seal them.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use chunkcast_client::{ChunkId, Client, Run, RunHold};
 use pyo3::prelude::*;
@@ -29,16 +30,17 @@ impl Hold {
 
 /// The holds on the runs into which a writer has put last, the latest first.
 #[derive(Default)]
-pub struct RecentRuns(VecDeque<RunHold>);
+pub struct RecentRuns(VecDeque<Arc<RunHold>>);
 
 impl RecentRuns {
-    pub fn note(&mut self, client: &Client, id: &ChunkId) {
-        let Some(slash) = id.as_str().rfind('/') else { return };
+    /// Returns the hold, which a frame keeps for as long as it is on its way.
+    pub fn note(&mut self, client: &Client, id: &ChunkId) -> Option<Arc<RunHold>> {
+        let slash = id.as_str().rfind('/')?;
         let known = self.0.iter().position(|it| it.run().prefix() == &id.as_str()[..=slash]);
         let known = known.and_then(|place| self.0.remove(place));
-        if let Some(hold) = known.or_else(|| Run::around(id).map(|run| client.hold(run))) {
-            self.0.push_front(hold);
-            self.0.truncate(MAX_RECENT_RUNS);
-        }
+        let hold = known.or_else(|| Some(Arc::new(client.hold(Run::around(id)?))))?;
+        self.0.push_front(hold.clone());
+        self.0.truncate(MAX_RECENT_RUNS);
+        Some(hold)
     }
 }

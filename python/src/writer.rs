@@ -305,14 +305,16 @@ impl Writer {
     fn put(&self, id: &str, data: Bound<'_, PyBytes>, wait: Option<f64>) -> PyResult<()> {
         let (py, name, bytes) = (data.py(), chunk_id(id)?, borrow(data.clone()));
         let files = Files::new(self.link.threads()?.client.clone());
-        if let Some(mut buffer) = Some(self.buffer()?).filter(|it| !it.is_closed) {
-            buffer.runs.note(files.client(), &name);
-        }
+        let open = Some(self.buffer()?).filter(|it| !it.is_closed);
+        let hold = open.and_then(|mut it| it.runs.note(files.client(), &name));
         let (data, put_by) = (Data::OfChunk(Loan::new(py, data.unbind())), thread::current().id());
         let frame = Frame { id: id.into(), data, size: bytes.len(), put_by };
         self.take(py, Write::Chunk(frame), wait, |_| {
             let deadline = Instant::now() + self.timeout;
-            async move { files.put_until(name, bytes, deadline).await.map(drop) }
+            async move {
+                let _hold = hold;
+                files.put_until(name, bytes, deadline).await.map(drop)
+            }
         })
     }
 
