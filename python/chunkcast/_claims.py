@@ -3,7 +3,7 @@
 The log gives an ID one content. So each folder has a row of numbered hidden chunks, the *claims*,
 and the writer that stores the next number is the only one to do so. A claim gives the digest of
 each file that its writer is about to store, and repeats what the claim before it has not yet
-stored. A claim never expires, since its writer may only be slow.
+stored. A claim never expires, since its writer may only be slow. Only the user can take it over.
 """
 
 from __future__ import annotations
@@ -44,12 +44,15 @@ class Claim:
     stored files. Then `take` each in the order of the folders, and only then store the files.
     """
 
-    def __init__(self, log: Log, folder: str, wanted: Mapping[str, str | None]) -> None:
+    def __init__(
+        self, log: Log, folder: str, wanted: Mapping[str, str | None], take_over: bool = False
+    ) -> None:
         """`wanted` has the digest of each ID, or None for one that must not exist."""
         self._log, self._folder, self._wanted = log, folder, wanted
         self._number = self._count()
         last = self._read(self._number - 1) if self._number else {}
-        self._pending = {id: last[id] for id in log.absent(list(last))}
+        kept = [id for id in last if not (take_over and id in wanted)]
+        self._pending = {id: last[id] for id in log.absent(kept)}
         self._check()
 
     def take(self, new: list[str]) -> None:
@@ -67,7 +70,8 @@ class Claim:
     def _check(self) -> None:
         for id, digest in self._pending.items():
             if self._wanted.get(id, digest) != digest:
-                raise Conflict(f"conflict: another writer has begun to store {id} differently", id)
+                words = "if it has ended, use `upload_folder` with `take_over=True`"
+                raise Conflict(f"conflict: another writer has claimed {id}; {words}", id)
 
     def _count(self) -> int:
         """The row has no gaps, so doubling and halving find its end."""

@@ -192,14 +192,19 @@ class Client:
         with self.hold(run), _staging.staging(self, run, dir) as folder:
             yield folder
 
-    def upload_folder(self, run: str, folder: str | os.PathLike[str]) -> None:
+    def upload_folder(
+        self, run: str, folder: str | os.PathLike[str], *, take_over: bool = False
+    ) -> None:
         """Stores each file of a folder as `run/NAME`, with Zarr's metadata last.
 
         It stores nothing if a file is open for writing (`BadInput`), or if a name holds other bytes
         or a rival upload has claimed it (`Conflict`). After any other error, call it again.
+
+        With `take_over` it claims such names anew. If the rival still runs, both may then be stored
+        in part, with a `Conflict`.
         """
         with self.hold(run):
-            _staging.upload_folder(self, run, Path(folder))
+            _staging.upload_folder(self, run, Path(folder), take_over=take_over)
 
     def download(
         self, id: str, path: str | os.PathLike[str], *, timeout: float | None = None

@@ -1,4 +1,4 @@
-"""Refusals of three uses of fsspec that lose data, and of which fsspec tells a driver nothing.
+"""Refusals of uses of fsspec that lose data, and of which fsspec tells a driver nothing.
 
 Each looks whether one named function of fsspec's is running. None changes what is stored.
 """
@@ -8,6 +8,7 @@ from __future__ import annotations
 import sys
 import traceback
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 from types import FrameType
 from typing import Any
@@ -17,6 +18,7 @@ from fsspec.generic import rsync
 from fsspec.implementations import cached
 
 from ._errors import BadInput
+from ._one_hdf5_file import names_other_files, out_of_reach
 
 
 def refuse_a_caches_upload(sources: Any) -> None:
@@ -41,12 +43,28 @@ def refuse_a_caches_read(draft: str) -> None:
         raise BadInput(f"{draft} is a draft, which a cache would keep for ever; read it directly")
 
 
-def refuse_a_bare_codec(path: str) -> None:
-    """`OpenFile.open` returns the codec's own file, whose `close` does not close the driver's."""
-    if any(
-        it.f_code is OpenFile.open.__code__ and it.f_locals["self"].compression for it in _own()
-    ):
+def is_a_caches_fetch() -> bool:
+    """A cache passes on its `get` by a lambda, and keeps nothing of that."""
+    return any(it.f_code.co_name != "<lambda>" for it in _calls_of_caches())
+
+
+def refuse_a_master(path: str, local: Path) -> None:
+    """h5py would get a cache's local file, and fill in its virtual datasets."""
+    # What h5py cannot open gives no zeros.
+    with local.open("rb") as file, suppress(ImportError, OSError):
+        if names_other_files(file):
+            raise out_of_reach(path, "a cache")
+
+
+def outer_codec(path: str) -> str | None:
+    """The codec that `fsspec.open` is about to put around the new file."""
+    code = OpenFile.__enter__.__code__
+    codecs = [it.f_locals["self"].compression for it in _own() if it.f_code is code]
+    codec: str | None = codecs[0] if codecs else None
+    # That returns the codec's own file, whose `close` does not close the driver's.
+    if codec and any(it.f_code is OpenFile.open.__code__ for it in _own()):
         raise BadInput(f"{path} would never be closed; use `with fsspec.open(...)`, or `fs.open`")
+    return codec
 
 
 def mirrored_folders() -> list[str]:

@@ -10,11 +10,12 @@ import filecmp
 import os
 import posixpath
 import resource
+import shutil
+import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
-from tempfile import TemporaryDirectory
 from typing import Any
 
 import h5py
@@ -26,6 +27,7 @@ from ._errors import BadInput, NotFound
 _SEARCH_PATHS = ("HDF5_EXT_PREFIX", "HDF5_VDS_PREFIX")
 # So many descriptors must be left for the program, with every source open.
 _SPARE_DESCRIPTORS = 32
+_MAX_ID_BYTES = 256
 
 
 @contextmanager
@@ -35,17 +37,34 @@ def open_master(
     """Opens an HDF5 file read-only, with all that its links and virtual datasets name.
 
     It downloads those files whole, to `dir` or $TMPDIR, until the block ends. A name counts from
-    the folder of the file that has it, and of an absolute one only the last part counts. If a
-    virtual dataset's source is absent or too small, it raises `NotFound`.
+    the folder of the file that has it, and of an absolute one only the last part counts, unless
+    that leaves a doubt. If a virtual dataset's source is absent or too small, it raises `NotFound`.
     """
     if name := next(filter(os.environ.get, _SEARCH_PATHS), None):
         raise BadInput(f"unset {name}, or HDF5 may read other files than the cluster's")
-    with TemporaryDirectory(prefix="chunkcast-", dir=dir) as folder:
-        copies = _Copies(client, Path(folder).absolute())
-        master = copies.fetch_all(id)
+    # A `TemporaryDirectory` would be deleted by the exit of a forked child.
+    folder, process = Path(tempfile.mkdtemp(prefix="chunkcast-", dir=dir)).absolute(), os.getpid()
+    try:
+        copies = _Copies(client, folder)
+        copies.fetch_all(id)
         copies.check_sources()
-        with h5py.File(master, "r") as file:
-            yield file
+        files = copies.open_all()
+        yield files[0]
+    finally:
+        _close_all_within(folder)
+        if process == os.getpid():
+            shutil.rmtree(folder, ignore_errors=True)
+
+
+def _close_all_within(folder: Path) -> None:
+    """A dataset of a linked file outlasts its master, and would fill in for deleted sources."""
+    kinds = h5py.h5f.OBJ_ALL & ~h5py.h5f.OBJ_DATATYPE
+    for it in h5py.h5f.get_obj_ids(types=kinds):
+        # Another thread may close its own file meanwhile.
+        with suppress(ValueError, RuntimeError):
+            if Path(os.fsdecode(h5py.h5f.get_name(it))).is_relative_to(folder):
+                while it.valid:
+                    h5py.h5i.dec_ref(it)
 
 
 @dataclass(frozen=True)
@@ -58,6 +77,11 @@ class Source:
     # The dataset's creation properties, and the mapping's place among them.
     properties: Any
     index: int
+
+
+def named_files(file: h5py.File) -> set[str]:
+    """Those of its external links and virtual datasets, but for itself."""
+    return {*external_links(file), *(it.file for it in virtual_sources(file))} - {"."}
 
 
 def external_links(file: h5py.File) -> list[str]:
@@ -99,9 +123,12 @@ class _Copies:
 
     def __init__(self, client: Client, root: Path) -> None:
         self._client, self._root, self._ids = client, root, list[str]()
+        # The absolute name by which each ID was first named, or None for any other.
+        self._names: dict[str, str | None] = {}
 
-    def fetch_all(self, master: str) -> Path:
-        local = self._fetch(master)
+    def fetch_all(self, master: str) -> None:
+        self._fetch(master)
+        self._names[master] = None
         # The list grows meanwhile.
         for id in self._ids:
             with h5py.File(self._root / id, "r") as file:
@@ -111,7 +138,10 @@ class _Copies:
                 sources = {_literal(id, it.file) for it in virtual_sources(file)} - {"."}
             for name in sorted(linked | sources):
                 self._fetch_named(id, name)
-        return local
+
+    def open_all(self) -> list[h5py.File]:
+        """The master comes first. HDF5 shares these, so no later read lacks descriptors."""
+        return [h5py.File(self._root / id, "r") for id in self._ids]
 
     def check_sources(self) -> None:
         needed = len(os.listdir("/proc/self/fd")) + len(self._ids) + _SPARE_DESCRIPTORS
@@ -142,6 +172,8 @@ class _Copies:
         id, local = _id_of(by, name), None
         with suppress(NotFound):
             local = self._fetch(id)
+        if local:
+            self._check_is_meant(by, name)
         if local and not ((self._root / by).parent / name).exists() and not os.path.isabs(name):
             raise BadInput(f"{by} names {name}, by way of a folder that holds none of its files")
         # HDF5 tries an absolute name first, and the working folder last.
@@ -151,6 +183,22 @@ class _Copies:
         for rival in filter(os.path.exists, rivals):
             if not (local and filecmp.cmp(rival, local, shallow=False)):
                 raise BadInput(f"HDF5 would read the local file {rival} in place of {id}")
+            with h5py.File(local, "r") as file:
+                if named_files(file):
+                    raise BadInput(f"HDF5 would follow the links of the local file {rival}")
+
+    def _check_is_meant(self, by: str, name: str) -> None:
+        """The last part of an absolute name may also be that of another file."""
+        id, absolute = _id_of(by, name), posixpath.normpath(name) if posixpath.isabs(name) else None
+        parts = absolute.split("/")[1:] if absolute else []
+        inner = [_id_of(by, "/".join(parts[start:])) for start in range(len(parts) - 1)]
+        inner = [it for it in inner if len(it.encode()) <= _MAX_ID_BYTES]
+        is_within = any(
+            it is not None for it in self._client.get_many(inner, [(0, 0)] * len(inner))
+        )
+        if is_within or self._names.setdefault(id, absolute) != absolute:
+            words = f"{by} names {name}, which may be another file than {id}"
+            raise BadInput(f"{words}; get the files, and put them where their names say")
 
 
 def _id_of(by: str, name: str) -> str:

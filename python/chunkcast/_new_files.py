@@ -9,7 +9,6 @@ from __future__ import annotations
 import functools
 import io
 import os
-import shutil
 import sys
 import tempfile
 import threading
@@ -190,8 +189,7 @@ class NewFile(io.BufferedIOBase):
 
     def _write_all(self, data: bytes) -> None:
         try:
-            while data:
-                data = data[self._raw.write(data) :]
+            _write_all(self._raw, data)
         except BaseException as error:
             # A pending Ctrl-C could keep the setter of `_is_spoiled` from running.
             self._has_failed = True
@@ -294,11 +292,41 @@ class _Staged:
     def commit(self) -> None:
         with self.raw:
             self.raw.seek(0)
-            shutil.copyfileobj(self.raw, self._target.raw, _COPY_BYTES)
+            while data := self.raw.read(_COPY_BYTES):
+                _write_all(self._target.raw, data)
         self._target.commit()
 
     def discard(self, *, is_known: bool) -> None:
+        self._target.raw.close()
         self._target.discard(is_known=is_known)
+
+
+class Decodable(_Staged):
+    """A target for another's codec, which hides a write that Ctrl-C has cut. It is read back."""
+
+    def __init__(self, target: Target, path: str, codec: Callable[..., Any]) -> None:
+        try:
+            super().__init__(target)
+        except BaseException:
+            self.discard(is_known=True)
+            raise
+        self._path, self._codec = path, codec
+
+    def commit(self) -> None:
+        self.raw.seek(0)
+        try:
+            with open(self.raw.fileno(), "rb", closefd=False) as file:
+                plain = self._codec(file, mode="r")
+                while plain.read(_COPY_BYTES):
+                    pass
+        except Exception as error:
+            raise BadInput(f"{self._path} cannot be decompressed, and so is NOT stored") from error
+        super().commit()
+
+
+def _write_all(raw: io.RawIOBase, data: bytes) -> None:
+    while data:
+        data = data[raw.write(data) :]
 
 
 def compressed(file: NewFile, name: str, codec: Callable[..., Any]) -> NewFile:

@@ -29,7 +29,7 @@ class OneHdf5File:
             # The search opens the file once more.
             self._has_links = False
             try:
-                self._has_links = _names_other_files(file)
+                self._has_links = names_other_files(file)
             except BaseException:
                 self._has_links = None
                 raise
@@ -37,22 +37,26 @@ class OneHdf5File:
                 file.seek(0)
         self._was_opened = True
         if self._has_links:
-            raise BadInput(
-                f"{self._path} links to other files, which h5py cannot reach through a file "
-                "object; open it with `chunkcast.hdf5.open_master`"
-            )
+            raise out_of_reach(self._path, "a file object")
 
 
-def _names_other_files(file: Any) -> bool:
-    import h5py
+def out_of_reach(master: str, way: str) -> BadInput:
+    return BadInput(
+        f"{master} links to other files, which h5py cannot reach through {way}; "
+        "open it with `chunkcast.hdf5.open_master`"
+    )
 
-    from ._hdf5_masters import external_links, virtual_sources
 
+def names_other_files(file: Any) -> bool:
     offset = 0
     # A user block of 512 bytes, or of a larger power of two, may come first.
     while (signature := file.read(_SIGNATURE_BYTES)) != b"\x89HDF\r\n\x1a\n":
         if not signature:
             return False
         file.seek(offset := max(512, 2 * offset))
+    import h5py
+
+    from ._hdf5_masters import named_files
+
     with h5py.File(file, "r") as h5:
-        return bool(external_links(h5)) or any(it.file != "." for it in virtual_sources(h5))
+        return bool(named_files(h5))

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import errno
+import glob
 import os
 import shutil
 import stat
@@ -10,13 +11,13 @@ import tempfile
 import time
 import warnings
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 from ._errors import BadInput, Closed
-from ._native import is_still_written
-from ._storing import LocalFile, in_threads, store_together
+from ._native import is_still_written, may_be_remote
+from ._storing import LocalFile, in_threads, report_dropped, store_together
 
 if TYPE_CHECKING:
     from ._client import Client
@@ -31,9 +32,10 @@ def staging(client: Client, run: str, dir: str | os.PathLike[str] | None) -> Ite
     folder, process = Path(tempfile.mkdtemp(prefix="chunkcast-", dir=dir)).absolute(), os.getpid()
     try:
         yield folder
-    except BaseException:
+    except BaseException as error:
         if process == os.getpid():
             shutil.rmtree(folder, ignore_errors=True)
+            report_dropped(f"the staging of {run}", error)
         raise
     if process != os.getpid():
         raise Closed("a staging is stored by the process that began it, and this is its child")
@@ -46,22 +48,40 @@ def staging(client: Client, run: str, dir: str | os.PathLike[str] | None) -> Ite
     shutil.rmtree(folder, ignore_errors=True)
 
 
-def upload_folder(client: Client, run: str, folder: Path) -> None:
+def upload_folder(client: Client, run: str, folder: Path, *, take_over: bool = False) -> None:
     run, stamps, looked_at = _checked(run), dict(_stamps(folder)), time.monotonic()
+    remote: set[str] = set()
 
     def check_closed(path: Path) -> None:
         with path.open("rb") as file:
             if is_still_written(file.fileno(), time.monotonic() - looked_at):
-                raise BadInput(f"{path} is open for writing; close it first")
+                raise _unclosed(path)
+            if may_be_remote(file.fileno()):
+                remote.add(os.path.realpath(path))
 
     def check_unchanged() -> None:
         if changed := stamps.items() ^ dict(_stamps(folder)).items():
             raise BadInput(f"{min(changed)[0]} changed meanwhile; let its writer finish first")
 
     in_threads(check_closed, stamps)
+    # NFS tells of no writer, and an HDF5 file that was left open does not change by itself.
+    if remote and (unclosed := remote.intersection(_open_for_writing())):
+        raise _unclosed(min(unclosed))
     files = [LocalFile(client, f"{run}/{path.relative_to(folder)}", path) for path in stamps]
-    store_together(files, check_sources=check_unchanged)
+    store_together(files, check_sources=check_unchanged, take_over=take_over)
     check_unchanged()
+
+
+def _open_for_writing() -> Iterator[str]:
+    """The paths of such files, in the programs of this machine that this one may look into."""
+    for descriptor in glob.iglob("/proc/[0-9]*/fd/*"):
+        with suppress(OSError):
+            if os.lstat(descriptor).st_mode & stat.S_IWUSR:
+                yield os.readlink(descriptor)
+
+
+def _unclosed(path: Path | str) -> BadInput:
+    return BadInput(f"{path} is open for writing; close it first")
 
 
 def _checked(run: str) -> str:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import hashlib
 import json
 import threading
+import warnings
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
@@ -12,7 +13,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 
 from ._claims import Claim, folder_of
-from ._errors import BadInput, Conflict, NotFound, Retired
+from ._errors import BadInput, Closed, Conflict, NotFound, Retired
 from ._native import claim_id
 
 if TYPE_CHECKING:
@@ -20,8 +21,13 @@ if TYPE_CHECKING:
 
 _READ_BYTES = 4 << 20
 _THREADS = 32
+# Each file of several parts takes up to 150 MB on its way.
+_THREADS_FOR_LARGE_FILES, _LARGE_BYTES = 4, 8 << 20
+FIRST_TURN = float("-inf")
 _ZARR_METADATA = ("zarr.json", ".zarray", ".zgroup", ".zattrs", ".zmetadata")
 _Item = TypeVar("_Item")
+# Within `in_threads`, `errors` has those of all its threads.
+_team = threading.local()
 
 
 @dataclass(eq=False)
@@ -34,6 +40,7 @@ class LocalFile:
     # Whether its writer has read the stored file of this name, and so only updates an array.
     is_update: bool = False
     digest: str = ""
+    is_large: bool = False
     is_stored: bool = False
 
     def measure(self) -> None:
@@ -41,13 +48,13 @@ class LocalFile:
         digest = hashlib.sha256()
         for data in self._pieces():
             digest.update(data)
-        self.digest = digest.hexdigest()
+        self.digest, self.is_large = digest.hexdigest(), self.path.stat().st_size > _LARGE_BYTES
 
     def compare(self) -> None:
         """Raises if its name holds other bytes."""
         with suppress(NotFound):
             digest = hashlib.sha256()
-            for data in self.client.stream(self.id):
+            for data in _until_an_error(self.client.stream(self.id)):
                 digest.update(data)
             if digest.hexdigest() != self.digest:
                 raise _taken(self.id)
@@ -74,13 +81,15 @@ class LocalFile:
 
     def _pieces(self) -> Iterator[bytes]:
         with self.path.open("rb") as file:
-            yield from iter(lambda: file.read(_READ_BYTES), b"")
+            yield from _until_an_error(iter(lambda: file.read(_READ_BYTES), b""))
 
 
 def store_together(
     files: list[LocalFile],
     empty: Collection[tuple[Client, str]] = (),
     check_sources: Callable[[], None] = lambda: None,
+    *,
+    take_over: bool = False,
 ) -> None:
     """Stores all the files, or raises. A `Conflict` has the ID as its second argument.
 
@@ -89,22 +98,41 @@ def store_together(
     in_threads(LocalFile.measure, files)
     check_sources()
     arrays = _arrays(files)
-    claims = _claims(files, arrays, empty)
-    in_threads(LocalFile.compare, files)
+    claims = _claims(files, arrays, empty, take_over)
+    _transfer(LocalFile.compare, files)
     in_threads(lambda name: _check_empty(*name), empty)
     in_threads(lambda metadata: _check_has_no_other(metadata, arrays[metadata]), arrays)
     # In one order, so that of two rivals one gets all its claims.
     for folder in sorted(claims):
         claim, own = claims[folder]
         claim.take([it.id for it in own if not it.is_stored])
-    # Zarr takes an absent chunk for one of fill values, so what names chunks goes after them.
     turns: dict[float, list[LocalFile]] = {}
     for file in files:
-        # Zarr 2 takes absent attributes for none.
-        is_late = is_zarr_metadata(file.id) and not file.id.endswith("/.zattrs")
-        turns.setdefault(file.id.count("/") if is_late else float("inf"), []).append(file)
-    for turn in sorted(turns, reverse=True):
-        in_threads(LocalFile.store, turns[turn])
+        turns.setdefault(turn_of(file.id), []).append(file)
+    for turn in sorted(turns):
+        _transfer(LocalFile.store, turns[turn])
+
+
+def turn_of(id: str) -> float:
+    """Zarr takes an absent chunk for one of fill values, so what names chunks goes after them."""
+    # Zarr 2 takes absent attributes for none.
+    is_late = is_zarr_metadata(id) and not id.endswith("/.zattrs")
+    return -id.count("/") if is_late else FIRST_TURN
+
+
+def report_dropped(what: str, error: BaseException) -> None:
+    """Tells of a block that an exception has ended, if nobody may see that exception."""
+    if isinstance(error, GeneratorExit):
+        raise BadInput(f"{what} was open in a generator that was closed, and so is NOT stored")
+    if not isinstance(error, Exception):
+        words = f"{what} was ended by {type(error).__name__}, and so is NOT stored"
+        warnings.warn(words, RuntimeWarning, stacklevel=4)
+
+
+def _transfer(work: Callable[[LocalFile], None], files: list[LocalFile]) -> None:
+    in_threads(work, [it for it in files if not it.is_large])
+    if large := [it for it in files if it.is_large]:
+        in_threads(work, large, _THREADS_FOR_LARGE_FILES)
 
 
 def is_zarr_metadata(id: str) -> bool:
@@ -126,6 +154,7 @@ def _claims(
     files: list[LocalFile],
     arrays: dict[LocalFile, dict[str, str]],
     empty: Collection[tuple[Client, str]],
+    take_over: bool,
 ) -> dict[str, tuple[Claim, list[LocalFile]]]:
     own: dict[str, list[LocalFile]] = {}
     wanted: dict[str, dict[str, str | None]] = {}
@@ -141,7 +170,8 @@ def _claims(
     claims: dict[str, tuple[Claim, list[LocalFile]]] = {}
 
     def begin(folder: str) -> None:
-        claims[folder] = Claim(_Log(own[folder][0].client), folder, wanted[folder]), own[folder]
+        log = _Log(own[folder][0].client)
+        claims[folder] = Claim(log, folder, wanted[folder], take_over), own[folder]
 
     in_threads(begin, own)
     return claims
@@ -192,11 +222,20 @@ def _taken(id: str) -> Conflict:
     return Conflict(f"conflict: {id} holds other bytes, and a stored file never changes", id)
 
 
-def in_threads(work: Callable[[_Item], None], items: Iterable[_Item]) -> None:
+def _until_an_error(pieces: Iterable[bytes]) -> Iterator[bytes]:
+    """A file may take hours, and neither Ctrl-C nor another file's error should wait for that."""
+    for data in pieces:
+        if getattr(_team, "errors", None):
+            raise Closed("the upload has failed")
+        yield data
+
+
+def in_threads(work: Callable[[_Item], None], items: Iterable[_Item], most: int = 0) -> None:
     """Stops at the first error. A `ThreadPoolExecutor` takes no work once the exit has begun."""
     waiting, errors, helpers = list(items)[::-1], list[BaseException](), []
 
     def work_off() -> None:
+        outer, _team.errors = getattr(_team, "errors", None), errors
         try:
             while not errors:
                 try:
@@ -206,16 +245,20 @@ def in_threads(work: Callable[[_Item], None], items: Iterable[_Item]) -> None:
                 work(item)
         except BaseException as error:
             errors.append(error)
+        finally:
+            _team.errors = outer
 
     try:
         # An exit handler may be unable to start threads.
         with suppress(RuntimeError):
-            for _ in waiting[1:_THREADS]:
+            for _ in waiting[1 : most or _THREADS]:
                 (helper := threading.Thread(target=work_off)).start()
                 helpers.append(helper)
         work_off()
-    finally:
-        waiting.clear()
+        for helper in helpers:
+            helper.join()
+    except BaseException as error:
+        errors.append(error)
         for helper in helpers:
             helper.join()
     if errors:

@@ -26,7 +26,7 @@ from ._client import Client
 from ._errors import BadInput, Closed, Conflict
 from ._native import Hold
 from ._new_files import Target
-from ._storing import LocalFile, is_zarr_metadata, store_together
+from ._storing import LocalFile, is_zarr_metadata, report_dropped, store_together
 
 # The end of a block waits so long for other threads to close their files, and then fails.
 _CLOSING_SECONDS = 10.0
@@ -179,7 +179,12 @@ class Member:
                 process.transactions.add(transaction)
             _thread.set(transaction.owner)
             _blocks.set((*(it for it in outer if it.state != "stored"), transaction))
-            yield
+            try:
+                yield
+            except BaseException as error:
+                if process is _process and (path := min(transaction.drafts.copy(), default=None)):
+                    report_dropped(f"the transaction of {path}", error)
+                raise
             if process is not _process:
                 raise Closed("a transaction does not survive fork; its drafts are the parent's")
             transaction.store()

@@ -11,9 +11,10 @@ import io
 import os
 import shutil
 import warnings
-from collections.abc import Iterator
-from contextlib import AbstractContextManager, suppress
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager, suppress
 from datetime import datetime, timezone
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -27,10 +28,10 @@ from fsspec.utils import isfilelike, tokenize
 from . import BadInput, Client, Denied, NotFound, Record, Retired
 from . import _fsspec_guards as guards
 from ._drafts import draft_of
-from ._new_files import NewFile, NewTextFile, compressed
+from ._new_files import Decodable, NewFile, NewTextFile, compressed
 from ._one_hdf5_file import OneHdf5File
 from ._sources import read_steadily
-from ._storing import is_zarr_metadata
+from ._storing import FIRST_TURN, is_zarr_metadata, turn_of
 from ._transactions import Member, absent
 
 __all__ = ["ChunkcastFileSystem"]
@@ -41,6 +42,8 @@ _CACHED_BLOCKS = 256
 _COPY_BYTES = 4 << 20
 # fsspec and local folders both take a path with one of these for another path.
 _NOT_NAMES = frozenset(["", ".", ".."])
+# The calls that store Zarr's metadata, by their targets.
+_Late = dict[str, Callable[[], None]]
 
 
 class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
@@ -249,8 +252,9 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
             mode = mode.replace("t", "").replace("b", "") + "b"
             if mode[0] != "w" and path not in self._member.changes(path) and self.isfile(path):
                 raise FileExistsError(errno.EEXIST, "a stored file never changes", path)
-            guards.refuse_a_bare_codec(path)
-            return NewFile(path, mode, self._member.create(path, mode))
+            codec = guards.outer_codec(path)
+            target = self._member.create(path, mode)
+            return NewFile(path, mode, Decodable(target, path, compr[codec]) if codec else target)
         if draft := self._member.open_draft(path):
             with draft:
                 guards.refuse_a_caches_read(path)
@@ -281,7 +285,12 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
             lpath = list(lpath)
         if recursive and lpath and not isinstance(rpath, list):
             options["_roots"] = set(LocalFileSystem().expand_path(lpath))
-        super().put(lpath, rpath, recursive, *more, **options)
+        with _metadata_last() as late:
+            super().put(lpath, rpath, recursive, *more, _late=late, **options)
+
+    def copy(self, *arguments: Any, **options: Any) -> None:
+        with _metadata_last() as late:
+            super().copy(*arguments, _late=late, **options)
 
     def _put_linked_folder(self, link: Path, rpath: str, **options: Any) -> None:
         if link.resolve() in [it.resolve() for it in link.parents]:
@@ -303,6 +312,9 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if os.path.isdir(lpath):
             if is_inner and os.path.islink(lpath):
                 self._put_linked_folder(Path(lpath), rpath, mode=mode, **options)
+            return
+        if (late := options.pop("_late", None)) is not None and turn_of(rpath) != FIRST_TURN:
+            late[rpath] = partial(self.put_file, lpath, rpath, mode=mode, **options)
             return
         mode = "xb" if mode == "create" else "wb"
         with open(lpath, "rb") as source, self.open(rpath, mode, **options) as target:
@@ -327,7 +339,11 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
             return local.mkdir(parents=True, exist_ok=True)
         local.parent.mkdir(parents=True, exist_ok=True)
         callback.set_size(info["size"])
-        if "blake3" in info and not options.get("compression"):
+        if "blake3" in info and guards.is_a_caches_fetch():
+            with draft_of(local) as draft:
+                self.client.download(info["name"], draft)
+                guards.refuse_a_master(info["name"], draft)
+        elif "blake3" in info and not options.get("compression"):
             self.client.download(info["name"], local)
         else:
             with (
@@ -338,8 +354,10 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
                 shutil.copyfileobj(source, target, _COPY_BYTES)
         callback.relative_update(info["size"])
 
-    def cp_file(self, path1: str, path2: str, **_: Any) -> None:
-        if not self.isdir(path1):
+    def cp_file(self, path1: str, path2: str, _late: _Late | None = None, **_: Any) -> None:
+        if _late is not None and turn_of(path2) != FIRST_TURN and self.isfile(path1):
+            _late[path2] = partial(self.cp_file, path1, path2)
+        elif not self.isdir(path1):
             with self.open(path1, "rb") as source, self.open(path2, "wb") as target:
                 shutil.copyfileobj(source, target, _COPY_BYTES)
 
@@ -454,6 +472,15 @@ class _StoredFile(AbstractBufferedFile):  # type: ignore[misc]
 
     def _fetch_range(self, start: int, end: int) -> bytes:
         return bytes(self.fs.cat_file(self.path, start, end))
+
+
+@contextmanager
+def _metadata_last() -> Iterator[_Late]:
+    """A copy that ends midway must not show an array without its chunks."""
+    late: _Late = {}
+    yield late
+    for path in sorted(late, key=turn_of):
+        late[path]()
 
 
 def _file(record: Record) -> dict[str, Any]:

@@ -6,12 +6,12 @@ from types import SimpleNamespace
 
 
 @contextmanager
-def ctrl_c_at(step: int):
+def ctrl_c_at(step: int, modules=("chunkcast.",)):
     """Raises and catches it where a handler could run within the package. Says if it `came`."""
     ctrl_c = SimpleNamespace(came=False, steps=0)
 
     def interrupt(frame, event, argument):
-        is_ours = frame.f_globals.get("__name__", "").startswith("chunkcast.")
+        is_ours = frame.f_globals.get("__name__", "").startswith(modules)
         # Python ignores an exception in `__del__`, and in all that it calls.
         caller = frame
         while caller and caller.f_code.co_name != "__del__":

@@ -36,6 +36,8 @@ KINDS = [("wb", codec, "fs") for codec in DECODERS] + [
     ("w", "gzip", "fs"),
     ("w", None, "url"),
 ]
+# `fsspec.open` gives these only to a `with` block.
+URLS_WITH_CODECS = [("wb", "gzip", "url"), ("w", "gzip", "url")]
 
 
 class Case:
@@ -51,7 +53,8 @@ class Case:
     def open(self):
         if self.route == "url":
             url = f"chunkcast://{self.path}"
-            return fsspec.open(url, self.mode, self.codec, client=self.client).open()
+            file = fsspec.open(url, self.mode, self.codec, client=self.client)
+            return file if self.codec else file.open()
         return self.fs.open(self.path, self.mode, compression=self.codec)
 
     def stored(self):
@@ -69,6 +72,12 @@ def case(request, client, run, in_transaction):
     return Case(client, run, request.param, in_transaction)
 
 
+of_any_block = pytest.mark.parametrize(
+    "case", KINDS + URLS_WITH_CODECS, indirect=True, ids=lambda kind: "-".join(map(str, kind))
+)
+
+
+@of_any_block
 def test_a_closed_file_is_stored_and_may_be_written_again(case):
     for _ in range(2):
         with case.block(), case.open() as file:
@@ -77,6 +86,7 @@ def test_a_closed_file_is_stored_and_may_be_written_again(case):
         assert case.stored() == LINE + LINE[:5]
 
 
+@of_any_block
 def test_an_exception_stores_nothing_and_is_passed_on(case):
     with case.block(), pytest.raises(ZeroDivisionError), case.open() as file:
         file.write(case.line)
@@ -98,6 +108,7 @@ def test_a_close_in_a_handler_raises(case):
     assert case.stored() is None
 
 
+@of_any_block
 def test_a_block_in_a_closed_generator_raises(case):
     def sink():
         with case.open() as file:
@@ -117,6 +128,7 @@ def test_a_collected_file_is_not_stored(case):
     assert case.stored() is None
 
 
+@of_any_block
 def test_ctrl_c_at_any_step_doubles_and_loses_nothing(case, run):
     for step in itertools.count(1):
         case.path, written = f"{run}/{step}", 0
@@ -129,6 +141,22 @@ def test_ctrl_c_at_any_step_doubles_and_loses_nothing(case, run):
             assert ctrl_c.came and case.stored() in (None, LINE)
         else:
             assert case.stored() == LINE * written
+        if not ctrl_c.came:
+            break
+
+
+@pytest.mark.parametrize("codec", ["gzip", "bz2", "xz", "zip"])
+def test_ctrl_c_within_the_codec_of_a_url_stores_no_damaged_file(
+    client, run, in_transaction, codec
+):
+    """As in a logger that writes until Ctrl-C, and then leaves its block well."""
+    case = Case(client, run, ("wb", codec, "url"), in_transaction)
+    for step in itertools.count(1):
+        case.path = f"{run}/{step}"
+        with suppress(chunkcast.BadInput), case.block(), case.open() as file:
+            with ctrl_c_at(step, ("gzip", "bz2", "lzma", "zipfile")) as ctrl_c:
+                file.write(case.line * 20)
+        assert case.stored() in ((None, "", LINE * 20) if ctrl_c.came else (LINE * 20,))
         if not ctrl_c.came:
             break
 
@@ -156,3 +184,11 @@ def test_a_full_disk_stores_no_cut_draft(case, size):
     is_local = case.in_transaction or case.route == "url"
     expected = (errno.EFBIG, None) if is_local else (None, LINE[:size])
     assert (number, case.stored()) == expected
+
+
+@pytest.mark.parametrize("case", URLS_WITH_CODECS, indirect=True, ids=str)
+@pytest.mark.parametrize("size", [3000, len(LINE)])
+def test_a_full_disk_stores_no_cut_file_of_a_url_with_a_codec(case, size):
+    with pytest.raises(OSError) as raised, case.block(), room_for(1000), case.open() as file:
+        file.write(case.line[:size])
+    assert (raised.value.errno, case.stored()) == (errno.EFBIG, None)

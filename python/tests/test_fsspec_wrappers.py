@@ -189,6 +189,16 @@ def test_a_url_is_not_stored_if_an_error_of_encoding_leaves_its_block(fs, client
     assert not fs.exists(run)
 
 
+@pytest.mark.parametrize("codec", [None, "gzip"])
+def test_a_urls_text_holds_just_the_writes_that_returned(fs, client, run, codec):
+    with opened(client, f"{run}/a", "w", encoding="ascii", compression=codec) as file:
+        file.write("before ")
+        with pytest.raises(UnicodeError):
+            file.write("x" * 100_000 + "\u00c5")
+        file.write("after")
+    assert fs.open(f"{run}/a", compression=codec).read() == b"before after"
+
+
 def test_a_url_with_a_codec_needs_its_block(fs, client, run):
     with pytest.raises(chunkcast.BadInput, match="never be closed"):
         opened(client, f"{run}/a", compression="gzip").open()

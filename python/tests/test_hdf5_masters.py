@@ -1,5 +1,6 @@
 """A master file gives the right pixels or an error, by whichever route it is opened."""
 
+import multiprocessing
 import os
 import resource
 import shutil
@@ -164,3 +165,83 @@ def test_more_sources_than_may_be_open_give_no_zeros(client, run):
             assert h5["virtual"][:].tolist() == [7] * 100
     finally:
         resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+
+
+@pytest.mark.parametrize("route", ["link", "name"])
+def test_what_is_kept_beyond_the_block_gives_no_zeros(client, run, route):
+    with client.staging(run) as folder:
+        write(folder)
+        with h5py.File(folder / "top.h5", "w") as top:
+            top["virtual"] = h5py.ExternalLink("master.h5", "virtual")
+    with open_master(client, f"{run}/top.h5") as h5:
+        kept = (h5 if route == "link" else h5py.File(h5.filename))["virtual"]
+    with pytest.raises((RuntimeError, ValueError, OSError)):
+        kept[:]
+
+
+def test_a_child_that_leaves_the_block_takes_no_source_with_it(client, run):
+    with client.staging(run) as folder:
+        write(folder)
+    block = open_master(client, f"{run}/master.h5")
+    with block as h5:
+        fork = multiprocessing.get_context("fork")
+        (child := fork.Process(target=block.__exit__, args=(None, None, None))).start()
+        child.join()
+        assert np.array_equal(h5["virtual"], PIXELS)
+
+
+def test_two_masters_with_more_sources_than_may_be_open_give_no_zeros(client, run):
+    with client.staging(run) as folder:
+        write_many(folder, [f"{n}.h5" for n in range(100)])
+    limits, id = resource.getrlimit(resource.RLIMIT_NOFILE), f"{run}/master.h5"
+    resource.setrlimit(resource.RLIMIT_NOFILE, (len(os.listdir("/proc/self/fd")) + 160, limits[1]))
+    try:
+        with open_master(client, id) as first:
+            with suppress(chunkcast.BadInput), open_master(client, id) as second:
+                both = first["virtual"], second["virtual"]
+                assert [it[:].tolist() for it in both] == [[7] * 100] * 2
+            assert first["virtual"][:].tolist() == [7] * 100
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+
+
+@pytest.mark.parametrize("other", ["inner folder", "other scan", "other master"])
+def test_an_absolute_name_never_gives_a_namesakes_pixels(client, run, other):
+    with client.staging(run) as folder:
+        (folder / "dark").mkdir()
+        for name, value in ("data.h5", 1), ("dark/data.h5", 2):
+            with h5py.File(folder / name, "w") as file:
+                file["data"] = [value]
+        with h5py.File(folder / "master.h5", "w") as master:
+            master["data"], name = [1], f"{folder}/dark/data.h5"
+            if other == "other scan":
+                master["own"] = h5py.ExternalLink(f"{folder}/data.h5", "data")
+                name = f"{folder}-earlier/data.h5"
+            elif other == "other master":
+                name = f"{folder}-earlier/master.h5"
+            master["dark"] = h5py.ExternalLink(name, "data")
+    with suppress(chunkcast.BadInput), open_master(client, f"{run}/master.h5") as h5:
+        assert h5["dark"][0] == 2
+
+
+def test_a_local_twin_whose_own_sources_are_gone_gives_no_zeros(client, run, tmp_path):
+    write(tmp_path)
+    with h5py.File(tmp_path / "top.h5", "w") as top:
+        top["virtual"] = h5py.ExternalLink(str(tmp_path / "master.h5"), "virtual")
+    client.upload_folder(run, tmp_path)
+    shutil.rmtree(tmp_path / "raw")
+    with suppress(chunkcast.BadInput), open_master(client, f"{run}/top.h5") as h5:
+        assert np.array_equal(h5["virtual"], PIXELS)
+
+
+@pytest.mark.parametrize("kind", ["simplecache", "filecache"])
+def test_a_cache_is_refused_a_master_and_keeps_none(client, fs, run, tmp_path, kind):
+    with client.staging(run) as folder:
+        write(folder)
+    cache = fsspec.filesystem(kind, fs=fs, cache_storage=str(tmp_path / "cache"))
+    for read in cache.open, cache.cat, cache.open:
+        with pytest.raises(chunkcast.BadInput, match="open_master"):
+            read(f"{run}/master.h5")
+    assert np.array_equal(h5py.File(cache.open(f"{run}/raw/0.h5"))["data"], PIXELS[:4])
+    cache.get(f"{run}/master.h5", str(tmp_path / "copy.h5"))
+    assert (tmp_path / "copy.h5").read_bytes() == client.get(f"{run}/master.h5")
