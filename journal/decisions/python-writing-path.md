@@ -26,7 +26,7 @@ Always raising `BadInput` would turn each error in a block of `fsspec.open`, and
 
 - xarray was recognised on the stack. Now Zarr's metadata needs a transaction, whoever writes it: `zarr.create_array` shows zeros before its data too.
 - A cache uploads its file by a plain `put`, however it was closed. A descriptor that only caches would see was considered, and misses `open_files`. Refusing every `put` of a list would break fsspec's own suite.
-  So `_fsspec_guards.py` looks whether a cache's code is the caller, and refuses. It does the same for a bare codec of `OpenFile.open`, and for a deleting `rsync`. These name fsspec's functions, patch nothing, and can only raise.
+  So `_fsspec_guards.py` looks whether a cache's code is the caller, and refuses. It does the same for a bare codec of `OpenFile.open`, and for a deleting `rsync`. These name fsspec's functions, patch nothing, and can only raise. [A later review](../runs/breaking-the-python-path.md) added two.
 - The text wrapper of `fsspec.open` keeps an error of encoding to itself. A program that catches it within the block stores the other lines, as on a local disk. Only the patch of that wrapper could prevent it.
 
 One wrapper stays, and is no part of the driver: that of `os._exit`, once a process has a buffered writer or a worker. Python has no hook there, and a forked child would drop its frames in silence.
@@ -40,7 +40,7 @@ One wrapper stays, and is no part of the driver: that of `os._exit`, once a proc
 | One hidden claim for each file | It doubles the writes. |
 | **A numbered row of claims in each folder** | One more chunk for each folder or Zarr 3 array. The log's one content for each ID orders the row. |
 
-A claim repeats only what the one before has not stored, so a writer reads one, which it finds in 2 log n lookups. No claim expires, since that would rest on a clock: a name that a dead writer has claimed takes only the same bytes from a later staging or transaction.
+A claim repeats only what the one before has not stored, so a writer reads one, which it finds in 2 log n lookups. No claim expires, since that would rest on a clock: a name that a dead writer has claimed takes only the same bytes from a later staging or transaction, unless the user takes it over.
 Claiming the files alone was not enough. `[1, 0]` and `[0, 2]` share only their metadata, and both would be stored, as `[1, 2]`. So the claim of a new array's metadata is a digest of all its files, and a transaction also checks the chunks that Zarr has deleted.
 
 Claims and digests cost time. On five servers and three busy cores, storing 3,000 small chunks took 3.9 s in place of 2.8, and a block of one file 41 ms in place of 6. The first figures are of a debug build, and the second of a release build, so those costs are upper bounds.
