@@ -25,6 +25,9 @@ argument and on tests, not on timings.
 Goodput fell from 42 to 35 MB/s in `late_frames_of_a_retired_run_do_not_take_the_disks_from_the_next_run`. The first guess was that firmness is slow on saturated disks, but a retirement took 5 ms, against 2 ms before.
 A server now hears of the firm order before the log has answered its repeated claims. It freed those copies with `unavailable`, so the writer sent the run again. It now says `retired`.
 
+`a_write_waits_for_few_fsyncs_of_a_very_slow_disk` took four fsyncs in place of three. No job of the catalogue was near: the longer founding had only moved the server's periodic save of the position in front of the note.
+That save now waits while a writer does.
+
 A group that inherited its start passed over the chunks of a run that was evicted before it had dealt them. With no table those have no order, and so lie before every start. Reading the code found that, and
 `group-skips-an-evicted-run-after-recover` showed it. An inherited eviction now has the earlier groups deal its run again, if the successor lacks any of its records.
 

@@ -10,7 +10,7 @@ Only the command carried the servers' archives of retirements over, and the log 
 
 ## Fix
 
-A server sends its archives before it reports (`server/src/core/handover.rs`), and the voters verify the signatures. So a log cannot open without the retirements of a server that it waits for.
+A server sent its archives before it reported, and the voters verified the signatures. [The catalogue](../../decisions/catalogue.md) has replaced that: most servers have each retirement before it counts.
 Once the log is open, an inherited retirement counts only if its run has no chunks. Otherwise the server clears that archive, so that no later successor meets it. A successor also takes none from a server
 without which an earlier log opened, which the map says, so that it is known even if no table survives.
 

@@ -21,4 +21,4 @@ A proposal that is lost is repeated up to a second later than before.
 
 ## Test
 
-`a_receipt_that_is_shown_many_times_enters_the_log_once` and `the_receipt_of_a_retired_chunk_is_neither_demanded_nor_put_in_the_log` in `crates/voter`.
+`a_receipt_that_is_shown_many_times_enters_the_log_once` in `crates/voter`.
