@@ -26,7 +26,7 @@ Always raising `BadInput` would turn each error in a block of `fsspec.open`, and
 
 - xarray was recognised on the stack. Now Zarr's metadata needs a transaction, whoever writes it: `zarr.create_array` shows zeros before its data too.
 - A cache uploads its file by a plain `put`, however it was closed. A descriptor that only caches would see was considered, and misses `open_files`. Refusing every `put` of a list would break fsspec's own suite.
-  So `_fsspec_guards.py` looks whether a cache's code is the caller, and refuses. It does the same for a bare codec of `OpenFile.open`, and for a deleting `rsync`. These name fsspec's functions, patch nothing, and can only raise. [A later review](../runs/breaking-the-python-path.md) added two.
+  So `_fsspec_guards.py` looks whether a cache's code is the caller, and refuses. It does the same for a bare codec of `OpenFile.open`, and for a deleting `rsync`. These name fsspec's functions, patch nothing, and can only raise. [A later review](../runs/breaking-the-python-path.md) added three.
 - The text wrapper of `fsspec.open` keeps an error of encoding to itself. A program that catches it within the block stores the other lines, as on a local disk. Only the patch of that wrapper could prevent it.
 
 One wrapper stays, and is no part of the driver: that of `os._exit`, once a process has a buffered writer or a worker. Python has no hook there, and a forked child would drop its frames in silence.

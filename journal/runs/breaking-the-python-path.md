@@ -9,6 +9,7 @@ A review of [the new writing path](../decisions/python-writing-path.md) by someb
 | A program caught Ctrl-C within `with fsspec.open(url, "wb", compression=...)`. A damaged file took the name for ever, with all four codecs. 3e015efd had patched the codecs, and the cases had left the tests with the patch. | The file is decompressed before it is stored. | `test_ctrl_c_within_the_codec_of_a_url_stores_no_damaged_file` |
 | A staging or transaction was dropped in silence by a closed generator, `sys.exit(0)` or a task that `asyncio.run` cancelled. | The first raises, and the others warn. | `test_block_endings.py` |
 | `fs.put` and `fs.copy` of a Zarr folder stored metadata first, so a copy that failed midway read as zeros. | They keep a staging's order. | the same |
+| fsspec's `rsync` swallows each file's error, so a conflict or an outage left a file out in silence, either way. | A driver cannot make it raise, so it warns. | the same |
 | Where the kernel grants no lease, as on NFS, a staging stored a file that was still open, without its buffer. The test stands in for NFS. | There it looks at this machine's descriptors. | the same |
 | Ctrl-C, or one file's error, waited for up to 31 other files to be stored whole. | They stop at their next piece. | the same |
 | A kill or a quota left names that held nothing, yet refused the next attempt's bytes for ever. | `take_over=True` | the same |
@@ -38,7 +39,7 @@ A key that is limited to a run named `c` is denied files there whose names are n
 - **A caught error of encoding.** The wrapper of `fsspec.open` passes on nothing of such a string, and the program has seen the error, so the file is just the writes that returned. A test now says so, and so does the rule.
   The driver sees each attempt, since the wrapper asks whether it is closed, but never the outcome. Refusing narrow encodings would break right programs, and still miss UTF-8's surrogates.
 - **The guards read the stack.** A cache calls `put` and `get_file` with the same arguments as a user. Knowing its files by their names fails with `same_names`. Only `rsync` and users call `find` with both `withdirs` and `detail`,
-  but refusing that would break every mirror that deletes nothing. Each guard asks whether one of fsspec's functions is running, can only raise, and has a test that fails if fsspec renames it.
+  but refusing that would break every mirror that deletes nothing. Each guard asks whether one of fsspec's functions is running, can only raise or warn, and has a test that fails if fsspec renames it.
 - **Claims never expire.** Only a clock could end them. A failed writer cannot withdraw its own either, since one with the same bytes shares it, and a full quota refuses the withdrawal.
 - **A plain put that races with a block** leaves it in part, with an error. If `put` read the claims, every write would pay lookups, and the race would only be shorter.
 - **A writer holds 64 idle runs.** Holding all would keep every scan of a writer that lives for months from its archive, and fill the cluster. A pause in more runs than that needs `client.hold`.

@@ -7,8 +7,9 @@ from __future__ import annotations
 
 import sys
 import traceback
+import warnings
 from collections.abc import Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from types import FrameType
 from typing import Any
@@ -65,6 +66,17 @@ def outer_codec(path: str) -> str | None:
     if codec and any(it.f_code is OpenFile.open.__code__ for it in _own()):
         raise BadInput(f"{path} would never be closed; use `with fsspec.open(...)`, or `fs.open`")
     return codec
+
+
+@contextmanager
+def warning_under_rsync(path: str) -> Iterator[None]:
+    """`rsync` and its generic file system pass over every file that fails, with no word."""
+    try:
+        yield
+    except Exception as error:
+        if any(it.f_globals is rsync.__globals__ for it in _own()):
+            warnings.warn(f"{path} is NOT copied: {error}", RuntimeWarning, stacklevel=3)
+        raise
 
 
 def mirrored_folders() -> list[str]:

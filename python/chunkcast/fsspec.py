@@ -317,7 +317,11 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
             late[rpath] = partial(self.put_file, lpath, rpath, mode=mode, **options)
             return
         mode = "xb" if mode == "create" else "wb"
-        with open(lpath, "rb") as source, self.open(rpath, mode, **options) as target:
+        with (
+            guards.warning_under_rsync(rpath),
+            open(lpath, "rb") as source,
+            self.open(rpath, mode, **options) as target,
+        ):
             callback.set_size(os.fstat(source.fileno()).st_size)
             for data in read_steadily(source):
                 callback.relative_update(target.write(data))
@@ -334,7 +338,11 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if outfile is not None or isfilelike(lpath):
             super().get_file(rpath, lpath, callback, outfile, **options)
             return
-        info, local = self.info(rpath), Path(lpath)
+        with guards.warning_under_rsync(rpath):
+            self._download(rpath, Path(lpath), callback, options)
+
+    def _download(self, rpath: str, local: Path, callback: Any, options: dict[str, Any]) -> None:
+        info = self.info(rpath)
         if info["type"] == "directory":
             return local.mkdir(parents=True, exist_ok=True)
         local.parent.mkdir(parents=True, exist_ok=True)

@@ -11,6 +11,7 @@ import fsspec
 import numpy as np
 import pytest
 import zarr
+from fsspec.generic import rsync
 
 import chunkcast
 from chunkcast._storing import LocalFile
@@ -156,3 +157,19 @@ def test_a_copy_of_an_array_that_fails_midway_shows_no_zeros(
         stored = {os.path.basename(it.id) for it in client.list(f"{run}/copy/")}
         assert fails == stored.isdisjoint({".zarray", ".zgroup", "zarr.json"})
     assert zarr.open_group(fs.get_mapper(f"{run}/copy"))["zeta"][:].tolist() == [1, 2, 3, 4]
+
+
+@pytest.mark.parametrize("way", ["up", "down"])
+def test_rsync_warns_of_a_file_that_it_passes_over(
+    cluster, client, run, tmp_path, monkeypatch, way
+):
+    def fail(*_):
+        raise chunkcast.Unavailable("the servers are away")
+
+    monkeypatch.setenv("CHUNKCAST_CLUSTER", str(cluster.file))
+    monkeypatch.setattr(chunkcast.Client, "download", fail)
+    client.put(f"{run}/a", b"old")
+    (tmp_path / "a").write_bytes(b"newer")
+    ends = [str(tmp_path), f"chunkcast://{run}"]
+    with pytest.warns(RuntimeWarning, match=f"{run}/a is NOT copied"):
+        rsync(*(ends if way == "up" else ends[::-1]))
