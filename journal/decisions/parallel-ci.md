@@ -58,7 +58,7 @@ All of it was measured on one lane of four cores, on a machine that other builds
 | The tests' build | | | 2,440 |
 | Clippy | | | 540 |
 | Python's packages | | | 75 |
-| Real Rust tests | 1,035 | about 3,500 | about 1,500 |
+| Real Rust tests | 1,035 | 3,580 | 1,490 |
 | Python tests | 49 | 1,710 | 1,170 |
 | Cases in `scripts/repro` | 315 | 6,100 | 3,460 |
 | The outside check's two scenarios | 2 | 100 | 200 |
