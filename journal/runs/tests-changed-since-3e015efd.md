@@ -46,8 +46,9 @@
 | `a_late_server_is_adopted_after_new_keys`, `recover_signs_again_...` | the same names | They have seven servers, since three of six are no majority. |
 | The two tests beside a late disk in `inheritance.rs` | the same names | The folder that stood in for the disk counts as missing, so the run under the quota is reopened first. |
 | The unit tests of `accounts.rs` and `fitness.rs` | those of `admin/src/recovery/catalogue.rs` | No maps are merged, and the promise says whether a server has room. |
-| The outside check's `recover` | the same | It gives `--reopen` for `--adopt`, since its writers go on. A new rule allows no doubtful run unless a disk was named. |
+| The outside check's `recover` | the same | It gives `--reopen` for `--adopt`, since its writers go on. A new rule allows no doubtful run unless a disk was named or wiped. |
 | Its `recover-beside-the-log` | the same name | The minority's command must now exit 4 and change nothing, so the judge excuses no refusal afterwards. |
+| Its `series` and `tiers` | the same names | They allowed no withheld ID, although two rival writes that both fail leave one. The judges now check each such ID. |
 | Its `withholds-only-unseen-excess` | `withholds-only-unseen-with-cause` | Any unmarked copy under a quota is withheld, as are rivals. Nothing is stored by the operator any more, so `quota-holds-through-recover` now excuses no ID. |
 ## Doubtful runs
 

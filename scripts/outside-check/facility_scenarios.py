@@ -137,8 +137,8 @@ class Facility(Notebook):
         c.between_logs()
 
     def recover(self) -> None:
-        self.lose_the_log()
-        self.c.recover(may_withhold=False)
+        self.recover_and_reopen()
+        self.c.healthy(promise="D18")
 
     def recover_and_reopen(self) -> None:
         """Gives up the IDs that are withheld, as under a quota. The judge checks each of them."""
