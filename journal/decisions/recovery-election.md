@@ -4,7 +4,7 @@
 
 `recover` used to ask whoever answered, merge their maps and their archives of orders, and found a log from the result. Nothing said when it had heard enough, so it guessed:
 `--servers` asked the operator for a count, the keys folder hinted at others, and each server that returned later handed over orders that had to be judged. Each guess had its bug, and each fix a new one.
-The command was 3,000 lines of blocking calls in the command line's crate, so the simulator could not run it.
+The command was 2,500 lines of blocking calls in the command line's crate, so the simulator could not run it.
 
 With [the catalogue](catalogue.md) on most servers, "enough" has a meaning: a majority of its electors. [The design](recovery-without-guessing.md) has the rules and the model.
 
