@@ -11,7 +11,7 @@
 | Voters' memory alone | A power cut makes a damaged archive `healthy` until the next pass. |
 | **A ledger in the rule's first place, and a copy of its findings in the voters' memory** | Chosen. `tier` tells the voters whatever the status lacks. |
 
-These were weighed, and only the last was built. The scrub waits while its ledger cannot be saved, so a place that is away does not have every run called damaged. Damaged archives are read again for a tenth of the time at most, so a mended one clears by itself.
+These were weighed, and only the last was built. While its ledger cannot be saved, the scrub stops at its first finding, so a place that is away does not have every run called damaged. Damaged archives are read again for a tenth of the time at most, so a mended one clears by itself.
 Plain `scrub` still reads only servers: a script that runs it should not begin to recall a tape library. `scrub --archives` does that.
 
 **Two places.** The log records one archive of a run. A rule with several places archives to each, the first last, and verifies them all before an eviction. Recording all of them would have changed the signed order. So readers do not turn to the second place by themselves; `archive RUN SECOND` turns them.

@@ -72,6 +72,8 @@ pub struct Site {
     pub is_borrowed: bool,
     /// The run's folder is on the root file system, or on one that lives in memory.
     pub is_on_system_disk: bool,
+    /// The device and inode of the run's folder, which are the same by whatever link or mount.
+    pub identity: Option<(u64, u64)>,
 }
 
 impl Store {

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use chunkcast_client::{ArchiveAt, Archived, Error, Options, Run, RunStage, RunState};
+use chunkcast_client::{ArchiveAt, Archived, Client, Error, Options, Run, RunStage, RunState};
 use chunkcast_console::block_on;
 use chunkcast_console::node::stop_on_signal;
 use chunkcast_tier::{Metrics, Place, Policy, Progress, Risks, Unreadable};
@@ -161,6 +161,7 @@ impl Archive {
         })?;
         bar.finish_and_clear();
         let archived = archived.with_context(|| format!("{run} was not archived"))?;
+        block_on(withdraw_findings(&client, &archived));
         if json {
             let mut report = to_json(&archived);
             report["copied_bytes"] = progress.copied.load(Relaxed).into();
@@ -168,6 +169,18 @@ impl Archive {
         }
         let size = size_in_words(archived.chunks, archived.bytes);
         output::line(format_args!("{run} is archived at {place} and verified, with {size}"))
+    }
+}
+
+/// The run has left any other place. A `tier` that demands such a place reports it again.
+async fn withdraw_findings(client: &Client, archived: &Archived) {
+    let Ok(status) = client.status().await else { return };
+    for finding in &status.damaged_archives {
+        if finding.run.prefix().starts_with(archived.run.prefix())
+            && finding.place != archived.place
+        {
+            client.note_archive(&status, finding.clone(), false).await;
+        }
     }
 }
 
@@ -249,11 +262,11 @@ impl Tier {
     }
 }
 
-/// Reads the recorded archive of every evicted run, and has `status` show the damaged ones.
-pub fn scrub(connection: &Connection, timeout: Duration) -> Result<()> {
+/// Reads the recorded archive of every evicted run and every copy that `status` calls damaged, and has
+/// `status` show what it finds.
+pub fn scrub(connection: &Connection, timeout: Duration, may_expire: bool) -> Result<()> {
     let client = connection.connect(Options::default().timeout)?;
-    let (patient, risks) =
-        (client.with_timeout(timeout), Risks { may_expire: true, ..Risks::default() });
+    let (patient, risks) = (client.with_timeout(timeout), Risks { may_expire, ..Risks::default() });
     let damaged = on_every_core(async {
         let status = client.status().await?;
         let (mut archives, mut after) =
@@ -265,7 +278,13 @@ pub fn scrub(connection: &Connection, timeout: Duration) -> Result<()> {
         }
         let mut damaged = 0_u64;
         for archive in archives {
-            let outcome = chunkcast_tier::scrub(&patient, &archive, &[], risks).await;
+            let outcome = chunkcast_tier::scrub(
+                &patient,
+                &archive,
+                std::slice::from_ref(&archive.place),
+                risks,
+            )
+            .await;
             match &outcome {
                 Err(chunkcast_tier::Error::Cluster(error)) => return Err(error.clone()),
                 Err(why) => {

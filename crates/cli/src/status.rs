@@ -229,6 +229,9 @@ pub struct Scrub {
     /// Verify the archives of all evicted runs instead, from this host
     #[arg(long, conflicts_with = "servers")]
     archives: bool,
+    /// Pass an archive whose bucket has a lifecycle rule that will delete it
+    #[arg(long, requires = "archives")]
+    may_expire: bool,
     /// How long to wait for each server, which reads its whole disk
     #[arg(long, value_name = "SECONDS", default_value = "86400", value_parser = seconds)]
     timeout: Duration,
@@ -237,7 +240,7 @@ pub struct Scrub {
 impl Scrub {
     pub fn run(mut self, connection: &Connection) -> Result<()> {
         if self.archives {
-            return crate::archiving::scrub(connection, self.timeout);
+            return crate::archiving::scrub(connection, self.timeout, self.may_expire);
         }
         let client = connection.connect(chunkcast_client::Options::default().timeout)?;
         let (mut down, mut failed, mut failed_voters) = (Vec::new(), Vec::new(), Vec::new());

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use chunkcast_net::Handle;
-use chunkcast_wire::{ClusterStatus, Holds, Reply, Request, Run, timeouts};
+use chunkcast_wire::{ChunkId, ClusterStatus, Holds, Reply, Request, Run, timeouts};
 use futures_util::future::join_all;
 
-use crate::Client;
 use crate::core::{Call, Command};
+use crate::{Client, Error, ErrorKind};
 
 /// A voter that takes longer counts as silent.
 const ASK_A_VOTER: Duration = Duration::from_secs(2);
@@ -43,6 +43,23 @@ pub struct KnownHolds {
     pub is_complete: bool,
 }
 
+impl KnownHolds {
+    /// From what each voter has answered to [`Request::Holds`], if it has.
+    pub fn from_replies(replies: Vec<Option<Reply>>) -> KnownHolds {
+        let (mut holds, mut listened_for) = (Holds::default(), Vec::new());
+        for reply in replies {
+            listened_for.push(match reply {
+                Some(Reply::Holds(heard)) => {
+                    holds.add(&heard.holds);
+                    Some(heard.listened_for)
+                }
+                _ => None,
+            });
+        }
+        KnownHolds { holds, is_complete: is_complete(&listened_for) }
+    }
+}
+
 /// A client is sure to have told only the voter that it uses. So either all voters answer, or most of
 /// them have listened for long enough to have been told in reserve.
 fn is_complete(listened_for: &[Option<Duration>]) -> bool {
@@ -63,19 +80,18 @@ impl Client {
         RunHold { handle, run }
     }
 
+    /// A run has no commits while its writer is refused, and has not ended for that.
+    pub(crate) fn hold_for_a_retry(&self, id: &ChunkId, error: &Error) {
+        use ErrorKind::{Busy, NoMajority, OverQuota, Unavailable};
+        if matches!(error.kind(), Unavailable | NoMajority | Busy | OverQuota) {
+            self.handle().send(Command::Refused(id.clone()));
+        }
+    }
+
     /// Asks the voters that `status` names for the holds under `prefix`. Needs an admin's key.
     pub async fn holds(&self, status: &ClusterStatus, prefix: &str) -> KnownHolds {
-        let (mut holds, mut listened_for) = (Holds::default(), Vec::new());
-        for reply in self.ask_each_voter(status, Request::Holds { prefix: prefix.into() }).await {
-            listened_for.push(match reply {
-                Some(Reply::Holds(heard)) => {
-                    holds.add(&heard.holds);
-                    Some(heard.listened_for)
-                }
-                _ => None,
-            });
-        }
-        KnownHolds { holds, is_complete: is_complete(&listened_for) }
+        let request = Request::Holds { prefix: prefix.into() };
+        KnownHolds::from_replies(self.ask_each_voter(status, request).await)
     }
 
     pub(crate) async fn ask_each_voter(

@@ -16,6 +16,7 @@ mod plan;
 mod policy;
 mod scrubbing;
 mod steps;
+mod survey;
 mod tier;
 
 use chunkcast_client::{ErrorKind, Run};
@@ -95,6 +96,8 @@ pub enum Error {
     Linked(String),
     #[error("the run has changed while it was compared with its archive; try again")]
     Changed,
+    #[error("{0} and {1} lead to the same folder, so they would hold only one copy")]
+    SameFolder(String, String),
     #[error("a client may still be writing to the run")]
     InUse,
     #[error(
@@ -118,6 +121,7 @@ impl Error {
             Error::Archive(chunkcast_archive::Error::BadPlace(_))
             | Error::NotArchived(_)
             | Error::OnSystemDisk(_)
+            | Error::SameFolder(..)
             | Error::Expires { .. }
             | Error::EvictedWithin { .. }
             | Error::ArchivedWithin { .. } => ErrorKind::BadInput,

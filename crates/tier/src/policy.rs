@@ -101,6 +101,12 @@ impl Rule {
         self.names().zip(run.stem().split('/')).all(|(own, name)| own == "*" || own == name)
     }
 
+    /// Whether no later rule scrubs `run`. A run around this rule's may have runs of later ones too.
+    pub fn keeps_from_later_rules(&self, run: &Run) -> bool {
+        let is_around = run.stem().split('/').count() < self.names().count();
+        self.concerns(run) && !(is_around && self.scrub_every.is_zero())
+    }
+
     /// Whether one of its runs could lie within one of the other's, or the other way round.
     fn nests_with(&self, other: &Rule) -> bool {
         let agree = |(one, other)| one == other || one == "*" || other == "*";

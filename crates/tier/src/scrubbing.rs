@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::policy::Rule;
-use crate::{Error, Metrics, Risks};
+use crate::{Error, Metrics, Policy, Risks};
 
 /// With so many findings the scrub goes no further until some are mended.
 const MAX_DAMAGED: usize = 4096;
@@ -58,14 +58,23 @@ struct Ledger {
 pub struct Scrubber {
     client: Client,
     rule: Rule,
+    /// The first rule that fits a run counts.
+    earlier_rules: Vec<Rule>,
     every: Duration,
     metrics: Arc<Metrics>,
     ledger: Mutex<Ledger>,
 }
 
 impl Scrubber {
-    pub fn new(client: Client, rule: Rule, every: Duration, metrics: Arc<Metrics>) -> Scrubber {
-        Scrubber { client, rule, every, metrics, ledger: Mutex::default() }
+    pub fn new(client: Client, policy: &Policy, rule: usize, metrics: Arc<Metrics>) -> Scrubber {
+        let (earlier_rules, rule) = (policy.rules[..rule].to_vec(), policy.rules[rule].clone());
+        let (every, ledger) = (policy.every, Mutex::default());
+        Scrubber { client, rule, earlier_rules, every, metrics, ledger }
+    }
+
+    fn is_own(&self, run: &Run) -> bool {
+        self.rule.concerns(run)
+            && !self.earlier_rules.iter().any(|it| it.keeps_from_later_rules(run))
     }
 
     /// Never returns.
@@ -80,23 +89,27 @@ impl Scrubber {
     async fn keep_scrubbing(&self) {
         let (mut saved, mut has_failed) = (None, false);
         loop {
-            let outcome = self.step(&mut saved).await;
-            if let Err(error) = &outcome {
+            let kept = self.keep_ledger(&mut saved).await;
+            // A place that is away must not have all its runs called damaged. One that is only full
+            // must not stop the scrub before `status` has something to show.
+            let may_go_on = kept.is_ok() || self.ledger().damaged.is_empty();
+            let stepped = if may_go_on { self.step().await } else { Ok(false) };
+            let failure = kept.as_ref().err().or(stepped.as_ref().err());
+            if let Some(error) = failure {
                 self.metrics.scrub_failures.fetch_add(1, Relaxed);
                 if !has_failed {
-                    tracing::error!("the scrub of {} stands still: {error}", self.rule.runs);
+                    tracing::error!("the scrub of {} is hindered: {error}", self.rule.runs);
                 }
             }
-            has_failed = outcome.is_err();
-            if !matches!(outcome, Ok(true)) {
+            has_failed = failure.is_some();
+            if !matches!(stepped, Ok(true)) {
                 sleep(self.every).await;
             }
         }
     }
 
-    /// Returns whether there was a run to read. The scrub waits while its ledger cannot be saved, so a
-    /// place that is away does not have all its runs called damaged.
-    async fn step(&self, saved: &mut Option<Ledger>) -> Result<bool, Error> {
+    /// Loads the ledger at first, and then saves its changes.
+    async fn keep_ledger(&self, saved: &mut Option<Ledger>) -> Result<(), Error> {
         let store = || Store::open(Place::parse(&self.rule.archive[0])?, self.client.timeout());
         let layout = Layout::of_rule(&self.rule.runs);
         if saved.is_none() {
@@ -104,11 +117,17 @@ impl Scrubber {
             let mut ledger = self.ledger();
             *ledger = Ledger { damaged: &ledger.damaged | &loaded.damaged, ..loaded };
         }
-        let mut ledger = self.ledger().clone();
+        let ledger = self.ledger().clone();
         if saved.as_ref() != Some(&ledger) {
             save(&store()?, &layout, &ledger).await?;
-            *saved = Some(ledger.clone());
+            *saved = Some(ledger);
         }
+        Ok(())
+    }
+
+    /// Returns whether there was a run to read.
+    async fn step(&self) -> Result<bool, Error> {
+        let mut ledger = self.ledger().clone();
         let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
         let is_due = (now - ledger.began_at).abs() >= self.rule.scrub_every.as_secs_f64();
         if !ledger.is_in_a_pass && !is_due || ledger.damaged.len() >= MAX_DAMAGED {
@@ -135,7 +154,7 @@ impl Scrubber {
         loop {
             after =
                 self.client.evicted_run(&self.rule.fixed_prefix(), after).await?.map(|it| it.run);
-            if after.as_ref().is_none_or(|run| self.rule.concerns(run)) {
+            if after.as_ref().is_none_or(|run| self.is_own(run)) {
                 return Ok(after);
             }
         }
@@ -179,7 +198,7 @@ impl Scrubber {
                 let shown = &status.damaged_archives;
                 let unshown = {
                     let damaged = &mut self.ledger().damaged;
-                    damaged.extend(shown.iter().filter(|it| self.rule.concerns(&it.run)).cloned());
+                    damaged.extend(shown.iter().filter(|it| self.is_own(&it.run)).cloned());
                     damaged.iter().find(|it| !shown.contains(it)).cloned()
                 };
                 self.metrics.damaged_archives.store(shown.len() as u64, Relaxed);

@@ -1,7 +1,9 @@
 //! Archiving or evicting one run as its rule demands.
 
+use std::collections::BTreeMap;
+
 use chunkcast_archive::Error::Missing;
-use chunkcast_archive::{Archive, Place, Presence, Store};
+use chunkcast_archive::{Archive, Layout, Place, Presence, Store};
 use chunkcast_client::{Archived, Client, Run, RunStage, RunSummary};
 
 use crate::archiving::prove;
@@ -54,6 +56,7 @@ pub async fn take_step(
             archived = archive_at(first).await?;
         }
     }
+    check_places_differ(client, run, rule).await?;
     let is_elsewhere = archived.place != rule.archive[0];
     match crate::evict(client, archived, risks).await {
         // The rule may have been given another place because that one is dead or unfit.
@@ -79,6 +82,7 @@ async fn seal(client: &Client, seen: &RunSummary, rule: &Rule) -> Result<(), Err
     for place in &rule.archive {
         prove(client, run, &existing(client, place).await?).await?;
     }
+    check_places_differ(client, run, rule).await?;
     let known = client.holds(&client.status().await?, run.prefix()).await;
     let now = client.run_state(run.clone()).await?.summary;
     let has_grown = now.last_commit != seen.last_commit || now.chunks > seen.chunks;
@@ -87,6 +91,19 @@ async fn seal(client: &Client, seen: &RunSummary, rule: &Rule) -> Result<(), Err
         return Err(Error::InUse);
     }
     Ok(client.seal(run.clone()).await?)
+}
+
+async fn check_places_differ(client: &Client, run: &Run, rule: &Rule) -> Result<(), Error> {
+    let mut seen = BTreeMap::new();
+    for place in rule.demanded_places() {
+        let store = Store::open(Place::parse(place)?, client.timeout())?;
+        if let Some(identity) = store.site(&Layout::of(run)).await?.and_then(|it| it.identity)
+            && let Some(other) = seen.insert(identity, place)
+        {
+            return Err(Error::SameFolder(other.clone(), place.clone()));
+        }
+    }
+    Ok(())
 }
 
 /// Whether a place that the log does not record has the whole run, and will keep it.

@@ -2,7 +2,7 @@
 //!
 //! The clock decides only when a step is taken. What makes a step safe is in the step itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::policy::Rule;
 use crate::scrubbing::Scrubber;
 use crate::steps::{Step, take_step};
+use crate::survey::runs_of;
 use crate::{Error, Metrics, Policy};
 
 /// For each rule and kind of step, so that an archive that hangs holds up no other.
@@ -65,6 +66,8 @@ pub struct Tier {
     metrics: Arc<Metrics>,
     /// The last survey in which a client held each open run, or one within it.
     held_at: BTreeMap<Run, Instant>,
+    /// As of the last survey. They take no writes, so they count as held until their doubt has ended.
+    doubtful: BTreeSet<Run>,
     /// The last survey has heard of every connected client's holds.
     knows_holds: bool,
     /// As of the last survey, oldest first.
@@ -89,6 +92,7 @@ impl Tier {
             policy,
             metrics,
             held_at: BTreeMap::new(),
+            doubtful: BTreeSet::new(),
             knows_holds: false,
             candidates: Vec::new(),
             excess_bytes: 0,
@@ -105,9 +109,10 @@ impl Tier {
     pub async fn run(mut self) -> chunkcast_client::Error {
         use chunkcast_client::Error::{Denied, Stopped};
         let (mut survey_at, mut scrubbers) = (Instant::now(), JoinSet::new());
-        for rule in self.policy.rules.iter().filter(|it| !it.scrub_every.is_zero()) {
+        let rules = self.policy.rules.iter().enumerate();
+        for (number, _) in rules.filter(|(_, rule)| !rule.scrub_every.is_zero()) {
             let (client, metrics) = (self.client.clone(), self.metrics.clone());
-            scrubbers.spawn(Scrubber::new(client, rule.clone(), self.policy.every, metrics).run());
+            scrubbers.spawn(Scrubber::new(client, &self.policy, number, metrics).run());
         }
         loop {
             match self.survey(survey_at).await {
@@ -137,8 +142,11 @@ impl Tier {
     async fn survey(&mut self, due_at: Instant) -> Result<(), chunkcast_client::Error> {
         // Read first, so that a slow survey makes no run look idle.
         let (now, began_at, mut found) = (SystemTime::now(), Instant::now(), BTreeMap::new());
+        let mut doubtful = BTreeSet::new();
         for (number, rule) in self.policy.rules.iter().enumerate() {
-            for summary in runs_of(&self.client, rule).await? {
+            let own = runs_of(&self.client, rule).await?;
+            doubtful.extend(own.doubtful);
+            for summary in own.summaries {
                 let age = match summary.last_commit {
                     Some(last) => now.duration_since(last.into()).unwrap_or_default(),
                     None => began_at - *self.undated.entry(summary.run.clone()).or_insert(began_at),
@@ -155,6 +163,8 @@ impl Tier {
             .retain(|run, _| found.get(run).is_some_and(|it| it.summary.last_commit.is_none()));
         self.candidates = found.into_values().collect();
         let status = self.client.status().await?;
+        let were_doubtful = std::mem::replace(&mut self.doubtful, doubtful);
+        self.held_at.extend(were_doubtful.into_iter().map(|run| (run, Instant::now())));
         self.heed_holds(&status, began_at).await;
         self.candidates.sort_by_key(|it| std::cmp::Reverse(it.age));
 
@@ -319,38 +329,6 @@ fn are_full(servers: &[Option<Space>]) -> Option<bool> {
         return Some(false);
     }
     (heard >= REPLICAS && servers.len() - full < REPLICAS).then_some(true)
-}
-
-/// Those of the rule's runs that have chunks in the cluster.
-async fn runs_of(client: &Client, rule: &Rule) -> Result<Vec<RunSummary>, chunkcast_client::Error> {
-    let (mut outer, mut found) = (vec![None], Vec::new());
-    for name in rule.names() {
-        found.clear();
-        for within in outer {
-            if name != "*" {
-                if let Ok(run) = Run::new(&[within.as_ref().map_or("", Run::prefix), name].concat())
-                {
-                    found.push(client.run_state(run).await?.summary);
-                }
-                continue;
-            }
-            let mut after = None;
-            loop {
-                let page = match client.runs_as_logged(within.clone(), after).await {
-                    Err(chunkcast_client::Error::Retired) => break,
-                    page => page?,
-                };
-                found.extend(page.runs.into_iter().filter(|it| it.chunks > 0));
-                after = page.next;
-                if after.is_none() {
-                    break;
-                }
-            }
-        }
-        found.retain(|it| it.chunks > 0);
-        outer = found.iter().map(|it| Some(it.run.clone())).collect();
-    }
-    Ok(found)
 }
 
 /// How many bytes of chunks must go for the cluster to be no fuller than `share`. A server that is

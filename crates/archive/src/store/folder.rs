@@ -150,6 +150,7 @@ impl Folder {
                 && !self.root.join(own).exists(),
             missing_mount: missing_mount(&folder, FSTAB.as_ref()),
             is_on_system_disk: nearest.is_some_and(is_on_system_disk),
+            identity: folder.metadata().ok().map(|it| (it.dev(), it.ino())),
             mount: mount_around(&folder),
             folder,
             root,

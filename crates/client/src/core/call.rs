@@ -78,6 +78,8 @@ pub enum Command {
     /// The client holds this run until as many `Release` have come.
     Hold(Run),
     Release(Run),
+    /// A write of this ID has failed, and its caller may try again.
+    Refused(ChunkId),
 }
 
 #[derive(Debug)]

@@ -399,6 +399,9 @@ impl ClientCore {
             }
             Ending::NotBefore(_) => {}
             Ending::Now(result) => {
+                if let (Task::Put(put), Ok(_)) = (&*open.task, &result) {
+                    self.holds.on_stored(&put.chunk.id);
+                }
                 let result = result.map_err(|error| with_cause(error, now, &self.attachment));
                 self.end(now, token, &mut out.net);
                 let (counters, founding) = (self.counters(), self.attachment.map().founding);
@@ -441,6 +444,7 @@ impl Core for ClientCore {
             Command::Cancel { token } => return self.end(now, token, &mut out.net),
             Command::Hold(_) if !self.may_write => return,
             Command::Hold(run) => return self.holds.take(run),
+            Command::Refused(id) => return self.holds.on_refused(now, &id),
             Command::Release(run) => return self.holds.release(&run),
             Command::Wait { token, timeout } => {
                 self.waiting.insert(token, now + timeout);
