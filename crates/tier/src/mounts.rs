@@ -8,10 +8,9 @@ use std::path::{Path, PathBuf};
 
 use chunkcast_archive::Error::{Damaged, Missing};
 use chunkcast_archive::{Archive, OWN_FOLDER, Place, Presence, Site, Store};
-use chunkcast_client::{Archived, Client, RunStage};
+use chunkcast_client::{Archived, Client, Wait};
 
 use crate::Error;
-use crate::archiving::archives_within;
 
 pub async fn check(client: &Client, store: &Store, site: &Site) -> Result<(), Error> {
     let presence = store.presence().await?;
@@ -47,23 +46,29 @@ async fn missing_mounts(
     client: &Client,
     site: &Site,
 ) -> Result<BTreeMap<PathBuf, BTreeSet<PathBuf>>, Error> {
-    let (mut missing, mut read) = (BTreeMap::<_, BTreeSet<_>>::new(), 0);
+    let mut missing = BTreeMap::<_, BTreeSet<_>>::new();
+    for_each_archive(client, |Archived { place, mount, .. }| {
+        if let Some(point) = mount
+            && site.folder.starts_with(point)
+            && !site.mount.starts_with(point)
+        {
+            missing.entry(point.into()).or_default().insert(place.into());
+        }
+    })
+    .await?;
+    Ok(missing)
+}
+
+/// Visits every archive that was ever recorded. The catalogue tells of them even in doubtful runs.
+async fn for_each_archive(client: &Client, mut visit: impl FnMut(&Archived)) -> Result<(), Error> {
+    let mut read = 0;
     loop {
         let entries = client.catalogue(read).await?;
         if entries.is_empty() {
-            return Ok(missing);
+            return Ok(());
         }
         read += entries.len() as u64;
-        for Archived { place, mount, .. } in
-            entries.iter().filter_map(|it| it.fact.order()?.target.archive())
-        {
-            if let Some(point) = mount
-                && site.folder.starts_with(point)
-                && !site.mount.starts_with(point)
-            {
-                missing.entry(point.into()).or_default().insert(place.into());
-            }
-        }
+        entries.iter().filter_map(|it| it.fact.order()?.target.archive()).for_each(&mut visit);
     }
 }
 
@@ -120,24 +125,18 @@ async fn look_for_archives(client: &Client, store: &Store) -> Result<(), Error> 
 }
 
 async fn archives_by_place(client: &Client) -> Result<BTreeMap<String, Vec<Archived>>, Error> {
-    let (mut places, mut after) = (BTreeMap::<_, Vec<_>>::new(), None);
-    loop {
-        let page = client.runs_as_logged(None, after).await?;
-        for outer in page.runs {
-            let mut recorded = archives_within(client, &outer.run).await?;
-            if outer.stage >= RunStage::Archived {
-                let own = client.run_state(outer.run).await?.archive;
-                recorded.extend(own.map(|it| (outer.stage, it)));
-            }
-            for (_, archive) in recorded {
-                places.entry(archive.place.clone()).or_default().push(archive);
-            }
-        }
-        after = page.next;
-        if after.is_none() {
-            return Ok(places);
+    let (mut places, mut newest) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+    for_each_archive(client, |it| _ = newest.insert(it.run.clone(), it.clone())).await?;
+    for (run, ordered) in newest {
+        let in_force = match client.run_state(run.clone()).await {
+            Err(chunkcast_client::Error::Waiting(Wait::Doubt)) => Some(ordered),
+            state => state?.archive.filter(|it| it.run == run),
+        };
+        if let Some(archive) = in_force {
+            places.entry(archive.place.clone()).or_default().push(archive);
         }
     }
+    Ok(places)
 }
 
 /// Whether it has its mark, or any of the archives that were recorded there.

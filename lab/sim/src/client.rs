@@ -143,10 +143,15 @@ impl World {
     ) -> u64 {
         let client = self.client(host);
         client.inspections += 1;
-        let (token, pid) = (FIRST_INSPECTION + client.inspections, client.pid);
-        self.start_call(host, Command::Start { token, call, waited, timeout });
-        pid.into_iter().for_each(|pid| self.stir(pid));
+        let token = FIRST_INSPECTION + client.inspections;
+        self.command(host, Command::Start { token, call, waited, timeout });
         token
+    }
+
+    /// Gives the client's core a command outside the load.
+    pub fn command(&mut self, host: Host, command: Command) {
+        self.start_call(host, command);
+        self.client(host).pid.into_iter().for_each(|pid| self.stir(pid));
     }
 
     fn start_call(&mut self, host: Host, command: Command) {
