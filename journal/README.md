@@ -172,6 +172,7 @@ Measurements and checks of past commits.
 - [Independent tests since 546d61ff](runs/independent-tests-since-546d61ff.md)
 - [Independent tests since 1249453d](runs/independent-tests-since-1249453d.md)
 - [Breaking the Python path](runs/breaking-the-python-path.md)
+- [Breaking the fixes for archives](runs/breaking-the-archive-fixes.md)
 - [What the fixes since 4a446ef2 cost](runs/cost-of-the-fixes-since-4a446ef2.md)
 - [What the placement log can take](runs/log.md)
 - [When a server fails](runs/tails.md)
