@@ -128,6 +128,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [Files in parts, and a gateway with no state](decisions/files-in-parts.md)
 - [The detector's receiver](decisions/detector-receiver.md)
 - [The receiver's cores, and their simulation](decisions/receiver-cores.md)
+- [A witness carries a Stream V1 series to the next receiver](decisions/receiver-witness.md)
 - [Watching a cluster](decisions/watching-a-cluster.md)
 - [Series: frames in chains of packs](decisions/series.md)
 - [Verified ranges](decisions/verified-ranges.md)
@@ -146,6 +147,7 @@ Measurements and checks of past commits.
 - [An attempt to get round limited keys, revocation and quotas](runs/getting-round-rights.md)
 - [Are the edited fault tests as strict as before?](runs/edited-fault-tests.md)
 - [Breaking fetched rows, resumed copies, moves and surveys](runs/breaking-lookups-copies-and-moves.md)
+- [Breaking the receiver](runs/breaking-the-receiver.md)
 - [Checking the promises near and past capacity](runs/promises-under-load.md)
 - [Checks of the promises, up to fcecef5](runs/checks-up-to-fcecef5.md)
 - [Idle cores at the ceilings](runs/idle-cores-at-the-ceilings.md)

@@ -34,7 +34,7 @@ The simulation does not run the shell: ZMTP's framing, the spool's files, mounts
 | 1 of 4,000 | A live connection was given up after a cut, since a sign of life had fallen into it and TCP then stopped probing | Anything sent counts as under way until a later ping is answered |
 | 1 of 10,000 | A stop left a detector that answers no ping just before its repeat, since the one before had fallen into a cut of 0.8 s | Both waits allow for two repeats |
 
-Two findings are limits. A receiver that is stalled cannot read the answer that proves its connection, so it stores a new shared series apart: the last series of each seed therefore fits in memory.
+Two findings are limits. A receiver that is stalled cannot read the answer that proves its connection, so it stores a new shared series apart: the last series of such a seed therefore fits in memory.
 And with no pings, a cut between two of TCP's probes cannot be seen, so what was dealt in the last 2 s before a stop may be lost. The guide states both.
 
 **Wrong guesses.** Most of the first 81 failures were the model's: it dealt messages to the connection of a receiver that was dead, and blamed a kill for what a later power cut took.
@@ -45,3 +45,4 @@ The third flaw in the table was first blamed on a second cut that hides between 
 30,000 images of 2 kB were sent at once to three servers, with development builds, on two cores of a busy machine. The receiver's processor time was 4.3 to 5.0 s (five runs), against 2.5 to 3.5 s before.
 With `--spool-gb 0` it was 1.7 s against 1.3 s (one run each), or 14 µs more a message. One lock now orders all events, and the threads that hash wake three times as often.
 The rest is probably more spooling, since a slower receiver has more messages wait 50 ms. Large images and release builds were not measured, and nothing was tuned.
+[A later profile](../runs/breaking-the-receiver.md#processor-time) found the causes.

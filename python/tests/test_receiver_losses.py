@@ -226,7 +226,7 @@ def test_every_message_is_accounted_for(own_cluster, ports, tmp_path, seed):  # 
     with own_cluster.connect() as client, ExitStack() as powered, ExitStack() as running:
         push = powered.enter_context(booted(ports[0]))
         receiver = start_receiver()
-        for number, fault in enumerate(rng.sample(faults, len(faults)), 1):
+        for number, fault in enumerate(order := rng.sample(faults, len(faults)), 1):
             sent.append(messages := messages_of(number))
             early, late = messages[: (cut := rng.randint(2, 5))], messages[cut:]
             hand(early)
@@ -255,7 +255,7 @@ def test_every_message_is_accounted_for(own_cluster, ports, tmp_path, seed):  # 
                 if fault == "evict":
                     own_cluster.command("evict", name, "--yes")
             hand(late)
-            if is_v1 and fault in ("stop", "kill", "outage") and len(late) > 1:
+            if is_v1 and fault == "kill" and len(late) > 1:
                 split.add(number)
             elif fault in ("stop", "kill", "outage", "none") or (fault == "detector" and not is_v1):
                 whole.add(name)
@@ -273,7 +273,7 @@ def test_every_message_is_accounted_for(own_cluster, ports, tmp_path, seed):  # 
                 joined = join_whole(own_cluster, names, f"joined/{number}")
                 assert stored(f"{joined}/") == set(messages)
             # The `end` of a Stream V1 series is kept apart if it comes alone after a kill.
-            rest = set(messages[-1:] * is_v1)
+            rest = set(messages[-1:] * (is_v1 and order[number - 1] == "kill"))
             assert all(stored(f"{it}/") | rest == set(messages) for it in names if it in whole)
         assert {it["series"] for it in verdicts if it["complete"]} == whole
         assert all(last[it]["complete"] for it in whole)

@@ -4,6 +4,7 @@ import json
 import shutil
 import subprocess
 import time
+import uuid
 from contextlib import contextmanager
 from types import SimpleNamespace
 
@@ -232,7 +233,7 @@ def test_images_join_no_series_from_before_the_detectors_restart(
 
 
 @pytest.mark.parametrize("ending", ["stopped", "killed", "killed after the end"])
-def test_a_header_takes_no_images_from_the_next_receiver(
+def test_a_header_takes_first_images_from_the_next_receiver_only_after_a_clean_stop(
     line, cluster, client, run, tmp_path, ending
 ):
     header, *images, end = v1_series(1, 4)
@@ -248,10 +249,11 @@ def test_a_header_takes_no_images_from_the_next_receiver(
         send_v1(line.push, [*images, end])
         await_acknowledged(receiver, 5)
         verdicts = last_verdicts(receiver)
-    assert not any(it["complete"] for it in verdicts)
+    assert any(it["complete"] for it in verdicts) == (ending == "stopped")
     parts = parts_of(client, f"{run}/1-v1-")
-    assert sorted(map(len, parts.values())) == [len(early), 5]
-    join_whole(cluster, parts, f"{run}/joined")
+    assert sorted(map(len, parts.values())) == ([6] if ending == "stopped" else [len(early), 5])
+    if ending != "stopped":
+        join_whole(cluster, parts, f"{run}/joined")
 
 
 def test_a_late_image_0_is_joined_to_its_series_after_a_clean_restart(line, cluster, client, run):
@@ -327,6 +329,35 @@ def test_no_shared_series_is_complete_across_a_restart_of_its_detector(
     assert_halves_are_apart(client, run, verdicts)
 
 
+def test_images_from_the_spool_of_an_earlier_release_bring_their_mark_with_them(
+    line, cluster, client, run
+):
+    """A kill or a bad disk may leave any part of a spool. Here that is the images."""
+    with line.receiving() as receiver:
+        send_v1(line.push, HALVES[0])
+        await_acknowledged(receiver, 3)
+        [name] = [it["series"] for it in last_verdicts(receiver)]
+    [folder] = line.spool.glob("*/0")
+    for index, parts in enumerate(HALVES[1][:2], 2):
+        id, message = f"{name}/{index:06}.resumed".encode(), cbor2.dumps(parts)
+        checksum = digest(cluster, run, id + bytes.fromhex(digest(cluster, run, message)))[:32]
+        (folder / f"{index:020}-{checksum}.message").write_bytes(id + b"\n" + message)
+    with line.receiving() as receiver:
+        await_acknowledged(receiver, 2)
+        verdict = last_verdicts(receiver)[-1]
+    assert (verdict["images"], verdict["resumed"], verdict["complete"]) == (4, True, False)
+    assert parts_of(client, f"{name}/") == {
+        name: {"start", "resumed", *map("{:06}".format, range(4))}
+    }
+
+
+def digest(cluster, run, content):
+    """The hash that the spool uses is that of a chunk."""
+    id = f"{run}/hashed/{uuid.uuid4().hex}"
+    cluster.command("put", id, "-", input=content)
+    return json.loads(cluster.command("ls", id, "--json"))[0]["digest"]
+
+
 def test_an_end_that_comes_again_to_the_next_receiver_is_no_series(line, run):
     for sent in (v1_series(1, 2), v1_series(1, 2)[-1:] + v1_series(2, 2)):
         with line.receiving("--series", "1") as receiver:
@@ -349,8 +380,8 @@ def test_a_series_goes_on_beside_a_spool_that_is_slow_to_open(line, cluster, cli
         await_true(lambda: receiver.metric("received_total"))
         disk.suffer("")
         await_acknowledged(receiver, 3)
-        assert [(it["complete"], it["images"]) for it in last_verdicts(receiver)] == [(False, 2)]
-    join_whole(cluster, parts_of(client, f"{run}/1-v1-"), f"{run}/joined")
+        assert [(it["complete"], it["images"]) for it in last_verdicts(receiver)] == [(True, 4)]
+    assert list(map(len, parts_of(client, f"{run}/1-v1-").values())) == [6]
 
 
 def test_missing_takes_no_conflict_for_a_frame_and_names_all_that_a_bare_start_lacks(

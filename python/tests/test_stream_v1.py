@@ -195,12 +195,14 @@ def test_a_series_outlasts_an_outage_and_a_crash(
         verdicts = [json.loads(line) for line in receiver.process.stdout]
         assert receiver.process.wait() == 3
     assert [(it["complete"], it["images"]) for it in verdicts] == [(False, 2)] * 2
-    whole = join_whole(own_cluster, [it["series"] for it in verdicts], "run/joined")
+    for _ in range(2):
+        whole = join_whole(own_cluster, [it["series"] for it in verdicts], "run/joined")
     with own_cluster.connect() as client:
+        assert nxmx.export(client, whole, tmp_path / "whole.nxs").frames == 4
         assert list(open_array(client, whole)[:, 0, 0]) == PIXELS
 
 
-def test_a_series_goes_on_in_a_new_part_after_its_receiver_was_stopped(
+def test_a_series_goes_on_after_its_receiver_was_stopped(
     cluster: Cluster,
     client: chunkcast.Client,
     run: str,
@@ -218,12 +220,14 @@ def test_a_series_goes_on_in_a_new_part_after_its_receiver_was_stopped(
         receiver.await_log("connected")
         for parts in [image(1), image(2), image(3), END]:
             push.send_multipart(parts)
-        rest = receiver.verdict()
-        assert (rest["complete"], rest["images"], receiver.process.wait()) == (False, 3, 3)
-    assert names_in(client, series) == ["000000", "start"]
-    for _ in range(2):
-        whole = join_whole(cluster, [series, rest["series"]], f"{run}/joined")
-    assert nxmx.export(client, whole, tmp_path / "whole.nxs").frames == 4
+        verdict = receiver.verdict()
+        assert (verdict["series"], verdict["complete"], receiver.process.wait()) == (
+            series,
+            True,
+            0,
+        )
+    assert names_in(client, series) == [*(f"{it:06}" for it in range(4)), "end", "start"]
+    assert nxmx.export(client, series, tmp_path / "whole.nxs").frames == 4
 
 
 def test_a_join_stores_nothing_of_parts_that_cannot_be_one_series(
@@ -238,6 +242,16 @@ def test_a_join_stores_nothing_of_parts_that_cannot_be_one_series(
     assert join(cluster, [first, f"{run}/1-v1-c"], f"{run}/1-v1-b").returncode == 7
     assert names_in(client, f"{run}/1-v1-b") == ["000000"]
     assert join(cluster, [first, f"{run}/1-v1-c"], f"{run}/joined").returncode == 3
+
+
+def test_a_join_takes_no_file_in_a_folder_for_an_image(
+    cluster: Cluster, client: chunkcast.Client, run: str
+) -> None:
+    stored = {"a/start": header(), "b/preview/000003": [b"a thumbnail"]}
+    for name, parts in (stored | {f"b/{it:06}": image(it) for it in range(3)}).items():
+        client.put(f"{run}/1-v1-{name}", cbor2.dumps(parts))
+    assert join(cluster, [f"{run}/1-v1-a", f"{run}/1-v1-b"], f"{run}/joined").returncode == 3
+    assert "000003" not in names_in(client, f"{run}/joined")
 
 
 def test_a_series_that_an_earlier_release_has_resumed_is_exported_only_on_request(
@@ -369,11 +383,11 @@ def test_a_series_outlasts_a_receiver_that_got_none_of_it(
             statuses.append(receiver.stop())
             verdicts.append([json.loads(line)["complete"] for line in receiver.process.stdout])
     # No receiver repeats the verdict of an earlier one.
-    assert verdicts == ([[True], [], []] if taken == 4 else [[False], [], [False]])
-    assert statuses == ([0, 0, 0] if taken == 4 else [3, 0, 3])
+    assert verdicts == ([[True], [], []] if taken == 4 else [[False], [], [True]])
+    assert statuses == ([0, 0, 0] if taken == 4 else [3, 0, 0])
     stored = parts_of(client, f"{run}/1-v1-")
-    assert sorted(map(len, stored.values())) == ([6] if taken == 4 else [3, 3])
-    series = next(iter(stored)) if taken == 4 else join_whole(cluster, stored, f"{run}/joined")
+    [(series, names)] = stored.items()
+    assert len(names) == 6
     assert list(open_array(client, series)[:, 0, 0]) == PIXELS
 
 
@@ -415,7 +429,8 @@ def test_the_parts_of_a_series_can_be_joined_through_a_folder(
     push, port = detector
     sent, folder = [header("all"), *map(image, range(4)), END], tmp_path / "joined"
     for spool, share in enumerate((sent[:3], sent[3:])):
-        with receiving(cluster, port, run, tmp_path / str(spool)) as receiver:
+        # Only a lone receiver hands its series on.
+        with receiving(cluster, port, run, tmp_path / str(spool), "--shared") as receiver:
             receiver.await_log("connected")
             for parts in share:
                 push.send_multipart(parts)

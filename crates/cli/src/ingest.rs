@@ -4,7 +4,9 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::mem::replace;
 use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -37,6 +39,9 @@ pub enum Ingest {
     Dectris(Dectris),
     /// Copy the parts of one Stream V1 series into a new series, and give its verdict
     Join(Join),
+    /// What a receiver leaves behind if it stops in the middle of a Stream V1 series
+    #[command(hide = true)]
+    Witness { address: String, handover: String },
 }
 
 #[derive(clap::Args)]
@@ -114,6 +119,9 @@ impl Ingest {
         let arguments = match self {
             Ingest::Dectris(arguments) => arguments,
             Ingest::Join(join) => return join.run(connection, json),
+            Ingest::Witness { address, handover } => {
+                return Ok(chunkcast_ingest::serve_as_witness(&address, &handover)?);
+            }
         };
         let stop = stop_on_signals(2)?;
         let (mut receiver, client) = arguments.start(connection)?;
@@ -213,7 +221,10 @@ impl Dectris {
         let file = connection.file()?;
         // Both come before connecting, which may move this thread into a local cluster's network.
         let metrics = self.metrics.map(listen).transpose()?;
-        let mut stream = Stream::new(&self.address).map_err(bad_input)?;
+        // An upgrade may have replaced the program's file by the time of the stop.
+        let mut witness = Command::new("/proc/self/exe");
+        witness.arg0("chunkcast").args(["ingest", "witness", "--"]);
+        let mut stream = Stream::new(&self.address, witness).map_err(bad_input)?;
         // A thread that waits for a hung disk outlasts SIGKILL. If it kept the connection open,
         // the detector would go on giving this receiver its share. So all such threads start later.
         stream.shares_descriptors = chunkcast_sys::copy_descriptor_table().is_err();

@@ -33,10 +33,11 @@ pub struct Page {
 }
 
 impl Cluster for Files {
+    /// These futures are large, and each caller's would otherwise hold and copy them.
     async fn put(&self, id: ChunkId, bytes: Bytes) -> Result<(), Error> {
         match is_hidden(id.as_str()) {
-            true => self.client().put(id, bytes).await.map(drop).map_err(|failed| failed.error),
-            false => Files::put(self, id, bytes).await.map(drop),
+            true => Box::pin(self.client().put(id, bytes)).await.map(drop).map_err(|it| it.error),
+            false => Box::pin(Files::put(self, id, bytes)).await.map(drop),
         }
     }
 

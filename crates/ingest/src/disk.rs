@@ -9,14 +9,12 @@ use std::sync::{Arc, OnceLock};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
-use crate::cores::Limits;
 use crate::spool::{Place, Spool};
 
 #[derive(Clone, Copy)]
 pub enum Lane {
-    Add,
     Read,
-    Remove,
+    Rename,
     Note,
     Sync,
     /// A sync that no new message may have to wait for.
@@ -24,13 +22,13 @@ pub enum Lane {
 }
 
 /// How many threads each [`Lane`] may hold.
-const MAX_THREADS: [usize; 6] = [Limits::USUAL.adds, 16, 4, 1, 1, 2];
+const MAX_THREADS: [usize; 5] = [16, 4, 1, 1, 2];
 
 pub struct Disk {
     pub place: Place,
     /// Empty until the disk has let the spool be opened.
     pub spool: OnceLock<Arc<Spool>>,
-    turns: [Arc<Semaphore>; 6],
+    turns: [Arc<Semaphore>; 5],
 }
 
 impl Disk {

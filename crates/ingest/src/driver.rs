@@ -1,6 +1,6 @@
 //! The shell around [`Cores`]: it carries out their jobs, and tells them the time and what came of each.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -15,7 +15,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::is_closed;
-use crate::cores::{Cores, Done, FAILED_POLL, Job, RETRY, ReadError};
+use crate::cores::{Cores, Done, FAILED_POLL, File, Job, RETRY, ReadError, Write};
 use crate::disk::{Disk, Lane};
 use crate::folder::Left;
 use crate::judging::Round;
@@ -27,6 +27,16 @@ use crate::verdict::Verdict;
 use crate::{lock, note, now, unix_seconds};
 
 const UPDATE_HOLDS_EVERY: Duration = Duration::from_millis(100);
+/// Waking a thread costs more than removing a small file, so a further one starts only for a long queue.
+const MAX_REMOVERS: usize = 4;
+const REMOVALS_PER_REMOVER: usize = 64;
+
+/// The spool's bound is the bound of the queue.
+#[derive(Default)]
+struct Removals {
+    queue: VecDeque<File>,
+    removers: usize,
+}
 
 pub struct Driver {
     cores: Mutex<Cores>,
@@ -38,6 +48,7 @@ pub struct Driver {
     spooler: Handle,
     /// Where messages are hashed and written.
     writers: Handle,
+    removals: Mutex<Removals>,
     /// When the timer next wakes by itself.
     alarm_at: AtomicU64,
     alarm: Notify,
@@ -65,6 +76,7 @@ impl Driver {
             wishes,
             spooler,
             writers,
+            removals: Mutex::default(),
             alarm_at: AtomicU64::new(0),
             alarm: Notify::new(),
             progress_made: Notify::new(),
@@ -90,18 +102,83 @@ impl Driver {
 
     /// Makes a call of the cores, and begins the jobs that follow from it.
     pub fn change<T>(self: &Arc<Self>, call: impl FnOnce(&mut Cores, Time) -> T) -> T {
+        let (outcome, jobs) = self.decide(call);
+        jobs.into_iter().for_each(|job| self.begin(job));
+        outcome
+    }
+
+    fn decide<T>(&self, call: impl FnOnce(&mut Cores, Time) -> T) -> (T, Vec<Job>) {
         let (mut cores, now) = (self.cores(), now());
         let outcome = call(&mut cores, now);
         let (jobs, deadline) = (cores.advance(now), cores.next_deadline());
         if deadline.0 < self.alarm_at.fetch_min(deadline.0, Relaxed) {
             self.alarm.notify_one();
         }
-        drop(cores);
-        for job in jobs {
-            let runtime = if matches!(job, Job::Write(_)) { &self.writers } else { &self.spooler };
-            runtime.spawn(self.clone().finish(job));
+        (outcome, jobs)
+    }
+
+    /// The jobs that most messages need each have a way that wakes few threads and copies little.
+    fn begin(self: &Arc<Self>, job: Job) {
+        let driver = self.clone();
+        match job {
+            Job::Write(write) => drop(self.writers.spawn(driver.write(write))),
+            Job::Add { .. } => drop(self.spooler.spawn_blocking(move || driver.add_all(job))),
+            Job::Remove(file) => {
+                let mut removals = lock(&self.removals);
+                removals.queue.push_back(file);
+                let wanted = removals.queue.len().div_ceil(REMOVALS_PER_REMOVER);
+                if removals.removers < wanted.min(MAX_REMOVERS) {
+                    removals.removers += 1;
+                    drop(removals);
+                    self.spooler.spawn_blocking(move || driver.remove_all());
+                }
+            }
+            _ => {
+                drop(self.spooler.spawn(async move { driver.finish(driver.carry_out(job).await) }))
+            }
         }
-        outcome
+    }
+
+    async fn write(self: Arc<Self>, write: Write) {
+        let written = self.keeper.store(&write.id, &write.message, unix_seconds()).await;
+        self.finish(Done::Written(write, written));
+    }
+
+    /// This waits for the disk, and goes on with the next message for as long as one waits. The cores
+    /// bound how many such threads there are.
+    fn add_all(self: Arc<Self>, first: Job) {
+        let mut next = Some(first);
+        while let Some(Job::Add { key, id, message }) = next.take() {
+            let file = self.spool().add(&id, &message);
+            let file = file.inspect_err(|it| self.report_spool_error("write a message", it)).ok();
+            let ((), jobs) = self.decide(|cores, now| cores.finish(now, Done::Added { key, file }));
+            for job in jobs {
+                match job {
+                    Job::Add { .. } if next.is_none() => next = Some(job),
+                    _ => self.begin(job),
+                }
+            }
+        }
+        self.progress_made.notify_one();
+    }
+
+    /// This waits for the disk.
+    fn remove_all(self: Arc<Self>) {
+        let next = || {
+            let mut removals = lock(&self.removals);
+            let file = removals.queue.pop_front();
+            removals.removers -= usize::from(file.is_none());
+            file
+        };
+        while let Some(file) = next() {
+            let removed = self.spool().remove(&file);
+            let removed = removed.inspect_err(|it| self.report_spool_error("remove a message", it));
+            self.finish(Done::Removed { file, is_gone: removed.is_ok() });
+        }
+    }
+
+    fn spool(&self) -> &Spool {
+        self.disk.spool.get().expect("the cores give it no job until it is open")
     }
 
     /// Whether a message could go anywhere but into memory.
@@ -200,26 +277,18 @@ impl Driver {
         }
     }
 
-    async fn finish(self: Arc<Self>, job: Job) {
-        let done = self.carry_out(job).await;
+    fn finish(self: &Arc<Self>, done: Done) {
         self.change(|cores, now| cores.finish(now, done));
         self.progress_made.notify_one();
     }
 
     async fn carry_out(&self, job: Job) -> Done {
         match job {
-            Job::Write(write) => {
-                let written = self.keeper.store(&write.id, &write.message, unix_seconds()).await;
-                Done::Written(write, written)
-            }
+            Job::Write(_) | Job::Add { .. } | Job::Remove(_) => unreachable!("see `begin`"),
             Job::Seat(series) => Done::Seated { seat: self.seat(&series).await, series },
             Job::NoteInCluster { series, id } => {
                 let outcome = note::put(&self.keeper.cluster, id.clone(), &series).await;
                 Done::NotedInCluster { series, id, outcome }
-            }
-            Job::Add { key, id, message } => {
-                let add = move |spool: &Spool| spool.add(&id, &message);
-                Done::Added { key, file: self.on_disk(Lane::Add, "write a message", add).await }
             }
             Job::Sync(all) => {
                 let (keys, files): (Vec<_>, Vec<_>) = all.into_iter().unzip();
@@ -242,16 +311,10 @@ impl Driver {
                 };
                 Done::Read { key, outcome: read.map_err(classify) }
             }
-            Job::Remove(file) => {
-                let copy = file.clone();
-                let removed =
-                    self.on_disk(Lane::Remove, "remove a message", move |it| it.remove(&copy));
-                Done::Removed { file, is_gone: removed.await.is_some() }
-            }
             Job::MarkDamaged(file) => {
                 // If this fails, the next receiver reports the file again.
                 let copy = file.clone();
-                let marked = self.disk.run(Lane::Remove, move |spool| spool.mark_damaged(&copy));
+                let marked = self.disk.run(Lane::Rename, move |spool| spool.mark_damaged(&copy));
                 Done::Removed { file, is_gone: marked.await.is_ok() }
             }
             Job::NoteInSpool(series) => {

@@ -7,7 +7,7 @@ use chunkcast_files::Files;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::cluster::Cluster;
-use crate::names::{CONFLICT_MARK, after_v1, last_part, number_of};
+use crate::names::{CONFLICT_MARK, after_v1, number_of};
 use crate::verdict::{Announced, Verdict, look};
 
 /// Each holds one message in memory.
@@ -67,7 +67,7 @@ async fn plan(
             return refuse(format!("{} and {part} have different series numbers", parts[0]));
         }
         for id in ids {
-            let name = last_part(id.as_str()).to_owned();
+            let name = id.as_str()[part.prefix().len()..].to_owned();
             if name.contains(CONFLICT_MARK) {
                 return refuse(format!("{part} is a mixture of two series; see {id}"));
             }

@@ -5,7 +5,7 @@
 //!
 //! `cores` makes the decisions, with no I/O and no clock. `storing`, `seating`, `note`,
 //! `judging` and `verdict` are the steps that need the cluster, written against `cluster`. `simulation` runs all of those.
-//! `driver`, `stream` and `spool` are the shell.
+//! `driver`, `stream`, `witness` and `spool` are the shell.
 
 mod cluster;
 mod cores;
@@ -31,6 +31,7 @@ mod stream;
 mod stream_v1;
 mod taking;
 mod verdict;
+mod witness;
 mod zmtp;
 
 use std::net::TcpListener;
@@ -57,6 +58,7 @@ pub use self::metrics::Progress;
 use self::spool::Place;
 pub use self::stream::Stream;
 pub use self::verdict::Verdict;
+pub use self::witness::serve as serve_as_witness;
 
 /// What the client must be allowed to hold, so that no message waits inside it for memory.
 pub const CLIENT_MEMORY_BYTES: usize =

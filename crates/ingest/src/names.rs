@@ -57,6 +57,19 @@ pub fn unseated(stated: &str, token: &str) -> String {
     format!("{stated}.{token}")
 }
 
+/// Follows a connection's token in the names of the second and later series that it had under one number.
+const USE_MARK: char = '_';
+
+pub fn with_use(token: &str, count: u64) -> String {
+    if count > 1 { format!("{token}{USE_MARK}{count}") } else { token.into() }
+}
+
+/// Undoes [`with_use`].
+pub fn split_use(token: &str) -> (&str, u64) {
+    let split = token.split_once(USE_MARK).and_then(|(bare, it)| Some((bare, it.parse().ok()?)));
+    split.unwrap_or((token, 1))
+}
+
 /// The two parts of an [`unseated`] name.
 pub fn split_unseated(series: &str) -> Option<(&str, &str)> {
     after_v1(series)?.starts_with('.').then(|| series.rsplit_once('.'))?

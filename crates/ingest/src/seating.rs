@@ -10,6 +10,7 @@
 //! which beginnings it has outlived. Another connection shares the name if both halves of the proof
 //! hold, and otherwise tries `7-v1-2`, and so on. Its choice is its *seat*. Announcements, claims and
 //! seats are hidden chunks, which cannot change, so every receiver finds the same seat for a spool.
+//! A connection that has a second series 7 tries only the names after the seat of its first.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
@@ -19,13 +20,15 @@ use chunkcast_wire::plant::{Flaw, planted};
 
 use crate::cluster::{Cluster, unless_closed};
 use crate::lock;
-use crate::names::{hidden, last_part, parent, split_unseated};
+use crate::names::{hidden, last_part, parent, split_unseated, split_use, unseated, with_use};
 use crate::note::is_a_series;
 
 /// A claim names the latest connections only. An older one that still stands is seated apart.
 const MAX_PEERS: usize = 1024;
 /// Of how many of its own connections a receiver remembers the proofs.
 const MAX_OWN_CONNECTIONS: usize = 16;
+/// How many earlier series of one number and connection a seat waits for.
+const MAX_UNSETTLED_USES: u64 = 1024;
 
 pub(crate) trait Detector {
     /// Whether the detector still has this receiver's connection `token`, at some time after the call.
@@ -53,9 +56,24 @@ impl Seating {
         series: &str,
     ) -> Result<String, Error> {
         let Some((stated, token)) = split_unseated(series) else { return Ok(series.into()) };
-        let id = ChunkId::new(&(hidden(parent(series), "seat") + last_part(series)))?;
-        let choose = async { Ok(self.choose(cluster, detector, stated, token).await?.into()) };
-        let seat = unless_closed(settle(cluster, id, choose).await)?.unwrap_or_default();
+        let (token, uses) = split_use(token);
+        // This finds the latest seat that is settled, and settles the later ones in their order.
+        let mut first = uses;
+        while first > 1 && uses - first < MAX_UNSETTLED_USES {
+            let earlier = seat_id(&unseated(stated, &with_use(token, first)))?;
+            if unless_closed(cluster.exists(earlier).await)? != Some(false) {
+                break;
+            }
+            first -= 1;
+        }
+        let mut seat = Bytes::new();
+        for count in first..=uses {
+            let id = seat_id(&unseated(stated, &with_use(token, count)))?;
+            let taken = turn_of(stated, &seat).unwrap_or(count.saturating_sub(1));
+            let choose =
+                async { Ok(self.choose(cluster, detector, stated, token, taken).await?.into()) };
+            seat = unless_closed(settle(cluster, id, choose).await)?.unwrap_or_default();
+        }
         // Any writer can store any bytes under a seat's name.
         let is_valid =
             |it: &&str| parent(it) == parent(series) && is_a_series(it) && it.len() <= series.len();
@@ -68,9 +86,10 @@ impl Seating {
         detector: &impl Detector,
         stated: &str,
         token: &str,
+        taken: u64,
     ) -> Result<String, Error> {
         let run = parent(stated);
-        for turn in 1_u64.. {
+        for turn in taken.saturating_add(1).. {
             let name = if turn == 1 { stated.into() } else { format!("{stated}-{turn}") };
             let id = ChunkId::new(&(hidden(run, "claim") + last_part(&name)))?;
             // A claim comes before its series' messages, so messages without one are an earlier release's.
@@ -90,7 +109,7 @@ impl Seating {
             if owner == token
                 || (is_outlived && self.prove(cluster, detector, run, token).await?.contains(owner))
             {
-                if turn > 1 {
+                if turn > taken + 1 {
                     tracing::warn!(
                         "{stated} may be from before a restart of the detector, so this series is \
                          stored as {name}; see `chunkcast ingest join`"
@@ -125,6 +144,18 @@ impl Seating {
             outlived.pop_first();
         }
         Ok(listed)
+    }
+}
+
+fn seat_id(series: &str) -> Result<ChunkId, Error> {
+    Ok(ChunkId::new(&(hidden(parent(series), "seat") + last_part(series)))?)
+}
+
+/// Which of the names for `stated` a seat is, counted from 1.
+fn turn_of(stated: &str, seat: &[u8]) -> Option<u64> {
+    match str::from_utf8(seat).ok()?.strip_prefix(stated)? {
+        "" => Some(1),
+        rest => rest.strip_prefix('-')?.parse::<u32>().ok().map(u64::from),
     }
 }
 

@@ -19,6 +19,7 @@ use crate::cores::link::{
 };
 use crate::seating::Detector;
 use crate::stream::{Arrival, Event, Reader};
+use crate::witness::{RENEW_EVERY, Tether};
 use crate::{lock, now, zmtp};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -34,6 +35,8 @@ pub struct Wishes {
     leave_by: Mutex<Option<Instant>>,
     /// The receiver has had the series that it was to take.
     pub has_enough: AtomicBool,
+    /// A series is under way that a witness could hand to the next receiver.
+    pub needs_witness: AtomicBool,
     proofs_asked: AtomicU64,
     /// The token of the connection that stands, and how many proofs it has given.
     pub proofs: watch::Sender<Option<(String, u64)>>,
@@ -67,6 +70,9 @@ pub struct Socket<'a> {
     stream: TcpStream,
     reader: &'a Reader,
     pub link: Link,
+    /// A connection for the witness, and the proof that shows that this one has outlived its beginning.
+    tether: Option<(Tether, u64)>,
+    tether_at: Time,
 }
 
 impl<'a> Socket<'a> {
@@ -81,7 +87,22 @@ impl<'a> Socket<'a> {
         SockRef::from(&stream).set_tcp_user_timeout(Some(PROBE_FOR))?;
         let warn = |error| tracing::warn!("if a disk hangs, end this with SIGTERM only: {error}");
         let guard = needs_guard.then(|| HangupGuard::start(&stream).map_err(warn).ok()).flatten();
-        Ok(Socket { _guard: guard, stream, reader, link: Link::new(now()) })
+        let link = Link::new(now());
+        Ok(Socket { _guard: guard, stream, reader, link, tether: None, tether_at: Time::ZERO })
+    }
+
+    /// Another connection that is known to have stood at the same time as this one.
+    pub fn into_tether(self) -> Option<Tether> {
+        self.tether.filter(|(_, proof)| self.link.proofs_given() >= *proof).map(|it| it.0)
+    }
+
+    fn renew_tether(&mut self) {
+        let Reader { wishes, address, .. } = self.reader;
+        if wishes.needs_witness.load(Relaxed) && !self.link.has_left() && now() >= self.tether_at {
+            let with_proof = |it| (it, wishes.proofs_asked.fetch_add(1, Relaxed) + 1);
+            self.tether = Tether::open(address).ok().map(with_proof);
+            self.tether_at = now() + RENEW_EVERY;
+        }
     }
 
     /// Waits for room in the queue, and meanwhile shows the detector that this receiver lives.
@@ -110,6 +131,9 @@ impl<'a> Socket<'a> {
     pub fn tell_as_of(&mut self, now: Time, input: Input) -> io::Result<()> {
         let wishes = &self.reader.wishes;
         let leave_by = *lock(&wishes.leave_by);
+        if leave_by.is_some_and(|it| it > Instant::now()) {
+            self.renew_tether();
+        }
         let moment = Moment {
             proofs_asked: wishes.proofs_asked.load(Relaxed),
             now,
@@ -136,8 +160,10 @@ impl<'a> Socket<'a> {
                 }
             }
             Action::Knock { needs_greeting } => {
-                let knock = if needs_greeting { await_greeting } else { knock };
-                let is_answered = try_each(&self.reader.address, knock).is_ok();
+                let is_answered = match needs_greeting {
+                    true => Tether::open(&self.reader.address).is_ok(),
+                    false => try_each(&self.reader.address, knock).is_ok(),
+                };
                 self.tell(Input::Knocked { is_answered })?;
             }
             Action::InReach(is_in_reach) => {
@@ -208,13 +234,6 @@ fn knock(address: SocketAddr) -> io::Result<()> {
     socket.connect_timeout(&address.into(), PROBE_EVERY)
 }
 
-/// ZeroMQ greets at once, and deals no message to a connection that does not greet in return.
-fn await_greeting(address: SocketAddr) -> io::Result<()> {
-    let mut stream = TcpStream::connect_timeout(&address, PROBE_EVERY)?;
-    stream.set_read_timeout(Some(PROBE_EVERY))?;
-    stream.read_exact(&mut [0])
-}
-
 fn error_of(failure: Failure) -> io::Error {
     match failure {
         Failure::NoGreeting => zmtp::violation("it does not greet"),
@@ -226,7 +245,7 @@ fn error_of(failure: Failure) -> io::Error {
     }
 }
 
-fn try_each<T>(address: &str, connect: impl Fn(SocketAddr) -> io::Result<T>) -> io::Result<T> {
+pub fn try_each<T>(address: &str, connect: impl Fn(SocketAddr) -> io::Result<T>) -> io::Result<T> {
     let nowhere = Err(ErrorKind::AddrNotAvailable.into());
     address.to_socket_addrs()?.fold(nowhere, |outcome, it| outcome.or_else(|_| connect(it)))
 }

@@ -48,7 +48,7 @@ impl<C: Cluster> Keeper<C> {
         match self.put_in_series(id, message).await {
             Ok(is_conflict) => Written { is_conflict, ..Written::default() },
             Err(refusal) if is_closed(&refusal) => {
-                let diverted = self.divert(&bare(id), message, unix_seconds).await;
+                let diverted = Box::pin(self.divert(&bare(id), message, unix_seconds)).await;
                 let (error, late) = (diverted.clone().err(), diverted.ok());
                 Written { error, is_conflict: false, refusal: Some(refusal), late }
             }

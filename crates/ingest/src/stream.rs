@@ -1,6 +1,7 @@
 //! The thread on which a detector's messages arrive, in order with the news of its connection.
 
 use std::io::{self, BufReader, ErrorKind, Read};
+use std::process::Command;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread::{self, Thread};
@@ -9,12 +10,13 @@ use std::time::Duration;
 use chunkcast_client::Bytes;
 use chunkcast_wire::Time;
 
+use crate::cores::Handover;
 use crate::cores::link::{Awaited, Input};
 use crate::header::{Header, Kind};
 use crate::names::unique_id;
 use crate::socket::{Socket, Wishes, await_byte, is_drained};
 use crate::zmtp::{self, Frame};
-use crate::{IngestError, message, now, unix_seconds};
+use crate::{IngestError, message, now, unix_seconds, witness};
 
 /// Messages that wait between the two threads. They are lost if this process is killed, so they are few.
 const MAX_QUEUED_MESSAGES: usize = 16;
@@ -61,8 +63,12 @@ pub(crate) enum Event {
     /// The detector has greeted on a new connection, and deals it no message until `go` is dropped.
     Greeted {
         token: String,
+        /// What the witness of an earlier receiver vouches for.
+        handover: Option<Handover>,
         go: SyncSender<()>,
     },
+    /// The receiver has left, and asks which series a witness is to hand on.
+    Left(SyncSender<Option<Handover>>),
     Connected,
     /// Whether the detector answers on a connection that still stands.
     InReach(bool),
@@ -75,13 +81,15 @@ pub(crate) enum Event {
 
 impl Stream {
     /// Starts the thread, in the network of the calling thread, but takes no message yet.
-    pub fn new(address: &str) -> Result<Stream, IngestError> {
+    ///
+    /// The `witness` is a program that gives two further arguments to [`crate::serve_as_witness`].
+    pub fn new(address: &str, witness: Command) -> Result<Stream, IngestError> {
         let address = host_and_port(address).ok_or_else(|| IngestError::Address(address.into()))?;
         let (go, may_go) = sync_channel(1);
         let (queue, arrivals) = sync_channel(MAX_QUEUED_MESSAGES);
         let wishes = Arc::new(Wishes::default());
         let reader = Reader { address: address.into(), wishes: wishes.clone(), queue };
-        let run = move || may_go.recv().map(|needs_guard| reader.run(needs_guard));
+        let run = move || may_go.recv().map(|needs_guard| reader.run(needs_guard, witness));
         let thread = thread::Builder::new().name("socket".into()).spawn(run)?.thread().clone();
         Ok(Stream { shares_descriptors: false, go, arrivals, thread, wishes })
     }
@@ -113,7 +121,7 @@ pub(crate) struct Reader {
 }
 
 impl Reader {
-    fn run(&self, needs_guard: bool) {
+    fn run(&self, needs_guard: bool, witness: Command) {
         while !self.wishes.is_to_leave() {
             let (error, is_reached) = match Socket::connect(self, needs_guard) {
                 Ok(socket) => {
@@ -121,7 +129,7 @@ impl Reader {
                     let Err(error) = self.read_all(&mut socket);
                     self.wishes.proofs.send_replace(None);
                     if socket.get_ref().link.has_left() {
-                        return;
+                        return self.leave_witness(socket.into_inner(), witness);
                     }
                     (error, true)
                 }
@@ -135,6 +143,19 @@ impl Reader {
                 return;
             }
             thread::sleep(if is_soon { RECONNECT_AFTER } else { RECONNECT_SLOWLY_AFTER });
+        }
+    }
+
+    fn leave_witness(&self, socket: Socket, witness: Command) {
+        let Some(tether) = socket.into_tether() else { return };
+        let (answer, answered) = sync_channel(1);
+        drop(self.queue.send(Arrival::Event(Event::Left(answer))));
+        if let Ok(Some(handover)) = answered.recv() {
+            let series = &handover.series;
+            match tether.leave(witness, &self.address, &handover) {
+                Ok(()) => tracing::info!("a witness keeps {series} for the next receiver"),
+                Err(error) => tracing::warn!("the rest of {series} will be stored apart: {error}"),
+            }
         }
     }
 
@@ -164,7 +185,8 @@ impl Reader {
         socket.link.answers_pings = zmtp::greet(socket)?;
         let (token, (go, may_go)) = (unique_id(unix_seconds(), rand::random()), sync_channel(0));
         self.wishes.proofs.send_replace(Some((token.clone(), 0)));
-        socket.hand_on(Arrival::Event(Event::Greeted { token, go }));
+        let handover = witness::ask(&self.address).ok();
+        socket.hand_on(Arrival::Event(Event::Greeted { token, handover, go }));
         // A receiver that is stalled would keep the detector's handshake waiting for too long.
         let _ = may_go.recv_timeout(2 * crate::taking::ANNOUNCE_PATIENCE);
         zmtp::say_ready(socket)?;

@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use chunkcast_wire::Time;
@@ -31,9 +32,14 @@ pub async fn take_all(stream: Stream, is_shared: bool, driver: &Arc<Driver>) {
         match arrival {
             Arrival::Parts { parts, came_after } => {
                 for message in message::split(&parts) {
-                    let write =
-                        driver.change(|cores, now| cores.name(now, unix_seconds(), message));
-                    accept(driver, write, came_after).await;
+                    let refused = driver.change(|cores, now| {
+                        let write = cores.name(now, unix_seconds(), message);
+                        driver.wishes.needs_witness.store(cores.handover().is_some(), Relaxed);
+                        (!offer(cores, now, &write, came_after)).then_some(write)
+                    });
+                    if let Some(write) = refused {
+                        accept(driver, write, came_after).await;
+                    }
                 }
             }
             Arrival::Piece { name, bytes, came_after } => {
@@ -41,8 +47,9 @@ pub async fn take_all(stream: Stream, is_shared: bool, driver: &Arc<Driver>) {
                     driver.cores().name_malformed(&name, &"it has over 1 GiB in all", bytes);
                 accept(driver, write, came_after).await;
             }
-            Arrival::Event(Event::Greeted { token, go }) => {
-                driver.cores().connect(token.clone());
+            Arrival::Event(Event::Greeted { token, handover, go }) => {
+                driver.wishes.needs_witness.store(handover.is_some(), Relaxed);
+                driver.cores().connect(token.clone(), handover);
                 if is_shared {
                     let announced = tokio::spawn(driver.clone().announce(token));
                     drop(timeout(ANNOUNCE_PATIENCE, announced).await);
@@ -58,13 +65,17 @@ pub async fn take_all(stream: Stream, is_shared: bool, driver: &Arc<Driver>) {
     });
 }
 
-async fn accept(driver: &Arc<Driver>, write: Write, came_after: Time) {
-    let offer = || driver.change(|cores, now| cores.accept(now, &write, came_after));
-    if offer() {
-        return driver.cores().counts().set_stalled(false);
+fn offer(cores: &mut Cores, now: Time, write: &Write, came_after: Time) -> bool {
+    let is_taken = cores.accept(now, write, came_after);
+    if is_taken {
+        cores.counts().set_stalled(false);
     }
+    is_taken
+}
+
+async fn accept(driver: &Arc<Driver>, write: Write, came_after: Time) {
     let mut accepted = std::pin::pin!(async {
-        while !offer() {
+        while !driver.change(|cores, now| offer(cores, now, &write, came_after)) {
             driver.progress_made.notified().await;
         }
     });
@@ -72,7 +83,6 @@ async fn accept(driver: &Arc<Driver>, write: Write, came_after: Time) {
         driver.cores().counts().set_stalled(true);
         accepted.await;
     }
-    driver.cores().counts().set_stalled(false);
 }
 
 /// Keeps the log from repeating itself.
@@ -87,6 +97,7 @@ impl News {
     fn take_note(&mut self, cores: &mut Cores, now: Time, event: Event) {
         match event {
             Event::Greeted { .. } => unreachable!("the caller deals with it"),
+            Event::Left(answer) => drop(answer.send(cores.handover().cloned())),
             Event::Connected => {
                 cores.counts().is_connected = true;
                 self.causes.clear();

@@ -9,6 +9,7 @@ use crate::cores::link::Command;
 const GREETING_BYTES: usize = 64;
 /// The signature and the major version. A peer of an older version sends less than a whole greeting.
 const VERSION_END: usize = 11;
+const SIGNATURE: &[u8; 10] = b"\xff\0\0\0\0\0\0\0\x01\x7f";
 const MECHANISM: &[u8] = b"NULL\0";
 const MECHANISM_AT: usize = 12;
 const READY: &[u8] = b"\x05READY";
@@ -34,7 +35,7 @@ pub enum Frame {
 /// connection no message until [`say_ready`].
 pub fn greet(peer: &mut (impl Read + Write)) -> io::Result<bool> {
     let mut greeting = [0; GREETING_BYTES];
-    greeting[..=VERSION_END].copy_from_slice(b"\xff\0\0\0\0\0\0\0\x01\x7f\x03\x01");
+    greeting[..=VERSION_END].copy_from_slice(&[&SIGNATURE[..], &[3, 1]].concat());
     greeting[MECHANISM_AT..][..MECHANISM.len()].copy_from_slice(MECHANISM);
     peer.write_all(&greeting)?;
     peer.read_exact(&mut greeting[..VERSION_END])?;
@@ -46,6 +47,18 @@ pub fn greet(peer: &mut (impl Read + Write)) -> io::Result<bool> {
         return Err(violation("it asks for a password or a key"));
     }
     Ok((greeting[10], greeting[11]) >= (3, 1))
+}
+
+/// ZeroMQ begins its greeting at once, and deals no message to a connection that does not greet in return.
+pub fn await_signature(peer: &mut impl Read) -> io::Result<()> {
+    peer.read_exact(&mut [0; SIGNATURE.len()])
+}
+
+/// Follows [`await_signature`], on a connection that has had nothing since. ZeroMQ holds its version
+/// back until it has our signature, so the version is an answer.
+pub fn draw_version(peer: &mut (impl Read + Write)) -> io::Result<()> {
+    peer.write_all(SIGNATURE)?;
+    peer.read_exact(&mut [0])
 }
 
 pub fn say_ready(peer: &mut (impl Read + Write)) -> io::Result<()> {

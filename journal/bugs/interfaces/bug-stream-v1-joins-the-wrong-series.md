@@ -58,7 +58,8 @@ Only the last option was built.
 **Wrong guess.** For a detector that answers no ping, anything that TCP heard counted as its answer. The simulation joined two series in 6 of 3,400 seeds: its TCP hears the end of a connection
 while old messages are still unread. Now TCP's word counts only while the socket is empty.
 
-**Limit.** A detector that counts from 1 again and keeps its connections gives shared receivers no sign. The two series then share a name, and their headers conflict.
+**Later.** [A witness](../../decisions/receiver-witness.md) carries a series over a clean restart of a lone receiver. And shared receivers
+[notice a detector that counts from 1 again](../../runs/breaking-the-receiver.md) while it keeps its connections.
 
 **Test.** `test_images_join_no_series_from_before_a_restart_that_no_receiver_saw`, `test_receivers_that_share_a_detector_need_no_new_run_after_its_restart`,
 `scripts/repro/slow-spool-lets-a-shared-mixture-be-complete`, `scripts/repro/aborted-shared-series-fails-the-next-receiver`, and [the simulation](../../decisions/receiver-cores.md).

@@ -376,3 +376,34 @@ fn room_for(write: &Write) -> u64 {
 pub fn file_bytes(id: &ChunkId, message: &[u8]) -> u64 {
     ((id.as_str().len() + 1 + message.len()) as u64).next_multiple_of(BLOCK_BYTES)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cores::{Cores, Done, Inheritance, Settings};
+    use crate::storing::Written;
+
+    #[test]
+    fn the_spool_is_bounded_and_its_room_comes_back() {
+        let (run, limits) = ("run".parse().unwrap(), Limits::USUAL);
+        let settings =
+            Settings { run, is_shared: false, limits, spool_bytes: BLOCK_BYTES, seed: 0 };
+        let (mut cores, now) = (Cores::new(Time::ZERO, settings), Time::ZERO + SPOOL_AFTER);
+        cores.inherit_spool(Time::ZERO, Inheritance::default());
+        let writes = ["a", "b"].map(|it| cores.name_malformed(it, &"a test", "frame".into()));
+        assert!(writes.iter().all(|it| cores.accept(Time::ZERO, it, Time::ZERO)));
+        let added = |cores: &mut Cores| {
+            let key_of = |job| if let Job::Add { key, .. } = job { Some(key) } else { None };
+            Vec::from_iter(cores.advance(now).into_iter().filter_map(key_of))
+        };
+        for write in writes {
+            assert_eq!(added(&mut cores), [write.key]);
+            let file = File { name: "file".into(), bytes: BLOCK_BYTES };
+            cores.finish(now, Done::Added { key: write.key, file: Some(file.clone()) });
+            cores.finish(now, Done::Written(write, Written::default()));
+            assert!(added(&mut cores).is_empty());
+            cores.finish(now, Done::Removed { file, is_gone: true });
+        }
+        assert_eq!(cores.spool_usage(), Usage::default());
+    }
+}

@@ -18,6 +18,11 @@ const PROBE_IS_LOST_AFTER: Duration = Duration::from_millis(1500);
 const PING_AFTER: Duration = Duration::from_secs(2);
 /// A detector's heartbeats wait behind its messages, so a receiver that is behind answers unasked.
 const SHOW_LIFE_EVERY: Duration = Duration::from_millis(200);
+/// A sender that has closed its socket answers any byte with a reset, and drops what it has not sent.
+/// So one that has shown no heartbeat gets no sign of life, unless its first may be stuck behind its
+/// messages: the receiver has read nothing for a while, and was last caught up early in the connection.
+const STUCK_AFTER: Duration = Duration::from_secs(1);
+const FIRST_HEARTBEAT_WITHIN: Duration = Duration::from_secs(60);
 /// TCP doubles its wait each time that it sends in vain, up to this.
 const LONGEST_RETRANSMISSION_WAIT: Duration = Duration::from_secs(120);
 const OUT_OF_REACH_AFTER: Duration = Duration::from_secs(5);
@@ -141,6 +146,7 @@ pub struct Link {
     /// How long no byte has come. It counts timeouts, so time in which this process did not run is
     /// no part of it.
     silence: Duration,
+    began_at: Time,
     heard_at: Time,
     sent_at: Time,
     /// When the first command was sent that the detector is not known to have had.
@@ -222,11 +228,15 @@ impl Pace {
 
 impl Link {
     pub fn new(now: Time) -> Link {
-        Link { heard_at: now, sent_at: now, caught_up_at: now, ..Link::default() }
+        Link { began_at: now, heard_at: now, sent_at: now, caught_up_at: now, ..Link::default() }
     }
 
     pub fn has_left(&self) -> bool {
         self.has_left
+    }
+
+    pub fn proofs_given(&self) -> u64 {
+        self.proofs_given
     }
 
     /// When the socket was last found empty between two messages. What is read now came after that.
@@ -392,7 +402,10 @@ impl Link {
 
     fn show_life(&mut self, at: &Moment) {
         let is_due = at.now - self.caught_up_at.max(self.sent_at) >= SHOW_LIFE_EVERY;
-        let may_expect_it = self.answers_pings || self.has_pinged;
+        let may_hide_a_heartbeat = self.answers_pings
+            && at.now - self.heard_at >= STUCK_AFTER
+            && self.caught_up_at - self.began_at < FIRST_HEARTBEAT_WITHIN;
+        let may_expect_it = self.has_pinged || may_hide_a_heartbeat;
         if is_due && may_expect_it && !planted(Flaw::StalledReceiverIsSilent) {
             self.note_sending(at);
             self.actions.push(Action::ShowLife);
@@ -454,6 +467,17 @@ fn two_repeats(waited: Duration) -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_sender_that_has_long_shown_no_heartbeat_gets_no_sign_of_life() {
+        let mut link =
+            Link { awaited: Awaited::NextMessage, answers_pings: true, ..Link::default() };
+        let at = |it| Moment { now: Time::ZERO + Duration::from_secs(it), ..Moment::default() };
+        link.handle(&at(60), Input::Message { ends_series: false, is_drained: true });
+        assert_eq!(link.handle(&at(70), Input::Stalled), []);
+        link.handle(&at(71), Input::Command { command: Command::Ping, is_drained: false });
+        assert_eq!(link.handle(&at(72), Input::Stalled), [Action::ShowLife]);
+    }
 
     #[test]
     fn a_sign_of_life_that_fell_into_a_cut_is_waited_for() {

@@ -25,6 +25,7 @@ pub use self::backlog::ReadError;
 pub use self::counts::Counts;
 use self::custody::Custody;
 pub use self::custody::{BLOCK_BYTES, Usage, file_bytes};
+pub use self::naming::Handover;
 use self::naming::{Named, Naming};
 use self::notes::Notes;
 pub use self::watch::{Due, Judgement};
@@ -248,8 +249,13 @@ impl Cores {
     }
 
     /// `token` stands for the new connection among all of all receivers.
-    pub fn connect(&mut self, token: String) {
-        self.naming.connect(token);
+    pub fn connect(&mut self, token: String, handover: Option<Handover>) {
+        self.naming.connect(token, handover);
+    }
+
+    /// The series that the next receiver could carry on, if this one left now.
+    pub fn handover(&self) -> Option<&Handover> {
+        self.naming.handover()
     }
 
     pub fn disconnect(&mut self, now: Time) {
@@ -264,7 +270,7 @@ impl Cores {
             Err(why) => return self.name_malformed(&short_hash(&message), &why, message),
         };
         let new_id = || unique_id(unix_seconds, self.out.rng.random());
-        let Named { id, series, is_stray } = self.naming.name(&header, new_id);
+        let Named { id, series, is_stray, is_handed_over } = self.naming.name(&header, new_id);
         if header.kind == (Kind::Start { images: None }) {
             tracing::warn!(
                 "{series} announces no number of images, so it cannot be called complete; \
@@ -275,6 +281,9 @@ impl Cores {
         // Only a series that is watched gets its seat.
         let is_watched = !is_stray || header.kind != Kind::End || split_unseated(&series).is_some();
         if is_watched {
+            if is_handed_over {
+                self.watch.inherit(now, &series, Source::Note);
+            }
             self.watch.hear(now, &series, &header.kind, is_stray);
             self.notes.open(now, &series, &mut self.out);
         }
@@ -444,6 +453,7 @@ impl Cores {
     /// The series that nothing may seal, since this receiver may have more for them.
     pub fn in_use(&self, now: Time) -> BTreeSet<String> {
         let in_use = self.watch.in_use(self.has_unread(now) || self.backlog.has_unreadable());
+        let in_use = in_use.chain(self.handover().map(|it| &it.series));
         in_use.map(|it| self.notes.stored_as(it).unwrap_or(it).clone()).collect()
     }
 

@@ -2,7 +2,7 @@
 //!
 //! A Stream V2 message names itself. Stream V1 has only a series number, which starts again when the
 //! detector does. A detector that restarts ends its connections, so a number means one series only
-//! within one connection, and a name never outlasts the connection on which it was given.
+//! within one connection. A name outlasts its connection only by way of a [`crate::witness`].
 //!
 //! A lone receiver makes up an ID for each series. One that shares its detector puts its connection's
 //! token in the name, for which [`crate::seating`] later finds the name that all of them use.
@@ -11,14 +11,27 @@ use std::collections::{BTreeMap, VecDeque};
 
 use chunkcast_client::{ChunkId, Run};
 use chunkcast_wire::plant::{Flaw, planted};
+use serde::{Deserialize, Serialize};
 
 use crate::header::{Header, Kind};
-use crate::names::{id_in, number_of, unseated};
+use crate::names::{has_made_up_id, id_in, number_of, parent, unseated, with_use};
 
 /// How many series are remembered after their `end`, in case a message of theirs strays in.
 const MAX_ENDED_SERIES: usize = 16;
 /// Only strays leave a series open beside the one that is under way.
 const MAX_OPEN_SERIES: usize = 16;
+/// Of how many numbers the uses are counted. The highest are forgotten, since a detector counts from 1 again.
+const MAX_COUNTED_NUMBERS: usize = 1 << 16;
+/// No image of one series comes this far behind a later one.
+const MAX_DISORDER: u64 = 32;
+
+/// A lone receiver's Stream V1 series that is under way.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Handover {
+    pub series: String,
+    /// The image that follows the last that came.
+    pub next_image: u64,
+}
 
 pub struct Naming {
     run: Run,
@@ -26,6 +39,15 @@ pub struct Naming {
     token: String,
     /// The Stream V1 series of this connection that may get more images, by their numbers.
     open: BTreeMap<u64, String>,
+    /// How many shared series this connection has had under each number.
+    uses: BTreeMap<u64, u64>,
+    /// The number of the shared message that came last.
+    last_number: u64,
+    /// For each open shared series, the highest index that has come.
+    highest_images: BTreeMap<u64, u64>,
+    /// What a witness has vouched for, until the first message comes.
+    offer: Option<Handover>,
+    under_way: Option<Handover>,
     /// The latest is last.
     ended: VecDeque<String>,
     has_heard: bool,
@@ -38,19 +60,45 @@ pub struct Named {
     pub series: String,
     /// The series had ended before this message came.
     pub is_stray: bool,
+    /// The message is the first that this receiver adds to an earlier receiver's series.
+    pub is_handed_over: bool,
 }
 
 impl Naming {
     pub fn new(run: Run, is_shared: bool) -> Naming {
-        let (token, open, ended, closed) = Default::default();
-        Naming { run, is_shared, token, open, ended, has_heard: false, closed }
+        let (token, open, uses, offer, under_way, ended, has_heard, closed) = Default::default();
+        let (last_number, highest_images) = Default::default();
+        Naming {
+            run,
+            is_shared,
+            token,
+            open,
+            uses,
+            last_number,
+            highest_images,
+            offer,
+            under_way,
+            ended,
+            has_heard,
+            closed,
+        }
     }
 
-    pub fn connect(&mut self, token: String) {
+    pub fn connect(&mut self, token: String, handover: Option<Handover>) {
+        let is_own =
+            |it: &Handover| parent(&it.series) == self.run.stem() && has_made_up_id(&it.series);
+        self.offer = handover.filter(|it| !self.is_shared && is_own(it));
         self.token = token;
+        self.uses.clear();
+    }
+
+    pub fn handover(&self) -> Option<&Handover> {
+        let is_open = |it: &&Handover| self.open.values().any(|series| *series == it.series);
+        self.offer.as_ref().or(self.under_way.as_ref().filter(is_open))
     }
 
     pub fn disconnect(&mut self) {
+        self.offer = None;
         if !planted(Flaw::SeriesOutlastsItsConnection) {
             self.close(|_| true);
         }
@@ -63,6 +111,7 @@ impl Naming {
         if is_start {
             self.close(|_| true);
         }
+        let is_handed_over = self.take_offer(&stated, header);
         let series = if header.is_unique { stated } else { self.v1(&stated, &header.kind, new_id) };
         if is_start {
             self.ended.retain(|it| *it != series);
@@ -72,7 +121,31 @@ impl Naming {
             self.open.retain(|_, it| *it != series);
             self.end(series.clone());
         }
-        Named { id: id_in(&series, &header.name()), series, is_stray }
+        if !header.is_unique && !self.is_shared && !is_stray {
+            let next_image = match header.kind {
+                Kind::Image { index } => index.saturating_add(1),
+                _ => 0,
+            };
+            self.under_way = Some(Handover { series: series.clone(), next_image });
+        }
+        Named { id: id_in(&series, &header.name()), series, is_stray, is_handed_over }
+    }
+
+    /// Any other message shows that some went elsewhere, and a header may have been among them.
+    fn take_offer(&mut self, stated: &str, header: &Header) -> bool {
+        let follows = |it: &Handover| {
+            let is_next = [Kind::Image { index: it.next_image }, Kind::End].contains(&header.kind);
+            is_next && !header.is_unique && number_of(&it.series) == number_of(stated)
+        };
+        let Some(Handover { series, .. }) = self.offer.take().filter(follows) else { return false };
+        self.ended.retain(|it| *it != series);
+        // The series has had its verdict, which an `end` does not change.
+        if header.kind == Kind::End {
+            self.end(series);
+            return false;
+        }
+        self.open.insert(number_of(stated).expect("a header has a number"), series);
+        true
     }
 
     /// The series that are over although their `end` has not come.
@@ -93,11 +166,22 @@ impl Naming {
 
     fn v1(&mut self, stated: &str, kind: &Kind, new_id: impl FnOnce() -> String) -> String {
         let number = number_of(stated).expect("a header has a number");
+        if self.is_shared {
+            self.close_if_begun_again(number, kind);
+        }
         if let Some(series) = self.open.get(&number) {
             return series.clone();
         }
         let series = if self.is_shared {
-            unseated(stated, &self.token)
+            // A number that comes again after its series was closed is another series', since a
+            // detector may count from 1 again and keep its connections. An `end` mixes nothing.
+            let uses = self.uses.entry(number).or_default();
+            *uses += u64::from(*uses == 0 || *kind != Kind::End);
+            let series = unseated(stated, &with_use(&self.token, *uses));
+            if self.uses.len() > MAX_COUNTED_NUMBERS {
+                self.uses.pop_last();
+            }
+            series
         } else {
             // Every `end` of one number has the same bytes, so it mixes nothing.
             let prefix = format!("{stated}-");
@@ -120,6 +204,21 @@ impl Naming {
         self.close(|other| other < number || is_full);
         self.open.insert(number, series.clone());
         series
+    }
+
+    /// A receiver that shares its detector may get neither the `end` of a series nor the next header.
+    /// Images that go backwards are then the only sign of another series with the same number.
+    fn close_if_begun_again(&mut self, number: u64, kind: &Kind) {
+        let was_interrupted = std::mem::replace(&mut self.last_number, number) != number;
+        self.highest_images.retain(|it, _| self.open.contains_key(it));
+        let Kind::Image { index } = *kind else { return };
+        let Some(highest) = self.highest_images.insert(number, index) else { return };
+        let least_fall = if was_interrupted { 0 } else { MAX_DISORDER };
+        if highest.checked_sub(index).is_some_and(|fall| fall >= least_fall) {
+            self.close(|it| it == number);
+        } else {
+            self.highest_images.insert(number, highest.max(index));
+        }
     }
 
     fn close(&mut self, is_over: impl Fn(u64) -> bool) {

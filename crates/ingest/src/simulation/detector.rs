@@ -15,6 +15,7 @@ use chunkcast_wire::Time;
 
 use super::ledger::Ledger;
 use super::store::Dice;
+use crate::cores::Handover;
 use crate::cores::link::{Command, PROBE_EVERY};
 use crate::stream_v1;
 
@@ -200,7 +201,9 @@ pub struct ModelDetector {
     /// The messages that are yet to be made, each with its time.
     plan: VecDeque<(Time, Bytes)>,
     buffer: VecDeque<Bytes>,
-    boot: u64,
+    pub boot: u64,
+    /// What a witness would hand to the next receiver.
+    pub witness: Option<Handover>,
     number: u64,
     pub off_until: Time,
     pub cut_until: Time,
@@ -208,8 +211,20 @@ pub struct ModelDetector {
 
 impl ModelDetector {
     pub fn new(make: Make, dice: Rc<Dice>) -> ModelDetector {
-        let (connections, plan, buffer, boot, number, off_until, cut_until) = Default::default();
-        ModelDetector { make, dice, connections, plan, buffer, boot, number, off_until, cut_until }
+        let (connections, plan, buffer, boot, witness, number, off_until, cut_until) =
+            Default::default();
+        ModelDetector {
+            make,
+            dice,
+            connections,
+            plan,
+            buffer,
+            boot,
+            witness,
+            number,
+            off_until,
+            cut_until,
+        }
     }
 
     pub fn is_in_reach(&self) -> bool {
@@ -238,6 +253,7 @@ impl ModelDetector {
 
     pub fn lose_power(&mut self, until: Time, ledger: &mut Ledger) {
         (self.boot, self.number, self.off_until) = (self.boot + 1, 0, until);
+        self.witness = None;
         self.plan.drain(..).for_each(|(_, message)| ledger.excuse(&message));
         self.buffer.drain(..).for_each(|message| ledger.excuse(&message));
         self.connections.iter().for_each(|it| it.borrow_mut().close(ledger, |_| true));
@@ -249,8 +265,13 @@ impl ModelDetector {
         self.number += 1;
         let dice = &self.dice;
         // A receiver that is stalled cannot read the answer that it needs to share a series' name. So a
-        // series that must be called complete fits in memory.
-        let images = if may_be_flawed { dice.pick(&[4, 4, 4, 12, 50]) } else { 9 };
+        // shared Stream V1 series that must be called complete fits in memory.
+        let needs_proof = self.make.is_v1 && self.connections.len() > 1;
+        let images = match may_be_flawed {
+            true => dice.pick(&[4, 4, 4, 12, 50]),
+            false if needs_proof => 9,
+            false => 50,
+        };
         let is_flawed = || may_be_flawed && dice.one_in(6);
         let series = ledger.begin_series(images);
         let first = if is_flawed() { 1 + dice.below(4) } else { 0 };

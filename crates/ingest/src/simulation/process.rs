@@ -76,6 +76,8 @@ struct Shared {
 enum Arrival {
     Message(Bytes, Time),
     Broken,
+    /// The receiver has left a witness, in this boot of the detector.
+    Left(u64),
 }
 
 struct Socket {
@@ -84,6 +86,7 @@ struct Socket {
     waited: Duration,
     is_listening: bool,
     has_failed: bool,
+    boot: u64,
 }
 
 pub struct Process {
@@ -273,7 +276,7 @@ impl Process {
         }
         self.connect(detector);
         self.read(detector);
-        self.take();
+        self.take(detector);
         let mut cores = lock(&shared.cores);
         assert!(cores.memory_bytes() <= LIMITS.live_bytes + LIMITS.overflow_bytes);
         let has_left = self.leave_by.is_some() && self.socket.is_none() && self.arrivals.is_empty();
@@ -293,7 +296,7 @@ impl Process {
         let Some(connection) = is_free.then(|| detector.accept()).flatten() else { return };
         let (shared, now) = (self.shared.clone(), self.shared.dice.now());
         let token = unique_id((now - Time::ZERO).as_secs(), shared.dice.below(1 << 32) as u32);
-        lock(&shared.cores).connect(token.clone());
+        lock(&shared.cores).connect(token.clone(), detector.witness.take());
         shared.proofs.replace(Some((token.clone(), 0)));
         let mut link = Link::new(now);
         (link.answers_pings, link.awaited) = (detector.make.answers_pings, Awaited::NextMessage);
@@ -305,6 +308,7 @@ impl Process {
             waited: Duration::ZERO,
             is_listening: false,
             has_failed: false,
+            boot: detector.boot,
         });
         let (dice, may_go) = (shared.dice.clone(), is_announced.clone());
         self.tasks.push(Box::pin(async move {
@@ -364,6 +368,7 @@ impl Process {
         }
         if socket.has_failed || (is_empty && socket.connection.borrow().is_reset) {
             if socket.link.has_left() {
+                self.arrivals.push_back(Arrival::Left(socket.boot));
                 socket
                     .connection
                     .borrow_mut()
@@ -413,7 +418,7 @@ impl Process {
     }
 
     /// Does what the thread that names messages does in one step.
-    fn take(&mut self) {
+    fn take(&mut self, detector: &mut ModelDetector) {
         let (mut cores, now) = (lock(&self.shared.cores), self.shared.dice.now());
         loop {
             if let Some((write, came_after)) = self.at_the_door.take() {
@@ -426,6 +431,9 @@ impl Process {
             match self.arrivals.pop_front() {
                 Some(Arrival::Message(message, came_after)) => {
                     self.at_the_door = Some((cores.name(now, 0, message), came_after));
+                }
+                Some(Arrival::Left(boot)) => {
+                    detector.witness = cores.handover().filter(|_| boot == detector.boot).cloned();
                 }
                 Some(Arrival::Broken) => cores.disconnect(now),
                 None => return,
