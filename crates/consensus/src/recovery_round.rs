@@ -231,7 +231,9 @@ impl RecoveryRound {
         let has_cover = |counts: &dyn Fn(&Report) -> bool| {
             electorates.iter().all(|seats| self.covers(seats, |_, it| counts(it)))
         };
-        let rests_on_trust = !has_cover(&|it| it.whole);
+        // Nobody can tell a lone voter that its disk is old. A log that was just founded has nothing to lose.
+        let is_alone = committed.voters.len() == 1 && own.last.index > 1;
+        let rests_on_trust = is_alone || !has_cover(&|it| it.whole);
         // A leader that was resumed from a snapshot would give new entries the names of forgotten ones.
         // Voters that have recovered tell it so. If there are too few, its term must end.
         if !rests_on_trust && reports().any(|report| report.leading && report.term == term) {
@@ -393,6 +395,17 @@ mod tests {
             let settled = (2..)
                 .position(|seat| tell(&mut recovery_round, &seats, &[seat], &leader).is_some());
             assert_eq!(settled, Some(cover - 1));
+        }
+    }
+
+    #[test]
+    fn a_lone_voter_takes_its_disk_on_trust_unless_its_log_is_new() {
+        for (index, basis) in [(1, Basis::Proof), (9, Basis::Trust)] {
+            let (own, timing) =
+                (report(&seats(1), 1, index), Timing::new(Duration::from_millis(50)));
+            let mut recovery_round = RecoveryRound::new(ME, 0, Time::ZERO);
+            let finding = (0..2).find_map(|_| recovery_round.conclude(LATE, &own, &timing));
+            assert_eq!(finding.map(|it| it.basis), Some(basis));
         }
     }
 
