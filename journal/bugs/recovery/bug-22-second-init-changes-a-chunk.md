@@ -23,7 +23,7 @@ The voters then name that server to writers, and each write asks it about its ID
 
 A new cluster takes writes only once every server in its file has started, or is named in `--lost`. Three foreign servers stop ingest. There are new commands in the log, and one new message between voters.
 
-The log cannot wait for a server that its cluster file [does not list](bug-26-servers-that-nobody-knows.md#what-cannot-be-fixed), nor tell an emptied server from a new one.
+The log cannot wait for a server that its cluster file [does not list](bug-26-servers-that-nobody-knows.md), nor tell an emptied server from a new one.
 If every listed server is emptied, the second `init` is a first one to all who take part.
 
 ## Test

@@ -10,8 +10,8 @@ use chunkcast_client::Error;
 use chunkcast_client::core::{Answer, Call, ClientConfig, ClientCore, Command, Finished};
 use chunkcast_transfer::{SenderConfig, SenderCounters};
 use chunkcast_wire::{
-    Addr, Chunk, ChunkId, Core, Digest, Grant, KeyId, Placement, Reply, Request, Retirable, Role,
-    Run, ServerId, SimulatedAdmin, Time, codec,
+    Addr, Chunk, ChunkId, Core, Digest, Founding, Grant, KeyId, Placement, Reply, Request,
+    Retirable, Role, Run, ServerId, SimulatedAdmin, Time, codec,
 };
 use chunkcast_workload::{self as lab, Action, Host, Load, Payload, READ_TIMEOUT};
 use rand::Rng;
@@ -42,8 +42,8 @@ pub struct ClientHost {
     pub counters: SenderCounters,
     /// The answers to [`World::start_inspection`], and when they came.
     pub answers: BTreeMap<u64, (Time, Result<Answer, Error>)>,
-    /// For each of those, how many recoveries lay behind the log that the client then followed.
-    pub logs: BTreeMap<u64, u16>,
+    /// For each of those, the log that the client then followed.
+    pub logs: BTreeMap<u64, Founding>,
     pub follower: Follower,
     pub series: SeriesHost,
     inspections: u64,
@@ -227,7 +227,7 @@ impl World {
         }
         if token > FIRST_INSPECTION {
             client.answers.insert(token, (now, result));
-            client.logs.extend(founding.map(|it| (token, it.recoveries)));
+            client.logs.extend(founding.map(|it| (token, it)));
             return;
         }
         match (client.puts.remove(&token), &result) {

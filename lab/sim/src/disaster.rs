@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use chunkcast_admin::recovery::{Failure, Loss};
 use chunkcast_transfer::Transport;
+use chunkcast_wire::Founding;
 use chunkcast_workload::{Cluster, Disk, Host, Readers, Workload, Writers, mix};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -24,7 +25,7 @@ use rand::{Rng, SeedableRng};
 use self::calls::Calls;
 use self::events::{Backup, Event};
 pub use self::judge::Breach;
-use self::judge::Record;
+use self::judge::{Log, Record};
 use self::operator::Attempt;
 use crate::seeds::{Crash, crash_of};
 use crate::world::World;
@@ -69,7 +70,6 @@ struct Story {
     /// The operator has put the servers that joined later into the cluster file.
     lists_added_servers: bool,
     last_attempt: Result<(), Failure>,
-    newest_log: judge::Log,
 }
 
 pub fn try_disaster(seed: u64) -> Result<Disaster, Crash> {
@@ -115,7 +115,6 @@ impl Story {
             barred: Vec::new(),
             lists_added_servers: false,
             last_attempt: Ok(()),
-            newest_log: 0,
         })
     }
 
@@ -154,6 +153,10 @@ impl Story {
 
     fn servers(&self) -> impl Iterator<Item = u16> + use<> {
         0..self.world.machines.len() as u16
+    }
+
+    fn log_of(&self, founding: Option<Founding>) -> Log {
+        self.world.successors.iter().position(|&it| Some(it) == founding).map_or(0, |at| at + 1)
     }
 
     fn say(&self, what: std::fmt::Arguments) {

@@ -306,6 +306,7 @@ impl World {
             }
             ServerEffect::FoundSuccessor { map, from_table, run_depth } => {
                 tracing::info!(from_table, "founds a successor");
+                self.successors.extend(map.founding);
                 if from_table {
                     self.end_voter(number)
                 } else {

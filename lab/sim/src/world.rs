@@ -9,7 +9,7 @@ use chunkcast_check::{self as check, History, Op, Outcome};
 use chunkcast_fabric::FabricConfig;
 use chunkcast_transfer::Transport;
 use chunkcast_wire::relay::Place;
-use chunkcast_wire::{ServerId, Time};
+use chunkcast_wire::{Founding, ServerId, Time};
 use chunkcast_workload::{Host, Membership, Nanos, Workload, seconds};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -47,6 +47,8 @@ pub struct World {
     pub history: History,
     /// Whether a voter has been seen to take another for one with other commits.
     has_diverged: bool,
+    /// The logs that `recover` has founded. Two may follow the same count of recoveries.
+    pub successors: Vec<Founding>,
     /// Voters have been put back from a backup, and so may have other commits.
     pub expects_divergence: bool,
     /// The highest index that any voter has applied, and the servers that had seats then.
@@ -86,6 +88,7 @@ impl World {
             machines: Vec::new(),
             clients: BTreeMap::new(),
             has_diverged: false,
+            successors: Vec::new(),
             expects_divergence: false,
             history: History { header, ..History::default() },
             seats: (0, Membership::default()),

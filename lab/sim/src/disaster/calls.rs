@@ -147,7 +147,8 @@ impl Story {
         for (host, token) in Vec::from_iter(self.calls.open.keys().copied()) {
             let client = self.world.client(host);
             let Some((returned, result)) = client.answers.remove(&token) else { continue };
-            let log = client.logs.remove(&token).unwrap_or(0);
+            let founding = client.logs.remove(&token);
+            let log = self.log_of(founding);
             let (asked, invoked) = self.calls.open.remove(&(host, token)).expect("it is open");
             self.say(format_args!("{host} in log {log}: {asked:?} gives {}", brief(&result)));
             if let Asked::Put(id, _) = &asked {

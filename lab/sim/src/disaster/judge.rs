@@ -7,8 +7,8 @@ use chunkcast_wire::{Digest, Time};
 
 use super::Disaster;
 
-/// A log, by its count of recoveries.
-pub type Log = u16;
+/// The logs are numbered as they are founded.
+pub type Log = usize;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Order {
@@ -109,6 +109,10 @@ impl Record {
     pub fn note_write(&mut self, id: &str, log: Log) {
         let earliest = self.written_in.entry(id.into()).or_insert(log);
         *earliest = log.min(*earliest);
+    }
+
+    pub fn has_shown(&self, id: &str) -> bool {
+        self.told.iter().any(|it| it.name == id && it.fact.content().is_some())
     }
 
     pub fn was_ordered(&self, order: Order, id: &str) -> bool {

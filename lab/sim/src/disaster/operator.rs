@@ -1,6 +1,7 @@
 //! The operator, who runs `recover` and may be wrong about which servers are gone.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -30,6 +31,8 @@ pub struct Attempt {
     is_confirmed: bool,
     /// The runs of which only lost disks have had copies at some moment.
     wholly_lost: BTreeSet<String>,
+    /// What is named as lost although it has contents.
+    unemptied: Vec<Loss>,
 }
 
 /// What the operator types.
@@ -163,8 +166,9 @@ impl Story {
             wake_at: Time::ZERO,
             asks: BTreeMap::new(),
             is_confirmed: false,
-            first_log: self.newest_log().max(1),
+            first_log: self.oldest_live_log(),
             wholly_lost: self.runs_only_on(&orders.lost),
+            unemptied: orders.lost.iter().copied().filter(|&it| self.has_contents(it)).collect(),
             orders,
         });
     }
@@ -189,7 +193,8 @@ impl Story {
             match attempt.core.poll(now, &mut effects) {
                 Progress::WakeAt(at) => attempt.wake_at = at,
                 Progress::Done(result) => {
-                    return self.end_attempt(attempt, result.map(drop));
+                    let log = result.map(|it| self.log_of(it.status.custody.founding));
+                    return self.end_attempt(attempt, log);
                 }
             }
         }
@@ -231,59 +236,84 @@ impl Story {
     }
 
     /// Records what the operator's words may have cost.
-    fn end_attempt(&mut self, attempt: Attempt, result: Result<(), Failure>) {
+    fn end_attempt(&mut self, attempt: Attempt, result: Result<Log, Failure>) {
         self.say(format_args!("recover ends: {:?}", result.as_ref().map_err(Failure::to_string)));
-        let Attempt { orders, first_log, mut wholly_lost, is_confirmed, .. } = attempt;
+        let Attempt { orders, first_log, mut wholly_lost, unemptied, is_confirmed, .. } = attempt;
         let is_forced = orders.has_authority && is_confirmed;
-        let last = self.newest_log();
-        let logs = if result.is_ok() { last } else { first_log }..=last;
+        let logs = result.as_ref().map_or(first_log..=self.world.successors.len(), |&it| it..=it);
         let mut excuses = Vec::new();
         wholly_lost.extend(self.runs_only_on(&orders.lost));
         excuses.extend(wholly_lost.into_iter().map(|run| (Cause::WhollyLost, run)));
-        excuses.extend(
-            [orders.adopt, orders.reopen].concat().into_iter().map(|it| (Cause::Decision, it)),
-        );
+        let decided = [orders.adopt, orders.reopen].concat();
+        if !decided.is_empty() {
+            self.give_up_records(&decided, &orders.lost, &logs);
+        }
+        excuses.extend(decided.into_iter().map(|it| (Cause::Decision, it)));
         if is_forced || !orders.lost.is_empty() && !self.gone_back.is_empty() {
             excuses.push((Cause::LostOrders, String::new()));
         }
         if is_forced {
             self.record.forced.extend(logs.clone());
-            self.barred.extend(orders.lost.iter().filter(|it| it.disk.is_none()));
-            let is_silent = |it: &Loss| {
-                !self.world.machines[usize::from(it.server.0)].up || self.cut.contains(&it.server.0)
-            };
-            self.barred.retain(is_silent);
+            self.barred.extend(unemptied);
         }
         let excuses =
             excuses.into_iter().map(|(cause, prefix)| Excuse { cause, prefix, logs: logs.clone() });
         self.record.excuses.extend(excuses);
         self.is_restoring &= result.is_err();
-        self.last_attempt = result;
+        self.last_attempt = result.map(drop);
     }
 
-    /// By the voters' folders, whether or not they run.
-    fn newest_log(&mut self) -> Log {
-        let logs = self.world.voters().filter_map(|(_, core)| core.state_machine().founding());
-        self.newest_log = logs.map(|it| it.recoveries).fold(self.newest_log, Log::max);
-        self.newest_log
+    /// The oldest successor that a `recover` may now carry on with, or else the next.
+    fn oldest_live_log(&self) -> Log {
+        let logs = self.world.voters().map(|(_, it)| self.log_of(it.state_machine().founding()));
+        logs.filter(|&it| it > 0).min().unwrap_or(self.world.successors.len() + 1)
     }
 
-    /// The runs of which no other disks have a copy.
-    fn runs_only_on(&self, lost: &[Loss]) -> BTreeSet<String> {
-        let mut runs = BTreeSet::from_iter(Calls::runs().filter(|_| !lost.is_empty()));
+    fn has_contents(&self, Loss { server, disk }: Loss) -> bool {
+        let mut disks = (0..).zip(&self.world.machines[usize::from(server.0)].chunks);
+        disks.any(|(number, it)| disk.is_none_or(|own| own == number) && !it.was_never_admitted())
+    }
+
+    /// The IDs of which some disk that is not lost has a copy.
+    fn ids_beside(&self, lost: &[Loss]) -> BTreeSet<String> {
+        let mut ids = BTreeSet::new();
         for (server, machine) in (0..).map(ServerId).zip(&self.world.machines) {
-            let is_lost = |disk| {
-                lost.iter().any(|it| it.server == server && it.disk.is_none_or(|it| it == disk))
-            };
-            for (_, disk) in (0..)
-                .zip(&machine.chunks)
-                .filter(|&(disk, _)| !runs.is_empty() && !is_lost(disk))
-                .collect::<Vec<_>>()
-            {
-                let copies = disk.copies();
-                runs.retain(|run| !copies.iter().any(|it| it.chunk.id.as_str().starts_with(run)));
+            for (number, disk) in (0..).zip(&machine.chunks) {
+                if !lost
+                    .iter()
+                    .any(|it| it.server == server && it.disk.is_none_or(|own| own == number))
+                {
+                    ids.extend(disk.copies().iter().map(|it| it.chunk.id.to_string()));
+                }
             }
         }
+        ids
+    }
+
+    /// The runs of which no other disks have a copy. What was declared lost before stays so.
+    fn runs_only_on(&self, lost: &[Loss]) -> BTreeSet<String> {
+        let was_lost =
+            |run: &str| self.record.excuses_of(run).any(|it| it.cause == Cause::WhollyLost);
+        let mut runs =
+            BTreeSet::from_iter(Calls::runs().filter(|it| !lost.is_empty() || was_lost(it)));
+        if !runs.is_empty() {
+            let kept = self.ids_beside(lost);
+            runs.retain(|run| !kept.iter().any(|id| id.starts_with(run)));
+        }
         runs
+    }
+
+    /// A decision also gives up the chunks of which only a table knows. The next log may lack them.
+    fn give_up_records(&mut self, prefixes: &[String], lost: &[Loss], logs: &RangeInclusive<Log>) {
+        let kept = self.ids_beside(lost);
+        let is_given_up = |id: &String| {
+            prefixes.iter().any(|it| id.starts_with(it))
+                && !kept.contains(id)
+                && self.record.has_shown(id)
+        };
+        let ids = Vec::from_iter(self.calls.ids().filter(is_given_up));
+        let logs = logs.start() + 1..=logs.end() + 1;
+        let excuse = |prefix| Excuse { cause: Cause::Decision, prefix, logs: logs.clone() };
+        self.record.excuses.extend(ids.into_iter().map(excuse));
     }
 }
