@@ -37,7 +37,7 @@ pub enum Job {
     /// never one that is stored under a later incarnation. If it fails for want of room, copies may
     /// have been destroyed to make some, so it must be repeated.
     Retire(Run),
-    /// Ends in [`Done::Measured`], or in [`Done::Advancing`] or [`Done::LacksCatalogue`].
+    /// Ends in [`Done::Measured`], or in [`Done::FoundDamaged`], [`Done::Advancing`] or [`Done::LacksCatalogue`].
     Measure,
     /// Ends in [`Done::Read`], with verified bytes.
     Read(Chunk),
@@ -130,6 +130,8 @@ pub enum Done {
     Advancing,
     /// A scrub has found the catalogue damaged. The disk takes its entries anew, from the first.
     LacksCatalogue,
+    /// A `Keep` or a compaction has found these copies damaged, and they are not replaced yet.
+    FoundDamaged(Vec<Chunk>),
     /// The identity is not saved, because the disk lacks copies that the log counts under it. The
     /// disk must register again, with no incarnation.
     Disowned,

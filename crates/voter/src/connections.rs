@@ -295,7 +295,9 @@ impl Connections {
                 }
                 self.update_position(server, state_machine);
                 let marks = state_machine.claimed_marks(server).to_vec();
-                if marks.iter().any(|mark| mark.pages() > 0) {
+                // Until the server is welcome, the marks are of the disks that it had before.
+                let is_welcome = matches!(admission, chunkcast_wire::Admission::Welcome { .. });
+                if is_welcome && marks.iter().any(|mark| mark.pages() > 0) {
                     self.tell(server, Message::ClaimedMarks { nonce, marks }, net);
                 }
                 self.tell(server, Message::Admitted { nonce, admission }, net);

@@ -7,7 +7,7 @@ const DENIED: Reply = Reply::Refused(Refusal::Denied);
 const REFUSED: Progress = Progress::Failed(Refusal::Denied);
 
 /// Each chunk's bytes are its ID.
-fn chunk(id: &str) -> Chunk {
+pub(super) fn chunk(id: &str) -> Chunk {
     Chunk::of(id.parse().unwrap(), id.as_bytes()).unwrap()
 }
 
@@ -20,7 +20,7 @@ fn follow(prefix: &str) -> Request {
 }
 
 impl Cluster {
-    fn with_chunks(size: u16, ids: &[&str]) -> Cluster {
+    pub(super) fn with_chunks(size: u16, ids: &[&str]) -> Cluster {
         let cluster = Cluster::found(size);
         ids.iter().for_each(|id| assert!(within(60, || cluster.put(id, id.as_bytes()).is_ok())));
         cluster
@@ -31,7 +31,7 @@ impl Cluster {
         Credential::load(self.file.keys.join(format!("{name}.key"))).unwrap()
     }
 
-    fn peer(&self, key: &Credential) -> Peer {
+    pub(super) fn peer(&self, key: &Credential) -> Peer {
         Peer::start(&self.file, key, EndpointConfig { datagrams: true, ..Default::default() })
     }
 
@@ -50,7 +50,7 @@ impl Cluster {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Naming {
+pub(super) enum Naming {
     InOffer,
     AfterTheBytes,
 }
@@ -64,7 +64,7 @@ impl Peer {
         Some(self.heard.recv_timeout(patience).ok()?.1)
     }
 
-    fn ask(&self, to: Addr, request: Request) -> Reply {
+    pub(super) fn ask(&self, to: Addr, request: Request) -> Reply {
         match self.say(to, request, PATIENCE) {
             Some(Message::Reply { reply, .. }) => reply,
             other => panic!("heard {other:?}"),
@@ -97,7 +97,7 @@ impl Peer {
         self.order(move |net| net.control(to, KeyId::default(), control));
     }
 
-    fn holding(
+    pub(super) fn holding(
         &self,
         key: &Credential,
         to: Addr,
@@ -114,7 +114,13 @@ impl Peer {
     }
 
     /// Sends the chunks to one server in one transfer. Returns its refusal, or else `Stored`.
-    fn write(&self, key: &Credential, to: Location, ids: &[&str], naming: Naming) -> Progress {
+    pub(super) fn write(
+        &self,
+        key: &Credential,
+        to: Location,
+        ids: &[&str],
+        naming: Naming,
+    ) -> Progress {
         let (mut chunks, mut bytes) =
             (Vec::from_iter(ids.iter().map(|id| chunk(id))), ids.concat().into_bytes());
         let chunk_list = (naming == Naming::AfterTheBytes).then(|| {

@@ -11,6 +11,7 @@ mod roles;
 #[path = "../saved/mod.rs"]
 mod saved;
 mod seatless_voter;
+mod vouching;
 
 use std::path::Path;
 use std::process::{Child, Command, Output};

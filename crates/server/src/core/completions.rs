@@ -13,6 +13,12 @@ impl ServerCore {
         for (disk, mark) in self.disks.freed_marks.drain(..) {
             self.session_manager.raise_mark(disk, mark);
         }
+        for chunk in self.disks.damaged.drain(..) {
+            self.copies.on_damaged(chunk, &mut self.jobs);
+        }
+        for chunk in self.disks.damaged_on_the_way.drain(..) {
+            self.copies.on_damaged_on_one_disk(chunk, &mut self.jobs);
+        }
         let mut finished = std::mem::take(&mut self.disks.finished);
         for (tag, disk, result) in finished.drain(..) {
             if let Ok(Done::Kept { mark }) = result {

@@ -15,6 +15,7 @@ mod inherited;
 mod table;
 #[cfg(test)]
 mod tests;
+mod vouched;
 
 use std::collections::VecDeque;
 
@@ -31,6 +32,7 @@ use smallvec::SmallVec;
 
 use self::inherited::Inherited;
 use self::table::Table;
+use self::vouched::Vouched;
 use super::claims::OpenClaims;
 use super::jobs::{Jobs, Purpose};
 use super::served::Served;
@@ -100,8 +102,7 @@ pub struct Copies {
     is_reporting: bool,
     /// Whether some claim, or a refused note or release, is left to a later walk.
     has_forgotten: bool,
-    /// Whether a damaged copy has ever been forgotten for want of room.
-    has_forgotten_damage: bool,
+    pub vouched: Vouched,
     writers_waiting: usize,
 }
 
@@ -486,13 +487,16 @@ impl Copies {
                     tracing::error!(id = %chunk.id, "a copy is damaged and will be rebuilt");
                     self.damage_found += 1;
                 }
-                self.retractions.push(chunk.digest);
+                self.retract(&chunk);
                 self.tell_last(&mut copy.tickets, Stage::Failed(Refusal::Unavailable));
                 (copy.is_absent, copy.is_doubted) = (failure == Failure::Missing, false);
                 self.claims.open(chunk.clone(), copy.claim_kind(true), disk);
                 Some(Phase::Damaged { counted: false })
             }
             (&Phase::Noting { verdict, .. }, Ok(_)) => {
+                if !copy.tickets.is_empty() {
+                    self.vouched.add(&chunk);
+                }
                 self.tell_last(&mut copy.tickets, Stage::Decided(verdict));
                 None
             }
@@ -547,7 +551,6 @@ impl Copies {
             Outcome::Pending if crowded && matches!(copy.phase, Phase::Damaged { .. }) => {
                 self.claims.close(&chunk);
                 self.table.remove(&chunk);
-                self.has_forgotten_damage = true;
                 return;
             }
             Outcome::Pending => {

@@ -55,6 +55,10 @@ pub struct DiskSet {
     /// What such a disk has stored after all. A claim gets the copy noted or freed.
     pub late_copies: Vec<Chunk>,
     pub lacks_catalogue: Vec<DiskNumber>,
+    /// The copies that a disk has found damaged, if no finished job says so.
+    pub damaged: Vec<Chunk>,
+    /// Likewise, if the job that found it goes on to another disk, which may hang.
+    pub damaged_on_the_way: Vec<Chunk>,
     /// The marks that disks have reached by freeing copies.
     pub freed_marks: Vec<(DiskNumber, Mark)>,
 }
@@ -88,6 +92,8 @@ impl DiskSet {
             dropped: Vec::new(),
             late_copies: Vec::new(),
             lacks_catalogue: Vec::new(),
+            damaged: Vec::new(),
+            damaged_on_the_way: Vec::new(),
             freed_marks: Vec::new(),
         }
     }
@@ -215,6 +221,10 @@ impl DiskSet {
                 health.on_not_measured();
                 self.lacks_catalogue.push(disk);
             }
+            (Some(health), Ok(Done::FoundDamaged(chunks))) => {
+                health.on_not_measured();
+                self.damaged.extend_from_slice(chunks);
+            }
             (Some(_), Ok(Done::Freed { mark })) => self.freed_marks.push((disk, *mark)),
             _ => {}
         }
@@ -323,6 +333,12 @@ impl DiskSet {
                 self.duplicates.clear();
             }
             self.duplicates.extend(later.iter().map(|it| &it.chunk).filter(is_twice).cloned());
+        }
+        if let Job::Verify(chunk) | Job::Read(chunk) | Job::ReadSlice(chunk, _) = &pending_job.job
+            && outcome == Err(Failure::Damaged)
+            && !pending_job.untried.is_empty()
+        {
+            self.damaged_on_the_way.push(chunk.clone());
         }
         if let (Job::Note(record), Ok(_)) = (&pending_job.job, &outcome)
             && let Some(chunk) = self.duplicates.take(&record.chunk)

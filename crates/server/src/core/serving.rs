@@ -376,7 +376,10 @@ impl ServerCore {
     ) {
         let is_noted = matches!(result, Ok(Done::Found(Some(note))) if note.chunk == chunk);
         let holding = match is_noted {
-            true if !self.copies.is_found_damaged(&chunk) => Holding::Verified(chunk.digest),
+            true if !self.copies.is_found_damaged(&chunk) => {
+                self.copies.vouched.add(&chunk);
+                Holding::Verified(chunk.digest)
+            }
             _ if self.copies.in_progress(&chunk) && self.in_touch(now) => Holding::Expecting,
             _ => Holding::Undecided,
         };

@@ -220,8 +220,15 @@ impl Store {
         let mut contents = Vec::from_iter(chunks.into_iter().zip(payloads).map(unhashed));
         let records =
             record::hash(&mut contents).into_iter().zip(contents.into_iter().zip(extents));
-        let (survivors, sources): (Vec<_>, Vec<_>) =
-            records.filter_map(|(is_sound, record)| is_sound.then_some(record)).unzip();
+        let sound = records.filter_map(|(is_sound, record)| {
+            let ((chunk, ..), _) = &record;
+            // Its space may have been given back meanwhile, which only a read can tell from damage.
+            if !is_sound && self.read(chunk).is_err_and(|it| it == Failure::Damaged) {
+                self.tell_of_damage(chunk);
+            }
+            is_sound.then_some(record)
+        });
+        let (survivors, sources): (Vec<_>, Vec<_>) = sound.unzip();
 
         let appended = self.segments.append(&Vec::from_iter(&survivors), Writer::Compaction);
         let failure = appended.error.map_or(Failure::Full, |error| self.fail_unless_full(error));

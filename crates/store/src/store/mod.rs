@@ -40,6 +40,9 @@ use crate::{CataloguePart, Copy, Done, Failure, Job, LogBinding, Meter, Pulse, S
 /// [`Store::run`] does at most so many steps of maintenance before it returns.
 const MAX_INLINE_MAINTENANCE_STEPS: usize = 4096;
 
+/// Any further damage is left to the scrub that the first find starts.
+const MAX_FOUND_DAMAGED: usize = 4096;
+
 /// A listing that passes over more rows than this is a [`LongJob`].
 const MANY_ROWS: usize = 1 << 18;
 
@@ -65,6 +68,8 @@ pub struct Store {
     copies_changed: AtomicBool,
     /// For the next `Measure` to tell.
     lacks_catalogue: AtomicBool,
+    /// Likewise, the damage that no job's outcome tells of.
+    found_damaged: Mutex<Vec<Chunk>>,
     next_file_to_check: AtomicU32,
     /// The last of the [`Segments::idle_periods`] in which the other files were checked.
     metadata_checked_in: AtomicU64,
@@ -263,6 +268,10 @@ impl Store {
                 // What the file system and the voter leave to the store changes without notice.
                 self.request_maintenance();
                 self.check_writable()?;
+                let damaged = std::mem::take(&mut *crate::lock(&self.found_damaged));
+                if !damaged.is_empty() {
+                    return Ok(Done::FoundDamaged(damaged));
+                }
                 if self.config.pulse.take() {
                     return Ok(Done::Advancing);
                 }
@@ -324,6 +333,13 @@ impl Store {
             }
         }
         Ok(Done::Kept { mark: self.mark() })
+    }
+
+    fn tell_of_damage(&self, chunk: &Chunk) {
+        let mut found = crate::lock(&self.found_damaged);
+        if found.len() < MAX_FOUND_DAMAGED {
+            found.push(chunk.clone());
+        }
     }
 
     /// Gives a copy a new record. Compaction and the rebuilding of the index go by headers.

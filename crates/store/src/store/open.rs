@@ -188,6 +188,7 @@ impl Store {
             maintenance_requested: AtomicBool::new(false),
             copies_changed: AtomicBool::new(false),
             lacks_catalogue: false.into(),
+            found_damaged: Default::default(),
             next_file_to_check: 0.into(),
             compactor: Mutex::default(),
             stuck: Mutex::default(),

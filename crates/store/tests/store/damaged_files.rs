@@ -372,3 +372,25 @@ fn a_rebuild_that_found_no_room_ends_once_there_is_some() {
     disk.set_full(false);
     frame.read(&open(&disk).0).unwrap();
 }
+
+#[test]
+fn damage_that_a_write_or_a_compaction_finds_is_told_unless_it_is_mended() {
+    let (disk, config) = (SimDisk::new(0), StoreConfig { segment_bytes: 4 << 20, ..config() });
+    let (store, _) = Store::open(disk.shared(), config).unwrap();
+    let told = || {
+        (0..3).find_map(|_| match one(&store, Job::Measure) {
+            Ok(Done::FoundDamaged(chunks)) => Some(chunks),
+            _ => None,
+        })
+    };
+    let frames = Vec::from_iter((0..20).map(|n| Frame::new(n, 300_000)));
+    frames.iter().for_each(|frame| drop(one(&store, frame.keep()).unwrap()));
+    for offset in [100_000, 400_000] {
+        assert!(disk.flip_bit(SEGMENT, offset, 0));
+    }
+    one(&store, frames[1].keep()).unwrap();
+    assert_eq!(told(), None);
+
+    frames[1..].iter().for_each(|frame| drop(one(&store, frame.free()).unwrap()));
+    assert_eq!(told(), Some(vec![frames[0].chunk.clone()]));
+}

@@ -22,14 +22,27 @@ impl Copies {
         }
     }
 
-    /// A job for a reader or a writer has found the copy damaged.
-    pub fn on_damaged(&mut self, chunk: Chunk, jobs: &mut Jobs) {
+    /// Takes back what writers were told of the copy.
+    pub(super) fn retract(&mut self, chunk: &Chunk) {
         self.retractions.push(chunk.digest);
+        self.vouched.remove(chunk);
+    }
+
+    /// A check that is under way would only find the same again, and so is not repeated.
+    pub fn on_damaged_on_one_disk(&mut self, chunk: Chunk, jobs: &mut Jobs) {
+        match self.table.get(&chunk).map(|copy| &copy.phase) {
+            Some(Phase::Checking { .. }) => self.retract(&chunk),
+            _ => self.on_damaged(chunk, jobs),
+        }
+    }
+
+    /// Something else than the copy's own check has found it damaged.
+    pub fn on_damaged(&mut self, chunk: Chunk, jobs: &mut Jobs) {
+        self.retract(&chunk);
         let Some(mut copy) = self.table.remove(&chunk) else {
             self.inspect(chunk.clone(), jobs);
-            match self.table.get_mut(&chunk) {
-                Some(copy) => copy.phase = Phase::Checking { job: Check::Doubt },
-                None => self.has_forgotten_damage = true,
+            if let Some(copy) = self.table.get_mut(&chunk) {
+                copy.phase = Phase::Checking { job: Check::Doubt };
             }
             return;
         };
@@ -68,7 +81,7 @@ impl Copies {
         })
     }
 
-    /// False only if no job has found the copy damaged since it was last written.
+    /// False only if this process has vouched for the copy, and no job has found it damaged since.
     pub fn may_be_damaged(&self, chunk: &Chunk) -> bool {
         let is_sound = |copy: &Copy| {
             !copy.is_doubted
@@ -80,7 +93,7 @@ impl Copies {
                         | Phase::Unnoted { .. }
                 )
         };
-        (self.has_forgotten_damage || self.table.get(chunk).is_some_and(|copy| !is_sound(copy)))
+        (!self.vouched.contains(chunk) || self.table.get(chunk).is_some_and(|copy| !is_sound(copy)))
             && !planted(Flaw::NoteVouchesForDamagedCopy)
     }
 }

@@ -57,6 +57,84 @@ fn a_holder_does_not_confirm_a_copy_that_a_reader_has_found_damaged() {
     }
 }
 
+/// Whether the holder vouches for the first chunk when the writer asks so.
+fn vouches(
+    rig: &mut Rig,
+    question: Control,
+    disk: impl Fn(&Job) -> Option<Result<Done, Failure>>,
+) -> bool {
+    rig.out.net.transmits.clear();
+    rig.core.on_control(rig.now, writer(), question, &mut rig.out.net);
+    rig.run(1, disk);
+    rig.out.net.transmits.iter().any(|transmit| match &transmit.body {
+        Body::Control(Control::Answer { holding, .. }) => {
+            matches!(holding, Holding::Noted(_) | Holding::Verified(_))
+        }
+        _ => false,
+    })
+}
+
+#[test]
+fn a_holder_does_not_confirm_a_copy_that_a_write_has_found_damaged_and_not_replaced() {
+    for is_full in [true, false] {
+        let (disk, bytes) = (SimDisk::new(0), bytes::Bytes::from(vec![7; 5000]));
+        let config = StoreConfig::new(ClusterId(1), ServerId(0));
+        let (store, recovered) = Store::open(disk.shared(), config).unwrap();
+        let run = |job: &Job| store.run(vec![job.clone()]).pop();
+        let mut rig = Rig::started_on(vec![Some(recovered)]);
+        rig.run(1, run);
+        let chunk = Chunk::of(chunk(0).id, &bytes).unwrap();
+        run(&Job::keep(chunk.clone(), bytes.clone()));
+        run(&Job::Note(Record::new(chunk.clone(), placement())));
+        assert!(vouches(&mut rig, Control::Verify(chunk.clone()), run));
+
+        rot(&disk, &bytes);
+        disk.set_full(is_full);
+        let keep = Want::Keep { bytes, ticket: None, suspects: None, partial: None, turn: None };
+        rig.core.copies.want(chunk.clone(), keep, &mut rig.core.jobs);
+        rig.run(1, run);
+        let is_sound = matches!(run(&Job::Read(chunk.clone())), Some(Ok(_)));
+        assert_eq!(is_sound, !is_full);
+        assert_eq!(rig.claims.iter().any(|it| it.kind == ClaimKind::Damaged), is_full);
+        assert!(is_sound || !vouches(&mut rig, Control::Ask(chunk.id), run));
+    }
+}
+
+fn rot(disk: &SimDisk, bytes: &[u8]) {
+    use chunkcast_disk::{Access, Disk};
+    for name in disk.list().unwrap().iter().filter(|name| name.starts_with("segment-")) {
+        let file = disk.open(name, Access::Buffered).unwrap();
+        let mut content = vec![0; file.size().unwrap() as usize];
+        file.read_at(0, &mut content).unwrap();
+        if let Some(at) = content.windows(bytes.len()).position(|it| it == bytes) {
+            file.write_at(at as u64, &[b"rot!"]).and(file.sync()).unwrap();
+        }
+    }
+}
+
+/// The read goes on to the other disk, which might have the chunk too.
+#[test]
+fn a_holder_does_not_confirm_a_damaged_copy_while_its_other_disk_hangs() {
+    let disk = |job: &Job| match job {
+        Job::Verify(_) => Some(Ok(Done::Kept { mark: Mark::default() })),
+        Job::Lookup(_) => Some(Ok(Done::Found(Some(Record::new(chunk(0), placement()))))),
+        job => empty_disk(job),
+    };
+    let mut rig = Rig::registered_on(vec![Some(Recovered::default()); 2]);
+    assert!(vouches(&mut rig, Control::Verify(chunk(0)), disk));
+    assert!(vouches(&mut rig, Control::Ask(chunk(0).id), disk));
+    let has_answered = Cell::new(false);
+    let harmed = |job: &Job| match job {
+        Job::Read(_) | Job::Verify(_) => {
+            (!has_answered.replace(true)).then_some(Err(Failure::Damaged))
+        }
+        job => disk(job),
+    };
+    rig.read(0);
+    rig.run(1, harmed);
+    assert!(!vouches(&mut rig, Control::Ask(chunk(0).id), harmed));
+}
+
 fn writer() -> Source {
     Source { addr: "10.0.0.2:7000".parse().unwrap(), key: KeyId::new(1, true) }
 }
