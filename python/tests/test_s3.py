@@ -276,6 +276,26 @@ def test_strangers_cannot_lock_the_gateway(cluster, run):
         connect(url, read_timeout=20).put_object(Bucket=run, Key="0", Body=b"frame")
 
 
+def test_a_stranger_at_one_address_shuts_no_other_address_out(cluster, run):
+    form = b"Content-Type: multipart/form-data; boundary=x\r\nContent-Length: 9999\r\n\r\n--x"
+    with gateway(cluster) as url, ExitStack() as stack:
+        address = urlsplit(url).hostname, urlsplit(url).port
+
+        def connect_from(host):
+            return stack.enter_context(socket.create_connection(address, 20, (host, 0)))
+
+        early = connect_from("127.0.0.1")
+        strangers = [connect_from("127.0.0.2") for _ in range(1100)]
+        answered = selectors.DefaultSelector()
+        for stranger in strangers[-4:]:
+            stranger.sendall(b"POST /run HTTP/1.1\r\nHost: x\r\n" + form)
+            answered.register(stranger, selectors.EVENT_READ)
+        assert answered.select(20)[0][0].fileobj.recv(12) == b"HTTP/1.1 503"
+        assert post_form(connect(url), run, "0", b"frame") == 204
+        early.sendall(b"GET / HTTP/1.1\r\nHost: x\r\n\r\n")
+        assert early.recv(12) == b"HTTP/1.1 403"
+
+
 @pytest.mark.parametrize("version", ["s3", "s3v4"])
 def test_signatures_expire(url, run, version):
     s3, at = connect(url, signature_version=version), {"Bucket": run, "Key": "0"}

@@ -33,8 +33,8 @@ This has not been tried. The log would have to learn of every note, and a chunk 
 
 ## Cost
 
-A new request and a new reply on streams. A read that overtakes the verdict costs the holder a second read, where it cost another holder one. A reader's key can now fetch bytes that are
-not committed, if it knows their ID, size and digest and lies. A read in a minority may wait 700 ms longer before it is refused. Not measured.
+A new request and a new reply on streams. A read that overtakes the verdict costs the holder a second read, where it cost another holder one. The reader must
+[show a receipt](../security/bug-reader-gets-uncommitted-bytes.md). A read in a minority may wait 700 ms longer before it is refused. Not measured.
 
 ## Test
 

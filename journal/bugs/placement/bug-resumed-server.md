@@ -33,6 +33,8 @@ Only the voter read the generation counter of `/dev/vmclock0`. Now every server 
 A registration showed only how many pages each journal had, so a resumed server that had written as many as it had lost passed. Now a mark ends in 16 bits of its last page's checksum. The log keeps marks as it did, and tells a server that it admits which ones its claims rested on.
 Each disk reads that page of its own journal before it saves the session, and takes a new incarnation if the page is another. That costs five bytes for each batch of claims, and one read for each registration. No format changed: a bit tells such a mark from an earlier release's plain count.
 
+At first the marks came with every answer to a registration, so a wiped disk was checked against its predecessor's, logged an error and took a second incarnation. Now they come only with a welcome.
+
 Not chosen:
 
 - Saving the claims' own checksum needs a sync before each claim is sent, since the log may have a claim that the server never hears of again.

@@ -19,4 +19,4 @@ Open. A clone's memory is the original's, so it cannot know that its nonces are 
 
 ## Tests
 
-`an_address_gets_one_cookie_for_each_question_until_it_echoes_its_own`, `a_flood_of_false_addresses_takes_bounded_memory_and_shuts_nobody_out` and `a_flood_from_one_address_closes_no_connection_of_another`. On real processes, `a_server_sends_a_third_address_nothing_but_a_cookie`. The gateway's bounds for each address have no test.
+`an_address_gets_one_cookie_for_each_question_until_it_echoes_its_own`, `a_flood_of_false_addresses_takes_bounded_memory_and_shuts_nobody_out` and `a_flood_from_one_address_closes_no_connection_of_another`. On real processes, `a_server_sends_a_third_address_nothing_but_a_cookie`. For the gateway, `test_a_stranger_at_one_address_shuts_no_other_address_out`.

@@ -10,4 +10,4 @@
 
 **Cost.** Only a read that comes before the holder has the verdict takes the further round trip. A reader that has a record from an earlier listing, and can now reach no voter and only such a holder, gets `unavailable`. An acknowledged chunk's first three holders all have their notes.
 
-**Test.** `a_reader_with_a_made_up_record_gets_no_bytes`. The simulator's writers now try this on their refused chunks, under the rule *only-committed-bytes*.
+**Test.** `a_reader_with_a_made_up_record_gets_no_bytes`, and on real processes `a_reader_that_says_a_chunk_is_committed_gets_no_bytes_that_never_were`. The simulator's writers now try this on their refused chunks, under the rule *only-committed-bytes*.

@@ -32,7 +32,19 @@ The holder says nothing in a copy's favour from the moment that any job finds it
 **Cost and limits.** A transfer keeps 32 more bytes for each chunk, and each find of damage searches the open transfers. A holder's word still counts for half a second, and [no system can close that window](../placement/bug-acknowledgement-names-a-replaced-holder.md).
 A write that waits longer for one holder asks the others again.
 
+## What the holder had known, and its server had not
+
+[A review](../../runs/breaking-the-core-fixes.md) found four more ways in which `Ask` was answered from the note.
+
+| The damage was found | Now |
+|---|---|
+| before the holder restarted | A note answers only for the last 28,000 or more copies that this process has vouched for (`copies/vouched.rs`). Any other is read first. That also replaces the flag for forgotten damage. |
+| by a write that could not replace the copy, or by a compaction | The store tells it at its next `Measure`, within 250 ms. |
+| on one disk, while the search went on to a disk that hung | The first disk's word counts at once. |
+
+A write could instead have failed as `Damaged` and been given again. That would spare the 250 ms, but leaves out compaction, and reads each damaged copy twice.
+
 ## Tests
 
-`scripts/repro/put-acknowledged-with-copies-known-lost`, and three tests in crates/server/src/core/tests/witness.rs, one for each way of vouching.
+`scripts/repro/put-acknowledged-with-copies-known-lost`, and three tests in crates/server/src/core/tests/witness.rs, one for each way of vouching. The review's are in the same file, in crates/cli/tests/hostile/vouching.rs and in the store's `damaged_files.rs`.
 The simulator notes what each server's disks have told it, and the rule *no-known-bad-copy* judges every acknowledgement by that. Drawn seeds may scrub at the moment of the rot. lab/sim/tests/known_damage.rs plants causes 2 and 3.
