@@ -308,11 +308,9 @@ impl World {
         }
         let server = ServerId(self.rng.random_range(0..self.workload.cluster.servers));
         let began = (chunk.id.clone(), self.now);
-        let token = self.start_inspection(
-            host,
-            Call::AskServer(server, Request::ReadCommitted(chunk)),
-            READ_TIMEOUT,
-        );
+        let request = [Request::Read, Request::ReadCommitted][usize::from(chunk.digest.0[0] % 2)];
+        let token =
+            self.start_inspection(host, Call::AskServer(server, request(chunk)), READ_TIMEOUT);
         self.client(host).pryings.insert(token, began);
     }
 

@@ -247,6 +247,10 @@ fn lone_client() -> ClientCore {
 }
 
 fn client_of(voters: &[ServerId]) -> ClientCore {
+    client_with(voters, |_| {})
+}
+
+fn client_with(voters: &[ServerId], change: impl Fn(&mut ClusterMap)) -> ClientCore {
     let sender = SenderConfig {
         transport: Transport::Fanout,
         mtu: 1500,
@@ -256,8 +260,21 @@ fn client_of(voters: &[ServerId]) -> ClientCore {
     };
     let addr = |port| Addr::new([127, 0, 0, 1].into(), port);
     let servers = (0..7).map(|n| Location { server: ServerId(n), rack: n, addr: addr(n) });
-    let map = ClusterMap::seed(addr(7399), &Vec::from_iter(servers), voters);
+    let mut map = ClusterMap::seed(addr(7399), &Vec::from_iter(servers), voters);
+    change(&mut map);
     ClientCore::new(ClientConfig { sender, may_write: true }, map, Time::ZERO)
+}
+
+#[test]
+fn a_slow_holder_is_waited_for_only_until_a_server_could_replace_it() {
+    let (mut put, answers) =
+        (placed_by(&[0, 1]), [(0, noted()), (1, noted()), (2, Holding::Expecting)]);
+    let fence =
+        |map: &mut ClusterMap| map.members.values_mut().skip(3).for_each(|it| it.fenced = true);
+    advance_in(&mut client_with(&[], fence), &mut put, 0..5000, &answers);
+    assert_eq!(suspects(&put), [2]);
+    advance(&mut put, 5000..6000, &answers);
+    assert!(matches!(put.state, State::Sending), "the chunk is sent again");
 }
 
 /// The log forgets suspects, and would then turn away every copy that is to replace them.
