@@ -142,6 +142,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 Measurements and checks of past commits.
 
 - [Where the time goes, at 3e015efd](runs/where-the-time-goes.md)
+- [Breaking the fixes to acknowledgements, orders, cookies and marks](runs/breaking-the-core-fixes.md)
 - [A review of the product's source at 18e66cc1](runs/code-review.md)
 - [A table of 100 million records, and the rate of healing](runs/hundred-million-records.md)
 - [An attempt to get round limited keys, revocation and quotas](runs/getting-round-rights.md)

@@ -15,7 +15,7 @@ A write that has begun afresh while it waited for a disk waits twice as long the
 all 600 s of the fault to 323 s, and with fsyncs of 3 or 10 s it is as it was.
 
 The rest of the delay came from the writer's roll call. It gave the slow holder up after 2 s, 4 s and so on, and each time sent the chunk again, which cost that disk another write and another note.
-Now a holder that answers gets its longest time at once if the map has no server that could replace it. With fsyncs of 5 s, a write now takes under 16 s, where its test used to allow 50 s: the two fsyncs of its copy and the one of its note.
+Now a holder that answers gets its longest time for as long as the map has no server that could replace it. With fsyncs of 5 s, a write now takes under 16 s, where its test used to allow 50 s: the two fsyncs of its copy and the one of its note.
 
 Every write needs that disk, so the cluster is as slow as it is, and a writer whose timeout is shorter than three of its fsyncs gets `busy`. The first form of the scenario was not run again.
 

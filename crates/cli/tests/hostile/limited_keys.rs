@@ -422,6 +422,8 @@ fn restrictions_reach_servers_that_were_off_and_outlast_restarts_and_recover() {
     let recover =
         || outcome(cluster.run("recover --yes --servers 6 --lost server:0,server:1,server:2"));
     assert!(within(60, || recover().is_ok()), "{:?}", recover());
+    // Three disks are gone, and may have had all copies of a chunk.
+    outcome(cluster.run("recover --yes --reopen mx/")).unwrap();
     assert!(within(60, || cluster.put("mx/1", b"frame").is_ok()));
     assert_eq!(cluster.code("put full/0 input"), 11);
     assert!((0..6).all(|server| refuses_all(&cluster, server)));
