@@ -10,7 +10,7 @@ use chunkcast_client::{Bytes, ChunkId, Client, Error, Placement};
 use chunkcast_console::block_on;
 use chunkcast_disk::RealDisk;
 use chunkcast_server::CHUNKS_FOLDER;
-use chunkcast_store::{Copy, StoppedStore};
+use chunkcast_store::StoppedStore;
 use chunkcast_wire::Digest;
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -27,12 +27,13 @@ const PUTS_AT_ONCE: usize = 8;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
-A copy that was marked committed becomes the file DIR/committed/ID. One that never was becomes
-DIR/unmarked/ID: it may be the last copy of a chunk, or the bytes of a write that was refused.
+A copy that was marked committed becomes the file DIR/committed/ID, or DIR/given-up/ID if a recovery
+has gone on without it since. One that was never marked becomes DIR/unmarked/ID: it may be the last
+copy of a chunk, or the bytes of a write that was refused.
 DIR/chunks.jsonl lists all copies. It exits 4 if any is damaged, after it has saved the others.
 
-`put` stores the files again one by one. `salvage DIR --put-back` stores all that were committed,
-with the hidden chunks of large files and series.")]
+`put` stores the files again one by one. `salvage DIR --put-back` stores all that were committed or
+given up, with the hidden chunks of large files and series. An ID that has other bytes keeps them.")]
 pub struct Salvage {
     /// A stopped server's `data`, or one of its `more_data`. Nothing in it is changed
     folder: PathBuf,
@@ -55,8 +56,20 @@ struct Listed {
     size: u32,
     digest: String,
     committed: bool,
+    /// It was committed, and its server has heard since that the log goes on without it.
+    given_up: bool,
     /// Within the output. A damaged copy has none.
     file: Option<PathBuf>,
+}
+
+impl Listed {
+    fn folder(&self) -> &'static Path {
+        Path::new(match (self.committed, self.given_up) {
+            (false, _) => "unmarked",
+            (true, false) => "committed",
+            (true, true) => "given-up",
+        })
+    }
 }
 
 impl Salvage {
@@ -93,19 +106,22 @@ fn read_out(folder: &Path, to: &Path, json: bool) -> Result<()> {
     let mut list = BufWriter::new(tempfile::NamedTempFile::new_in(to)?);
     let (mut committed, mut unmarked, mut damaged) = (0_u64, Vec::new(), Vec::new());
     while let Some((copy, bytes)) = store.next_copy()? {
-        let is_committed = copy.noted.is_some_and(|it| it != Placement::SUPERSEDED);
-        let file = bytes.map(|bytes| save(&files, &copy, is_committed, &bytes)).transpose()?;
-        let (id, size, digest) = (copy.chunk.id, copy.chunk.size, copy.chunk.digest.to_string());
-        match (&file, is_committed) {
-            (None, _) => damaged.push(id.clone()),
-            (_, false) => unmarked.push(id.clone()),
+        let mut listed = Listed {
+            id: copy.chunk.id,
+            size: copy.chunk.size,
+            digest: copy.chunk.digest.to_string(),
+            committed: copy.noted.is_some(),
+            given_up: copy.noted == Some(Placement::SUPERSEDED),
+            file: None,
+        };
+        listed.file = bytes.map(|bytes| save(&files, &listed, &bytes)).transpose()?;
+        serde_json::to_writer(&mut list, &listed)?;
+        writeln!(list)?;
+        match (&listed.file, listed.committed) {
+            (None, _) => damaged.push(listed.id),
+            (_, false) => unmarked.push(listed.id),
             (_, true) => committed += 1,
         }
-        serde_json::to_writer(
-            &mut list,
-            &Listed { id, size, digest, committed: is_committed, file },
-        )?;
-        writeln!(list)?;
     }
     files.sync()?;
     let list = list.into_inner()?;
@@ -138,21 +154,21 @@ fn read_out(folder: &Path, to: &Path, json: bool) -> Result<()> {
 }
 
 /// An ID that cannot have its own file, like the second content of one ID, is saved by its digest.
-fn save(files: &OutputFolder, copy: &Copy, is_committed: bool, bytes: &Bytes) -> Result<PathBuf> {
+fn save(files: &OutputFolder, copy: &Listed, bytes: &Bytes) -> Result<PathBuf> {
     let write = |path: &Path| {
         let mut file = File::create(path)?;
         Ok(file.write_all(bytes).and_then(|()| file.sync_all())?)
     };
-    let id = copy.chunk.id.as_str();
+    let id = copy.id.as_str();
     if folders::is_file_name(id) && !id.contains('\0') {
-        let name = Path::new(if is_committed { "committed" } else { "unmarked" }).join(id);
+        let name = copy.folder().join(id);
         match files.save(&name, |path| Ok(path.exists()), write) {
             Ok(true) => return Ok(name),
             Err(error) if !error.is::<Clash>() && !is_bad_name(&error) => return Err(error),
             _ => {}
         }
     }
-    let name = Path::new("by-digest").join(copy.chunk.digest.to_string());
+    let name = Path::new("by-digest").join(&copy.digest);
     files.save(&name, |path| Ok(path.exists()), write).and(Ok(name))
 }
 
@@ -165,10 +181,11 @@ fn put_back(client: &Client, folder: &Path, prefix: &str, json: bool) -> Result<
     let unreadable = |why: &dyn std::fmt::Display| {
         bad_input(format_args!("{} is no list that `salvage` has finished: {why}", path.display()))
     };
-    let lines = BufReader::new(File::open(&path).map_err(|it| unreadable(&it))?).lines();
-    let put = async |line: std::io::Result<String>| -> Result<_> {
+    let put = async |line: std::io::Result<String>, given_up: bool| -> Result<_> {
         let listed: Listed = serde_json::from_str(&line?).map_err(|it| unreadable(&it))?;
-        let is_wanted = listed.committed && listed.id.as_str().starts_with(prefix);
+        let is_wanted = listed.committed
+            && listed.given_up == given_up
+            && listed.id.as_str().starts_with(prefix);
         let Some(file) = listed.file.filter(|_| is_wanted) else { return Ok(None) };
         let bytes = fs::read(folder.join(&file)).with_context(|| file.display().to_string())?;
         if Digest::of(&bytes).to_string() != listed.digest {
@@ -176,7 +193,13 @@ fn put_back(client: &Client, folder: &Path, prefix: &str, json: bool) -> Result<
         }
         Ok(Some((client.put(listed.id.clone(), bytes).await.map_err(|it| it.error), listed.id)))
     };
-    let mut puts = std::pin::pin!(stream::iter(lines).map(put).buffered(PUTS_AT_ONCE));
+    // An ID may have been written again after it was given up, so the given-up bytes come last.
+    let pass = |given_up: bool| -> Result<_> {
+        let lines = BufReader::new(File::open(&path).map_err(|it| unreadable(&it))?).lines();
+        let put = &put;
+        Ok(stream::iter(lines).map(move |line| put(line, given_up)).buffered(PUTS_AT_ONCE))
+    };
+    let mut puts = std::pin::pin!(pass(false)?.chain(pass(true)?));
     let (mut stored, mut refused) = (0_u64, Vec::new());
     while let Some(outcome) = block_on(puts.next()) {
         match outcome? {
