@@ -103,6 +103,10 @@ fn the_folders_of_every_release_are_read() {
             assert_eq!(contents(&data), before, "{name}");
             for copy in audit(&RealDisk::open(data.join("chunks")).unwrap()).unwrap().copies {
                 let saved = fs::read(dir.join(format!("out-{n}/committed/{}", copy.chunk.id)));
+                // The run `late` is retired, and a server was stopped while it freed that.
+                if saved.is_err() && copy.chunk.id.as_str().starts_with("late/") {
+                    continue;
+                }
                 assert!(copy.chunk.matches(&saved.unwrap()), "{name}");
                 copies += 1;
             }

@@ -135,8 +135,14 @@ impl Story {
         self.last_attempt.is_ok()
     }
 
-    fn start_attempt(&mut self, orders: Orders) {
+    fn start_attempt(&mut self, mut orders: Orders) {
         self.abandon_attempt();
+        // No operator gives up the last disk for ever.
+        let is_kept = |server| {
+            let whole = Loss { server, disk: None };
+            orders.lost.iter().all(|it| it.server != server) && self.has_contents(whole)
+        };
+        orders.has_authority &= self.servers().map(ServerId).any(is_kept);
         let Orders { lost, has_authority, force, adopt, reopen } = orders.clone();
         let named = Vec::from_iter(lost.iter().map(Loss::to_string)).join(",");
         self.say(format_args!(
