@@ -61,4 +61,24 @@ The model has no inner runs, generations, quotas or series, and one disk for eac
 
 `chunkcast sim --disasters` runs the real cores and the real `recover`. The command is an `async` function over a small core of questions and timers, so the simulator polls the very code that the operator runs.
 
-SIMULATOR
+A seed takes about a second. Each of four planted flaws shows within 40 seeds: an order that waits for no majority, the shortest catalogue winning, `--lost` ending the doubt, and old marks counting.
+
+RESULT
+
+### What it found
+
+| Seeds until it showed | Fault | Mend |
+|---|---|---|
+| 25 | A server that had joined 200 ms before the log was lost was only in the catalogue. The census never asked it, and called it silent for ever | The census asks the catalogue's servers |
+| 4 | `recover` never ended while a roll call awaited servers that were barred | It exits 4 |
+| 160 | A server with two unmarked rivals of one ID claimed them in turn without end, so its report never ended | Each is claimed once |
+| 1,806 | `recover` waited for ever for a running server with one barred disk | It says that the disk is barred |
+| 2,148 | A lone voter took its restored folder for proven, and confirmed the records of a run that was retired since | It calls the roll, like any voters that cannot vouch for each other |
+
+### Where the simulation was wrong
+
+- **The first stories were too tame.** With events drawn independently, one planted flaw took over 100 seeds, and another had not shown when we stopped the search. Two events now aim: one loses just the three holders of a chunk, and one leaves an order with three voters.
+- **A count of recoveries does not name a log.** A recovery with no majority can reuse the count of the log that it loses. The judge took the two for one, and reported three false breaches. It now numbers logs as they are founded.
+- **An unconfirmed lookup is no record.** A log that waits for its roll call says that its answers are unconfirmed, and the judge had ignored that.
+- **The limit of a wholly lost run lasts.** A kept table can know a run whose copies are all lost. When the next recovery has no table, that run looks new, with no further `--lost`. Only a catalogue of runs could remember it. The judge excuses that only for a run that was wholly lost before, and a record with no copy only after a decision.
+- The operator sometimes gave up every disk, or kept a barred one. No command can help then, so the stories avoid both.
