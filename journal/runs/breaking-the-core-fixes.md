@@ -4,7 +4,7 @@ Somebody who wrote none of these fixes read them, and tried them on real process
 
 ## Finds
 
-Each test was seen to fail first, but the store's, which needs the new outcome to compile.
+Each test was seen to fail first. The store's needs the new outcome to compile, and fails if compaction tells nothing.
 
 | Find | Test |
 |---|---|
@@ -15,6 +15,13 @@ Each test was seen to fail first, but the store's, which needs the new outcome t
 | A write that once saw no spare server waited a minute for a slow holder, although a spare had returned. | `a_slow_holder_is_waited_for_only_until_a_server_could_replace_it` |
 
 [The bug's file](../bugs/transport/bug-put-acknowledged-with-copies-known-lost.md) has the design for the first three. The test of the restart passed at first: the other holders tried to fetch the copy, and so had it read again at once.
+
+One case is left. If a second disk of the holder has a good duplicate, a check succeeds there, and the holder vouches for those bytes although its note is beside the rotten ones. That was found by reading.
+
+## Runs with no violation
+
+- `chunkcast demo`, and the shift with nine servers: 360 frames through the relay, and 1,001 on real multicast. Four cores did not allow a rate that is sure to call the receiving lanes.
+- Five drains at once on five servers, eight times. Two succeeded each time.
 
 ## Cookies
 
@@ -59,3 +66,4 @@ That script depends on the phase of the slow holder's syncs. Four writers that b
 - `a_reader_with_a_made_up_record_gets_no_bytes` is stricter, with slices, another chunk's receipt and a false one.
 - The three tests of undecided reads supply a receipt, and assert what they did before.
 - The simulator's prying reader had stopped sending the plain `Read`. It now sends both kinds, by the chunk's digest.
+- `restrictions_reach_servers_that_were_off_and_outlast_restarts_and_recover` failed under the new recovery, since three lost disks leave its run in doubt. It now reopens that run, and asserts all that it did.
