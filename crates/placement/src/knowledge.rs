@@ -76,8 +76,13 @@ impl Knowledge {
     }
 
     /// Whether a sealed run around the ID lacks chunks, even if an operator has given those up.
-    pub fn lies_in_short_run(&self, id: &ChunkId) -> bool {
-        self.doubts.is_short_around(Scope::one(id.as_str()))
+    pub fn lies_in_short_run(&self, id: &str) -> bool {
+        self.doubts.is_short_around(Scope::one(id))
+    }
+
+    /// The prefixes of such runs that may have IDs with this prefix.
+    pub fn short_runs<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = &'a str> {
+        self.doubts.short_runs(Scope::under(prefix))
     }
 
     /// The record as this log gives it out, unless no client may see it yet.

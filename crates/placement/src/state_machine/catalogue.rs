@@ -1,5 +1,6 @@
 //! The rule's part in the [`Catalogue`]: what enters it, and what waits for it.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use chunkcast_wire::{
@@ -173,7 +174,14 @@ impl StateMachine {
             disk.name = named.map_or(0, |it| it.name);
         }
         let is_unheard = disks.is_empty() && self.owes_report(server);
-        let missing = Vec::from_iter(is_unheard.then(ListedDisk::default));
+        // An earlier release's log had no catalogue, so only its successor can tell of the disks that are gone.
+        let shut = self.opening.iter().filter(|_| self.recovery_stage() != RecoveryStage::Complete);
+        let gone = shut.flat_map(|it| it.lost_disks.union(&it.missing_disks));
+        let gone = gone.filter(|it| it.0 == server).map(|it| it.1);
+        let numbers = BTreeSet::from_iter(gone.chain(is_unheard.then_some(0)));
+        let missing = Vec::from_iter(
+            numbers.into_iter().map(|number| ListedDisk { number, ..ListedDisk::default() }),
+        );
         let listing = Listing {
             draining: member.draining,
             disks,

@@ -84,6 +84,12 @@ impl<'de> Deserialize<'de> for Doubts {
     }
 }
 
+/// The root of the prefix. A run with fewer folders than a root stands for all the roots within it.
+fn root_around(ids: Scope<&str>, depth: u8) -> Scope<&str> {
+    let root = Scope::root_of(ids.prefix, depth);
+    if root.prefix == ids.prefix && ids.contains(root) { ids } else { root }
+}
+
 /// Whether a sealed run around the name has all the chunks that it had when it was sealed, or a run
 /// around it is freed.
 fn lies_in_whole_run(name: &str, records: &impl Records) -> io::Result<bool> {
@@ -111,15 +117,21 @@ impl Doubts {
     }
 
     /// For the successor with so many recoveries, which starts with these records. It keeps the decisions,
-    /// and what is known of seals.
+    /// what is known of seals, and the roots that its records would not show.
     pub(super) fn for_successor(
         self,
         (log, run_depth): (u16, u8),
         records: &impl Records,
     ) -> io::Result<Doubts> {
-        let Lists { short_runs, decisions, decided_through, .. } = Arc::unwrap_or_clone(self.0);
-        let lists = Lists { run_depth, short_runs, decisions, decided_through, ..Lists::default() };
+        let mut lists = Lists { run_depth, withheld: ScopeMap::default(), ..(*self.0).clone() };
+        let roots = std::mem::take(&mut lists.roots);
         let (mut doubts, mut after) = (Doubts(Arc::new(lists)), None);
+        for (root, ()) in roots.iter() {
+            // A root with records is found again below, at the new depth.
+            if self.has_overflowed() || records.list(root.prefix, None, 1)?.0.is_empty() {
+                doubts.add_root(root);
+            }
+        }
         while let (page, _) = records.list("", after.as_ref(), RECORDS_PER_SEARCH)?
             && let Some(last) = page.last().map(|it| &it.chunk.id)
         {
@@ -137,8 +149,8 @@ impl Doubts {
     }
 
     fn note_old_name(&mut self, name: &str, log: u16, records: &impl Records) -> io::Result<()> {
-        let root = self.root_of(name);
-        if !self.has_root_of(name) && !self.is_settled(root, log, records)? {
+        let root = root_around(Scope::under(name), self.0.run_depth);
+        if self.0.roots.get(root).is_none() && !self.is_settled(root, log, records)? {
             self.add_root(root);
         }
         Ok(())
@@ -169,7 +181,7 @@ impl Doubts {
         while lists.roots.len() > MAX_ROOTS {
             lists.run_depth -= 1;
             for (root, ()) in std::mem::take(&mut lists.roots).iter() {
-                lists.roots.insert(Scope::root_of(root.prefix, lists.run_depth), ());
+                lists.roots.insert(root_around(root, lists.run_depth), ());
             }
         }
     }
@@ -272,6 +284,21 @@ impl Doubts {
         self.0.short_runs.around(ids).next().is_some()
     }
 
+    /// Such runs that touch these IDs, in order.
+    pub fn short_runs<'a>(&'a self, ids: Scope<&'a str>) -> impl Iterator<Item = &'a str> {
+        self.0.short_runs.touching(ids).map(|(run, _)| run.prefix)
+    }
+
+    /// Whether a sealed run around this withheld ID lacks as many chunks as it has such IDs. Once every disk
+    /// has reported, each chunk that it lacks is among those, so none of them is a refused write's.
+    pub(super) fn is_counted_by_a_seal(&self, id: &ChunkId) -> bool {
+        let Lists { short_runs, withheld, decisions, .. } = &*self.0;
+        short_runs.around(Scope::one(id.as_str())).any(|(run, short)| {
+            decisions.touching(run).next().is_none()
+                && withheld.within(run).count() as u64 == short.chunks
+        })
+    }
+
     pub fn withheld_ids(&self) -> u64 {
         self.0.withheld.len() as u64
     }
@@ -357,6 +384,7 @@ impl StateMachine {
                         lists.short_runs.insert(ids, Shortfall { chunks, is_given_up });
                     } else {
                         lists.has_overflowed = true;
+                        self.doubts.add_root(ids);
                     }
                 }
             }

@@ -15,6 +15,7 @@ use chunkcast_wire::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::retiring::add_to_seals_around;
 use super::{MAX_REPLACED_PER_SERVER, StateMachine};
 use crate::entry::Evidence;
 use crate::pending::PendingClaim;
@@ -184,11 +185,8 @@ impl StateMachine {
             Ok(Outcome::Pending)
         } else if copies.iter().all(|(_, content)| *content == claim.content)
             && self.has_heard_every_disk()
-            && records.stage(id.as_str())? == RunStage::Open
-            && !self.doubts.closes(&id)
-            // A quota may have had less room then, so only a writer that still wants the chunk counts.
-            && (!self.quotas.have_ever_bound(&id)
-                || is_written && !self.quotas.bar(&id, claim.content.1, records)?)
+            && (self.doubts.is_counted_by_a_seal(&id)
+                || self.admits_unmarked(&id, claim.content.1, is_written, records)?)
         {
             self.adopt((id, None), claim, kind, records, notices)
         } else if is_report || !is_written || copies.contains(&(server, claim.content)) {
@@ -196,6 +194,20 @@ impl StateMachine {
         } else {
             Ok(self.refusal_in_doubt())
         }
+    }
+
+    /// A quota may have had less room then, so under one only a writer that still wants the chunk counts.
+    fn admits_unmarked(
+        &self,
+        id: &ChunkId,
+        size: u32,
+        is_written: bool,
+        records: &mut impl Records,
+    ) -> io::Result<bool> {
+        Ok(records.stage(id.as_str())? == RunStage::Open
+            && !self.doubts.closes(id)
+            && (!self.quotas.have_ever_bound(id)
+                || is_written && !self.quotas.bar(id, size, records)?))
     }
 
     /// Until the recovery is complete, the doubt may end by itself, so the writer goes on trying.
@@ -245,21 +257,33 @@ impl StateMachine {
         records.replace(id.clone(), 0, entry).map(|()| entry)
     }
 
-    /// Gives a doubtful ID the record of an empty chunk with no copy, which the admin then writes.
+    /// Whether the ID is doubtful and has no record. An archive has the lost chunk, which an empty one would hide.
+    pub fn is_gap_to_fill(
+        &self,
+        id: &ChunkId,
+        has_record: bool,
+        records: &impl Records,
+    ) -> io::Result<bool> {
+        Ok(!has_record
+            && self.doubts(Scope::one(id.as_str()), records)?
+            && records.stage(id.as_str())? < RunStage::Archived)
+    }
+
+    /// Gives such an ID the record of an empty chunk with no copy, which the admin then writes.
     pub(super) fn fill_gap(
         &mut self,
         id: ChunkId,
         records: &mut impl Records,
         notices: &mut Vec<Notice>,
     ) -> io::Result<()> {
-        let ids = Scope::one(id.as_str());
         if self.recovery_stage() == RecoveryStage::Complete
-            && self.doubts(ids, records)?
-            && records.get(&id)?.is_none()
+            && self.is_gap_to_fill(&id, records.get(&id)?.is_some(), records)?
             && let Some(entry) = self.first_entry((Digest::of(&[]), 0), [], Evidence::Enough)
         {
             self.record_report((&id, None), entry, records, notices)?;
-            self.end_doubts(ids, notices);
+            // The empty chunk is none of those that a seal has counted, so the run stays as short as it was.
+            add_to_seals_around(id.as_str(), 1, records)?;
+            self.end_doubts(Scope::one(id.as_str()), notices);
             notices.push(Notice::Changed { id, condition: entry.condition(self.map()), entry });
         }
         Ok(())

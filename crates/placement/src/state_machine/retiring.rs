@@ -45,6 +45,19 @@ fn sealed_runs_around<'a>(
     Ok(sealed)
 }
 
+/// Changes the counts of those seals. The sum wraps, so it can lower them too.
+pub(super) fn add_to_seals_around(
+    name: &str,
+    chunks: u64,
+    records: &mut impl Records,
+) -> io::Result<()> {
+    for (run, milestone) in sealed_runs_around(name, records)? {
+        let seal = milestone.seal.map(|it| Seal { chunks: it.chunks.wrapping_add(chunks), ..it });
+        records.set_milestone(run, milestone.with_seal(seal));
+    }
+    Ok(())
+}
+
 /// The count that goes with this order into the [catalogue](Fact::Order).
 fn count_for(order: &Retirement, records: &impl Records) -> io::Result<Option<u64>> {
     let target = &order.target;
@@ -137,12 +150,7 @@ impl StateMachine {
             seal = records.milestone(name)?.and_then(|it| it.seal).or(first);
         } else if !records.has_reached(order)? {
             self.forget(target, records, notices)?;
-            for (run, mut milestone) in sealed_runs_around(name, records)? {
-                let reduce =
-                    |it: Seal| Seal { chunks: it.chunks.wrapping_sub(chunks.unwrap_or(0)), ..it };
-                milestone.seal = milestone.seal.map(reduce);
-                records.set_milestone(run, milestone);
-            }
+            add_to_seals_around(name, chunks.unwrap_or(0).wrapping_neg(), records)?;
         }
         self.number_order(order, (recoveries, chunks), records);
         records.set_milestone(name, Milestone::of(order).with_seal(seal));

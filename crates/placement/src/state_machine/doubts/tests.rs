@@ -282,7 +282,7 @@ fn a_root_is_doubtful_for_a_kept_record_an_order_or_a_late_copy() {
 
     let mut log = log.succeed(0..5, 2, false);
     log.finish_reports(0..5);
-    assert_eq!(log.doubts(), ["b/1/", "c/ (without inner folders)", "c/"]);
+    assert_eq!(log.doubts(), ["b/1/", "c/", "c/"], "a root, and a short run");
     log.start(5..6);
     assert!(log.denies("d/1/x"));
     assert_eq!(log.claim(5, "d/1/y", "", UNMARKED), Outcome::Pending);
@@ -488,4 +488,103 @@ fn too_many_roots_are_merged_into_wider_ones() {
             && doubts.has_root_of("beam/new/0")
             && !doubts.has_root_of("other/new/0")
     );
+}
+
+#[test]
+fn an_empty_chunk_does_not_count_as_one_that_a_sealed_run_has_lost() {
+    let mut log = Log::with(&["run/1", "run/2", "run/3"]);
+    log.order(seal("run"));
+    let mut log = log.after_a_loss(&["run/1", "run/3"]);
+    // A writer has left the first gap, and the second is a lost pack.
+    log.step(RecoveryStep::FillGaps(["run/0", "run/2"].map(|it| it.parse().unwrap()).into()));
+    assert!(log.has("run/0", "") && log.has("run/2", ""), "the packs behind it would be hidden");
+    assert!(!log.denies("run/4"), "nobody has decided");
+}
+
+#[test]
+fn a_root_that_has_no_record_stays_doubtful_in_the_next_log() {
+    let mut log = Log::with(&["run/0", "run/junk/0"]);
+    log.order(Retirable::Run("run/junk".parse().unwrap()));
+    let mut log = log.after_a_loss(&[]).succeed(0..5, 1, true);
+    log.finish_reports(0..5);
+    assert_eq!(log.put("run/0", "other"), DOUBTFUL);
+}
+
+#[test]
+fn a_decision_gives_up_no_chunk_that_a_later_recovery_loses() {
+    let mut log = Log::with(&[]).after_a_loss(&[]);
+    log.put("beam/run/0", "");
+    log.order(seal("beam"));
+    log.decide("", false);
+    let mut log = log.succeed(0..5, 2, false);
+    log.finish_reports(0..5);
+    assert!(!log.denies("beam/run/0"));
+}
+
+#[test]
+fn a_server_that_came_back_empty_before_the_first_catalogue_has_a_missing_disk() {
+    let mut log = Log::without_a_catalogue().succeed(0..7, 1, false);
+    let disks = vec![Some(DiskState::default())];
+    let registration = Registration {
+        location: location(7),
+        nonce: 2,
+        replaces: log.state_machine.counter_base(),
+        disks,
+    };
+    log.apply(Command::Register(registration));
+    assert!(log.state_machine.session(ServerId(7)).1);
+    log.running.push(7);
+    log.begin_catalogue();
+    log.report_marked(0, &["run/0"]);
+    log.finish_reports(ALL);
+    assert_eq!(log.put("run/1", "other"), DOUBTFUL);
+}
+
+#[test]
+fn an_id_that_is_withheld_beyond_the_list_stays_doubtful_until_a_decision() {
+    let mut log = Log::with(&[]).succeed(ALL, 1, false);
+    for n in 0..super::MAX_WITHHELD_IDS {
+        log.claim(3, &format!("full/{n}"), "", UNMARKED);
+    }
+    assert_eq!(log.claim(4, "run/0", "first", UNMARKED), Outcome::Pending);
+    log.finish_reports(ALL);
+    assert_eq!(log.claim(4, "run/0", "first", ClaimKind::Leftover), Outcome::Withheld);
+    assert!(!log.denies("run/0") && log.put("run/0", "other") == DOUBTFUL);
+    log.decide("run/", false);
+    assert_eq!(log.claim(4, "run/0", "first", ClaimKind::Leftover), Outcome::Expired);
+    assert!(log.denies("run/0") && !log.denies("full/0"));
+}
+
+#[test]
+fn a_run_that_is_short_beyond_the_list_stays_doubtful_in_this_log_and_the_next() {
+    let mut log = Log::with(&["last/in/0"]).succeed(ALL, 1, false);
+    let shortfall = super::Shortfall { chunks: 1, is_given_up: false };
+    let listed = &mut log.state_machine.doubts.change().short_runs;
+    (0..super::MAX_SHORT_RUNS)
+        .for_each(|n| listed.insert(Scope::under(&format!("{n}/")), shortfall));
+    let order = SimulatedAdmin.retire(ClusterId(1), seal("last"));
+    let records = &mut Keeping(&mut log.records, &mut log.entries);
+    log.state_machine.take_order(&order, (0, Some(1)), records, &mut Vec::new()).unwrap();
+    log.sync();
+    log.finish_reports(ALL);
+    assert!(!log.denies("last/in/0"));
+    let mut log = log.succeed(ALL, 1, true);
+    log.finish_reports(ALL);
+    assert!(!log.denies("last/in/0"));
+}
+
+#[test]
+fn a_sealed_run_gets_its_unmarked_chunks_back_only_if_its_count_leaves_no_choice() {
+    let mut log = Log::with(&["sure/0", "sure/1", "unsure/0"]);
+    [seal("sure"), seal("unsure")].into_iter().for_each(|it| log.order(it));
+    let mut log = log.succeed(0..7, 1, false);
+    let ids = ["sure/0", "sure/1", "unsure/0", "unsure/refused"];
+    ids.iter().for_each(|id| _ = log.claim(3, id, id, UNMARKED));
+    log.finish_reports(0..7);
+    assert_eq!(log.claim(3, "sure/0", "sure/0", ClaimKind::Leftover), Outcome::Withheld);
+    log.start(7..8);
+    log.finish_reports(7..8);
+    ids.iter().for_each(|id| _ = log.claim(3, id, id, ClaimKind::Leftover));
+    assert_eq!(ids.map(|id| log.has(id, id)), [true, true, false, false]);
+    assert!(log.denies("sure/2") && !log.denies("unsure/0"));
 }

@@ -4,6 +4,8 @@ mod losses;
 mod refused;
 mod withdrawals;
 
+use std::cell::Cell;
+
 use chunkcast_wire::*;
 
 use crate::state_machine::opening::Edition;
@@ -24,6 +26,11 @@ struct Log {
     state_machine: StateMachine,
     records: MemoryRecords,
     number: u64,
+}
+
+thread_local! {
+    /// The rules of each successor that a test founds.
+    static EDITION: Cell<Edition> = const { Cell::new(Edition::RemembersLosses) };
 }
 
 fn location(server: u16) -> Location {
@@ -63,7 +70,7 @@ impl Log {
         let founding = log.state_machine.founding().unwrap().successor(nonce).unwrap();
         let seed = log.state_machine.map().clone().for_successor(founding, ServerId(0));
         log.state_machine = log.state_machine.into_successor(seed, 1, &mut log.records).unwrap();
-        log.state_machine.edition = Edition::RemembersLosses;
+        log.state_machine.edition = EDITION.get();
         log.register(0);
         assert!(!log.state_machine.session(ServerId(0)).1, "retirements come first");
         log.apply(Command::Recover(RecoveryStep::Adopt { heard: servers(heard.clone()) }));
@@ -529,8 +536,11 @@ fn a_last_copy_against_a_liars_is_unreadable_until_a_recovery_without_the_liar()
 
     let mut log = log.succeed(0, 0..SERVERS - 1);
     log.claim(0, "run/1", b"frame", MARKED);
-    log.report(0..SERVERS - 1, true);
+    log.report(1..SERVERS - 1, true);
     log.apply(Command::Recover(RecoveryStep::DeclareLost(servers([7]))));
+    // An older mark waits for the others' reports, and is then claimed again.
+    log.claim(0, "run/1", b"frame", MARKED);
+    log.report(0..1, true);
     assert_eq!(log.shows("run/1", b"frame"), Some(true));
 }
 
@@ -764,4 +774,34 @@ fn a_gap_is_found_behind_records_that_the_successor_has_inherited() {
     let (listed, _) = log.records.list("run/", None, 10).unwrap();
     let ids = Vec::from_iter(listed.iter().map(|it| it.chunk.id.to_string()));
     assert_eq!(ids, ["run/000002".into(), link(0), link(1), link(2)]);
+}
+
+/// The others in this module describe only how old logs replay.
+#[test]
+fn these_rules_hold_in_a_successor_that_frees_no_name_too() {
+    EDITION.set(Edition::FreesNoName);
+    a_chunk_whose_only_copy_is_damaged_is_known_and_short();
+    with_three_servers_unheard_no_unknown_id_is_denied_or_accepted();
+    generations_and_cursors_start_beyond_the_old_logs();
+    generations_and_cursors_start_beyond_those_of_a_sibling_that_yields();
+    a_successor_is_in_a_minority_until_most_servers_have_joined_or_are_declared_lost();
+    one_unheard_server_keeps_the_successor_shut();
+    a_report_without_one_disk_counts_only_once_that_disk_is_back_or_declared_lost();
+    a_successor_opens_only_with_four_voters_or_all_that_it_can_have();
+    a_server_from_a_sibling_gets_no_session_or_incarnation_that_it_had_there();
+    a_disk_that_does_not_name_its_incarnation_gets_none_that_a_sibling_could_have_given();
+    an_empty_disk_is_refused_until_it_is_mounted_or_declared_lost();
+    one_servers_key_cannot_change_the_bytes_of_a_chunk_that_no_voter_remembers();
+    a_liar_gets_no_second_witness_by_writing_its_bytes_to_others();
+    a_last_copy_is_shown_with_its_receipt_or_once_nobody_is_awaited_and_no_latecomer_changes_it();
+    a_receipt_does_not_forestall_the_honest_copies_of_servers_in_touch();
+    a_last_copy_against_a_liars_is_unreadable_until_a_recovery_without_the_liar();
+    one_servers_key_cannot_change_the_bytes_of_a_chunk_whose_holders_are_off();
+    a_successor_refuses_a_store_that_lacks_a_mount_which_its_table_or_the_servers_recall();
+    a_recalled_disk_that_its_server_omits_is_awaited_until_it_is_offered_or_lost();
+    a_mount_that_is_recalled_late_is_missed_until_its_disk_has_reported_or_is_lost();
+    every_chunk_of_an_open_run_is_known_unless_a_server_follows_another_log();
+    no_run_opens_while_more_than_reports_keep_the_log_shut();
+    lookups_leave_room_for_the_runs_that_are_written();
+    EDITION.set(Edition::RemembersLosses);
 }
