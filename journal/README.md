@@ -174,6 +174,7 @@ Measurements and checks of past commits.
 - [Tests that the fixes since 546d61ff changed](runs/tests-changed-since-546d61ff.md)
 - [Independent tests since 546d61ff](runs/independent-tests-since-546d61ff.md)
 - [Independent tests since 1249453d](runs/independent-tests-since-1249453d.md)
+- [Breaking doubtful runs](runs/breaking-doubtful-runs.md)
 - [Breaking the Python path](runs/breaking-the-python-path.md)
 - [Breaking the fixes for archives](runs/breaking-the-archive-fixes.md)
 - [What the fixes since 4a446ef2 cost](runs/cost-of-the-fixes-since-4a446ef2.md)

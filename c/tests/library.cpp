@@ -353,6 +353,20 @@ static void an_empty_key_stands_for_the_variable() {
     unsetenv("CHUNKCAST_KEY");
 }
 
+static void an_unknown_id_of_a_doubtful_run_is_neither_denied_nor_written() {
+    connect().put("doubt/0", "x", 1);
+    dev("fault", "kill server:5");
+    assert(system("\"$CHUNKCAST_BIN\" recover --yes --force --lost server:5") == 0);
+    Client client = connect();
+    assert(status_of([&] { client.get("doubt/0"); }) == CHUNKCAST_OK);
+    assert(status_of([&] { client.get("doubt/1"); }) == CHUNKCAST_UNAVAILABLE);
+    assert(status_of([&] { client.put("doubt/1", "x", 1); }) == CHUNKCAST_UNAVAILABLE);
+    assert(strstr(chunkcast_last_error(), "--reopen"));
+    assert(system("\"$CHUNKCAST_BIN\" recover --yes --reopen ''") == 0);
+    assert(status_of([&] { client.get("doubt/1"); }) == CHUNKCAST_NOT_FOUND);
+    client.put("doubt/1", "x", 1);
+}
+
 static void calls_work_in_an_exit_handler() {
     static Client client = connect();
     client.put("exit/0", "x", 1);
@@ -382,6 +396,7 @@ int main() {
     RUN(its_threads_block_signals_and_the_callers_does_not);
     RUN(writes_ride_out_the_loss_of_the_majority);
     RUN(an_empty_key_stands_for_the_variable);
+    RUN(an_unknown_id_of_a_doubtful_run_is_neither_denied_nor_written);
     RUN(calls_work_in_an_exit_handler);
     printf("%d passed, 0 failed\n", passed);
 }

@@ -33,8 +33,8 @@ None of these was timed. They were judged by the histories that they get wrong, 
 
 - One lost disk makes every older run doubtful, unless it is sealed and whole. So most recoveries end with `--adopt` or `--reopen`.
 - With the default depth, a site that names runs `beamline/run` has one root for each beamline. It needs `--run-depth 2`, which only the founding `recover` can set.
-- `tier` lists all runs, so it waits while any is doubtful.
-- `--adopt` takes one firm entry for each root or withheld ID, one after the other.
+- `runs` and S3's list of buckets are refused while any run among them is doubtful. `tier` finds the others by their chunks.
+- `--adopt` takes one firm entry for each root or withheld ID, one after the other: 19 s for 2,000 roots, with a debug build on four busy cores.
 - A rebuilt copy costs one more write to the store's journal.
 
 ## What is left

@@ -70,3 +70,9 @@
 | placement's `recovery/tests` | the same | They set the earlier edition, and so test what replays old logs. |
 | `an_unmarked_copy_that_was_on_the_disk_outlasts_an_eviction`, `an_eviction_spares_copies_only_on_a_server_that_may_have_a_lost_logs` | `failed-put-leaves-unexplained-copies` | An archive lacks nothing, so such a copy is that of a failed write, and must go. |
 | `a_successor_is_in_a_minority_until_most_former_voters_have_joined_or_are_declared_lost` | `..._until_most_servers_...` | The election stops former voters, so a successor no longer counts them. |
+| `chunks_that_an_eviction_brings_back_are_followed_and_dealt`, `an_open_series_finds_the_frames_that_an_eviction_brings_back` | the same names | They demanded that a listing and a series lack what only the archive has. They now demand that both have it, and still that followers get it once. |
+| `a_root_is_doubtful_for_a_kept_record_an_order_or_a_late_copy` | the same name | A sealed run with fewer folders than a root is now doubtful with all its inner folders. |
+| `retired-inner-run-hides-archived-chunks` | the same name | It took the lost chunks for those that `ls` lacked. They are now those that it lists with no holder. |
+| `a_last_copy_against_a_liars_is_unreadable_until_a_recovery_without_the_liar` | the same name | It runs under today's rules too, so the older mark is claimed again after the others' reports. |
+
+[A second reader's review](breaking-doubtful-runs.md#the-changed-tests) covers all but the last four rows.

@@ -123,6 +123,17 @@ impl Deciding {
     }
 }
 
+/// The names with no record before the packs of a page of records, which follows the ID `after`.
+pub fn gaps_among<'a>(
+    page: &'a [Record],
+    after: Option<&'a ChunkId>,
+) -> impl Iterator<Item = ChunkId> {
+    let ids = page.iter().map(|it| &it.chunk.id);
+    let with_previous = ids.clone().zip([after].into_iter().chain(ids.map(Some)));
+    with_previous
+        .flat_map(|(id, previous)| links_before(id).take_while(move |link| Some(link) != previous))
+}
+
 /// What a page of records needs before its missing IDs are given up.
 ///
 /// The first free name ends a series' chain, so a lost pack would hide all packs after it. An empty chunk takes
@@ -133,12 +144,7 @@ fn mends_for(
     prefix: &str,
     adopts: bool,
 ) -> VecDeque<RecoveryStep> {
-    let ids = page.iter().map(|it| &it.chunk.id);
-    let gaps =
-        ids.clone().zip([after].into_iter().chain(ids.map(Some))).flat_map(|(id, previous)| {
-            links_before(id)
-                .take_while(move |link| Some(link) != previous && link.as_str().starts_with(prefix))
-        });
+    let gaps = gaps_among(page, after).filter(|link| link.as_str().starts_with(prefix));
     let withheld = page.iter().filter(|it| adopts && it.chunk.digest == WITHHELD_DIGEST);
     let (gaps, withheld) =
         (Vec::from_iter(gaps), Vec::from_iter(withheld.map(|it| it.chunk.id.clone())));

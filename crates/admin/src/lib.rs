@@ -5,5 +5,5 @@ pub mod recovery;
 pub mod status;
 mod words;
 
-pub use deciding::Deciding;
+pub use deciding::{Deciding, gaps_among};
 pub use words::{names, some_of};

@@ -21,6 +21,13 @@ const PAGE_RUNS: usize = 128;
 /// For a question that a call can do without.
 const ASK_IN_PASSING: Duration = Duration::from_secs(1);
 
+/// A [`Reply::ListedBesideArchives`].
+struct Beside {
+    held: Page,
+    evicted: Vec<Archived>,
+    short: Vec<Run>,
+}
+
 fn unavailable(error: chunkcast_archive::Error) -> Error {
     tracing::error!("the archive of an evicted run cannot be read: {error}");
     Error::Waiting(Wait::Archive)
@@ -52,9 +59,27 @@ impl Client {
     /// A prefix in a retired run gets [`Error::Retired`]. A wider one leaves retired runs out, and
     /// [`Self::retired_runs`] names them. Evicted runs are listed from their archives.
     pub async fn list(&self, prefix: &str, after: Option<ChunkId>) -> Result<Page, Error> {
+        self.list_for_key(prefix, after, true).await
+    }
+
+    /// The same, without the chunks of an archived run that a recovery has lost, which only its archive has.
+    pub async fn list_as_logged(
+        &self,
+        prefix: &str,
+        after: Option<ChunkId>,
+    ) -> Result<Page, Error> {
+        self.list_for_key(prefix, after, false).await
+    }
+
+    async fn list_for_key(
+        &self,
+        prefix: &str,
+        after: Option<ChunkId>,
+        adds_lost: bool,
+    ) -> Result<Page, Error> {
         match self.own_prefixes(prefix) {
-            Some(own) => Box::pin(self.list_own(&own, after)).await,
-            None => self.list_prefix(prefix, after).await,
+            Some(own) => Box::pin(self.list_own(&own, after, adds_lost)).await,
+            None => self.list_prefix(prefix, after, adds_lost).await,
         }
     }
 
@@ -62,13 +87,14 @@ impl Client {
         &self,
         prefix: &str,
         after: Option<ChunkId>,
+        adds_lost: bool,
     ) -> Result<Page, Error> {
-        let (page, evicted) = self.list_beside_archives(prefix, after.clone()).await?;
-        if evicted.is_empty() {
-            return Ok(page);
+        let listed = self.list_beside_archives(prefix, after.clone()).await?;
+        if listed.evicted.is_empty() {
+            return Ok(listed.held);
         }
         let is_first = after.is_none();
-        let page = Box::pin(self.add_evicted(prefix, after, (page, evicted))).await?;
+        let page = Box::pin(self.add_evicted(prefix, after, listed, adds_lost)).await?;
         // A voter cannot tell whether other IDs of the archive start with a retired run's name.
         if is_first && page.records.is_empty() && Box::pin(self.is_retired(prefix)).await? {
             return Err(Error::Retired);
@@ -113,10 +139,10 @@ impl Client {
     pub async fn list_held(&self, prefix: &str, mut after: Option<ChunkId>) -> Result<Page, Error> {
         loop {
             match self.list_beside_archives(prefix, after).await? {
-                (page, evicted) if page.more && page.records.is_empty() => {
+                Beside { held, evicted, .. } if held.more && held.records.is_empty() => {
                     after = Some(evicted.last().ok_or(Error::Unavailable)?.run.first_id())
                 }
-                (page, _) => return Ok(page),
+                listed => return Ok(listed.held),
             }
         }
     }
@@ -125,12 +151,14 @@ impl Client {
         &self,
         prefix: &str,
         after: Option<ChunkId>,
-    ) -> Result<(Page, Vec<Archived>), Error> {
+    ) -> Result<Beside, Error> {
         let request = Request::List { prefix: prefix.into(), after, limit: MAX_PAGE_RECORDS };
         match self.reply_to(Call::AskVoter(request)).await? {
-            Reply::Listed { records, more } => Ok((Page { records, more }, Vec::new())),
-            Reply::ListedBesideArchives { records, evicted, more } => {
-                Ok((Page { records, more }, evicted))
+            Reply::Listed { records, more } => {
+                Ok(Beside { held: Page { records, more }, evicted: Vec::new(), short: Vec::new() })
+            }
+            Reply::ListedBesideArchives { records, evicted, short, more } => {
+                Ok(Beside { held: Page { records, more }, evicted, short })
             }
             Reply::Retired => Err(Error::Retired),
             _ => Err(Error::Unavailable),
@@ -141,18 +169,46 @@ impl Client {
         &self,
         prefix: &str,
         after: Option<ChunkId>,
-        (mut held, mut evicted): (Page, Vec<Archived>),
+        mut listed: Beside,
+        adds_lost: bool,
     ) -> Result<Page, Error> {
         let mut prefix = prefix.to_owned();
         self.grant().inspect(|grant| _ = grant.narrow(&mut prefix));
         let prefix = prefix.as_str();
         let from = after.map_or(String::new(), |id| format!("{id}\0")).max(prefix.into());
         loop {
+            let Beside { held, evicted, short } = listed;
             let (mut records, mut rest) = (Vec::new(), held.records.into_iter().peekable());
+            let mut last_read: Option<&Run> = None;
             for archived in &evicted {
-                let is_before = |it: &Record| it.chunk.id.as_str() < archived.run.prefix();
+                let (run, is_short) = (&archived.run, short.contains(&archived.run));
+                // The archive of an outer run has the chunks of this one too.
+                if is_short && !adds_lost
+                    || last_read.is_some_and(|outer| run.prefix().starts_with(outer.prefix()))
+                {
+                    continue;
+                }
+                let is_before = |it: &Record| it.chunk.id.as_str() < run.prefix();
                 records.extend(std::iter::from_fn(|| rest.next_if(is_before)));
-                self.list_archive(archived, prefix, from.clone(), &mut records).await?;
+                let before = records.len();
+                match self.list_archive(archived, prefix, from.clone(), &mut records).await {
+                    // An operator has given the lost chunks up, and the others must outlive the archive.
+                    Err(Error::Waiting(Wait::Archive)) if is_short => {
+                        tracing::warn!("the listing lacks the chunks that {run} has lost");
+                        records.truncate(before);
+                        continue;
+                    }
+                    outcome => outcome?,
+                }
+                last_read = Some(run);
+                while let Some(it) =
+                    rest.next_if(|it| it.chunk.id.as_str().starts_with(run.prefix()))
+                {
+                    match records.binary_search_by(|other| other.chunk.id.cmp(&it.chunk.id)) {
+                        Ok(at) => records[at] = it,
+                        Err(at) => records.insert(at, it),
+                    }
+                }
                 if records.len() > PAGE_RECORDS {
                     break;
                 }
@@ -162,8 +218,7 @@ impl Client {
             records.truncate(PAGE_RECORDS);
             match evicted.last().filter(|_| more && records.is_empty()) {
                 Some(last) => {
-                    (held, evicted) =
-                        self.list_beside_archives(prefix, Some(last.run.first_id())).await?
+                    listed = self.list_beside_archives(prefix, Some(last.run.first_id())).await?
                 }
                 None => return Ok(Page { records, more }),
             }
@@ -234,7 +289,7 @@ impl Client {
     pub(crate) async fn count_evicted(&self, run: &Run) -> Result<RunSummary, Error> {
         let (mut summary, mut last) = (empty_summary(run.clone()), None);
         loop {
-            let page = self.list_prefix(run.prefix(), last).await?;
+            let page = self.list_prefix(run.prefix(), last, false).await?;
             page.records.iter().for_each(|record| count(&mut summary, record));
             last = page.records.last().filter(|_| page.more).map(|it| it.chunk.id.clone());
             if last.is_none() {

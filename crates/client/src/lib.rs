@@ -31,7 +31,6 @@ mod evicted;
 mod follower;
 mod hashed;
 mod holds;
-mod kept_copies;
 mod listed;
 mod own_prefixes;
 mod restrictions;

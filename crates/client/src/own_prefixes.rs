@@ -20,12 +20,13 @@ impl Client {
         &self,
         own: &[&Run],
         after: Option<ChunkId>,
+        adds_lost: bool,
     ) -> Result<Page, Error> {
         for (number, run) in (1..).zip(own) {
             if after.as_ref().is_some_and(|after| ends_before(run, after.as_str())) {
                 continue;
             }
-            match self.list_prefix(run.prefix(), after.clone()).await {
+            match self.list_prefix(run.prefix(), after.clone(), adds_lost).await {
                 Ok(page) if page.records.is_empty() => {}
                 Ok(page) => return Ok(Page { more: page.more || number < own.len(), ..page }),
                 Err(Error::Retired) if own.len() > 1 => {}

@@ -42,7 +42,7 @@ pub fn records_in(
     let pages = stream::try_unfold(Some(start), move |next| async move {
         let Some((client, run, after)) = next else { return Ok::<_, Error>(None) };
         let page = match among {
-            Among::All => client.list(run.prefix(), after).await?,
+            Among::All => client.list_as_logged(run.prefix(), after).await?,
             Among::Held => client.list_held(run.prefix(), after).await?,
         };
         let last = page.records.last().filter(|_| page.more).map(|it| it.chunk.id.clone());

@@ -4,13 +4,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Chunk, ClusterId, DiskCatalogue, DiskName, DiskNumber, Founding, MapUpdate, Placement,
-    RecoveryStep, RetirementVerifier, SavedPage, ServerId, ServerSites, Site, Space,
-    VoterCertificate, VoterState, codec,
+    ClusterId, DiskCatalogue, DiskName, DiskNumber, Founding, MapUpdate, RecoveryStep,
+    RetirementVerifier, SavedPage, ServerId, ServerSites, Site, Space, VoterCertificate,
+    VoterState, codec,
 };
 
-/// The most copies in a [`RecoveryReply::Copies`].
-pub const MAX_PAGE_COPIES: usize = 256;
 /// An admin signs for an epoch before its first voter is chosen, with a voter certificate for this.
 pub const NO_SERVER: ServerId = ServerId(u16::MAX);
 
@@ -38,8 +36,6 @@ pub enum RecoveryRequest {
     ExcuseVoters(Vec<ServerId>),
     /// To a voter of a successor: the admin's signature for this log, in place of one that is void.
     Certify(VoterCertificate),
-    /// To a server: the copies on its disks that sort after this one, whatever the log says of them.
-    ListCopies { after: Chunk },
 }
 
 /// The servers and single disks that are lost for ever, because the others are no majority.
@@ -103,6 +99,4 @@ pub enum RecoveryReply {
     },
     Promised(Box<Promise>),
     Catalogue(SavedPage),
-    /// Each with its mark. An empty page is the end.
-    Copies(Vec<(Chunk, Option<Placement>)>),
 }

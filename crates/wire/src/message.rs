@@ -470,6 +470,8 @@ pub enum Reply {
     ListedBesideArchives {
         records: Vec<Record>,
         evicted: Vec<Archived>,
+        /// Those of these runs that are only archived. A recovery has lost chunks that their archives have.
+        short: Vec<Run>,
         more: bool,
     },
     FollowerGroup(GroupReply),

@@ -37,7 +37,18 @@ impl Lacking {
                 }
             }
         }
-        for Record { chunk, .. } in records_without_a_copy(client, status)? {
+        let (without_a_copy, gaps) = search_records(client, status)?;
+        // A disk that went back unnoticed leaves no doubt, so no decision would fill such a gap.
+        for gap in gaps.into_iter().filter(|_| status.custody.recovery.is_some()) {
+            if matches!(block_on(client.locate(gap.clone())), Err(Error::NotFound)) {
+                match block_on(client.put(gap.clone(), Vec::new())).map_err(|it| it.error) {
+                    // An earlier release's writer has left the gap before the run was sealed.
+                    Err(Error::Sealed) => {}
+                    _ => lacking.lost.push(gap),
+                }
+            }
+        }
+        for Record { chunk, .. } in without_a_copy {
             // An adopted gap of a series is an empty chunk, which needs no copy to be written again.
             let is_empty = chunk.digest == Digest::of(&[]);
             if chunk.digest == WITHHELD_DIGEST {
@@ -46,6 +57,7 @@ impl Lacking {
                 lacking.lost.push(chunk.id);
             }
         }
+        lacking.lost.sort();
         lacking.withheld.sort();
         lacking.withheld.dedup();
         lacking.files = lost_files::find(client, "")?;
@@ -81,21 +93,23 @@ impl Lacking {
     }
 }
 
-fn records_without_a_copy(client: &Client, status: &ClusterStatus) -> Result<Vec<Record>> {
+/// The records that have no copy, and the gaps in the chains of series.
+fn search_records(client: &Client, status: &ClusterStatus) -> Result<(Vec<Record>, Vec<ChunkId>)> {
     let members =
         status.servers.iter().map(|it| (it.member.location.server, it.member.incarnations));
     let members = BTreeMap::from_iter(members);
     let has_copy =
         |it: &Holder| members.get(&it.server).is_some_and(|disks| disks.contains(it.incarnation));
-    let (mut found, mut after) = (Vec::new(), None);
+    let (mut found, mut gaps, mut after) = (Vec::new(), Vec::new(), None);
     loop {
-        let page = block_on(client.list_known("", after))?;
+        let page = block_on(client.list_known("", after.clone()))?;
+        gaps.extend(chunkcast_admin::gaps_among(&page.records, after.as_ref()));
         after = page.records.last().map(|record| record.chunk.id.clone());
         found.extend(
             page.records.into_iter().filter(|it| !it.placement.holders.iter().any(has_copy)),
         );
         if !page.more {
-            return Ok(found);
+            return Ok((found, gaps));
         }
     }
 }

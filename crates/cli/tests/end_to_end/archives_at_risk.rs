@@ -14,6 +14,7 @@ use chunkcast_series::Description;
 
 use crate::archives::{MINIO_KEYS, start_minio, store};
 use crate::lab::{Lab, eventually, finish, frame, has_program};
+use crate::recovery::has_copy;
 use crate::series::{connect, create, put};
 
 pub const NINE_SERVERS: &str = "--servers 9 --repair-after 600";
@@ -34,12 +35,10 @@ pub fn lose(lab: &Lab, id: &str) {
 
 /// Returns the command that recovers from that.
 fn lose_every_trace_of(lab: &Lab, id: &str) -> String {
-    let (client, name) = (connect(lab), [id.parse().unwrap()]);
+    let client = connect(lab);
+    let chunk = block_on(client.locate(id.parse().unwrap())).unwrap().record.chunk;
     let servers = ClusterFile::load(lab.dir().join("cluster.toml")).unwrap().servers;
-    let has_copy = |&at: &_| {
-        let copies = block_on(client.kept_copies(at, &name));
-        !copies.is_ok_and(|it| it.iter().all(|(chunk, _)| chunk.id != name[0]))
-    };
+    let has_copy = |&at: &_| has_copy(&client, at, &chunk) != Some(false);
     eventually("its spare copies were freed", || {
         servers.iter().copied().filter(has_copy).count() == 3
     });
@@ -178,13 +177,18 @@ fn a_chunk_that_only_the_archive_has_is_read_before_the_eviction() {
 #[test]
 fn an_archived_run_that_has_lost_a_chunk_is_read_but_not_listed_as_whole() {
     let lab = &Lab::up(NINE_SERVERS);
-    let stored = store(lab, (0..200).map(|n| format!("run/{n}")), 100);
+    // The listing has several pages.
+    let stored = store(lab, (0..2500).map(|n| format!("run/{n}")), 100);
     lab.run("archive run tape").ok();
     let recover = lose_every_trace_of(lab, "run/0");
     lab.run(recover.trim_end_matches(" --adopt run/")).ok();
     lab.assert_holds(&stored[0].0, &stored[0].1);
     lab.run("ls run/ --timeout 60").fails(4, "--adopt");
     lab.run("evict run --yes --timeout 60").fails(4, "--adopt");
+    lab.run("recover --yes --adopt run/").ok();
+    let mut ids = Vec::from_iter(stored.iter().map(|(id, _)| id));
+    ids.sort();
+    assert!(lab.run("ls run/ --timeout 60").ok().text().lines().eq(ids));
 }
 
 #[test]

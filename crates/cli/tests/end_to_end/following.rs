@@ -101,8 +101,10 @@ fn chunks_that_an_eviction_brings_back_are_followed_and_dealt() {
     lab.run("archive run tape").ok();
     lose(lab, "run/7");
     let client = &connect(lab);
-    let (mut readers, left) = (Readers::new(client, "run/"), listed(client, "run/"));
-    assert!(!left.contains("run/7"));
+    let held = block_on(client.list_held("run/", None)).unwrap().records;
+    let left = BTreeSet::from_iter(held.iter().map(|it| it.chunk.id.to_string()));
+    assert!(!left.contains("run/7") && listed(client, "run/").len() == all.len());
+    let mut readers = Readers::new(client, "run/");
     readers.check(client, &left);
     lab.run("evict run --yes --timeout 60").ok();
     readers.check(client, &all.into_iter().map(|(id, _)| id).collect());

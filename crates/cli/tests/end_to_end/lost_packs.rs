@@ -115,7 +115,8 @@ fn a_returning_pack_brings_its_frames_back_and_none_changes_meanwhile() {
 fn an_open_series_finds_the_frames_that_an_eviction_brings_back() {
     let lab = &Lab::up(NINE_SERVERS);
     lose_a_pack(lab, "archive run tape", "--adopt run/");
-    let series = open_reader(lab);
+    let series = open(lab);
+    assert_whole(&series);
     let mut follower = series.follow(0);
     let given = count_new_frames(&mut follower);
     lab.run("evict run --yes --timeout 60").ok();

@@ -9,7 +9,7 @@ use std::time::Duration;
 use chunkcast_client::{Client, ClusterFile, Options};
 use chunkcast_console::block_on;
 use chunkcast_wire::{
-    Location, NO_SERVER, RecoveryRequest, Refusal, Reply, Request, VoterCertificateSigner,
+    Chunk, Location, NO_SERVER, RecoveryRequest, Refusal, Reply, Request, VoterCertificateSigner,
 };
 use rustix::process::Signal;
 use serde_json::Value;
@@ -592,26 +592,31 @@ fn a_disk_that_is_only_not_mounted_is_waited_for() {
     lab.assert_holds(&id, id.as_bytes());
 }
 
+/// Whatever the log says of the chunk. `None` if the server does not answer.
+pub fn has_copy(client: &Client, at: Location, chunk: &Chunk) -> Option<bool> {
+    let read = client.ask_at(at.server, at.addr, Request::ReadCommitted(chunk.clone()));
+    block_on(read).ok().map(|reply| matches!(reply, Reply::Bytes(_)))
+}
+
 /// Returns an ID of which only a rival's copy is left after a recovery.
 fn withhold_an_id(lab: &Lab) -> String {
     let id = chunk_held_by(lab, |holders| beyond_the_voters(holders).is_empty());
     let cluster = ClusterFile::load(lab.dir().join("cluster.toml")).unwrap();
     let client = Client::connect(&cluster, Options::default()).unwrap();
     let runtime = Builder::new_current_thread().enable_time().build().unwrap();
-    let name = [id.parse().unwrap()];
-    let is_kept_by = |server: usize| {
-        let at = cluster.servers[server];
-        !runtime.block_on(client.kept_copies(at, &name)).unwrap().is_empty()
-    };
-    eventually("only the holders had a copy", || !(5..8).any(is_kept_by));
+    let first = runtime.block_on(client.locate(id.parse().unwrap())).unwrap().record.chunk;
+    let rival = Chunk::of(first.id.clone(), b"rival").unwrap();
+    let is_kept =
+        |chunk| cluster.servers[5..8].iter().any(|&at| has_copy(&client, at, chunk).unwrap());
+    eventually("only the holders had a copy", || !is_kept(&first));
 
     // A writer sends only while it has just heard from a voter, so no command may run in between.
     let voters = lab.servers().into_iter().take(5).map(|it| it["pid"].as_u64().unwrap() as u32);
     let voters = Vec::from_iter(voters);
-    runtime.block_on(client.locate(name[0].clone())).unwrap();
+    runtime.block_on(client.locate(first.id.clone())).unwrap();
     voters.into_iter().for_each(|pid| signal(pid, Signal::KILL));
-    assert!(runtime.block_on(client.put(name[0].clone(), b"rival".to_vec())).is_err());
-    eventually("a server had stored the rival", || (5..8).any(is_kept_by));
+    assert!(runtime.block_on(client.put(first.id.clone(), b"rival".to_vec())).is_err());
+    eventually("a server had stored the rival", || is_kept(&rival));
     drop(client);
     lab.run(&format!("dev fault . wipe {}", names(0..5))).ok();
     let recover = format!("recover --yes --timeout 3 {}", declaring(0..5, 8));

@@ -80,7 +80,7 @@ impl RunSearch {
     }
 
     async fn list(&mut self, client: &Client) -> Result<Vec<Commit>, Error> {
-        let page = client.list(&self.prefix, self.listed_to.clone()).await?;
+        let page = client.list_as_logged(&self.prefix, self.listed_to.clone()).await?;
         self.listed_to = page.records.last().map(|it| it.chunk.id.clone());
         self.is_done = !page.more;
         let listed = page.records.into_iter().map(|it| Commit::unordered(it.chunk.id));

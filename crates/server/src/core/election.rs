@@ -5,9 +5,8 @@
 
 use chunkcast_store::{Done, Failure, Job};
 use chunkcast_wire::{
-    DescribedDisk, Founding, MAX_PAGE_COPIES, MapUpdate, Message, NetOut, Promise, RecoveryReply,
-    RecoveryRequest, Refusal, Reply, SeatId, ServerId, StreamId, Time, VoterCertificate,
-    VoterState, VoterTable,
+    DescribedDisk, Founding, MapUpdate, Message, NetOut, Promise, RecoveryReply, RecoveryRequest,
+    Refusal, Reply, SeatId, ServerId, StreamId, Time, VoterCertificate, VoterState, VoterTable,
 };
 
 use super::jobs::Purpose;
@@ -52,10 +51,7 @@ impl ServerCore {
                 return Some(self.succeed(now, map, from_table, run_depth, net));
             }
             RecoveryRequest::ReadCatalogue { disk, offset } => {
-                (Some(disk), Job::ReadCatalogue { offset })
-            }
-            RecoveryRequest::ListCopies { after } => {
-                (None, Job::List { after: Some(after), limit: MAX_PAGE_COPIES })
+                (disk, Job::ReadCatalogue { offset })
             }
             _ => return Some(Reply::Refused(Refusal::Denied)),
         };
@@ -63,7 +59,7 @@ impl ServerCore {
             return Some(Reply::Refused(Refusal::Busy));
         }
         self.election.open_admin_reads += 1;
-        self.jobs.submit_to(disk, job, Purpose::Admin { stream, number });
+        self.jobs.submit_to(Some(disk), job, Purpose::Admin { stream, number });
         None
     }
 
@@ -76,9 +72,6 @@ impl ServerCore {
         self.election.open_admin_reads -= 1;
         let reply = match result {
             Ok(Done::CataloguePage(page)) => Reply::Recovery(RecoveryReply::Catalogue(page)),
-            Ok(Done::Listed(page)) => Reply::Recovery(RecoveryReply::Copies(
-                page.into_iter().map(|copy| (copy.chunk, copy.noted)).collect(),
-            )),
             _ => Reply::Refused(Refusal::Unavailable),
         };
         net.send(stream, Message::Reply { number, reply });

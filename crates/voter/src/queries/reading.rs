@@ -4,6 +4,7 @@
 //! A view is made after its requests were confirmed, and its answers are those of that moment. That lies
 //! between the question and the reply, so reads are linearizable however long a worker takes.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use chunkcast_placement::{Knowledge, RecordStore, RecordView, Records, Scope};
@@ -227,7 +228,7 @@ fn look_up(
         _ if knowledge.recovery_stage == RecoveryStage::InheritingRetirements => unavailable,
         Request::Locate(id) => match locate(knowledge, records, id)? {
             Reply::Located(None) | Reply::Refused(Refusal::Doubtful)
-                if let Some(it) = fuller_archive(knowledge, records, id)? =>
+                if let Some(it) = fuller_archive(knowledge, records, id.as_str())? =>
             {
                 Reply::Evicted(Box::new(it))
             }
@@ -287,18 +288,22 @@ fn look_up(
                 true => records.evicted_runs(prefix, from, MAX_PAGE_ARCHIVES + 1)?,
                 false => Vec::new(),
             };
+            let short = archives_of_short_runs(knowledge, records, prefix, from)?;
+            evicted.extend(short.iter().cloned());
+            evicted.sort();
             if let Some(last) = page.last().filter(|_| more) {
                 evicted.retain(|it| it.run.prefix() < last.chunk.id.as_str());
             }
             if let Some(left_out) = evicted.get(MAX_PAGE_ARCHIVES) {
                 page.retain(|record| record.chunk.id.as_str() < left_out.run.prefix());
-                evicted.pop();
+                evicted.truncate(MAX_PAGE_ARCHIVES);
                 more = true;
             }
             let records = page.into_iter().map(|record| knowledge.current(record)).collect();
+            let short = short.into_iter().map(|it| it.run).collect();
             match evicted.is_empty() {
                 true => Reply::Listed { records, more },
-                false => Reply::ListedBesideArchives { records, evicted, more },
+                false => Reply::ListedBesideArchives { records, evicted, short, more },
             }
         }
         Request::EvictedRun { prefix, after } if knowledge.knows_every_commit => {
@@ -370,15 +375,15 @@ fn locate(knowledge: &Knowledge, records: &RecordStore, id: &ChunkId) -> io::Res
 fn fuller_archive(
     knowledge: &Knowledge,
     records: &RecordStore,
-    id: &ChunkId,
+    id: &str,
 ) -> io::Result<Option<Archived>> {
-    if knowledge.recoveries == 0 || records.stage(id.as_str())? != RunStage::Archived {
+    if knowledge.recoveries == 0 || records.stage(id)? != RunStage::Archived {
         return Ok(None);
     }
-    let Some(archive) = records.archive_around(id.as_str())? else { return Ok(None) };
+    let Some(archive) = records.archive_around(id)? else { return Ok(None) };
     if knowledge.lies_in_short_run(id) {
         return Ok(Some(archive));
-    } else if knowledge.refusal(Ids::one(id.as_str()), records)?.is_some() {
+    } else if knowledge.refusal(Ids::one(id), records)?.is_some() {
         return Ok(None);
     }
     // The seals of earlier releases have no count.
@@ -388,6 +393,26 @@ fn fuller_archive(
     // A retired inner run makes them differ too, and must not make an intact run need its archive.
     let differs = known != (archive.chunks, archive.bytes);
     Ok((differs && !records.has_retired_within(&archive.run)?).then_some(archive))
+}
+
+/// The first such archives that may have IDs with this prefix, from `from` on.
+fn archives_of_short_runs(
+    knowledge: &Knowledge,
+    records: &RecordStore,
+    prefix: &str,
+    from: &str,
+) -> io::Result<Vec<Archived>> {
+    if prefix.len() > MAX_ID_BYTES {
+        return Ok(Vec::new());
+    }
+    let mut found = BTreeSet::from_iter(fuller_archive(knowledge, records, prefix)?);
+    for run in knowledge.short_runs(prefix).filter(|&it| it > from || from.starts_with(it)) {
+        found.extend(records.archive_around(run)?);
+        if found.len() > MAX_PAGE_ARCHIVES {
+            break;
+        }
+    }
+    Ok(found.into_iter().collect())
 }
 
 /// The answer for a name that is retired or evicted.
