@@ -26,12 +26,12 @@ These tests passed at once, so they were never seen to fail.
 - A decision that three of seven servers have is not acknowledged, and frees no name (`decision-counts-before-it-is-firm`).
 - The 65,537th withheld ID stays doubtful (`an_id_that_is_withheld_beyond_the_list_stays_doubtful_until_a_decision`).
 - C gets `CHUNKCAST_UNAVAILABLE` and the remedy (`an_unknown_id_of_a_doubtful_run_is_neither_denied_nor_written`).
+- A shut successor of 3e015efd was upgraded by hand on real processes, and denied no ID. It has one root for all IDs, so `--adopt ''` then closes the whole cluster, and says so. `--reopen ''` undoes that.
 
 By reading alone:
 
 - A late server's older mark waits while a decision is not firm. Under a seal that is not firm it is refused, but stays on its disk for the next log.
 - A run that is retired within an evicted one seemed able to lower an outer seal's count alone. It carries no count, so both sides stay equal.
-- A shut successor of 3e015efd has one root for all IDs after its upgrade. That is safe, but `--adopt ''` then closes the whole cluster, until `--reopen ''`. It was not run on real processes.
 
 ## The changed tests
 
