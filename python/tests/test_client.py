@@ -229,7 +229,9 @@ def test_each_file_whose_writers_cannot_be_seen_waits_whatever_its_date_and_thre
 
     with open(os.devnull, "rb") as no_leases, ThreadPoolExecutor(len(paths)) as threads:
         ask = _native.is_still_written
-        monkeypatch.setattr(_sources, "is_still_written", lambda _: ask(no_leases.fileno()))
+        monkeypatch.setattr(
+            _sources, "is_still_written", lambda _, since: ask(no_leases.fileno(), since)
+        )
         assert seconds_to_upload(paths[0]) >= 2
         began = time.monotonic()
         assert min(threads.map(seconds_to_upload, paths[1:-1])) >= 2
@@ -246,9 +248,9 @@ def mapped_file(tmp_path, monkeypatch):
     os.utime(path, (1, 1))
     with open(os.devnull, "rb") as no_leases:
 
-        def is_still_written(_):
+        def is_still_written(_, since):
             began = time.monotonic()
-            answer = _native.is_still_written(no_leases.fileno())
+            answer = _native.is_still_written(no_leases.fileno(), since)
             if time.monotonic() - began > 1.9:
                 path.write_bytes(os.urandom(16))
                 os.utime(path, (1, 1))
