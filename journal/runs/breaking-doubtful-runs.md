@@ -26,7 +26,7 @@ These tests passed at once, so they were never seen to fail.
 - A decision that three of seven servers have is not acknowledged, and frees no name (`decision-counts-before-it-is-firm`).
 - The 65,537th withheld ID stays doubtful (`an_id_that_is_withheld_beyond_the_list_stays_doubtful_until_a_decision`).
 - C gets `CHUNKCAST_UNAVAILABLE` and the remedy (`an_unknown_id_of_a_doubtful_run_is_neither_denied_nor_written`).
-- A shut successor of 3e015efd was upgraded by hand on real processes, and denied no ID. It has one root for all IDs, so `--adopt ''` then closes the whole cluster, and says so. `--reopen ''` undoes that.
+- A shut successor of 3e015efd was upgraded by hand on real processes, and denied no ID. It has one root for all IDs, so `--adopt ''` then closes the whole cluster, and says so. `--reopen ''` undoes that. The doubt also outlasts the lost servers' return, although their chunks are read again.
 
 By reading alone:
 
