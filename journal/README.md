@@ -151,6 +151,7 @@ Measurements and checks of past commits.
 - [Breaking the receiver](runs/breaking-the-receiver.md)
 - [Checking the promises near and past capacity](runs/promises-under-load.md)
 - [Checks of the promises, up to fcecef5](runs/checks-up-to-fcecef5.md)
+- [Following the disaster page under load](runs/following-the-disaster-page.md)
 - [Idle cores at the ceilings](runs/idle-cores-at-the-ceilings.md)
 - [Overload, as measured up to fcecef5](runs/overload.md)
 - [Performance](runs/performance.md)
