@@ -1,12 +1,12 @@
-//! A server as the log sees it: it registers, pings and claims.
+//! A server as the log sees it: it registers, pings, claims, and says that it has the catalogue.
 
 use std::collections::BTreeMap;
 
 use chunkcast_links::{Attachment, ClaimWindow, Heard};
 use chunkcast_wire::{
-    Admission, Chunk, Claim, ClaimKind, Claims, ClusterMap, Core, DiskState, Location, LogPosition,
-    Mark, Message, NetOut, Outbox, Outcome, Registration, ServerId, ServerProgress, Session,
-    StreamEvent, StreamId, Time,
+    Admission, CatalogueSynced, Chunk, Claim, ClaimKind, Claims, ClusterMap, Core, DiskState,
+    Location, LogPosition, Mark, Message, NetOut, Outbox, Outcome, Registration, ServerId,
+    ServerProgress, Session, StreamEvent, StreamId, Time,
 };
 
 /// Chunks to claim, with the dealer's numbers. The dealer bounds those that are undecided.
@@ -33,6 +33,8 @@ pub struct Claimant {
     last_number: u64,
     position: Option<LogPosition>,
     position_to_confirm: Option<LogPosition>,
+    /// The length of the catalogue, and whether the log has yet to hear that this server has it.
+    catalogue: (u64, bool),
     window: ClaimWindow,
     overloaded: bool,
     outcomes: Vec<(u64, Outcome)>,
@@ -51,6 +53,7 @@ impl Claimant {
             last_number: 0,
             position: None,
             position_to_confirm: None,
+            catalogue: (0, false),
             window: ClaimWindow::default(),
             overloaded: false,
             outcomes: Vec::new(),
@@ -71,6 +74,9 @@ impl Claimant {
             }
             Message::Positions(positions) => self.position = positions.last().copied(),
             Message::SavePosition { .. } => self.position_to_confirm = self.position,
+            Message::Catalogue(news) if news.position.length > self.catalogue.0 => {
+                self.catalogue = (news.position.length, true);
+            }
             // It does not remember which are pending, so it repeats all, as on a new route.
             Message::RepeatPendingClaims => self.claimed_by = Default::default(),
             Message::SessionEnded { session } => _ = self.session.take_if(|own| *own == session),
@@ -109,6 +115,11 @@ impl Claimant {
         }
         if let Some(position) = self.position_to_confirm.take() {
             net.send(route, Message::PositionSaved(position));
+        }
+        if std::mem::take(&mut self.catalogue.1) || rerouted {
+            let names = vec![u64::from(self.registration.location.server.0) + 1];
+            let synced = CatalogueSynced { session, names, length: self.catalogue.0 };
+            net.send(route, Message::Synced(synced));
         }
         let (server, mark) = (self.registration.location.server, Mark { session, writes: 0 });
         let mut claims = Vec::new();
