@@ -56,6 +56,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [Retiring a run, and following one](decisions/retire-and-follow.md)
 - [Signed retirements, without limit](decisions/signed-retirements.md)
 - [An identity for each founding](decisions/foundings.md)
+- [Recovery without guessing](decisions/recovery-without-guessing.md)
 - [Recovering when the voters' disks are lost](decisions/recovery.md)
 - [`recover` as an election among the servers](decisions/recovery-election.md)
 - [After a recovery, no name is freed unasked](decisions/doubtful-runs.md)
@@ -142,6 +143,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 Measurements and checks of past commits.
 
 - [Where the time goes, at 3e015efd](runs/where-the-time-goes.md)
+- [Tests changed since 3e015efd](runs/tests-changed-since-3e015efd.md)
 - [Breaking the fixes to acknowledgements, orders, cookies and marks](runs/breaking-the-core-fixes.md)
 - [A review of the product's source at 18e66cc1](runs/code-review.md)
 - [A table of 100 million records, and the rate of healing](runs/hundred-million-records.md)
