@@ -346,9 +346,9 @@ class FacilityJudge:
         quotas = {it.run for it in self.answers("quota")}
         for use in self.by_op["withheld"]:
             item = self.runs[use.run].get(use.item, Item([]))
-            if not item.calls and not any(within(use.run, it) for it in quotas):
-                continue  # It is of the plain load, which the other judge has.
-            has_rivals = len({it.content for it in item.calls if it.op == "put"}) > 1
+            plain = [it for it in self.record.calls if it.id == f"{use.run}/{use.item}"]
+            puts = [it for it in item.calls + plain if it.op == "put" and it.start < use.end]
+            has_rivals = len({it.content for it in puts}) > 1
             has_cause = has_rivals or any(within(use.run, it) for it in quotas)
             fair = use.end < item.known and has_cause
             self.rule("D18", "withholds-only-unseen-with-cause", fair, use, item.proof)

@@ -150,6 +150,7 @@ class Facility(Notebook):
         c.event("recover", [OPERATOR], begin, options=(), withheld=ids)
         lost = report.get("chunks_without_a_copy") or report.get("files_that_lost_a_part")
         c.expect("D18", "recovers", done.returncode == 0 and not lost, done.stderr.decode()[-400:])
+        c.expect("D18", "no-doubt-with-every-disk", not report.get("doubtful_runs"), report)
         withheld = [id.rpartition("/") for id in ids]
         self.note(*(Use("withheld", inner, item, begin, now()) for inner, _, item in withheld))
         if withheld:

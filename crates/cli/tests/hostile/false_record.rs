@@ -149,22 +149,28 @@ fn after_new_keys_status_waits_for_every_holder_and_its_stamp_is_void_with_the_n
 /// Nothing asks the servers to earn receipts, and the readers demand none.
 #[test]
 fn a_last_copy_from_before_the_keys_does_not_wait_for_the_servers_that_are_off() {
-    let mut cluster = Cluster::found(6);
-    let last = cluster.chunk_held_by("last", &[3, 4, 5]);
+    // With ten servers, the election does without two voters' servers that nobody has named.
+    let mut cluster = Cluster::found(10);
+    let beside_two_voters = |n| {
+        let id = cluster.chunk_held_by(&format!("last{n}"), &[5]);
+        let located = cluster.locate(&id);
+        let voters = (0..5).filter(|it| located.contains(&format!("\"server:{it}\"")));
+        Some((id, <[u16; 2]>::try_from(Vec::from_iter(voters)).ok()?))
+    };
+    let (last, off) = (0..200).find_map(beside_two_voters).unwrap();
     cluster.make_new_keys();
-    cluster.start(6);
+    cluster.start(10);
     within(30, || cluster.receipts()["state"] == "complete");
     cluster.stop(0);
     let voter = |server| cluster.room.path().join(format!("data/server-{server}/voter"));
     (0..5).for_each(|server| fs::remove_dir_all(voter(server)).unwrap());
-    cluster.start(3);
-    cluster.start_one(5);
+    (0..10).filter(|it| !off.contains(it)).for_each(|server| cluster.start_one(server));
     let is_waiting = |complaint: String| complaint.contains("last copy");
     assert!(within(120, || outcome(cluster.run("recover --yes")).is_err_and(is_waiting)));
     let is_healed = || {
         let located = outcome(cluster.run(&format!("locate {last} --json --timeout 2")));
         let located = located.map(|it| String::from_utf8(it).unwrap());
-        located.is_ok_and(|it| !it.contains("server:3") && !it.contains("server:4"))
+        located.is_ok_and(|it| !off.iter().any(|server| it.contains(&format!("server:{server}"))))
     };
     assert!(within(60, is_healed), "the last copy was not copied");
 }
