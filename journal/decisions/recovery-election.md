@@ -38,7 +38,7 @@ A claim to a later epoch needs an admin's signature or a second server. An unsig
 
 With too few votes and no `--lost`, the old command founded a shut log, which served and healed the chunks that it found. The new one founds nothing, and readers ask the holders.
 Below ten servers every one must answer or be named.
-If a successor dies between taking over a voter's table and its first firm entry, the next cannot use that table, and only the names of chunks with no copy are lost.
+[A review](../runs/breaking-the-election.md) found five more bugs, and lists what is open.
 
 ## `salvage`
 

@@ -47,9 +47,12 @@
 | The two tests beside a late disk in `inheritance.rs` | the same names | The folder that stood in for the disk counts as missing, so the run under the quota is reopened first. |
 | The unit tests of `accounts.rs` and `fitness.rs` | those of `admin/src/recovery/catalogue.rs` | No maps are merged, and the promise says whether a server has room. |
 | The outside check's `recover` | the same | It gives `--reopen` for `--adopt`, since its writers go on. A new rule allows no doubtful run unless a disk was named or wiped. |
+| `a_last_copy_from_before_the_keys_does_not_wait_for_the_servers_that_are_off` | the same name | It needs a successor that waits for servers which nobody has named, and so ten servers. |
+| `a_log_that_has_lost_half_its_disks_goes_on_once_they_are_lost_for_ever` | the same name | It names the wiped disks, since no missing disk is barred unnamed. |
 | Its `recover-beside-the-log` | the same name | The minority's command must now exit 4 and change nothing, so the judge excuses no refusal afterwards. |
 | Its `series` and `tiers` | the same names | They allowed no withheld ID, although two rival writes that both fail leave one. The judges now check each such ID. |
 | Its `withholds-only-unseen-excess` | `withholds-only-unseen-with-cause` | Any unmarked copy under a quota is withheld, as are rivals. Nothing is stored by the operator any more, so `quota-holds-through-recover` now excuses no ID. |
+
 ## Doubtful runs
 
 | Old | New | Why |

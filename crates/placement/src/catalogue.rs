@@ -48,6 +48,10 @@ pub struct Catalogue {
     waiting: BTreeMap<(String, Subject), u64>,
     /// The catalogue that this log inherits, and the number there of the next entry.
     pub(crate) inherited: Option<(Founding, u64)>,
+    /// The same of the log whose table this one has taken over, if that log never acted.
+    pub(crate) unfinished: Option<(Founding, u64)>,
+    /// Whether this log has taken over a table.
+    has_kept_table: bool,
     /// Servers that have registered with a disk that lacks copies, and whose listing does not say so yet.
     pub(crate) disowned: BTreeSet<ServerId>,
     /// Servers whose drains have changed since their listings.
@@ -190,8 +194,16 @@ impl Catalogue {
         (self.begun, self.least_synced, self.members) = (self.length, self.length, self.length);
     }
 
+    /// Where a later successor could go on with this log's inheritance. Until its own first entry is firm, a
+    /// log adopts nothing and acknowledges nothing, so its records are still those of the table that it kept.
+    pub fn resumable(&self) -> Option<(Founding, u64)> {
+        let has_acted = self.begun().is_some_and(|it| it <= self.firm);
+        self.unfinished.or(self.inherited).filter(|_| self.has_kept_table && !has_acted)
+    }
+
     /// What a successor keeps of its table's catalogue, which was that of `epoch`.
     pub(crate) fn into_inherited(self, epoch: Option<Founding>) -> Catalogue {
+        let unfinished = self.resumable();
         let Catalogue { length, firm, upgraded_in, roster, electorate, changes, .. } = self;
         let inherited = epoch.map(|it| (it, length));
         Catalogue {
@@ -202,6 +214,8 @@ impl Catalogue {
             electorate,
             changes,
             inherited,
+            unfinished,
+            has_kept_table: inherited.is_some(),
             ..Catalogue::default()
         }
     }
@@ -287,6 +301,15 @@ impl Catalogue {
         };
         let joining =
             active.filter(|&(it, disks)| lacks_members(it) || !self.lists_firmly(it, disks));
+        let barred = self.roster.listings().flat_map(|listing| {
+            let is_replaced =
+                |disk: &ListedDisk| listing.disks.iter().any(|it| it.number == disk.number);
+            listing
+                .barred
+                .iter()
+                .filter(move |it| !is_replaced(it))
+                .map(|&it| (listing.location.server, it))
+        });
         let lacks_next =
             |it: &&Listing| self.firm < self.length && self.vote_of(it, earlier) <= self.firm;
         CatalogueStatus {
@@ -303,6 +326,7 @@ impl Catalogue {
                 .collect(),
             joining: joining.map(|(server, _)| server).collect(),
             missing_disks: self.roster.missing_disks().collect(),
+            barred: barred.collect(),
         }
     }
 }

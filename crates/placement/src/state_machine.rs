@@ -294,7 +294,7 @@ impl StateMachine {
                 self.on_shown(server, position, !self.copysets.are_kept())
             }
             Command::CallEveryServer(summons) => self.call_every_server(summons),
-            Command::Catalogue(it) => self.apply_to_catalogue(it, records),
+            Command::Catalogue(it) => self.apply_to_catalogue(it, records, notices),
             Command::WentBack => self.history.close(),
             Command::ForgetCopysets { through } => self.forget_copysets(through),
             Command::RenewCopysets { narrow } => self.renew_copysets(narrow),
@@ -500,6 +500,7 @@ impl StateMachine {
         let has_disk = request.disks.iter().take(MAX_DISKS).any(Option::is_some);
         if request.replaces == account.session && has_disk {
             if let Some(disk) = self.barred_disk(&request) {
+                self.set_in_touch(server, false);
                 return Admission::Barred { disk };
             }
             if let Some(disk) = self.refuse_empty_disks(&request) {

@@ -86,9 +86,11 @@ pub fn table_on(disk: &dyn Disk) -> io::Result<Option<VoterTable>> {
         return Ok(None);
     }
     let saved = RecordStore::new(slot.open(disk)?).saved_state_machine()?;
-    Ok(saved.filter(|it| it.index() > 0).and_then(|it| {
+    Ok(saved.and_then(|it| {
+        let continues = it.catalogue().resumable().map(|(epoch, _)| epoch);
         let voter_certificates = it.map().voter_certificates.clone();
-        Some(VoterTable { log: it.founding()?, applied: it.index(), voter_certificates })
+        Some(VoterTable { log: it.founding()?, continues, applied: it.index(), voter_certificates })
+            .filter(|it| it.applied > 0 || it.continues.is_some())
     }))
 }
 

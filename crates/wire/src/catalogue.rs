@@ -108,6 +108,8 @@ pub struct CatalogueStatus {
     /// Undrained servers with sessions whose disks are not firmly listed, or lack the last change of members.
     pub joining: Vec<ServerId>,
     pub missing_disks: Vec<(ServerId, DiskNumber)>,
+    /// The disks that are lost for ever and not replaced.
+    pub barred: Vec<(ServerId, ListedDisk)>,
 }
 
 impl CatalogueStatus {

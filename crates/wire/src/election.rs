@@ -80,6 +80,8 @@ pub struct Promise {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VoterTable {
     pub log: Founding,
+    /// If `log` took over a table and its own first entry never became firm, the epoch of that table.
+    pub continues: Option<Founding>,
     /// It reflects the log up to this index.
     pub applied: u64,
     /// Of its map. They show that its server had a seat.

@@ -137,6 +137,20 @@ impl Ballot {
         absent
     }
 
+    /// What is lost for ever with no majority: the absent, and the missing disks that have not come back.
+    fn forfeited(&self) -> Vec<(Loss, Option<&ListedDisk>)> {
+        let mut all = self.absent();
+        for listing in self.roster.listings() {
+            let server = listing.location.server;
+            if listing.disks.is_empty() || self.present.contains_key(&server) {
+                let gone =
+                    listing.missing.iter().filter(|it| it.name != 0 && !self.has(server, it));
+                all.extend(gone.map(|it| (Loss { server, disk: Some(it.number) }, Some(it))));
+            }
+        }
+        all
+    }
+
     fn require_naming(&self, lost: &Losses, why: &str) -> Result<(), Failure> {
         let absent = self.absent().into_iter().map(|(loss, _)| loss);
         let unnamed = Vec::from_iter(absent.filter(|&it| !lost.covers(it)));
@@ -159,7 +173,7 @@ impl Ballot {
         format!(
             "The disks that answer are no majority, so these are lost for ever, and can rejoin only \
              empty: {}. Seals and retirements that only they knew are undone.",
-            list(self.absent().iter().map(|(loss, _)| loss))
+            list(self.forfeited().iter().map(|(loss, _)| loss))
         )
     }
 
@@ -235,7 +249,7 @@ impl Command {
     /// Call only after [`Self::check_giving_up`].
     pub(super) fn giving_up(&self, ballot: &Ballot, log: Founding) -> Request {
         let mut given_up = GivingUp::default();
-        for (Loss { server, .. }, disk) in ballot.absent() {
+        for (Loss { server, .. }, disk) in ballot.forfeited() {
             match disk {
                 None => given_up.servers.push(server),
                 Some(disk) => given_up.disks.push((server, disk.name)),
@@ -298,10 +312,10 @@ impl Elected {
         let progress = |id: ServerId, promise: &Promise| {
             let table = promise.table.as_ref()?;
             // A later log may have given other bytes to the IDs of an older table.
-            (table.log == self.ballot.best.catalogue.epoch
+            ([Some(table.log), table.continues].contains(&Some(self.ballot.best.catalogue.epoch))
                 && !census.is_usurped
                 && census.has_voted(id, table.log, &table.voter_certificates))
-            .then_some(table.applied)
+            .then_some((table.log, table.applied))
         };
         let rank = |&(&id, promise): &(&ServerId, &Promise)| {
             let first_disk = census.servers[&id].disks.iter().find(|disk| disk.number == 0);

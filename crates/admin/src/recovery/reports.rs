@@ -41,7 +41,9 @@ pub async fn await_all(
                 doing
             }
             None => {
-                let awaited = awaited_but_not_up(&status, census, lost);
+                let mut awaited = awaited_but_not_up(&status, census, lost);
+                let refused = with_barred_disks(asking, &status, &awaited).await;
+                awaited.retain(|it| !refused.contains(it));
                 if awaited.is_empty() {
                     return Ok(status);
                 } else if asking.now() - busy_at >= STOPPED_SERVERS_WITHIN {
@@ -76,6 +78,22 @@ async fn describe_some(asking: &Asking, status: &ClusterStatus, some: &[ServerId
     let locations = status.servers.iter().map(|it| it.member.location);
     let asks = locations.filter(|at| some.contains(&at.server)).map(|at| describe(asking, at));
     each(asks).await.into_iter().flatten().flatten().collect()
+}
+
+/// Those of `some` that run with a disk which is lost for ever. Only an operator can help them.
+async fn with_barred_disks(
+    asking: &Asking,
+    status: &ClusterStatus,
+    some: &[ServerId],
+) -> Vec<ServerId> {
+    let barred = &status.custody.catalogue.barred;
+    let owners = Vec::from_iter(barred.iter().map(|it| it.0).filter(|it| some.contains(it)));
+    let has_one = |server: &Server| {
+        let mut own = barred.iter().filter(|it| it.0 == server.location.server);
+        own.any(|(_, disk)| server.catalogues.iter().any(|it| disk.is(&it.disk)))
+    };
+    let running = describe_some(asking, status, &owners).await;
+    running.into_iter().filter(has_one).map(|it| it.location.server).collect()
 }
 
 fn reporting(status: &ClusterStatus) -> &[ServerId] {

@@ -1,5 +1,7 @@
 //! The part of `status` about data that the log cannot account for.
 
+use std::collections::BTreeSet;
+
 use chunkcast_wire::{
     ClusterStatus, CustodyStatus, Doubt, HistoryStatus, RecoveryStage, RecoveryStatus, ServerId,
 };
@@ -54,6 +56,21 @@ pub fn missing_disks(status: &CustodyStatus) -> Vec<String> {
     disks.map(|(server, disk)| format!("{server}/disk:{disk}")).collect()
 }
 
+/// The disks that are lost for ever, of the servers for which `is_wanted` holds.
+fn barred_disks(status: &CustodyStatus, is_wanted: impl Fn(&ServerId) -> bool) -> Vec<String> {
+    let disks = status.catalogue.barred.iter().filter(|it| is_wanted(&it.0));
+    let disks = BTreeSet::from_iter(disks.map(|(server, disk)| (server, disk.number)));
+    disks.into_iter().map(|(server, disk)| format!("{server}/disk:{disk}")).collect()
+}
+
+fn barred_line(disks: Vec<String>) -> Option<String> {
+    Some(format!(
+        "lost for ever: {}. A server that has such a disk is refused. Stop it, `chunkcast salvage` the \
+         disk, and empty its folder",
+        some_of(disks)?
+    ))
+}
+
 /// What a new log waits for before it takes unknown IDs, and the remedy.
 pub fn awaited(cluster: &ClusterStatus) -> Option<String> {
     const REMEDY: &str = "or name what is gone for good with `chunkcast recover --lost`";
@@ -66,7 +83,8 @@ pub fn awaited(cluster: &ClusterStatus) -> Option<String> {
         ));
     }
     let recovery = unfinished_recovery(status)?;
-    let mut reasons = Vec::new();
+    let is_awaited = |it: &_| recovery.unheard.contains(it) || recovery.reporting.contains(it);
+    let mut reasons = Vec::from_iter(barred_line(barred_disks(status, is_awaited)));
     if !recovery.reporting.is_empty() {
         reasons.push(format!(
             "{} have not finished reporting; `chunkcast recover` follows them",
@@ -101,6 +119,9 @@ pub fn awaited(cluster: &ClusterStatus) -> Option<String> {
 pub fn lines(cluster: &ClusterStatus) -> String {
     let (status, mut lines) = (&cluster.custody, Vec::new());
     lines.extend(awaited(cluster).map(|it| format!("Waiting  unknown IDs are refused: {it}")));
+    let is_down =
+        |id: &_| !cluster.servers.iter().any(|it| it.up && it.member.location.server == *id);
+    lines.extend(barred_line(barred_disks(status, is_down)).map(|it| format!("Barred   {it}")));
     let HistoryStatus { went_back, ahead, awaited, .. } = &status.history;
     if *went_back {
         lines.push(
@@ -150,6 +171,7 @@ pub fn to_json(status: &CustodyStatus) -> serde_json::Value {
         "recovering": unfinished_recovery(status).is_some(),
         "unheard_servers": unheard.map(ToString::to_string).collect::<Vec<_>>(),
         "missing_disks": missing_disks(status),
+        "barred_disks": barred_disks(status, |_| true),
         "doubts": doubts(status),
         "withheld": status.recovery.as_ref().map_or(0, |it| it.withheld),
         "log_went_back": status.history.went_back,

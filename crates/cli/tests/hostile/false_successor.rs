@@ -134,8 +134,12 @@ impl Core for Liar {
                 })
             }
             Request::Recovery(RecoveryRequest::Promise { .. }) => {
-                let table =
-                    Some(VoterTable { log: epoch, applied: u64::MAX, voter_certificates: vec![] });
+                let table = Some(VoterTable {
+                    log: epoch,
+                    continues: None,
+                    applied: u64::MAX,
+                    voter_certificates: vec![],
+                });
                 let promise = Promise { catalogues, table, space: None, voter };
                 Reply::Recovery(RecoveryReply::Promised(Box::new(promise)))
             }

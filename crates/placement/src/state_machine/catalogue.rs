@@ -6,7 +6,7 @@ use std::io;
 use chunkcast_wire::{
     CatalogueEntry, CatalogueNews, CataloguePosition, CatalogueStatus, CatalogueSynced, DiskName,
     DiskNumber, DiskState, Fact, GroupFounding, InheritedPage, ListedDisk, Listing, Member,
-    RecoveryStage, Registration, ServerId,
+    RecoveryStage, RecoveryStep, Registration, ServerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,8 @@ pub enum CatalogueCommand {
         upheavals: u64,
         length: u64,
     },
+    /// A server recalls a mount that this lost disk may lack, so an old store may have its name.
+    Distrust(ServerId, DiskNumber),
 }
 
 /// A missing disk that cannot return, since it is the earlier state of one that went back.
@@ -70,8 +72,8 @@ impl StateMachine {
             .members
             .iter()
             .filter(|(server, it)| self.session(**server).1 && !it.draining);
-        self.catalogue
-            .status(active.map(|(&it, member)| (it, member.incarnations)), self.counter_base())
+        let active = active.map(|(&it, member)| (it, member.incarnations));
+        self.catalogue.status(active, self.counter_base())
     }
 
     /// Whether a claim on this ID must stay uncounted, because the order that would release it is not firm.
@@ -107,17 +109,29 @@ impl StateMachine {
         &mut self,
         command: CatalogueCommand,
         records: &mut impl Records,
+        notices: &mut Vec<Notice>,
     ) {
         match command {
             CatalogueCommand::Begin if self.is_due_to_begin() => self.begin_catalogue(records),
             CatalogueCommand::Begin => {}
             CatalogueCommand::Synced(server, synced) => {
-                if let Some((synced, listing)) = self.judge_synced(server, &synced) {
+                if let Some(listing) = self.listing_that_bars(server, &synced) {
+                    if listing.disks.is_empty() {
+                        self.take_step(RecoveryStep::DeclareLost(vec![server]));
+                    }
+                    self.append(Fact::Listing(listing), records);
+                    self.expiry(server, notices);
+                } else if let Some((synced, listing)) = self.judge_synced(server, &synced) {
                     if let Some(listing) = listing {
                         self.append(Fact::Listing(listing), records);
                     }
                     self.catalogue.disowned.remove(&server);
                     self.catalogue.on_synced(server, synced, self.counter_base());
+                }
+            }
+            CatalogueCommand::Distrust(server, disk) => {
+                if let Some(listing) = self.listing_that_distrusts(server, disk) {
+                    self.append(Fact::Listing(listing), records);
                 }
             }
             CatalogueCommand::StrikeOff { upheavals, length } => {
@@ -193,9 +207,34 @@ impl StateMachine {
 
     /// Whether [`CatalogueCommand::Synced`] would tell the log anything.
     pub fn needs_synced(&self, server: ServerId, synced: &CatalogueSynced) -> bool {
-        self.judge_synced(server, synced).is_some_and(|(synced, listing)| {
-            listing.is_some() || self.catalogue.is_news(server, &synced)
-        })
+        self.listing_that_bars(server, synced).is_some()
+            || self.judge_synced(server, synced).is_some_and(|(synced, listing)| {
+                listing.is_some() || self.catalogue.is_news(server, &synced)
+            })
+    }
+
+    /// A registration shows only incarnations, and a barred disk may have one that the catalogue never had.
+    /// Its name gives it away, and this listing has it refused from then on.
+    fn listing_that_bars(&self, server: ServerId, synced: &CatalogueSynced) -> Option<Listing> {
+        let old = self.catalogue.roster().get(server)?;
+        let mut found = disks_of(self.map().members.get(&server)?, &synced.names);
+        found.retain(|disk| old.barred.iter().any(|it| it.is(disk)) && !old.barred.contains(disk));
+        (!found.is_empty()
+            && self.session(server) == (synced.session, true)
+            && self.takes_entries())
+        .then(|| Listing { barred: [&old.barred[..], &found].concat(), ..old.clone() })
+    }
+
+    /// The listing by which no report of this disk ends any doubt, unless it is so already.
+    pub(super) fn listing_that_distrusts(
+        &self,
+        server: ServerId,
+        number: DiskNumber,
+    ) -> Option<Listing> {
+        let old = self.catalogue.roster().get(server).filter(|it| !it.is_struck_off())?;
+        let shadow = ListedDisk { number, ..ListedDisk::default() };
+        (!old.missing.contains(&shadow) && self.takes_entries())
+            .then(|| Listing { missing: [&old.missing[..], &[shadow]].concat(), ..old.clone() })
     }
 
     /// The server's word if it counts, and its new listing if it needs one.
@@ -297,7 +336,7 @@ impl StateMachine {
         })
     }
 
-    /// The listings that change if these servers and disks, and all missing ones, are lost for ever.
+    /// The listings that change if these servers and disks are lost for ever.
     fn listings_without(
         &self,
         servers: &[ServerId],
@@ -305,12 +344,13 @@ impl StateMachine {
     ) -> Vec<Listing> {
         let without = |old: &Listing| {
             let (server, mut new) = (old.location.server, old.clone());
-            let is_lost = |it: &mut ListedDisk| {
-                servers.contains(&server) || disks.contains(&(server, it.name))
-            };
-            new.missing.extend(new.disks.extract_if(.., is_lost));
-            let named =
-                new.missing.iter().filter(|it| it.incarnation != 0 && !old.barred.contains(it));
+            let is_lost =
+                |it: &ListedDisk| servers.contains(&server) || disks.contains(&(server, it.name));
+            new.missing.extend(new.disks.extract_if(.., |it| is_lost(it)));
+            let named = new
+                .missing
+                .iter()
+                .filter(|it| is_lost(it) && it.incarnation != 0 && !old.barred.contains(it));
             new.barred.extend(named);
             Some(new).filter(|it| it != old)
         };
@@ -355,7 +395,8 @@ impl StateMachine {
         records: &mut impl Records,
         notices: &mut Vec<Notice>,
     ) -> io::Result<()> {
-        let (epoch, next) = self.catalogue.inherited.unwrap_or((page.epoch, 0));
+        let resumed = self.catalogue.unfinished.filter(|it| it.0 == page.epoch);
+        let (epoch, next) = resumed.or(self.catalogue.inherited).unwrap_or((page.epoch, 0));
         if self.recovery_stage() != RecoveryStage::InheritingRetirements
             || epoch != page.epoch
             || page.first > next
@@ -372,6 +413,7 @@ impl StateMachine {
             }
         }
         self.catalogue.inherited = Some((epoch, next.max(page.end)));
+        self.catalogue.unfinished = None;
         Ok(())
     }
 

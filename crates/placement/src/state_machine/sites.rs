@@ -2,10 +2,11 @@
 //! left that says so, and the chunks that it then took would be hidden by the mounts.
 
 use chunkcast_wire::{
-    Admission, MAX_DISKS, RecoveryStage, Registration, ServerId, ServerSites, Site,
+    Admission, DiskNumber, MAX_DISKS, RecoveryStage, Registration, ServerId, ServerSites, Site,
 };
 
 use super::StateMachine;
+use super::catalogue::CatalogueCommand;
 use super::opening::{Edition, Opening};
 
 impl StateMachine {
@@ -44,6 +45,22 @@ impl StateMachine {
     /// Whether it may yet do so, since that server has not registered and `recover` did not know.
     pub fn may_admit_without(&self, recalled: &ServerSites) -> bool {
         self.opening_that_awaits(recalled.server).is_some() && self.sites_with(recalled).is_some()
+    }
+
+    /// A lost server or disk holds up no report. But what a witness recalls of its mounts is forgotten once
+    /// that has reported, so the log must take this command first.
+    pub fn distrust_for(&self, recalled: &ServerSites) -> Option<CatalogueCommand> {
+        let server = recalled.server;
+        let known = self.sites.get(&server).map_or(&[][..], Vec::as_slice);
+        let disk = match self.sites_with(recalled) {
+            Some(new) => (0..new.len()).find(|&it| known.get(it).copied().flatten() != new[it]),
+            None => known.iter().position(|site| site.is_some_and(|it| recalled.dispute(&it))),
+        };
+        let disk = DiskNumber::try_from(disk?).ok()?;
+        (self.frees_no_name()
+            && !self.has_heard_every_disk()
+            && self.listing_that_distrusts(server, disk).is_some())
+        .then_some(CatalogueCommand::Distrust(server, disk))
     }
 
     fn opening_that_awaits(&self, server: ServerId) -> Option<&Opening> {

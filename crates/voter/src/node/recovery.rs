@@ -81,7 +81,9 @@ impl VoterCore {
         if !self.takes_word_of((server, session), sites) {
             return;
         }
-        if state_machine.lacks_report(server, complete) {
+        if let Some(command) = sites.iter().find_map(|it| state_machine.distrust_for(it)) {
+            self.intake.push(&Command::Catalogue(command));
+        } else if state_machine.lacks_report(server, complete) {
             self.intake.push(&Command::Report { server, session, complete });
         } else if complete && self.can_serve() && !state_machine.owes_report(server) {
             self.connections.tell(server, Message::ReportTaken, net);

@@ -135,7 +135,7 @@ impl Log {
     }
 
     fn into_successor(mut self, keeps_table: bool, saved: SavedCatalogue) -> Log {
-        let founding = saved.epoch.successor(1).unwrap();
+        let founding = self.rule.founding().unwrap().successor(1).unwrap();
         let seed = self.rule.map().clone().for_successor(founding, ServerId(0));
         if !keeps_table {
             (self.rule, self.records) = (StateMachine::found(seed.clone()), empty_table());
@@ -224,7 +224,7 @@ fn a_log_that_has_lost_half_its_disks_goes_on_once_they_are_lost_for_ever() {
     assert!(!log.is_firm());
     log.apply(Command::Recover(RecoveryStep::Shrink {
         servers: vec![ServerId(5)],
-        disks: Vec::new(),
+        disks: [3, 4].map(|it| (ServerId(it), old[&ServerId(it)].name)).into(),
     }));
     log.sync(0..5);
     assert!(log.is_firm() && log.is_listed(3));
@@ -260,6 +260,27 @@ fn a_successor_has_each_seals_count_and_epoch_and_acts_only_with_most_servers() 
         }
         assert!(log.is_firm() && log.is_listed(0) && log.missing().is_empty());
     }
+}
+
+#[test]
+fn a_kept_table_passes_from_successor_to_successor_until_one_has_acted() {
+    let mut log = Log::new();
+    ["run/0", "old/0"].into_iter().for_each(|id| log.write(id));
+    log.retire("old/");
+    log.sync(0..6);
+    let saved = log.saved(log.rule.catalogue.length(), log.rule.catalogue.firm());
+    for _ in 0..3 {
+        log = log.into_successor(true, saved.clone());
+        assert_eq!(log.rule.catalogue.resumable().map(|it| it.0), Some(saved.epoch));
+        log.start(0, log.disks[&ServerId(0)]);
+    }
+    for server in 0..4 {
+        log.start(server, log.disks[&ServerId(server)]);
+        log.sync(0..=server);
+    }
+    assert!(log.is_firm() && log.rule.catalogue.resumable().is_none());
+    assert!(log.records.get(&"run/0".parse().unwrap()).unwrap().is_some());
+    assert!(log.records.is_retired("old/0").unwrap() && log.missing().is_empty());
 }
 
 /// Servers join, are wiped and lag at random, while orders come. Each disk knows of some earlier firm length.

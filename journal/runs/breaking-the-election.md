@@ -1,0 +1,69 @@
+# Breaking the catalogue and the election
+
+An engineer who wrote neither [the catalogue](../decisions/catalogue.md) nor [the election](../decisions/recovery-election.md) read both, attacked them on real processes, and reviewed the tests that their authors changed.
+
+## What was found
+
+Each script is in `scripts/repro`, and said `BUG:` before its fix.
+
+| Bug | Cause | Fix | Script |
+|---|---|---|---|
+| An interrupted `recover` made an acknowledged chunk `not-found`. | The successor had taken over the only table, so the next election refused it as one of another epoch. A run that only the table knew then looked new. | A table says which epoch it continues, until its log has acted. | `interrupted-recover-forfeits-the-table` |
+| An old store beneath a mount ended the doubt. | A lost server holds up no witness's report, and the witness then forgot the mount. | The log first lists that disk as missing for good. | `old-store-reports-and-is-declared-lost`, `old-store-returns-after-its-witnesses` |
+| A forced election barred a disk that had promised, and `recover` never ended. | It barred every disk that was listed as missing, and its warning named none of them. | The command names each disk that it gives up, and spares those that are back. | `forced-recovery-bars-a-disk-that-answers` |
+| A barred disk was admitted, and `recover` never ended. | Registration compares incarnations, and a stale catalogue lacks those of a later log. The server then had a session, and could never report. | The disk's name in its first `Synced` bars that incarnation too. | `barred-disk-returns-from-another-log` |
+| Nothing said why a server with a barred disk stayed out. | Only its own log knew. | `status` and `recover` name the disk, and `recover` does not wait for that server. | `forced-recovery-bars-a-disk-that-answers`, for `status` |
+
+Our first fix for the table ended at the successor's first entry of its own, for fear of keeping a forced election's bars. But the same bars hold as soon as one server has saved them, so the narrower rule protected nothing.
+For the mounts we first thought of making a lost server owe its report again. A server that has reported never does so twice, so the log would have waited for ever.
+
+## What held
+
+| Attack | Result |
+|---|---|
+| Four forced recoveries in a row. Before each, six commands competed in pairs and were killed at random. | Every surviving chunk was read, and every retirement held. |
+| Three of seven disks were full to the last byte. | All promised, and the successor took writes. |
+| One disk hung during the promises. | `recover` exited 4 and said to mend or stop that server. |
+| 900 orders with long names, compacted on disk and read in pages, with a table and without | The sampled orders held (`recover-pages-a-compacted-catalogue`). |
+| A server that no saved map has, and a roll call in a successor | Both were mended before, and now have `recover-misses-a-server-that-no-map-has`. It was not run against the old bugs. |
+
+## Still open
+
+- A forced election does not bar a disk that its stale catalogue never listed. That disk returns like any latecomer: its chunks are adopted, and its catalogue is overwritten. Orders that only it knew are undone, which is limit C3 already. `barred-disk-returns-from-another-log` checks the chunk.
+- A kept table's entries are passed over by number, and not compared with the catalogue's. They differ only after a false `resume` or a restore that nobody noticed, which are limits C3 and C1. This was read, and not staged.
+- A reader's key can grow the catalogue without bound, by founding and forgetting groups.
+- A successor's catalogue is written beside the old one, so by reading, most disks need room for it. With the reserve alone that is about 500 orders.
+- Once a live log has struck off the disks that `recover --lost` named, the same command exits 2, and says that they are not lost.
+- No script makes `recover` wait for a server whose barred disk runs. The one known way there was the third bug.
+
+## The changed tests
+
+The outside check's changes and the two simulator tests were read in full. Of the end-to-end tests of recovery and of revoked admins, the assertions were compared. The changed scripts were mostly only run.
+
+| Test | Verdict |
+|---|---|
+| The outside check's `series` and `tiers` | They had lost two checks, which are back. No run may be doubtful, and a withheld ID of the plain load needs rival writes too. |
+| `withholds-only-unseen-with-cause` | A put that began after the recovery counted as a rival. It no longer does. Its lie for `--spoil` tries only the "unseen" half. |
+| `no-doubt-with-every-disk` | Any earlier wipe excuses it, even a healed one. The judge cannot see when a disk is struck off, so this stays. |
+| `recover-beside-the-log` | It is stricter: the old one let the minority found a log. |
+| `a_minority_serves_a_committed_chunk_...` | It has the same assertion, and must hold for six seeds before its known issue can go. |
+| `chunks_written_to_one_rack_...` | It has the same assertions under four times the rate. The count that it had missed guards the staging, and no promise. |
+| `new-group-is-dealt-old-frames-after-recover` | It passed on 3e015efd too. It now also joins without `--new`, which fails there. |
+| `a_last_copy_from_before_the_keys_...` | Nobody had changed it, and it failed. It now has ten servers, like its neighbour, so that a successor waits for two that nobody has named. |
+
+Each row that the design marks for these two parts has a test on real processes. Three are tested under other names:
+`recover-takes-the-operators-word` in `end_to_end/recovery.rs`, `three-bad-disks` by `recover-forgets-unlisted-servers` as far as joining goes,
+and `second-recover-evicts-new-chunks` by `no_recover_frees_an_evicted_runs_name_after_new_keys`. Nobody has staged that last one with an eviction that an earlier release forgot.
+
+## The review of the design
+
+| Point | Answer |
+|---|---|
+| A folder is the wrong unit. | The catalogue lists none, and `--run-depth` says where a run begins. |
+| The chain is never compacted. | Disks and `recover` compact it, and a reserve lets a full disk take orders. |
+| Six servers can stick. | `recover --lost` shrinks a live log's electorate (`half-the-disks-stop-all-orders`). |
+| Placements can go back. | That needed a log which heals during a partial roll call. None does, and a successor raises all generations. |
+| A server has up to 16 disks. | All working ones sync an entry or a promise, and a vote needs all listed ones. |
+| IDs with no slash | They share one root, whose doubt ends with every disk or by a decision. |
+| The gain of a partial roll call is small. | It was dropped. |
+| Nothing checks that an order is said only when firm. | The simulator has the planted flaw `OrdersNeedNoMajority`. |
