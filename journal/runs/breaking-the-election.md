@@ -34,7 +34,21 @@ For the mounts we first thought of making a lost server owe its report again. A 
 - A reader's key can grow the catalogue without bound, by founding and forgetting groups.
 - A successor's catalogue is written beside the old one, so by reading, most disks need room for it. With the reserve alone that is about 500 orders.
 - Once a live log has struck off the disks that `recover --lost` named, the same command exits 2, and says that they are not lost.
+- A server votes only with all its disks. So if three of five servers each lose one of two disks, there is no majority, and those disks can return only by `salvage`. 3e015efd took them back.
 - No script makes `recover` wait for a server whose barred disk runs. The one known way there was the third bug.
+
+## The earlier reproductions
+
+Of the 25 earlier scripts that use `recover`, one needs an older release and was not run. These six no longer say `ok:`.
+
+| Script | Now | Why |
+|---|---|---|
+| `adopt-strands-a-returning-pack` | The pack stays unexplained. | The design: a decision voids older marks. |
+| `evict-passes-a-run-that-lost-and-gained` | The late chunk does not come back. | The same, for a seal: a sealed run never grows. |
+| `recover-frees-a-read-chunk-of-a-sealed-run` | Chunks that were read are `not-found`. | It concerns doubtful runs, and was left to their review. |
+| `followers-miss-chunks-restored-by-evict` | `evict` is refused. | The design: a doubtful run is not evicted. |
+| `late-server-is-never-adopted-after-new-keys` | Its chunks stay `unavailable`. | The design: it gives up five servers of seven, which are lost for ever. |
+| `returning-disks-marked-copies-are-withheld` | The same. | It gives up a disk on three servers of five. |
 
 ## The changed tests
 
@@ -43,7 +57,7 @@ The outside check's changes and the two simulator tests were read in full. Of th
 | Test | Verdict |
 |---|---|
 | The outside check's `series` and `tiers` | They had lost two checks, which are back. No run may be doubtful, and a withheld ID of the plain load needs rival writes too. |
-| `withholds-only-unseen-with-cause` | A put that began after the recovery counted as a rival. It no longer does. Its lie for `--spoil` tries only the "unseen" half. |
+| `withholds-only-unseen-with-cause` | A put that began after the recovery counted as a rival. It no longer does. It also passed over withheld packs, which now need a series with several writers. Its lie for `--spoil` tries only the "unseen" half. |
 | `no-doubt-with-every-disk` | Any earlier wipe excuses it, even a healed one. The judge cannot see when a disk is struck off, so this stays. |
 | `recover-beside-the-log` | It is stricter: the old one let the minority found a log. |
 | `a_minority_serves_a_committed_chunk_...` | It has the same assertion, and must hold for six seeds before its known issue can go. |
