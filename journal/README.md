@@ -117,6 +117,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [A switch model fast enough for Larkspur](decisions/switch-model.md)
 - [The relay: many threads, one model](decisions/relay-threads.md)
 - [Giving the simulator processors](decisions/simulated-processors.md)
+- [The upper layers in the simulator](decisions/upper-layers-in-the-simulator.md)
 - [Judging a history](decisions/judging-histories.md)
 - [Clusters on one machine](decisions/local-clusters.md)
 - [CI's stages run side by side](decisions/parallel-ci.md)

@@ -17,7 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::allowance::{Allowance, Step};
 use crate::store::meter::{CALLS_METER, Meter};
-use crate::{Archive, BLOCKING_THREADS, Entry, Error, PageRef, Place, Source, Store};
+use crate::{Archive, BLOCKING_THREADS, Entry, Error, PageRef, Place, Simulation, Source, Store};
 
 const MAX_STORES: usize = 64;
 const MAX_MANIFESTS: usize = 1024;
@@ -152,7 +152,10 @@ async fn use_up(allowance: &mut Allowance, own: &Meter, store: &Store) -> Error 
 /// Its calls work on any runtime, and fail at their timeouts, of which they use only their
 /// share of the link. Threads start with the first.
 #[derive(Default)]
-pub struct Archives(Mutex<Option<(Runtime, Arc<Caches>)>>);
+pub struct Archives(Mutex<Option<Started>>);
+
+/// A [`Simulation`] has no runtime but the caller's.
+type Started = (Option<Runtime>, Arc<Caches>);
 
 impl Archives {
     /// `None` is the word of the verified index that the run has no such chunk.
@@ -240,17 +243,23 @@ impl Archives {
                     pages: cache_of(MAX_INDEX_BYTES),
                     chunks: cache_of(MAX_CHUNK_CACHE_BYTES),
                 };
-                let runtime = builder.thread_name("archive").enable_all().build()?;
+                builder.thread_name("archive").enable_all();
+                let is_real = Simulation::call_time().is_none();
+                let runtime = is_real.then(|| builder.build()).transpose()?;
                 started.insert((runtime, Arc::new(caches)))
             }
         };
-        Ok((runtime.handle().clone(), caches.clone()))
+        Ok((
+            runtime.as_ref().map_or_else(Handle::current, |it| it.handle().clone()),
+            caches.clone(),
+        ))
     }
 }
 
 impl Drop for Archives {
     fn drop(&mut self) {
-        if let Some((runtime, _)) = self.0.get_mut().unwrap_or_else(PoisonError::into_inner).take()
+        if let Some((Some(runtime), _)) =
+            self.0.get_mut().unwrap_or_else(PoisonError::into_inner).take()
         {
             chunkcast_sys::drop_aside(runtime).into_iter().for_each(Runtime::shutdown_background);
         }

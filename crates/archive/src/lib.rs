@@ -11,6 +11,7 @@ mod cache;
 mod format;
 mod layout;
 mod place;
+mod simulated;
 mod store;
 
 use tokio_util::task::AbortOnDropHandle;
@@ -20,6 +21,7 @@ pub use self::cache::Archives;
 pub use self::format::{Entry, Manifest, PAGE_CHUNKS, PageRef};
 pub use self::layout::{Layout, OWN_FOLDER, is_plain};
 pub use self::place::Place;
+pub use self::simulated::Simulation;
 pub use self::store::{Draft, Presence, Site, Source, Store};
 
 /// What a runtime should allow, so that many folders can hang and leave threads for the others.

@@ -21,7 +21,7 @@ use self::bucket::{Bucket, Upload};
 use self::folder::{DraftFile, Folder};
 use self::meter::Reading;
 use self::patience::{Load, Patience};
-use crate::{Error, Layout, Place};
+use crate::{Error, Layout, Place, Simulation};
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -80,7 +80,9 @@ impl Store {
     /// It touches nothing yet. Its calls fail once none of them has ended or got a byte for `patience`.
     pub fn open(place: Place, patience: Duration) -> Result<Store, Error> {
         let backend = match &place {
-            Place::Folder(root) => Backend::Folder(Arc::new(Folder::new(root.clone()))),
+            Place::Folder(root) => {
+                Backend::Folder(Arc::new(Folder::new(Simulation::real_path(root))))
+            }
             Place::Bucket { bucket, prefix, endpoint, region } => {
                 let bucket = Bucket::new(bucket, prefix, endpoint.as_deref(), region.as_deref());
                 let bad = |error| Error::BadPlace(format!("{place}: {error}"));

@@ -74,8 +74,7 @@ impl Answers {
         let mut queue = None;
         move |turn| {
             let Some(last) = turn.as_slice().last() else { return };
-            *lock(&self.counters) = last.counters;
-            *lock(&self.founding) = last.founding;
+            self.note(last);
             let turn = Vec::from_iter(turn.map(|it| (it.token, it.result)));
             if turn.len() >= MANY_ANSWERS
                 && let Some(queue) = queue.get_or_insert_with(start)
@@ -85,6 +84,17 @@ impl Answers {
                 self.deliver(turn);
             }
         }
+    }
+
+    /// Takes one answer on the callers' own thread.
+    pub fn finish(&self, finished: Finished) {
+        self.note(&finished);
+        self.deliver(vec![(finished.token, finished.result)]);
+    }
+
+    fn note(&self, last: &Finished) {
+        *lock(&self.counters) = last.counters;
+        *lock(&self.founding) = last.founding;
     }
 
     fn deliver(&self, turn: Vec<(u64, Result<Answer, Error>)>) {

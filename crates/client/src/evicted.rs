@@ -5,13 +5,14 @@
 //! Whatever else goes wrong there is `unavailable`.
 
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_wire::{
     Archived, Chunk, ChunkId, MAX_PAGE_RECORDS, Placement, Record, Reply, Request, Run, RunPage,
     RunStage, RunSummary, Wait,
 };
+use tokio::time::Instant;
 
 use crate::core::{Call, Wanted};
 use crate::{Client, Error, Located, Page};

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use chunkcast_net::Handle;
+use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{ChunkId, ClusterStatus, Holds, Reply, Request, Run, timeouts};
 use futures_util::future::join_all;
 
 use crate::core::{Call, Command};
+use crate::link::Link;
 use crate::{Client, Error, ErrorKind};
 
 /// A voter that takes longer counts as silent.
@@ -19,7 +20,7 @@ const FIND_EVERY_VOTER: Duration = timeouts::IDLE_CONNECTION;
 /// Keeps `tier` from sealing a run, and the runs around it, until it is dropped.
 #[must_use = "the hold ends when it is dropped"]
 pub struct RunHold {
-    handle: Handle<Command>,
+    link: Link,
     run: Run,
 }
 
@@ -31,7 +32,7 @@ impl RunHold {
 
 impl Drop for RunHold {
     fn drop(&mut self) {
-        self.handle.send(Command::Release(self.run.clone()));
+        self.link.send(Command::Release(self.run.clone()));
     }
 }
 
@@ -50,7 +51,9 @@ impl KnownHolds {
         for reply in replies {
             listened_for.push(match reply {
                 Some(Reply::Holds(heard)) => {
-                    holds.add(&heard.holds);
+                    if !planted(Flaw::TierIgnoresHolds) {
+                        holds.add(&heard.holds);
+                    }
                     Some(heard.listened_for)
                 }
                 _ => None,
@@ -75,16 +78,16 @@ impl Client {
     ///
     /// A hold outlasts elections and restarts of voters. A reader's key holds nothing.
     pub fn hold(&self, run: Run) -> RunHold {
-        let handle = self.handle().clone();
-        handle.send(Command::Hold(run.clone()));
-        RunHold { handle, run }
+        let link = self.link().clone();
+        link.send(Command::Hold(run.clone()));
+        RunHold { link, run }
     }
 
     /// A run has no commits while its writer is refused, and has not ended for that.
     pub(crate) fn hold_for_a_retry(&self, id: &ChunkId, error: &Error) {
         use ErrorKind::{Busy, NoMajority, OverQuota, Unavailable};
         if matches!(error.kind(), Unavailable | NoMajority | Busy | OverQuota) {
-            self.handle().send(Command::Refused(id.clone()));
+            self.link().send(Command::Refused(id.clone()));
         }
     }
 

@@ -4,9 +4,10 @@
 //! may include inner runs that are retired. So such a run is counted from its archive's index.
 
 use std::collections::BTreeSet;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use chunkcast_wire::{Reply, Request, Run, RunPage, RunStage, RunState, RunSummary, Wait};
+use tokio::time::Instant;
 
 use crate::core::Call;
 use crate::{Client, Error};

@@ -1,11 +1,10 @@
 //! Moving a run through its life, and asking how far it has come.
 
-use std::time::Instant;
-
 use chunkcast_wire::{
     ArchiveAt, CatalogueEntry, ClusterStatus, EvictedRun, Reply, Request, Retirable, Run, RunState,
     RunStep,
 };
+use tokio::time::Instant;
 
 use crate::core::Call;
 use crate::{Client, Error};

@@ -1,15 +1,17 @@
 //! Following files one at a time, through elections and cuts.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use chunkcast_client::{Commit, Cursor, Error};
+use chunkcast_client::{Client, Commit, Cursor, Error};
 use chunkcast_wire::{Backoff, timeouts};
+use tokio::time::Instant;
 
 use crate::{Files, is_internal};
 
 /// A [client's follower](chunkcast_client::Follower) that leaves out the parts of files.
 pub struct Follower {
+    client: Client,
     commits: chunkcast_client::Follower,
     ready: VecDeque<Commit>,
     cursor: u64,
@@ -20,7 +22,8 @@ impl Files {
     pub async fn follow(&self, prefix: &str, from: Cursor) -> Result<Follower, Error> {
         let mut commits = self.client.follow(prefix, from);
         let ready = commits.next_batch().await?.into_iter().filter(is_file).collect();
-        Ok(Follower { cursor: commits.began_at().unwrap_or(0), commits, ready })
+        let cursor = commits.began_at().unwrap_or(0);
+        Ok(Follower { client: self.client.clone(), commits, ready, cursor })
     }
 }
 
@@ -34,7 +37,7 @@ impl Follower {
             match self.commits.next_batch().await {
                 Ok(batch) => self.ready.extend(batch.into_iter().filter(is_file)),
                 Err(error) if error.is_transient() && !is_late() => {
-                    let pause = backoff.next_pause(&mut rand::rng());
+                    let pause = self.client.draw(|dice| backoff.next_pause(dice));
                     tokio::time::sleep(pause).await;
                     continue;
                 }

@@ -34,12 +34,12 @@ pub mod saving;
 mod writer;
 
 use std::collections::BTreeSet;
-use std::time::Instant;
 
 use chunkcast_client::{Bytes, ChunkId, Client, Error, Hashed, Located, Placement, Record};
 use chunkcast_wire::{Backoff, BadChunk, Chunk, Digest, MAX_CHUNK_BYTES, timeouts};
 
 pub use chunkcast_wire::INTERNAL_PREFIX;
+use tokio::time::Instant;
 
 pub use self::follower::Follower;
 use self::format::{MANIFEST_BYTES, Manifest, Naming};
@@ -183,12 +183,13 @@ impl Files {
         &self,
         id: ChunkId,
         bytes: Bytes,
-        deadline: Instant,
+        deadline: impl Into<Instant>,
     ) -> Result<Placement, Error> {
+        let deadline = deadline.into();
         let left = || deadline.saturating_duration_since(Instant::now());
         let mut backoff = Backoff::new(timeouts::CALL_RETRY);
         loop {
-            let pause = backoff.next_pause(&mut rand::rng());
+            let pause = self.client.draw(|dice| backoff.next_pause(dice));
             match Files::new(self.client.with_timeout(left())).put(id.clone(), bytes.clone()).await
             {
                 Err(error) if error.is_transient() && left() > 2 * pause => {

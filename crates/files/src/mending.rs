@@ -5,10 +5,10 @@
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ops::Range;
-use std::time::Instant;
 
 use chunkcast_client::{Bytes, ChunkId, Error, Placement};
 use chunkcast_wire::{Chunk, Digest, INTERNAL_PREFIX};
+use tokio::time::Instant;
 
 use crate::format::{MANIFEST_BYTES, Manifest, Naming, PART_BYTES, Part, folder_of};
 use crate::{Content, Files};

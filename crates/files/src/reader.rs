@@ -2,11 +2,11 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::time::Instant;
 
 use chunkcast_client::{Bytes, ChunkId, Client, Error, Record};
 use chunkcast_wire::Digest;
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::format::{MANIFEST_BYTES, Manifest, Naming};

@@ -2,11 +2,12 @@
 //! group however long it takes over a frame.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use chunkcast_client::{Client, Error as ClusterError};
 use chunkcast_wire::{MAX_GROUP_WORKERS, MAX_HELD_SPANS, Time};
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use crate::Error;
 use crate::member::{MAX_OPEN_TICKETS, Member};
@@ -38,11 +39,8 @@ impl Acks {
             turn_is_due: Notify::new(),
             turn_has_ended: Notify::new(),
         }));
-        let turns = acks.clone().take_turns(client);
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build();
-        let thread = std::thread::Builder::new().name("group".into());
-        match runtime.and_then(|runtime| thread.spawn(move || runtime.block_on(turns))) {
-            Ok(_) => Ok(acks),
+        match client.run_apart("group", acks.clone().take_turns(client.clone())) {
+            Ok(()) => Ok(acks),
             Err(_) => Err(ClusterError::Stopped.into()),
         }
     }

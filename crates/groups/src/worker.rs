@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use chunkcast_client::{Client, Error as ClusterError, Run};
 use chunkcast_series::Series;
+use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
     FeedPosition, GroupName, GroupProgress, GroupReply, GroupRequest, MAX_CUTS,
     MAX_GROUP_NAME_BYTES, MAX_GROUP_PATIENCE, RunStage,
 };
-use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
+use rand::Rng;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Error;
@@ -110,8 +110,7 @@ impl Worker {
             series = None;
         }
         group.of_series = series.is_some();
-        // Not the thread's generator, which the children of a fork share.
-        let seed = SmallRng::from_os_rng().random();
+        let seed = client.draw(|dice| dice.random());
         let (mut member, now) =
             (Member::new(group.clone(), seed, options.only_new, options.patience), Instant::now());
         let GroupReply::Outlook { expel_through, silences } =
@@ -269,6 +268,9 @@ impl Worker {
             true => member.on_read(span.start..end, &positions),
             false => 0..0,
         });
+        if planted(Flaw::WorkerAcksOnReading) {
+            self.acks.ack(tickets.clone());
+        }
         self.ready = tickets
             .zip(items)
             .map(|(ticket, item)| Delivery { item, ticket, is_redelivery })
@@ -307,7 +309,7 @@ impl Worker {
             self.end = End::Unknown;
             self.misses = self.misses.saturating_add((was_caught_up && rivals > 1).into());
             if self.misses > 1 {
-                self.take_at = Instant::now() + rand::random_range(GIVING_WAY);
+                self.take_at = Instant::now() + self.client.draw(|it| it.random_range(GIVING_WAY));
             }
             return Ok(false);
         }

@@ -163,14 +163,15 @@ impl Follower {
             return Ok(Some(std::mem::take(&mut self.ready).into()));
         }
         while let Some(first) = self.failed.next_due() {
-            self.failed.start(first, self.read(first));
+            self.failed.start(&self.series.client, first, self.read(first));
         }
         let takes_retry = !std::mem::take(&mut self.has_retry_failed);
         let is_idle = self.batches.is_empty() && self.changed.is_empty();
         if is_idle || !self.commits.is_caught_up() && self.changed.len() < MAX_CHANGED_BLOCKS {
             tokio::select! {
-                commits = self.commits.next_batch() => self.note_commits(commits?),
+                biased;
                 () = self.failed.until_one_ends(), if takes_retry => {}
+                commits = self.commits.next_batch() => self.note_commits(commits?),
             }
         }
         if self.batches.is_empty() && self.commits.take_return() {

@@ -6,13 +6,14 @@ use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, mpsc};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use chunkcast_client::{Client, Error as ClusterError, ErrorKind, Options};
 use chunkcast_files::Files;
 use chunkcast_wire::timeouts::CALL_RETRY;
 use chunkcast_wire::{Backoff, Founding, Time};
 use tokio::runtime::{Handle, Runtime};
+use tokio::time::Instant;
 
 use crate::core::{Answers, Call, Effect, Layout, Reply, Ticket, WriterCore};
 use crate::error::require;
@@ -99,13 +100,30 @@ impl Series {
             .thread_name("series")
             .enable_time()
             .build()?;
+        let mut writer = self.writer_on(runtime.handle().clone(), options, on_answers);
+        writer.runtime = Some(runtime);
+        for work in [Shared::keep_time, Shared::deliver] {
+            let (shared, thread) = (writer.shared.clone(), thread::Builder::new());
+            writer.threads.push(thread.name("series".into()).spawn(move || work(shared))?);
+        }
+        Ok(writer)
+    }
+
+    /// A writer with no threads, for a simulator, which calls [`Writer::turn`] and nothing that waits.
+    #[doc(hidden)]
+    pub fn writer_on(
+        &self,
+        runtime: Handle,
+        options: WriterOptions,
+        on_answers: impl Fn(Answers) + Send + Sync + 'static,
+    ) -> Writer {
         let core = WriterCore::new(self.layout.clone(), self.client.timeout());
         let shared = Arc::new(Shared {
             client: self.client.clone(),
             options,
             layout: self.layout.clone(),
             epoch: Instant::now(),
-            runtime: runtime.handle().clone(),
+            runtime,
             on_answers: Box::new(on_answers),
             state: Mutex::new(State {
                 core,
@@ -121,16 +139,22 @@ impl Series {
             answered: Condvar::new(),
         });
         let _hold = self.client.hold(self.run().clone());
-        let mut writer = Writer { shared, runtime: Some(runtime), threads: Vec::new(), _hold };
-        for work in [Shared::keep_time, Shared::deliver] {
-            let (shared, thread) = (writer.shared.clone(), thread::Builder::new());
-            writer.threads.push(thread.name("series".into()).spawn(move || work(shared))?);
-        }
-        Ok(writer)
+        Writer { shared, runtime: None, threads: Vec::new(), _hold }
     }
 }
 
 impl Writer {
+    /// Does what is due of the threads' work, for a [writer that has none](Series::writer_on).
+    #[doc(hidden)]
+    pub fn turn(&self) {
+        let shared = &self.shared;
+        if shared.state().core.wake_at() <= shared.now() {
+            shared.step(shared.state(), WriterCore::on_time);
+        }
+        let undelivered = std::mem::take(&mut shared.state().undelivered);
+        undelivered.into_iter().for_each(|answers| drop(shared.hand_over(answers)));
+    }
+
     /// Copies one module's part of a frame into its pack. Its answer will carry `tag`.
     ///
     /// It waits while the writer's memory is full, and is `busy` or `no-majority` if that outlasts the
@@ -347,7 +371,7 @@ impl Shared {
         let mut backoff = Backoff::new(CALL_RETRY);
         loop {
             let reply = perform(&Files::new(client.with_time_left(began)), call.clone()).await;
-            let pause = backoff.next_pause(&mut rand::rng());
+            let pause = client.draw(|dice| backoff.next_pause(dice));
             if !self.options.outlast_refusals
                 || !reply.as_ref().is_err_and(ClusterError::is_transient)
             {
@@ -382,14 +406,19 @@ impl Shared {
                 continue;
             };
             drop(state);
-            let error = answers.result.clone().err();
-            // The hook has reported a panic. It must not leave `flush` waiting for ever.
-            let _ = catch_unwind(AssertUnwindSafe(|| (self.on_answers)(answers)));
-            state = self.state();
-            state.delivered += 1;
-            error.inspect(|error| state.failures.note(error));
-            self.progress.notify_all();
+            state = self.hand_over(answers);
         }
+    }
+
+    fn hand_over(&self, answers: Answers) -> MutexGuard<'_, State> {
+        let error = answers.result.clone().err();
+        // The hook has reported a panic. It must not leave `flush` waiting for ever.
+        let _ = catch_unwind(AssertUnwindSafe(|| (self.on_answers)(answers)));
+        let mut state = self.state();
+        state.delivered += 1;
+        error.inspect(|error| state.failures.note(error));
+        self.progress.notify_all();
+        state
     }
 }
 

@@ -1,11 +1,11 @@
 //! Freeing a run whose archive has just been found whole.
 
-use std::time::Instant;
-
 use chunkcast_archive::{Archive, Entry, Source};
 use chunkcast_client::{Archived, Client, Run, RunStage, RunStep, RunSummary};
+use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{Chunk, Comparison, Founding};
 use futures_util::TryStreamExt;
+use tokio::time::Instant;
 
 use crate::archiving::archives_within;
 use crate::only_copies::{Retired, Surplus};
@@ -31,7 +31,9 @@ pub async fn own_archive(client: &Client, run: &Run) -> Result<Archived, Error> 
 pub async fn evict(client: &Client, archived: Archived, risks: Risks) -> Result<Archived, Error> {
     let (run, archive) =
         (&archived.run, Archive::recorded_within(&archived, client.timeout()).await?);
-    archive.verify().await?;
+    if !planted(Flaw::EvictionTrustsTheArchive) {
+        archive.verify().await?;
+    }
     risks.check(client, archive.store(), run).await?;
     let compared = Standing::of(client, run).await?.0;
     if compared.log.recoveries == 0 {

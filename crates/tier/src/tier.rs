@@ -128,6 +128,7 @@ impl Tier {
             loop {
                 self.start_steps();
                 let ended = tokio::select! {
+                    biased;
                     () = sleep_until(survey_at) => break,
                     Some(ended) = self.running.join_next() => ended,
                 };

@@ -57,6 +57,12 @@ pub enum Flaw {
     LostDisksEndDoubt,
     /// A marked copy is adopted in spite of a later seal or decision.
     OldMarksCount,
+    /// `tier` takes every run for free of holds.
+    TierIgnoresHolds,
+    /// A run is evicted although its archive has not been read.
+    EvictionTrustsTheArchive,
+    /// A group's worker acknowledges a delivery as soon as it has read it.
+    WorkerAcksOnReading,
 }
 
 #[cfg(not(feature = "plant"))]

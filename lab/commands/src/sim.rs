@@ -9,8 +9,8 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use chunkcast_console::{BadInput, output};
 use chunkcast_sim::{
-    Costs, Crash, Disaster, Hazards, Transport, draw, draw_hazards, for_each_seed, transport_of,
-    try_disaster, try_seed,
+    Costs, Crash, Disaster, Hazards, Layers, Transport, draw, draw_hazards, for_each_seed,
+    transport_of, try_disaster, try_layers, try_seed,
 };
 use chunkcast_testbed::bench::Outcome;
 use chunkcast_workload::Workload;
@@ -49,6 +49,9 @@ pub struct Sim {
     /// Draw disasters, from which a simulated operator brings the cluster back with `recover`
     #[arg(long, conflicts_with_all = ["history", "print"])]
     disasters: bool,
+    /// Draw files, series, followers, groups and `tier` together, on the real client
+    #[arg(long, conflicts_with_all = ["history", "print", "disasters"])]
+    layers: bool,
 }
 
 #[derive(Default, Serialize)]
@@ -83,9 +86,23 @@ fn try_recoveries(seed: u64) -> Tried {
     Ok((counts, breaches.first().map(ToString::to_string)))
 }
 
+fn try_upper_layers(seed: u64) -> Tried {
+    let Layers { breaches, faults, acknowledged, reads, redeliveries, cut_short, .. } =
+        try_layers(seed)?;
+    let counts = vec![
+        ("faults", faults),
+        ("acked", acknowledged),
+        ("reads", reads),
+        ("redeliveries", redeliveries),
+        ("cut_short", cut_short),
+    ];
+    Ok((counts, breaches.first().map(ToString::to_string)))
+}
+
 impl Sim {
     pub fn run(self, json: bool) -> Result<()> {
-        let Some(seed) = self.seed.map(u64::from).filter(|_| !self.disasters) else {
+        let Some(seed) = self.seed.map(u64::from).filter(|_| !self.disasters && !self.layers)
+        else {
             return self.run_many(json);
         };
         let (workload, transport) = (draw(seed), transport_of(seed));
@@ -109,8 +126,13 @@ impl Sim {
         let (from, seeds) = self.seed.map_or((self.from, self.seeds), |seed| (seed, 1));
         let (started, bar) = (Instant::now(), ProgressBar::new(seeds.into()));
         let (from, totals) = (u64::from(from), Mutex::new(Totals::default()));
+        let (flag, try_one): (_, fn(u64) -> Tried) = match self {
+            Sim { disasters: true, .. } => (" --disasters", try_recoveries),
+            Sim { layers: true, .. } => (" --layers", try_upper_layers),
+            _ => ("", try_faults),
+        };
         for_each_seed(from..from + u64::from(seeds), jobs, |seed| {
-            let tried = if self.disasters { try_recoveries(seed) } else { try_faults(seed) };
+            let tried = try_one(seed);
             let (counts, failure) = tried.unwrap_or_else(|crash| (Vec::new(), Some(crash)));
             let mut totals = totals.lock().unwrap_or_else(PoisonError::into_inner);
             totals.seeds += 1;
@@ -127,15 +149,16 @@ impl Sim {
         let totals = totals.into_inner().unwrap_or_else(PoisonError::into_inner);
         let Totals { seeds, counts, failed } = &totals;
         let count = |name| counts.get(name).copied().unwrap_or(0);
-        let (flag, trouble) = match self.disasters {
-            true => (" --disasters", format!("{} recoveries", count("successors"))),
-            false => ("", format!("{} faults", count("faults"))),
+        let trouble = match self.disasters {
+            true => format!("{} recoveries", count("successors")),
+            false => format!("{} faults", count("faults")),
         };
+        let unit = if self.layers { "files and frames" } else { "chunks" };
         let checked = if self.disasters { "orders" } else { "reads" };
         let printed = match json {
             true => output::json(&totals),
             false => output::line(format_args!(
-                "{} of {seeds} seeds passed in {:.0} s: {trouble}, {} chunks acknowledged, {} {checked}.",
+                "{} of {seeds} seeds passed in {:.0} s: {trouble}, {} {unit} acknowledged, {} {checked}.",
                 seeds - failed.len() as u64,
                 started.elapsed().as_secs_f64(),
                 count("acked"),

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_check::{self as check, Content, KnownBad, Outcome, Unsynced};
-use chunkcast_client::Error;
 use chunkcast_client::core::{Answer, Call, ClientConfig, ClientCore, Command, Finished};
+use chunkcast_client::{Error, Port};
 use chunkcast_transfer::{SenderConfig, SenderCounters};
 use chunkcast_wire::{
     Addr, Chunk, ChunkId, Core, Digest, Founding, Grant, KeyId, Placement, Reply, Request,
@@ -46,6 +46,8 @@ pub struct ClientHost {
     pub logs: BTreeMap<u64, Founding>,
     pub follower: Follower,
     pub series: SeriesHost,
+    /// If a real `Client` makes all the calls of its process.
+    pub port: Option<Port>,
     inspections: u64,
     puts: BTreeMap<u64, Chunk>,
     /// The tokens of the open orders to retire a run.
@@ -65,6 +67,14 @@ impl ClientHost {
     }
 }
 
+pub fn role_of(host: Host) -> Role {
+    match host {
+        Host::Writer(_) => Role::Writer,
+        Host::Reader(_) => Role::Reader,
+        _ => Role::Admin,
+    }
+}
+
 pub fn retire_call(prefix: &str) -> Call {
     let run = Run::new(prefix).expect("a load names only valid runs");
     Call::AskVoter(Request::Retire(SimulatedAdmin.retire(CLUSTER, Retirable::Run(run))))
@@ -76,11 +86,7 @@ impl World {
     }
 
     pub fn start_client(&mut self, host: Host) {
-        let role = match host {
-            Host::Writer(_) => Role::Writer,
-            Host::Reader(_) => Role::Reader,
-            _ => Role::Admin,
-        };
+        let role = role_of(host);
         let sender = SenderConfig {
             transport: self.transport,
             mtu: self.workload.fabric.mtu.into(),
@@ -118,6 +124,7 @@ impl World {
     pub fn end_client(&mut self, host: Host) {
         let now = self.elapsed();
         let client = self.client(host);
+        client.port = None;
         client.puts.clear();
         client.pryings.clear();
         client.series = SeriesHost::default();
@@ -208,6 +215,9 @@ impl World {
     }
 
     pub fn on_finished(&mut self, host: Host, finished: Finished) {
+        if let Some(port) = &self.client(host).port {
+            return port.finish(finished);
+        }
         let Finished { token, result, counters, founding } = finished;
         let (now, elapsed) = (self.now, self.elapsed());
         let client = self.client(host);

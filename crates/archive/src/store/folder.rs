@@ -151,7 +151,8 @@ impl Folder {
             missing_mount: missing_mount(&folder, FSTAB.as_ref()),
             is_on_system_disk: nearest.is_some_and(is_on_system_disk),
             identity: folder.metadata().ok().map(|it| (it.dev(), it.ino())),
-            mount: mount_around(&folder),
+            mount: crate::Simulation::call_time()
+                .map_or_else(|| mount_around(&folder), |_| "/".into()),
             folder,
             root,
         }

@@ -29,6 +29,10 @@ impl Threads {
         self,
         work: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
+        if let Some(call_time) = crate::Simulation::call_time() {
+            tokio::time::sleep(call_time).await;
+            return work();
+        }
         let permit = self.0.acquire_owned().await;
         tokio::task::spawn_blocking(move || (work(), permit).0).await?
     }

@@ -4,9 +4,11 @@
 //! holds up the other blocks nor has to give way to them.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use chunkcast_client::Client;
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 
 const MAX_OPEN_RETRIES: usize = 8;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -48,17 +50,21 @@ impl<T: Send + 'static> Retries<T> {
         self.waiting.pop_front_if(|it| has_room && it.0 <= Instant::now()).map(|it| it.1)
     }
 
-    pub fn start(&mut self, block: u64, read: impl Future<Output = T> + Send + 'static) {
+    pub fn start(
+        &mut self,
+        client: &Client,
+        block: u64,
+        read: impl Future<Output = T> + Send + 'static,
+    ) {
         let sender = self.sender.clone();
         let work = async move {
             tokio::select! {
+                biased;
                 outcome = read => drop(sender.send((block, outcome)).await),
                 () = sender.closed() => {}
             }
         };
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build();
-        let thread = std::thread::Builder::new().name("series".into());
-        if runtime.and_then(|runtime| thread.spawn(move || runtime.block_on(work))).is_err() {
+        if client.run_apart("series", work).is_err() {
             self.add(block);
         }
     }
