@@ -32,7 +32,7 @@ Now the log sees `/archive` and no mount point, and the `Simulation` maps that t
 ## Evidence
 
 Three planted flaws are each caught: a `tier` that ignores holds, an eviction that does not read the archive, and a worker that acknowledges what it has only read.
-Seeds 0 to 83 pass, at about two core-seconds each on a busy machine. The last 60 of them had 332 faults, 3,633 acknowledged files and frames, 17,439 reads and 57 redeliveries.
+Seeds 0 to 333 pass, at about two core-seconds each on a busy machine. The last 310 of them had 1,715 faults, 19,273 acknowledged files and frames, 94,129 reads and 263 redeliveries.
 They have found no bug in the product.
 
 The archive is damaged only while no eviction can be under way. Damage between `tier`'s reading and its order would lose a file in any system.
