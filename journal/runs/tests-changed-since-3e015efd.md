@@ -84,6 +84,8 @@
 
 | Test | Change | Why |
 |---|---|---|
-| `hundreds_of_writers_behind_one_uplink_do_not_collapse` | With 256 writers, the same limit of 5.92 MB/s now applies to the mean of seeds 1 to 4, and the other assertions to each. It had seed 1 alone | Seed 1 gave 5.84. Seeds 1 to 6 give 5.84 to 6.23 with a mean of 6.08, and gave 5.97 to 6.14 with a mean of 6.07 at 3e015efd. So nothing got slower, and any change of timing fails one seed about one time in ten |
+| `hundreds_of_writers_behind_one_uplink_do_not_collapse` | With 256 writers, the same limit of 5.92 MB/s now applies to the mean of seeds 1 to 4, and each seed must reach 5.70. It had seed 1 alone, so one seed may now be 4% slower | Seed 1 gave 5.84. Seeds 1 to 6 give 5.84 to 6.23 with a mean of 6.08, and gave 5.97 to 6.14 with a mean of 6.07 at 3e015efd. So nothing got slower, and any change of timing fails one seed about one time in ten |
 | `the_folders_of_every_release_are_read` | A copy of the retired run `late` may be missing from the salvage | A saved server was stopped while it freed that run. The audit lists the copy, and the store rightly serves it no more |
 | Three tests in `test_client.py` | Their stand-ins for `is_still_written` pass on its new second argument | |
+| `no_id_that_has_a_copy_becomes_unreadable` | Followers need not yet have a chunk that only an archive has, if its run is not evicted | They never had. Listings now have such chunks, and the test compared the two. It failed only when the lost disks happened to hold all three copies |
+| `no_writer_starves_behind_full_uplinks`, `no_write_starves_behind_tiny_buffers` | The quick suite runs 4 seeds of every case, and `--all` the former 48 | They took many core-minutes |

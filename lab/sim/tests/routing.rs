@@ -41,6 +41,7 @@ fn hundreds_of_writers_behind_one_uplink_do_not_collapse() {
             let report = report(text, &settings, Transport::Multicast);
             assert_eq!(report.violations, 0, "{settings:?}: {report}");
             assert!(report.writer_bytes_per_byte.unwrap() < 1.5, "{settings:?}: {report}");
+            assert!(report.goodput_mb_s >= 0.77 * 7.4, "{settings:?}: {report}");
             goodputs.push(report.goodput_mb_s);
         }
         // The uplink carries 7.4 MB/s.
@@ -194,8 +195,17 @@ fn tiny_buffers_on_narrow_uplinks_leave_nine_tenths_of_the_goodput_of_unicast() 
 }
 
 #[test]
-#[ignore = "its 48 seeds take many core-minutes; another test has the first few"]
 fn no_writer_starves_behind_full_uplinks() {
+    assert_that_no_writer_starves(4);
+}
+
+#[test]
+#[ignore = "its 48 seeds take many core-minutes"]
+fn no_writer_starves_behind_full_uplinks_on_many_seeds() {
+    assert_that_no_writer_starves(48);
+}
+
+fn assert_that_no_writer_starves(seeds: u64) {
     let check = |seed: u64| {
         // The workload's bytes in flight, from twice as many writers.
         let writers = ["writers.count=128", "writers.in_flight=2"];
@@ -204,7 +214,7 @@ fn no_writer_starves_behind_full_uplinks() {
         assert_eq!(report.first_violations, [], "seed {seed}");
         assert_that_none_of_64_writers_starves(seed);
     };
-    on_seeds_up_to(48, check);
+    on_seeds_up_to(seeds, check);
 }
 
 fn on_seeds_up_to(last: u64, check: impl Fn(u64) + Copy + Send) {
@@ -243,8 +253,17 @@ fn no_write_starves_behind_tiny_buffers_once_the_ports_have_settled() {
 }
 
 #[test]
-#[ignore = "its 48 seeds take many core-minutes; another test has the first few"]
 fn no_write_starves_behind_tiny_buffers() {
+    assert_that_no_write_starves(4);
+}
+
+#[test]
+#[ignore = "its 48 seeds take many core-minutes"]
+fn no_write_starves_behind_tiny_buffers_on_many_seeds() {
+    assert_that_no_write_starves(48);
+}
+
+fn assert_that_no_write_starves(seeds: u64) {
     // Few writers with many writes each. With six servers, every later write uses the same ports.
     let check_few_writers = |servers: &str, seed: u64| {
         let seed_setting = format!("seed={seed}");
@@ -254,8 +273,8 @@ fn no_write_starves_behind_tiny_buffers() {
         let report = report(FULL_UPLINK, &[cluster, fabric].concat(), Transport::Multicast);
         assert_that_no_write_starved(&report, seed);
     };
-    on_seeds_up_to(8, |seed| check_few_writers("cluster.servers=6", seed));
-    on_seeds_up_to(48, |seed| {
+    on_seeds_up_to(seeds.min(8), |seed| check_few_writers("cluster.servers=6", seed));
+    on_seeds_up_to(seeds, |seed| {
         check_few_writers("cluster.servers=12", seed);
         assert_that_no_write_starved(&behind_tiny_buffers(seed), seed);
     });

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use chunkcast_admin::recovery::Loss;
 use chunkcast_disk::sim::Snapshot;
 use chunkcast_fabric::{Fault, FaultId};
-use chunkcast_wire::Time;
+use chunkcast_wire::{ServerId, Time};
 use chunkcast_workload::{FaultKind, Host};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -313,9 +314,17 @@ impl Story {
     fn restore(&mut self) {
         let Some(Backup { taken, folders }) = self.backup.take() else { return };
         self.abandon_attempt();
+        let is_elector = |&it: &u16| {
+            let whole = Loss { server: ServerId(it), disk: None };
+            self.has_contents(whole)
+                && self.barred.iter().all(|barred| barred.server != whole.server)
+        };
+        let electors = self.servers().filter(is_elector).count();
         self.servers().for_each(|it| self.halt(it, FaultKind::PowerLoss));
         let mut stores = self.victims(MAX_STORES_GONE_BACK);
-        if !self.gone_back.is_empty() || self.dice.random() {
+        // In a smaller cluster they can be the whole majority that has an order.
+        if !self.gone_back.is_empty() || self.dice.random() || electors <= 2 * MAX_STORES_GONE_BACK
+        {
             stores.clear();
         }
         let age = self.world.now - taken;

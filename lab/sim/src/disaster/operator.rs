@@ -138,11 +138,16 @@ impl Story {
     fn start_attempt(&mut self, mut orders: Orders) {
         self.abandon_attempt();
         // No operator gives up the last disk for ever.
-        let is_kept = |server| {
-            let whole = Loss { server, disk: None };
-            orders.lost.iter().all(|it| it.server != server) && self.has_contents(whole)
+        let is_named = |own: Loss| {
+            orders
+                .lost
+                .iter()
+                .any(|it| it.server == own.server && it.disk.is_none_or(|it| Some(it) == own.disk))
         };
-        orders.has_authority &= self.servers().map(ServerId).any(is_kept);
+        let numbers = 0..=self.world.hazards.extra_disks;
+        let disks_of = |server| numbers.clone().map(move |it| Loss { server, disk: Some(it) });
+        let mut disks = self.servers().map(ServerId).flat_map(disks_of);
+        orders.has_authority &= disks.any(|it| !is_named(it) && self.has_contents(it));
         let Orders { lost, has_authority, force, adopt, reopen } = orders.clone();
         let named = Vec::from_iter(lost.iter().map(Loss::to_string)).join(",");
         self.say(format_args!(
@@ -275,7 +280,7 @@ impl Story {
         logs.filter(|&it| it > 0).min().unwrap_or(self.world.successors.len() + 1)
     }
 
-    fn has_contents(&self, Loss { server, disk }: Loss) -> bool {
+    pub(super) fn has_contents(&self, Loss { server, disk }: Loss) -> bool {
         let mut disks = (0..).zip(&self.world.machines[usize::from(server.0)].chunks);
         disks.any(|(number, it)| disk.is_none_or(|own| own == number) && !it.was_never_admitted())
     }
