@@ -59,7 +59,7 @@ Twelve real servers in six racks lost power, and three with no seat stayed off:
 A new log allows any three holders. The leader proposes the first copysets, servers save them, and the leader forgets the former ones. With a tick before each of its steps, that took up to 0.4 s.
 A backup from before then cannot show on which servers a history that went on has placed chunks, so no rule may do without three. The rule stays, but once every server has registered neither step waits for a tick.
 What is left is three commits and an fsync, once in a cluster's life. `a_rack_may_stay_off_straight_after_a_new_clusters_first_writes` fails with the ticks.
-After that change `scripts/repro/copies-stay-in-one-rack` twice found its first put refused. That was a race in the script, which fills the voters' disks too and had to beat their next measurement.
+After that change `scripts/repro/placement/copies-stay-in-one-rack` twice found its first put refused. That was a race in the script, which fills the voters' disks too and had to beat their next measurement.
 It lost 1 of 45 runs on busy cores, 1 of 2 with a pause of 0.5 s, and 4 of 4 with 1 s or more. It now stages the case again.
 
 Later, three servers are awaited if they share a group, as many do among twelve. They may be the only holders of an acknowledged chunk.

@@ -6,7 +6,7 @@ A successor log used to free every name that it did not know, once each server h
 was `not-found`, and took other bytes. Each server that returned then brought a rival history, and about ten mechanisms merged those: outlived servers,
 gaps in series, packs that were put back, archives that were written anew, and notes about files with lost parts. Most of the later bugs lay in these.
 
-`scripts/repro/lost-chunks-id-takes-other-bytes` showed the cause in every run. [The rules](../../docs/internals/placement.md#after-a-recovery) now keep such
+`scripts/repro/recovery/lost-chunks-id-takes-other-bytes` showed the cause in every run. [The rules](../../docs/internals/placement.md#after-a-recovery) now keep such
 an ID `unavailable` until the disks are back or an operator decides, so no rival arises.
 
 ## Options

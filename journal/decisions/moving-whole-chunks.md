@@ -3,7 +3,7 @@
 ## The problem
 
 Writers prefer three racks, but take any three servers rather than lose a frame. On f7c1d65 nothing spread those copies again. A stress run
-with six racks left 0.1 to 2% of chunks on two, and 41% after a long cut. `scripts/repro/copies-stay-in-one-rack` put all three in one rack, `status`
+with six racks left 0.1 to 2% of chunks on two, and 41% after a long cut. `scripts/repro/placement/copies-stay-in-one-rack` put all three in one rack, `status`
 said `healthy`, and that rack's outage hid the chunk. And after growth the full servers took no writes, so the new ones carried all ingest.
 
 Both need what the rule did not allow: a claim that replaces a holder in good standing.

@@ -24,7 +24,7 @@ every server has answered or is declared lost, no disk is missing or in dispute,
 
 ## Measured
 
-`scripts/repro/new-run-waits-for-recover` delays each of one server's reads by 60 ms, so that its report takes about a minute. Before, a write was still refused after 41 s.
+`scripts/repro/recovery/new-run-waits-for-recover` delays each of one server's reads by 60 ms, so that its report takes about a minute. Before, a write was still refused after 41 s.
 Now it is acknowledged 4.7 s after `recover` began, in a debug build, while an unreported ID still takes no other bytes. Nothing larger was tried.
 
 ## What still waits

@@ -32,7 +32,7 @@ Three things had no counterpart, and were moved:
 
 - A follower's order agrees with real time. That is now *follow-in-real-order*, with a lie that it must catch.
 - Clusters of three and five servers lose each disk in turn. Those are the scenarios `three-servers` and `five-servers`.
-- A fenced server returns to a full disk. That is `scripts/repro/full-disk-keeps-freed-copies`.
+- A fenced server returns to a full disk. That is `scripts/repro/storage/full-disk-keeps-freed-copies`.
 
 The rule that a failed command prints nothing has `an_id_keeps_its_first_bytes_and_a_failed_get_writes_nothing`.
 `promise-check` measured the machine's capacity and drew its loads from that. Its schedules are gone; `overload` and `starved` use fixed loads.

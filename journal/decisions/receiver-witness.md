@@ -30,4 +30,4 @@ The series goes on only if the first message is the image after the last, or the
 - A kill leaves no witness, and neither does a receiver with `--shared`. Their series are stored in parts.
 - The witness shows that the socket stood. A detector that counts from 1 again without closing it, and then drops the header and exactly the images that the old series has, all within those 5 minutes, gets two series joined.
   A receiver that never stopped would join them too, if the detector dropped the same messages.
-- The simulation draws the naming, with a witness that ends with its detector. The chain is tested on real processes, by `scripts/repro/restarted-receiver-splits-a-v1-series`. No test runs systemd.
+- The simulation draws the naming, with a witness that ends with its detector. The chain is tested on real processes, by `scripts/repro/interfaces/restarted-receiver-splits-a-v1-series`. No test runs systemd.

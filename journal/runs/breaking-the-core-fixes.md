@@ -56,7 +56,7 @@ Servers that join later get it by gossip when they first reach a voter. Nothing 
 | `an_order_that_half_the_servers_lack_is_no_success_although_all_voters_have_it` | if only voters are counted |
 | `a_reader_that_says_a_chunk_is_committed_gets_no_bytes_that_never_were`, which is new | if the holder takes the reader's word |
 | `test_a_stranger_at_one_address_shuts_no_other_address_out`, which is new | on 3e015efd, at its form |
-| `scripts/repro/put-acknowledged-with-copies-known-lost` | on 3e015efd six times of six, and before two of three |
+| `scripts/repro/transport/put-acknowledged-with-copies-known-lost` | on 3e015efd six times of six, and before two of three |
 
 That script depends on the phase of the slow holder's syncs. Four writers that began together all passed in one run of three. Two writers now begin half a sync apart.
 

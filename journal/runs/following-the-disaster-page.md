@@ -47,7 +47,7 @@ The changed and new rules caught 27 planted lies. One lie was first missed, sinc
 
 1. **`salvage --put-back` passed over the chunks that it is for, and exited 0.** A server that returns after a decision marks its given-up copies as superseded, and `salvage` took that for no mark.
    Of 94 copies on one server it put back 10, and called the others "never marked committed". An operator who then discarded them would have lost acknowledged chunks.
-   They now go to `given-up/`, and are put back after the others. `scripts/repro/salvage-skips-given-up-chunks` failed before.
+   They now go to `given-up/`, and are put back after the others. `scripts/repro/placement/salvage-skips-given-up-chunks` failed before.
 2. **After a decision, `ls` left out chunks of an archived run that `get` read from the archive.** [That is mended](breaking-doubtful-runs.md). Followers, groups and counts get such chunks only with the eviction.
 3. **Withheld IDs outlast the return of every disk,** if their copies differ or lie under a quota. Thirteen did, and each stopped every listing, follower and group above it.
    That is by design, but the page said that the doubt ends by itself.

@@ -11,7 +11,7 @@ Both checks have been restored, but `spoil.py` has no case for D7's excuse. The 
 |---|---|---|
 | D7, *majority-writes*, in `scripts/outside-check/judge.py` | `retired` now counts as an acknowledgement, since "only the log can say" it. But a client remembers a retired run, and then answers by itself. A quarter of a writer's IDs are in runs that may be retired. While it writes to one that is, a stall of all its other writes passes. | Count only `ok` again. Excuse a span of 4 s only if some puts were open in it, and all of those ended as `retired`. In `spoil.py`, add a stall of 5 s among `retired` answers, which must break D7. |
 | Promise 14 | "All that a writer emits" became its datagrams and its requests to voters. Handshakes, 15 kb/s of heartbeats and what a read sends are now excepted. The code counts more than before and the new words are true, but the rest of the bug became a weaker promise. | Draw tokens for those too, and put the sentence back. Until then the bug is only narrowed: keep a row in the known issues with an expected failure, and name the exception in B13 of `promise-list.md`. `docs/internals/transfer.md` still has the old sentence. |
-| `file-server-refuses-direct-reads`, through `scripts/repro/fileserver.py` | To accept the new refusal is right. But after a refusal the finished file had to be stored from the mount, and now its bytes come from a pipe. A `put` that refuses every file of such a mount would pass, and no other test has one. | After the refusal, end the viewer's mapping, and demand that `put movie` of the mount's path succeeds. List as a known issue that a finished file there is refused while it is mapped, or if the user neither owns it nor may write it. |
+| `file-server-refuses-direct-reads`, through `scripts/harness/fileserver.py` | To accept the new refusal is right. But after a refusal the finished file had to be stored from the mount, and now its bytes come from a pipe. A `put` that refuses every file of such a mount would pass, and no other test has one. | After the refusal, end the viewer's mapping, and demand that `put movie` of the mount's path succeeds. List as a known issue that a finished file there is refused while it is mapped, or if the user neither owns it nor may write it. |
 
 ## Rightly changed
 

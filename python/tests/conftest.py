@@ -14,7 +14,7 @@ import chunkcast
 if "CHUNKCAST_BIN" not in os.environ:
     pytest.exit("run scripts/test-python")
 os.environ["CHUNKCAST_BINARY"] = os.environ["CHUNKCAST_BIN"]
-sys.path.append(str(Path(__file__).parents[2] / "scripts" / "repro"))
+sys.path.append(str(Path(__file__).parents[2] / "scripts" / "harness"))
 import cluster as harness  # noqa: E402
 
 # Long enough for a loaded machine with two cores. Tests of failure set their own.

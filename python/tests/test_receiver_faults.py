@@ -650,7 +650,7 @@ long syscall(long number, long a, long b, long c, long d, long e, long f) {
 def test_no_thread_that_a_hung_disk_can_keep_alive_holds_the_connection(
     cluster, run, tmp_path, kernel
 ):
-    """scripts/repro/killed-receiver-keeps-its-share shows why, and needs root."""
+    """scripts/repro/interfaces/killed-receiver-keeps-its-share shows why, and needs root."""
     if kernel == "old":
         unshare_files = "import ctypes; exit(ctypes.CDLL(None).unshare(0x400))"
         if subprocess.run([sys.executable, "-c", unshare_files]).returncode:

@@ -47,7 +47,7 @@ except chunkcast.BadInput as error:
 @pytest.fixture
 def remote(tmp_path: Path) -> Iterator[str]:
     """The path of a file that is finished just after its first reading, in a private mount."""
-    env = {**os.environ, "PYTHONPATH": str(Path(__file__).parents[2] / "scripts" / "repro")}
+    env = {**os.environ, "PYTHONPATH": str(Path(__file__).parents[2] / "scripts" / "harness")}
     line = ["unshare", "--mount", sys.executable, "-c", SERVER, str(tmp_path)]
     with subprocess.Popen(line, env=env, stdout=subprocess.PIPE) as server:
         try:

@@ -17,7 +17,7 @@ from pathlib import Path
 from job import Count
 
 FOLDER = Path("scripts/repro")
-HARNESS = Path("scripts/repro").resolve()
+HARNESS = Path("scripts/harness").resolve()
 OPEN_BUG = re.compile(
     r"^# Expected to fail(?P<timing>, depending on timing)?: (?P<words>.+)$", re.M
 )
@@ -52,5 +52,5 @@ class Case:
 
 
 def collect() -> list[Case]:
-    paths = (it for it in sorted(FOLDER.rglob("*")) if it.is_file() and not it.suffix)
-    return [Case(it, it.read_text()) for it in paths if it.name != "all"]
+    paths = (it for it in sorted(FOLDER.glob("*/*")) if it.is_file() and not it.suffix)
+    return [Case(it, it.read_text()) for it in paths]

@@ -7,7 +7,7 @@ from pathlib import Path
 TOOLS = Path(sys.executable).parent
 EXEMPT = set(Path(__file__).with_name("not-linted.txt").read_text().split())
 # Tests need no types.
-HARNESS, CASES = Path("scripts/repro"), Path("scripts/repro")
+HARNESS, CASES = Path("scripts/harness"), Path("scripts/repro")
 CONFIG = "python/pyproject.toml"
 # A script may import the exempt modules, which have no types.
 MYPY = "--config-file", CONFIG, "--follow-imports=silent", "--ignore-missing-imports"

@@ -8,4 +8,4 @@ Tokio's `shutdown_background` wakes every thread and then detaches each, and an 
 **Fix.** `sys::drop_aside` drops a runtime on another thread, which joins the threads. The archive commands, a client's reader of archives and the detector's receiver use it.
 The receiver's spool detached up to 128 threads for each sync, and now joins them. A series' writer has at most four threads, and still detaches them.
 
-**Test.** `scripts/repro/archive-crashes-as-it-ends` holds the caller up at that point. It crashed in six runs of six, and now in none. No test covers the reader or the receiver.
+**Test.** `scripts/repro/archive/archive-crashes-as-it-ends` holds the caller up at that point. It crashed in six runs of six, and now in none. No test covers the reader or the receiver.

@@ -8,4 +8,4 @@ Found by an independent attempt to break the fixes of following and reading.
 
 **Fix.** The cursor is gone again. Such a follower repeats chunks, so [batches can stick](bug-batches-never-pass-an-evicted-run.md).
 
-**Test.** `scripts/repro/archive-cursor-skips-returned-chunks` and `scripts/repro/archive-cursor-skips-an-evicted-run`
+**Test.** `scripts/repro/archive/archive-cursor-skips-returned-chunks` and `scripts/repro/archive/archive-cursor-skips-an-evicted-run`

@@ -16,4 +16,4 @@ A tmpfs can be recognised, but it is what a trial or a test archives to, and oth
 **Fix.** That argument holds only for folders in general. A bare mount point lies on the root file system, where hardly any archive belongs. So `evict` leaves an only copy there, or in memory, only with `--system-disk`. As for stores, a cluster on loopback is exempt. Unlike for stores, a temporary folder is not.
 A bare mount point on a third file system still looks like any folder. The scrub reports it once the mount hides the archive.
 
-**Test.** `scripts/repro/archive-goes-beneath-a-mount-that-never-served`
+**Test.** `scripts/repro/archive/archive-goes-beneath-a-mount-that-never-served`

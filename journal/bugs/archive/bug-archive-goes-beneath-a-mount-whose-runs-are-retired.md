@@ -15,4 +15,4 @@ The first archive in a folder reads them all, 32 to a request. So does one whose
 
 **Limits.** Orders of earlier releases name no mount, so [the guesses](bug-archive-still-goes-beneath-a-mount-that-has-served.md) stay. Nor is one recorded if it and the place have over 512 bytes together. [A mount that has never served](bug-archive-goes-beneath-a-mount-that-never-served.md) is not known.
 
-**Test.** `scripts/repro/archive-goes-beneath-a-mount-whose-runs-are-retired`, `scripts/repro/archive-goes-beneath-a-mount-with-other-folders`, `an_archive_with_no_mount_has_the_bytes_that_earlier_releases_stored`
+**Test.** `scripts/repro/archive/archive-goes-beneath-a-mount-whose-runs-are-retired`, `scripts/repro/archive/archive-goes-beneath-a-mount-with-other-folders`, `an_archive_with_no_mount_has_the_bytes_that_earlier_releases_stored`

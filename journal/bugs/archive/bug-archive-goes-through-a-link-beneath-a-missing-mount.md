@@ -10,4 +10,4 @@ Found by an independent test of the fixes for archives.
 
 **Cost and limits.** The first archive in a folder looks up every recorded folder, and waits one more timeout if any hangs. The recorded places after that one are taken as they are spelt, and so is a recorded link whose target is missing.
 
-**Test.** `a_link_leads_no_archive_beneath_a_missing_mount`, `scripts/repro/archive-goes-through-a-link-beneath-a-missing-mount`
+**Test.** `a_link_leads_no_archive_beneath_a_missing_mount`, `scripts/repro/archive/archive-goes-through-a-link-beneath-a-missing-mount`

@@ -6,4 +6,4 @@
 
 **Fix.** Every upload has its SHA-256, which the signature needed anyway. A certificate that is itself trusted, byte for byte, passes if its dates and name fit. A fault of TLS is named, and not tried again.
 
-**Test.** `scripts/repro/archive-fails-on-a-locked-bucket`, `scripts/repro/archive-refuses-a-trusted-self-signed-bucket`
+**Test.** `scripts/repro/archive/archive-fails-on-a-locked-bucket`, `scripts/repro/archive/archive-refuses-a-trusted-self-signed-bucket`

@@ -6,4 +6,4 @@
 
 **Fix.** The probe for conditional writes now comes before the seal, at every place of a rule. Telling the two 404s apart would have missed a key that may only read.
 
-**Test.** `scripts/repro/archive-to-a-mistyped-bucket-seals-the-run`
+**Test.** `scripts/repro/archive/archive-to-a-mistyped-bucket-seals-the-run`

@@ -8,4 +8,4 @@ Found by an independent test of recovery and archives.
 
 **Fix.** Verifying fails if a file is a link out of the archive's place. Reads of evicted runs still follow it. [Linked folders](bug-linked-folder-in-an-archive-is-refused.md) have their own rule.
 
-**Test.** `scripts/repro/archive-takes-a-link-for-a-copy`.
+**Test.** `scripts/repro/archive/archive-takes-a-link-for-a-copy`.

@@ -21,4 +21,4 @@ A follower that resumes among these chunks first goes through the records under 
 
 ## Test
 
-`a_cursor_counts_only_after_the_very_same_chunks` and `scripts/repro/batches-never-pass-an-evicted-run`. `scripts/repro/batches-never-pass-returned-chunks` is expected to fail.
+`a_cursor_counts_only_after_the_very_same_chunks` and `scripts/repro/archive/batches-never-pass-an-evicted-run`. `scripts/repro/archive/batches-never-pass-returned-chunks` is expected to fail.

@@ -8,4 +8,4 @@ Found by an independent test of recovery and archives.
 
 **Fix.** For a file with no run it lists only what the cluster holds.
 
-**Test.** `scripts/repro/dead-archive-keeps-parts-from-being-retired`.
+**Test.** `scripts/repro/archive/dead-archive-keeps-parts-from-being-retired`.

@@ -12,4 +12,4 @@ Found by an independent test of the archive.
 With no such copy, `evict p` still read the inner archive, to compare its IDs. In a log that was never recovered a sealed run gains nothing, so the outer archive has all that the inner one had, and only the cluster's own records are compared now.
 After a `recover` that does not follow, and the lost archive must be restored.
 
-**Test.** `an_outer_run_is_archived_beside_a_copy_of_its_evicted_runs_lost_archive`, `scripts/repro/dead-inner-archive-wedges-its-outer-run`
+**Test.** `an_outer_run_is_archived_beside_a_copy_of_its_evicted_runs_lost_archive`, `scripts/repro/archive/dead-inner-archive-wedges-its-outer-run`

@@ -14,4 +14,4 @@ It says so only to a server that owes its report, or keeps unexplained copies al
 
 ## Test
 
-`an_eviction_spares_copies_only_on_a_server_that_may_have_a_lost_logs`, and `scripts/repro/eviction-after-recover-leaves-unexplained-copies`.
+`an_eviction_spares_copies_only_on_a_server_that_may_have_a_lost_logs`, and `scripts/repro/archive/eviction-after-recover-leaves-unexplained-copies`.

@@ -23,6 +23,6 @@ Before an eviction is applied, the names of its inner runs are read.
 
 ## Test
 
-`scripts/repro/eviction-deals-a-finished-series-again`. `scripts/repro/eviction-beside-a-retired-run-deals-again` failed.
+`scripts/repro/archive/eviction-deals-a-finished-series-again`. `scripts/repro/archive/eviction-beside-a-retired-run-deals-again` failed.
 
 **How it ended.** The seal's count now tells whether an eviction brings chunks back, whatever is retired within the run. Both scripts pass.

@@ -11,4 +11,4 @@ Found by an independent test of recovery and archives.
 **Cost.** An `archive` that was stopped while it wrote through a link within the run's own folder needs those files removed. The first archive of an outer run whose folder is linked and holds inner runs takes one `mkdir`, which the error names.
 An archive that an earlier release made through a link to scratch passes verification.
 
-**Test.** `a_linked_folder_may_hold_an_archive_but_lends_it_no_file`, `scripts/repro/linked-folder-in-an-archive-is-refused`
+**Test.** `a_linked_folder_may_hold_an_archive_but_lends_it_no_file`, `scripts/repro/archive/linked-folder-in-an-archive-is-refused`

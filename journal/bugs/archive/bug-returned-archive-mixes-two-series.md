@@ -12,4 +12,4 @@ Found by an independent test of the fixes for archives.
 
 **Test.** `scripts/repro/returned-archive-mixes-two-series`
 
-**How it ended.** An eviction is now on most servers before it counts, so no archive returns with a server. `scripts/repro/returning-servers-eviction-is-void` has replaced that script.
+**How it ended.** An eviction is now on most servers before it counts, so no archive returns with a server. `scripts/repro/recovery/returning-servers-eviction-is-void` has replaced that script.

@@ -10,4 +10,4 @@ Only servers that were declared lost knew of an eviction, and one of its IDs was
 
 **Test.** `scripts/repro/returned-archive-replaces-an-empty-file`, which failed without the fix.
 
-**How it ended.** An eviction is now on most servers before it counts, so no archive returns with a server. `scripts/repro/returning-servers-eviction-is-void` has replaced that script.
+**How it ended.** An eviction is now on most servers before it counts, so no archive returns with a server. `scripts/repro/recovery/returning-servers-eviction-is-void` has replaced that script.

@@ -18,4 +18,4 @@ The pack [gets a new link](../recovery/bug-returned-pack-is-lost-at-the-next-rec
 
 `a_sealed_run_with_a_changed_frame_gets_the_rest_back_and_keeps_it_all`, `a_pack_that_returns_after_its_runs_eviction_joins_the_archive`, and `scripts/repro/returned-pack-and-archives`.
 
-**How it ended.** No chunk is put back any more, since [no name is freed unasked](../../decisions/doubtful-runs.md). `scripts/repro/lost-pack-hides-later-frames` and `returned-last-pack-is-never-put-back` have replaced those tests.
+**How it ended.** No chunk is put back any more, since [no name is freed unasked](../../decisions/doubtful-runs.md). `scripts/repro/recovery/lost-pack-hides-later-frames` and `returned-last-pack-is-never-put-back` have replaced those tests.

@@ -6,4 +6,4 @@
 
 **Fix.** [`tier` scrubs, `status` shows the findings, and a rule can demand two places](../../decisions/scrubbing-archives.md).
 
-**Test.** `scripts/repro/rotten-archive-goes-unnoticed`
+**Test.** `scripts/repro/archive/rotten-archive-goes-unnoticed`

@@ -6,4 +6,4 @@
 
 **Fix.** A call is charged only for its share of the bytes that came from its place, so it times out when it would have alone. It is charged in full while nothing comes, and fails if its own read gets no byte for a timeout. Fewer jobs in `get -r` would have left Python's `get_many` failing, and a timeout that any byte renews would never end for a trickle. The connector repeats broken connections, 502 and 504 too, and a timeout names the last failure. So a mistyped port now takes the whole timeout.
 
-**Test.** `scripts/repro/evicted-run-cannot-be-copied-over-a-slow-link`, `scripts/repro/restart-of-a-bucket-fails-reads-at-once`
+**Test.** `scripts/repro/archive/evicted-run-cannot-be-copied-over-a-slow-link`, `scripts/repro/archive/restart-of-a-bucket-fails-reads-at-once`

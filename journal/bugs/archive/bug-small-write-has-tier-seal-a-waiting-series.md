@@ -8,6 +8,6 @@ Found by an independent test of recovery and archives.
 
 **Fix.** A run's [own age](bug-tier-never-frees-a-full-quota.md) decides, whatever is written to others.
 
-**Test.** `scripts/repro/tier-seals-a-series-that-waits-for-its-quota`
+**Test.** `scripts/repro/archive/tier-seals-a-series-that-waits-for-its-quota`
 
 **Since then** [holds](../../decisions/holding-runs.md) have replaced the waits for a quota.

@@ -10,6 +10,6 @@ Found by an independent test of the fixes for archives.
 
 **Cost.** A series that waits longer for its quota is sealed.
 
-**Test.** `scripts/repro/tier-never-archives-an-aborted-series`
+**Test.** `scripts/repro/archive/tier-never-archives-an-aborted-series`
 
 **Since then** [holds](../../decisions/holding-runs.md) have replaced the waits for a quota.

@@ -10,6 +10,6 @@ Found by an independent test of recovery and archives.
 
 **Cost.** Such runs are archived that much later.
 
-**Test.** `scripts/repro/tier-never-frees-a-full-quota`, and `a_full_quota_holds_a_run_open_but_not_for_ever` in `crates/tier/src/tier.rs`.
+**Test.** `scripts/repro/archive/tier-never-frees-a-full-quota`, and `a_full_quota_holds_a_run_open_but_not_for_ever` in `crates/tier/src/tier.rs`.
 
 **Since then** [holds](../../decisions/holding-runs.md) have replaced the waits for a quota.

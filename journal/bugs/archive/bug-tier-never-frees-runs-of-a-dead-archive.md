@@ -8,4 +8,4 @@ Found by an independent test of recovery and archives.
 
 **Fix.** If the eviction fails on an archive that is not at the rule's place, `tier` archives the run there and evicts that. `archive` still refuses if the old one may have only copies.
 
-**Test.** `scripts/repro/tier-never-frees-runs-of-a-dead-archive`.
+**Test.** `scripts/repro/archive/tier-never-frees-runs-of-a-dead-archive`.

@@ -6,4 +6,4 @@
 
 **Fix.** [Clients hold their runs](../../decisions/holding-runs.md), and the examples name scans. On a terminal, `seal` and `archive` ask if a run has others within it or is held. A script is not asked, since that would break those that exist.
 
-**Test.** `scripts/repro/tier-seals-a-live-proposal`, `scripts/repro/seal-closes-a-beamline-unasked`
+**Test.** `scripts/repro/archive/tier-seals-a-live-proposal`, `scripts/repro/archive/seal-closes-a-beamline-unasked`

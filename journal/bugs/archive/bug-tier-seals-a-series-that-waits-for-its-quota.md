@@ -10,4 +10,4 @@ Found by an independent test of recovery and archives.
 
 **Fix.** [The receiver holds the series](../../decisions/holding-runs.md), and those waits are gone.
 
-**Test.** `scripts/repro/tier-seals-a-series-that-waits-for-its-quota`
+**Test.** `scripts/repro/archive/tier-seals-a-series-that-waits-for-its-quota`

@@ -10,4 +10,4 @@ Found by an independent test of the fixes for archives.
 
 **Cost.** One more read for each unreadable file.
 
-**Test.** `unpacking_goes_on_past_a_file_whose_read_fails`, `scripts/repro/unpack-stops-at-an-unreadable-file`
+**Test.** `unpacking_goes_on_past_a_file_whose_read_fails`, `scripts/repro/archive/unpack-stops-at-an-unreadable-file`

@@ -3,7 +3,7 @@
 ## How it showed
 
 Two voters restarted on earlier copies of their folders while the third that had the newest commits was paused. Within a second an acknowledged chunk was
-`not-found`, and its ID took other bytes (`scripts/repro/two-old-voter-disks`).
+`not-found`, and its ID took other bytes (`scripts/repro/consensus/two-old-voter-disks`).
 
 ## Cause
 

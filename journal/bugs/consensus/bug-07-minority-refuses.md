@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/minority-holder-refuses-acknowledged-chunk`: after a partition under load, the newest acknowledged chunks on the server that was cut off were `unavailable` on its side.
+`scripts/repro/consensus/minority-holder-refuses-acknowledged-chunk`: after a partition under load, the newest acknowledged chunks on the server that was cut off were `unavailable` on its side.
 
 ## Cause
 

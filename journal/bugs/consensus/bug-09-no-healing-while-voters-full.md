@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/no-healing-while-voters-full`: 45 s after a dead server was fenced, none of its copies had been rebuilt.
+`scripts/repro/consensus/no-healing-while-voters-full`: 45 s after a dead server was fenced, none of its copies had been rebuilt.
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-With two voters dead, a clean restart of a third stopped all writes (`scripts/repro/restart-with-two-dead-voters`, `power-cut-three-voters-return`). The error said that most
+With two voters dead, a clean restart of a third stopped all writes (`scripts/repro/consensus/restart-with-two-dead-voters`, `power-cut-three-voters-return`). The error said that most
 voters were out of reach. The checker excused it, because it took every restarted voter for away until three others had answered.
 
 ## Cause

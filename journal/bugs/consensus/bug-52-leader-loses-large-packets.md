@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Heartbeats passed and entries did not, so all writes failed for as long as the fault lasted (`scripts/repro/leader-loses-large-packets`).
+Heartbeats passed and entries did not, so all writes failed for as long as the fault lasted (`scripts/repro/consensus/leader-loses-large-packets`).
 
 After a first fix, a port that lost only 35 to 50% of them did the same to a load of 2,000 small chunks a second: TCP went on in fits, and writes fell behind until all failed.
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Two voters were cut off while 80 MB of log was written. After their return one more failure stopped writes for as long as their snapshots took (`scripts/repro/returned-voter-stalls-the-majority`).
+Two voters were cut off while 80 MB of log was written. After their return one more failure stopped writes for as long as their snapshots took (`scripts/repro/consensus/returned-voter-stalls-the-majority`).
 
 After a first fix, it still needed a snapshot if the other voters were restarted one by one while it was away.
 

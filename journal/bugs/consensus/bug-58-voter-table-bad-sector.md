@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Reads of one sector failed with `EIO`. The voter stopped there, started again, and met it again a minute later, while `status` said `healthy` (`scripts/repro/voter-table-bad-sector`).
+Reads of one sector failed with `EIO`. The voter stopped there, started again, and met it again a minute later, while `status` said `healthy` (`scripts/repro/consensus/voter-table-bad-sector`).
 
 ## Cause
 

@@ -12,5 +12,5 @@ Writers also [hold back while proofs are late](bug-77-starved-host-says-no-major
 
 **What is left.** Of 64 runs of the script's workload, with 32 and 64 writers, none says `no-majority`. But a queue that grows faster still can silence every answer, and [then it must be said](bug-slow-majority-or-none.md).
 
-**Test.** `scripts/repro/no-majority-behind-slow-voters`, `dozens_of_writers_do_not_bury_the_proofs_of_a_slow_majority`, and `proofs_that_come_seconds_late_show_a_slow_majority_and_not_a_lost_one`.
+**Test.** `scripts/repro/consensus/no-majority-behind-slow-voters`, `dozens_of_writers_do_not_bury_the_proofs_of_a_slow_majority`, and `proofs_that_come_seconds_late_show_a_slow_majority_and_not_a_lost_one`.
 For the converse, `a_write_in_a_slow_minority_ends_in_time_and_is_never_busy_two_seconds_after_the_cut`.

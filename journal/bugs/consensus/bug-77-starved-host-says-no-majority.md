@@ -25,5 +25,5 @@ replaced its silent streams and asked servers for a newer map. Those handshakes 
 **What is left.** In `starved`, each server has a seventieth of a core, and may not run for 2 s. Reads there are now `busy`. But nearly nothing is stored, and some writes (215 in one run and 1,252 in another on a crowded machine, against over 3,000)
 [still say `no-majority`](bug-slow-majority-or-none.md).
 
-**Test.** `scripts/repro/starved-host-says-no-majority`, `starved_voters_whose_own_proofs_are_old_are_slow_until_those_stop_being_renewed`,
+**Test.** `scripts/repro/consensus/starved-host-says-no-majority`, `starved_voters_whose_own_proofs_are_old_are_slow_until_those_stop_being_renewed`,
 and `late_proofs_slow_a_writer_without_stopping_it_and_prompt_ones_release_it`. With writers that do not hold back, the script fails with 1,497 `no-majority`, whereas bug 76's test of dozens of writers still passes.

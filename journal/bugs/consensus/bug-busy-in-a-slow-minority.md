@@ -11,7 +11,7 @@ The times fit a ping that waited 0.6 s for one of them, and was taken for a grow
 For the next 2 s the writer gets only answers that left before that moment, so it sees the same in both, and answers the same. The first run must say `no-majority` by then, and the second must not.
 A writer can thus only choose which to get wrong, or answer late. So the message of `busy` says that a slow link may just have been cut.
 
-**Tried and dropped.** Saying `busy` only if the newest proof is dated after the write began. That mends this bug, and `scripts/repro/no-majority-behind-slow-voters` still passes. But it brings bug 76 back once the links fall to 0.5 Mb/s:
+**Tried and dropped.** Saying `busy` only if the newest proof is dated after the write began. That mends this bug, and `scripts/repro/consensus/no-majority-behind-slow-voters` still passes. But it brings bug 76 back once the links fall to 0.5 Mb/s:
 3 of 4 seeds then told 23 to 385 writes `no-majority` with nobody cut off, against none now. That takes one fault and lasts as long as it does, while this takes two and lasts 1.7 s.
 Waiting for a newer proof would only move the breach, since a minority would then answer after more than 2 s.
 

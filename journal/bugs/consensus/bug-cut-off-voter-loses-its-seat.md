@@ -6,7 +6,7 @@
 A seat that is gone on a server that seems healthy passes for a lost folder. With no server to spare, `leader/reconfiguration.rs` removes such a seat first, to give that server a new one.
 That left four voters, and two of them were wiped at 6.0 s. Of five, three would have been left.
 
-**A shortage did the same.** `scripts/repro/voter-runs-out-of-descriptors` failed whenever its second shortage reached 10 s. A seat that is silent for so long beside a running server passes for deserted, whatever `repair_after` is.
+**A shortage did the same.** `scripts/repro/consensus/voter-runs-out-of-descriptors` failed whenever its second shortage reached 10 s. A seat that is silent for so long beside a running server passes for deserted, whatever `repair_after` is.
 Raising `repair_after` in that script, as 1c6684d8 did, was a wrong guess. The leader went down to two voters, for a server that could not have opened a new folder either.
 
 **Fix.** The leader tells a seat that is *away* from one that is *gone*. Both give way to a successor as soon as before, but only one that is gone is removed with none.

@@ -14,4 +14,4 @@ A missing file counts only while it is missing, and a leader whose table is soun
 
 ## Test
 
-`voters_that_are_all_damaged_are_all_replaced_with_no_server_to_spare`, and `scripts/repro/damaged-voters-are-never-replaced-if-all-are`.
+`voters_that_are_all_damaged_are_all_replaced_with_no_server_to_spare`, and `scripts/repro/consensus/damaged-voters-are-never-replaced-if-all-are`.

@@ -22,4 +22,4 @@ Such a roll call ends up to 200 ms after the last answer.
 
 ## Test
 
-`servers_that_were_drained_and_taken_away_do_not_count_among_the_silent`, and `scripts/repro/drained-servers-hold-up-a-roll-call`.
+`servers_that_were_drained_and_taken_away_do_not_count_among_the_silent`, and `scripts/repro/consensus/drained-servers-hold-up-a-roll-call`.

@@ -27,4 +27,4 @@ A recovered log of three servers that gains a full fourth needs all three. A ser
 
 ## Test
 
-`a_server_that_fails_to_take_its_new_seat_keeps_the_fourth_vote`, and `scripts/repro/full-voter-disks-hold-up-recover`, which runs in CI.
+`a_server_that_fails_to_take_its_new_seat_keeps_the_fourth_vote`, and `scripts/repro/consensus/full-voter-disks-hold-up-recover`, which runs in CI.

@@ -20,4 +20,4 @@ The status has a new field on the wire.
 
 ## Test
 
-`a_log_that_needs_every_voter_is_not_healthy`, and `scripts/repro/healthy-though-all-three-voters-are-needed`, which runs in CI.
+`a_log_that_needs_every_voter_is_not_healthy`, and `scripts/repro/consensus/healthy-though-all-three-voters-are-needed`, which runs in CI.

@@ -19,4 +19,4 @@ When all voters are slow, a client asks a few of them the same. `status` does no
 
 ## Test
 
-`a_listing_leaves_voters_whose_disks_hang` in crates/client/tests/slow_link.rs, and `scripts/repro/hung-voter-keeps-its-readers`. `a_listing_ends_although_every_voter_is_slow_over_it` guards the other side.
+`a_listing_leaves_voters_whose_disks_hang` in crates/client/tests/slow_link.rs, and `scripts/repro/consensus/hung-voter-keeps-its-readers`. `a_listing_ends_although_every_voter_is_slow_over_it` guards the other side.

@@ -20,4 +20,4 @@ A note whose file system is gone, or that an earlier release wrote, keeps its 4 
 
 ## Test
 
-`a_note_stays_while_its_folder_is_only_out_of_sight`, and `scripts/repro/other-containers-server-voids-a-restart`.
+`a_note_stays_while_its_folder_is_only_out_of_sight`, and `scripts/repro/consensus/other-containers-server-voids-a-restart`.

@@ -35,6 +35,6 @@ If both folders came back and one of the two had an old disk, those three would 
 ## Test
 
 In the voter's `tests/full_disks.rs`, `two_old_disks_lose_no_commit_while_the_idle_vote_is_replaced` and `two_old_disks_lose_no_commit_while_one_of_four_voters_is_replaced`.
-They cut off a voter at each step, and then give the leader and another voter old disks. The random faults of `the_same_holds_with_two_old_disks_at_once` now remove the fourth voter too. On real processes, `scripts/repro/reseating-leaves-two-a-majority`.
+They cut off a voter at each step, and then give the leader and another voter old disks. The random faults of `the_same_holds_with_two_old_disks_at_once` now remove the fourth voter too. On real processes, `scripts/repro/consensus/reseating-leaves-two-a-majority`.
 `two_of_three_voters_that_need_all_three_say_no_majority_and_not_busy` and `writes_stop_while_one_of_three_voters_that_need_all_three_is_short_of_space` show the two other places.
 `four_voters_go_on_after_two_have_lost_their_folders` is expected to fail: two of four can change no seat, so that takes `recover`.

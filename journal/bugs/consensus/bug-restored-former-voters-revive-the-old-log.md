@@ -26,4 +26,4 @@ To the restored servers that is a cluster whose folders were all moved, as to ne
 
 ## Test
 
-`scripts/repro/restored-former-voters-revive-the-old-log`, which runs in CI. For what remains, `restored_former_voters_deny_nothing_while_the_real_leader_is_out_of_reach` is expected to fail.
+`scripts/repro/consensus/restored-former-voters-revive-the-old-log`, which runs in CI. For what remains, `restored_former_voters_deny_nothing_while_the_real_leader_is_out_of_reach` is expected to fail.

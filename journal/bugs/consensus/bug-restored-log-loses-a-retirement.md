@@ -3,7 +3,7 @@
 ## How it showed
 
 The voters' folders were put back from before one retirement, and `status` said `log-went-back`. `retire` of another run succeeded. After the voters were emptied and recovered,
-that run's chunks were `not-found` and not `retired`, so their IDs could take other bytes (`scripts/repro/restored-voters-lose-a-retirement`).
+that run's chunks were `not-found` and not `retired`, so their IDs could take other bytes (`scripts/repro/consensus/restored-voters-lose-a-retirement`).
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Something else kept all five voters' disks full while small runs were retired. In `scripts/repro/retirements-stop-full-voters`, 600 retirements passed, and after a restart every voter stopped at its first write.
+Something else kept all five voters' disks full while small runs were retired. In `scripts/repro/consensus/retirements-stop-full-voters`, 600 retirements passed, and after a restart every voter stopped at its first write.
 With no leader, reads failed too.
 
 ## Cause

@@ -19,4 +19,4 @@ A few `open` calls for each file of the table every second; not measured. `scrub
 
 ## Test
 
-The voter's `tests/damaged_files.rs` deletes, cuts and flips each file of a real folder, under a running voter and a stopped one. On real processes, `scripts/repro/scrub-passes-voters-that-cannot-restart`.
+The voter's `tests/damaged_files.rs` deletes, cuts and flips each file of a real folder, under a running voter and a stopped one. On real processes, `scripts/repro/consensus/scrub-passes-voters-that-cannot-restart`.

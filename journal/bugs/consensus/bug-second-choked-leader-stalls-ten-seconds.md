@@ -14,4 +14,4 @@ Open. No fix has been tried.
 
 ## Test
 
-`scripts/repro/second-choked-leader-stalls-ten-seconds` is expected to fail. CI leaves it out, since a busy machine stalls writes too.
+`scripts/repro/consensus/second-choked-leader-stalls-ten-seconds` is expected to fail. CI leaves it out, since a busy machine stalls writes too.

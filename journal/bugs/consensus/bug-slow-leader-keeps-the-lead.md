@@ -29,7 +29,7 @@ Now followers tell each other of their blame. A majority of them drop their leas
 
 The second row broke promises when three voters were slow. The two sound ones said that they had no leader, so writers turned to the slow leader and buried its proofs.
 
-That can also happen by itself, since sound followers lose touch with a slow majority's leader. On one seed of `scripts/repro/no-majority-behind-slow-voters`, nodes turned to the slow leader 79 times within a second, and 58 writes were told `no-majority`.
+That can also happen by itself, since sound followers lose touch with a slow majority's leader. On one seed of `scripts/repro/consensus/no-majority-behind-slow-voters`, nodes turned to the slow leader 79 times within a second, and 58 writes were told `no-majority`.
 Now, while answers are strained, a node stays with a prompt voter for up to 4 s before it turns to one that is eight times slower. `a_quick_voter_that_loses_touch_is_left_late_for_those_behind_long_queues` covers that.
 Of seeds 1 to 48 with 64 writers, seed 45 still has such refusals, and was not traced. With this change the table's workload drops 68 frames, on 12 seeds.
 

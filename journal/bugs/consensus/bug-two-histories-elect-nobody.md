@@ -23,7 +23,7 @@ A `Diverged` that says whose commit is contradicted might mend the second. It wa
 ## The way out
 
 A leader could only close such a log, since each side lacks commits of the other. So after 5 s with every voter in reach and no leader, a voter that several contradict says `log-went-back` in `status`, which names `recover`.
-On real processes, `scripts/repro/two-histories-elect-nobody` then reads the chunks of both histories. Writes say `no-majority` meanwhile.
+On real processes, `scripts/repro/consensus/two-histories-elect-nobody` then reads the chunks of both histories. Writes say `no-majority` meanwhile.
 
 Do not start the three resumed voters with `--trust-disk`. In the simulator they then went on in all eight cases, but the commits that only the other two have [are lost](bug-resumed-voter.md#what-stays-open).
 

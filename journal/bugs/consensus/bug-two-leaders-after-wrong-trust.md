@@ -26,12 +26,12 @@ The first fix was still needed if three voters are [resumed from snapshots](bug-
 so the two saw no difference, stayed open and denied a chunk. A closed log now says so, with the position at which the sender first saw that, and a voter that is still open there drops the message.
 What that left is mended by [a digest in each entry](bug-return-to-three-resumed-voters.md).
 
-`--trust-disk` also let the log do without two silent servers, even on a folder that was plainly a copy. That folder now makes it wait for every server: see `scripts/repro/trusted-old-disks-deny-a-chunk`.
+`--trust-disk` also let the log do without two silent servers, even on a folder that was plainly a copy. That folder now makes it wait for every server: see `scripts/repro/consensus/trusted-old-disks-deny-a-chunk`.
 
 ## What stays open
 
 An untrue `resume`, or `--trust-disk` on a whole image. The cluster hears just what it does when that word is true, and no other word could end the wait.
-Until a server that knows of the lost commits answers, their chunks are `not-found`. `scripts/repro/resumed-old-disks-deny-a-chunk` is expected to fail.
+Until a server that knows of the lost commits answers, their chunks are `not-found`. `scripts/repro/consensus/resumed-old-disks-deny-a-chunk` is expected to fail.
 
 ## Cost
 

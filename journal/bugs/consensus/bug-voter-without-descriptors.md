@@ -2,7 +2,7 @@
 
 ## How it showed
 
-By reading the code, and then with `scripts/repro/voter-runs-out-of-descriptors`, which lowers the limit of a running server. A voter that runs out while it is running stops, is tried every second, and comes back with its seat. That was right already.
+By reading the code, and then with `scripts/repro/consensus/voter-runs-out-of-descriptors`, which lowers the limit of a running server. A voter that runs out while it is running stops, is tried every second, and comes back with its seat. That was right already.
 
 ## Cause
 

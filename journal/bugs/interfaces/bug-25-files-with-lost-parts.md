@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/recover-hides-files-with-lost-parts`: `recover` named nothing and `ls --missing` found nothing, but `get` failed.
+`scripts/repro/interfaces/recover-hides-files-with-lost-parts`: `recover` named nothing and `ls --missing` found nothing, but `get` failed.
 
 ## Cause
 

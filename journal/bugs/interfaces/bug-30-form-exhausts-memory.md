@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/s3-form-exhausts-memory` sent a form's file one byte at a time, and the gateway grew by 1 GiB. A request signed for the service `sts`,
+`scripts/repro/interfaces/s3-form-exhausts-memory` sent a form's file one byte at a time, and the gateway grew by 1 GiB. A request signed for the service `sts`,
 with a known key ID and a false signature, did the like with 128 MiB for each connection.
 
 ## Cause

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/missing-frames-in-a-grid`: 30 rows of 10 frames, five of them missing, and `--expect 0-9` exited 0. `--pattern 'row*_#.cbf'` passed it
+`scripts/repro/interfaces/missing-frames-in-a-grid`: 30 rows of 10 frames, five of them missing, and `--expect 0-9` exited 0. `--pattern 'row*_#.cbf'` passed it
 too.
 
 ## Cause

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/retire-lists-a-shared-part`: two files with no run shared a stretch of zeros. Retiring the parts that were listed for one destroyed the
+`scripts/repro/interfaces/retire-lists-a-shared-part`: two files with no run shared a stretch of zeros. Retiring the parts that were listed for one destroyed the
 other, and banned that part from every later file.
 
 ## Cause

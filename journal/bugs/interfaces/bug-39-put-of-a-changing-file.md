@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/put-of-a-changing-file`: exit 0, and the ID held the old beginning and the new end for ever. Folders and Python's `upload` were the
+`scripts/repro/interfaces/put-of-a-changing-file`: exit 0, and the ID held the old beginning and the new end for ever. Folders and Python's `upload` were the
 same.
 
 ## Cause

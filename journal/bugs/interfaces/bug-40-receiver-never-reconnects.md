@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/receiver-never-reconnects`. After the header of a message over 1 GiB, or a peer of the wrong kind, the receiver ran on and took nothing more.
+`scripts/repro/interfaces/receiver-never-reconnects`. After the header of a message over 1 GiB, or a peer of the wrong kind, the receiver ran on and took nothing more.
 
 ## Cause
 

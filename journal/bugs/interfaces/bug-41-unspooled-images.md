@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/receiver-forgets-unspooled-images`. With the cluster out of reach, all 30 images that came 0.4 to 0.7 s before a kill were lost.
+`scripts/repro/interfaces/receiver-forgets-unspooled-images`. With the cluster out of reach, all 30 images that came 0.4 to 0.7 s before a kill were lost.
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/killed-receiver-gives-no-verdict`. A series had 30 of 40 images. The next receiver never named it, and exited with 0.
+`scripts/repro/interfaces/killed-receiver-gives-no-verdict`. A series had 30 of 40 images. The next receiver never named it, and exited with 0.
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/retired-series-wedges-receiver`. After a series was retired in mid-stream, nothing of the next was stored, and SIGTERM did not end the receiver.
+`scripts/repro/interfaces/retired-series-wedges-receiver`. After a series was retired in mid-stream, nothing of the next was stored, and SIGTERM did not end the receiver.
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/s3-rename-stores-empty-object`: a rename and a presigned copy bound their keys to no bytes, and a checksum in a URL was ignored. So
+`scripts/repro/interfaces/s3-rename-stores-empty-object`: a rename and a presigned copy bound their keys to no bytes, and a checksum in a URL was ignored. So
 were unknown checksum algorithms and many fields of a form, and a part with no upload's name became the whole object.
 
 ## Cause

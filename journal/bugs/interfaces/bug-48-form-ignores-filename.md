@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/s3-form-ignores-filename`: the first file got 204 and was stored as `up/${filename}`. The second got 412.
+`scripts/repro/interfaces/s3-form-ignores-filename`: the first file got 204 and was stored as `up/${filename}`. The second got 412.
 
 ## Cause
 

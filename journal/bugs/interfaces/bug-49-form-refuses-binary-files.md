@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/s3-form-refuses-binary-files`: most forms with several MiB of random bytes were refused. A form with an empty file got 411.
+`scripts/repro/interfaces/s3-form-refuses-binary-files`: most forms with several MiB of random bytes were refused. A form with an empty file got 411.
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/s3-refuses-streamed-uploads`, and boto3 through a proxy that passes requests on as they are.
+`scripts/repro/interfaces/s3-refuses-streamed-uploads`, and boto3 through a proxy that passes requests on as they are.
 
 ## Cause
 

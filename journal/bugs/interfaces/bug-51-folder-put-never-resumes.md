@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/folder-put-never-resumes`: under a rate limit, six attempts all ended with `busy` in an idle cluster.
+`scripts/repro/interfaces/folder-put-never-resumes`: under a rate limit, six attempts all ended with `busy` in an idle cluster.
 
 ## Cause
 

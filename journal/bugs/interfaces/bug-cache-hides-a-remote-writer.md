@@ -22,5 +22,5 @@ The kernel says so of every file that the user neither owns nor may write. On su
 
 ## Test
 
-`scripts/repro/file-servers-bytes-are-cached` and `file-servers-bytes-are-mapped`, and `python/tests/test_remote_files.py`. Each was seen to fail without its fix.
-`scripts/repro/file-server-refuses-direct-reads` has the case with no direct reads.
+`scripts/repro/interfaces/file-servers-bytes-are-cached` and `file-servers-bytes-are-mapped`, and `python/tests/test_remote_files.py`. Each was seen to fail without its fix.
+`scripts/repro/interfaces/file-server-refuses-direct-reads` has the case with no direct reads.

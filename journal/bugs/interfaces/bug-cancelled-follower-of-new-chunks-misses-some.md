@@ -20,4 +20,4 @@ A follower whose first call has failed gives old chunks too.
 
 ## Test
 
-`a_follower_of_new_chunks_misses_none_if_its_first_call_is_cancelled_or_fails`, and `scripts/repro/cancelled-follower-of-new-chunks-misses-some`.
+`a_follower_of_new_chunks_misses_none_if_its_first_call_is_cancelled_or_fails`, and `scripts/repro/interfaces/cancelled-follower-of-new-chunks-misses-some`.

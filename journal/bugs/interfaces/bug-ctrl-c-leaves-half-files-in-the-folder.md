@@ -16,4 +16,4 @@ A draft has no name until it is whole and synced (`O_TMPFILE`), so even SIGKILL 
 
 ## Test
 
-`a_process_that_is_killed_while_it_saves_leaves_no_file`, and `scripts/repro/ctrl-c-leaves-half-files-in-the-folder`.
+`a_process_that_is_killed_while_it_saves_leaves_no_file`, and `scripts/repro/interfaces/ctrl-c-leaves-half-files-in-the-folder`.

@@ -14,4 +14,4 @@ An answer may take a quarter of the last gap, since leaving takes two round trip
 
 ## Test
 
-`scripts/repro/distant-detector-keeps-a-receiver-reading`.
+`scripts/repro/interfaces/distant-detector-keeps-a-receiver-reading`.

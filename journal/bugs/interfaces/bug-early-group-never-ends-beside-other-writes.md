@@ -14,4 +14,4 @@ Only the series' own commits restart that wait, or put off the check for the end
 
 ## Test
 
-`scripts/repro/early-group-never-ends-beside-other-writes`.
+`scripts/repro/interfaces/early-group-never-ends-beside-other-writes`.

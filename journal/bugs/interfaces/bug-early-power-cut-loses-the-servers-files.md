@@ -20,4 +20,4 @@ Four syncs for each server in `configure`.
 
 ## Test
 
-`scripts/repro/early-power-cut-loses-the-servers-files`. CI leaves it out, since it needs mkfs.ext4 and a loop device.
+`scripts/repro/interfaces/early-power-cut-loses-the-servers-files`. CI leaves it out, since it needs mkfs.ext4 and a loop device.

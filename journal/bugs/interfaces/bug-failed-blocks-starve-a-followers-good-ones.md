@@ -18,4 +18,4 @@ An idle follower makes one short wait for commits after each failed retry.
 
 ## Test
 
-`scripts/repro/failed-blocks-starve-a-followers-good-ones`.
+`scripts/repro/interfaces/failed-blocks-starve-a-followers-good-ones`.

@@ -16,4 +16,4 @@ It first joins the group of the run's chunks. When it is dealt series.json, it l
 
 ## Test
 
-`scripts/repro/finished-group-shows-returned-work`.
+`scripts/repro/interfaces/finished-group-shows-returned-work`.

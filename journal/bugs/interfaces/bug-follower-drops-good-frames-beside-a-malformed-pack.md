@@ -16,4 +16,4 @@ Followers find frames as workers do, through `find_readable`. A block's good fra
 
 ## Test
 
-`scripts/repro/follower-drops-good-frames-beside-a-malformed-pack`.
+`scripts/repro/interfaces/follower-drops-good-frames-beside-a-malformed-pack`.

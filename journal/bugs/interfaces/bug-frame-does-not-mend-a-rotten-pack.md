@@ -11,4 +11,4 @@
 **Still open.** It takes all the pack's frames at once, in their first order, which is written only in the pack. Python's single puts raced for their places, so five of five replays mended nothing. Its writer now packs frames in the order of their puts.
 Sorting each new pack would also mend a replay in another order, at the price of a copy. It has not been tried. Each rotten pack also takes about 0.3 s of the timeout of the frames behind it, so a block with many needs a long one.
 
-**Test.** `a_replay_mends_packs_that_cannot_be_read` and `other_bytes_do_not_mend_a_pack` in crates/series/tests/model.rs, `scripts/repro/frame-does-not-mend-a-rotten-pack`, and `scripts/repro/replay-does-not-mend-a-python-writers-pack`.
+**Test.** `a_replay_mends_packs_that_cannot_be_read` and `other_bytes_do_not_mend_a_pack` in crates/series/tests/model.rs, `scripts/repro/interfaces/frame-does-not-mend-a-rotten-pack`, and `scripts/repro/interfaces/replay-does-not-mend-a-python-writers-pack`.

@@ -6,4 +6,4 @@
 
 **Fix.** The folder is part of its key, unless the path passes a link.
 
-**Test.** `scripts/repro/get-of-a-run-copies-like-named-files-one-by-one`
+**Test.** `scripts/repro/interfaces/get-of-a-run-copies-like-named-files-one-by-one`

@@ -6,4 +6,4 @@
 
 **Fix.** One function syncs folders. For one that cannot be opened it syncs the file system, since excusing the error would give up durability. `EINVAL` means that there is nothing to call.
 
-**Test.** `scripts/repro/get-into-a-drop-box-fails-after-writing`
+**Test.** `scripts/repro/interfaces/get-into-a-drop-box-fails-after-writing`

@@ -16,4 +16,4 @@ A file is left out if its holders are all down, or if it is `unavailable` althou
 
 ## Test
 
-`scripts/repro/get-of-a-run-stops-at-a-lost-chunk`.
+`scripts/repro/interfaces/get-of-a-run-stops-at-a-lost-chunk`.

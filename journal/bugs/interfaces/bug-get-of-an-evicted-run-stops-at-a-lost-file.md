@@ -14,4 +14,4 @@ Such a file is named and left out, and the command fails once the rest is copied
 
 ## Test
 
-`scripts/repro/get-of-an-evicted-run-stops-at-a-lost-file`.
+`scripts/repro/interfaces/get-of-an-evicted-run-stops-at-a-lost-file`.

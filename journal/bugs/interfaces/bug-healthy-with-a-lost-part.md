@@ -15,6 +15,6 @@ Giving the part a record with no copy was weighed. The run could then never be a
 
 **What that left.** If just the named chunks come back, `status` says `healthy` although others are missing, until `recover` is run again. A key that is limited to some runs cannot see the hidden chunk.
 
-**Test.** `status_shows_a_file_that_has_lost_a_part_until_it_is_mended_or_gone`, `scripts/repro/healthy-with-a-lost-part` and `scripts/repro/healthy-with-a-lost-part-of-an-archived-run`.
+**Test.** `status_shows_a_file_that_has_lost_a_part_until_it_is_mended_or_gone`, `scripts/repro/interfaces/healthy-with-a-lost-part` and `scripts/repro/interfaces/healthy-with-a-lost-part-of-an-archived-run`.
 
 **How it ended.** Now [no name is freed unasked](../../decisions/doubtful-runs.md). The file's run is doubtful, and `status` is not `healthy` until the disks are back or an operator gives the part up. The hidden chunk is gone.

@@ -14,4 +14,4 @@ The pause is counted from the last message, across commands.
 
 ## Test
 
-`scripts/repro/heartbeats-keep-a-receiver-from-stopping`.
+`scripts/repro/interfaces/heartbeats-keep-a-receiver-from-stopping`.

@@ -18,4 +18,4 @@ Running on loses no image, and leaving early can.
 
 ## Test
 
-`scripts/repro/idle-receiver-never-ends` is expected to fail.
+`scripts/repro/interfaces/idle-receiver-never-ends` is expected to fail.

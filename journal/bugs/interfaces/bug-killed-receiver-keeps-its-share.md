@@ -20,4 +20,4 @@ The killed receiver's `--metrics` port stays taken until the disk answers, so gi
 
 ## Test
 
-`scripts/repro/killed-receiver-keeps-its-share`, and `test_no_thread_that_a_hung_disk_can_keep_alive_holds_the_connection` in `python/tests/test_receiver_faults.py`.
+`scripts/repro/interfaces/killed-receiver-keeps-its-share`, and `test_no_thread_that_a_hung_disk_can_keep_alive_holds_the_connection` in `python/tests/test_receiver_faults.py`.

@@ -20,4 +20,4 @@ A retry of frames from the middle of a pack takes one more read.
 
 ## Test
 
-`a_late_frame_reads_only_the_indexes_of_later_packs_and_has_time_for_each`, and `scripts/repro/late-frame-must-read-its-whole-block`.
+`a_late_frame_reads_only_the_indexes_of_later_packs_and_has_time_for_each`, and `scripts/repro/interfaces/late-frame-must-read-its-whole-block`.

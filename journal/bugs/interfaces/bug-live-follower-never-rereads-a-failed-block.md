@@ -16,4 +16,4 @@ Each retry runs to its end on a thread of its own, eight at most (crates/series/
 
 ## Test
 
-`scripts/repro/live-follower-never-rereads-a-failed-block`. CI leaves it out, since it takes about a minute.
+`scripts/repro/interfaces/live-follower-never-rereads-a-failed-block`. CI leaves it out, since it takes about a minute.

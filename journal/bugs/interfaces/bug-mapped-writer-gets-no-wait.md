@@ -26,5 +26,5 @@ In Python, each such file takes 2 s, where a folder of them took 2 s in all. A l
 
 ## Test
 
-`scripts/repro/mapped-writer-of-another-user`, and `test_a_mapped_file_is_watched_after_a_slow_read_and_again_on_a_retry` in `python/tests/test_client.py`.
+`scripts/repro/interfaces/mapped-writer-of-another-user`, and `test_a_mapped_file_is_watched_after_a_slow_read_and_again_on_a_retry` in `python/tests/test_client.py`.
 `test_a_mapped_file_is_refused_although_another_in_its_folder_has_waited` is there too.

@@ -16,4 +16,4 @@ Such an integer is refused, with the advice to give it as a string. Keeping it n
 
 ## Test
 
-`only_an_integer_that_would_be_rounded_is_refused`, and `scripts/repro/metadata-loses-large-integers`.
+`only_an_integer_that_would_be_rounded_is_refused`, and `scripts/repro/interfaces/metadata-loses-large-integers`.

@@ -14,4 +14,4 @@ Open. No fix has been tried.
 
 ## Test
 
-`scripts/repro/minority-cannot-read-an-evicted-run` is expected to fail. Frames have no test.
+`scripts/repro/interfaces/minority-cannot-read-an-evicted-run` is expected to fail. Frames have no test.

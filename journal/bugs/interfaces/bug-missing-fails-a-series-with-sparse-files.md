@@ -7,4 +7,4 @@
 **Fix.** None is possible from names. An inner run that had the files 0 to 10, and lost 1 to 9, has the same listing. Passing even steps would also pass a run for which only one of ten writers worked.
 So the command names what is absent. It says that the gaps are in inner runs, and that `series missing` checks the frames alone.
 
-**Test.** `scripts/repro/missing-fails-a-series-with-sparse-files` is expected to fail.
+**Test.** `scripts/repro/interfaces/missing-fails-a-series-with-sparse-files` is expected to fail.

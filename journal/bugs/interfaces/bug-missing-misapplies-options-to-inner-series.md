@@ -14,4 +14,4 @@ To the options, frame 7 of the series `scan` has the name `scan/7` (crates/cli/s
 
 ## Test
 
-`scripts/repro/missing-misapplies-options-to-inner-series`.
+`scripts/repro/interfaces/missing-misapplies-options-to-inner-series`.

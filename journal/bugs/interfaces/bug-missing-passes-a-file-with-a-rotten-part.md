@@ -20,4 +20,4 @@ A new request, and one more pass over the run's records on a voter.
 
 ## Test
 
-`scripts/repro/missing-passes-a-file-with-a-rotten-part`.
+`scripts/repro/interfaces/missing-passes-a-file-with-a-rotten-part`.

@@ -14,4 +14,4 @@ The names of descriptions and ends are both checked, and every series without an
 
 ## Test
 
-`scripts/repro/missing-passes-a-scan-with-no-frames`.
+`scripts/repro/interfaces/missing-passes-a-scan-with-no-frames`.

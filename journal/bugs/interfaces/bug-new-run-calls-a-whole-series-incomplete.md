@@ -14,4 +14,4 @@ It is watched until it is complete, with the usual 5 s of grace, and gets a new 
 
 ## Test
 
-`scripts/repro/new-run-calls-a-whole-series-incomplete`.
+`scripts/repro/interfaces/new-run-calls-a-whole-series-incomplete`.

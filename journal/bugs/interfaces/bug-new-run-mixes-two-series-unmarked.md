@@ -14,4 +14,4 @@ Both ways share `put_in_series`, which keeps such a message beside the other. Th
 
 ## Test
 
-`scripts/repro/new-run-mixes-two-series-unmarked`.
+`scripts/repro/interfaces/new-run-mixes-two-series-unmarked`.

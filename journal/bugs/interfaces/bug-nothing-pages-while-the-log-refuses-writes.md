@@ -16,4 +16,4 @@ crates/cli/src/doctor/writes.rs lists those states for both. `doctor` fails its 
 
 ## Test
 
-`scripts/repro/nothing-pages-while-the-log-refuses-writes`, which CI leaves out since it needs Prometheus, and the last case of deploy/alerts-test.yml.
+`scripts/repro/interfaces/nothing-pages-while-the-log-refuses-writes`, which CI leaves out since it needs Prometheus, and the last case of deploy/alerts-test.yml.

@@ -14,4 +14,4 @@ Found by an independent test of the fixes for the receiver. A ZMTP 3.0 detector 
 
 ## Test
 
-`scripts/repro/older-zeromq-keeps-a-receiver-reading`.
+`scripts/repro/interfaces/older-zeromq-keeps-a-receiver-reading`.

@@ -14,4 +14,4 @@ Only a second SIGTERM or Ctrl-C hurries it, whatever began the stop. So after SI
 
 ## Test
 
-`scripts/repro/one-stop-counts-as-a-second-signal`.
+`scripts/repro/interfaces/one-stop-counts-as-a-second-signal`.

@@ -20,4 +20,4 @@ The index of each pack is read.
 
 ## Test
 
-`scripts/repro/outer-run-hides-gaps-of-a-series`.
+`scripts/repro/interfaces/outer-run-hides-gaps-of-a-series`.

@@ -16,4 +16,4 @@ Writers [no longer send packs ahead](bug-refused-frames-are-stored.md). In 25 s 
 
 ## Test
 
-`scripts/repro/overloaded-series-writer-collapses`. CI leaves it out, since it overloads its cluster.
+`scripts/repro/interfaces/overloaded-series-writer-collapses`. CI leaves it out, since it overloads its cluster.

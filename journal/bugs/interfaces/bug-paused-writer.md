@@ -56,10 +56,10 @@ A pause of more than 2 s looks like the end, as any pause does if the writer clo
 
 On overlayfs, a writer that has only a mapping is not seen if `/proc` hides it, as it does another user's or another container's, or if it hangs with its map locked. Such a file is watched for 2 s, like any whose writers cannot be seen.
 
-If a mapped file has the same numbers as a finished one and is deleted, or its writer has other mounts, its path proves nothing. Root tells a deleted one apart through `/proc/PID/map_files`, as `scripts/repro/deleted-twin-gets-a-file-refused` shows. The kernel tells no other user, so for them the finished file is refused, and must be piped in.
+If a mapped file has the same numbers as a finished one and is deleted, or its writer has other mounts, its path proves nothing. Root tells a deleted one apart through `/proc/PID/map_files`, as `scripts/repro/interfaces/deleted-twin-gets-a-file-refused` shows. The kernel tells no other user, so for them the finished file is refused, and must be piped in.
 
 ## Test
 
-`a_file_or_folder_that_changes_while_it_is_read_is_not_called_stored` in `crates/cli/tests/end_to_end/files.rs`, `scripts/repro/file-servers-clock-is-behind`, `lease-misses-another-machines-writer`, `lease-misses-a-mapping-on-overlayfs`, `hung-program-holds-up-put` and `mapped-writer-pauses-on-overlayfs`, the one in `crates/sys/src/writers.rs`, and in `python/tests/test_client.py`
+`a_file_or_folder_that_changes_while_it_is_read_is_not_called_stored` in `crates/cli/tests/end_to_end/files.rs`, `scripts/repro/interfaces/file-servers-clock-is-behind`, `lease-misses-another-machines-writer`, `lease-misses-a-mapping-on-overlayfs`, `hung-program-holds-up-put` and `mapped-writer-pauses-on-overlayfs`, the one in `crates/sys/src/writers.rs`, and in `python/tests/test_client.py`
 `test_a_file_whose_writer_only_pauses_is_refused` and `test_each_file_whose_writers_cannot_be_seen_waits_whatever_its_date_and_threads_wait_together`.
 `test_a_file_whose_writer_closes_it_between_writes_is_refused` shows what is left, and is expected to fail.

@@ -14,4 +14,4 @@ Every command reaches the link, wherever it comes.
 
 ## Test
 
-`scripts/repro/pong-within-an-image-keeps-a-receiver`.
+`scripts/repro/interfaces/pong-within-an-image-keeps-a-receiver`.

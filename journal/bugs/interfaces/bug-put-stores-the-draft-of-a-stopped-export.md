@@ -14,4 +14,4 @@ It refuses a folder that has either (crates/sys/src/draft.rs).
 
 ## Test
 
-`scripts/repro/put-stores-the-draft-of-a-stopped-export`.
+`scripts/repro/interfaces/put-stores-the-draft-of-a-stopped-export`.

@@ -14,4 +14,4 @@ A single file or a pipe gets the same extra time as a folder's files.
 
 ## Test
 
-`scripts/repro/rate-limited-put-of-one-file-says-busy`.
+`scripts/repro/interfaces/rate-limited-put-of-one-file-says-busy`.

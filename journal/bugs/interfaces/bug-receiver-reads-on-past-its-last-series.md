@@ -17,4 +17,4 @@ In a trial, one of two readers of a ZeroMQ socket half-closed its connection at 
 
 ## Test
 
-`scripts/repro/receiver-reads-on-past-its-last-series` passes. `scripts/repro/receiver-reads-on-with-no-gap` is expected to fail.
+`scripts/repro/interfaces/receiver-reads-on-past-its-last-series` passes. `scripts/repro/interfaces/receiver-reads-on-with-no-gap` is expected to fail.

@@ -5,4 +5,4 @@
 **Fix.** The spool has the same path, and the unit makes it in a step that may fail and has 3 s. The state folder is another, so the record of the spool's mount point is no longer on the disk that it describes.
 A receiver that has begun without its spool now keeps trying to open it even if the folder is missing or denied, as on a new disk.
 
-**Test.** `scripts/repro/receivers-unit-needs-the-spools-disk` has systemd load the unit, and reads its dependencies. No test starts the unit.
+**Test.** `scripts/repro/interfaces/receivers-unit-needs-the-spools-disk` has systemd load the unit, and reads its dependencies. No test starts the unit.

@@ -16,4 +16,4 @@ That listing gets the delimiter `/`, so the run is a folder in it. s3fs reads on
 
 ## Test
 
-`scripts/repro/retired-first-run-stops-an-s3-mount`. CI leaves it out, since it needs s3fs-fuse, and runs `test_a_mount_can_check_a_bucket_whose_first_run_is_retired`.
+`scripts/repro/interfaces/retired-first-run-stops-an-s3-mount`. CI leaves it out, since it needs s3fs-fuse, and runs `test_a_mount_can_check_a_bucket_whose_first_run_is_retired`.

@@ -6,4 +6,4 @@ Found by the outside check on a new seed, in three scenarios that stop the log. 
 
 **Fix.** `settle_or_mend` locates once, in the time that is left. Only an unreadable manifest or part leads to mending.
 
-**Test.** `scripts/repro/rival-put-outlasts-its-timeout`, which failed in 2 of 3 runs without the fix, and in none of 6 with it.
+**Test.** `scripts/repro/interfaces/rival-put-outlasts-its-timeout`, which failed in 2 of 3 runs without the fix, and in none of 6 with it.

@@ -14,4 +14,4 @@ Without a free descriptor, a file that `stat` shows to be unchanged keeps its la
 
 ## Test
 
-`scripts/repro/s3-drops-all-keys-at-its-descriptor-limit`.
+`scripts/repro/interfaces/s3-drops-all-keys-at-its-descriptor-limit`.

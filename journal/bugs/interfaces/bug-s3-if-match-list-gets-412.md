@@ -14,4 +14,4 @@ crates/s3/src/conditions.rs reads all three from the headers.
 
 ## Test
 
-`scripts/repro/s3-if-match-list-gets-412`, and `test_a_range_is_served_only_of_the_object_that_if_range_names`.
+`scripts/repro/interfaces/s3-if-match-list-gets-412`, and `test_a_range_is_served_only_of_the_object_that_if_range_names`.

@@ -18,4 +18,4 @@ A read in a minority looks for metadata for up to 2 s.
 
 ## Test
 
-`scripts/repro/s3-part-read-fails-in-a-minority`, and `test_a_minority_gives_metadata_or_says_that_it_cannot_know`.
+`scripts/repro/interfaces/s3-part-read-fails-in-a-minority`, and `test_a_minority_gives_metadata_or_says_that_it_cannot_know`.

@@ -14,4 +14,4 @@ It writes an empty [revision](bug-s3-metadata-changes-after-a-read.md), which hi
 
 ## Test
 
-`scripts/repro/s3-plain-upload-erases-a-rivals-metadata`.
+`scripts/repro/interfaces/s3-plain-upload-erases-a-rivals-metadata`.

@@ -8,4 +8,4 @@ Found by the outside check's `partitions`, on a new seed: 3 of 1,409 such reads.
 
 **Cost.** One more lookup after a failed read of metadata.
 
-**Test.** `scripts/repro/s3-as-a-cut-begins`. It needs luck: its reads failed in 1 of 3 runs without the fix, and in none of 5 with it.
+**Test.** `scripts/repro/interfaces/s3-as-a-cut-begins`. It needs luck: its reads failed in 1 of 3 runs without the fix, and in none of 5 with it.

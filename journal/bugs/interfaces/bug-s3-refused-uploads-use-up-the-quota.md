@@ -20,4 +20,4 @@ One more query for an upload with metadata.
 
 ## Test
 
-`scripts/repro/s3-refused-uploads-use-up-the-quota`. `test_a_refused_upload_leaves_no_metadata` is expected to fail.
+`scripts/repro/interfaces/s3-refused-uploads-use-up-the-quota`. `test_a_refused_upload_leaves_no_metadata` is expected to fail.

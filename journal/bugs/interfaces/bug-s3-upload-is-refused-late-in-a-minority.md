@@ -7,4 +7,4 @@ The first guess, a reader's slower heartbeat, was wrong: that explains 0.3 s.
 
 **Fix.** `Client::exists` takes only a majority's word, and says `no-majority` as soon as the majority is lost. The gateway's lookups before a write use it. The refusal now takes 1.7 s.
 
-**Test.** `a_lookup_for_a_write_ends_within_two_seconds_in_a_minority`, and `scripts/repro/s3-as-a-cut-begins`, which failed 5 of 5 times without the fix.
+**Test.** `a_lookup_for_a_write_ends_within_two_seconds_in_a_minority`, and `scripts/repro/interfaces/s3-as-a-cut-begins`, which failed 5 of 5 times without the fix.

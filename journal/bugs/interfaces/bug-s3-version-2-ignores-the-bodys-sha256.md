@@ -14,4 +14,4 @@ The gateway checks it in every other upload, and refuses a value that it cannot 
 
 ## Test
 
-`scripts/repro/s3-version-2-ignores-the-bodys-sha256`.
+`scripts/repro/interfaces/s3-version-2-ignores-the-bodys-sha256`.

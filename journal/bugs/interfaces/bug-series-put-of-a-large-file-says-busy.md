@@ -20,4 +20,4 @@ It begins with one pack, and doubles that with each round trip.
 
 ## Test
 
-`it_fills_a_link_of_any_rate_and_no_frame_waits_for_half_its_time`, and `scripts/repro/series-put-of-a-large-file-says-busy`.
+`it_fills_a_link_of_any_rate_and_no_frame_waits_for_half_its_time`, and `scripts/repro/interfaces/series-put-of-a-large-file-says-busy`.

@@ -20,4 +20,4 @@ One more request to join, and up to 1 MB in each voter.
 
 ## Test
 
-`a_newcomer_expels_a_worker_that_was_silent_only_while_the_log_took_turns`, and `scripts/repro/short-lived-workers-never-free-a-dead-one`.
+`a_newcomer_expels_a_worker_that_was_silent_only_while_the_log_took_turns`, and `scripts/repro/interfaces/short-lived-workers-never-free-a-dead-one`.

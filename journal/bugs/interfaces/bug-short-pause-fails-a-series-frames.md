@@ -16,4 +16,4 @@ The writer goes by the shorter of its last two puts. The oldest frames of a back
 
 ## Test
 
-`a_pause_that_is_well_within_the_timeout_fails_no_frame_on_a_link_that_keeps_up`, and `scripts/repro/short-pause-fails-a-series-frames`.
+`a_pause_that_is_well_within_the_timeout_fails_no_frame_on_a_link_that_keeps_up`, and `scripts/repro/interfaces/short-pause-fails-a-series-frames`.

@@ -9,4 +9,4 @@ A ping would do too, but it draws an answer that nobody reads.
 
 **Cost.** If a sender closes its socket with bytes unsent while the receiver is behind, the pong draws a reset, which drops those bytes. A detector that closes drops its queue anyway.
 
-**Test.** `scripts/repro/stalled-receiver-loses-a-detectors-queue`, and the planted flaw `StalledReceiverIsSilent`.
+**Test.** `scripts/repro/interfaces/stalled-receiver-loses-a-detectors-queue`, and the planted flaw `StalledReceiverIsSilent`.

@@ -14,4 +14,4 @@ Only a receiver that has had its `--series` leaves so early, and only if the las
 
 ## Test
 
-`scripts/repro/stop-between-series-drops-the-next`.
+`scripts/repro/interfaces/stop-between-series-drops-the-next`.

@@ -22,4 +22,4 @@ A receiver whose detector is out of reach or frozen takes 240 s to stop, or a se
 
 ## Test
 
-`scripts/repro/stop-takes-a-cut-link-for-a-pause`.
+`scripts/repro/interfaces/stop-takes-a-cut-link-for-a-pause`.

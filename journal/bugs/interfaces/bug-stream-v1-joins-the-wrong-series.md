@@ -34,7 +34,7 @@ A review found that the mark was a message like any other, so a kill or a bad sp
 
 **Cost.** A whole series that spans a restart of a receiver is called incomplete, and the receiver exits 3. A shared series that was broken off is judged again by each receiver until another series comes, as an unshared one is.
 
-An independent test found two flaws in the first version for `--shared`. It waited for the notes, and spooled nothing meanwhile (`scripts/repro/shared-receiver-spools-nothing-at-its-start`). And it kept the note of a complete series (`scripts/repro/shared-receiver-fails-for-a-series-that-was-complete`).
+An independent test found two flaws in the first version for `--shared`. It waited for the notes, and spooled nothing meanwhile (`scripts/repro/interfaces/shared-receiver-spools-nothing-at-its-start`). And it kept the note of a complete series (`scripts/repro/interfaces/shared-receiver-fails-for-a-series-that-was-complete`).
 
 That left the images under one name, which `open_array` read. With `--shared`, the mixture was even called complete if the next receiver had no note of the old series.
 
@@ -62,4 +62,4 @@ while old messages are still unread. Now TCP's word counts only while the socket
 [notice a detector that counts from 1 again](../../runs/breaking-the-receiver.md) while it keeps its connections.
 
 **Test.** `test_images_join_no_series_from_before_a_restart_that_no_receiver_saw`, `test_receivers_that_share_a_detector_need_no_new_run_after_its_restart`,
-`scripts/repro/slow-spool-lets-a-shared-mixture-be-complete`, `scripts/repro/aborted-shared-series-fails-the-next-receiver`, and [the simulation](../../decisions/receiver-cores.md).
+`scripts/repro/interfaces/slow-spool-lets-a-shared-mixture-be-complete`, `scripts/repro/interfaces/aborted-shared-series-fails-the-next-receiver`, and [the simulation](../../decisions/receiver-cores.md).

@@ -16,4 +16,4 @@ Another run's file is removed only under its folder's lock, so never once its ow
 
 ## Test
 
-`scripts/repro/two-receivers-send-one-spool`.
+`scripts/repro/interfaces/two-receivers-send-one-spool`.

@@ -8,4 +8,4 @@
 
 **Cost.** Each series that is out of reach takes a timeout.
 
-**Test.** `scripts/repro/unreadable-series-hides-other-gaps`
+**Test.** `scripts/repro/interfaces/unreadable-series-hides-other-gaps`

@@ -16,4 +16,4 @@ A worker reads a chunk of that name, and passes over it if it holds the end of a
 
 ## Test
 
-`scripts/repro/worker-is-dealt-a-series-end`.
+`scripts/repro/interfaces/worker-is-dealt-a-series-end`.

@@ -21,4 +21,4 @@ The row of such a group has a flag at its end. A worker makes up to two more req
 
 ## Test
 
-`scripts/repro/worker-is-told-it-was-dead-when-a-series-begins`, and `test_files_from_before_a_series_are_dealt_until_they_are_acknowledged`.
+`scripts/repro/interfaces/worker-is-told-it-was-dead-when-a-series-begins`, and `test_files_from_before_a_series_are_dealt_until_they_are_acknowledged`.

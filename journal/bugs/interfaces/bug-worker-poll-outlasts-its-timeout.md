@@ -16,4 +16,4 @@ A call that is late also ends once it has twice caught up with the feed. All tha
 
 ## Test
 
-`scripts/repro/worker-poll-outlasts-its-timeout`.
+`scripts/repro/interfaces/worker-poll-outlasts-its-timeout`.

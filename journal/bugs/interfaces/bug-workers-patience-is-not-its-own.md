@@ -20,4 +20,4 @@ In a group with more than 17 different patiences, some workers get the longest.
 
 ## Test
 
-`a_silent_worker_is_expelled_after_its_own_patience_whatever_the_others_have`, `a_row_keeps_the_patience_of_each_worker` and `scripts/repro/workers-patience-is-not-its-own`.
+`a_silent_worker_is_expelled_after_its_own_patience_whatever_the_others_have`, `a_row_keeps_the_patience_of_each_worker` and `scripts/repro/interfaces/workers-patience-is-not-its-own`.

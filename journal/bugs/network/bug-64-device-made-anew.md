@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/device-made-anew`: a minute after a server's device was deleted and made again, with the same name and address, `doctor` still failed for it, and the server had logged nothing.
+`scripts/repro/network/device-made-anew`: a minute after a server's device was deleted and made again, with the same name and address, `doctor` still failed for it, and the server had logged nothing.
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/writer-gets-new-address`: 370 of 400 chunks failed or were late, which was all after the change. A new client on that machine worked.
+`scripts/repro/network/writer-gets-new-address`: 370 of 400 chunks failed or were late, which was all after the change. A new client on that machine worked.
 
 ## Cause
 

@@ -19,4 +19,4 @@ The page of `status --listen` [does the same](../transport/bug-healthy-without-m
 
 ## Test
 
-`scripts/repro/healthy-behind-closed-ports`, which needs root.
+`scripts/repro/network/healthy-behind-closed-ports`, which needs root.

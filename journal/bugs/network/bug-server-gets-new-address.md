@@ -19,4 +19,4 @@ Three system calls a second. A server with no supervisor now stays down after a 
 
 ## Test
 
-`scripts/repro/server-gets-new-address`, which needs root.
+`scripts/repro/network/server-gets-new-address`, which needs root.

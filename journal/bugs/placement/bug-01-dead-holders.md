@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/retry-counts-claims-of-dead-servers` and `put-acknowledged-with-long-dead-holders`: a put exited 0 and named two servers
+`scripts/repro/placement/retry-counts-claims-of-dead-servers` and `put-acknowledged-with-long-dead-holders`: a put exited 0 and named two servers
 that had been destroyed 3 to 16 s before.
 
 ## Cause

@@ -10,4 +10,4 @@ Found by an independent test of the core.
 
 **Cost.** Beside a dead server, a successor must be added before one of the last three is drained.
 
-**Test.** `a_dead_server_is_not_one_of_the_three_that_must_stay` and `scripts/repro/drain-beside-a-dead-server-stops-writes`.
+**Test.** `a_dead_server_is_not_one_of_the_three_that_must_stay` and `scripts/repro/placement/drain-beside-a-dead-server-stops-writes`.

@@ -20,4 +20,4 @@ In a cluster of three, a running server's successor must be added before it is d
 
 ## Test
 
-`three_servers_must_stay_undrained`, and `scripts/repro/drain-leaves-too-few-servers`, which runs in CI.
+`three_servers_must_stay_undrained`, and `scripts/repro/placement/drain-leaves-too-few-servers`, which runs in CI.

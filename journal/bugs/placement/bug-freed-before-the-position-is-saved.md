@@ -8,7 +8,7 @@ The log would list freed chunks, and give the next retirement a number that thos
 
 **Fix.** A voter sends its servers the position whenever the log gains a retirement, before the page. A server saves it before it archives or frees anything.
 That costs one fsync for each page. If the disk refuses, the server goes on, since a full disk may need that retirement to gain room.
-A full disk pays for it from its journal's spare pages. `scripts/repro/retirements-stop-full-voters` still retires 1,200 runs on full disks, in 193 s with the fix and without, side by side on busy cores.
+A full disk pays for it from its journal's spare pages. `scripts/repro/consensus/retirements-stop-full-voters` still retires 1,200 runs on full disks, in 193 s with the fix and without, side by side on busy cores.
 
 Below 12 servers a retirement is still acknowledged as soon as it is committed. Three bad disks can undo it if no other disk has heard of it, and then its copies are all there.
 

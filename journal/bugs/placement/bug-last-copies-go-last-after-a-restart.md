@@ -21,4 +21,4 @@ A chunk that cannot heal beside a running holder takes one more turn for each se
 
 ## Test
 
-`last_copies_go_first_again_when_their_holder_returns`, `last_copies_go_first_again_when_a_server_returns_or_one_of_them_heals`, and `scripts/repro/last-copies-go-last-after-a-restart`.
+`last_copies_go_first_again_when_their_holder_returns`, `last_copies_go_first_again_when_a_server_returns_or_one_of_them_heals`, and `scripts/repro/placement/last-copies-go-last-after-a-restart`.

@@ -19,4 +19,4 @@ The first read of such a chunk waits for one entry of the log. Healing still goe
 
 ## Test
 
-`scripts/repro/last-copies-wait-their-turn`, on real processes.
+`scripts/repro/placement/last-copies-wait-their-turn`, on real processes.

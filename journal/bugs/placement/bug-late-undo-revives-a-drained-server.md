@@ -10,4 +10,4 @@ Found by an independent test of the core.
 
 **Cost.** A drain takes three requests in place of one. The wire and the log each have a new variant, which an earlier build cannot read. The plain `Drain` stays for old logs and the simulator.
 
-**Test.** `a_late_copy_of_an_order_to_drain_undoes_no_later_one`, `of_two_orders_to_drain_for_one_map_only_the_first_counts` and `scripts/repro/late-undo-revives-a-drained-server`.
+**Test.** `a_late_copy_of_an_order_to_drain_undoes_no_later_one`, `of_two_orders_to_drain_for_one_map_only_the_first_counts` and `scripts/repro/placement/late-undo-revives-a-drained-server`.

@@ -18,4 +18,4 @@ A server that is silent just then claims all its copies again when it returns.
 
 ## Test
 
-`silent_servers_neither_hold_up_a_withdrawal_nor_commit_one_that_is_forgotten`, and `scripts/repro/many-refusals-end-over-quota`.
+`silent_servers_neither_hold_up_a_withdrawal_nor_commit_one_that_is_forgotten`, and `scripts/repro/placement/many-refusals-end-over-quota`.

@@ -8,4 +8,4 @@ Found by an independent attempt to break the fixes of `drain`.
 
 **Fix.** It checks the members of each map that it orders against (`Client::drain_if`), and the log takes an order only at that version. The log's rule is unchanged, since it does not know who is up, and `recover` must carry over any drain.
 
-**Test.** `scripts/repro/racing-drains-leave-two-servers`.
+**Test.** `scripts/repro/placement/racing-drains-leave-two-servers`.

@@ -20,4 +20,4 @@ A server that runs for `repair_after` without a session is fenced. Its registrat
 
 ## Test
 
-`a_server_that_keeps_attaching_and_never_gets_a_session_is_fenced`, and `scripts/repro/refused-server-is-never-fenced`.
+`a_server_that_keeps_attaching_and_never_gets_a_session_is_fenced`, and `scripts/repro/placement/refused-server-is-never-fenced`.

@@ -27,4 +27,4 @@ The log remembers 57,344 to 65,536 withdrawals. Older ones [cannot commit either
 
 **Test.** `late_claims_store_no_refused_chunk_until_a_writer_offers_it_again` and `silent_servers_neither_hold_up_a_withdrawal_nor_commit_one_that_is_forgotten`.
 
-**How it ended.** A decision now gives withheld copies up, and never stores them. Under a quota, only a writer's retry does. `scripts/repro/adopt-stores-a-refused-write` tests it.
+**How it ended.** A decision now gives withheld copies up, and never stores them. Under a quota, only a writer's retry does. `scripts/repro/placement/adopt-stores-a-refused-write` tests it.

@@ -14,4 +14,4 @@ While other threads run, it only flushes. The worker is closed as the process en
 
 ## Test
 
-`scripts/repro/childs-worker-is-closed-under-its-thread`.
+`scripts/repro/python/childs-worker-is-closed-under-its-thread`.

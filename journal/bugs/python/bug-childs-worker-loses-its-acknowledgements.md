@@ -20,4 +20,4 @@ Collecting a worker that was not closed can take 2 s in an outage.
 
 ## Test
 
-`scripts/repro/childs-worker-loses-its-acknowledgements`, and `test_a_childs_worker_keeps_its_acknowledgements` in python/tests/test_groups.py.
+`scripts/repro/python/childs-worker-loses-its-acknowledgements`, and `test_a_childs_worker_keeps_its_acknowledgements` in python/tests/test_groups.py.

@@ -14,4 +14,4 @@ Where both fail, the name is taken with `O_EXCL`, and the draft replaces that em
 
 ## Test
 
-`scripts/repro/export-fails-on-a-mount-without-links`.
+`scripts/repro/python/export-fails-on-a-mount-without-links`.

@@ -16,4 +16,4 @@ Without `overwrite`, the draft gets its name by a rename that fails if the name 
 
 ## Test
 
-`scripts/repro/export-replaces-a-file-without-overwrite`.
+`scripts/repro/python/export-replaces-a-file-without-overwrite`.

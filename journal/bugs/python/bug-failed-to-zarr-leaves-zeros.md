@@ -10,6 +10,6 @@ Found by an independent test of the clients and connectors.
 
 **Cost.** A `to_zarr` that happened to rewrite nothing now needs a transaction too.
 
-**Test.** `test_to_zarr_outside_a_block_is_refused_before_it_stores`, and `scripts/repro/failed-to-zarr-leaves-zeros`.
+**Test.** `test_to_zarr_outside_a_block_is_refused_before_it_stores`, and `scripts/repro/python/failed-to-zarr-leaves-zeros`.
 
 **Closed by [the writing path](../../decisions/python-writing-path.md).** The driver no longer looks for xarray. It refuses all new metadata of Zarr's outside a transaction.

@@ -6,4 +6,4 @@
 
 **Fix.** It raises `FileNotFoundError`, as `cat_file` does.
 
-**Test.** `test_a_folder_cannot_be_opened`, and `scripts/repro/fsspec-opens-a-folder-as-an-empty-file`.
+**Test.** `test_a_folder_cannot_be_opened`, and `scripts/repro/python/fsspec-opens-a-folder-as-an-empty-file`.

@@ -14,4 +14,4 @@ fsspec hands such a link to `put_file`, which took it for a folder that fsspec w
 
 ## Test
 
-`scripts/repro/fsspec-put-skips-a-linked-folder`.
+`scripts/repro/python/fsspec-put-skips-a-linked-folder`.

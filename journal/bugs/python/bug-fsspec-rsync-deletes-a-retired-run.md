@@ -10,4 +10,4 @@ Found by an independent test of the clients and connectors.
 
 **Cost and limits.** Such a folder must be mirrored run by run. A program's own mirror is not recognised.
 
-**Test.** `test_a_mirror_keeps_a_retired_run`, `scripts/repro/fsspec-rsync-cannot-upload-beside-a-retired-run`
+**Test.** `test_a_mirror_keeps_a_retired_run`, `scripts/repro/python/fsspec-rsync-cannot-upload-beside-a-retired-run`

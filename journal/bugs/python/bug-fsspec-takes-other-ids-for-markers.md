@@ -6,4 +6,4 @@
 
 **Fix.** A marker is empty, and the root has none. Both now get the warning or error of any ID that is no path.
 
-**Test.** `test_bytes_under_a_folders_name_are_not_left_out_in_silence`, `scripts/repro/fsspec-hides-ids-that-begin-with-a-slash` and `scripts/repro/fsspec-get-drops-a-chunk-whose-id-ends-in-a-slash`.
+**Test.** `test_bytes_under_a_folders_name_are_not_left_out_in_silence`, `scripts/repro/python/fsspec-hides-ids-that-begin-with-a-slash` and `scripts/repro/python/fsspec-get-drops-a-chunk-whose-id-ends-in-a-slash`.

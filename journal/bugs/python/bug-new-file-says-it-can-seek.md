@@ -16,4 +16,4 @@ Such a file needs room there, as does one under a library's own text wrapper. Th
 
 ## Test
 
-`test_a_file_that_says_it_can_seek_can`, and `scripts/repro/new-file-says-it-can-seek`.
+`test_a_file_that_says_it_can_seek_can`, and `scripts/repro/python/new-file-says-it-can-seek`.

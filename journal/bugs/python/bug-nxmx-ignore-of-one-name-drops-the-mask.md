@@ -8,4 +8,4 @@ Found by an independent test of the clients and connectors.
 
 **Fix.** A `str` is one name.
 
-**Test.** `scripts/repro/nxmx-ignore-of-one-name-drops-the-mask`
+**Test.** `scripts/repro/python/nxmx-ignore-of-one-name-drops-the-mask`

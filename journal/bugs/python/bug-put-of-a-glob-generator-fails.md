@@ -14,4 +14,4 @@ It makes a list of it first.
 
 ## Test
 
-`scripts/repro/put-of-a-glob-generator-fails`.
+`scripts/repro/python/put-of-a-glob-generator-fails`.

@@ -16,4 +16,4 @@ It gets its client as every other call does.
 
 ## Test
 
-`scripts/repro/python-follower-ignores-its-clients-timeout`.
+`scripts/repro/python/python-follower-ignores-its-clients-timeout`.

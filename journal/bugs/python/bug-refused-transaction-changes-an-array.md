@@ -22,4 +22,4 @@ One more lookup for each draft, and a read if its name is taken.
 
 ## Test
 
-`test_a_refused_block_leaves_a_stored_array_as_it_was` in python/tests/test_fsspec_transactions.py, the races in test_staging.py, and `scripts/repro/racing-transactions-mix-an-array`.
+`test_a_refused_block_leaves_a_stored_array_as_it_was` in python/tests/test_fsspec_transactions.py, the races in test_staging.py, and `scripts/repro/python/racing-transactions-mix-an-array`.

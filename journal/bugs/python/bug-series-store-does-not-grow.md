@@ -7,4 +7,4 @@
 **Attempt.** Letting the store grow was undone. An independent test showed that the last Zarr chunk of an array that is already open then takes in later frames, and raises `MissingFrames` if one of those is late.
 By reading, a plain run's store has that flaw too.
 
-**Test.** `scripts/repro/series-store-fails-an-older-array-after-growth` shows that an open array of a series stays readable.
+**Test.** `scripts/repro/python/series-store-fails-an-older-array-after-growth` shows that an open array of a series stays readable.

@@ -14,4 +14,4 @@ Only the block's own work sees its removals. A thread that stays out of the bloc
 
 ## Test
 
-`scripts/repro/transaction-gives-a-private-reader-zeros`.
+`scripts/repro/python/transaction-gives-a-private-reader-zeros`.

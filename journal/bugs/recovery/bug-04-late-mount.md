@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/late-mount-overwrites-chunks`: three holders started before their disks were mounted. After `mount` and more writes, an acknowledged chunk was on no disk.
+`scripts/repro/recovery/late-mount-overwrites-chunks`: three holders started before their disks were mounted. After `mount` and more writes, an acknowledged chunk was on no disk.
 
 ## Cause
 
@@ -88,7 +88,7 @@ The same holds if every record of an earlier mount is lost, or if the bare folde
 ## Test
 
 `a_folder_that_takes_the_place_of_the_open_one_is_never_touched`, `a_file_that_appears_under_the_next_segments_name_is_not_overwritten`, the script, the tests in `crates/server/src/process/mounts.rs`,
-`a_store_that_lacks_its_folders_last_mount_is_refused_unless_it_was_moved_or_vouched_for`, and `scripts/repro/late-mount-is-waited-for`, `late-mount-beneath-the-unit`, `late-mount-hides-chunks` and `unmounted-disk-and-no-table`, which run in CI.
+`a_store_that_lacks_its_folders_last_mount_is_refused_unless_it_was_moved_or_vouched_for`, and `scripts/repro/recovery/late-mount-is-waited-for`, `late-mount-beneath-the-unit`, `late-mount-hides-chunks` and `unmounted-disk-and-no-table`, which run in CI.
 So do `old-store-beneath-the-mount`, which was seen to fail without its fix, and `hidden-folders-become-disks`, which follows the runbook for chunks that were hidden.
 `unmounted-disk-and-no-list`, `old-copy-of-the-disk-beneath-the-mount` and `an_old_store_that_was_copied_from_the_disk_is_doubted` were seen to fail without the copies of sites and the stamps.
 `a_successor_refuses_a_store_that_lacks_a_mount_which_its_table_or_the_servers_recall` and `the_newest_sites_count_unless_one_copy_alone_contradicts_two` test the rules.
@@ -96,4 +96,4 @@ So do `old-store-beneath-the-mount`, which was seen to fail without its fix, and
 and `a_site_that_has_changed_is_saved_at_once_but_a_mere_registration_costs_no_write` were seen to fail without their fixes.
 So were `a_late_mount_in_a_log_of_the_release_before_demands_no_report` and `unmounted-disk-on-a-stopped-server`.
 Containers were imitated by bind mounts and by tables of mounts; none was run. `a_disk_that_nothing_has_a_record_of_is_waited_for` fails without the rule for the root file system, and `the_system_disk_takes_a_store_that_exists_or_is_allowed_or_temporary` has its exemptions.
-For what stays open, `scripts/repro/first-mount-hides-chunks` is expected to fail.
+For what stays open, `scripts/repro/recovery/first-mount-hides-chunks` is expected to fail.

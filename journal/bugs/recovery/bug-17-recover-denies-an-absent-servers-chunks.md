@@ -19,6 +19,6 @@ The ledger's format is 5, and format 4 is still read. A log that an earlier rele
 
 ## Test
 
-`one_unheard_server_keeps_the_successor_shut`, `one_server_that_is_switched_off_is_waited_for`, and `scripts/repro/recover-denies-chunks-of-an-absent-server`.
+`one_unheard_server_keeps_the_successor_shut`, `one_server_that_is_switched_off_is_waited_for`, and `scripts/repro/recovery/recover-denies-chunks-of-an-absent-server`.
 
 Reviewed independently: `with_three_servers_unheard_no_unknown_id_is_denied_or_accepted` now declares all three lost before the log opens. Opening with two unheard was the bug, and the rest is unchanged.

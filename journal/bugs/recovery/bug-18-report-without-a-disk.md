@@ -20,4 +20,4 @@ A failed disk needs the operator's word before the log opens. A disk that is not
 
 ## Test
 
-`a_report_without_one_disk_counts_only_once_that_disk_is_back_or_declared_lost`, `a_disk_that_does_not_open_is_waited_for_until_it_is_back_or_declared_lost`, and `scripts/repro/recover-drops-large-disks`, which runs in CI.
+`a_report_without_one_disk_counts_only_once_that_disk_is_back_or_declared_lost`, `a_disk_that_does_not_open_is_waited_for_until_it_is_back_or_declared_lost`, and `scripts/repro/recovery/recover-drops-large-disks`, which runs in CI.

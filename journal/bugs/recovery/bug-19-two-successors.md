@@ -22,7 +22,7 @@ The loser's servers read their disks once more. Its generations are below the wi
 ## Test
 
 `of_two_successors_one_yields`, `a_server_from_a_sibling_gets_no_session_or_incarnation_that_it_had_there`, `generations_and_cursors_start_beyond_those_of_a_sibling_that_yields`,
-`random_schedules_of_recoveries_never_deny_or_change_a_chunk`, and `scripts/repro/two-recoveries-never-merge`.
+`random_schedules_of_recoveries_never_deny_or_change_a_chunk`, and `scripts/repro/recovery/two-recoveries-never-merge`.
 
 Reviewed independently: the test of foundings keeps its assertion and adds the converse. `generations_and_cursors_start_beyond_the_old_logs` had pinned the first cursor, which now depends on the nonce.
 It checks the same lower bound, and that no older cursor is served.

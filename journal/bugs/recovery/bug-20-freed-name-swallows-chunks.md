@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/freed-run-name-swallows-new-chunks`: after new keys and `recover`, acknowledged chunks under a formerly retired name could not be read.
+`scripts/repro/recovery/freed-run-name-swallows-new-chunks`: after new keys and `recover`, acknowledged chunks under a formerly retired name could not be read.
 
 ## Cause
 

@@ -18,4 +18,4 @@ None that was measured.
 
 ## Test
 
-`init_is_refused_beside_a_recovered_cluster`, and `scripts/repro/init-after-recover-splits-the-cluster`.
+`init_is_refused_beside_a_recovered_cluster`, and `scripts/repro/recovery/init-after-recover-splits-the-cluster`.

@@ -29,7 +29,7 @@ If every listed server is emptied, the second `init` is a first one to all who t
 ## Test
 
 `a_first_log_is_shut_until_every_listed_server_has_registered_or_is_lost`, `a_second_init_does_not_change_a_chunk_that_is_left_on_two_servers`, `a_second_init_neither_denies_nor_changes_the_chunks_of_servers_that_are_off`,
-`voters_of_two_foundings_never_form_one_group`, and `scripts/repro/second-init-changes-a-chunk`. For older logs, `an_old_first_log_is_shut_while_three_servers_are_unheard_or_foreign` and
+`voters_of_two_foundings_never_form_one_group`, and `scripts/repro/recovery/second-init-changes-a-chunk`. For older logs, `an_old_first_log_is_shut_while_three_servers_are_unheard_or_foreign` and
 `a_second_init_of_f7c1d65_refuses_only_the_ids_that_a_foreign_server_may_hold`.
 
 Reviewed independently: the guest of the voter rig now leaves a voter of another founding, as a real node does, and still fails on any other map that does not apply.

@@ -18,4 +18,4 @@ Writes wait for three copies of the table, one after the other, while the server
 
 ## Test
 
-`a_successor_opens_only_with_four_voters_or_all_that_it_can_have`, and `scripts/repro/lone-successor-voter-denies-chunks`.
+`a_successor_opens_only_with_four_voters_or_all_that_it_can_have`, and `scripts/repro/recovery/lone-successor-voter-denies-chunks`.

@@ -39,4 +39,4 @@ That argument overlooked waiting for *most* servers. A server now takes copies o
 
 ## Test
 
-`scripts/repro/recover-forgets-unlisted-servers`.
+`scripts/repro/recovery/recover-forgets-unlisted-servers`.

@@ -19,7 +19,7 @@ An admin's key can make a server buffer more. With many names whose addresses sw
 
 ## Test
 
-`an_admin_can_send_a_map_with_every_name_that_there_can_be`, and `scripts/repro/recover-fails-with-many-server-names`. The script now declares the absent servers lost before its first write, since a [new log waits for them](bug-22-second-init-changes-a-chunk.md).
+`an_admin_can_send_a_map_with_every_name_that_there_can_be`, and `scripts/repro/recovery/recover-fails-with-many-server-names`. The script now declares the absent servers lost before its first write, since a [new log waits for them](bug-22-second-init-changes-a-chunk.md).
 
 Reviewed independently: the script is as strict as before, since its second `recover` still sends every name and is judged in the same way. It cannot be staged in its first form. Five new voters beside
 1,995 silent servers are exactly what a second `init` looks like while the holders are off, and a mark that told the two apart would be lost, or put back, when the voters are installed anew.

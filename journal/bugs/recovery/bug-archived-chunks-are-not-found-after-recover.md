@@ -10,6 +10,6 @@ Found by an independent test of the [fix that reads such chunks from the archive
 **Tried.** Without those two conditions both cases read. But [intact runs then needed their archive](bug-archived-run-needs-its-archive-after-recover.md), since a retirement also makes a run's totals differ from its archive's.
 Dropping only the first condition may be enough for the second case, and was not tried. The first needs the totals of what was retired since the archive was made.
 
-**Test.** `scripts/repro/retired-inner-run-hides-archived-chunks` and `old-disks-hide-archived-chunks` failed.
+**Test.** `scripts/repro/recovery/retired-inner-run-hides-archived-chunks` and `old-disks-hide-archived-chunks` failed.
 
 **How it ended.** A seal now carries its run's count, less what is retired within it. A run that is short of that sends absent IDs to its archive, and a whole one never does. Both scripts pass.

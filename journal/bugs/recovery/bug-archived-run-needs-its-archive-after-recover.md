@@ -10,4 +10,4 @@ Found by an independent attempt to break the fixes for recovery.
 
 That still left every later run of such a cluster, as a second test showed. So a run with a retired inner run is never sent there. Totals cannot tell that from lost chunks, which there stay `not-found` until `evict`.
 
-**Test.** `scripts/repro/archived-run-needs-its-archive-after-recover`, and `scripts/repro/archived-run-needs-its-archive-long-after-a-loss`.
+**Test.** `scripts/repro/recovery/archived-run-needs-its-archive-after-recover`, and `scripts/repro/recovery/archived-run-needs-its-archive-long-after-a-loss`.

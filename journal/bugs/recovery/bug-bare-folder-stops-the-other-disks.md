@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/bare-folder-stops-the-other-disks`: a server booted without its second disk. An old copy of the store lay beneath the mount point, on a file system that took no write. The server ended at every start, and its sound disk never served.
+`scripts/repro/recovery/bare-folder-stops-the-other-disks`: a server booted without its second disk. An old copy of the store lay beneath the mount point, on a file system that took no write. The server ended at every start, and its sound disk never served.
 
 ## Cause
 

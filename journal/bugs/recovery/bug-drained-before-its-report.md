@@ -33,7 +33,7 @@ The status has one more list of servers. During `discard`, it shows the old coun
 
 ## Test
 
-`scripts/repro/drained-before-its-report`, which runs in CI and was seen to fail without the fix. It stages the unfinished recovery, and `drained-with-unexplained-copies` the two later cases.
+`scripts/repro/recovery/drained-before-its-report`, which runs in CI and was seen to fail without the fix. It stages the unfinished recovery, and `drained-with-unexplained-copies` the two later cases.
 `drained-while-off`, seen to fail in all three cases, has the servers that the log does not wait for.
 A foreign server was tried by hand. One that is ahead or lacks a disk is only in the unit test `a_server_that_is_ahead_or_owes_a_disks_report_may_hold_unknown_chunks`.
 `an_unexplained_copy_stays_counted_until_a_walk_after_a_lapse_has_ended` and `the_count_of_unexplained_copies_is_repeated_with_each_report` were seen to fail without their fixes. The second case was not staged on real processes.

@@ -10,6 +10,6 @@ Found by an independent check of a record of clients' calls.
 
 **What that left.** After a loss, such a copy may be the last of a committed chunk, so `--adopt` still adds it. `recover` does not name it beforehand.
 
-**Test.** `scripts/repro/failed-write-enters-an-evicted-run`.
+**Test.** `scripts/repro/recovery/failed-write-enters-an-evicted-run`.
 
 **How it ended.** Now [no name is freed unasked](../../decisions/doubtful-runs.md), and a run is archived only when it can lack nothing. So nothing is ever added to an evicted run, and its unmarked copies are freed. `failed-put-leaves-unexplained-copies` tests that too.

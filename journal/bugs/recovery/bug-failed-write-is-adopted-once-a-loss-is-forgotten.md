@@ -10,4 +10,4 @@ The map, which every server saves, also says that a loss was ever declared. Each
 
 **Cost.** Once a cluster has lost a disk in a recovery, writes in flight need `--adopt` after every later one. A cluster that an earlier release has recovered counts as such.
 
-**Test.** `a_disk_that_a_lost_server_returns_without_stays_lost`, `an_earlier_logs_loss_is_enough_to_withhold_an_unmarked_copy`, and `scripts/repro/failed-write-is-adopted-once-a-loss-is-forgotten --twice`.
+**Test.** `a_disk_that_a_lost_server_returns_without_stays_lost`, `an_earlier_logs_loss_is_enough_to_withhold_an_unmarked_copy`, and `scripts/repro/recovery/failed-write-is-adopted-once-a-loss-is-forgotten --twice`.

@@ -32,4 +32,4 @@ Rivals that returned under an earlier release are [settled after the upgrade](bu
 `the_later_bytes_of_an_id_stand_whoever_reports_first`, `a_latecomers_copy_is_superseded_by_what_was_written_meanwhile`, `a_changed_frame_stays_if_its_pack_returns_only_for_the_next_recovery`,
 `a_sealed_run_with_a_changed_frame_gets_the_rest_back_and_keeps_it_all`, and `scripts/repro/frame-changes-its-bytes-at-the-next-recover`.
 
-**How it ended.** No chunk is put back any more, since [no name is freed unasked](../../decisions/doubtful-runs.md). `scripts/repro/lost-pack-hides-later-frames` and `returned-last-pack-is-never-put-back` have replaced those tests.
+**How it ended.** No chunk is put back any more, since [no name is freed unasked](../../decisions/doubtful-runs.md). `scripts/repro/recovery/lost-pack-hides-later-frames` and `returned-last-pack-is-never-put-back` have replaced those tests.

@@ -31,5 +31,5 @@ While that server is given its new seat the log has three voters, for as long as
 
 ## Test
 
-`scripts/repro/full-disks-leave-too-few-voters`, which runs in CI. In the voter's `tests/full_disks.rs`, `a_successor_with_room_for_three_voters_opens_and_no_two_of_them_are_a_majority`,
+`scripts/repro/recovery/full-disks-leave-too-few-voters`, which runs in CI. In the voter's `tests/full_disks.rs`, `a_successor_with_room_for_three_voters_opens_and_no_two_of_them_are_a_majority`,
 `a_successor_with_room_for_three_voters_survives_two_old_disks` and `whichever_full_server_gets_room_becomes_the_fourth_voter`. `a_successor_with_room_for_two_voters_opens` is expected to fail.

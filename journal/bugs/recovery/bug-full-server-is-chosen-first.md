@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/full-disks-leave-too-few-voters` failed in 4 of 160 runs, ten at once on four cores. The kept logs showed two faults, each twice. Neither lost anything.
+`scripts/repro/recovery/full-disks-leave-too-few-voters` failed in 4 of 160 runs, ten at once on four cores. The kept logs showed two faults, each twice. Neither lost anything.
 
 1. `recover` waited for 60 s, and said that server:3, which was full, "did not start the new log".
 2. `recover` took 22 s and not 12, which is more than the script allows.
@@ -18,7 +18,7 @@
 1. A server that does not know its space is asked again, for up to 5 s. If it still does not know, or does not answer, it ranks between those with room and the full ones.
 2. A learner whose server has no room, and which has been silent for a second, gives way as soon as a server with room is free and has not failed. One that answers stays: its voter may have a disk of its own.
 
-A founder whose `voter_data` alone is full still looks fit. If it has no table, `recover` turns to another after 60 s: see `scripts/repro/founders-full-voter-disk-fails-recover`.
+A founder whose `voter_data` alone is full still looks fit. If it has no table, `recover` turns to another after 60 s: see `scripts/repro/recovery/founders-full-voter-disk-fails-recover`.
 
 ## Test
 

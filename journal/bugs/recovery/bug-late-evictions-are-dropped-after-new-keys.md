@@ -8,4 +8,4 @@ Found by an independent test of recovery and archives.
 
 **Fix.** A shut successor takes no report from a server with such an eviction until the admin has signed it anew or forgotten it. `recover` asks for that for as long as the log is shut, and takes a new census when more servers start.
 
-**Test.** `scripts/repro/late-evictions-are-dropped-after-new-keys`.
+**Test.** `scripts/repro/recovery/late-evictions-are-dropped-after-new-keys`.

@@ -8,4 +8,4 @@ Found by an independent test of recovery and archives.
 
 **Fix.** They hold up the server's report, like those with no valid signature.
 
-**Test.** `scripts/repro/late-evictions-of-a-former-admin-are-dropped`.
+**Test.** `scripts/repro/recovery/late-evictions-of-a-former-admin-are-dropped`.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-In a review, and then in `scripts/repro/late-mount-of-the-voters-disk`. After a power cut, three of five voters started before their `voter_data` was mounted. Once it was, the cluster still had no majority.
+In a review, and then in `scripts/repro/recovery/late-mount-of-the-voters-disk`. After a power cut, three of five voters started before their `voter_data` was mounted. Once it was, the cluster still had no majority.
 
 ## Cause
 

@@ -8,4 +8,4 @@ Found by an independent test of recovery and archives.
 
 **Fix.** The command forgets nothing while an eviction to a named place is unverified, and exits 4.
 
-**Test.** `scripts/repro/named-archive-is-forgotten-when-it-is-down`.
+**Test.** `scripts/repro/recovery/named-archive-is-forgotten-when-it-is-down`.

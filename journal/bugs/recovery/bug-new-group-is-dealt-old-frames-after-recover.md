@@ -12,4 +12,4 @@ A worker that runs through the recovery names the start that it knew, which coun
 **The second fix.** A group's start and its forgetting are entries of [the catalogue](../../decisions/catalogue.md), so a successor goes on from the start whatever the first worker asks for.
 With no table the order of commits is lost, and nothing tells the frames before the start from those after it. All are then dealt, marked `redelivered`.
 
-**Tests.** `scripts/repro/new-group-is-dealt-old-frames-after-recover`, `a_successor_passes_over_what_its_group_did_whatever_the_first_worker_wants` and `a_row_without_a_start_loads_and_is_saved_unchanged`.
+**Tests.** `scripts/repro/recovery/new-group-is-dealt-old-frames-after-recover`, `a_successor_passes_over_what_its_group_did_whatever_the_first_worker_wants` and `a_row_without_a_start_loads_and_is_saved_unchanged`.

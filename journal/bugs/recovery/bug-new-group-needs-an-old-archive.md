@@ -8,4 +8,4 @@ Found by an independent attempt to break the fixes of following and reading.
 
 **Fix.** No worker could tell the two apart, since the disks were the same. Each founding is now an entry of [the catalogue](../../decisions/catalogue.md), so a group that the successor lacks is new, and reads no archive.
 
-**Test.** `scripts/repro/new-group-needs-an-old-archive`.
+**Test.** `scripts/repro/recovery/new-group-needs-an-old-archive`.

@@ -10,4 +10,4 @@ Found by an independent attempt to break the fixes for recovery.
 
 **Cost.** A later `recover` with no table only names the orders that new keys have voided.
 
-**Test.** `scripts/repro/old-retirement-takes-a-later-evicted-run`, which needs an earlier release in `CHUNKCAST_OLD_BINARY`.
+**Test.** `scripts/repro/recovery/old-retirement-takes-a-later-evicted-run`, which needs an earlier release in `CHUNKCAST_OLD_BINARY`.

@@ -10,4 +10,4 @@ Found by reading, in an independent check of a record of clients' calls, and aga
 
 **Cost.** A command that fails at its first order may take effect later, as one that fails at its second always could. Any later command outranks it.
 
-**Test.** `a_command_that_is_overtaken_brings_no_former_bound_back`, and `scripts/repro/quota-set-revives-a-replaced-bound`, which depends on timing.
+**Test.** `a_command_that_is_overtaken_brings_no_former_bound_back`, and `scripts/repro/recovery/quota-set-revives-a-replaced-bound`, which depends on timing.

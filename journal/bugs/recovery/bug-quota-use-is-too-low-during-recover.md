@@ -10,4 +10,4 @@ Suspected from reading the code, and then reproduced.
 
 **Cost.** The reply has one more field.
 
-**Test.** `scripts/repro/quota-use-is-too-low-during-recover`.
+**Test.** `scripts/repro/recovery/quota-use-is-too-low-during-recover`.

@@ -57,6 +57,6 @@ where it used to adopt the first and free the other. A server's report waits unt
 
 `a_rival_never_takes_the_id_of_a_chunk_that_lost_every_copy_and_record`, `an_unmarked_last_copy_is_adopted_if_no_disk_is_lost_or_on_the_admins_word`, and on real processes `a_rivals_copy_is_kept_and_unavailable_until_the_operator_adopts_it`.
 `a_rival_never_takes_the_id_of_a_chunk_whose_third_copy_was_lost_earlier`, `one_lost_disk_is_enough_to_withhold_an_unmarked_copy` and `of_two_unmarked_rivals_neither_is_adopted_or_freed` have fewer losses.
-For what stays open, `scripts/repro/lost-chunks-id-takes-other-bytes` failed.
+For what stays open, `scripts/repro/recovery/lost-chunks-id-takes-other-bytes` failed.
 
 **How it ended.** Now [no name is freed unasked](../../decisions/doubtful-runs.md): the ID is doubtful while any disk is missing, if anything of its root survives. `lost-chunks-id-takes-other-bytes` passes. A run of which nothing survives still looks new, and no rule can change that.

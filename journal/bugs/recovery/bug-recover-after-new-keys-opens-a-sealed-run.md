@@ -23,4 +23,4 @@ With no valid signature it deletes no copy.
 
 ## Test
 
-`scripts/repro/recover-after-new-keys-opens-a-sealed-run`, `repeated-first-recover-opens-a-sealed-run`, and the table in `crates/cli/tests/hostile/inheritance.rs`.
+`scripts/repro/recovery/recover-after-new-keys-opens-a-sealed-run`, `repeated-first-recover-opens-a-sealed-run`, and the table in `crates/cli/tests/hostile/inheritance.rs`.

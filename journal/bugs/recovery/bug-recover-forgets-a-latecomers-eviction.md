@@ -12,4 +12,4 @@ The test also showed that a voter looked for such an eviction's mark on its own 
 
 **Since then,** no eviction is known only to latecomers, because it waits for most servers in [the catalogue](../../decisions/catalogue.md).
 
-**Test.** `scripts/repro/returning-servers-eviction-is-void`.
+**Test.** `scripts/repro/recovery/returning-servers-eviction-is-void`.

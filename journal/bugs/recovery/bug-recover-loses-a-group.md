@@ -25,4 +25,4 @@ Each founding is now an entry of [the catalogue](../../decisions/catalogue.md), 
 
 ## Test
 
-`scripts/repro/recover-loses-a-group` and `scripts/repro/recover-loses-a-waiting-group`.
+`scripts/repro/recovery/recover-loses-a-group` and `scripts/repro/recovery/recover-loses-a-waiting-group`.

@@ -20,4 +20,4 @@ Such a record has no time. A run that began with one has no first commit, and on
 
 ## Test
 
-`scripts/repro/recover-makes-up-commit-times`.
+`scripts/repro/recovery/recover-makes-up-commit-times`.

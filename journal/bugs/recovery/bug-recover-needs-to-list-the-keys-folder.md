@@ -8,4 +8,4 @@ Found by an independent attempt to break the fixes for recovery.
 
 **Fix.** It says that it cannot read the folder, and goes on.
 
-**Test.** `scripts/repro/recover-needs-to-list-the-keys-folder`.
+**Test.** `scripts/repro/recovery/recover-needs-to-list-the-keys-folder`.

@@ -22,4 +22,4 @@ and the authority has said so.
 
 ## Test
 
-`scripts/repro/recover-undoes-an-unheard-retirement`.
+`scripts/repro/recovery/recover-undoes-an-unheard-retirement`.

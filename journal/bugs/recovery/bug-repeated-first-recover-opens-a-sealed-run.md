@@ -11,4 +11,4 @@ Otherwise they are only named, as in any cluster that was recovered before.
 
 **Cost.** A server's answer to `recover` has one more field.
 
-**Test.** `scripts/repro/repeated-first-recover-opens-a-sealed-run`.
+**Test.** `scripts/repro/recovery/repeated-first-recover-opens-a-sealed-run`.

@@ -7,4 +7,4 @@ Such a resume became possible with [cursors for evicted chunks](../archive/bug-b
 
 **Fix.** An unordered cursor starts no second search.
 
-**Test.** `scripts/repro/resumed-follower-loops-in-evicted-runs`, which failed without the fix.
+**Test.** `scripts/repro/recovery/resumed-follower-loops-in-evicted-runs`, which failed without the fix.

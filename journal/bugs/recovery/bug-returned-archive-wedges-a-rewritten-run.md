@@ -11,4 +11,4 @@ At the same place `archive` still refuses, and asks for another. `stage` names t
 
 **What that left.** If only some of its IDs were written again, the run cannot be archived or evicted. Taking over the others was tried, and joined two measurements.
 
-**How it ended.** An eviction is on most servers before it counts, and no returning server's orders are read. So no archive returns to a run that was written again. `scripts/repro/returning-servers-eviction-is-void` tests that.
+**How it ended.** An eviction is on most servers before it counts, and no returning server's orders are read. So no archive returns to a run that was written again. `scripts/repro/recovery/returning-servers-eviction-is-void` tests that.

@@ -8,4 +8,4 @@ Found by an independent attempt to break the fixes for recovery.
 
 **Fix.** It also puts back the missing frames of every superseded pack, and of one for whose link an evicted run's archive has other bytes.
 
-**Test.** `scripts/repro/returned-last-pack-is-never-put-back`.
+**Test.** `scripts/repro/recovery/returned-last-pack-is-never-put-back`.

@@ -20,4 +20,4 @@ The pack's first copies take room until `discard`.
 
 `a_sealed_run_with_a_changed_frame_gets_the_rest_back_and_keeps_it_all`, and `scripts/repro/returned-pack-is-lost-at-the-next-recover`.
 
-**How it ended.** No chunk is put back any more, since [no name is freed unasked](../../decisions/doubtful-runs.md). `scripts/repro/lost-pack-hides-later-frames` and `returned-last-pack-is-never-put-back` have replaced those tests.
+**How it ended.** No chunk is put back any more, since [no name is freed unasked](../../decisions/doubtful-runs.md). `scripts/repro/recovery/lost-pack-hides-later-frames` and `returned-last-pack-is-never-put-back` have replaced those tests.

@@ -16,4 +16,4 @@ The pack [gets a new link](bug-returned-pack-is-lost-at-the-next-recover.md), so
 
 `scripts/repro/returned-pack-reads-empty-in-a-minority`.
 
-**How it ended.** No chunk is put back any more, since [no name is freed unasked](../../decisions/doubtful-runs.md). `scripts/repro/lost-pack-hides-later-frames` and `returned-last-pack-is-never-put-back` have replaced those tests.
+**How it ended.** No chunk is put back any more, since [no name is freed unasked](../../decisions/doubtful-runs.md). `scripts/repro/recovery/lost-pack-hides-later-frames` and `returned-last-pack-is-never-put-back` have replaced those tests.

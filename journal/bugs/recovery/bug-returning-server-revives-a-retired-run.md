@@ -15,4 +15,4 @@ Found by an independent test of recovery and archives.
 
 **Fix.** An order is acknowledged only once most servers have it, and a successor [inherits one catalogue](../../decisions/recovery-election.md). A returning server's orders are never read.
 
-**Test.** `scripts/repro/returning-server-revives-a-retired-run`.
+**Test.** `scripts/repro/recovery/returning-server-revives-a-retired-run`.

@@ -14,4 +14,4 @@ Meanwhile the rest is read from the archive. Once a server or a disk has been de
 
 **The second fix.** The first left listings short, and failed after new keys, a new archive or an inner retirement. An eviction now frees nothing until most servers have it in [the catalogue](../../decisions/catalogue.md), so no minority can be alone in knowing of one.
 
-**Test.** `scripts/repro/returning-servers-eviction-is-void`.
+**Test.** `scripts/repro/recovery/returning-servers-eviction-is-void`.

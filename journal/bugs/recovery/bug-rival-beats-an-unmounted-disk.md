@@ -27,4 +27,4 @@ If it does not believe the witness, it names each stopped server whose sites the
 ## Test
 
 `no_rival_is_adopted_if_the_witness_reports_before_the_bare_server_registers` fails without the fix. `no_rival_is_adopted_while_a_witness_recalls_a_mount_that_a_store_lacks` has the other order.
-`scripts/repro/recover-waits-for-a-late-witness` checks that the server is named.
+`scripts/repro/recovery/recover-waits-for-a-late-witness` checks that the server is named.

@@ -21,4 +21,4 @@ Each client fetches the whole map once after a power cut of most voters. No mess
 
 ## Test
 
-`a_client_takes_an_older_map_only_from_a_log_that_has_skipped_terms`, and `scripts/repro/running-client-never-writes-to-a-restored-cluster`, with and without `--all`.
+`a_client_takes_an_older_map_only_from_a_log_that_has_skipped_terms`, and `scripts/repro/recovery/running-client-never-writes-to-a-restored-cluster`, with and without `--all`.

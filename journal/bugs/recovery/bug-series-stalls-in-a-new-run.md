@@ -5,7 +5,7 @@ took writes but gave no listing and no `not-found`. By reading, the same stopped
 
 **Fix.** To accept any bytes under an ID is to say that it has none. So a log that has opened a run also lists it and gives `not-found` there, unless a server follows another log or knows of later entries.
 
-**Tests.** `scripts/repro/new-run-waits-for-recover`, which failed before, and `every_chunk_of_an_open_run_is_known_unless_a_server_follows_another_log`.
+**Tests.** `scripts/repro/recovery/new-run-waits-for-recover`, which failed before, and `every_chunk_of_an_open_run_is_known_unless_a_server_follows_another_log`.
 
 ## Runs opened slowly, and only by a write
 

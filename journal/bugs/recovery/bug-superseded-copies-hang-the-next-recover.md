@@ -8,4 +8,4 @@ Found by an independent attempt to break the fixes for recovery.
 
 **Fix.** The walk passes them as it does unmarked copies. The ID is then withheld.
 
-**Test.** `scripts/repro/superseded-copies-hang-the-next-recover`.
+**Test.** `scripts/repro/recovery/superseded-copies-hang-the-next-recover`.

@@ -12,6 +12,6 @@ Found by an independent attempt to break the fixes for recovery.
 
 **What that left.** If every table is lost before those servers have made that walk, nothing on their disks says that the log had refused these copies. An interrupted report leaves the same marks on last copies.
 
-**Test.** `a_copy_with_a_doubted_mark_is_reported_again`, and `scripts/repro/upgraded-rivals-change-an-id-at-the-next-recover`, which needs an earlier release in `CHUNKCAST_OLD_BINARY`.
+**Test.** `a_copy_with_a_doubted_mark_is_reported_again`, and `scripts/repro/recovery/upgraded-rivals-change-an-id-at-the-next-recover`, which needs an earlier release in `CHUNKCAST_OLD_BINARY`.
 
 **How it ended.** The first catalogue records the log in which the cluster was upgraded, and marks from before that prove nothing, in any later log. So the walk is gone. `an_upgrade_voids_earlier_marks_unless_the_old_successor_is_still_shut` tests it.

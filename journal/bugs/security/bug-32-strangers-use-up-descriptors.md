@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/strangers-use-up-descriptors`: with a limit of 4,096 files, connections with no key made the store refuse writes for good, and stopped the voter.
+`scripts/repro/security/strangers-use-up-descriptors`: with a limit of 4,096 files, connections with no key made the store refuse writes for good, and stopped the voter.
 
 ## Cause
 

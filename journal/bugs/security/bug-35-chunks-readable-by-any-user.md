@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/chunks-readable-by-any-user`: segments had mode 644, in folders that anybody could enter.
+`scripts/repro/security/chunks-readable-by-any-user`: segments had mode 644, in folders that anybody could enter.
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/stranger-at-a-voters-address`: with no voter in reach, puts with a good key exited 9, which callers do not retry.
+`scripts/repro/security/stranger-at-a-voters-address`: with no voter in reach, puts with a good key exited 9, which callers do not retry.
 After a first fix, they still did if only the stranger answered, and so did `scrub` and `recover` whoever answered.
 The other way round, a call with a wrong key and a timeout of a second said `no-majority` or `unavailable`, although every voter had refused it.
 
@@ -24,4 +24,4 @@ While keys are being replaced, a client with a new key is `denied` if all that i
 
 ## Test
 
-`a_stranger_at_a_voters_address_does_not_make_a_key_denied_that_another_node_has_accepted`, `a_key_that_most_voters_refuse_is_denied_however_short_the_timeout`, `a_running_client_is_denied_once_most_voters_have_new_keys`, `scripts/repro/stranger-at-a-voters-address` and `scripts/repro/wrong-key-is-told-no-majority`.
+`a_stranger_at_a_voters_address_does_not_make_a_key_denied_that_another_node_has_accepted`, `a_key_that_most_voters_refuse_is_denied_however_short_the_timeout`, `a_running_client_is_denied_once_most_voters_have_new_keys`, `scripts/repro/security/stranger-at-a-voters-address` and `scripts/repro/security/wrong-key-is-told-no-majority`.

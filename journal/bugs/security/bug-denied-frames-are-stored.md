@@ -18,4 +18,4 @@ A program whose key lapses gets `unavailable` for the writes in flight, and `den
 
 ## Test
 
-`scripts/repro/denied-frames-are-stored`.
+`scripts/repro/security/denied-frames-are-stored`.

@@ -67,4 +67,4 @@ in `crates/cli/tests/hostile`, on real processes. `one_server_cannot_give_a_read
 For old copies, `an_upgraded_cluster_earns_receipts_and_then_a_lone_server_serves_only_true_copies` starts on folders that fcad07b wrote. It and the two after it are in `crates/cli/tests/hostile`,
 and the rate and the end of the walk are in `crates/server/src/core/tests_of_renewal.rs`.
 For a copy with no receipt, `one_server_cannot_pass_other_bytes_off_as_a_copy_from_before_receipts`.
-For what stays open, `scripts/repro/minority-serves-a-retired-chunk` is expected to fail.
+For what stays open, `scripts/repro/security/minority-serves-a-retired-chunk` is expected to fail.

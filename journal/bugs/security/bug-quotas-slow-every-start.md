@@ -21,4 +21,4 @@ So orders fail while half the servers are away. Those that were drained and have
 
 ## Tests
 
-`scripts/repro/quotas-slow-every-start`, `only_a_further_quota_in_force_can_find_no_room`, `an_order_is_saved_only_when_every_working_disk_has_it` and `an_order_that_half_the_servers_lack_is_no_success_although_all_voters_have_it`.
+`scripts/repro/security/quotas-slow-every-start`, `only_a_further_quota_in_force_can_find_no_room`, `an_order_is_saved_only_when_every_working_disk_has_it` and `an_order_that_half_the_servers_lack_is_no_success_although_all_voters_have_it`.

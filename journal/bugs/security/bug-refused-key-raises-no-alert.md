@@ -20,4 +20,4 @@ One more kind of datagram.
 
 ## Test
 
-`scripts/repro/refused-key-raises-no-alert`.
+`scripts/repro/security/refused-key-raises-no-alert`.

@@ -62,4 +62,4 @@ The tests are `recover_heeds_a_dismissal_that_the_false_logs_server_lacks` and `
 A `recover` that reached no server with the dismissal still took the false log for the cluster's. Now a revocation is on most servers, and [a log needs most servers' promises](../../decisions/recovery-election.md).
 So some server refuses the key, and one that missed the revocation founds nothing without the authority's key. Servers hand over no orders, so the second and third rows above are gone.
 
-`scripts/repro/recover-at-a-false-logs-server-inherits-its-retirement` tests that. The tests in `revoked_admins.rs` let the former admin read the authority's key.
+`scripts/repro/security/recover-at-a-false-logs-server-inherits-its-retirement` tests that. The tests in `revoked_admins.rs` let the former admin read the authority's key.

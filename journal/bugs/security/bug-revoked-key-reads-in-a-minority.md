@@ -15,4 +15,4 @@ A lease on keys would rest on a clock, and end all reads in a long cut. `keys re
 
 ## Test
 
-`scripts/repro/revoked-key-reads-in-a-minority` is expected to fail.
+`scripts/repro/security/revoked-key-reads-in-a-minority` is expected to fail.

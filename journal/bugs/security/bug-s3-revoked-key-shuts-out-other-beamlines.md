@@ -20,4 +20,4 @@ One lookup for such an upload. One of several keys has three requests of 64 MiB 
 
 ## Test
 
-`scripts/repro/s3-revoked-key-shuts-out-other-beamlines`. CI leaves it out, since it needs over 1 GB of memory.
+`scripts/repro/security/s3-revoked-key-shuts-out-other-beamlines`. CI leaves it out, since it needs over 1 GB of memory.

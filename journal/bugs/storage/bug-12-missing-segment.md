@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/missing-segment-goes-unreported`: `status` said `healthy` while over half of the chunks had two copies.
+`scripts/repro/storage/missing-segment-goes-unreported`: `status` said `healthy` while over half of the chunks had two copies.
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/retry-trusts-unverified-pending-copies`: two copies rotted while their claims were open. A retry exited 0, and one failure later the chunk was lost.
+`scripts/repro/storage/retry-trusts-unverified-pending-copies`: two copies rotted while their claims were open. A retry exited 0, and one failure later the chunk was lost.
 
 ## Cause
 

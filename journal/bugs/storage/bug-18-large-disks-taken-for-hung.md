@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/recover-drops-large-disks`: servers dropped all their disks but the quickest, and `recover` ended without those chunks.
+`scripts/repro/recovery/recover-drops-large-disks`: servers dropped all their disks but the quickest, and `recover` ended without those chunks.
 
 ## Cause
 

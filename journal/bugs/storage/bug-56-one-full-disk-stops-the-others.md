@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/one-full-disk-stops-the-others`: something else filled one of two disks. After 150 retirements the server freed nothing on the other, and after a restart it took no writes.
+`scripts/repro/storage/one-full-disk-stops-the-others`: something else filled one of two disks. After 150 retirements the server freed nothing on the other, and after a restart it took no writes.
 
 ## Cause
 
@@ -28,4 +28,4 @@ Until an overwritten file is next replaced, it may have one usable half in place
 ## Test
 
 `single_frees_do_not_use_up_the_pages_that_a_retirement_needs`, `a_full_disk_spends_no_page_on_the_retirement_of_a_run_that_it_lacks`,
-`a_disk_that_stays_too_full_for_a_session_is_dropped_if_another_has_room`, `a_full_disk_follows_a_recovery`, the script, and `scripts/repro/full-disk-holds-up-recover`, which runs in CI.
+`a_disk_that_stays_too_full_for_a_session_is_dropped_if_another_has_room`, `a_full_disk_follows_a_recovery`, the script, and `scripts/repro/storage/full-disk-holds-up-recover`, which runs in CI.

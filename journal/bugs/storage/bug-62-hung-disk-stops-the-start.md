@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/hung-disk-stops-the-start`: with its second disk frozen, a server still took no writes after 100 s.
+`scripts/repro/storage/hung-disk-stops-the-start`: with its second disk frozen, a server still took no writes after 100 s.
 
 ## Cause
 
@@ -30,4 +30,4 @@ After SIGKILL a server can give up nothing. Its ports stay taken until the drive
 
 ## Test
 
-`a_disk_that_hangs_is_left_out_and_one_that_advances_is_waited_for`, the script, `scripts/repro/hung-voter-disk-stops-the-start`, `scripts/repro/restart-beside-a-hung-disk`, and `scripts/repro/disk-answers-no-lookups`, which runs in CI.
+`a_disk_that_hangs_is_left_out_and_one_that_advances_is_waited_for`, the script, `scripts/repro/storage/hung-voter-disk-stops-the-start`, `scripts/repro/storage/restart-beside-a-hung-disk`, and `scripts/repro/storage/disk-answers-no-lookups`, which runs in CI.

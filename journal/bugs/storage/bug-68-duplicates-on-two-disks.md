@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/returning-disk-leaves-duplicates`: after a disk was away for one start, a tenth of the chunks kept a fourth copy.
+`scripts/repro/storage/returning-disk-leaves-duplicates`: after a disk was away for one start, a tenth of the chunks kept a fourth copy.
 
 ## Cause
 

@@ -20,6 +20,6 @@ None known.
 
 ## Test
 
-`what_a_store_holds_above_its_share_is_taken_from_the_others_and_not_from_the_voter`, and `scripts/repro/added-disk-stops-all-writes`, which runs in CI.
+`what_a_store_holds_above_its_share_is_taken_from_the_others_and_not_from_the_voter`, and `scripts/repro/storage/added-disk-stops-all-writes`, which runs in CI.
 
 The script's servers first had `disk_gb = 0.3`, and its chunks once filled three of them before the case began. They now start with 0.4. The chunks and the final disks are the same.

@@ -18,4 +18,4 @@ A record whose header lies in such a block is not found, and is rebuilt from oth
 
 ## Test
 
-`a_bad_sector_costs_a_store_with_no_journal_only_the_copy_that_it_is_in`, and `scripts/repro/bad-sector-stops-the-rebuilding-of-an-index`.
+`a_bad_sector_costs_a_store_with_no_journal_only_the_copy_that_it_is_in`, and `scripts/repro/storage/bad-sector-stops-the-rebuilding-of-an-index`.

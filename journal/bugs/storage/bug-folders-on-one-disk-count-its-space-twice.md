@@ -20,4 +20,4 @@ Folders on one device that have a project quota each are counted short. Datasets
 
 ## Test
 
-`stores_on_one_file_system_count_its_space_once_and_all_leave_the_voters_reserve`, and `scripts/repro/folders-on-one-disk-count-its-space-twice`.
+`stores_on_one_file_system_count_its_space_once_and_all_leave_the_voters_reserve`, and `scripts/repro/storage/folders-on-one-disk-count-its-space-twice`.

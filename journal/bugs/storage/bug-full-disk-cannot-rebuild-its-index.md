@@ -10,4 +10,4 @@ Found by reading the store's code.
 
 **Cost.** The disk counts as failed until a restart with room. The index in memory stops at about four million copies, which take a gigabyte. It has no notes, so a minority cannot read those copies. No format changed.
 
-**Test.** `a_full_disk_serves_its_copies_although_its_index_must_be_rebuilt`, `a_read_only_disk_serves_its_copies_whatever_has_happened_to_its_journal`, `a_rebuild_that_found_no_room_ends_once_there_is_some` and `scripts/repro/full-disk-cannot-rebuild-its-index`.
+**Test.** `a_full_disk_serves_its_copies_although_its_index_must_be_rebuilt`, `a_read_only_disk_serves_its_copies_whatever_has_happened_to_its_journal`, `a_rebuild_that_found_no_room_ends_once_there_is_some` and `scripts/repro/storage/full-disk-cannot-rebuild-its-index`.

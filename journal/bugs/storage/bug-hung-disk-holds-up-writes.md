@@ -10,4 +10,4 @@ Suspected in a review, and shown on real processes.
 
 **Cost.** The server still refuses writes for those 2 s. What was under way is written twice, and the stalled disk keeps those bytes in memory beyond the server's bound. A note, a release or a new session that needs the hung disk still waits for up to 60 s, and [so do retries](bug-retry-beside-a-hung-disk-stops-all-writes.md).
 
-**Test.** `a_stalled_disks_writes_go_to_another_and_what_it_stores_late_is_claimed` and `scripts/repro/hung-disk-holds-up-writes`.
+**Test.** `a_stalled_disks_writes_go_to_another_and_what_it_stores_late_is_claimed` and `scripts/repro/storage/hung-disk-holds-up-writes`.

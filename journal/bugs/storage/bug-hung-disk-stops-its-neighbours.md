@@ -2,7 +2,7 @@
 
 ## How it showed
 
-In a review, and then in `scripts/repro/hung-disk-stops-its-neighbours`. Five servers shared a machine, and the disk of one answered nothing. The other four were restarted, and took no write.
+In a review, and then in `scripts/repro/storage/hung-disk-stops-its-neighbours`. Five servers shared a machine, and the disk of one answered nothing. The other four were restarted, and took no write.
 
 ## Cause
 

@@ -10,4 +10,4 @@
 
 **Cost and limits.** An account's quota still does not show in the free space.
 
-**Test.** `scripts/repro/no-inodes-but-healthy`.
+**Test.** `scripts/repro/storage/no-inodes-but-healthy`.

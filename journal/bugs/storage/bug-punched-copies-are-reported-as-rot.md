@@ -16,4 +16,4 @@ An index that was rebuilt took such records back by their headers. It now leaves
 
 ## Test
 
-`a_walk_passes_over_the_copies_of_a_retirement_that_was_refused`, and `scripts/repro/punched-copies-are-reported-as-rot`. For a rebuild, `a_rebuilt_index_leaves_out_punched_copies_but_not_dark_frames_or_rot` and `scripts/repro/rebuilt-index-reports-punched-copies`.
+`a_walk_passes_over_the_copies_of_a_retirement_that_was_refused`, and `scripts/repro/storage/punched-copies-are-reported-as-rot`. For a rebuild, `a_rebuilt_index_leaves_out_punched_copies_but_not_dark_frames_or_rot` and `scripts/repro/storage/rebuilt-index-reports-punched-copies`.

@@ -12,4 +12,4 @@ Found by an independent attempt to break [the fix for hung disks](bug-hung-disk-
 - A write over a copy that is still claimed goes to another disk too, and a lookup asks the stalled disk last.
 - A write that waits behind any other job on its chunk is refused as `busy`.
 
-**Test.** `the_note_of_a_retry_waits_for_no_stalled_disk` and `scripts/repro/retry-beside-a-hung-disk-stops-all-writes`.
+**Test.** `the_note_of_a_retry_waits_for_no_stalled_disk` and `scripts/repro/storage/retry-beside-a-hung-disk-stops-all-writes`.

@@ -20,4 +20,4 @@ On a server with several disks, a retry waits for a free on each. First writes a
 
 ## Test
 
-`scripts/repro/retry-leaves-a-copy-on-two-disks`, which runs in CI.
+`scripts/repro/storage/retry-leaves-a-copy-on-two-disks`, which runs in CI.

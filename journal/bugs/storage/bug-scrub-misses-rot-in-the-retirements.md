@@ -18,4 +18,4 @@ Each scrub reads about 100 bytes for each retirement. No format changed.
 
 ## Test
 
-`a_scrub_has_a_damaged_catalogue_fetched_again`, and `scripts/repro/scrub-misses-rot-in-the-retirements`, which runs in CI.
+`a_scrub_has_a_damaged_catalogue_fetched_again`, and `scripts/repro/storage/scrub-misses-rot-in-the-retirements`, which runs in CI.

@@ -14,4 +14,4 @@ A walk [passes over those runs](bug-punched-copies-are-reported-as-rot.md).
 
 ## Test
 
-`a_walk_passes_over_the_copies_of_a_retirement_that_was_refused`, and `scripts/repro/scrub-of-a-full-disk-never-ends`.
+`a_walk_passes_over_the_copies_of_a_retirement_that_was_refused`, and `scripts/repro/storage/scrub-of-a-full-disk-never-ends`.

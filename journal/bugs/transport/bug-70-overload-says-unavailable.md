@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/overload-says-unavailable`: with every server up and every disk slow, some puts with a timeout of 2 s exited 4.
+`scripts/repro/transport/overload-says-unavailable`: with every server up and every disk slow, some puts with a timeout of 2 s exited 4.
 
 ## Cause
 

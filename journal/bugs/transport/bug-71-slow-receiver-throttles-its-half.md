@@ -1,7 +1,7 @@
 # Bug 71: one slow receiver stalled writes for up to 17 s
 
 **How it showed.** In collapse.toml with one of 48 links at a tenth of its rate, writers had nothing settled for 7.5 s while 47 servers
-were idle (`scripts/repro/slow-receiver-throttles-its-half`). Simulator seed 7011000 failed for the same reason.
+were idle (`scripts/repro/transport/slow-receiver-throttles-its-half`). Simulator seed 7011000 failed for the same reason.
 
 **Cause.** A write that was narrowed to a half has no spare, so it leaves the half if a whole group would be quicker. That test compared our
 *share* of the sound ports with the slow port's *whole capacity*. With many writers on each port it never fired.

@@ -1,7 +1,7 @@
 # Bug 72: one dead server of eight took goodput to 43% of unicast's
 
 **How it showed.** With the servers' ports as the bottleneck and one server dead, goodput was 1,223 MB/s against `fanout`'s 2,843
-(`scripts/repro/dead-server-halves-goodput`). With a dead rack it was 11,112 against 15,584.
+(`scripts/repro/transport/dead-server-halves-goodput`). With a dead rack it was 11,112 against 15,584.
 
 **Cause.** A dead server spoils every half that it is in, so all writers used the few that were left. The way out, unicast to idler servers, had two
 conditions that failed. It needed a survey ([bug 81](bug-81-room-left-unused.md)). And it judged the room on the writer's own link by the

@@ -34,4 +34,4 @@ With processes on the relay, 12 servers and 100 Mb/s links, one run of 7 s each 
 In the simulator, `fanout` has a mean of 18.4 MB/s on twelve seeds of the second row, both before and now.
 [Still smaller buffers](bug-ports-share-an-uplink-unequally.md) are open.
 
-**Test.** `scripts/repro/congestion-collapse-shallow-buffers`, and `overflow_that_shows_no_delay_causes_no_collapse` and `repairs_by_unicast_do_not_hide_that_multicast_is_throttled` in the transport's tests.
+**Test.** `scripts/repro/transport/congestion-collapse-shallow-buffers`, and `overflow_that_shows_no_delay_causes_no_collapse` and `repairs_by_unicast_do_not_hide_that_multicast_is_throttled` in the transport's tests.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/multicast-lost-under-load`: with all multicast dropped, most of 60,000 chunks were over 2 s late. With `--transport fanout` none was.
+`scripts/repro/transport/multicast-lost-under-load`: with all multicast dropped, most of 60,000 chunks were over 2 s late. With `--transport fanout` none was.
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/multicast-drops-only-data`: with only large multicast packets lost, a 4 MB write failed after 30 s. `scripts/repro/servers-with-small-mtu`: with an MTU of 1,500 on three of eight servers,
+`scripts/repro/transport/multicast-drops-only-data`: with only large multicast packets lost, a 4 MB write failed after 30 s. `scripts/repro/transport/servers-with-small-mtu`: with an MTU of 1,500 on three of eight servers,
 nearly every frame was late.
 
 ## Cause

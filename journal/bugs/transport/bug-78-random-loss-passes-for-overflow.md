@@ -21,4 +21,4 @@ The variation of the offers' delay is jitter, and a packet has waited only if it
 **Cost.** A port stays slow until its trial ends, which can take seconds. With 3 ms of jitter behind full uplinks, repairs rose about fivefold, though goodput rose too.
 No message changed. Real machines were not measured.
 
-**Test.** `scripts/repro/jitter-and-loss-stall-writes`, lab/sim/tests/large_chunks.rs, and the transport's `random_loss_does_not_throttle_ports_of_unknown_rate` and `random_loss_among_jitter_is_no_overflow`.
+**Test.** `scripts/repro/transport/jitter-and-loss-stall-writes`, lab/sim/tests/large_chunks.rs, and the transport's `random_loss_does_not_throttle_ports_of_unknown_rate` and `random_loss_among_jitter_is_no_overflow`.

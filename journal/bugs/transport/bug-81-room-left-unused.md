@@ -1,6 +1,6 @@
 # Bug 81: the cluster said that it was full while two servers were 90% empty
 
-**How it showed.** With four of twelve servers full, 606 chunks were stored against `fanout`'s 790 (`scripts/repro/room-left-unused`).
+**How it showed.** With four of twelve servers full, 606 chunks were stored against `fanout`'s 790 (`scripts/repro/transport/room-left-unused`).
 
 **Cause.** Two servers were in no half whose other members had room, and writes stayed narrowed. Unicast to idler servers was tried only
 after a survey, which chunks under 240 KiB and fast links never get.

@@ -73,5 +73,5 @@ The last is the one to take further. It is not in, since its worst seeds collaps
 
 Two more bugs showed in these runs: [a queue that counts packets stops all writes](bug-queue-that-counts-packets.md), and [multicast falls behind on a path that loses only data](bug-multicast-on-a-path-that-loses-data.md).
 
-**Test.** CI expects `scripts/repro/collapse-without-priority`, which needs root, to fail, and two tests in crates/transfer/tests/network/workloads.rs:
+**Test.** CI expects `scripts/repro/transport/collapse-without-priority`, which needs root, to fail, and two tests in crates/transfer/tests/network/workloads.rs:
 `dozens_of_writers_do_not_flood_a_shallow_uplink_by_unicast` and `an_uplink_without_priority_is_not_flooded_after_half_of_all_was_lost`.

@@ -29,7 +29,7 @@ is now late after 500 ms, if it has over 1.5 s to go. That can cost one more cop
 
 ## Still open: a writer behind a slow link
 
-`scripts/repro/writer-behind-a-slow-link` writes a chunk of 2 MB every 5 s for 20 s, over 8 Mb/s with a queue of 100 ms and no rates configured. It is expected to fail, depending on timing, with a write of over 5 s.
+`scripts/repro/transport/writer-behind-a-slow-link` writes a chunk of 2 MB every 5 s for 20 s, over 8 Mb/s with a queue of 100 ms and no rates configured. It is expected to fail, depending on timing, with a write of over 5 s.
 On a loaded host, with both changes above, 1 of 10 runs did: a write took 7.8 s, and the run sent 1.7 bytes for each byte in place of 1.1. So did 1 of 3 runs before the second change, and 2 of 8 runs of 881a991, with 7.6 and 8.0 s.
 So waits of 8 s are older than the first fix. The 18 s were not seen again, but these runs are too few to rule them out. The cause was not traced.
 

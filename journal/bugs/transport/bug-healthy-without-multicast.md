@@ -26,4 +26,4 @@ Loss of only some packets passes the probes.
 
 ## Test
 
-`scripts/repro/healthy-without-multicast`, which needs root, and `servers_that_share_machines_are_each_probed_from_another`.
+`scripts/repro/transport/healthy-without-multicast`, which needs root, and `servers_that_share_machines_are_each_probed_from_another`.

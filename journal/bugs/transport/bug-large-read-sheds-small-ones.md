@@ -14,4 +14,4 @@ Fetches are queued and timed in four classes of size, and each is judged only by
 
 ## Test
 
-`a_large_read_has_no_smaller_ones_shed` in crates/client/tests/slow_link.rs, and `scripts/repro/large-read-sheds-small-ones`.
+`a_large_read_has_no_smaller_ones_shed` in crates/client/tests/slow_link.rs, and `scripts/repro/transport/large-read-sheds-small-ones`.

@@ -21,4 +21,4 @@ On a slow link, each page takes up to 2 s longer than its bytes need.
 
 ## Test
 
-`a_page_that_takes_the_link_most_of_the_timeout_arrives` and the next test in crates/client/tests/slow_link.rs, and `scripts/repro/listing-never-ends-on-a-slow-link`.
+`a_page_that_takes_the_link_most_of_the_timeout_arrives` and the next test in crates/client/tests/slow_link.rs, and `scripts/repro/transport/listing-never-ends-on-a-slow-link`.

@@ -14,4 +14,4 @@ It stays only once most voters have been as slow, and goes back to none of them 
 
 ## Test
 
-`scripts/repro/listing-stays-with-the-second-slow-voter`.
+`scripts/repro/transport/listing-stays-with-the-second-slow-voter`.

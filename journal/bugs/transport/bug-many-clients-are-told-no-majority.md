@@ -20,4 +20,4 @@ A new message on the wire.
 
 ## Test
 
-`a_client_for_which_no_voter_has_room_is_told_so` in crates/client/tests/slow_link.rs, and `scripts/repro/many-clients-are-told-no-majority`.
+`a_client_for_which_no_voter_has_room_is_told_so` in crates/client/tests/slow_link.rs, and `scripts/repro/transport/many-clients-are-told-no-majority`.

@@ -20,4 +20,4 @@ Near its timeout, a read that might just have succeeded can be shed.
 
 ## Test
 
-`an_overloaded_reader_goes_on_at_about_its_links_rate` in crates/client/tests/slow_link.rs, and `scripts/repro/overloaded-reader-gets-nothing`. `no_read_is_shed_if_the_link_carries_all_in_time` guards the other side.
+`an_overloaded_reader_goes_on_at_about_its_links_rate` in crates/client/tests/slow_link.rs, and `scripts/repro/transport/overloaded-reader-gets-nothing`. `no_read_is_shed_if_the_link_carries_all_in_time` guards the other side.

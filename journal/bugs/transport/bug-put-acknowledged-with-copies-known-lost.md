@@ -46,5 +46,5 @@ A write could instead have failed as `Damaged` and been given again. That would 
 
 ## Tests
 
-`scripts/repro/put-acknowledged-with-copies-known-lost`, and three tests in crates/server/src/core/tests/witness.rs, one for each way of vouching. The review's are in the same file, in crates/cli/tests/hostile/vouching.rs and in the store's `damaged_files.rs`.
+`scripts/repro/transport/put-acknowledged-with-copies-known-lost`, and three tests in crates/server/src/core/tests/witness.rs, one for each way of vouching. The review's are in the same file, in crates/cli/tests/hostile/vouching.rs and in the store's `damaged_files.rs`.
 The simulator notes what each server's disks have told it, and the rule *no-known-bad-copy* judges every acknowledgement by that. Drawn seeds may scrub at the moment of the rot. lab/sim/tests/known_damage.rs plants causes 2 and 3.

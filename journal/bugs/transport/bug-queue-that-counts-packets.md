@@ -2,7 +2,7 @@
 
 **Fix.** [The clocked window](../../decisions/clocked-window.md) replaced the rate controller, and the tests named below now pass. The rest of this entry describes that controller.
 
-**How it showed.** In `scripts/repro/collapse-without-priority`, 24 writers with no rate bound share an uplink of 60 Mb/s that [gives control packets no priority](bug-collapse-without-priority.md).
+**How it showed.** In `scripts/repro/transport/collapse-without-priority`, 24 writers with no rate bound share an uplink of 60 Mb/s that [gives control packets no priority](bug-collapse-without-priority.md).
 Its queue is bounded in bytes, so a small packet usually still fits. Give its `tbf` the words `handle 1:`, and add `qdisc add dev up0 parent 1:1 pfifo limit 16`. Control packets then overflow as data does.
 These are real processes of 97fe7f1, on a very busy machine.
 

@@ -18,4 +18,4 @@ The other holders are still asked meanwhile, so a first read over such a link ca
 
 ## Test
 
-`a_reply_may_take_any_time_while_its_bytes_keep_coming`, and `scripts/repro/read-over-a-slow-link`, which needs root.
+`a_reply_may_take_any_time_while_its_bytes_keep_coming`, and `scripts/repro/transport/read-over-a-slow-link`, which needs root.

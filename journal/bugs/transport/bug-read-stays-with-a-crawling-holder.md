@@ -14,4 +14,4 @@ They are asked again soon if the leader will miss the deadline, and else every 6
 
 ## Test
 
-`scripts/repro/read-stays-with-a-crawling-holder`.
+`scripts/repro/transport/read-stays-with-a-crawling-holder`.

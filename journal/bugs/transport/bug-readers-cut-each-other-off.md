@@ -20,4 +20,4 @@ A slow reader keeps its reply's memory for as long as it takes bytes. Further la
 
 ## Test
 
-`a_stream_that_takes_bytes_is_not_stalled_however_long_its_reply_takes` in crates/server, `a_lone_read_does_not_share_its_slow_link_with_its_own_hedges` in crates/client/tests/slow_link.rs, and `scripts/repro/readers-cut-each-other-off`.
+`a_stream_that_takes_bytes_is_not_stalled_however_long_its_reply_takes` in crates/server, `a_lone_read_does_not_share_its_slow_link_with_its_own_hedges` in crates/client/tests/slow_link.rs, and `scripts/repro/transport/readers-cut-each-other-off`.

@@ -10,4 +10,4 @@ Found by an independent attempt to break the fixes of following and reading.
 
 **Cost.** A read stays with a slow holder that will just be in time, although another may have become faster.
 
-**Test.** `a_read_that_needs_nearly_all_its_time_has_the_link_to_itself`, `a_holder_that_was_ahead_and_will_miss_the_deadline_is_left_for_one_that_it_outran` and `scripts/repro/second-chances-spoil-a-slow-read`.
+**Test.** `a_read_that_needs_nearly_all_its_time_has_the_link_to_itself`, `a_holder_that_was_ahead_and_will_miss_the_deadline_is_left_for_one_that_it_outran` and `scripts/repro/transport/second-chances-spoil-a-slow-read`.

@@ -14,4 +14,4 @@ Only the time since bytes began to come again counts (crates/links/src/fetcher/a
 
 ## Test
 
-`a_pause_has_no_read_shed_that_still_has_the_time` in crates/client/tests/slow_link.rs, and `scripts/repro/short-pause-sheds-reads`.
+`a_pause_has_no_read_shed_that_still_has_the_time` in crates/client/tests/slow_link.rs, and `scripts/repro/transport/short-pause-sheds-reads`.

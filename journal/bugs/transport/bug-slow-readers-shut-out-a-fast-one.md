@@ -14,4 +14,4 @@ Smaller reads may use what large ones leave of the key's bound. A read that woul
 
 ## Test
 
-`scripts/repro/slow-readers-shut-out-a-fast-one`.
+`scripts/repro/transport/slow-readers-shut-out-a-fast-one`.

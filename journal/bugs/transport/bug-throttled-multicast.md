@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`scripts/repro/multicast-throttled`: the switch passes only so much of a writer's multicast. At 10 Mb/s, ten frames of 4 MB were all late, and the writer sent 6 GB for them.
+`scripts/repro/transport/multicast-throttled`: the switch passes only so much of a writer's multicast. At 10 Mb/s, ten frames of 4 MB were all late, and the writer sent 6 GB for them.
 At 1 Mb/s, a single `put` failed after 10 s. With `--transport fanout` none was late.
 
 After a first fix, in the switch model, writes still took up to 4.4 s if the switch passed half of the load, and up to 14 s if it throttled only the ports of three servers of eight.

@@ -3,9 +3,10 @@
 use chunkcast_sim::{Hazards, Transport, run, run_with};
 use chunkcast_workload::{Report, Workload};
 
-const SLOW: &str = include_str!("../../../scripts/repro/slow-receiver-throttles-its-half.toml");
-const DEAD: &str = include_str!("../../../scripts/repro/dead-server-halves-goodput.toml");
-const FULL: &str = include_str!("../../../scripts/repro/room-left-unused.toml");
+const SLOW: &str =
+    include_str!("../../../scripts/repro/transport/slow-receiver-throttles-its-half.toml");
+const DEAD: &str = include_str!("../../../scripts/repro/transport/dead-server-halves-goodput.toml");
+const FULL: &str = include_str!("../../../scripts/repro/transport/room-left-unused.toml");
 const FULL_UPLINK: &str = include_str!("../../../workloads/full-uplink.toml");
 /// Two writers at two thirds of their links, which cannot carry three copies. For 1.5 s the servers'
 /// links crawl, so that offers pass and data waits.
@@ -296,7 +297,8 @@ fn no_write_of_twelve_writers_starves_behind_tiny_buffers_on_the_first_seeds() {
 
 #[test]
 fn fanout_fills_uplinks_with_shallow_buffers() {
-    let text = include_str!("../../../scripts/repro/congestion-collapse-shallow-buffers.toml");
+    let text =
+        include_str!("../../../scripts/repro/transport/congestion-collapse-shallow-buffers.toml");
     let cluster = ["cluster.servers=24", "writers.count=32", "duration_s=2.5"];
     let fabric = ["fabric.uplink_mbit=2000", "fabric.buffer_kib=200"];
     let goodput = report(text, &[&cluster[..], &fabric].concat(), Transport::Fanout).goodput_mb_s;
