@@ -37,7 +37,21 @@ A frame is lost if it is not acknowledged within 2 s. Only the series and the sh
 | Its lost frames, of 71,161 | **8,572** / **1,706** / 0 | **4,370** / **2** / 0 |
 
 The shift took 1 to 2% more CPU in each pair, and its median rate is 0.7% below the older commit's range. A new client's shortest write took 1 to 2 ms longer in each pair.
-Small chunks lie within the older commit's range, but were 8% slower in the quiet pair.
+Small chunks lie within the older commit's range, but were 8% slower in the quiet pair, so they ran again.
 
 At 36066444, `shift.toml` as it stands and `chunkcast demo` ran once, at the same time. The shift lost none of its 6,000 frames and broke no promise, with a p99 of 25 ms. The demo exited 0.
 The detector's receiver was not measured.
+
+## Small chunks again
+
+The small case ran three times in each of three turns, on another machine, whose cores waited under 2 s a turn. Before each turn, 20 GB of tmpfs was filled and emptied.
+No run lost a frame or broke a promise. Each figure is the median of nine runs, with the range in brackets.
+
+| | 3e015efd | 06fb0f4f |
+|---|---|---|
+| MB/s | 313 (306 to 323) | 296 (287 to 308) |
+| CPU s/GB | 33.2 (32.5 to 33.9) | 35.9 (34.3 to 36.7) |
+| Median wait, ms | 25.9 (25.2 to 26.6) | 27.8 (26.2 to 28.1) |
+
+**So chunks of 4 kB are 5% slower, and take 8% more CPU**, or 11 µs a write. The busiest writer's CPU for a write and the bytes on disk are unchanged, so the cost lies in the servers or the voters among them.
+Which fix costs that was not separated, and no profile was taken.
