@@ -54,4 +54,5 @@ No run lost a frame or broke a promise. Each figure is the median of nine runs, 
 | Median wait, ms | 25.9 (25.2 to 26.6) | 27.8 (26.2 to 28.1) |
 
 **So chunks of 4 kB are 5% slower, and take 8% more CPU**, or 11 µs a write. The busiest writer's CPU for a write and the bytes on disk are unchanged, so the cost lies in the servers or the voters among them.
-Which fix costs that was not separated, and no profile was taken.
+The cause was not found. A profile of a debug build on three cores showed no new hot spot: the lookups of doubts had about 0.5% of the samples, and cookies 0.04%.
+A debug build blurs such a comparison, so the next step is to profile both release builds.
