@@ -111,8 +111,8 @@ impl Record {
         *earliest = log.min(*earliest);
     }
 
-    pub fn has_shown(&self, id: &str) -> bool {
-        self.told.iter().any(|it| it.name == id && it.fact.content().is_some())
+    pub fn last_shown(&self, id: &str) -> Option<Digest> {
+        self.told.iter().rev().filter(|it| it.name == id).find_map(|it| it.fact.content())
     }
 
     pub fn was_ordered(&self, order: Order, id: &str) -> bool {

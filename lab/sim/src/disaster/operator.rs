@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use chunkcast_admin::recovery::{Effect, Failure, Loss, Means, Plan, Progress, Recovery, Silence};
 use chunkcast_client::core::{Answer, Call};
-use chunkcast_wire::{Reply, Request, Role, ServerId, SimulatedAdmin, SimulatedKey, Time, Trust};
+use chunkcast_wire::{
+    Digest, Reply, Request, Role, ServerId, SimulatedAdmin, SimulatedKey, Time, Trust,
+};
 use chunkcast_workload::Host;
 use rand::Rng;
 
@@ -285,20 +287,22 @@ impl Story {
         disks.any(|(number, it)| disk.is_none_or(|own| own == number) && !it.was_never_admitted())
     }
 
-    /// The IDs of which some disk that is not lost has a copy.
-    fn ids_beside(&self, lost: &[Loss]) -> BTreeSet<String> {
-        let mut ids = BTreeSet::new();
+    /// The chunks of which some disk that is not lost has a copy.
+    fn chunks_beside(&self, lost: &[Loss]) -> BTreeSet<(String, Digest)> {
+        let mut chunks = BTreeSet::new();
         for (server, machine) in (0..).map(ServerId).zip(&self.world.machines) {
             for (number, disk) in (0..).zip(&machine.chunks) {
                 if !lost
                     .iter()
                     .any(|it| it.server == server && it.disk.is_none_or(|own| own == number))
                 {
-                    ids.extend(disk.copies().iter().map(|it| it.chunk.id.to_string()));
+                    chunks.extend(
+                        disk.copies().iter().map(|it| (it.chunk.id.to_string(), it.chunk.digest)),
+                    );
                 }
             }
         }
-        ids
+        chunks
     }
 
     /// The runs of which no other disks have a copy. What was declared lost before stays so.
@@ -308,19 +312,18 @@ impl Story {
         let mut runs =
             BTreeSet::from_iter(Calls::runs().filter(|it| !lost.is_empty() || was_lost(it)));
         if !runs.is_empty() {
-            let kept = self.ids_beside(lost);
-            runs.retain(|run| !kept.iter().any(|id| id.starts_with(run)));
+            let kept = self.chunks_beside(lost);
+            runs.retain(|run| !kept.iter().any(|(id, _)| id.starts_with(run)));
         }
         runs
     }
 
     /// A decision also gives up the chunks of which only a table knows. The next log may lack them.
     fn give_up_records(&mut self, prefixes: &[String], lost: &[Loss], logs: &RangeInclusive<Log>) {
-        let kept = self.ids_beside(lost);
+        let kept = self.chunks_beside(lost);
         let is_given_up = |id: &String| {
             prefixes.iter().any(|it| id.starts_with(it))
-                && !kept.contains(id)
-                && self.record.has_shown(id)
+                && self.record.last_shown(id).is_some_and(|it| !kept.contains(&(id.clone(), it)))
         };
         let ids = Vec::from_iter(self.calls.ids().filter(is_given_up));
         let logs = logs.start() + 1..=logs.end() + 1;
