@@ -6,24 +6,32 @@ use std::time::Duration;
 use std::{fs, io};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// The kernel lists its locks a page at a time, and leaves out some while others come and go.
+const LISTINGS: usize = 16;
 
 /// Calls `open`, and again for as long as it is only an ended process that locks the folder.
 pub fn outwait_ended_holder<T>(folder: &Path, open: impl Fn() -> io::Result<T>) -> io::Result<T> {
-    match open() {
-        Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {}
-        result => return result,
+    let is_busy = |result: &io::Result<T>| {
+        result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::ResourceBusy)
+    };
+    let mut result = open();
+    if !is_busy(&result) {
+        return result;
     }
-    let is_stuck = || holder(folder).is_some_and(|pid| has_ended(&pid));
-    if is_stuck() {
-        tracing::error!(
-            "waiting for the disk of {}, on which an ended process hangs",
-            folder.display()
-        );
-    }
-    while is_stuck() {
+    let Some(pid) = (0..LISTINGS).find_map(|_| holder(folder)).filter(|pid| has_ended(pid)) else {
+        return open();
+    };
+    tracing::error!(
+        "waiting for the disk of {}, on which an ended process hangs",
+        folder.display()
+    );
+    let mut is_stuck = true;
+    while is_stuck && is_busy(&result) {
         std::thread::sleep(LOOK_EVERY);
+        is_stuck = has_ended(&pid);
+        result = open();
     }
-    open()
+    result
 }
 
 /// The ID of the process that has locked the folder. See proc_locks(5).
