@@ -25,5 +25,17 @@ replaced its silent streams and asked servers for a newer map. Those handshakes 
 **What is left.** In `starved`, each server has a seventieth of a core, and may not run for 2 s. Reads there are now `busy`. But nearly nothing is stored, and some writes (215 in one run and 1,252 in another on a crowded machine, against over 3,000)
 [still say `no-majority`](bug-slow-majority-or-none.md).
 
+The costs that were fitted later starve `starved-host-collapses.toml` far more, and it collapses again. Seed 1 once left a writer without an answer for 12 s.
+In that stall, 800 reads made the servers look up 45,000 IDs, since a read asks every server when the log is slow. A reader that has seen strain now waits up to 1.7 s longer for the log.
+
+| Seeds 17 to 48, fitted costs | 3e015efd | Before this | With it |
+|---|---|---|---|
+| Writes acknowledged of 16,000, mean | 5,990 | 6,236 | 6,910 |
+| Reads refused, of 25,600 | 6,166 | 6,083 | 4,192 |
+| Elections | 20 | 18 | 12 |
+| Seeds with a violation | 2 | 2 | 3 |
+
+So it eases the collapse and does not end it. Those three seeds say `no-majority` wrongly, and the collapse also comes with no readers. The script's two seeds pass, but about one in twelve would not.
+
 **Test.** `scripts/repro/consensus/starved-host-says-no-majority`, `starved_voters_whose_own_proofs_are_old_are_slow_until_those_stop_being_renewed`,
 and `late_proofs_slow_a_writer_without_stopping_it_and_prompt_ones_release_it`. With writers that do not hold back, the script fails with 1,497 `no-majority`, whereas bug 76's test of dozens of writers still passes.

@@ -410,6 +410,9 @@ impl Read {
     /// Starts the search among the servers if its time has come. Returns when it will have.
     fn ask_servers_if_due(&mut self, now: Time, context: &mut Context<'_>) -> Time {
         let Fallback::AskingVoter { until } = self.fallback else { return Time::NEVER };
+        // Voters that answer late may share their processors with the servers, which a search would starve further.
+        let is_strained = context.attachment.was_strained_within(now, timeouts::SLOW_MAJORITY);
+        let until = if is_strained { until + timeouts::SLOW_MAJORITY } else { until };
         if now < until && !context.attachment.majority_lost(now) {
             return until;
         }

@@ -329,6 +329,28 @@ fn a_reader_on_a_slow_link_is_told_unavailable_soon_after_a_cut() {
     assert_eq!(error, Some(Error::Unavailable));
 }
 
+/// The log names no holder. A reader that has stalled for a second leaves the servers alone for longer.
+#[test]
+fn under_strain_a_read_waits_longer_for_the_log_before_it_asks_every_server() {
+    let asks_servers = |millis: Vec<u64>| {
+        let mut has_asked = false;
+        get_polled_at(
+            millis.into_iter(),
+            Duration::from_secs(9),
+            SimulatedAdmin.verifier(CLUSTER),
+            LeaderStatus { leader_term: Some(1), ..LeaderStatus::default() },
+            |request, server| {
+                has_asked |= matches!(request, Request::Lookup(_)) && server == 1;
+                None
+            },
+        );
+        has_asked
+    };
+    assert!(asks_servers((0..2000).collect()));
+    assert!(!asks_servers((0..20).chain(1000..2000).collect()));
+    assert!(asks_servers((0..20).chain(1000..4000).collect()));
+}
+
 /// The reader stalls for a second, which is strain as a late pong is. No holder has the chunk.
 #[test]
 fn strain_that_is_long_past_does_not_make_a_read_busy() {
