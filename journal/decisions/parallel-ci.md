@@ -66,7 +66,7 @@ All of it was measured on one lane of four cores, on a machine that other builds
 
 We had guessed that real tests use a fifth of a core. They use over half of one, most of it in bursts as servers start.
 With their headroom they book about 10,500 core-seconds, which is 330 s of 32 cores. They cannot start before the build ends, at about 170 s by its critical path.
-So the estimate is 9 to 10 minutes.
+So the estimate was 9 to 10 minutes. A fresh clone took 687 s on 32 cores, for 3,530 jobs. Earlier, 11 cores took 1,288 s.
 
 ### The options for the queue
 
@@ -101,3 +101,7 @@ Clippy has its own profile at level 0, and so its own folder and lock. It starts
 | `test_a_spool_that_is_behind_does_not_keep_messages_from_the_cluster` | It hung with its folder on tmpfs. |
 | `old-retirement-takes-a-later-evicted-run` | It needs an earlier release, and had never run in a stage. |
 | `archive-cursor-skips-returned-chunks`, once before | Not found. It passed 24 times of 24 on full cores. It gives `follow` a fixed 4 s, and says `setup:` if that has not caught up. |
+| `restart-beside-a-hung-disk` | The server gave up waiting for an ended process's lock, once one reading of `/proc/locks` did not show it. By inference, the listing skipped it while other locks came and went. The server now finds the holder once, and then watches that process. |
+| `interrupted-recover-forfeits-the-table` | [The table lacked the chunk](../runs/breaking-the-election.md#the-end-of-the-log). |
+| `starved-host-says-no-majority` | [A collapse that readers made worse](../bugs/consensus/bug-77-starved-host-says-no-majority.md). A few more bytes in a message had changed the seed's course. |
+| Eight in the first whole run, and `no_id_that_has_a_copy_becomes_unreadable` | Stand-ins and expectations that the new recovery had outdated, and one seed's rate. See [the tests that changed](../runs/tests-changed-since-3e015efd.md). |

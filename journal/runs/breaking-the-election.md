@@ -81,3 +81,11 @@ and `second-recover-evicts-new-chunks` by `no_recover_frees_an_evicted_runs_name
 | IDs with no slash | They share one root, whose doubt ends with every disk or by a decision. |
 | The gain of a partial roll call is small. | It was dropped. |
 | Nothing checks that an order is said only when firm. | The simulator has the planted flaw `OrdersNeedNoMajority`. |
+
+## The end of the log
+
+`interrupted-recover-forfeits-the-table` failed once in CI. Its chunk was committed 0.3 s after the voter's checkpoint, and the promise stopped the voter just before the next one.
+So the table never had the chunk, and no second `recover` was needed to deny it. The script now waits for a checkpoint, since it tests what becomes of a table.
+
+The gap is real and is not mended. A run is denied if all its copies lay on disks that were declared lost, and all its commits follow the last checkpoint of every voter that is left.
+The voter's log has the record. A successor could treat the runs that the log's tail names as doubtful, whether or not that tail was committed.
