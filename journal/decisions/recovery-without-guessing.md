@@ -63,7 +63,7 @@ The model has no inner runs, generations, quotas or series, and one disk for eac
 
 A seed takes about a second. Each of four planted flaws shows within 40 seeds: an order that waits for no majority, the shortest catalogue winning, `--lost` ending the doubt, and old marks counting.
 
-RESULT
+Of seeds 100,000 to 109,999, 9,999 passed, with 37,607 recoveries, 250,454 chunks and 31,173 orders. That took 478 s on 24 cores. The other showed the last fault below, and passes since its mend.
 
 ### What it found
 
@@ -74,6 +74,7 @@ RESULT
 | 160 | A server with two unmarked rivals of one ID claimed them in turn without end, so its report never ended | Each is claimed once |
 | 1,806 | `recover` waited for ever for a running server with one barred disk | It says that the disk is barred |
 | 2,148 | A lone voter took its restored folder for proven, and confirmed the records of a run that was retired since | It calls the roll, like any voters that cannot vouch for each other |
+| 8,146 | A founder lost power before it had saved the successor's map. The request that makes all servers follow was then news to it, so it founded the log again, empty. Every inherited order was lost | The founder is not sent that request |
 
 ### Where the simulation was wrong
 

@@ -27,6 +27,11 @@ fn further_disasters_keep_every_promise() {
     assert_seeds_pass(40..80);
 }
 
+#[test]
+fn a_founder_that_loses_power_does_not_found_its_log_again() {
+    assert_eq!(try_disaster(108_145).unwrap().breaches, []);
+}
+
 fn assert_is_caught(flaw: Flaw, is_its_breach: fn(&Breach) -> bool) {
     let breaks = |seed| try_disaster(seed).is_ok_and(|it| it.breaches.iter().any(is_its_breach));
     plant(Some(flaw));

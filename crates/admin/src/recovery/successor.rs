@@ -57,8 +57,10 @@ impl Command {
         }
         let follow = succeed(false);
         let switches = promises.keys().map(async |&server| {
-            let answer = self.asking.insist(census.servers[&server].location, &follow).await;
-            (answer == Ok(Reply::Done)).then_some(server)
+            // A founder that has since lost power may have forgotten the map, and would found the log anew.
+            let at = census.servers[&server].location;
+            (server == founder || self.asking.insist(at, &follow).await == Ok(Reply::Done))
+                .then_some(server)
         });
         let heard = each(switches).await.into_iter().flatten().collect();
         log.take(RecoveryStep::Adopt { heard }).await?;
