@@ -86,6 +86,7 @@ and `second-recover-evicts-new-chunks` by `no_recover_frees_an_evicted_runs_name
 
 `interrupted-recover-forfeits-the-table` failed once in CI. Its chunk was committed 0.3 s after the voter's checkpoint, and the promise stopped the voter just before the next one.
 So the table never had the chunk, and no second `recover` was needed to deny it. The script now waits for a checkpoint, since it tests what becomes of a table.
+Its former staging, which is the stricter, is now `recover-ignores-the-end-of-a-voters-log`. That is expected to fail now and then, when the promise comes before the checkpoint.
 
 The gap is real and is not mended. A run is denied if all its copies lay on disks that were declared lost, and all its commits follow the last checkpoint of every voter that is left.
 The voter's log has the record. A successor could treat the runs that the log's tail names as doubtful, whether or not that tail was committed.
