@@ -152,6 +152,7 @@ Measurements and checks of past commits.
 - [Are the edited fault tests as strict as before?](runs/edited-fault-tests.md)
 - [Breaking fetched rows, resumed copies, moves and surveys](runs/breaking-lookups-copies-and-moves.md)
 - [Breaking the catalogue and the election](runs/breaking-the-election.md)
+- [The last check of the new recovery](runs/last-check-since-3e015efd.md)
 - [Breaking the receiver](runs/breaking-the-receiver.md)
 - [Checking the promises near and past capacity](runs/promises-under-load.md)
 - [Checks of the promises, up to fcecef5](runs/checks-up-to-fcecef5.md)

@@ -26,7 +26,7 @@ replaced its silent streams and asked servers for a newer map. Those handshakes 
 [still say `no-majority`](bug-slow-majority-or-none.md).
 
 The costs that were fitted later starve `starved-host-collapses.toml` far more, and it collapses again. Seed 1 once left a writer without an answer for 12 s.
-In that stall, 800 reads made the servers look up 45,000 IDs, since a read asks every server when the log is slow. A reader that has seen strain now waits up to 1.7 s longer for the log.
+In that stall, 800 reads made the servers look up 45,000 IDs, since a read asks every server when the log is slow. A reader that has seen strain now waits up to 1.7 s longer for the log, so a read with a short timeout can fail where a search would have served it.
 
 | Seeds 17 to 48, fitted costs | 3e015efd | Before this | With it |
 |---|---|---|---|
