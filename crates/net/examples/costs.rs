@@ -68,6 +68,7 @@ fn datagrams(cluster: &ClusterFile, mtu: usize, multicast: bool) -> Result<()> {
         stamp: Stamp::default(),
         piece_bytes: piece as u16,
         payload: vec![7; (256 << 10) / piece * piece].into(),
+        hops: Hops::NONE,
     };
     let writer = Node::start(cluster, Role::Writer, Job::Flood(to, burst))?;
     thread::sleep(SPELL);

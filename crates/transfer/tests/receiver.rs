@@ -40,6 +40,7 @@ fn offer(keepers: u16, pieces: usize) -> Offer {
         usual_kb_s: u32::MAX,
         suspects: None,
         chunk_list: None,
+        chained: false,
     }
 }
 

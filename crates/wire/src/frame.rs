@@ -7,10 +7,13 @@
 //! 30 count (6)          36 stamp (7) 43 transfer (8)   51 index (3)   54 sent (4)
 //! 58 late (2)           60 payload ...       seal (16)
 //! ```
+//!
+//! The kind's byte also holds a data packet's [`Hops`]: those passed in bits 4 and 5, and those left in 6 and 7.
 
 use std::net::Ipv4Addr;
 
-use crate::{Addr, KeyId, Stamp, TransferId};
+use crate::forwarding::MAX_HOPS;
+use crate::{Addr, Hops, KeyId, Stamp, TransferId};
 
 /// Covers the header, the seal and the encoding of [`Control`](crate::Control).
 pub const VERSION: u8 = 9;
@@ -18,6 +21,8 @@ pub const HEADER_BYTES: usize = 60;
 pub const SEAL_BYTES: usize = 16;
 /// What IPv4 and UDP put in front of a datagram.
 pub const IP_UDP_BYTES: usize = 28;
+/// What a packet that servers pass on is counted and sealed for, in place of any one of them.
+const CHAIN: Addr = Addr::new(Ipv4Addr::UNSPECIFIED, 0);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Kind {
@@ -82,6 +87,8 @@ pub struct Header {
     pub sent: Stamp,
     /// How many microseconds after `sent` the writer's host let it go. Zero unless the kind is bulk.
     pub late_us: u16,
+    /// None unless the kind is bulk.
+    pub hops: Hops,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -110,13 +117,25 @@ impl Header {
             index: 0,
             sent: Stamp(0),
             late_us: 0,
+            hops: Hops::NONE,
         }
+    }
+
+    /// The header as the seal covers it. A server passes a packet on under the writer's own seal, so that
+    /// leaves out what changes on the way: the next stop, the hops passed, the delay and the early mark.
+    pub fn sealed(&self) -> Header {
+        if self.hops == Hops::NONE {
+            return *self;
+        }
+        let kind = Kind::of_data(self.kind == Kind::Repair);
+        let hops = Hops { passed: 0, left: self.hops.total() };
+        Header { kind, to: CHAIN, late_us: 0, hops, ..*self }
     }
 
     pub fn encode(&self) -> [u8; HEADER_BYTES] {
         let mut bytes = [0; HEADER_BYTES];
         bytes[0] = VERSION;
-        bytes[1] = self.kind as u8;
+        bytes[1] = self.kind as u8 | self.hops.passed << 4 | self.hops.left << 6;
         bytes[2..8].copy_from_slice(&encode_addr(self.to));
         bytes[8..14].copy_from_slice(&encode_addr(self.from));
         bytes[14..22].copy_from_slice(&self.key.0.to_be_bytes());
@@ -138,7 +157,9 @@ impl Header {
         if datagram[0] != VERSION {
             return Err(BadFrame::Version(datagram[0]));
         }
-        let kind = Kind::ALL.get(usize::from(datagram[1]));
+        let hops = Hops { passed: datagram[1] >> 4 & 3, left: datagram[1] >> 6 };
+        let kind = Kind::ALL.get(usize::from(datagram[1] & 15));
+        let kind = kind.filter(|kind| hops.total() <= if kind.is_bulk() { MAX_HOPS } else { 0 });
         let header = Header {
             kind: *kind.ok_or(BadFrame::Kind(datagram[1]))?,
             to: decode_addr(field(datagram, 2)),
@@ -151,6 +172,7 @@ impl Header {
             index: u32::from_be_bytes(field(datagram, 50)) & ((1 << 24) - 1),
             sent: Stamp(u32::from_be_bytes(field(datagram, 54))),
             late_us: u16::from_be_bytes(field(datagram, 58)),
+            hops,
         };
         Ok((header, &datagram[HEADER_BYTES..datagram.len() - SEAL_BYTES]))
     }
@@ -187,16 +209,28 @@ mod tests {
             index: (1 << 23) + 12,
             sent: Stamp(34),
             late_us: 56,
+            hops: Hops { passed: 1, left: 1 },
         };
         let datagram = [&header.encode()[..], b"piece", &[0; SEAL_BYTES]].concat();
         assert_eq!(Header::decode(&datagram), Ok((header, &b"piece"[..])));
     }
 
     #[test]
+    fn only_data_has_hops_and_no_more_than_a_chain_needs() {
+        let decodes = |kind, passed, left| {
+            let header = Header { hops: Hops { passed, left }, ..Header::new(kind, CHAIN, CHAIN) };
+            Header::decode(&[&header.encode()[..], &[0; SEAL_BYTES]].concat()).is_ok()
+        };
+        assert!(decodes(Kind::Data, 0, 2) && decodes(Kind::EarlyData, 2, 0));
+        assert!(!decodes(Kind::Data, 0, 3) && !decodes(Kind::Data, 1, 2));
+        assert!(!decodes(Kind::Control, 0, 1) && !decodes(Kind::Nack, 1, 0));
+    }
+
+    #[test]
     fn fuzz_header() {
         bolero::check!().for_each(|bytes: &[u8]| {
             let _ = Header::decode(bytes);
-            let datagram = [&[VERSION, bytes.len() as u8 % 8], bytes].concat();
+            let datagram = [&[VERSION, bytes.len() as u8], bytes].concat();
             if let Ok((header, _)) = Header::decode(&datagram) {
                 assert_eq!(header.encode(), datagram[..HEADER_BYTES]);
             }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::forwarding::{Onward, TransferKey};
 use crate::{
     Addr, Beamline, Burst, Control, DATA_OVERHEAD_BYTES, Destination, Grant, KeyId, Message,
     Pieces, Role, Time, TransferId,
@@ -214,6 +215,8 @@ pub struct NetOut {
     pub stream_ops: Vec<(StreamId, StreamOp)>,
     /// Replaces the set of multicast addresses that the node listens to.
     pub joins: Option<Vec<Addr>>,
+    /// Where the data of transfers that have just been offered goes on to, if anywhere.
+    pub onward: Vec<(TransferKey, Option<Onward>)>,
     /// Set by the driver before each poll, for the core to read.
     pub backlog: send_lanes::Backlog,
     /// Holds until the core changes it.

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::frame::Kind;
 use crate::{
-    Addr, Chunk, ChunkId, DestinationId, Digest, GroupId, Nack, Offer, PieceSet, Poll, Record,
-    Rope, ServerId, Stamp, Status, TransferId, Vitals,
+    Addr, Chunk, ChunkId, DestinationId, Digest, GroupId, Hops, Nack, Offer, PieceSet, Poll,
+    Record, Rope, ServerId, Stamp, Status, TransferId, Vitals,
 };
 
 /// One piece of a chunk, as it arrives.
@@ -74,8 +74,11 @@ impl<'a> From<Data<'a>> for Pieces<'a> {
 /// run. That says nothing of the network.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Held {
+    /// With the time that it spent in the servers that passed it on.
     pub by_writer_us: u32,
     pub in_socket_us: u32,
+    /// How many servers passed it on. Each adds a link to its way.
+    pub forwarders: u8,
 }
 
 /// Consecutive pieces of a chunk, as they leave. Each becomes one [`Data`] packet.
@@ -88,6 +91,7 @@ pub struct Burst {
     /// The size of every piece but the chunk's last.
     pub piece_bytes: u16,
     pub payload: Rope,
+    pub hops: Hops,
 }
 
 impl Burst {

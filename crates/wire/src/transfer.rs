@@ -34,6 +34,8 @@ pub struct Offer {
     pub piece_bytes: u16,
     /// A server that hears the offer but is not listed has no part in the transfer.
     pub duties: Vec<Duty>,
+    /// Each member passes the data on to the one that follows it in `duties`.
+    pub chained: bool,
     /// Every piece below this has been sent.
     pub sent: u32,
     /// Every repair that the writer was asked for has been sent.

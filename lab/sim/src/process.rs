@@ -214,10 +214,6 @@ impl Process {
     pub fn on_datagrams(&mut self, now: Time, arrived: Time, delivery: &Delivery<Sent>) {
         let Sent { transmit, late } = delivery.payload();
         let from = Source { addr: delivery.run().from, key: transmit.key };
-        let held = Held {
-            by_writer_us: late.as_micros().min(u16::MAX.into()) as u32,
-            in_socket_us: (now - arrived).as_micros() as u32,
-        };
         let local_now = self.clock.read(now);
         self.bill.add(Cost::DatagramIn, 1);
         let mut bytes = 0;
@@ -228,6 +224,11 @@ impl Process {
                 core.on_control(local_now, from, control.clone(), &mut out.net);
             }
             Body::Burst(burst) => {
+                let held = Held {
+                    by_writer_us: late.as_micros().min(u16::MAX.into()) as u32,
+                    in_socket_us: (now - arrived).as_micros() as u32,
+                    forwarders: burst.hops.passed,
+                };
                 let pieces = burst.part(delivery.packets.clone(), held);
                 self.bill.add(Cost::Packet, pieces.indexes.len());
                 bytes = pieces.bytes();

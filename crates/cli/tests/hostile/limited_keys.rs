@@ -145,9 +145,18 @@ impl Peer {
             age_ms: 0,
             usual_kb_s: u32::MAX,
             suspects: None,
+            chained: false,
         };
         let payload = chunkcast_client::Bytes::from(bytes).into();
-        let burst = Burst { transfer, first_index: 0, repair: false, stamp, piece_bytes, payload };
+        let burst = Burst {
+            transfer,
+            first_index: 0,
+            repair: false,
+            stamp,
+            piece_bytes,
+            payload,
+            hops: Hops::NONE,
+        };
         let send = move |net: &mut NetOut| {
             net.control(to.addr, KeyId::default(), Control::Offer(offer.clone()));
             net.burst(to.addr, burst.clone());
@@ -495,6 +504,7 @@ fn a_host_that_overhears_any_key_sees_neither_its_ids_nor_its_bytes() {
                 stamp,
                 piece_bytes: 1000,
                 payload,
+                hops: Hops::NONE,
             })
         };
         for body in [Body::Control(Control::Ask(chunk("mx/secret").id)), burst(1), burst(50)] {

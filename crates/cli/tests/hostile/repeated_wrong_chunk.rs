@@ -33,6 +33,7 @@ fn a_short_burst_of_wrong_chunks_does_not_stop_other_writers_for_long() {
             usual_kb_s: u32::MAX,
             suspects: None,
             chunk_list: None,
+            chained: false,
         };
         writer.order(move |net| net.control(victim.addr, KeyId::default(), Control::Offer(offer)));
         if transfer % 100 == 0 {

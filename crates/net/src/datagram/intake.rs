@@ -184,9 +184,9 @@ impl Intake {
     }
 
     fn deliver_run(&mut self, run: &Run, in_socket_us: u32, to: &mut Delivery<'_, impl Core>) {
-        let Header { transfer, index, kind, sent: stamp, late_us, .. } = run.first;
+        let Header { transfer, index, kind, sent: stamp, late_us, hops, .. } = run.first;
         let (from, repair) = (source_of(&run.first), kind == Kind::Repair);
-        let held = Held { by_writer_us: late_us.into(), in_socket_us };
+        let held = Held { by_writer_us: late_us.into(), in_socket_us, forwarders: hops.passed };
         let offset_of = |piece: u32| run.bytes.min(piece as usize * run.piece_bytes);
         for fresh in stretches(self.admit(&run.first, run.pieces, &[], to)) {
             let bytes = offset_of(fresh.start)..offset_of(fresh.end);
@@ -249,7 +249,7 @@ mod tests {
     use std::net::UdpSocket;
 
     use chunkcast_wire::{
-        Body, Burst, KeyId, Outbox, Stamp, StreamEvent, StreamId, TransferId, Transmit,
+        Body, Burst, Hops, KeyId, Outbox, Stamp, StreamEvent, StreamId, TransferId, Transmit,
     };
 
     use super::*;
@@ -285,8 +285,15 @@ mod tests {
         let (mut intake, mut sealer) = (Intake::new(sockets, &keys, to, false), Sealer::new(keys));
         let [first, second, third] = [0, 2, 4].map(|first_index| {
             let (transfer, stamp, payload) = (TransferId(1), Stamp(0), vec![0; 2000].into());
-            let burst =
-                Burst { transfer, first_index, repair: false, stamp, piece_bytes: 1000, payload };
+            let burst = Burst {
+                transfer,
+                first_index,
+                repair: false,
+                stamp,
+                piece_bytes: 1000,
+                payload,
+                hops: Hops::NONE,
+            };
             let transmit = Transmit { to, key: KeyId::new(1, true), body: Body::Burst(burst) };
             Packets::new(transmit, to, to, &mut sealer)
         });

@@ -309,7 +309,7 @@ mod tests {
     use std::time::Duration;
 
     use chunkcast_wire::send_lanes::MIN_HANDED_BYTES;
-    use chunkcast_wire::{Addr, Burst, KeyId, Stamp, TransferId};
+    use chunkcast_wire::{Addr, Burst, Hops, KeyId, Stamp, TransferId};
 
     use super::*;
     use crate::datagram::seal::Sealer;
@@ -337,6 +337,7 @@ mod tests {
             stamp: Stamp(0),
             piece_bytes: 1000,
             payload: vec![0; MIN_HANDED_BYTES].into(),
+            hops: Hops::NONE,
         };
         let mut transmits = vec![Transmit { to, key: KeyId::default(), body: Body::Burst(burst) }];
         let mut sealer = Sealer::new(DatagramKeys::Master(Secret([1; 32])));

@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 
 use chunkcast_net::Fabric;
-use chunkcast_wire::{Burst, Control, Offer, Role, Stamp, TransferId};
+use chunkcast_wire::{Burst, Control, Hops, Offer, Role, Stamp, TransferId};
 
 use crate::puppet::*;
 
@@ -17,6 +17,7 @@ fn numbered_burst(transfer: u32, number: u32) -> Burst {
         stamp: Stamp(transfer),
         piece_bytes: PIECE_BYTES as u16,
         payload: pattern(BURST_PIECES as usize * PIECE_BYTES).into(),
+        hops: Hops::NONE,
     }
 }
 
@@ -37,6 +38,7 @@ fn end_marker(transfer: u32, sent: u32) -> Control {
         usual_kb_s: u32::MAX,
         suspects: None,
         chunk_list: None,
+        chained: false,
     })
 }
 

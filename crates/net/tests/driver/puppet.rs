@@ -183,5 +183,13 @@ pub fn pattern(len: usize) -> Bytes {
 /// More than one run, with a short last piece, yet within the smallest default socket buffer.
 pub fn burst() -> Burst {
     let (transfer, stamp, payload) = (TransferId(1), Stamp(77), pattern(100_001).into());
-    Burst { transfer, first_index: 5, repair: false, stamp, piece_bytes: 1396, payload }
+    Burst {
+        transfer,
+        first_index: 5,
+        repair: false,
+        stamp,
+        piece_bytes: 1396,
+        payload,
+        hops: Hops::NONE,
+    }
 }

@@ -121,6 +121,7 @@ fn offer() -> Control {
         usual_kb_s: u32::MAX,
         suspects: None,
         chunk_list: None,
+        chained: false,
     })
 }
 

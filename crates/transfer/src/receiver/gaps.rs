@@ -280,6 +280,7 @@ mod tests {
             usual_kb_s: u32::MAX,
             suspects: None,
             chunk_list: None,
+            chained: false,
         }
     }
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::timeouts::TRANSFER_KEEPALIVE;
 use chunkcast_wire::{
-    Addr, Burst, Control, DATA_OVERHEAD_BYTES, Duty, Nack, NetOut, Offer, REPLICAS, Seen, ServerId,
-    Stamp, Time, TransferId,
+    Addr, Burst, Control, DATA_OVERHEAD_BYTES, Duty, Hops, Nack, NetOut, Offer, REPLICAS, Seen,
+    ServerId, Stamp, Time, TransferId,
 };
 
 use super::batcher::BASE_BATCH_BYTES;
@@ -319,7 +319,15 @@ impl Outbound {
             self.sent_all_at = (self.sent == self.pieces).then_some(now);
             shared.chunks_sent += usize::from(self.sent == self.pieces);
         }
-        let burst = Burst { transfer, first_index: run.start, repair, stamp, piece_bytes, payload };
+        let burst = Burst {
+            transfer,
+            first_index: run.start,
+            repair,
+            stamp,
+            piece_bytes,
+            payload,
+            hops: Hops::NONE,
+        };
         let wire_bytes = shared.token_bucket.burst(now, self.address(only_to, shared), burst, net);
         shared.repair_rate.on_burst(wire_bytes, repair);
         let hears =
@@ -566,6 +574,7 @@ impl Outbound {
             age_ms: payload.first_tried_at.map_or(0, |at| (now - at).as_millis() as u32),
             usual_kb_s: to_kb_s(shared.peers.usual_share()),
             suspects: (!payload.suspects.is_empty()).then_some(payload.suspects),
+            chained: false,
         }
     }
 }

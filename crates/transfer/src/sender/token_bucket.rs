@@ -213,7 +213,7 @@ impl TokenBucket {
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
-    use chunkcast_wire::TransferId;
+    use chunkcast_wire::{Hops, TransferId};
 
     use super::*;
 
@@ -229,6 +229,7 @@ mod tests {
             stamp: chunkcast_wire::Stamp(0),
             piece_bytes: 8000,
             payload: Bytes::from_static(&[0; 16_000]).into(),
+            hops: Hops::NONE,
         };
         let mut left_by_turn = Vec::new();
         for us in (0..400_000).step_by(TURN_US as usize) {

@@ -169,7 +169,7 @@ pub fn ordered_transfer(transmit: &Transmit) -> Option<TransferId> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Addr, KeyId, Stamp};
+    use crate::{Addr, Hops, KeyId, Stamp};
 
     /// Offers the lanes a turn with so many bytes of each transfer. Returns who sends which.
     fn turn(loads: &mut Loads, sizes: &[(u64, usize)]) -> Vec<(u64, usize)> {
@@ -183,6 +183,7 @@ mod tests {
                 stamp: Stamp(0),
                 piece_bytes: 8000,
                 payload: vec![0; bytes].into(),
+                hops: Hops::NONE,
             }),
         };
         let mut transmits = sizes.iter().map(burst).collect();

@@ -100,7 +100,7 @@ impl Queue {
 
 #[cfg(test)]
 mod tests {
-    use chunkcast_wire::{Addr, Body, Burst, KeyId, Stamp, Transmit};
+    use chunkcast_wire::{Addr, Body, Burst, Hops, KeyId, Stamp, Transmit};
 
     use super::*;
     use crate::datagram::seal::Sealer;
@@ -112,7 +112,15 @@ mod tests {
         let (transfer, stamp) = (TransferId(1), Stamp(0));
         let packets = repairs.iter().map(|&repair| {
             let payload = vec![0].into();
-            let burst = Burst { transfer, first_index: 0, repair, stamp, piece_bytes: 1, payload };
+            let burst = Burst {
+                transfer,
+                first_index: 0,
+                repair,
+                stamp,
+                piece_bytes: 1,
+                payload,
+                hops: Hops::NONE,
+            };
             let transmit = Transmit { to, key: KeyId::default(), body: Body::Burst(burst) };
             (1, Packets::new(transmit, to, to, &mut sealer))
         });

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use chunkcast_wire::frame::{Header, Kind, SealerId};
 use chunkcast_wire::{
-    Addr, Burst, Chunk, Content, Control, Core, KeyId, NetOut, Offer, Outbox, Pieces, Source,
+    Addr, Burst, Chunk, Content, Control, Core, Hops, KeyId, NetOut, Offer, Outbox, Pieces, Source,
     Stamp, StreamEvent, StreamId, TransferId,
 };
 
@@ -41,7 +41,15 @@ fn bursts(indexes: Range<u32>, repair: bool) -> impl Iterator<Item = Body> {
     indexes.map(move |first_index| {
         let (transfer, stamp, payload) = (TransferId(0), Stamp(0), piece(first_index).into());
         let piece_bytes = PIECE_BYTES;
-        Body::Burst(Burst { transfer, first_index, repair, stamp, piece_bytes, payload })
+        Body::Burst(Burst {
+            transfer,
+            first_index,
+            repair,
+            stamp,
+            piece_bytes,
+            payload,
+            hops: Hops::NONE,
+        })
     })
 }
 
@@ -62,6 +70,7 @@ fn offer(sent: u32) -> Body {
         age_ms: 0,
         usual_kb_s: 0,
         suspects: None,
+        chained: false,
     }))
 }
 

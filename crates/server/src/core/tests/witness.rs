@@ -186,6 +186,7 @@ fn no_verdict_is_given_or_repeated_once_a_reader_has_found_the_copy_damaged() {
             age_ms: 0,
             usual_kb_s: 0,
             suspects: None,
+            chained: false,
         };
         rig.core.on_control(rig.now, writer(), Control::Offer(offer), &mut rig.out.net);
         rig.run(1, disk(false));
