@@ -185,4 +185,24 @@ It is the command's output, unchanged: 32 quiet cores of a Zen 5, the code of 96
 So it is too harsh on a fast writer, and too kind to servers. Three quarters of such a writer's loop is the cost of a control byte, which is charged for a datagram's
 headers too: 38 µs for a status of 150 bytes. A cost for each item inside would probably fit better, and `tiny` too. That was not tried.
 
+## Control messages by the item
+
+At 55e08827 we recorded every turn of the real event loops: the thread's processor time while it received, polled and sent, and the messages and items of each kind.
+[The probe](../patches/turn-probe.patch) ran five loads three times (4 MB, 400 kB, 120 kB and 8 kB; one to six writers; real multicast, no disk). Each run got a non-negative least-squares fit.
+All nodes shared three to six cores of a busy machine, so caches were cold, and the figures are more likely too high than too low.
+
+| µs | Median of 15, and its quartiles | The old model | The new one |
+|---|---|---|---|
+| A status in, without its items | 8.9 (5.3 to 11.4) | 45.5 | 8.9 |
+| Each transfer in it, with the review that follows | 2.9 (2.4 to 3.2) | about 6 | 3.1 |
+| An offer in | 18.0 (14.9 to 30.0) | 56 | 18.0 |
+| A release in | 10.2 (7.4 to 16.8) | 36 | 11.5 |
+| A status out: making it | 5.5 (4.6 to 6.8) | 8.5 for both | 19.4 for both |
+| A status out: sending it | 26.2 (23.1 to 32.9) | | |
+
+By `perf`, 47% of that sending is the bridge and the receiver's interrupt, which run under the sender's system call only because both are on one machine. The model leaves that part out.
+
+So the old fit had the right total and the wrong payer: it charged the receiver of a control message for what its sender spends. A writer's loop was up to four times too dear for each status,
+and a server's too cheap. That agrees with the ratios of 1.62 and 0.77 above. The other costs stay as they were fitted, and so do the fixed costs of tests.
+
 Outside tests, a writer now holds up to 2 GiB, as a real one does on a host of 64 GiB. Still not modelled: the wait for its hash before a write, and a reader's check of the bytes.

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::str::FromStr;
 use std::time::Duration;
 
-use chunkcast_wire::{Body, Message, Reply, Transmit};
+use chunkcast_wire::{Body, Control, Message, Reply, Transmit};
 use serde::{Deserialize, Serialize};
 
 /// The event loop does the TLS of a chunk up to this size itself.
@@ -25,8 +25,14 @@ pub enum Cost {
     /// A control datagram, or a run of data packets that the kernel handles as one.
     DatagramIn,
     DatagramOut,
-    /// Each byte of a control datagram that is received. It stands for the items inside.
+    /// Each byte of a control datagram that is received, with its headers.
     ControlByte,
+    /// Each transfer that a status or a poll names, with the review that follows.
+    ControlItem,
+    /// Acting on an offer, which mostly opens a transfer.
+    Offer,
+    /// Making a control datagram, and what sending it takes beyond any other datagram.
+    ControlOut,
     /// Each packet of such a run.
     Packet,
     DataByteIn,
@@ -70,12 +76,15 @@ pub enum Cost {
 }
 
 impl Cost {
-    pub const ALL: [Cost; 27] = [
+    pub const ALL: [Cost; 30] = [
         Cost::WakeUp,
         Cost::Turn,
         Cost::DatagramIn,
         Cost::DatagramOut,
         Cost::ControlByte,
+        Cost::ControlItem,
+        Cost::Offer,
+        Cost::ControlOut,
         Cost::Packet,
         Cost::DataByteIn,
         Cost::DataByteOut,
@@ -179,9 +188,19 @@ impl Bill {
 
     pub fn add_transmit(&mut self, transmit: &Transmit) {
         self.add(Cost::DatagramOut, 1);
-        if let Body::Burst(burst) = &transmit.body {
-            self.add(Cost::Packet, burst.payload.len().div_ceil(burst.piece_bytes.max(1).into()));
-            self.add(Cost::DataByteOut, burst.payload.len());
+        let Body::Burst(burst) = &transmit.body else { return self.add(Cost::ControlOut, 1) };
+        self.add(Cost::Packet, burst.payload.len().div_ceil(burst.piece_bytes.max(1).into()));
+        self.add(Cost::DataByteOut, burst.payload.len());
+    }
+
+    /// Acting on a control datagram that takes `bytes` on the wire.
+    pub fn add_control(&mut self, control: &Control, bytes: usize) {
+        self.add(Cost::ControlByte, bytes);
+        match control {
+            Control::Status(status) => self.add(Cost::ControlItem, status.transfers.len()),
+            Control::Poll(poll) => self.add(Cost::ControlItem, poll.transfers.len()),
+            Control::Offer(_) => self.add(Cost::Offer, 1),
+            _ => self.add(Cost::ControlItem, 1),
         }
     }
 

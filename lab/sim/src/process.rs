@@ -220,7 +220,7 @@ impl Process {
         with_core!(&mut self.program, core, out => match &transmit.body {
             Body::Control(control) => {
                 tracing::trace!("from {}: {control:?}", from.addr);
-                self.bill.add(Cost::ControlByte, delivery.run().bytes as usize);
+                self.bill.add_control(control, delivery.run().bytes as usize);
                 core.on_control(local_now, from, control.clone(), &mut out.net);
             }
             Body::Burst(burst) => {

@@ -35,6 +35,11 @@ const ROUNDS: usize = 3;
 const PRIOR_WEIGHT: f64 = 0.4;
 /// A part that is less busy than this counts for less, since timers and noise are much of it.
 const TELLING_CORES: f64 = 0.1;
+/// These keep their built-in values. The loads' handshakes fall in the warm-up, so the example `costs`
+/// of chunkcast-net times one. Control messages come in proportion to data, so totals cannot tell their
+/// costs apart, and `journal/decisions/simulated-processors.md` fits them turn by turn.
+const MEASURED: [Cost; 5] =
+    [Cost::Handshake, Cost::ControlByte, Cost::ControlItem, Cost::Offer, Cost::ControlOut];
 const BYTES_PER_DECISION: f64 = 200.0;
 const DESCENT: (usize, f64) = (50_000, 0.01);
 
@@ -222,6 +227,7 @@ fn fit(rows: &[Row], left_out: &str) -> Costs {
     fixed[Cost::Decision as usize] = fixed[Cost::MessageByte as usize] * BYTES_PER_DECISION;
     fixed[Cost::LaneJob as usize] = fixed[Cost::DatagramOut as usize];
     fixed[Cost::VoterTurn as usize] = fixed[Cost::Turn as usize];
+    MEASURED.iter().for_each(|&it| fixed[it as usize] = Costs::fitted().0[it as usize]);
     let mut costs = Costs(fixed);
     for _ in 0..steps {
         let moved = Cost::ALL.map(|it| (costs.0[it as usize] / fixed[it as usize]).ln());
@@ -237,8 +243,7 @@ fn fit(rows: &[Row], left_out: &str) -> Costs {
                 *slope += error * row.work[at] * costs.0[at] / ns;
             }
         }
-        // The loads' handshakes fall in the warm-up. The example `costs` of chunkcast-net times one.
-        slopes[Cost::Handshake as usize] = 0.0;
+        MEASURED.iter().for_each(|&it| slopes[it as usize] = 0.0);
         costs.0.iter_mut().zip(slopes).for_each(|(ns, slope)| *ns *= (-step * slope).exp());
     }
     Costs(costs.0.map(|ns| format!("{ns:.2e}").parse().expect("a number that was just printed")))
