@@ -362,6 +362,21 @@ def test_a_write_that_is_not_carried_out_is_refused_and_binds_no_key(s3, url, ru
     assert s3.head_object(**at, ChecksumMode="ENABLED")["ChecksumSHA256"] == sha256_of(b"frame")
 
 
+def test_a_refusal_that_leaves_the_body_unread_says_that_the_connection_ends(url, run):
+    def put(query, body, sent):
+        request = AWSRequest("PUT", f"{url}/{run}/0?{query}")
+        S3SigV4QueryAuth(Credentials(KEY, SECRET), "s3", "us-east-1").add_auth(request)
+        with closing(http.client.HTTPConnection(urlsplit(url).netloc, timeout=90)) as connection:
+            target, length = request.url.removeprefix(url), {"Content-Length": len(body)}
+            connection.request("PUT", target, body[:sent], length)
+            response = connection.getresponse()
+            return response.status, response.will_close
+
+    assert put("x-amz-acl=public-read", b"frame", sent=0) == (501, True)
+    assert put("x-amz-acl=public-read", bytes(16 * MIB), sent=None) == (501, True)
+    assert put("x-amz-acl=private", b"frame", sent=None) == (200, False)
+
+
 def post_form(s3, run, key, content, fields=None):
     """The status of a browser's upload."""
     conditions = [{name: value} for name, value in (fields or {}).items()]

@@ -5,7 +5,7 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
 use chunkcast_client::Bytes;
@@ -34,7 +34,22 @@ impl Allowance {
     }
 }
 
+/// Whether all of a request's body has been read from its connection.
+#[derive(Clone)]
+pub struct BodyEnd(Arc<AtomicBool>);
+
+impl BodyEnd {
+    pub fn of(request: &Request<impl HttpBody>) -> BodyEnd {
+        BodyEnd(Arc::new(request.body().is_end_stream().into()))
+    }
+
+    pub fn is_reached(&self) -> bool {
+        self.0.load(Relaxed)
+    }
+}
+
 pub struct Blocks {
+    end: BodyEnd,
     source: Body,
     /// What is left of the source's last piece.
     unread: Bytes,
@@ -44,11 +59,11 @@ pub struct Blocks {
 
 impl Blocks {
     /// Puts the body in blocks, and its [`Allowance`] among the request's extensions.
-    pub fn install(request: &mut Request<Body>, allowed_bytes: usize) {
+    pub fn install(request: &mut Request<Body>, allowed_bytes: usize, end: BodyEnd) {
         let (source, allowance) = (std::mem::take(request.body_mut()), Allowance::default());
         allowance.set(allowed_bytes as u64);
         request.extensions_mut().insert(allowance.clone());
-        let blocks = Blocks { source, unread: Bytes::new(), block: Vec::new(), allowance };
+        let blocks = Blocks { end, source, unread: Bytes::new(), block: Vec::new(), allowance };
         *request.body_mut() = Body::http_body(blocks);
     }
 }
@@ -61,13 +76,14 @@ impl HttpBody for Blocks {
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, StdError>>> {
-        let Blocks { source, unread, block, allowance } = &mut *self;
+        let Blocks { end, source, unread, block, allowance } = &mut *self;
         while block.len() < BLOCK_BYTES {
             if unread.is_empty() {
                 // Even an empty piece holds its buffer.
                 *unread = Bytes::new();
                 let Some(frame) = ready!(Pin::new(&mut *source).poll_frame(context)?) else {
                     *source = Body::empty();
+                    end.0.store(true, Relaxed);
                     break;
                 };
                 *unread = frame.into_data().unwrap_or_default();

@@ -7,7 +7,8 @@ use std::time::{Duration, SystemTime};
 
 use chunkcast_watch::most_crowded;
 use chunkcast_wire::MAX_CHUNK_BYTES;
-use http::Request;
+use http::header::CONNECTION;
+use http::{HeaderValue, Request};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -18,7 +19,7 @@ use s3s::{Body, HttpError, HttpResponse, S3Error, S3Result, s3_error};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, Semaphore};
 
-use crate::blocks::Blocks;
+use crate::blocks::{Blocks, BodyEnd};
 use crate::counters::Counters;
 use crate::hosts::Hosts;
 use crate::signatures::check_expiry;
@@ -38,6 +39,9 @@ const WAIT_FOR_FORM_TURN: Duration = Duration::from_secs(5);
 const FORM_UPLOAD_TIMEOUT: Duration = Duration::from_secs(120);
 /// A peer that takes no bytes for this long loses its connection, and the memory of its download.
 const STALLED_PEER_TIMEOUT: Duration = Duration::from_secs(60);
+/// What still comes after the last response is read and dropped for this long. A socket that closes with
+/// unread bytes sends a reset, and a client that is still sending would get that in place of the response.
+const LINGER: Duration = Duration::from_secs(2);
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
 
 pub struct Connections {
@@ -155,12 +159,13 @@ impl Connections {
         &self,
         mut request: Request<Body>,
         own_form_uploads: &Semaphore,
+        end: BodyEnd,
     ) -> Result<HttpResponse, HttpError> {
         if let Err(error) = check_expiry(request.uri(), request.headers(), SystemTime::now()) {
             return refuse(error);
         }
         let is_form = forms::is_form_upload(&request);
-        Blocks::install(&mut request, if is_form { MAX_CHUNK_BYTES } else { MAX_XML_BYTES });
+        Blocks::install(&mut request, if is_form { MAX_CHUNK_BYTES } else { MAX_XML_BYTES }, end);
         if !is_form {
             return dialect::call(&self.service, request).await;
         }
@@ -181,7 +186,7 @@ impl Connections {
 }
 
 impl Connection {
-    async fn serve(&self, socket: TcpStream) {
+    async fn serve(&self, mut socket: TcpStream) {
         let options = socket2::SockRef::from(&socket);
         let configured = options
             .set_tcp_nodelay(true)
@@ -193,17 +198,25 @@ impl Connection {
             let Connection { all, form_uploads, .. } = self.clone();
             request.extensions_mut().insert(self.clone());
             async move {
-                let response =
-                    all.respond(request.map(Body::from), &form_uploads).await.map(dialect::finish);
-                response.inspect(|response| all.counters.count_response(response.status()))
+                let end = BodyEnd::of(&request);
+                let response = all.respond(request.map(Body::from), &form_uploads, end.clone());
+                let mut response = dialect::finish(response.await?);
+                // hyper closes such a connection unannounced, under the client's next request.
+                if !end.is_reached() {
+                    response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+                }
+                all.counters.count_response(response.status());
+                Ok::<_, HttpError>(response)
             }
         });
         // With a timer, a connection that sends no request is closed after half a minute.
         let mut http = http1::Builder::new();
         http.timer(TokioTimer::new()).max_buf_size(BUFFER_BYTES);
-        if let Err(error) = http.serve_connection(TokioIo::new(socket), service).await {
-            tracing::debug!(%error, "a connection ended badly");
+        if let Err(error) = http.serve_connection(TokioIo::new(&mut socket), service).await {
+            return tracing::debug!(%error, "a connection ended badly");
         }
+        let _ = tokio::time::timeout(LINGER, tokio::io::copy(&mut socket, &mut tokio::io::sink()))
+            .await;
     }
 }
 
