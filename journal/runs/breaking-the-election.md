@@ -86,7 +86,20 @@ and `second-recover-evicts-new-chunks` by `no_recover_frees_an_evicted_runs_name
 
 `interrupted-recover-forfeits-the-table` failed once in CI. Its chunk was committed 0.3 s after the voter's checkpoint, and the promise stopped the voter just before the next one.
 So the table never had the chunk, and no second `recover` was needed to deny it. The script now waits for a checkpoint, since it tests what becomes of a table.
-Its former staging, which is the stricter, is now `recover-ignores-the-end-of-a-voters-log`. That is expected to fail now and then, when the promise comes before the checkpoint.
+Its former staging, which is the stricter, is now `recover-ignores-the-end-of-a-voters-log`.
 
-The gap is real and is not mended. A run is denied if all its copies lay on disks that were declared lost, and all its commits follow the last checkpoint of every voter that is left.
-The voter's log has the record. A successor could treat the runs that the log's tail names as doubtful, whether or not that tail was committed.
+The gap was real. A run was denied if all its copies lay on disks that were declared lost, and all its commits followed the last checkpoint of every voter that was left.
+
+| Option | Verdict |
+|---|---|
+| A voter saves its table when it stops for a promise | It misses a voter that has crashed, and the last commit, which a follower holds before it knows that it counts |
+| The successor applies the whole end of the log | Unsafe: another leader may have replaced an uncommitted entry, and committed other bytes |
+| The end of the log only makes its runs doubtful | Safe, but `recover` cannot name the chunks that were lost, and their IDs lose their digests |
+| **A promise applies what the voter knew to be committed, and names the folders of the rest** | Chosen. The founder doubts those folders of every voter that promised, since the longest log need not be beside the furthest table |
+
+A founder renames its old seat's file in place of removing it, so a crash before its first checkpoint leaves the old log readable. `recover-ignores-an-unsettled-commit` is the test of the uncommitted end.
+
+## A table's orders
+
+Disaster seed 302036 of 55e08827 denied a chunk. Our first guess was limit C2, since three cut-off servers had been named as lost. That was wrong. The surviving table had the retirement of an inner run, and nothing else of the run around it.
+Any order should make its root doubtful. But a successor looked only at the orders that it inherited, and it inherits none that its table has already. It now goes through the table's orders too. The test is `recover-ignores-a-tables-orders`.

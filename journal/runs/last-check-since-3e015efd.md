@@ -21,12 +21,12 @@ That is 121,090 calls on b097e4b0, through 7 recoveries and 3 partitions, and 12
 No run was repeated after a failure. A run with six servers on f438e138 was stopped at its start, to make room for the later commit.
 The ordinary run drew no pause, power cut or old disk, and neither it nor `--adopt` was repeated on b097e4b0.
 
-### One wrong answer, not mended
+### One wrong answer
 
 Just after all voters' folders were put back, one `quota list` of that run exited 0 and left out a quota that had been acknowledged 6.5 s earlier. It broke 1 of that rule's 4,560 checks, and no other rule broke.
 The call ran from 25.3 to 27.8 s, before any `recover`. It gave what the backup held: the four older quotas, each with its use unknown. Another client's list had the quota again 0.4 s later, and it outlasted the recovery.
 So a log that has gone back can list its old quotas as if they were all. That cause is inferred from the record, and was not traced in the code. C1 does not excuse it, since the servers knew better and `status` said `log-went-back` 3 s later.
-No quota was exceeded, and no chunk was lost or denied. The list should wait while the log is in doubt, as a lookup does.
+No quota was exceeded, and no chunk was lost or denied. The list now waits while the log may lack commits, as a lookup does. The test is `restored-voters-list-old-quotas`.
 
 ## The changed tests
 

@@ -6,8 +6,9 @@ import socket
 import subprocess
 import sys
 
-from cluster import Cluster, Setup, outcome, within
+from cluster import Bug, Cluster, Setup, declaring, outcome, within
 
+NOT_FOUND = 3
 IS_CONTROL = "--control" in sys.argv
 
 
@@ -50,12 +51,16 @@ def wait_until_serving(cluster: Cluster, servers):
         raise Setup("a server did not start")
 
 
+def holders_of(cluster: Cluster, id: str) -> list[int]:
+    holders = json.loads(cluster.must("locate", id, "--json"))["holders"]
+    return [int(it.split(":")[1]) for it in holders]
+
+
 def put_on(cluster: Cluster, servers, content):
     """Puts chunks into `run` until these servers all hold one, and returns its ID."""
     for n in range(600):
         cluster.must("put", f"run/{n}", "-", input=content)
-        holders = json.loads(cluster.must("locate", f"run/{n}", "--json"))["holders"]
-        if {f"server:{it}" for it in servers} <= set(holders):
+        if set(servers) <= set(holders_of(cluster, f"run/{n}")):
             return f"run/{n}"
     raise Setup(f"no chunk came to lie on {servers}")
 
@@ -66,6 +71,22 @@ def replace_disks(cluster: Cluster, servers):
         shutil.rmtree(cluster.data(n))
     cluster.start(*servers)
     wait_until_serving(cluster, servers)
+
+
+def recover_without(cluster: Cluster, id: str, holders: list[int], survivor: int) -> str:
+    """Seven servers lose the chunk, and all voters' folders but one. No read may deny it."""
+    cluster.kill(*list(cluster.servers))
+    others = [n for n in range(7) if n not in holders]
+    for n in set(others) - {survivor}:
+        shutil.rmtree(cluster.data(n) / "voter", ignore_errors=True)
+    cluster.start(*others)
+    wait_until_serving(cluster, others)
+    replace_disks(cluster, holders)
+    recover(cluster, *declaring(holders))
+    read = cluster.cli("get", id, "--timeout", 2)
+    if read.returncode == NOT_FOUND:
+        raise Bug(f"an acknowledged chunk is denied: {outcome(read)}")
+    return f"get gives {outcome(read)}"
 
 
 def leave_only(cluster: Cluster, n):

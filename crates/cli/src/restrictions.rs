@@ -94,7 +94,7 @@ fn confirmed_status(client: &Client) -> Result<ClusterStatus, Error> {
     let deadline = Instant::now() + client.timeout();
     loop {
         // Unlike `status`, this is answered only with a majority's word. No ID has a zero byte.
-        block_on(client.quotas("\0")).map_err(|error| match error {
+        block_on(client.doubts("\0", None)).map_err(|error| match error {
             Error::Denied => error,
             _ => Error::NoMajority,
         })?;

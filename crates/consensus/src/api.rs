@@ -66,6 +66,16 @@ pub struct Position {
 }
 
 impl Position {
+    /// Moves on to the entry that follows.
+    pub(crate) fn advance(&mut self, entry: &crate::log::Entry) -> Committed {
+        (self.index, self.term, self.digest) = (self.index + 1, entry.term, entry.digest);
+        let seats = entry.seats.as_deref().cloned();
+        if let Some(seats) = &seats {
+            self.seats = seats.clone();
+        }
+        Committed { index: self.index, term: entry.term, command: entry.command.clone(), seats }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         codec::encode(&(self, self.digest))
     }

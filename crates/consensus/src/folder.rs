@@ -8,6 +8,8 @@ use crate::log::NO_DIGEST;
 use crate::{OpenError, Position, Seats, segments};
 
 pub const SEAT_FILE: &str = "seat";
+/// It stays for as long as its log does, which cannot be read without it.
+pub(crate) const ABANDONED_SEAT_FILE: &str = "seat.old";
 const DRAFT_NAME: &str = "seat.new";
 /// Of this file and of the log beside it.
 const VERSION: u8 = 1;
@@ -44,14 +46,14 @@ pub fn join(disk: &dyn Disk, cluster: ClusterId, me: SeatId) -> Result<(), OpenE
 /// Gives up the folder's seat for good, so that another can be founded there.
 pub fn abandon(disk: &dyn Disk) -> Result<(), OpenError> {
     if disk.list()?.iter().any(|name| name == SEAT_FILE) {
-        disk.remove(SEAT_FILE)?;
+        disk.rename(SEAT_FILE, ABANDONED_SEAT_FILE)?;
     }
     Ok(disk.sync_names()?)
 }
 
 /// The seat that the folder holds. A seat that cannot be read is an error, not an absent seat.
 pub fn seat_on(disk: &dyn Disk) -> Result<Option<SeatId>, OpenError> {
-    match SeatFile::read(disk) {
+    match SeatFile::read(disk, SEAT_FILE) {
         Ok(file) => Ok(Some(file.seat)),
         Err(OpenError::NoSeat) => Ok(None),
         Err(error) => Err(error),
@@ -65,7 +67,9 @@ impl SeatFile {
             return Err(OpenError::Occupied);
         }
         for name in names {
-            if name == DRAFT_NAME || segments::first_number(&name).is_some() {
+            if [DRAFT_NAME, ABANDONED_SEAT_FILE].contains(&&*name)
+                || segments::first_number(&name).is_some()
+            {
                 disk.remove(&name)?;
             }
         }
@@ -76,11 +80,11 @@ impl SeatFile {
         Ok(chunkcast_disk::replace(disk, SEAT_FILE, DRAFT_NAME, &[&checksum, &body])?)
     }
 
-    pub fn read(disk: &dyn Disk) -> Result<SeatFile, OpenError> {
-        if !disk.list()?.iter().any(|name| name == SEAT_FILE) {
+    pub fn read(disk: &dyn Disk, name: &str) -> Result<SeatFile, OpenError> {
+        if !disk.list()?.iter().any(|listed| listed == name) {
             return Err(OpenError::NoSeat);
         }
-        let file = disk.open_read_only(SEAT_FILE, Access::Buffered)?;
+        let file = disk.open_read_only(name, Access::Buffered)?;
         let mut bytes = vec![0; file.size()?.min(MAX_BYTES) as usize];
         file.read_at(0, &mut bytes)?;
         SeatFile::decode(&bytes)

@@ -322,11 +322,29 @@ impl Segments {
     }
 }
 
-fn verify_segment(disk: &dyn Disk, name: &str, numbers: Range<u64>, salt: u32) -> io::Result<()> {
+/// The log as far as its first damaged record. It writes nothing.
+pub(crate) fn read_intact(disk: &dyn Disk, salt: u32) -> io::Result<(HardState, Log)> {
+    let mut replay = Replay::default();
+    for name in disk.list()? {
+        if let Some(first) = first_number(&name)
+            && replay.segment(first, &read_from_device(disk, &name)?, salt).is_err()
+        {
+            break;
+        }
+    }
+    Ok((replay.state, replay.log))
+}
+
+fn read_from_device(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
     let file = disk.open_read_only(name, Access::Buffered)?;
     file.drop_cache()?;
     let mut bytes = vec![0; file.size()? as usize];
     file.read_at(0, &mut bytes)?;
+    Ok(bytes)
+}
+
+fn verify_segment(disk: &dyn Disk, name: &str, numbers: Range<u64>, salt: u32) -> io::Result<()> {
+    let bytes = read_from_device(disk, name)?;
     let mut rest = &bytes[..];
     for number in numbers {
         let Some((_, body)) = intact(rest, salt).filter(|(found, _)| *found == number) else {

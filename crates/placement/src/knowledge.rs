@@ -23,6 +23,7 @@ pub struct Knowledge {
     pub knows_every_chunk: bool,
     /// If not, the feed would end early, and its cursors may have been given to other chunks.
     pub knows_every_commit: bool,
+    pub may_lack_commits: bool,
     pub recoveries: u16,
     pub(crate) doubts: Doubts,
     /// How many entries of the catalogue are firm.

@@ -181,6 +181,7 @@ impl StateMachine {
         Knowledge {
             recovery_stage: self.recovery_stage(),
             knows_every_chunk: self.knows_every_chunk(),
+            may_lack_commits: self.may_lack_commits(),
             knows_every_commit: !self.may_lack_commits() && self.takes_new_ids(),
             recoveries: self.recoveries(),
             doubts: self.doubts.clone(),

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use chunkcast_consensus::{Position, Replica, Seats};
+use chunkcast_consensus::{Committed, Position, Replica, Seats};
 use chunkcast_disk::{Changes, Table};
 use chunkcast_placement::{Checkpoint, Command, Notice, RecordStore, StateMachine};
 use chunkcast_wire::{GroupRequest, Incarnation, Reply, Seat, Time, codec};
@@ -12,7 +12,7 @@ use chunkcast_wire::{GroupRequest, Incarnation, Reply, Seat, Time, codec};
 use crate::Out;
 use crate::Submit;
 use crate::entries::{DATED_ENTRY, PLAIN_ENTRY, VERIFIED_ENTRY, open_entry};
-use crate::lookahead::Lookahead;
+use crate::lookahead::{Commands, Lookahead};
 
 const POSITION_KEY: &[u8] = b"\0position";
 /// A chunk's three claims take 180 bytes or more, and have five outcomes.
@@ -61,7 +61,14 @@ pub(crate) fn no_position_row() -> Changes {
 }
 
 impl Applier {
+    /// For a running voter, which reads no row on its own thread.
     pub fn load(table: Arc<dyn Table>) -> io::Result<(Applier, Option<Position>)> {
+        let (mut applier, position) = Applier::open(table)?;
+        applier.records.promise_to_fetch_ahead();
+        Ok((applier, position))
+    }
+
+    pub fn open(table: Arc<dyn Table>) -> io::Result<(Applier, Option<Position>)> {
         let incomplete = || {
             let text = "the placement table is incomplete; remove this server's voter folder, and \
                         the cluster will replace the seat";
@@ -71,7 +78,6 @@ impl Applier {
         let state_machine = records.saved_state_machine()?.ok_or_else(incomplete)?;
         records.load_feed(&state_machine)?;
         state_machine.restore_unnumbered(&mut records);
-        records.promise_to_fetch_ahead();
         let position = records.table().get(POSITION_KEY)?;
         let position =
             position.map(|bytes| Position::decode(&bytes).ok_or_else(incomplete)).transpose()?;
@@ -103,11 +109,17 @@ impl Applier {
         replica: &mut Replica,
         notices: &mut Vec<Notice>,
     ) -> io::Result<Option<usize>> {
-        let Some((entry, commands)) =
-            self.lookahead.take(replica, &mut self.records, &self.state_machine)
-        else {
-            return Ok(None);
-        };
+        let next = self.lookahead.take(replica, &mut self.records, &self.state_machine);
+        next.map(|(entry, commands)| self.apply(entry, commands, notices)).transpose()
+    }
+
+    /// Returns the entry's length.
+    pub fn apply(
+        &mut self,
+        entry: Committed,
+        commands: Commands,
+        notices: &mut Vec<Notice>,
+    ) -> io::Result<usize> {
         let (kind, time, body) = open_entry(&entry.command).ok_or_else(|| {
             let version = entry.command[0];
             io::Error::other(format!(
@@ -121,7 +133,7 @@ impl Applier {
         self.state_machine.begin_entry(entry.index, entry.term);
         if let Some(seats) = entry.seats {
             self.mirror(&seats, codec::decode(body).unwrap_or(None));
-            return Ok(Some(entry.command.len()));
+            return Ok(entry.command.len());
         }
         notices.reserve(body.len() / BYTES_PER_NOTICE);
         let verified = kind == VERIFIED_ENTRY;
@@ -141,7 +153,7 @@ impl Applier {
             }
         }
         self.records.trim_caches();
-        Ok(Some(entry.command.len()))
+        Ok(entry.command.len())
     }
 
     fn mirror(&mut self, seats: &Seats, newcomer: Option<Incarnation>) {

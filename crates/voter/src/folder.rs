@@ -9,9 +9,7 @@ use std::sync::Arc;
 use chunkcast_consensus::{self as consensus, OpenError};
 use chunkcast_disk::{Access, Disk, Table};
 use chunkcast_placement::{RecordStore, StateMachine};
-use chunkcast_wire::{Addr, ClusterId, ClusterMap, Location, Record, SeatId, ServerId, VoterTable};
-
-use crate::applier::{Applier, no_position_row};
+use chunkcast_wire::{Addr, ClusterId, ClusterMap, Location, Record, SeatId, ServerId};
 
 const TABLE_MEMORY_BYTES: u64 = 512 << 20;
 
@@ -34,33 +32,6 @@ pub fn found(disk: &dyn Disk, genesis: &Genesis, seat: SeatId) -> Result<(), Ope
     consensus::found(disk, genesis.cluster, seat, &voters)
 }
 
-/// Makes the folder that of a successor log's first voter, whose seat is the one in `seed`. If the
-/// folder has a table, the successor starts from that table's last checkpoint.
-///
-/// The old seat goes first, so that after a crash the old log is never replayed on the new table.
-pub fn succeed(
-    disk: &dyn Disk,
-    cluster: ClusterId,
-    seed: &ClusterMap,
-    run_depth: u8,
-) -> Result<(), OpenError> {
-    let [seat] = seed.seats[..] else { return Err(OpenError::NoSeat) };
-    consensus::abandon(disk)?;
-    if Slot::in_use(disk)?.is_none() {
-        format(disk, seed.clone())?;
-    }
-    let slot = Slot::in_use(disk)?.expect("it was just made");
-    let (Applier { state_machine, mut records, .. }, _) = Applier::load(slot.open(disk)?)?;
-    // An earlier attempt may have come this far.
-    if state_machine.founding() != seed.founding || !state_machine.owes_report(seat.server) {
-        records.end_log(&state_machine);
-        let state_machine = state_machine.into_successor(seed.clone(), run_depth, &mut records)?;
-        let first = records.begin_checkpoint(&state_machine).expect("no other is open");
-        first.write(no_position_row())?;
-    }
-    consensus::found(disk, cluster, seat.id, &[(seat.id, seat.server)])
-}
-
 /// Gives a founding voter that has never run records to begin with, best in order of ID. Each
 /// founder must be given the same. It is how a benchmark gets a large log without a day's writing.
 pub fn inherit(disk: &dyn Disk, records: impl Iterator<Item = Record>) -> io::Result<()> {
@@ -79,28 +50,13 @@ pub fn join(
     consensus::join(disk, cluster, seat)
 }
 
-/// What a successor could start from, in the folder of a voter that does not run.
-pub fn table_on(disk: &dyn Disk) -> io::Result<Option<VoterTable>> {
-    let Some(slot) = Slot::in_use(disk)? else { return Ok(None) };
-    if slot.is_damaged(disk)? {
-        return Ok(None);
-    }
-    let saved = RecordStore::new(slot.open(disk)?).saved_state_machine()?;
-    Ok(saved.and_then(|it| {
-        let continues = it.catalogue().resumable().map(|(epoch, _)| epoch);
-        let voter_certificates = it.map().voter_certificates.clone();
-        Some(VoterTable { log: it.founding()?, continues, applied: it.index(), voter_certificates })
-            .filter(|it| it.applied > 0 || it.continues.is_some())
-    }))
-}
-
 /// Whether a voter has found rot in the folder's table.
 pub fn has_damaged_table(disk: &dyn Disk) -> io::Result<bool> {
     Slot::in_use(disk)?.map_or(Ok(false), |slot| slot.is_damaged(disk))
 }
 
 /// The log's own files come last, so a folder that a crash left half made holds no seat.
-fn format(disk: &dyn Disk, map: ClusterMap) -> Result<(), OpenError> {
+pub(crate) fn format(disk: &dyn Disk, map: ClusterMap) -> Result<(), OpenError> {
     if consensus::seat_on(disk)?.is_some() {
         return Err(OpenError::Occupied);
     }

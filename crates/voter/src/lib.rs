@@ -35,6 +35,7 @@ mod scrubber;
 mod snapshot;
 mod spaces;
 mod stalls;
+mod succession;
 mod survey;
 mod voter_certificates;
 mod voter_message;
@@ -48,9 +49,10 @@ pub use chunkcast_consensus::{
     BLANK_NOTE, BootNote, MemoryNote, NOTED_COUNTS_BYTES, NoteBytes, OpenError, SEAT_FILE, seat_on,
 };
 use chunkcast_wire::{ClusterId, ClusterMap, RetirementVerifier, ServerId, VoterCertificateSigner};
-pub use folder::{Genesis, found, has_damaged_table, inherit, join, succeed, table_on};
+pub use folder::{Genesis, found, has_damaged_table, inherit, join};
 pub use node::VoterCore;
 pub use scrubber::is_damage;
+pub use succession::{settle_table, succeed};
 pub use work::{VoterDisk, Work, Worked};
 pub use workers::{WORKERS, YIELDING_WORKERS, holds_up_commits};
 

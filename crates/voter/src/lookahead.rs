@@ -17,7 +17,7 @@ use crate::entries::commands_of;
 const MAX_BYTES: usize = 256 << 10;
 const MAX_ENTRIES: usize = 1024;
 
-type Commands = Vec<Result<Command, DecodeError>>;
+pub(crate) type Commands = Vec<Result<Command, DecodeError>>;
 
 struct Upcoming {
     index: u64,

@@ -4,13 +4,16 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterId, DiskCatalogue, DiskName, DiskNumber, Founding, MapUpdate, RecoveryStep,
-    RetirementVerifier, SavedPage, ServerId, ServerSites, Site, Space, VoterCertificate,
-    VoterState, codec,
+    ClusterId, DEFAULT_RUN_DEPTH, DiskCatalogue, DiskName, DiskNumber, Founding, MapUpdate,
+    RecoveryStep, RetirementVerifier, SavedPage, Scope, ServerId, ServerSites, Site, Space,
+    VoterCertificate, VoterState, codec,
 };
 
 /// An admin signs for an epoch before its first voter is chosen, with a voter certificate for this.
 pub const NO_SERVER: ServerId = ServerId(u16::MAX);
+
+/// The most scopes in [`VoterTable::unsettled`].
+pub const MAX_UNSETTLED_SCOPES: usize = 256;
 
 /// Only an admin may ask these.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,7 +26,7 @@ pub enum RecoveryRequest {
     /// To a server: follow this successor. If the map's seat is the server's, it starts the successor's
     /// first voter, from the table of its old one if `from_table`. The answer is `Busy` until every
     /// disk names the successor.
-    Succeed { map: MapUpdate, from_table: bool, run_depth: u8 },
+    Succeed { map: MapUpdate, from_table: bool, doubting: Box<Doubting> },
     /// To a server: the catalogue of one of its disks, from this offset on. The first is 0.
     ReadCatalogue { disk: DiskNumber, offset: u64 },
     /// To a voter. [`RecoveryStep::Shrink`] is refused.
@@ -36,6 +39,20 @@ pub enum RecoveryRequest {
     ExcuseVoters(Vec<ServerId>),
     /// To a voter of a successor: the admin's signature for this log, in place of one that is void.
     Certify(VoterCertificate),
+}
+
+/// What a successor begins its doubts from, besides its table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Doubting {
+    pub run_depth: u8,
+    /// The [`VoterTable::unsettled`] of all who have promised.
+    pub unsettled: Vec<Scope>,
+}
+
+impl Default for Doubting {
+    fn default() -> Doubting {
+        Doubting { run_depth: DEFAULT_RUN_DEPTH, unsettled: Vec::new() }
+    }
 }
 
 /// The servers and single disks that are lost for ever, because the others are no majority.
@@ -76,7 +93,7 @@ pub struct Promise {
     pub voter: VoterState,
 }
 
-/// The last checkpoint of a voter that has stopped.
+/// The table of a voter that has stopped.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VoterTable {
     pub log: Founding,
@@ -86,6 +103,8 @@ pub struct VoterTable {
     pub applied: u64,
     /// Of its map. They show that its server had a seat.
     pub voter_certificates: Vec<VoterCertificate>,
+    /// Where the IDs lie that its log names after that index. Their chunks may have been acknowledged.
+    pub unsettled: Vec<Scope>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

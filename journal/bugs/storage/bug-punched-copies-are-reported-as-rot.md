@@ -14,10 +14,9 @@ A walk passes over the runs that the store was told to retire.
 
 An index that was rebuilt took such records back by their headers. It now leaves out a record whose own blocks are all zeros, unless it matches its digest. That costs a rebuild one more small read for each record of over a block.
 
-## What is left
-
-The store forgets the refused retirements when it stops. If it had deleted a whole segment for them, it claims all copies anew at its start, and that walk can begin before the server has handed the retirements over again.
-The script met this in one of three runs of CI, with 795 false reports, all of retired copies. It now tolerates that case alone. The walk should wait until the server has caught up with the log's orders. That has not been tried.
+The store forgets the refused retirements when it stops. If it had deleted a whole segment for them, it claims all copies anew at its start, and that walk could begin before the server has handed the retirements over again.
+The script met this in one of three runs of CI, with 795 false reports, all of retired copies. So a new process now scrubs only once it has caught up with the log's orders.
+It waits 20 s at most, since a server that cannot catch up must still claim its copies, and not at all for a report to a successor. After that, a false report costs only a warning and a scrub.
 
 ## Test
 

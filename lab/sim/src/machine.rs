@@ -304,7 +304,7 @@ impl World {
                 let holds_one = own_seat().is_some_and(|own| own < seat);
                 self.stop_voter_below(number, pid, seat, holds_one);
             }
-            ServerEffect::FoundSuccessor { map, from_table, run_depth } => {
+            ServerEffect::FoundSuccessor { map, from_table, doubting } => {
                 tracing::info!(from_table, "founds a successor");
                 self.successors.extend(map.founding);
                 if from_table {
@@ -312,7 +312,7 @@ impl World {
                 } else {
                     self.leave_seat(number)
                 }
-                match voter::succeed(&folder, CLUSTER, &map, run_depth) {
+                match voter::succeed(&folder, CLUSTER, &map, &doubting) {
                     Ok(()) => self.start_processes(number),
                     Err(why) => self.complain(&ServerId(number).to_string(), why.to_string()),
                 }
@@ -327,7 +327,7 @@ impl World {
         }
         let machine = self.machine(number);
         machine.lowest_seat = machine.lowest_seat.max(seat);
-        let table = holds_one.then(|| voter::table_on(&machine.voter_folder).ok()?).flatten();
+        let table = holds_one.then(|| voter::settle_table(&machine.voter_folder).ok()?).flatten();
         self.show_voter_state(number);
         if let Some(Program::Server(it)) = self.process_mut(server).map(|it| &mut it.program) {
             it.core.on_voter_stopped(seat, table);

@@ -1,7 +1,10 @@
 //! Founding the successor of an election that is won, and giving it its inheritance.
 
+use std::collections::BTreeSet;
+
 use chunkcast_wire::{
-    ClusterMap, MAX_PAGE_SITES, RecoveryRequest, RecoveryStep, Reply, Retirable, ServerId,
+    ClusterMap, Doubting, MAX_PAGE_SITES, MAX_UNSETTLED_SCOPES, RecoveryRequest, RecoveryStep,
+    Reply, Retirable, ServerId,
 };
 
 use super::asking::each;
@@ -28,10 +31,14 @@ impl Command {
         let map = ClusterMap { members: ballot.members(census), ..census.seed.clone() };
         let mut map = map.for_successor(epoch, founder);
         map.voter_certificates.push(self.means.signer.voter_certificate(epoch, founder));
+        let tables = promises.values().filter_map(|it| it.table.as_ref());
+        let unsettled = tables.flat_map(|it| it.unsettled.iter().take(MAX_UNSETTLED_SCOPES));
+        let unsettled = BTreeSet::from_iter(unsettled.cloned()).into_iter().collect();
+        let doubting = Box::new(Doubting { run_depth: self.plan.run_depth, unsettled });
         let succeed = |from_table| RecoveryRequest::Succeed {
             map: map.whole(),
             from_table,
-            run_depth: self.plan.run_depth,
+            doubting: doubting.clone(),
         };
         // The founder goes first. If it fails, the other surviving voters still have their tables.
         let at = census.servers[&founder].location;

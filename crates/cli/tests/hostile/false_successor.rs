@@ -135,6 +135,7 @@ impl Core for Liar {
             }
             Request::Recovery(RecoveryRequest::Promise { .. }) => {
                 let table = Some(VoterTable {
+                    unsettled: Vec::new(),
                     log: epoch,
                     continues: None,
                     applied: u64::MAX,

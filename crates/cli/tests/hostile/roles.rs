@@ -8,7 +8,7 @@ fn only_an_admins_key_can_ask_a_server_to_discard_or_to_change_its_log() {
     let cluster = Cluster::found(3);
     let to = cluster.file.servers[2].addr;
     let map = cluster.file.seed_map().whole();
-    let succeed = RecoveryRequest::Succeed { map, from_table: false, run_depth: 1 };
+    let succeed = RecoveryRequest::Succeed { map, from_table: false, doubting: Default::default() };
     for role in [Role::Reader, Role::Writer, Role::Server(ServerId(0)), Role::Admin] {
         let key = cluster.file.credential(role).unwrap();
         let peer = Peer::start(&cluster.file, &key, EndpointConfig::default());

@@ -118,7 +118,7 @@ impl Replica {
         checkpoint: Option<Position>,
         now: Time,
     ) -> Result<(Replica, LogWriter), OpenError> {
-        let file = SeatFile::read(&*disk)?;
+        let file = SeatFile::read(&*disk, crate::SEAT_FILE)?;
         if file.cluster != config.cluster {
             return Err(OpenError::OtherCluster(file.cluster));
         }
@@ -250,12 +250,7 @@ impl Replica {
     pub fn next_committed(&mut self) -> Option<Committed> {
         let index = self.taken.index + 1;
         let entry = self.log().get(index).filter(|_| index <= self.commit_index())?.clone();
-        (self.taken.index, self.taken.term, self.taken.digest) = (index, entry.term, entry.digest);
-        let seats = entry.seats.map(|seats| *seats);
-        if let Some(seats) = &seats {
-            self.taken.seats = seats.clone();
-        }
-        Some(Committed { index, term: entry.term, command: entry.command, seats })
+        Some(self.taken.advance(&entry))
     }
 
     /// The command that the log has at this index now. Unless it is committed, it may yet be replaced.

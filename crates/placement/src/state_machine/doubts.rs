@@ -136,7 +136,7 @@ impl Doubts {
             && let Some(last) = page.last().map(|it| &it.chunk.id)
         {
             for record in &page {
-                doubts.note_old_name(record.chunk.id.as_str(), log, records)?;
+                doubts.note_old(Scope::under(record.chunk.id.as_str()), log, records)?;
             }
             let root = Some(doubts.root_of(last.as_str())).filter(|it| it.reach == Reach::Deep);
             after = match root.map(|it| Run::new(it.prefix)) {
@@ -148,8 +148,8 @@ impl Doubts {
         Ok(doubts)
     }
 
-    fn note_old_name(&mut self, name: &str, log: u16, records: &impl Records) -> io::Result<()> {
-        let root = root_around(Scope::under(name), self.0.run_depth);
+    fn note_old(&mut self, ids: Scope<&str>, log: u16, records: &impl Records) -> io::Result<()> {
+        let root = root_around(ids, self.0.run_depth);
         if self.0.roots.get(root).is_none() && !self.is_settled(root, log, records)? {
             self.add_root(root);
         }
@@ -346,7 +346,13 @@ impl StateMachine {
         if !self.frees_no_name() {
             return Ok(());
         }
-        self.doubts.note_old_name(name, self.recoveries(), records)
+        self.doubts.note_old(Scope::under(name), self.recoveries(), records)
+    }
+
+    /// An earlier log may have committed chunks among these IDs.
+    pub fn note_old_scopes(&mut self, scopes: &[Scope], records: &impl Records) -> io::Result<()> {
+        let log = self.recoveries();
+        scopes.iter().try_for_each(|ids| self.doubts.note_old(ids.borrowed(), log, records))
     }
 
     /// Follows each order for this name, and each chunk that is adopted under it.

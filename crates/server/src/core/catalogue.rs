@@ -68,10 +68,15 @@ impl ServerCore {
     /// Whether the disks have all that the voter has told of, and the firm orders are carried out.
     pub(super) fn follows_catalogue(&self) -> bool {
         let custody = &self.custody;
-        custody.catalogue.news.is_some_and(|news| {
-            custody.log_bindings.synced_length() >= news.position.length
-                && custody.retirements.next_to_fetch() >= Some(news.firm)
-        })
+        let is_synced =
+            |news: CatalogueNews| custody.log_bindings.synced_length() >= news.position.length;
+        custody.catalogue.news.is_some_and(is_synced) && self.has_met_every_order()
+    }
+
+    /// Whether the disks have been offered every firm order that the voter has told of.
+    pub(super) fn has_met_every_order(&self) -> bool {
+        let next = self.custody.retirements.next_to_fetch();
+        self.custody.catalogue.news.is_some_and(|news| next >= Some(news.firm))
     }
 
     pub(super) fn on_catalogue_news(&mut self, news: CatalogueNews) {

@@ -5,8 +5,9 @@
 
 use chunkcast_store::{Done, Failure, Job};
 use chunkcast_wire::{
-    DescribedDisk, Founding, MapUpdate, Message, NetOut, Promise, RecoveryReply, RecoveryRequest,
-    Refusal, Reply, SeatId, ServerId, StreamId, Time, VoterCertificate, VoterState, VoterTable,
+    DescribedDisk, Doubting, Founding, MapUpdate, Message, NetOut, Promise, RecoveryReply,
+    RecoveryRequest, Refusal, Reply, SeatId, ServerId, StreamId, Time, VoterCertificate,
+    VoterState, VoterTable,
 };
 
 use super::jobs::Purpose;
@@ -47,8 +48,8 @@ impl ServerCore {
             RecoveryRequest::Promise { epoch, signed } => {
                 return Some(self.promise(now, epoch, signed, net));
             }
-            RecoveryRequest::Succeed { map, from_table, run_depth } => {
-                return Some(self.succeed(now, map, from_table, run_depth, net));
+            RecoveryRequest::Succeed { map, from_table, doubting } => {
+                return Some(self.succeed(now, map, from_table, *doubting, net));
             }
             RecoveryRequest::ReadCatalogue { disk, offset } => {
                 (disk, Job::ReadCatalogue { offset })
@@ -142,7 +143,7 @@ impl ServerCore {
         now: Time,
         update: MapUpdate,
         from_table: bool,
-        run_depth: u8,
+        doubting: Doubting,
         net: &mut NetOut,
     ) -> Reply {
         let successor = update.founding.filter(|founding| founding.recoveries > 0);
@@ -161,7 +162,7 @@ impl ServerCore {
                 self.election.effects.push(ServerEffect::FoundSuccessor {
                     map,
                     from_table,
-                    run_depth,
+                    doubting,
                 });
             }
         }

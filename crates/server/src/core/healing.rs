@@ -20,6 +20,10 @@ const SCRUB_PERIOD: Duration = Duration::from_secs(7 * 24 * 3600);
 /// No disk notices this much, so a server that holds little goes round sooner.
 const MIN_SCRUB_BYTES_PER_S: u64 = 8_000_000;
 
+/// A full disk may have punched out retired copies, and forgotten that in the restart. So a new process
+/// scrubs only once it has caught up with the log's orders, or after this long.
+const WAIT_FOR_ORDERS: Duration = Duration::from_secs(20);
+
 pub struct Healing {
     pub rebuilder: Rebuilder,
     pub scrubber: Scrubber,
@@ -27,11 +31,19 @@ pub struct Healing {
     boost: Boost,
     /// The count of damaged copies for which a scrub has been requested.
     damage_seen: u64,
+    awaits_orders_until: Time,
 }
 
 impl Healing {
-    pub fn new(rebuilder: Rebuilder, scrubber: Scrubber, renewal: Renewal) -> Healing {
-        Healing { rebuilder, scrubber, renewal, boost: Boost::default(), damage_seen: 0 }
+    pub fn new(now: Time, rebuilder: Rebuilder, scrubber: Scrubber, renewal: Renewal) -> Healing {
+        Healing {
+            rebuilder,
+            scrubber,
+            renewal,
+            boost: Boost::default(),
+            damage_seen: 0,
+            awaits_orders_until: now + WAIT_FOR_ORDERS,
+        }
     }
 }
 
@@ -95,7 +107,13 @@ impl ServerCore {
             receipts_bytes_per_s: rate,
             urgent_bytes_per_s: boosted(boost),
         };
-        let mut wake = self.healing.scrubber.poll(now, rates, &mut self.copies, &mut self.jobs);
+        if self.has_met_every_order() || awaits_report {
+            self.healing.awaits_orders_until = Time::ZERO;
+        }
+        let mut wake = self.healing.awaits_orders_until;
+        if now >= wake {
+            wake = self.healing.scrubber.poll(now, rates, &mut self.copies, &mut self.jobs);
+        }
         let map = self.attachment.map();
         if self.may_rebuild(now) {
             let rate = boosted(boost.min(MAX_BOOST_ON_THE_NETWORK));

@@ -39,7 +39,7 @@ use chunkcast_store::{
 };
 use chunkcast_voter::Genesis;
 use chunkcast_wire::{
-    Addr, ClusterId, ClusterMap, Founding, Role, SeatId, ServerId, Site, VoterState,
+    Addr, ClusterId, ClusterMap, Doubting, Founding, Role, SeatId, ServerId, Site, VoterState,
 };
 
 pub use self::file::ServerFile;
@@ -140,7 +140,7 @@ enum Event {
     FoundSuccessor {
         map: ClusterMap,
         from_table: bool,
-        run_depth: u8,
+        doubting: Doubting,
     },
     VoterFailed(SeatId, String),
     Stop,
@@ -501,8 +501,8 @@ fn serve(
             ServerEffect::TakeSeat { seat, map } => {
                 tell(Event::TakeSeat(seat, map, is_waiting.clone()))
             }
-            ServerEffect::FoundSuccessor { map, from_table, run_depth } => {
-                tell(Event::FoundSuccessor { map, from_table, run_depth })
+            ServerEffect::FoundSuccessor { map, from_table, doubting } => {
+                tell(Event::FoundSuccessor { map, from_table, doubting })
             }
             ServerEffect::StopVoterBelow(seat) => tell(Event::StopVoterBelow(seat)),
             ServerEffect::LeaveSeatBelow(seat) => tell(Event::LeaveSeatBelow(seat)),
@@ -551,8 +551,8 @@ fn keep_seat(host: &mut SeatHost, inbox: &mpsc::Receiver<Event>) {
         };
         match event {
             Some(Event::Stop) => return,
-            Some(Event::FoundSuccessor { map, from_table, run_depth }) => {
-                let founded = host.succeed(map, from_table, run_depth);
+            Some(Event::FoundSuccessor { map, from_table, doubting }) => {
+                let founded = host.succeed(map, from_table, doubting);
                 host.report(founded);
             }
             Some(Event::StopVoterBelow(seat)) => host.stop_below(seat),

@@ -14,7 +14,7 @@ use chunkcast_voter::{
     YIELDING_WORKERS, has_damaged_table, holds_up_commits, is_damage,
 };
 use chunkcast_wire::timeouts::HAND_OVER_AT_STOP;
-use chunkcast_wire::{ClusterMap, Location, SeatId, VoterState, VoterTable};
+use chunkcast_wire::{ClusterMap, Doubting, Location, SeatId, VoterState, VoterTable};
 
 use super::generation::{Generation, Watched};
 use super::guard::{Guard, Port};
@@ -49,8 +49,8 @@ pub struct SeatHost {
     pub lowest_seat: SeatId,
     /// A shortage has kept the folder from being read, so it may hold any seat.
     pub is_unread: bool,
-    /// The first map and the run depth of a successor that could not be founded yet, as on a full disk.
-    pub unfounded: Option<(ClusterMap, u8)>,
+    /// The first map and the doubts of a successor that could not be founded yet, as on a full disk.
+    pub unfounded: Option<(ClusterMap, Doubting)>,
     pub voter: Option<Voter>,
     pub state: SharedVoterState,
     pub restrictions: SharedRestrictions,
@@ -104,8 +104,8 @@ fn is_damaged(error: &ServerError) -> bool {
 impl SeatHost {
     /// Starts the voter, if the folder holds a seat and it is not running.
     pub fn resume(&mut self) -> Result<(), ServerError> {
-        if let Some((map, run_depth)) = &self.unfounded {
-            chunkcast_voter::succeed(&*self.open()?, self.cluster.id, map, *run_depth)?;
+        if let Some((map, doubting)) = &self.unfounded {
+            chunkcast_voter::succeed(&*self.open()?, self.cluster.id, map, doubting)?;
             self.unfounded = None;
         }
         let resumed = self.start_if_seated();
@@ -186,7 +186,7 @@ _ => VoterState::Failed,
             self.halt();
             self.unfounded = None;
             let read = self.open().and_then(|disk| {
-                chunkcast_voter::table_on(&*disk).map_err(|error| OpenError::from(error).into())
+                chunkcast_voter::settle_table(&*disk).map_err(|error| OpenError::from(error).into())
             });
             self.report(read.map(|found| table = found));
         }
@@ -198,7 +198,7 @@ _ => VoterState::Failed,
         &mut self,
         map: ClusterMap,
         from_table: bool,
-        run_depth: u8,
+        doubting: Doubting,
     ) -> Result<(), ServerError> {
         tracing::warn!(from_table, "founding a successor log, on an admin's order");
         if from_table {
@@ -207,7 +207,7 @@ _ => VoterState::Failed,
         } else {
             self.leave()?;
         }
-        self.unfounded = Some((map, run_depth));
+        self.unfounded = Some((map, doubting));
         self.resume()
     }
 

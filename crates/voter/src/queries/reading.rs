@@ -234,6 +234,8 @@ fn look_up(
             }
             reply => reply,
         },
+        // The lost commits may have set or changed a quota.
+        Request::Quotas { .. } if knowledge.may_lack_commits => unavailable,
         Request::Quotas { prefix } => {
             // No run's name is longer than an ID.
             let prefix = &prefix[..prefix.floor_char_boundary(MAX_ID_BYTES)];

@@ -18,7 +18,7 @@ fn succeeding(servers: u16, with_room: u16, late: &[u16]) -> Cluster {
     (0..servers).for_each(|server| cluster.add(server));
     cluster.no_room.extend(with_room..servers);
     cluster.cut.extend(late);
-    succeed(&*cluster.disks[&0].shared(), CLUSTER, &seed, 1).unwrap();
+    succeed(&*cluster.disks[&0].shared(), CLUSTER, &seed, &Default::default()).unwrap();
     cluster.open_voter(0);
     cluster.run(SECOND);
     let adopt = RecoveryStep::Adopt { heard: (0..servers).map(ServerId).collect() };

@@ -45,6 +45,7 @@ fn lose_a_commit(mut cluster: Cluster) -> Cluster {
 pub(super) fn assert_closed(cluster: &mut Cluster) {
     let leader = cluster.leader();
     assert_eq!(cluster.ask(leader, Request::Locate(chunk(0).id)), UNAVAILABLE);
+    assert_eq!(cluster.ask(leader, Request::Quotas { prefix: String::new() }), UNAVAILABLE);
     let other = Chunk::of(chunk(0).id, b"other bytes").unwrap();
     (0..3).for_each(|server| cluster.connection(server).claim(other.clone(), ClaimKind::Holds));
     cluster.run(SECOND * 15);

@@ -27,7 +27,7 @@ fn successor() -> Cluster {
     cluster.connection(CLIENT).map = seed.clone();
     (0..SERVERS).for_each(|server| cluster.add(server));
     cluster.connection(BARE).holds_back = true;
-    crate::succeed(&*cluster.disks[&0].shared(), CLUSTER, &seed, 1).unwrap();
+    crate::succeed(&*cluster.disks[&0].shared(), CLUSTER, &seed, &Default::default()).unwrap();
     cluster.open_voter(0);
     cluster.run(SECOND);
     let adopt = RecoveryStep::Adopt { heard: vec![ServerId(0), ServerId(RIVAL)] };

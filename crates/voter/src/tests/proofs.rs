@@ -23,7 +23,7 @@ fn successor() -> (Cluster, Message) {
     cluster.forget_founding();
     cluster.connections.insert(CLIENT, Connection::new(None, map.clone()));
     cluster.add(WITNESS);
-    crate::succeed(&*cluster.disks[&WITNESS].shared(), CLUSTER, &map, 1).unwrap();
+    crate::succeed(&*cluster.disks[&WITNESS].shared(), CLUSTER, &map, &Default::default()).unwrap();
     cluster.open_voter(WITNESS);
     cluster.run(3 * SECOND);
     let adopt = RecoveryRequest::Step(RecoveryStep::Adopt { heard: vec![ServerId(WITNESS)] });

@@ -7,7 +7,7 @@ use std::time::Duration;
 use chunkcast_workload::Host;
 
 use super::calls::{Asked, TIMEOUT};
-use super::judge::{Fact, Order};
+use super::judge::{Cause, Fact, Order};
 use super::operator::Orders;
 use super::{NEAR, Story};
 
@@ -25,6 +25,7 @@ impl Story {
             if !works {
                 let lost = self.absent_disks();
                 self.run_recover(Orders { lost, force, has_authority, ..Orders::default() });
+                self.empty_barred_servers();
                 works = self.takes_writes_and_orders(step);
                 self.lists_added_servers |= !works;
             }
@@ -80,7 +81,8 @@ impl Story {
             disks.flat_map(|disk| disk.copies()).filter(|it| it.noted.is_some() && it.sound);
         let marked = BTreeSet::from_iter(marked.map(|it| it.chunk.id.to_string()));
         for id in self.unanswered(Asked::Get) {
-            if marked.contains(&id) && self.record.excuses_of(&id).next().is_none() {
+            let is_current = self.record.excuses_of(&id).all(|it| it.cause == Cause::LostOrders);
+            if marked.contains(&id) && is_current {
                 self.record.failures.push(format!("{id} cannot be read, though a disk has it"));
             }
         }

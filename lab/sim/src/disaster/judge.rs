@@ -146,7 +146,12 @@ impl Record {
     /// Once an ID has had two lives, a later recovery can find the marks of either.
     fn may_have_two_lives(&self, one: &Told, other: &Told) -> bool {
         let is_read = |it: &Told| matches!(it.fact, Fact::Read(_));
-        let causes = Vec::from_iter(self.excuses_of(&one.name).map(|it| it.cause));
+        let written = self.written_in.get(&one.name);
+        let has_struck = |it: &&Excuse| {
+            *it.logs.start() <= other.log && written.is_none_or(|log| log < it.logs.end())
+        };
+        let causes = self.excuses_of(&one.name).filter(has_struck).map(|it| it.cause);
+        let causes = Vec::from_iter(causes);
         let is_decided = causes.contains(&Cause::Decision);
         let is_lost = causes.contains(&Cause::WhollyLost)
             || is_decided && causes.contains(&Cause::LostOrders);

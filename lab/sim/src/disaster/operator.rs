@@ -14,7 +14,7 @@ use chunkcast_workload::Host;
 use rand::Rng;
 
 use super::calls::{Asked, Calls, TIMEOUT};
-use super::judge::{Cause, Excuse, Log};
+use super::judge::{Cause, Excuse, Fact, Log, Told};
 use super::{NEAR, Story, one_of};
 use crate::machine::{CLUSTER, seed_map};
 
@@ -256,13 +256,22 @@ impl Story {
         let logs = result.as_ref().map_or(first_log..=self.world.successors.len(), |&it| it..=it);
         let mut excuses = Vec::new();
         wholly_lost.extend(self.runs_only_on(&orders.lost));
+        // An order that has survived is a record of its run.
+        if !is_forced && self.record.excuses.iter().all(|it| it.cause != Cause::LostOrders) {
+            let is_done = |it: &&Told| matches!(it.fact, Fact::Done(_)) && it.log < *logs.start();
+            let done = Vec::from_iter(self.record.told.iter().filter(is_done));
+            wholly_lost.retain(|run| !done.iter().any(|it| it.name.starts_with(run)));
+        }
         excuses.extend(wholly_lost.into_iter().map(|run| (Cause::WhollyLost, run)));
         let decided = [orders.adopt, orders.reopen].concat();
         if !decided.is_empty() {
             self.give_up_records(&decided, &orders.lost, &logs);
         }
         excuses.extend(decided.into_iter().map(|it| (Cause::Decision, it)));
-        if is_forced || !orders.lost.is_empty() && !self.gone_back.is_empty() {
+        let absent = orders.lost.iter().map(|it| it.server.0).chain(self.gone_back.iter().copied());
+        let founders = usize::from(self.world.workload.cluster.servers);
+        let may_be_half = 2 * BTreeSet::from_iter(absent).len() >= founders;
+        if may_be_half && (is_forced || !orders.lost.is_empty() && !self.gone_back.is_empty()) {
             excuses.push((Cause::LostOrders, String::new()));
         }
         if is_forced {

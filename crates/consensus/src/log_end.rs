@@ -1,0 +1,47 @@
+//! What the log of a voter that does not run has beyond its checkpoint.
+
+use std::io;
+
+use bytes::Bytes;
+use chunkcast_disk::Disk;
+
+use crate::folder::{ABANDONED_SEAT_FILE, SEAT_FILE, SeatFile};
+use crate::{Committed, OpenError, Position, segments};
+
+#[derive(Debug, Default)]
+pub struct LogEnd {
+    /// The entries after the checkpoint that the voter knew to be committed.
+    pub committed: Vec<Committed>,
+    /// That of the last of them.
+    pub position: Position,
+    /// The commands of the entries after those. A majority may have had any of them.
+    pub unsettled: Vec<Bytes>,
+}
+
+impl LogEnd {
+    /// Changes nothing on the disk. A damaged log is read as far as it is intact.
+    pub fn read(disk: &dyn Disk, checkpoint: Option<Position>) -> io::Result<LogEnd> {
+        let (file, is_abandoned) = match SeatFile::read(disk, SEAT_FILE) {
+            Err(OpenError::NoSeat) => (SeatFile::read(disk, ABANDONED_SEAT_FILE), true),
+            file => (file, false),
+        };
+        let file = match file {
+            Ok(file) => file,
+            Err(OpenError::Io(error)) => return Err(error),
+            Err(_) => return Ok(LogEnd::default()),
+        };
+        let (state, log) = segments::read_intact(disk, file.salt())?;
+        let mut end = LogEnd { position: checkpoint.unwrap_or(file.origin), ..LogEnd::default() };
+        // The table beside an abandoned seat may be a successor's already.
+        let follows = log.reaches(end.position.mark());
+        let commit = if follows && !is_abandoned { state.commit } else { 0 };
+        let after = if follows { end.position.index } else { log.base().index };
+        for (index, entry) in (after + 1..).zip(log.entries_after(after)) {
+            match index <= commit {
+                true => end.committed.push(end.position.advance(entry)),
+                false => end.unsettled.push(entry.command.clone()),
+            }
+        }
+        Ok(end)
+    }
+}

@@ -1,0 +1,102 @@
+//! What a stopped voter's folder passes on to a successor log.
+
+use std::collections::BTreeSet;
+use std::io;
+
+use bytes::Bytes;
+use chunkcast_consensus::{self as consensus, LogEnd, OpenError};
+use chunkcast_disk::{Disk, is_full};
+use chunkcast_wire::{ClusterId, ClusterMap, Doubting, MAX_UNSETTLED_SCOPES, Scope, VoterTable};
+
+use crate::applier::{Applier, no_position_row, position_row};
+use crate::entries::commands_of;
+use crate::folder::{Slot, format};
+
+/// Unsettled names are told apart by so many folders at most.
+const MAX_SCOPE_DEPTH: u8 = 8;
+
+/// Makes the folder that of a successor log's first voter, whose seat is the one in `seed`. If the
+/// folder has a table, the successor starts from that table's last checkpoint.
+///
+/// The old seat goes first, so that after a crash the old log is never replayed on the new table.
+pub fn succeed(
+    disk: &dyn Disk,
+    cluster: ClusterId,
+    seed: &ClusterMap,
+    doubting: &Doubting,
+) -> Result<(), OpenError> {
+    let [seat] = seed.seats[..] else { return Err(OpenError::NoSeat) };
+    consensus::abandon(disk)?;
+    if Slot::in_use(disk)?.is_none() {
+        format(disk, seed.clone())?;
+    }
+    let slot = Slot::in_use(disk)?.expect("it was just made");
+    let (Applier { state_machine, mut records, .. }, _) = Applier::open(slot.open(disk)?)?;
+    // An earlier attempt may have come this far.
+    if state_machine.founding() != seed.founding || !state_machine.owes_report(seat.server) {
+        records.end_log(&state_machine);
+        let mut successor =
+            state_machine.into_successor(seed.clone(), doubting.run_depth, &mut records)?;
+        successor.note_old_scopes(&doubting.unsettled, &records)?;
+        // The inheritance will pass over the orders that the table has already.
+        for number in 0..successor.catalogue().length() {
+            if let Some(order) = records.catalogue_entry(number)?.fact.order() {
+                let ids = Scope::under(order.target.name()).owned();
+                successor.note_old_scopes(&[ids], &records)?;
+            }
+        }
+        let first = records.begin_checkpoint(&successor).expect("no other is open");
+        first.write(no_position_row())?;
+    }
+    consensus::found(disk, cluster, seat.id, &[(seat.id, seat.server)])
+}
+
+/// What a successor could start from, in the folder of a voter that does not run. The table first
+/// takes in all that the voter knew to be committed.
+pub fn settle_table(disk: &dyn Disk) -> io::Result<Option<VoterTable>> {
+    let Some(slot) = Slot::in_use(disk)? else { return Ok(None) };
+    if slot.is_damaged(disk)? {
+        return Ok(None);
+    }
+    let (mut applier, checkpoint) = Applier::open(slot.open(disk)?)?;
+    let LogEnd { committed, position, mut unsettled } = LogEnd::read(disk, checkpoint)?;
+    let mut table = describe(&applier);
+    if !committed.is_empty() {
+        for entry in &committed {
+            applier.apply(entry.clone(), commands_of(&entry.command), &mut Vec::new())?;
+        }
+        let last = applier.records.begin_checkpoint(&applier.state_machine);
+        match last.expect("no other is open").write(position_row(&position)) {
+            Ok(_) => table = describe(&applier),
+            Err(error) if is_full(&error) => {
+                unsettled.extend(committed.into_iter().map(|it| it.command));
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(table.map(|it| VoterTable { unsettled: scopes_of(&unsettled), ..it }))
+}
+
+fn describe(Applier { state_machine: it, .. }: &Applier) -> Option<VoterTable> {
+    let table = VoterTable {
+        log: it.founding()?,
+        continues: it.catalogue().resumable().map(|(epoch, _)| epoch),
+        applied: it.index(),
+        voter_certificates: it.map().voter_certificates.clone(),
+        unsettled: Vec::new(),
+    };
+    (table.applied > 0 || table.continues.is_some()).then_some(table)
+}
+
+/// The narrowest folders that hold all the IDs of these entries, and are not too many.
+fn scopes_of(entries: &[Bytes]) -> Vec<Scope> {
+    let mut ids = BTreeSet::new();
+    for command in entries.iter().flat_map(|entry| commands_of(entry)).flatten() {
+        command.for_each_id(|id| _ = ids.insert(id.clone()));
+    }
+    let roots_at =
+        |depth| BTreeSet::from_iter(ids.iter().map(|id| Scope::root_of(id.as_str(), depth)));
+    let fitting =
+        (0..=MAX_SCOPE_DEPTH).rev().map(roots_at).find(|it| it.len() <= MAX_UNSETTLED_SCOPES);
+    fitting.expect("depth 0 has one root").into_iter().map(Scope::owned).collect()
+}
