@@ -7,6 +7,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 
 - [Five trade-offs, each built both ways](decisions/trade-offs.md)
 - [Members and orders on most servers](decisions/catalogue.md)
+- [One active version, kept in the catalogue](decisions/versions.md)
 - [Checking the promises from outside](decisions/outside-checks.md)
 
 ## Moving a chunk

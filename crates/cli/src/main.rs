@@ -30,6 +30,7 @@ mod salvage;
 mod series;
 mod setup;
 mod status;
+mod upgrade;
 
 use std::io::IsTerminal;
 use std::process::ExitCode;
@@ -142,6 +143,9 @@ enum Command {
     /// Bound the bytes under a prefix
     #[command(subcommand)]
     Quota(quota::Command),
+    /// Show the cluster's version, or activate the next
+    #[command(subcommand)]
+    Upgrade(upgrade::Command),
     /// Found a new cluster: run once for each server, before its first start
     Init(nodes::Init),
     /// Run one storage server, until SIGTERM or Ctrl-C
@@ -212,6 +216,7 @@ fn run(Arguments { connection, json, command }: Arguments) -> Result<()> {
         Command::Configure(it) => it.run(),
         Command::Keys(it) => it.run(&connection, json),
         Command::Quota(it) => it.run(&connection, json),
+        Command::Upgrade(it) => it.run(&connection, json),
         Command::Init(it) => it.run(),
         Command::Server(it) => it.run(),
         #[cfg(feature = "s3")]

@@ -38,6 +38,7 @@ mod restrictions;
 mod run_counts;
 mod run_life;
 mod scrubbing;
+mod versions;
 
 pub use bytes::Bytes;
 pub use chunkcast_net::ClusterFile;

@@ -154,7 +154,7 @@ impl Catalogue {
                 self.upgraded_in = Some(*upgraded_in);
                 self.renew_electorate();
             }
-            Fact::Begun { .. } | Fact::Decision(_) => {}
+            Fact::Begun { .. } | Fact::Decision(_) | Fact::Activated(_) => {}
             Fact::Shrunk => self.renew_electorate(),
         }
         if planted(Flaw::OrdersNeedNoMajority) && self.begun > 0 {

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use chunkcast_wire::codec::{self, DecodeError};
 use chunkcast_wire::{
-    Addr, Admission, Chunk, ChunkId, Claims, Founding, GroupRequest, Location, LogPosition,
+    Addr, Admission, Build, Chunk, ChunkId, Claims, Founding, GroupRequest, Location, LogPosition,
     Outcome, Quota, RecoveryStep, Registration, Retirable, Retirement, Run, ServerId, Session,
-    SignedDecision, Site, VoterCertificate,
+    SignedDecision, Site, Version, VoterCertificate,
 };
 use serde::{Deserialize, Serialize};
 
@@ -172,6 +172,10 @@ pub enum Command {
         decision: SignedDecision,
         adopted: u64,
     },
+    /// `RegisterAt`, if the build supports the active version. Old logs have that and `Register`.
+    RegisterBuild(Registration, Vec<Option<Site>>, Build),
+    /// It does nothing unless the version is newer, and every server that counts supports it.
+    Activate(Version),
 }
 
 /// What a roll call awaits, besides the log's own servers, if the voters have too many bad disks.
@@ -219,6 +223,8 @@ impl Command {
             }
             Command::Register(_)
             | Command::RegisterAt(..)
+            | Command::RegisterBuild(..)
+            | Command::Activate(_)
             | Command::Fence { .. }
             | Command::Expire { .. }
             | Command::Drain { .. }

@@ -18,6 +18,7 @@ mod reports;
 mod retiring;
 mod sites;
 mod suspected;
+mod versions;
 mod withdrawals;
 mod witnesses;
 
@@ -45,6 +46,7 @@ pub use self::recovery::VOTERS_TO_OPEN;
 pub(crate) use self::reports::Reports;
 pub use self::retiring::{is_pinned, is_superseded, outgrew_archive};
 use self::suspected::Suspected;
+pub(crate) use self::versions::Versions;
 pub(crate) use self::withdrawals::Withdrawals;
 use crate::account::Account;
 use crate::pending::{Pending, PendingClaim};
@@ -114,6 +116,7 @@ pub struct StateMachine {
     catalogue: Catalogue,
     doubts: Doubts,
     reports: Reports,
+    versions: Versions,
 }
 
 impl StateMachine {
@@ -153,6 +156,7 @@ impl StateMachine {
             catalogue: Catalogue::default(),
             doubts: Doubts::default(),
             reports: Reports::default(),
+            versions: Versions::default(),
         }
     }
 
@@ -319,7 +323,7 @@ impl StateMachine {
                 self.claims(claims, false, records, notices)?
             }
             // The server asks again.
-            Command::Register(_) | Command::RegisterAt(..)
+            Command::Register(_) | Command::RegisterAt(..) | Command::RegisterBuild(..)
                 if self.recovery_stage() == RecoveryStage::InheritingRetirements => {}
             Command::Register(registration) => {
                 let (server, nonce) = (registration.location.server, registration.nonce);
@@ -331,6 +335,12 @@ impl StateMachine {
                 let admission = self.register_at(registration, &sites);
                 notices.push(Notice::Admitted { server, nonce, admission });
             }
+            Command::RegisterBuild(registration, sites, build) => {
+                let (server, nonce) = (registration.location.server, registration.nonce);
+                let admission = self.register_build(registration, &sites, build);
+                notices.push(Notice::Admitted { server, nonce, admission });
+            }
+            Command::Activate(version) => self.activate(version, records),
             Command::Fence { server, session } => {
                 if let Some(&member) = self.map().members.get(&server)
                     && !member.fenced

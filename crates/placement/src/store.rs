@@ -39,8 +39,8 @@ use crate::follower_groups::{FollowerGroups, GroupChanges};
 use crate::retirements::{RetirementChanges, RetirementRows, has_saved_retired_within};
 use crate::rows::{FIRST_RECORD_KEY, TableEdit, damaged, record_row, saved_entry, scan_records};
 use crate::state_machine::{
-    Adoptions, Copysets, Doubts, NewRuns, Reports, UnmarkedBytes, Withdrawals, format3, format4,
-    format14,
+    Adoptions, Copysets, Doubts, NewRuns, Reports, UnmarkedBytes, Versions, Withdrawals, format3,
+    format4, format14,
 };
 use crate::totals::{self, Totals};
 use crate::vacancies::{Gap, Vacancies};
@@ -150,7 +150,10 @@ impl RecordStore {
                     (FORMAT_11, codec::encode(&Quotas::default())),
                     (FORMAT_12, codec::encode(&UnmarkedBytes::default())),
                     (FORMAT_13, codec::encode(&(Withdrawals::default(), Adoptions::default()))),
-                    (FORMAT_15, codec::encode(&<(Catalogue, Doubts, Reports)>::default())),
+                    (
+                        FORMAT_15,
+                        codec::encode(&<(Catalogue, Doubts, Reports, Versions)>::default()),
+                    ),
                 ];
                 let mut whole = match format {
                     FORMAT_15 => old.to_vec(),

@@ -247,8 +247,10 @@ impl World {
                 }
                 Admission::Outdated { newest } => (server, Told::Outdated { nonce, newest }),
                 Admission::NotMounted { .. } => unreachable!("no server names its sites"),
-                Admission::Empty { .. } | Admission::Barred { .. } => {
-                    unreachable!("the log is no successor")
+                Admission::Empty { .. }
+                | Admission::Barred { .. }
+                | Admission::Unsupported { .. } => {
+                    unreachable!("the log is no successor, and has the first version")
                 }
             }),
             Notice::SessionEnded { server, session } => Some((server, Told::Ended { session })),

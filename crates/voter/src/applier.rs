@@ -7,7 +7,7 @@ use std::time::Duration;
 use chunkcast_consensus::{Committed, Position, Replica, Seats};
 use chunkcast_disk::{Changes, Table};
 use chunkcast_placement::{Checkpoint, Command, Notice, RecordStore, StateMachine};
-use chunkcast_wire::{GroupRequest, Incarnation, Reply, Seat, Time, codec};
+use chunkcast_wire::{Build, GroupRequest, Incarnation, Reply, Seat, Time, codec};
 
 use crate::Out;
 use crate::Submit;
@@ -60,6 +60,11 @@ pub(crate) fn no_position_row() -> Changes {
     vec![(POSITION_KEY.to_vec(), None)]
 }
 
+/// A voter that went on in a later version would apply its commands differently.
+fn check_version(state_machine: &StateMachine) -> io::Result<()> {
+    Build::own().check(state_machine.active_version()).map_err(io::Error::other)
+}
+
 impl Applier {
     /// For a running voter, which reads no row on its own thread.
     pub fn load(table: Arc<dyn Table>) -> io::Result<(Applier, Option<Position>)> {
@@ -76,6 +81,7 @@ impl Applier {
         };
         let mut records = RecordStore::new(table);
         let state_machine = records.saved_state_machine()?.ok_or_else(incomplete)?;
+        check_version(&state_machine)?;
         records.load_feed(&state_machine)?;
         state_machine.restore_unnumbered(&mut records);
         let position = records.table().get(POSITION_KEY)?;
@@ -146,6 +152,10 @@ impl Applier {
                 Ok(command @ Command::Begin { epoch, .. }) if kind == PLAIN_ENTRY => {
                     self.state_machine.apply(command, &mut self.records, notices)?;
                     self.state_machine.jump_at_roll_call(epoch, &mut self.records);
+                }
+                Ok(command @ (Command::Activate(_) | Command::Recover(_))) => {
+                    self.state_machine.apply(command, &mut self.records, notices)?;
+                    check_version(&self.state_machine)?;
                 }
                 Ok(command) => self.state_machine.apply(command, &mut self.records, notices)?,
                 // Every voter skips the same bytes. Stopping would stop them all, for ever.

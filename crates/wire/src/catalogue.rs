@@ -46,6 +46,8 @@ pub enum Fact {
     Group(GroupName, Option<GroupFounding>),
     /// An operator has given up what a recovery could not find.
     Decision(SignedDecision),
+    /// An admin has raised the cluster's version.
+    Activated(crate::Version),
 }
 
 impl Fact {

@@ -76,7 +76,11 @@ impl Grant {
                 within.as_ref().is_some_and(|run| self.covers(run.prefix()))
             }
             // These tell of machines and of the whole cluster's counts, and name no run.
-            Request::Status | Request::Map | Request::Vitals | Request::HasReceipts(_) => true,
+            Request::Status
+            | Request::Map
+            | Request::Versions
+            | Request::Vitals
+            | Request::HasReceipts(_) => true,
             Request::Retire(it) | Request::RetireEvenIfAbsent(it) => self.may_order(&it.target),
             Request::FindRetirable(target) => self.may_order(target),
             Request::Catalogue { .. }
@@ -85,6 +89,7 @@ impl Grant {
             | Request::NoteArchive { .. }
             | Request::Scrub
             | Request::Discard
+            | Request::Activate(_)
             | Request::Decide { .. }
             | Request::Recovery(_)
             | Request::Restrict(_)

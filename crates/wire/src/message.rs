@@ -47,7 +47,8 @@ pub enum Message {
     StatusChanged(LeaderStatus),
     Map(MapUpdate),
 
-    Register(Registration),
+    /// With where the server's stores lie, by disk, if it knows that.
+    Register(Registration, Vec<Option<Site>>, crate::Build),
     Admitted {
         nonce: u64,
         admission: Admission,
@@ -124,8 +125,6 @@ pub enum Message {
     ShowReceipts(Vec<ChunkId>),
     /// Answers that, for each chunk that has one. A reader sends it just before a `ReadCommitted`.
     Proof(Chunk, Receipt),
-    /// `Register`, from a server that knows where its stores lie. They are given by disk.
-    RegisterAt(Registration, Vec<Option<Site>>),
     /// To a server, to keep: all that the log has when it attaches, and then what changes.
     Sites(Vec<ServerSites>),
     /// To a server, repeated: the log waits for servers to save a position at or after this index.
@@ -352,6 +351,11 @@ pub enum Request {
     /// answer is `Barred` in place of `Located(None)`, if that is so.
     WhyBarred(Chunk),
     /// To a voter, like `List`.
+    Versions,
+    /// To a voter, from an admin. The answer is `Done` once most servers have the order, or else
+    /// `Versions`, which shows who lacks the version.
+    Activate(crate::Version),
+    /// To a voter, like `List`.
     RunState(Run),
     /// To each voter, from an admin: the holds under this prefix that its own clients have told it.
     Holds {
@@ -488,6 +492,7 @@ pub enum Reply {
     },
     /// An empty page is the end.
     Doubts(Vec<Doubt>),
+    Versions(crate::VersionStatus),
     /// `None` if the voter's own table lacks the chunk.
     Receipt(Option<Box<Receipt>>),
 }

@@ -157,6 +157,8 @@ pub enum Admission {
     Empty { disk: DiskNumber },
     /// An admin has declared this disk lost for ever. Its server is admitted once it is wiped.
     Barred { disk: DiskNumber },
+    /// The server's build does not support the log's version.
+    Unsupported { active: crate::Version },
 }
 
 /// One server's claims for copies on one of its disks, in rising order of number.

@@ -1,33 +1,10 @@
 //! What a server tells an operator about itself. No protocol depends on any of it.
 
-use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Advance, Equipment, Refusal, ServerId, Session, Space};
-
-/// A release's number: major, minor and patch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Release([u16; 3]);
-
-impl Release {
-    pub fn own() -> Release {
-        let parts = [
-            env!("CARGO_PKG_VERSION_MAJOR"),
-            env!("CARGO_PKG_VERSION_MINOR"),
-            env!("CARGO_PKG_VERSION_PATCH"),
-        ];
-        Release(parts.map(|it| it.parse().expect("Cargo has checked it")))
-    }
-}
-
-impl fmt::Display for Release {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let [major, minor, patch] = self.0;
-        write!(f, "{major}.{minor}.{patch}")
-    }
-}
+use crate::{Advance, Equipment, Refusal, Release, ServerId, Session, Space};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vitals {

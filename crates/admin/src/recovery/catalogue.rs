@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
-    CatalogueEntry, CataloguePosition, DiskCatalogue, DiskNumber, Fact, Location, RecoveryReply,
-    RecoveryRequest, Reply, Retirable, Retirement, SavedCatalogue, ServerId, Trust,
+    Build, CatalogueEntry, CataloguePosition, DiskCatalogue, DiskNumber, Fact, Location,
+    RecoveryReply, RecoveryRequest, Reply, Retirable, Retirement, SavedCatalogue, ServerId, Trust,
 };
 
 use super::Failure;
@@ -86,6 +86,8 @@ impl Best {
             let (is_signed, certificate) = match &entry.fact {
                 Fact::Order { order, .. } => (trust.verifier().verify(order), &order.certificate),
                 Fact::Decision(it) => (trust.verifier().verify_decision(it), &it.certificate),
+                // One server's word for a version that this release lacks would stop every voter.
+                Fact::Activated(it) => return is_witnessed || Build::own().supports(*it),
                 _ => return true,
             };
             if !is_witnessed && (!is_signed || trust.dismisses(certificate)) {

@@ -341,3 +341,13 @@ fn a_relay_serves_metrics() {
     relay.kill().and_then(|()| relay.wait()).unwrap();
     assert!(sheet.unwrap().contains("chunkcast_relay_delivered_bytes_total 0"));
 }
+
+#[test]
+fn upgrade_status_names_each_servers_release_and_finish_has_nothing_to_do() {
+    let lab = Lab::up("--servers 6");
+    let status = || lab.run("upgrade status --json").ok().json();
+    eventually("the log had it", || status()["nodes"][5]["release"] == env!("CARGO_PKG_VERSION"));
+    assert_eq!(status()["nodes"][5]["name"], "server:5");
+    assert_eq!(status()["nodes"][5]["supports"][0], status()["active"]);
+    assert_eq!(lab.run("upgrade finish --yes --json").ok().json()["active"], 1);
+}

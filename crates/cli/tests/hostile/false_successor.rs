@@ -58,7 +58,7 @@ fn a_successor_that_no_admin_ordered_deletes_no_copy() {
                 vec![Message::Map(forged.clone()), pong]
             }
             Message::Ping | Message::Activate => vec![pong],
-            Message::RegisterAt(Registration { nonce, disks, .. }, _) => {
+            Message::Register(Registration { nonce, disks, .. }, ..) => {
                 let incarnations = Incarnations::one(disks[0].unwrap().incarnation);
                 let admission = Admission::Welcome { session, incarnations, expiries: 0 };
                 vec![Message::Admitted { nonce, admission }]

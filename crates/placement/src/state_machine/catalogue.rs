@@ -445,6 +445,7 @@ impl StateMachine {
             Fact::Decision(it) => {
                 self.on_decision(&it.decision, (self.catalogue.length(), entry.recoveries), notices)
             }
+            Fact::Activated(version) => self.versions.raise_to(*version),
             Fact::Listing(_) | Fact::Shrunk | Fact::Begun { .. } => {}
         }
         self.append_entry(&entry, records);

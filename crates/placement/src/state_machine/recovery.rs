@@ -103,6 +103,7 @@ impl StateMachine {
             quotas,
             catalogue,
             doubts,
+            versions,
             // The seed has the servers and their drains.
             map_history: _,
             // Every server registers anew, and reports each copy and what it cannot explain.
@@ -147,6 +148,7 @@ impl StateMachine {
             doubts: doubts.for_successor((founding.recoveries, run_depth), records)?,
             sites,
             quotas,
+            versions: versions.for_successor(),
             catalogue: catalogue.into_inherited(epoch),
             ..StateMachine::found(seed)
         };

@@ -2,7 +2,7 @@
 
 use chunkcast_links::Heard;
 use chunkcast_wire::{
-    ClaimKind, Claims, Message, NetOut, Reply, Session, StreamEvent, StreamId, Time,
+    Build, ClaimKind, Claims, Message, NetOut, Reply, Session, StreamEvent, StreamId, Time,
 };
 
 use super::ServerCore;
@@ -109,11 +109,8 @@ impl ServerCore {
         };
         self.show_progress(route, net);
         if let Some(registration) = self.session_manager.take_registration(now) {
-            let message = match self.config.sites.clone() {
-                sites if sites.is_empty() => Message::Register(registration),
-                sites => Message::RegisterAt(registration, sites),
-            };
-            net.send(route, message);
+            let sites = self.config.sites.clone();
+            net.send(route, Message::Register(registration, sites, Build::own()));
         }
         if let Some(space) =
             self.disks.space().filter(|&it| self.log_link.space_report.take_due(now, it))

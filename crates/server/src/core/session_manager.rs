@@ -3,8 +3,8 @@
 use chunkcast_store::{Identity, Job, Recovered};
 use chunkcast_wire::timeouts::REPEAT_REGISTRATION;
 use chunkcast_wire::{
-    Admission, DiskNumber, DiskState, Incarnation, Location, Mark, Registration, Session, Site,
-    Time,
+    Admission, Build, DiskNumber, DiskState, Incarnation, Location, Mark, Registration, Session,
+    Site, Time, UnsupportedVersion, Version,
 };
 
 use super::jobs::{Jobs, Purpose};
@@ -23,6 +23,8 @@ pub struct SessionManager {
     pub not_mounted: Option<(DiskNumber, Site)>,
     /// The last disk that was logged as empty or barred.
     refused_disk: Option<DiskNumber>,
+    /// The log's version, if the log has refused this build.
+    refused_in: Option<Version>,
 }
 
 /// One disk's identity with the log.
@@ -63,7 +65,15 @@ impl SessionManager {
         let replaces = disks.iter().flatten().map(|it| it.identity.session).max().unwrap_or(0);
         let disks = disks.iter().map(|disk| disk.as_ref().map(disk_sessions)).collect();
         let state = State::Asking { replaces, ask_at: Time::ZERO };
-        SessionManager { location, disks, nonce, state, not_mounted: None, refused_disk: None }
+        SessionManager {
+            location,
+            disks,
+            nonce,
+            state,
+            not_mounted: None,
+            refused_disk: None,
+            refused_in: None,
+        }
     }
 
     /// The session in which the server may claim, if it may.
@@ -145,7 +155,12 @@ impl SessionManager {
                      `chunkcast salvage`, and empty its folder"
                 );
             }
-            Admission::Empty { .. } | Admission::Barred { .. } => {}
+            Admission::Unsupported { active }
+                if self.refused_in.replace(active) != Some(active) =>
+            {
+                tracing::error!("{}", UnsupportedVersion { build: Build::own(), active });
+            }
+            Admission::Empty { .. } | Admission::Barred { .. } | Admission::Unsupported { .. } => {}
             Admission::Welcome { session, incarnations, expiries } => {
                 tracing::info!(session, expiries, "registered");
                 for (disk, incarnation) in self.disks.iter_mut().zip(incarnations.0) {

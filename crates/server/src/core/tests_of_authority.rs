@@ -94,7 +94,7 @@ fn attack_saying(said: Outcome, founding: Founding, signer: Role, retirement: Re
                         vec![Message::Reply { number, reply }]
                     }
                     Message::Attach { .. } => vec![Message::Map(forged.clone()), pong],
-                    Message::Register(request) => {
+                    Message::Register(request, ..) => {
                         seen.registered = true;
                         let incarnations = Incarnations::one(1);
                         let admission =

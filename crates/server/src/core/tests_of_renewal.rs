@@ -130,7 +130,7 @@ impl Rig {
 
     fn answers(&mut self, message: Message) -> Vec<Message> {
         match message {
-            Message::Register(request) => {
+            Message::Register(request, ..) => {
                 let mut incarnations = Incarnations::one(1);
                 incarnations.0[1] = if self.spare.is_some() { 2 } else { 0 };
                 let (session, expiries) = (1 + self.expiries, self.expiries);

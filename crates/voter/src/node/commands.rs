@@ -84,7 +84,7 @@ impl VoterCore {
             | Command::Recover(_) => Ration::Propose,
             // An order that has found room holds up reads until it is firm.
             Command::Catalogue(_) => Ration::Propose,
-            Command::Register(_) | Command::RegisterAt(..) | Command::Saved { .. } => {
+            Command::RegisterBuild(..) | Command::Saved { .. } => {
                 if needs_servers {
                     Ration::Propose
                 } else {
@@ -98,6 +98,7 @@ impl VoterCore {
             | Command::VoterCertificate(_)
             | Command::Drain { .. }
             | Command::DrainAsOf { .. }
+            | Command::Activate(_)
             | Command::Unexplained { .. }
             | Command::AskAbout(_)
             | Command::LacksRuns { .. }

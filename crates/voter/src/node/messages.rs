@@ -201,16 +201,11 @@ impl VoterCore {
                     _ => self.on_request(asker, role, request, net),
                 }
             }
-            (Message::Register(request), Role::Server(server))
-                if request.location.server == server =>
-            {
-                self.intake.push(&Command::Register(request));
-            }
-            (Message::RegisterAt(request, mut sites), Role::Server(server))
+            (Message::Register(request, mut sites, build), Role::Server(server))
                 if request.location.server == server =>
             {
                 sites.truncate(chunkcast_wire::MAX_DISKS);
-                self.intake.push(&Command::RegisterAt(request, sites));
+                self.intake.push(&Command::RegisterBuild(request, sites, build));
             }
             (Message::Progress(progress), Role::Server(server)) => {
                 self.on_progress(now, (stream, server), progress, net);
@@ -285,6 +280,7 @@ impl VoterCore {
             | Request::FindRetirable(_)
             | Request::Recovery(_)
             | Request::Decide { .. }
+            | Request::Activate(_)
             | Request::Scrub
                 if role != Role::Admin =>
             {
@@ -353,7 +349,9 @@ impl VoterCore {
             | Request::Damaged { .. }
             | Request::Doubts { .. }
             | Request::ListKnown { .. }
+            | Request::Versions
             | Request::Decide { .. }
+            | Request::Activate(_)
             | Request::Follow { .. }
             | Request::DrainAsOf { .. }
             | Request::FindRetirable(_)

@@ -58,8 +58,13 @@ pub(crate) fn entries_needed(state_machine: &StateMachine, request: &Request) ->
             return 0;
         }
         Request::Recovery(_) | Request::Readmit { .. } => return 0,
+        Request::Versions | Request::Activate(_) => {
+            return state_machine.entries_needed_for_version();
+        }
         // The reply may show the drain of an earlier try.
-        Request::DrainAsOf { .. } => return state_machine.catalogue().length(),
+        Request::DrainAsOf { .. } => {
+            return state_machine.catalogue().length();
+        }
         Request::Follow { prefix, .. }
         | Request::EvictedRun { prefix, .. }
         | Request::Damaged { prefix, .. }

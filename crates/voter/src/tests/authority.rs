@@ -60,7 +60,11 @@ fn no_clients_key_can_claim_or_vote() {
     let receipt = Receipt::alone(&chunk(0), &Voucher::new(founding, server, &key, &[]), &key);
     let forbidden = [
         Message::Claims(Claims { server, session: 1, disk: 0, mark: Mark::default(), claims }),
-        Message::Register(Registration { location: location(5), nonce: 1, replaces: 1, disks }),
+        Message::Register(
+            Registration { location: location(5), nonce: 1, replaces: 1, disks },
+            Vec::new(),
+            chunkcast_wire::Build::own(),
+        ),
         Message::Reported { session: 1, complete: true, sites: Vec::new() },
         Message::Proof(chunk(0), receipt),
         PROBE.message(),

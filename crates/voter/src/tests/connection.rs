@@ -32,6 +32,8 @@ pub struct Connection {
     synced: u64,
     /// Where its store lies, if it says so.
     pub site: Option<Site>,
+    /// What it says that it runs, if not this build.
+    pub build: Option<Build>,
     /// The first event after `Up` on each stream but the attached one.
     pub aside: BTreeMap<StreamId, StreamEvent>,
     net: NetOut,
@@ -70,6 +72,7 @@ impl Connection {
             catalogue: None,
             synced: 0,
             site: None,
+            build: None,
             aside: BTreeMap::new(),
             net: NetOut::default(),
             stream: None,
@@ -125,6 +128,7 @@ impl Connection {
             Message::Admitted { admission, .. } if self.session.is_none() => match admission {
                 Admission::Outdated { newest } => self.newest = newest,
                 Admission::NotMounted { .. } => unreachable!("no guest loses a mount"),
+                Admission::Unsupported { .. } => {}
                 Admission::Empty { .. } | Admission::Barred { .. } => {
                     unreachable!("each takes the mark that the log names")
                 }
@@ -244,10 +248,11 @@ impl Connection {
                     replaces,
                     disks: vec![Some(DiskState { incarnation, mark })],
                 };
-                let message = match self.site {
-                    None => Message::Register(request),
-                    site => Message::RegisterAt(request, vec![site]),
-                };
+                let message = Message::Register(
+                    request,
+                    Vec::from_iter(self.site.map(Some)),
+                    self.build.unwrap_or(Build::own()),
+                );
                 self.net.send(stream, message);
             }
         }

@@ -553,7 +553,11 @@ fn an_idle_process_learns_that_another_has_taken_its_session() {
     cluster.connection(8).holds_back = true;
     let (location, disks) = (cluster::location(8), vec![Some(DiskState::default())]);
     let replaces = cluster.connections[&8].session.unwrap();
-    let twin = Message::Register(Registration { location, nonce: 1, replaces, disks });
+    let twin = Message::Register(
+        Registration { location, nonce: 1, replaces, disks },
+        Vec::new(),
+        chunkcast_wire::Build::own(),
+    );
     cluster.connection(8).say_aside(cluster::location(0).voter_addr(), twin);
     cluster.run(SECOND);
     assert!(!is_up(&mut cluster, 8));

@@ -25,6 +25,7 @@ mod slow_lookups;
 mod snapshots;
 mod surveys;
 mod upkeep;
+mod versions;
 
 use std::time::Duration;
 
@@ -150,7 +151,10 @@ fn a_key_speaks_only_for_itself() {
     let location = cluster::location(6);
     let request =
         Registration { location, nonce: 1, replaces: 1, disks: vec![Some(Default::default())] };
-    for message in [Message::Claims(claims), Message::Register(request)] {
+    for message in [
+        Message::Claims(claims),
+        Message::Register(request, Vec::new(), chunkcast_wire::Build::own()),
+    ] {
         assert!(matches!(cluster.say(7, 0, message), StreamEvent::Closed { .. }));
     }
     let drain =

@@ -104,7 +104,14 @@ impl Claimant {
         let Some(route) = self.attachment.route() else { return };
         let Some(session) = self.session else {
             if rerouted {
-                net.send(route, Message::Register(self.registration.clone()));
+                net.send(
+                    route,
+                    Message::Register(
+                        self.registration.clone(),
+                        Vec::new(),
+                        chunkcast_wire::Build::own(),
+                    ),
+                );
             }
             return;
         };

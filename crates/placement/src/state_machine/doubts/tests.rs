@@ -588,3 +588,23 @@ fn a_sealed_run_gets_its_unmarked_chunks_back_only_if_its_count_leaves_no_choice
     assert_eq!(ids.map(|id| log.has(id, id)), [true, true, false, false]);
     assert!(log.denies("sure/2") && !log.denies("unsure/0"));
 }
+
+#[test]
+fn a_successor_keeps_the_active_version() {
+    use chunkcast_wire::{Build, Version};
+    for keeps_table in [false, true] {
+        let (mut log, next) = (Log::with(&[]), Version(2));
+        log.apply(Command::Activate(next));
+        assert_eq!(log.state_machine.active_version(), Version::FIRST, "no build is known");
+        for server in ALL {
+            let replaces = log.state_machine.session(ServerId(server)).0;
+            let disks = vec![Some(DiskState::default())];
+            let registration =
+                Registration { location: location(server), nonce: 9, replaces, disks };
+            let build = Build { newest: next, ..Build::own() };
+            log.apply(Command::RegisterBuild(registration, Vec::new(), build));
+        }
+        log.apply(Command::Activate(next));
+        assert_eq!(log.succeed(0..5, 1, keeps_table).state_machine.active_version(), next);
+    }
+}

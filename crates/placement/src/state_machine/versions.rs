@@ -1,0 +1,87 @@
+//! The cluster's active version, and the builds that its servers run.
+
+use std::collections::BTreeMap;
+
+use chunkcast_wire::{
+    Admission, Build, Fact, Member, Registration, ServerId, Site, Version, VersionStatus,
+};
+use serde::{Deserialize, Serialize};
+
+use super::StateMachine;
+use crate::Records;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Versions {
+    active: Version,
+    /// The length of the catalogue with this log's last activation.
+    activated_in: u64,
+    builds: BTreeMap<ServerId, Build>,
+}
+
+impl Default for Versions {
+    fn default() -> Versions {
+        Versions { active: Version::FIRST, activated_in: 0, builds: BTreeMap::new() }
+    }
+}
+
+impl Versions {
+    /// Every server registers anew with a successor.
+    pub(super) fn for_successor(self) -> Versions {
+        Versions { active: self.active, ..Versions::default() }
+    }
+
+    pub(super) fn raise_to(&mut self, version: Version) {
+        self.active = self.active.max(version);
+    }
+}
+
+impl StateMachine {
+    pub fn active_version(&self) -> Version {
+        self.versions.active
+    }
+
+    /// How many entries must be firm before anybody is told of the active version.
+    pub fn entries_needed_for_version(&self) -> u64 {
+        self.versions.activated_in.max(self.catalogue.begun().unwrap_or(0))
+    }
+
+    pub fn version_status(&self) -> VersionStatus {
+        let map = self.map();
+        let counts = |(server, member): &(&ServerId, &Member)| {
+            !member.fenced || map.seats.iter().any(|seat| seat.server == **server)
+        };
+        let servers = map.members.iter().filter(counts);
+        let servers = servers.map(|(&it, _)| (it, self.versions.builds.get(&it).copied()));
+        VersionStatus { active: self.versions.active, servers: servers.collect() }
+    }
+
+    pub(super) fn register_build(
+        &mut self,
+        registration: Registration,
+        sites: &[Option<Site>],
+        build: Build,
+    ) -> Admission {
+        let (server, active) = (registration.location.server, self.versions.active);
+        let earlier = self.session(server).0;
+        let admission = match sites {
+            _ if !build.supports(active) => Admission::Unsupported { active },
+            [] => self.register(registration),
+            sites => self.register_at(registration, sites),
+        };
+        // A late duplicate opens no session, and may be from the build before.
+        if self.session(server).0 != earlier {
+            self.versions.builds.insert(server, build);
+        }
+        admission
+    }
+
+    pub(super) fn activate(&mut self, version: Version, records: &mut impl Records) {
+        if version > self.versions.active
+            && self.takes_entries()
+            && self.version_status().lacking(version).next().is_none()
+        {
+            self.versions.activated_in = self.append(Fact::Activated(version), records) + 1;
+            self.versions.raise_to(version);
+        }
+    }
+}
