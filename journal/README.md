@@ -128,6 +128,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 
 - [The Python binding](decisions/python-binding.md)
 - [A writing path in Python that guesses nothing](decisions/python-writing-path.md)
+- [The mount, and a series as an HDF5 file](decisions/mount.md)
 - [Files in parts, and a gateway with no state](decisions/files-in-parts.md)
 - [The detector's receiver](decisions/detector-receiver.md)
 - [The receiver's cores, and their simulation](decisions/receiver-cores.md)

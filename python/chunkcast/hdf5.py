@@ -290,6 +290,13 @@ def _group(parent: h5py.Group, name: str, nx_class: str, **attributes: object) -
     return group
 
 
+def _entry(file: h5py.File, run: str) -> tuple[h5py.Group, h5py.Group]:
+    """Makes the entry and its detector."""
+    entry = _group(file, "entry", "NXentry", default="data")
+    entry["title"] = run
+    return entry, _group(_group(entry, "instrument", "NXinstrument"), "detector", "NXdetector")
+
+
 def _lay_out(
     file: h5py.File,
     run: str,
@@ -300,9 +307,7 @@ def _lay_out(
 ) -> h5py.Dataset:
     now = datetime.now(timezone.utc).isoformat(timespec="seconds")
     file.attrs.update(default="entry", creator=f"chunkcast {__version__}", file_time=now)
-    entry = _group(file, "entry", "NXentry", default="data")
-    entry["title"] = run
-    detector = _group(_group(entry, "instrument", "NXinstrument"), "detector", "NXdetector")
+    entry, detector = _entry(file, run)
     data = detector.create_dataset(
         "data",
         shape=(len(indices), *modules, *form.shape),

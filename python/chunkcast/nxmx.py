@@ -7,8 +7,8 @@ import json
 import os
 import sys
 import warnings
-from collections.abc import Collection, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from datetime import datetime, timedelta, timezone
 from pathlib import Path
@@ -22,7 +22,7 @@ from . import BadInput, Client, Conflict, Error
 from ._geometry import SAMPLE_AXES, Geometry, Rotation, Site, Vector, geometry_of
 from ._start import checked
 from .dectris import Image, _choose, _decode, start_of
-from .hdf5 import Exported, _Form, _group, _list, _Listing, _Plan, _plan, _write
+from .hdf5 import Exported, _entry, _Form, _group, _list, _Listing, _new_file, _Plan, _plan, _write
 
 __all__ = ["Site", "export"]
 
@@ -61,6 +61,7 @@ def export(
     ignore: Collection[str] = (),
     missing: Literal["raise", "mark"] = "raise",
     overwrite: bool = False,
+    link: str | None = None,
 ) -> Exported:
     """Writes a series with the detector's own geometry. Images are copied without recompressing.
 
@@ -73,6 +74,8 @@ def export(
             were announced and any that came beyond them.
         ignore: Fields and axes of the `start` message that are wrong or do not matter. With
             "resumed", you vouch that the detector did not restart within a series with that mark.
+        link: Writes only a master, whose images are `/entry/data/data` in the file of this name.
+            It reads one image, lacks the images' own times, and is the same every time.
     """
     series, site = series.removesuffix("/"), site or Site()
     sent = start_of(client, series)
@@ -83,7 +86,7 @@ def export(
         start["beam_center_x"], start["beam_center_y"] = site.beam_center
     listing = _list(client, series)
     _check_is_one_series(listing, ignore)
-    plan = _plan_series(listing, Path(path), start, frames, missing, overwrite)
+    plan = _plan_series(listing, Path(path), start, frames, "mark" if link else missing, overwrite)
 
     if channel is None and len(announced := start.get("channels", [])) > 1:
         raise BadInput(f"{series} has the channels {', '.join(announced)}; choose one by --channel")
@@ -101,11 +104,13 @@ def export(
         details.add(int(id.rpartition("/")[2]), message)
         return image.data
 
-    with _write(client, plan, _Form(first.shape, first.dtype, first.encoding), unwrap) as entry:
+    form = _Form(first.shape, first.dtype, first.encoding)
+    with _link(plan, link) if link else _write(client, plan, form, unwrap) as entry:
         detector = entry["instrument/detector"]
         _describe_entry(entry, start, site, plan.indices)
         _describe_sample(_group(entry, "sample", "NXsample"), start, site, geometry, plan.indices)
         _describe_detector(detector, start, first, channel, tables)
+        entry["data" if link else "data/data"].attrs["channel"] = str(channel)
         _place_detector(detector, start, first, geometry, plan.indices)
         stream = _group(entry, "stream", "NXcollection")
         tableless = sent.keys() - {*_TABLES, "countrate_correction_lookup_table"}
@@ -114,6 +119,16 @@ def export(
     if geometry.two_theta and geometry.two_theta.increment:
         warnings.warn("two_theta is scanned, and DIALS reads only its first angle", stacklevel=2)
     return plan.outcome()
+
+
+@contextmanager
+def _link(plan: _Plan, name: str) -> Iterator[h5py.Group]:
+    with _new_file(plan.path, plan.overwrite) as file:
+        file.attrs["default"] = "entry"
+        entry, detector = _entry(file, plan.run)
+        for group in (detector, _group(entry, "data", "NXdata", signal="data")):
+            group["data"] = h5py.ExternalLink(name, "/entry/data/data")
+        yield entry
 
 
 def _check_is_one_series(listing: _Listing, ignore: Collection[str]) -> None:
@@ -297,7 +312,6 @@ def _describe_detector(
         if source in start:
             detector[name] = bool(start[source])
     detector["bit_depth_readout"] = detector["bit_depth_image"] = 8 * image.dtype.itemsize
-    detector["data"].attrs["channel"] = str(channel)
     if channel in start.get("threshold_energy", {}):
         _field(detector, "threshold_energy", start["threshold_energy"][channel], "eV")
     for name, table in tables.items():
@@ -341,6 +355,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--frames", type=_frames, help="a count like 8, or a range like 0-7 [default: all]")
     add("--missing", choices=["raise", "mark"], default="raise")
     add("--overwrite", action="store_true")
+    add("--link", metavar="FILE", help="write only a master, whose images are in this HDF5 file")
     for name in ("sample", "instrument", "source"):
         add(f"--{name}", default="unknown", help=f"the name of the {name}")
     add(
@@ -396,7 +411,8 @@ def main() -> None:
     detector = (given.detector_orientation, given.beam_center)
     site = Site(*names, given.rotation_axis, given.distance, axes, *detector)
     options = {
-        it: vars(given)[it] for it in ("channel", "frames", "ignore", "missing", "overwrite")
+        it: vars(given)[it]
+        for it in ("channel", "frames", "ignore", "missing", "overwrite", "link")
     }
     try:
         with Client(given.cluster) as client, warnings.catch_warnings(record=True) as warned:

@@ -47,7 +47,7 @@ def put(port, path, value=None):
             sys.exit(f"the simulator refused {path}: {response.read().decode()}")
 
 
-def take_series(port, images, format):
+def take_series(port, images, format, frame_time):
     deadline = time.monotonic() + START_PATIENCE_S
     while True:
         try:
@@ -60,7 +60,7 @@ def take_series(port, images, format):
     put(port, "stream/config/format", format)
     put(port, "stream/config/mode", "enabled")
     put(port, "detector/config/trigger_mode", "ints")
-    put(port, "detector/config/frame_time", 0.01)
+    put(port, "detector/config/frame_time", frame_time)
     put(port, "detector/config/nimages", images)
     time.sleep(SETTLE_S)
     for command in ("arm", "trigger", "disarm"):
@@ -71,6 +71,7 @@ def take_series(port, images, format):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--images", type=int, default=100)
+    parser.add_argument("--frame-time", type=float, default=0.01, metavar="SECONDS")
     parser.add_argument("--format", choices=["cbor", "legacy"], default="cbor")
     parser.add_argument("--ports", type=int, nargs=3, default=[31001, 8081, 9999], metavar="PORT")
     given = parser.parse_args()
@@ -81,7 +82,7 @@ def main():
         line = [sys.executable, "-c", LAUNCH, "--log-level", "ERROR", "all", config.name]
         with subprocess.Popen(line) as simulator:
             try:
-                take_series(control, given.images, given.format)
+                take_series(control, given.images, given.format, given.frame_time)
             finally:
                 simulator.terminate()
     print(f"The simulated detector sent {given.images} images.")

@@ -17,6 +17,8 @@ mod keys;
 mod listing;
 mod local_files;
 mod lost_files;
+#[cfg(feature = "mount")]
+mod mount;
 mod nodes;
 mod output_folder;
 mod quota;
@@ -103,6 +105,9 @@ enum Command {
     #[command(subcommand)]
     #[cfg(feature = "ingest")]
     Ingest(ingest::Ingest),
+    /// Show the cluster as a read-only folder, and series as HDF5 files, until SIGTERM or Ctrl-C
+    #[cfg(feature = "mount")]
+    Mount(mount::Mount),
     /// Close a run to new IDs, for ever
     Seal(archiving::Seal),
     /// Seal a run, copy it to a folder or to S3, read it back, and record that
@@ -169,8 +174,11 @@ fn main() -> ExitCode {
     };
     // Simulated servers would report every fault that is dealt to them.
     // `s3s` logs every refused request as an error, so anyone could fill the gateway's log.
-    let quiet =
-        if simulates { "off" } else { "error,s3s=off,chunkcast_ingest=info,chunkcast_tier=info" };
+    let quiet = if simulates {
+        "off"
+    } else {
+        "error,s3s=off,fuser=off,chunkcast_ingest=info,chunkcast_mount=info,chunkcast_tier=info"
+    };
     start_logging(if is_node { "warn,chunkcast=info" } else { quiet }, is_node && arguments.json);
     allow_many_files();
     if is_node {
@@ -198,6 +206,8 @@ fn run(Arguments { connection, json, command }: Arguments) -> Result<()> {
         Command::Series(it) => it.run(&connection, json),
         #[cfg(feature = "ingest")]
         Command::Ingest(it) => it.run(&connection, json),
+        #[cfg(feature = "mount")]
+        Command::Mount(it) => it.run(&connection),
         Command::Seal(it) => it.run(&connection, json),
         Command::Archive(it) => it.run(&connection, json),
         Command::Evict(it) => it.run(&connection, json),

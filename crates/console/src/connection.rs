@@ -1,5 +1,6 @@
 //! The options by which every client command finds its cluster.
 
+use std::ffi::OsString;
 use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::LazyLock;
@@ -110,6 +111,15 @@ impl Connection {
 
     pub fn key(&self, file: &ClusterFile) -> PathBuf {
         self.key.clone().unwrap_or_else(|| chunkcast_client::default_key(file))
+    }
+
+    /// The variables that make another program a client like this one.
+    pub fn environment(&self) -> Result<Vec<(&'static str, OsString)>> {
+        Ok(vec![
+            ("CHUNKCAST_KEY", self.key(&self.file()?).into()),
+            ("CHUNKCAST_CLUSTER", self.cluster.clone().unwrap_or_default().into()),
+            ("CHUNKCAST_HOST", self.host.clone().unwrap_or_default().into()),
+        ])
     }
 
     /// Puts this thread at the place that was asked for, and returns its name.

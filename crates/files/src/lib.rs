@@ -24,11 +24,13 @@
 //! ```
 
 mod confirming;
+pub mod folding;
 mod follower;
 mod format;
 mod listing;
 mod mending;
 mod pins;
+mod ranges;
 mod reader;
 pub mod saving;
 mod writer;
@@ -47,6 +49,7 @@ pub use self::format::{PART_BYTES, Part, internal_id, is_internal};
 pub use self::listing::{Entry, Page, is_undecided};
 use self::mending::Source;
 pub use self::pins::Pin;
+pub use self::ranges::Ranges;
 pub use self::reader::{READ_MEMORY_BYTES, Reader};
 pub use self::writer::{PartWriter, WRITE_MEMORY_BYTES, Writer, Written};
 
@@ -77,6 +80,12 @@ impl FileInfo {
             None => (record.chunk.size.into(), record.chunk.digest),
         };
         FileInfo { size, digest, record, confirmed, manifest }
+    }
+
+    /// The file that a listed record stands for, unless that takes a read to tell.
+    pub fn of_listed(record: Record) -> Option<FileInfo> {
+        let is_plain = record.chunk.size as usize != MANIFEST_BYTES && !is_undecided(&record);
+        is_plain.then(|| FileInfo::new(Located { record, confirmed: true }, None))
     }
 
     pub fn id(&self) -> &ChunkId {

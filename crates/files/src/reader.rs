@@ -244,13 +244,7 @@ impl Reader {
             let (client, id) = (self.client.clone(), self.naming.id(&self.file, part.digest)?);
             let turn = self.whole.as_mut().map(|it| it.next_turn(self.waiting.is_empty()));
             self.in_flight.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
-                // A chunk that is longer than its list says is as wrong as one that is shorter.
-                let end = if range.end == part.size as usize { u64::MAX } else { range.end as u64 };
-                let bytes =
-                    client.get_range(id, range.start as u64..end).await.map_err(of_existing)?;
-                if bytes.len() != range.len() {
-                    return Err(Error::Unavailable);
-                }
+                let bytes = read_part(&client, id, part, range).await?;
                 if let Some(turn) = turn {
                     turn.hash(&bytes).await?;
                 }
@@ -262,6 +256,21 @@ impl Reader {
         self.in_flight.pop_front();
         outcome.map_err(|_| Error::Stopped)?.map(Some)
     }
+}
+
+pub(crate) async fn read_part(
+    client: &Client,
+    id: ChunkId,
+    part: Part,
+    range: Range<usize>,
+) -> Result<Bytes, Error> {
+    // A chunk that is longer than its list says is as wrong as one that is shorter.
+    let end = if range.end == part.size as usize { u64::MAX } else { range.end as u64 };
+    let bytes = client.get_range(id, range.start as u64..end).await.map_err(of_existing)?;
+    if bytes.len() != range.len() {
+        return Err(Error::Unavailable);
+    }
+    Ok(bytes)
 }
 
 pub(crate) async fn get_existing(client: &Client, id: ChunkId) -> Result<Bytes, Error> {
@@ -279,7 +288,7 @@ fn past_a_manifest(range: &Range<u64>) -> Range<u64> {
 }
 
 /// The parts that overlap `range`, each with the overlap as a range within the part.
-fn slices(parts: &[Part], range: Range<u64>) -> VecDeque<(Part, Range<usize>)> {
+pub(crate) fn slices(parts: &[Part], range: Range<u64>) -> VecDeque<(Part, Range<usize>)> {
     let mut slices = VecDeque::new();
     let mut start = 0;
     for &part in parts {

@@ -47,10 +47,16 @@ impl Header {
         Ok(Header { series: format!("{number}-{unique_id}"), is_unique: true, kind })
     }
 
+    pub fn name(&self) -> String {
+        self.kind.name()
+    }
+}
+
+impl Kind {
     /// The message's name within its series. It follows from the message alone, because with
     /// several receivers each sees only some of the messages.
     pub fn name(&self) -> String {
-        match self.kind {
+        match *self {
             Kind::Start { .. } => "start".into(),
             Kind::Image { index } => format!("{index:06}"),
             Kind::End => "end".into(),

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::SystemTime;
 
 use chunkcast_client::{CommitTime, Error, Run};
+use chunkcast_files::folding::list_retired;
 use chunkcast_files::{Content, FileInfo, IfPresent};
 use chunkcast_wire::{Digest, MAX_CHUNK_BYTES};
 use http::{HeaderMap, HeaderValue, Method};
@@ -18,7 +19,7 @@ use crate::conditions::Conditions;
 use crate::errors::{id_of, refuse_if, to_s3};
 use crate::forms::Fields;
 use crate::gateway::Gateway;
-use crate::listing::{list, list_retired, url_encode};
+use crate::listing::{list, url_encode};
 use crate::metadata::Metadata;
 use crate::reads::{Selection, list_parts};
 use crate::side_chunks;

@@ -34,6 +34,7 @@ mod format;
 mod given;
 mod links;
 mod reader;
+mod sizes;
 mod survey;
 mod writer;
 

@@ -1,0 +1,124 @@
+//! The nodes that the kernel knows, by their numbers. It does no I/O.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+pub const ROOT: u64 = 1;
+
+/// Tells a node from all others, and from other versions of itself. It is the same on every host.
+pub type Identity = u128;
+
+pub fn identity(kind: &str, name: &str, version: &[u8]) -> Identity {
+    xxhash_rust::xxh3::xxh3_128(&[kind.as_bytes(), b"\0", name.as_bytes(), b"\0", version].concat())
+}
+
+/// The number that a node gets unless another has it, so that a node keeps it when it is forgotten.
+pub fn usual_number(identity: Identity) -> u64 {
+    (identity as u64 >> 1).max(ROOT + 1)
+}
+
+struct Known<T> {
+    node: Arc<T>,
+    identity: Identity,
+    place: Place,
+    /// The kernel's references.
+    lookups: u64,
+    /// When the kernel was last told of it, or asked to drop it.
+    turn: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Place {
+    pub parent: u64,
+    pub name: Box<str>,
+    pub is_folder: bool,
+}
+
+pub struct Inodes<T> {
+    root: Arc<T>,
+    known: HashMap<u64, Known<T>>,
+    turns: u64,
+}
+
+impl<T> Inodes<T> {
+    pub fn new(root: T) -> Inodes<T> {
+        Inodes { root: Arc::new(root), known: HashMap::new(), turns: 0 }
+    }
+
+    pub fn count(&self) -> usize {
+        self.known.len()
+    }
+
+    pub fn get(&self, number: u64) -> Option<Arc<T>> {
+        let node = self.known.get(&number).map(|it| &it.node);
+        node.or((number == ROOT).then_some(&self.root)).cloned()
+    }
+
+    pub fn parent(&self, number: u64) -> u64 {
+        self.known.get(&number).map_or(ROOT, |it| it.place.parent)
+    }
+
+    /// Counts one reference, and returns the node's number.
+    pub fn remember(&mut self, identity: Identity, node: Arc<T>, place: Place) -> u64 {
+        let mut number = usual_number(identity);
+        while self.known.get(&number).is_some_and(|it| it.identity != identity) {
+            number += 1;
+        }
+        self.turns += 1;
+        let lookups = self.known.get(&number).map_or(0, |it| it.lookups) + 1;
+        self.known.insert(number, Known { node, identity, place, lookups, turn: self.turns });
+        number
+    }
+
+    pub fn forget(&mut self, number: u64, lookups: u64) {
+        if let Some(known) = self.known.get_mut(&number) {
+            known.lookups = known.lookups.saturating_sub(lookups);
+            if known.lookups == 0 {
+                self.known.remove(&number);
+            }
+        }
+    }
+
+    /// The names that the kernel should drop, so that `kept` nodes remain. The oldest files go first.
+    /// Folders go last, because a program whose folder was dropped cannot tell where it is.
+    pub fn surplus(&mut self, kept: usize) -> Vec<Place> {
+        let count = self.known.len().saturating_sub(kept);
+        let mut all = Vec::from_iter(self.known.values_mut());
+        all.sort_unstable_by_key(|it| (it.place.is_folder, it.turn));
+        let ask = |known: &mut Known<T>| {
+            known.turn = self.turns;
+            known.place.clone()
+        };
+        all.into_iter().take(count).map(ask).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn place(name: &str) -> Place {
+        Place { parent: ROOT, name: name.into(), is_folder: name.ends_with('/') }
+    }
+
+    #[test]
+    fn nodes_whose_numbers_collide_stay_apart_until_they_are_forgotten() {
+        let mut inodes = Inodes::new("root");
+        let one = inodes.remember(8, "one".into(), place("one"));
+        let other = inodes.remember(8 + (1 << 64), "other".into(), place("other"));
+        assert_eq!(inodes.remember(8, "one".into(), place("one")), one);
+        inodes.forget(one, 1);
+        assert_eq!([one, other].map(|it| *inodes.get(it).unwrap()), ["one", "other"]);
+        inodes.forget(one, 1);
+        assert_eq!((inodes.get(one), inodes.count()), (None, 1));
+    }
+
+    #[test]
+    fn the_oldest_files_are_the_surplus() {
+        let mut inodes = Inodes::new(());
+        for name in ["a/", "b", "c", "d"] {
+            inodes.remember(identity("", name, &[]), ().into(), place(name));
+        }
+        assert_eq!(inodes.surplus(2), [place("b"), place("c")]);
+    }
+}
