@@ -51,9 +51,14 @@ impl StoreConfig {
     }
 }
 
-/// A lane hashes and writes 1 to 2 GB/s, so a disk has one for every four cores.
+/// A lane hashes and writes 1 to 4 GB/s, so a disk has one for every four cores.
 pub fn write_lanes_for(cores: usize) -> usize {
-    (cores / 4).clamp(3, 8)
+    (cores / 4).clamp(3, 16)
+}
+
+/// The same for the threads that read and verify.
+pub fn read_lanes_for(cores: usize) -> usize {
+    write_lanes_for(cores).max(4)
 }
 
 /// Shows that work whose length grows with the disk, such as opening the store, is not hung. Clones

@@ -31,15 +31,18 @@ use chunkcast_disk::File;
 pub use audit::{Audit, Audited, audit};
 pub use buffer::assembler;
 pub use catalogue::{CataloguePart, CatalogueState};
-pub use config::{Meter, OpenError, Pulse, StoreConfig, VoterSpace, write_lanes_for};
+pub use config::{
+    Meter, OpenError, Pulse, StoreConfig, VoterSpace, read_lanes_for, write_lanes_for,
+};
 pub use job::*;
 pub use log_binding::LogBinding;
 pub use neighbours::Neighbours;
+pub use pool::LIGHT_SHARE;
 #[cfg(feature = "faults")]
 pub use rot::rot;
 pub use segments::SEGMENT_PREFIX;
 pub use store::{PartialRecord, StoppedStore, Store};
-pub use workers::Workers;
+pub use workers::{MAX_WRITE_BYTES, Workers};
 
 const BLOCK: u64 = chunkcast_disk::BLOCK_BYTES as u64;
 

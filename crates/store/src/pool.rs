@@ -12,7 +12,7 @@ use crate::{jobs_passed, lock};
 const MAX_QUEUED: usize = 1 << 16;
 /// A batch is light below this part of the most that it may weigh. Its cost is then mostly its
 /// sync, so light batches go one at a time, and what comes meanwhile shares the next.
-const LIGHT_SHARE: usize = 8;
+pub const LIGHT_SHARE: usize = 8;
 const POISONED: &str = "another of the store's threads panicked";
 
 pub(crate) struct Pool<T> {

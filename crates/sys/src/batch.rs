@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 use std::{io, mem, ptr};
 
 use chunkcast_wire::Addr;
+use chunkcast_wire::receiving_lanes::BATCH_BYTES;
 use libc::c_int;
 
 use super::checked;
@@ -16,7 +17,7 @@ const BATCH: usize = 32;
 /// The most that the kernel delivers as one message.
 const SLOT_BYTES: usize = 1 << 16;
 /// So many full messages are still in the core's own cache when their seals are checked.
-const CACHED_SLOTS: usize = 4;
+const CACHED_SLOTS: usize = BATCH_BYTES / SLOT_BYTES;
 
 /// Aligned room for two control messages of four bytes each, and a time.
 type ControlSpace = [libc::cmsghdr; 6];

@@ -1,5 +1,6 @@
 //! The contract between a protocol core and whatever drives it.
 
+pub mod receiving_lanes;
 pub mod send_lanes;
 
 use std::time::Duration;

@@ -6,9 +6,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use chunkcast_server::JobDone;
-use chunkcast_store::{Failure, Job, jobs_passed, write_lanes_for};
+use chunkcast_store::{
+    Failure, Job, LIGHT_SHARE, MAX_WRITE_BYTES, jobs_passed, read_lanes_for, write_lanes_for,
+};
 use chunkcast_voter::{VoterInput, WORKERS, Work};
-use chunkcast_wire::{Chunk, Core, DiskNumber};
+use chunkcast_wire::{Chunk, Core, DiskNumber, Time};
 use chunkcast_workload::{Host, mix};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -19,15 +21,19 @@ use crate::process::{Due, Pid, Program};
 use crate::world::World;
 
 /// As in the store's own workers, so that a note or a lookup never stands behind megabytes. Each
-/// worker has the disk's whole speed.
+/// worker has the disk's whole speed, which its threads share.
 const KEEPS: usize = 0;
 const CHANGES: usize = 1;
 const READS: usize = 2;
 const LOOKUPS: usize = 3;
+/// A [`Due::Disk`] numbers the first threads of all workers, then their second threads, and so on.
+const JOB_WORKERS: usize = 4;
 /// By worker. A chunk is synced in its segment, and then in the journal.
-const SYNCS: [u32; 4] = [2, 1, 0, 0];
+const SYNCS: [u32; JOB_WORKERS] = [2, 1, 0, 0];
 
-const MAX_BATCH_BYTES: u64 = 4 << 20;
+const MAX_BATCH_BYTES: u64 = MAX_WRITE_BYTES as u64;
+/// Of smaller batches a worker has only one under way, as in the store.
+const LIGHT_BYTES: u64 = MAX_BATCH_BYTES / LIGHT_SHARE as u64;
 const ACCESS_TIME: Duration = Duration::from_micros(30);
 /// A lookup in a voter's table takes up to this long, as if little of it were cached.
 const MAX_SEEK_TIME: Duration = Duration::from_micros(100);
@@ -37,7 +43,7 @@ const SLOW_LOOKUPS: (u32, Duration) = (256, Duration::from_millis(20));
 
 #[derive(Default)]
 pub struct Queues {
-    jobs: [JobWorker; 4],
+    jobs: [JobWorker; JOB_WORKERS],
     /// In each of the voter's workers, the first is under way.
     pub work: [VecDeque<Work>; WORKERS],
 }
@@ -64,7 +70,34 @@ impl Task {
 #[derive(Default)]
 struct JobWorker {
     waiting: VecDeque<Task>,
-    under_way: Vec<Task>,
+    /// The batch of each thread that has started.
+    under_way: Vec<Vec<Task>>,
+    /// When the disk will have moved their bytes.
+    moved_at: Time,
+}
+
+fn bytes_of<'a>(tasks: impl IntoIterator<Item = &'a Task>) -> impl Iterator<Item = u64> {
+    tasks.into_iter().map(|task| worker_and_bytes(&task.job).1)
+}
+
+impl JobWorker {
+    /// Gives an idle thread the next batch. Returns that thread's number.
+    fn start_batch(&mut self, threads: usize) -> Option<usize> {
+        let mut left = MAX_BATCH_BYTES;
+        self.under_way.resize_with(threads, Vec::new);
+        let thread = self.under_way.iter().position(Vec::is_empty)?;
+        let sizes = bytes_of(&self.waiting)
+            .map_while(|bytes| (left > 0).then(|| left = left.saturating_sub(bytes)));
+        let jobs = sizes.count();
+        let is_light =
+            |batch: &Vec<Task>| !batch.is_empty() && bytes_of(batch).sum::<u64>() < LIGHT_BYTES;
+        if jobs == 0 || MAX_BATCH_BYTES - left < LIGHT_BYTES && self.under_way.iter().any(is_light)
+        {
+            return None;
+        }
+        self.under_way[thread].extend(self.waiting.drain(..jobs));
+        Some(thread)
+    }
 }
 
 fn worker_and_bytes(job: &Job) -> (usize, u64) {
@@ -109,7 +142,7 @@ impl Machine {
     /// Runs the work that is under way, on folders that have been told to fail in the middle of it.
     pub fn run_work_under_way(&mut self) {
         let jobs = self.queues.jobs.iter_mut().flat_map(|worker| worker.under_way.drain(..));
-        let tasks = jobs.collect();
+        let tasks = jobs.flatten().collect();
         self.run_tasks(tasks);
         if let Some((_, disk)) = &self.voter {
             for work in self.queues.work.iter_mut().filter_map(VecDeque::pop_front) {
@@ -156,54 +189,46 @@ impl World {
     }
 
     fn start_jobs(&mut self, number: u16, pid: Pid, worker: usize) {
-        let JobWorker { waiting, under_way } = &mut self.machine(number).queues.jobs[worker];
-        if !under_way.is_empty() || waiting.is_empty() {
-            return;
+        let threads = match worker {
+            KEEPS => write_lanes_for(self.processors.cores()),
+            READS => read_lanes_for(self.processors.cores()),
+            _ => 1,
+        };
+        while let Some(thread) = self.machine(number).queues.jobs[worker].start_batch(threads) {
+            self.occupy(number, pid, worker, thread);
         }
-        let mut bytes = 0;
-        while let Some(task) = waiting.pop_front_if(|_| bytes < MAX_BATCH_BYTES) {
-            bytes += worker_and_bytes(&task.job).1;
-            under_way.push(task);
-        }
-        let jobs = under_way.len();
-        let needs_sync = under_way.iter().any(|task| !matches!(task.job, Job::WriteAhead { .. }));
-        self.occupy(number, pid, worker, jobs, bytes, if needs_sync { SYNCS[worker] } else { 0 });
     }
 
-    /// Keeps a worker busy for as long as the workload's disk takes, and until a worker has had the
-    /// processor time for it.
-    fn occupy(
-        &mut self,
-        number: u16,
-        pid: Pid,
-        worker: usize,
-        jobs: usize,
-        bytes: u64,
-        syncs: u32,
-    ) {
-        let (takes, mut bill) =
-            (self.device_time(number, bytes, syncs), self.processors.new_bill());
+    /// Keeps a thread busy for as long as the workload's disk takes, and until the thread has had the
+    /// processor time for its batch.
+    fn occupy(&mut self, number: u16, pid: Pid, worker: usize, thread: usize) {
+        let (now, mut bill) = (self.now, self.processors.new_bill());
+        let batch = &self.machine(number).queues.jobs[worker].under_way[thread];
+        let bytes = bytes_of(batch).sum();
+        let needs_sync = batch.iter().any(|task| !matches!(task.job, Job::WriteAhead { .. }));
         bill.add(Cost::DiskBatch, 1);
-        bill.add(Cost::DiskJob, jobs);
+        bill.add(Cost::DiskJob, batch.len());
         bill.add(if worker == READS { Cost::DiskByteRead } else { Cost::DiskByte }, bytes as usize);
-        let most_lanes = write_lanes_for(self.processors.cores());
-        // The real store would be at work on the chunks behind these already.
-        let behind = self.machine(number).queues.jobs[KEEPS].waiting.iter();
-        let behind: usize = behind.take(most_lanes).map(|task| task.job.new_bytes()).sum();
-        let lanes = match worker == KEEPS && bytes >= MAX_BATCH_BYTES {
-            true => (1 + behind.div_ceil(MAX_BATCH_BYTES as usize)).min(most_lanes),
-            false => 1,
-        };
-        let bill = bill.scaled(1.0 / lanes as f64);
-        (1..lanes).for_each(|_| self.start_worker(pid, &bill, None));
-        self.start_worker(pid, &bill, Some((takes, Due::Disk(worker))));
+        let takes = self.device_time(number, bytes, if needs_sync { SYNCS[worker] } else { 0 });
+        let moving = self.moving_time(bytes).div_f64(self.machine(number).disk_speed);
+        let moved_at = &mut self.machine(number).queues.jobs[worker].moved_at;
+        let waits = *moved_at - now;
+        *moved_at = now + waits + moving;
+        self.start_worker(
+            pid,
+            &bill,
+            Some((waits + takes, Due::Disk(thread * JOB_WORKERS + worker))),
+        );
+    }
+
+    fn moving_time(&self, bytes: u64) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / (self.workload.disk.write_mb_s * 1e6))
     }
 
     /// How long the workload's disk takes, give or take a tenth.
     fn device_time(&mut self, number: u16, bytes: u64, syncs: u32) -> Duration {
-        let disk = &self.workload.disk;
-        let moving = Duration::from_secs_f64(bytes as f64 / (disk.write_mb_s * 1e6));
-        let normal = ACCESS_TIME + moving + Duration::from_micros(disk.fsync_us) * syncs;
+        let syncing = Duration::from_micros(self.workload.disk.fsync_us) * syncs;
+        let normal = ACCESS_TIME + self.moving_time(bytes) + syncing;
         normal.mul_f64(self.rng.random_range(0.9..1.1) / self.machine(number).disk_speed)
     }
 
@@ -224,9 +249,10 @@ impl World {
         }
     }
 
-    fn finish_jobs(&mut self, number: u16, pid: Pid, worker: usize) {
-        let (now, machine) = (self.now, self.machine(number));
-        let tasks = std::mem::take(&mut machine.queues.jobs[worker].under_way);
+    fn finish_jobs(&mut self, number: u16, pid: Pid, thread: usize) {
+        let (now, machine, worker) = (self.now, self.machine(number), thread % JOB_WORKERS);
+        let tasks =
+            std::mem::take(&mut machine.queues.jobs[worker].under_way[thread / JOB_WORKERS]);
         tasks.iter().for_each(|task| trace(&task.job));
         let checked = BTreeMap::from_iter(tasks.iter().filter_map(Task::checked_copy));
         let results = machine.run_tasks(tasks);

@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, HashMap, VecDeque};
 
 use chunkcast_fabric::Delivery;
+use chunkcast_wire::receiving_lanes::{BATCH_BYTES, QUEUED_ARRIVALS_MAX};
 use chunkcast_wire::{Body, Crowd, StreamId, Time};
 
 use crate::network::{Incoming, Sent};
@@ -11,7 +12,6 @@ use crate::network::{Incoming, Sent};
 const DATAGRAM_OVERHEAD_BYTES: usize = 768;
 
 /// As in the real event loop, a turn reads only so much, and counts a small item as a larger one.
-pub const DATAGRAM_BYTES_PER_TURN: usize = 1 << 20;
 const LEAST_DATAGRAM_BYTES: usize = 1024;
 const STREAM_BYTES_PER_TURN: usize = 512 << 10;
 const STREAM_EVENT_BYTES: usize = 64;
@@ -22,8 +22,8 @@ const BYTES_PER_STREAM: usize = 16 << 10;
 pub struct Inbox {
     /// With the time at which each arrived.
     datagrams: VecDeque<(Time, Delivery<Sent>)>,
-    /// How much of that is chunk data.
-    pub data_bytes: usize,
+    /// What lanes have taken out of the sockets, and the event loop has yet to see.
+    read_by_lanes: Vec<(Time, Delivery<Sent>)>,
     /// What is taken of the unicast socket's buffer, and of the multicast socket's.
     socket_bytes: [usize; 2],
     stream_events: Vec<Incoming>,
@@ -38,6 +38,8 @@ pub struct Inbox {
 /// What one turn has read.
 #[derive(Default)]
 pub struct Batch {
+    /// These came before the `datagrams` that the event loop has read itself.
+    pub read_by_lanes: Vec<(Time, Delivery<Sent>)>,
     pub datagrams: Vec<(Time, Delivery<Sent>)>,
     pub stream_events: Vec<Incoming>,
 }
@@ -94,25 +96,47 @@ impl Inbox {
             return delivery.packets.len();
         }
         self.socket_bytes[socket] += bytes;
-        self.data_bytes += bytes * usize::from(is_data(&delivery));
         self.datagrams.push_back((now, delivery));
         0
     }
 
     pub fn is_empty(&self) -> bool {
-        self.datagrams.is_empty() && self.stream_events.is_empty()
+        self.datagrams.is_empty() && self.read_by_lanes.is_empty() && self.stream_events.is_empty()
     }
 
-    /// Moves into `batch` the bytes that lanes have read, and what so many turns' budgets allow.
-    pub fn read(&mut self, budgets: usize, by_lanes: usize, batch: &mut Batch) {
-        let mut left = DATAGRAM_BYTES_PER_TURN * budgets + by_lanes;
-        while let Some((arrived, delivery)) = self.datagrams.pop_front_if(|_| left > 0) {
-            let (socket, bytes) = socket_and_bytes(&delivery);
-            self.socket_bytes[socket] -= bytes;
-            left = left.saturating_sub(bytes.max(LEAST_DATAGRAM_BYTES));
-            self.data_bytes -= bytes * usize::from(is_data(&delivery));
-            batch.datagrams.push((arrived, delivery));
+    /// Takes a datagram out of the sockets, and reduces `left` by what it counts for.
+    fn next_datagram(&mut self, left: &mut usize) -> Option<(Time, Delivery<Sent>)> {
+        let (arrived, delivery) = self.datagrams.pop_front_if(|_| *left > 0)?;
+        let (socket, bytes) = socket_and_bytes(&delivery);
+        self.socket_bytes[socket] -= bytes;
+        *left = left.saturating_sub(bytes.max(LEAST_DATAGRAM_BYTES));
+        Some((arrived, delivery))
+    }
+
+    /// Moves a lane's batch from the sockets to the event loop's queue, unless that is full.
+    pub fn read_for_lane(&mut self) -> impl Iterator<Item = &Delivery<Sent>> {
+        let queued = self.read_by_lanes.len();
+        let mut left = if queued < QUEUED_ARRIVALS_MAX { BATCH_BYTES } else { 0 };
+        while let Some(datagram) = self.next_datagram(&mut left) {
+            self.read_by_lanes.push(datagram);
         }
+        self.read_by_lanes[queued..].iter().map(|(_, delivery)| delivery)
+    }
+
+    /// Whether the event loop has read mostly data, and has not emptied the sockets.
+    pub fn has_left_data(&self, batch: &Batch) -> bool {
+        let lead_of_data = |(_, delivery): &(Time, Delivery<Sent>)| {
+            let bytes = socket_and_bytes(delivery).1.max(LEAST_DATAGRAM_BYTES) as isize;
+            if is_data(delivery) { bytes } else { -bytes }
+        };
+        !self.datagrams.is_empty() && batch.datagrams.iter().map(lead_of_data).sum::<isize>() > 0
+    }
+
+    /// Moves into `batch` what lanes have read, and what so many turns' budgets allow.
+    pub fn read(&mut self, budgets: usize, datagram_bytes_per_turn: usize, batch: &mut Batch) {
+        batch.read_by_lanes.append(&mut self.read_by_lanes);
+        let mut left = datagram_bytes_per_turn * budgets;
+        batch.datagrams.extend(std::iter::from_fn(|| self.next_datagram(&mut left)));
         let mut left = STREAM_BYTES_PER_TURN * budgets;
         if self.stream_events.iter().map(|event| stream_and_bytes(event).1).sum::<usize>() <= left {
             return batch.stream_events.append(&mut self.stream_events);

@@ -47,6 +47,15 @@ pub enum Due {
         lane: usize,
         machine: usize,
     },
+    /// This receiving lane has read a batch, which also frees a core.
+    Read {
+        lane: usize,
+        machine: usize,
+    },
+    /// This receiving lane wakes.
+    Napped {
+        lane: usize,
+    },
     /// The lane of this stream has finished its first message.
     Decrypted(StreamId),
     /// These two free a core of the machine, even if the process has ended meanwhile.
@@ -331,7 +340,7 @@ impl Process {
         let (last_at, bytes) = self.dense_data;
         let gathering = with_core!(&mut self.program, core, _out => core.gather_for());
         if last_at == self.last_turn_at && bytes >= DENSE_BYTES {
-            let naps = if self.receiving_lanes.staying > 0 { 1 } else { 3 };
+            let naps = if self.receiving_lanes.are_busy() { 1 } else { 3 };
             return gathering.clamp(SHORTEST_NAP, naps * SHORTEST_NAP);
         }
         // Statuses wait for the refill, since the lanes have work until then.

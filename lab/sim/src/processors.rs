@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
+use chunkcast_wire::receiving_lanes::bytes_per_turn;
 use chunkcast_wire::{Message, StreamEvent, StreamOp, Time};
 use chunkcast_workload::{self as lab, Host};
 use rand::rngs::SmallRng;
@@ -20,7 +21,6 @@ use crate::costs::{Bill, Cost, Costs, Ledger, Node, bytes_for_stream_lane};
 use crate::inbox::Batch;
 use crate::network::Incoming;
 use crate::process::{Due, Pid, ThreadState};
-use crate::receiving_lanes::Help;
 use crate::world::World;
 
 /// How long a sleeping thread takes to wake. Events within this make one batch.
@@ -235,7 +235,10 @@ impl World {
                     (TIME_SLICE, Due::SliceEnd { machine })
                 }
                 // Most work is a burst's, and saves an event.
-                Runnable::Worker { left, then: Some((_, due @ Due::Sent { .. })) } => (left, due),
+                Runnable::Worker {
+                    left,
+                    then: Some((_, due @ (Due::Sent { .. } | Due::Read { .. }))),
+                } => (left, due),
                 Runnable::Worker { left, then } => {
                     if let Some((device_time, due)) = then {
                         self.schedule(left.max(device_time), pid, due);
@@ -276,27 +279,17 @@ impl World {
         let mut batch = std::mem::take(&mut self.processors.batch);
         let host = process.host;
         let catching_up = now - process.last_turn_at > HICCUP;
-        let (waiting, idle) =
-            (process.inbox.data_bytes, self.processors.machines[process.machine].idle);
-        let Help { read_bytes, lanes } = process.receiving_lanes.help(now, waiting, idle);
-        let budgets = if catching_up { CATCH_UP_BUDGETS } else { 1 + lanes };
+        let budgets = if catching_up { CATCH_UP_BUDGETS } else { 1 };
         process.inbox.release_gathered(now);
-        process.inbox.read(budgets, read_bytes, &mut batch);
+        process.inbox.read(budgets, bytes_per_turn(process.receiving_lanes.are_busy()), &mut batch);
+        let called = process.receiving_lanes.call(now, process.inbox.has_left_data(&batch));
         process.has_news = false;
         process.has_backlog = !process.inbox.is_empty();
         process.last_turn_at = now;
         process.bill.add(Cost::Turn, 1);
         process.bill.add(Cost::VoterTurn, usize::from(process.node() == Node::Voter));
         let other_work = process.bill.take();
-        for (arrived, delivery) in batch.datagrams.drain(..) {
-            process.on_datagrams(now, arrived, &delivery);
-        }
-        let (bytes, time) =
-            (waiting - process.inbox.data_bytes, process.bill.time(self.processors.slowdown()));
-        let shares = process.receiving_lanes.share_out(Help { read_bytes, lanes }, bytes, time);
-        let mut lane_work =
-            Vec::from_iter((0..shares.lanes).map(|_| process.bill.scaled(shares.of_lane)));
-        process.bill = process.bill.scaled(shares.of_loop);
+        process.on_batch(now, &mut batch);
         let host_load = self.processors.threads_per_core(process.machine);
         process.on_receive_time(now, process.bill.time(self.processors.slowdown()), host_load);
         process.bill.add_bill(&other_work);
@@ -326,16 +319,20 @@ impl World {
         }
         let process = self.processes[pid.0].as_mut().expect("a load ends no process");
         process.poll(now);
-        lane_work.extend(process.outgoing.stream_ops.iter().filter_map(|(_, op)| match op {
-            StreamOp::Send(message) => self.processors.bill_of_stream_lane(message),
-            _ => None,
-        }));
+        let mut lane_work =
+            Vec::from_iter(process.outgoing.stream_ops.iter().filter_map(|(_, op)| match op {
+                StreamOp::Send(message) => self.processors.bill_of_stream_lane(message),
+                _ => None,
+            }));
         let (node, mut bill) = (process.node(), process.bill.take());
         if node == Node::Voter && self.processors.cores() >= RELIEF_CORES_MIN {
             lane_work.extend(process.relief.take_from(now, &mut bill, self.processors.slowdown()));
         }
         process.loop_bill.add_bill(&bill);
         lane_work.iter().for_each(|work| self.start_worker(pid, work, None));
+        if let Some(lane) = called {
+            self.schedule(WAKE_LATENCY, pid, Due::Napped { lane });
+        }
         self.processors.charge(node, &bill)
     }
 

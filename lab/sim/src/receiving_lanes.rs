@@ -1,76 +1,149 @@
 //! The threads that help an event loop to read data, by the rules of the real ones in
 //! `crates/net/src/datagram/receiving_lanes.rs`.
 //!
-//! Lanes share a backlog with the turn that finds it. While data keeps coming fast they *stay*, and read
-//! also while the loop naps or does other work.
+//! A lane takes a batch out of the socket, and holds a core for as long as that costs. The event loop finds
+//! the batch at its next turn, and pays only for the gate and the core.
 
 use std::time::Duration;
 
-use chunkcast_wire::Time;
+use chunkcast_fabric::Delivery;
+use chunkcast_wire::receiving_lanes::{
+    Arrears, BYTES_WORTH_A_NAP, JOINABLE_RUNS_MAX, NAP, RUN_MAX, lanes_for,
+};
+use chunkcast_wire::{Addr, Body, Stamp, Time, TransferId};
 
-use crate::inbox::DATAGRAM_BYTES_PER_TURN;
+use crate::costs::{Bill, Cost};
+use crate::inbox::Batch;
+use crate::network::Sent;
+use crate::process::{Due, Pid, Process};
+use crate::world::World;
 
-/// There is a lane for every two cores, up to this many.
-const LANES_MAX: usize = 3;
-const BEHIND_BEFORE_A_CALL: Duration = Duration::from_micros(500);
-/// A lane stays while it reads this much between two naps.
-const BYTES_WORTH_A_NAP: f64 = 512.0 * 1024.0;
-const NAP_SECONDS: f64 = 100e-6;
-/// The part of receiving that lanes cannot take from the event loop.
-const SERIAL_SHARE: f64 = 0.2;
+/// The parts of a [`Cost::DatagramIn`] that lanes cannot take from the event loop: for each run that was read,
+/// and for each that is left after joining. journal/decisions/fast-hosts.md has the measurement.
+const SERIAL_PART_OF_RUN: f64 = 0.1;
+const SERIAL_PART_OF_JOINED_RUN: f64 = 0.4;
 
-#[derive(Default)]
 pub struct ReceivingLanes {
-    most: usize,
-    pub staying: usize,
-    behind_since: Option<Time>,
-    last_turn_at: Time,
-    /// What a lane spends on each byte, going by the last turn that had any.
-    seconds_per_byte: f64,
+    /// For each lane that is busy, the data that it has read since its last nap.
+    lanes: Vec<Option<usize>>,
+    arrears: Arrears,
+    /// As in the real `Joiner`. It is empty between turns.
+    joinable: Vec<Joinable>,
 }
 
-/// What the staying lanes have read since the last turn, and how many others read during this one.
-pub struct Help {
-    pub read_bytes: usize,
-    pub lanes: usize,
-}
-
-/// Parts of one turn's receiving.
-pub struct Shares {
-    pub of_loop: f64,
-    pub of_lane: f64,
-    pub lanes: usize,
+struct Joinable {
+    from: Addr,
+    transfer: TransferId,
+    stamp: Stamp,
+    pieces: std::ops::Range<u32>,
 }
 
 impl ReceivingLanes {
     pub fn new(cores: usize) -> ReceivingLanes {
-        ReceivingLanes { most: (cores / 2).clamp(1, LANES_MAX), ..ReceivingLanes::default() }
+        let lanes = vec![None; lanes_for(cores)];
+        ReceivingLanes { lanes, arrears: Arrears::default(), joinable: Vec::new() }
     }
 
-    /// A turn begins, with so many bytes of data `waiting`.
-    pub fn help(&mut self, now: Time, waiting: usize, idle_cores: usize) -> Help {
-        let seconds = (now - std::mem::replace(&mut self.last_turn_at, now)).as_secs_f64();
-        let naps = seconds / (NAP_SECONDS + BYTES_WORTH_A_NAP * self.seconds_per_byte);
-        let well_fed = (waiting as f64 / (naps * BYTES_WORTH_A_NAP)) as usize;
-        let is_called = self.behind_since.take_if(|since| now - *since >= BEHIND_BEFORE_A_CALL);
-        let most = self.most.min(idle_cores);
-        self.staying = (self.staying + usize::from(is_called.is_some())).min(well_fed).min(most);
-        let read_bytes =
-            waiting.min((self.staying as f64 * seconds / self.seconds_per_byte) as usize);
-        let turns_behind = (waiting - read_bytes) / DATAGRAM_BYTES_PER_TURN;
-        self.behind_since = (turns_behind > 0).then(|| self.behind_since.unwrap_or(now));
-        Help { read_bytes, lanes: turns_behind.min(most - self.staying) }
+    pub fn are_busy(&self) -> bool {
+        self.lanes.iter().any(Option::is_some)
     }
 
-    /// The turn has taken `bytes` of data, and its receiving costs `time` in all.
-    pub fn share_out(&mut self, help: Help, bytes: usize, time: Duration) -> Shares {
-        let parallel = 1.0 - SERIAL_SHARE;
-        if bytes > 0 {
-            self.seconds_per_byte = parallel * time.as_secs_f64() / bytes as f64;
+    /// Returns the lane that the event loop calls after a turn's reading, if it calls one.
+    pub fn call(&mut self, now: Time, has_left_data: bool) -> Option<usize> {
+        let calls = self.arrears.on_turn(now, has_left_data);
+        let lane = self.lanes.iter().position(|lane| calls && lane.is_none())?;
+        self.lanes[lane] = Some(0);
+        Some(lane)
+    }
+
+    /// Whether the real event loop would hand these datagrams to its core together with earlier ones.
+    fn joins(&mut self, delivery: &Delivery<Sent>) -> bool {
+        let from = delivery.run().from;
+        let Body::Burst(burst) = &delivery.payload().transmit.body else {
+            self.joinable.retain(|it| it.from != from);
+            return false;
+        };
+        let (transfer, stamp, packets) = (burst.transfer, burst.stamp, &delivery.packets);
+        let pieces = burst.first_index + packets.start..burst.first_index + packets.end;
+        if let Some(last) =
+            self.joinable.iter_mut().rfind(|it| (it.from, it.transfer) == (from, transfer))
+            && (last.stamp, last.pieces.end) == (stamp, pieces.start)
+            && last.pieces.len() + pieces.len() <= RUN_MAX
+        {
+            last.pieces.end = pieces.end;
+            return true;
         }
-        let unread = 1.0 - help.read_bytes.min(bytes) as f64 / bytes.max(1) as f64;
-        let (own, lanes) = (parallel * unread / (1 + help.lanes) as f64, self.staying + help.lanes);
-        let of_lane = if self.staying == 0 { own } else { (parallel - own) / lanes as f64 };
-        Shares { of_loop: SERIAL_SHARE + own, of_lane, lanes }
+        self.joinable.push(Joinable { from, transfer, stamp, pieces });
+        if self.joinable.len() >= JOINABLE_RUNS_MAX {
+            self.joinable.clear();
+        }
+        false
+    }
+}
+
+fn datagram_in(bill: &Bill, times: f64) -> Bill {
+    let mut one = bill.scaled(0.0);
+    one.add(Cost::DatagramIn, 1);
+    one.scaled(times)
+}
+
+impl Process {
+    /// Hands the core a turn's datagrams. The data that lanes have read is paid for already, but for its serial
+    /// part. The event loop pays the whole of each control datagram.
+    pub fn on_batch(&mut self, now: Time, batch: &mut Batch) {
+        let (mut serial, mut paid) = (0.0, self.bill.scaled(0.0));
+        for (arrived, delivery) in batch.read_by_lanes.drain(..) {
+            let is_joined = self.receiving_lanes.joins(&delivery);
+            if let Body::Control(_) = delivery.payload().transmit.body {
+                self.on_datagrams(now, arrived, &delivery);
+                continue;
+            }
+            serial += SERIAL_PART_OF_RUN + if is_joined { 0.0 } else { SERIAL_PART_OF_JOINED_RUN };
+            std::mem::swap(&mut self.bill, &mut paid);
+            self.on_datagrams(now, arrived, &delivery);
+            std::mem::swap(&mut self.bill, &mut paid);
+        }
+        if serial > 0.0 {
+            self.receiving_lanes.joinable.clear();
+            self.bill.add_bill(&datagram_in(&paid, serial));
+        }
+        for (arrived, delivery) in batch.datagrams.drain(..) {
+            self.on_datagrams(now, arrived, &delivery);
+        }
+    }
+}
+
+impl World {
+    /// Has a busy lane read its next batch, nap or leave. Those of a paused process leave.
+    pub fn run_receiving_lane(&mut self, pid: Pid, number: usize) {
+        let Some(process) = &mut self.processes[pid.0] else { return };
+        let lane = &mut process.receiving_lanes.lanes[number];
+        *lane = lane.filter(|_| process.frozen.is_none());
+        let Some(since_nap) = lane else { return };
+        let (mut bill, mut runs, mut has_read) = (self.processors.new_bill(), 0, false);
+        for delivery in process.inbox.read_for_lane() {
+            has_read = true;
+            let transmit = &delivery.payload().transmit;
+            let Body::Burst(burst) = &transmit.body else { continue };
+            let bytes =
+                burst.payload.len().min(delivery.packets.len() * usize::from(burst.piece_bytes));
+            (runs, *since_nap) = (runs + 1, *since_nap + bytes);
+            bill.add(Cost::Packet, delivery.packets.len());
+            bill.add(Cost::DataByteIn, bytes);
+            if burst.hops.left > 0 {
+                bill.add_transmit(transmit);
+            }
+        }
+        let own_part = 1.0 - SERIAL_PART_OF_RUN - SERIAL_PART_OF_JOINED_RUN;
+        bill.add_bill(&datagram_in(&bill, own_part * f64::from(runs)));
+        if has_read {
+            let read = Due::Read { lane: number, machine: process.machine };
+            self.start_worker(pid, &bill, Some((Duration::ZERO, read)));
+        } else if std::mem::take(since_nap) >= BYTES_WORTH_A_NAP {
+            bill.add(Cost::WakeUp, 1);
+            self.start_worker(pid, &bill, Some((NAP, Due::Napped { lane: number })));
+        } else {
+            *lane = None;
+        }
     }
 }

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use chunkcast_wire::send_lanes::{Load, Loads, MAX_LAG, MAX_LANES, ordered_transfer};
+use chunkcast_wire::send_lanes::{Load, Loads, MAX_LAG, ordered_transfer};
 use chunkcast_wire::{Time, Transmit};
 
 use crate::costs::Cost;
@@ -67,9 +67,8 @@ impl SendLanes {
 impl World {
     /// Has each idle lane of the process start on its first job. Those of a paused process wait.
     pub fn start_send_lanes(&mut self, pid: Pid) {
-        if self.process(pid).is_some_and(|process| process.send_lanes.loads.is_busy()) {
-            (0..MAX_LANES).for_each(|lane| self.start_send_lane(pid, lane));
-        }
+        let busy = self.process(pid).map(|it| &it.send_lanes).filter(|it| it.loads.is_busy());
+        (0..busy.map_or(0, |it| it.lanes.len())).for_each(|lane| self.start_send_lane(pid, lane));
     }
 
     fn start_send_lane(&mut self, pid: Pid, number: usize) {

@@ -275,6 +275,11 @@ impl World {
                 self.finish_sending(pid, lane);
                 self.release_core(machine);
             }
+            (Due::Read { lane, machine }, _) => {
+                self.run_receiving_lane(pid, lane);
+                self.release_core(machine);
+            }
+            (Due::Napped { lane }, _) => self.run_receiving_lane(pid, lane),
             (Due::Decrypted(stream), _) => self.finish_decrypting(pid, stream),
             (Due::Wake | Due::Timer | Due::Disk(_), _) => {}
         }

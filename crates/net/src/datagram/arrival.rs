@@ -3,13 +3,12 @@
 use std::time::SystemTime;
 
 use chunkcast_wire::frame::Header;
+use chunkcast_wire::receiving_lanes::RUN_MAX;
 use chunkcast_wire::relay::Notice;
 use chunkcast_wire::{Addr, DestinationId};
 
-use super::gate::RUN_MAX;
-
 /// What an arrival costs the event loop apart from its bytes, as so many bytes.
-const ARRIVAL_COST: usize = 1024;
+pub const ARRIVAL_COST: usize = 1024;
 
 /// What has been read, on its way to the gate and the core.
 pub struct Arrival {

@@ -25,8 +25,6 @@ const CONTROL_SPAN: usize = 2048;
 const SPAN_TIME: u64 = SECOND / 10;
 const GROWN_SPAN_MAX: usize = 1 << 20;
 const GROWTH_MAX: usize = 64 << 20;
-/// The most datagrams that are admitted together.
-pub const RUN_MAX: usize = u64::BITS as usize;
 /// How far ahead a sender's clock may seem before it is asked.
 const AHEAD_MAX: u64 = SECOND;
 /// The pause between queries to one sender doubles from the first of these to the second.

@@ -12,10 +12,12 @@ use std::net::UdpSocket;
 use std::sync::{Mutex, MutexGuard};
 use std::time::SystemTime;
 
-use super::arrival::Arrival;
+use chunkcast_wire::receiving_lanes::QUEUED_ARRIVALS_MAX;
+
+use super::arrival::{ARRIVAL_COST, Arrival};
 
 /// Reads stop while arrivals of this [`Arrival::cost`] wait for the event loop.
-const QUEUED_COST_MAX: usize = 4 << 20;
+const QUEUED_COST_MAX: usize = QUEUED_ARRIVALS_MAX * ARRIVAL_COST;
 
 pub struct Inlet {
     pub socket: UdpSocket,

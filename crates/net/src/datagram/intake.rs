@@ -3,27 +3,22 @@
 
 use std::io;
 use std::ops::Range;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use chunkcast_wire::frame::{Header, Kind, SealerId};
+use chunkcast_wire::receiving_lanes::{Arrears, bytes_per_turn};
 use chunkcast_wire::relay::Notice;
 use chunkcast_wire::{Addr, Content, Control, Core, Held, NetOut, Pieces, Source, Time, codec};
 
 use super::arrival::{Arrival, Item, Payload, Run};
 use super::gate::{Admission, ClockPayload, Gate};
+use super::joiner::Joiner;
 use super::reader::{Destinations, Reader, ReaderConfig};
 use super::receiving_lanes::ReceivingLanes;
 use super::resequencer::Resequencer;
 use super::sockets::Sockets;
 use crate::keys::DatagramKeys;
 use crate::{NetCounters, clock};
-
-/// One turn of the event loop reads about this much, which stands for a few hundred microseconds.
-const BYTES_PER_TURN: usize = 1 << 20;
-
-/// One more lane is called each time that the event loop has been behind with data for this long. A
-/// shorter burst is cheaper to read alone.
-const BEHIND_BEFORE_A_CALL: Duration = Duration::from_micros(500);
 
 pub struct Intake {
     pub sockets: Sockets,
@@ -37,11 +32,12 @@ pub struct Intake {
     pub has_input: bool,
     /// Whether lanes may have read more since. They do not wake the event loop.
     pub has_busy_lanes: bool,
-    behind_since: Option<Time>,
+    arrears: Arrears,
     reader: Reader,
     lanes: ReceivingLanes,
     destinations: Destinations,
     resequencer: Resequencer,
+    joiner: Joiner,
     /// It is kept only to reuse its memory.
     released: Vec<Arrival>,
 }
@@ -76,11 +72,12 @@ impl Intake {
             bulk_bytes: 0,
             has_input: false,
             has_busy_lanes: false,
-            behind_since: None,
+            arrears: Arrears::default(),
             reader: Reader::new(config.clone()),
             lanes: ReceivingLanes::new(config),
             destinations,
             resequencer: Resequencer::default(),
+            joiner: Joiner::default(),
             released: Vec::new(),
         }
     }
@@ -103,21 +100,19 @@ impl Intake {
         let (now, wall_clock) = (Time::ZERO, SystemTime::UNIX_EPOCH);
         let mut delivery = Delivery { me, now, wall_clock, core, net, counters };
         let (mut spent, mut on_data, mut received) = (0, 0, false);
+        // A whole batch of runs is a little short of its room.
+        let budget = bytes_per_turn(self.has_busy_lanes) * 7 / 8;
         loop {
             // In small steps, so that the core knows of an offer before most of its data is read.
             let step = self.reader.read(self.sockets.inlets())?;
             (spent, on_data) = (spent + step.all, on_data + step.on_data);
             received |= self.deliver(&mut delivery);
             self.has_input = self.sockets.inlets().any(|inlet| inlet.is_readable());
-            if !self.has_input || spent >= BYTES_PER_TURN {
+            if !self.has_input || spent >= budget {
                 break;
             }
         }
-        let now = delivery.now;
-        if !self.has_input || 2 * on_data <= spent {
-            self.behind_since = None;
-        } else if now - *self.behind_since.get_or_insert(now) >= BEHIND_BEFORE_A_CALL {
-            self.behind_since = Some(now);
+        if self.arrears.on_turn(delivery.now, self.has_input && 2 * on_data > spent) {
             self.lanes.call(self.sockets.inlets().cloned().collect());
             self.has_busy_lanes = true;
         }
@@ -137,12 +132,13 @@ impl Intake {
                 Item::Single(header, payload) => self.deliver_single(&header, &payload, to),
                 Item::Run(run) => {
                     self.resequencer.on_run(at, run);
-                    self.deliver_runs(to);
+                    self.join_runs(to);
                 }
                 Item::Notice(relay, notice) => self.asides.push(Aside::Notice(relay, notice)),
                 Item::Bad => to.counters.bad_datagrams += 1,
             }
         }
+        self.deliver_runs(None, to);
         self.released = released;
         any
     }
@@ -166,8 +162,9 @@ impl Intake {
             if let Control::Offer(offer) = &control { Some(offer.transfer) } else { None };
         if let Some(transfer) = offered {
             self.resequencer.on_all_sent(header, transfer);
-            self.deliver_runs(to);
+            self.join_runs(to);
         }
+        self.deliver_runs(Some(header.sealer), to);
         to.core.on_control(to.now, source_of(header), control, to.net);
         if let Some(transfer) = offered
             && let Some(destination) = to.core.destination(source_of(header), transfer)
@@ -176,11 +173,23 @@ impl Intake {
         }
     }
 
-    fn deliver_runs(&mut self, to: &mut Delivery<'_, impl Core>) {
-        while let Some((at, run)) = self.resequencer.released.pop_front() {
+    fn join_runs(&mut self, to: &mut Delivery<'_, impl Core>) {
+        while let Some(run) = self.resequencer.released.pop_front() {
+            self.joiner.add(run);
+            if self.joiner.is_full() {
+                self.deliver_runs(None, to);
+            }
+        }
+    }
+
+    /// Delivers the joined runs of one sender, or of all.
+    fn deliver_runs(&mut self, sender: Option<SealerId>, to: &mut Delivery<'_, impl Core>) {
+        let mut joiner = std::mem::take(&mut self.joiner);
+        for (at, run) in joiner.take(sender) {
             let waited = to.wall_clock.duration_since(at).unwrap_or_default();
             self.deliver_run(&run, waited.as_micros() as u32, to);
         }
+        self.joiner = joiner;
     }
 
     fn deliver_run(&mut self, run: &Run, in_socket_us: u32, to: &mut Delivery<'_, impl Core>) {
@@ -247,6 +256,7 @@ fn stretches(mut bits: u64) -> impl Iterator<Item = Range<u32>> {
 #[cfg(test)]
 mod tests {
     use std::net::UdpSocket;
+    use std::time::Duration;
 
     use chunkcast_wire::{
         Body, Burst, Hops, KeyId, Outbox, Stamp, StreamEvent, StreamId, TransferId, Transmit,

@@ -8,11 +8,11 @@ use std::sync::{Arc, RwLock};
 use std::time::SystemTime;
 
 use chunkcast_wire::frame::{Header, SealerId};
+use chunkcast_wire::receiving_lanes::RUN_MAX;
 use chunkcast_wire::relay::Notice;
 use chunkcast_wire::{Addr, Destination, KeyId, TransferId};
 
 use super::arrival::{Arrival, Item, Payload, Run, follows};
-use super::gate::RUN_MAX;
 use super::inlet::Inlet;
 use super::seal::Verifier;
 use crate::keys::DatagramKeys;

@@ -11,17 +11,12 @@ use std::sync::mpsc::{self, Receiver, SyncSender, TryRecvError};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use chunkcast_wire::receiving_lanes::{BYTES_WORTH_A_NAP, NAP, lanes_for};
+
 use super::inlet::Inlet;
 use super::reader::{Reader, ReaderConfig};
 use crate::sys;
 
-/// A node has a lane for every two cores, up to this many. Each takes about 4 GB/s, as the event loop
-/// does. More of them only contend for the socket.
-const LANES_MAX: usize = 3;
-/// A lane that has emptied the sockets looks again after a nap, if it had found this much data.
-/// With less, the other threads can do without it.
-const BYTES_WORTH_A_NAP: usize = 512 << 10;
-const NAP: Duration = Duration::from_micros(100);
 const TIMER_SLACK: Duration = Duration::from_micros(10);
 
 pub struct ReceivingLanes {
@@ -41,7 +36,7 @@ struct Lane {
 impl ReceivingLanes {
     pub fn new(config: ReaderConfig) -> ReceivingLanes {
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        ReceivingLanes { config, lanes: Vec::new(), lanes_max: (cores / 2).clamp(1, LANES_MAX) }
+        ReceivingLanes { config, lanes: Vec::new(), lanes_max: lanes_for(cores) }
     }
 
     /// Whether any lane may still add to the inlets' queues.

@@ -6,7 +6,7 @@
 //! Writes are opened oldest first. But one batch of small chunks may pass the large writes that wait
 //! for their turn, since on crowded ports those take seconds each.
 
-use chunkcast_wire::send_lanes::MAX_LANES;
+use chunkcast_wire::send_lanes::USUAL_LANES;
 use chunkcast_wire::timeouts::SERVER_PROBE;
 use chunkcast_wire::{NetOut, ServerId, Time};
 
@@ -148,7 +148,7 @@ impl Sender {
             (self.sending.len(), sending().map(|it| it.payload.total_bytes()).sum::<usize>());
         let most_bytes =
             (most * MAX_SENDING_SMALL.1).max(self.shared.window.throughput(now).bytes / 4);
-        let most_behind = MAX_SENDING_BEHIND * net.backlog.lanes / MAX_LANES;
+        let most_behind = MAX_SENDING_BEHIND * net.backlog.lanes.min(USUAL_LANES) / USUAL_LANES;
         count < (most + held_up).max(for_queue.min(most_behind))
             || (count < MAX_SENDING_SMALL.0 && bytes < most_bytes)
     }
@@ -269,7 +269,7 @@ mod tests {
     #[test]
     fn a_writer_with_busy_lanes_sends_in_proportion_to_its_queue() {
         let cases = [(20, 1), (90, 1), (270, 1), (900, 1), (900, 0)];
-        let opened = cases.map(|(queued, busy)| opened(queued, busy, MAX_LANES));
+        let opened = cases.map(|(queued, busy)| opened(queued, busy, USUAL_LANES));
         assert_eq!(opened, [5, 10, 30, 64, 4]);
     }
 

@@ -8,8 +8,11 @@ use std::time::Duration;
 
 use crate::{Body, Burst, Control, Time, TransferId, Transmit};
 
-/// One lane sends about 2 GB/s, so these fill a link of 200 Gb/s.
-pub const MAX_LANES: usize = 12;
+/// A machine has a lane for each of its cores but one, up to this many. A larger one has a lane for every
+/// two cores, since hashing takes about as many.
+pub const USUAL_LANES: usize = 12;
+/// One lane sends 1.5 to 2.5 GB/s, so these fill a link of 400 Gb/s.
+const MAX_LANES: usize = 32;
 /// Less data than this is not worth waking a thread for. A turn that brings this much of one transfer
 /// shows that the writer's pace is above what the event loop can send.
 pub const MIN_HANDED_BYTES: usize = 256 << 10;
@@ -54,9 +57,9 @@ pub struct Grant {
 pub struct Loads(pub Vec<Load>);
 
 impl Loads {
-    /// One core is left for the event loop.
     pub fn for_cores(cores: usize) -> Loads {
-        Loads(vec![Load::default(); MAX_LANES.min(cores.saturating_sub(1))])
+        let lanes = (cores / 2).clamp(USUAL_LANES, MAX_LANES).min(cores.saturating_sub(1));
+        Loads(vec![Load::default(); lanes])
     }
 
     pub fn is_busy(&self) -> bool {

@@ -1,0 +1,69 @@
+//! The rules of a node's receiving lanes: the threads that read its sockets when data comes fast.
+//!
+//! The driver and the simulator both run lanes by these rules. No core sees them.
+
+use std::time::Duration;
+
+use crate::Time;
+
+/// A thread reads this much at once, which stays in its processor's cache.
+pub const BATCH_BYTES: usize = 256 << 10;
+/// One turn of the event loop reads about this much, which stands for a few hundred microseconds.
+const BYTES_PER_TURN: usize = 1 << 20;
+/// A lane that has emptied the sockets looks again after a nap, if it had found this much data.
+/// With less, the other threads can do without it.
+pub const BYTES_WORTH_A_NAP: usize = 512 << 10;
+pub const NAP: Duration = Duration::from_micros(100);
+/// Reads stop while so many runs or control datagrams wait for the event loop.
+pub const QUEUED_ARRIVALS_MAX: usize = 4096;
+/// The most datagrams that the event loop handles as one run.
+pub const RUN_MAX: usize = u64::BITS as usize;
+/// So many runs may wait, within one turn, for others of their transfers to join them.
+pub const JOINABLE_RUNS_MAX: usize = 64;
+/// One more lane is called each time that the event loop has been behind with data for this long. A
+/// shorter burst is cheaper to read alone.
+const BEHIND_BEFORE_A_CALL: Duration = Duration::from_micros(500);
+/// A lane takes in 3 to 5 GB/s, so these fill a link of 400 Gb/s.
+const MAX_LANES: usize = 16;
+
+/// A machine has a lane for every two of its first six cores, and a larger one for every four cores.
+pub fn lanes_for(cores: usize) -> usize {
+    (cores / 4).clamp((cores / 2).clamp(1, 3), MAX_LANES)
+}
+
+/// How much the event loop reads in a turn. Beside busy lanes it reads one batch, which shows whether
+/// they keep up, and has the rest of its time for what only it can do.
+pub fn bytes_per_turn(has_busy_lanes: bool) -> usize {
+    if has_busy_lanes { BATCH_BYTES } else { BYTES_PER_TURN }
+}
+
+/// Since when every turn has left data in the sockets.
+#[derive(Default)]
+pub struct Arrears(Option<Time>);
+
+impl Arrears {
+    /// Takes the end of a turn's reading. Returns whether to call one more lane.
+    pub fn on_turn(&mut self, now: Time, has_left_data: bool) -> bool {
+        let since = has_left_data.then(|| self.0.unwrap_or(now));
+        let calls = since.is_some_and(|since| now - since >= BEHIND_BEFORE_A_CALL);
+        self.0 = if calls { Some(now) } else { since };
+        calls
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lanes_follow_the_cores() {
+        assert_eq!([1, 4, 8, 16, 32, 64, 256].map(lanes_for), [1, 2, 3, 4, 8, 16, 16]);
+    }
+
+    #[test]
+    fn a_lane_is_called_for_each_spell_in_which_no_turn_has_caught_up() {
+        let mut arrears = Arrears::default();
+        let calls = (0..20).filter(|&turn| arrears.on_turn(Time(turn * 100_000), turn != 7));
+        assert_eq!(Vec::from_iter(calls), [5, 13, 18]);
+    }
+}
