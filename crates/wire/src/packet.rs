@@ -77,6 +77,8 @@ pub struct Held {
     /// With the time that it spent in the servers that passed it on.
     pub by_writer_us: u32,
     pub in_socket_us: u32,
+    /// The part of that in which a lane had taken the packet out already, so that it filled no socket.
+    pub after_read_us: u32,
     /// How many servers passed it on. Each adds a link to its way.
     pub forwarders: u8,
 }

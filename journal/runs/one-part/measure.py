@@ -77,7 +77,7 @@ def describe_threads(roles: dict[str, str], real: str, span: float) -> str:
 def describe_profile(data: str, name: str, lines: int) -> str:
     command = ["perf", "report", "-i", data, "--stdio", "--sort", "comm,sym", "--comms", name]
     text = subprocess.run([*command, "--percentage", "relative"], capture_output=True, text=True).stdout
-    rows = re.findall(r"^ +([0-9.]+)% +\S+ +\[.\] +(.*?) *(?:- +- *)?$", text, re.MULTILINE)[:lines]
+    rows = re.findall(r"^ +([0-9.]+)% +\[.\] +(.*?) *(?:- +- *)?$", text, re.MULTILINE)[:lines]
     return f"  {name}: " + " ".join(f"{float(part):.0f}:{sym.split('::')[-1][:22]}" for part, sym in rows)
 
 

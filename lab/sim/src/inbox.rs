@@ -22,8 +22,8 @@ const BYTES_PER_STREAM: usize = 16 << 10;
 pub struct Inbox {
     /// With the time at which each arrived.
     datagrams: VecDeque<(Time, Delivery<Sent>)>,
-    /// What lanes have taken out of the sockets, and the event loop has yet to see.
-    read_by_lanes: Vec<(Time, Delivery<Sent>)>,
+    /// What lanes have taken out of the sockets, and the event loop has yet to see, with when it came and was read.
+    read_by_lanes: Vec<(Time, Time, Delivery<Sent>)>,
     /// What is taken of the unicast socket's buffer, and of the multicast socket's.
     socket_bytes: [usize; 2],
     stream_events: Vec<Incoming>,
@@ -39,7 +39,7 @@ pub struct Inbox {
 #[derive(Default)]
 pub struct Batch {
     /// These came before the `datagrams` that the event loop has read itself.
-    pub read_by_lanes: Vec<(Time, Delivery<Sent>)>,
+    pub read_by_lanes: Vec<(Time, Time, Delivery<Sent>)>,
     pub datagrams: Vec<(Time, Delivery<Sent>)>,
     pub stream_events: Vec<Incoming>,
 }
@@ -114,13 +114,13 @@ impl Inbox {
     }
 
     /// Moves a lane's batch from the sockets to the event loop's queue, unless that is full.
-    pub fn read_for_lane(&mut self) -> impl Iterator<Item = &Delivery<Sent>> {
+    pub fn read_for_lane(&mut self, now: Time) -> impl Iterator<Item = &Delivery<Sent>> {
         let queued = self.read_by_lanes.len();
         let mut left = if queued < QUEUED_ARRIVALS_MAX { BATCH_BYTES } else { 0 };
-        while let Some(datagram) = self.next_datagram(&mut left) {
-            self.read_by_lanes.push(datagram);
+        while let Some((arrived, delivery)) = self.next_datagram(&mut left) {
+            self.read_by_lanes.push((arrived, now, delivery));
         }
-        self.read_by_lanes[queued..].iter().map(|(_, delivery)| delivery)
+        self.read_by_lanes[queued..].iter().map(|(.., delivery)| delivery)
     }
 
     /// Whether the event loop has read mostly data, and has not emptied the sockets.

@@ -1,6 +1,7 @@
 //! One running core, with its own clock, and the state of the thread that runs it.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use chunkcast_client::core::ClientCore;
@@ -10,7 +11,7 @@ use chunkcast_voter::VoterCore;
 use chunkcast_wire::send_lanes::REFILL_INTERVAL;
 use chunkcast_wire::{
     Body, Core, Crowd, Held, Message, NetOut, Outbox, Reply, Source, StreamEvent, StreamId,
-    StreamOp, Time,
+    StreamOp, Time, receiving_lanes,
 };
 use chunkcast_workload::Host;
 
@@ -220,7 +221,8 @@ impl Process {
         }
     }
 
-    pub fn on_datagrams(&mut self, now: Time, arrived: Time, delivery: &Delivery<Sent>) {
+    pub fn on_datagrams(&mut self, now: Time, in_socket: Range<Time>, delivery: &Delivery<Sent>) {
+        let arrived = in_socket.start;
         let Sent { transmit, late } = delivery.payload();
         let from = Source { addr: delivery.run().from, key: transmit.key };
         let local_now = self.clock.read(now);
@@ -236,6 +238,7 @@ impl Process {
                 let held = Held {
                     by_writer_us: late.as_micros().min(u16::MAX.into()) as u32,
                     in_socket_us: (now - arrived).as_micros() as u32,
+                    after_read_us: (now - in_socket.end).as_micros() as u32,
                     forwarders: burst.hops.passed,
                 };
                 let pieces = burst.part(delivery.packets.clone(), held);
@@ -318,6 +321,9 @@ impl Process {
         self.send_lanes.take_from(now, &mut self.outgoing.transmits);
         self.wants_at = self.send_lanes.loads.next_poll(now, self.clock.world_time(wake));
         self.wants_at = self.wants_at.min(self.inbox.gathered_due_at());
+        if self.receiving_lanes.are_busy() {
+            self.wants_at = self.wants_at.min(now + receiving_lanes::NAP);
+        }
         self.outgoing.transmits.iter().for_each(|transmit| self.bill.add_transmit(transmit));
         let mut streams_written = BTreeSet::new();
         for (stream, op) in &self.outgoing.stream_ops {

@@ -282,7 +282,7 @@ impl World {
         let budgets = if catching_up { CATCH_UP_BUDGETS } else { 1 };
         process.inbox.release_gathered(now);
         process.inbox.read(budgets, bytes_per_turn(process.receiving_lanes.are_busy()), &mut batch);
-        let called = process.receiving_lanes.call(now, process.inbox.has_left_data(&batch));
+        let called = process.receiving_lanes.call(now, &batch, process.inbox.has_left_data(&batch));
         process.has_news = false;
         process.has_backlog = !process.inbox.is_empty();
         process.last_turn_at = now;
@@ -330,7 +330,7 @@ impl World {
         }
         process.loop_bill.add_bill(&bill);
         lane_work.iter().for_each(|work| self.start_worker(pid, work, None));
-        if let Some(lane) = called {
+        for lane in called {
             self.schedule(WAKE_LATENCY, pid, Due::Napped { lane });
         }
         self.processors.charge(node, &bill)

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use chunkcast_fabric::Delivery;
 use chunkcast_wire::receiving_lanes::{
-    Arrears, BYTES_WORTH_A_NAP, JOINABLE_RUNS_MAX, NAP, RUN_MAX, lanes_for,
+    BYTES_WORTH_A_NAP, JOINABLE_RUNS_MAX, NAP, RUN_MAX, Roster, lanes_for,
 };
 use chunkcast_wire::{Addr, Body, Stamp, Time, TransferId};
 
@@ -20,13 +20,13 @@ use crate::world::World;
 
 /// The parts of a [`Cost::DatagramIn`] that lanes cannot take from the event loop: for each run that was read,
 /// and for each that is left after joining. journal/decisions/fast-hosts.md has the measurement.
-const SERIAL_PART_OF_RUN: f64 = 0.1;
-const SERIAL_PART_OF_JOINED_RUN: f64 = 0.4;
+const SERIAL_PART_OF_RUN: f64 = 0.12;
+const SERIAL_PART_OF_JOINED_RUN: f64 = 0.11;
 
 pub struct ReceivingLanes {
     /// For each lane that is busy, the data that it has read since its last nap.
     lanes: Vec<Option<usize>>,
-    arrears: Arrears,
+    roster: Roster,
     /// As in the real `Joiner`. It is empty between turns.
     joinable: Vec<Joinable>,
 }
@@ -41,19 +41,29 @@ struct Joinable {
 impl ReceivingLanes {
     pub fn new(cores: usize) -> ReceivingLanes {
         let lanes = vec![None; lanes_for(cores)];
-        ReceivingLanes { lanes, arrears: Arrears::default(), joinable: Vec::new() }
+        ReceivingLanes { lanes, roster: Roster::default(), joinable: Vec::new() }
     }
 
     pub fn are_busy(&self) -> bool {
         self.lanes.iter().any(Option::is_some)
     }
 
-    /// Returns the lane that the event loop calls after a turn's reading, if it calls one.
-    pub fn call(&mut self, now: Time, has_left_data: bool) -> Option<usize> {
-        let calls = self.arrears.on_turn(now, has_left_data);
-        let lane = self.lanes.iter().position(|lane| calls && lane.is_none())?;
-        self.lanes[lane] = Some(0);
-        Some(lane)
+    /// Returns the lanes that the event loop calls after it has read this `batch`.
+    pub fn call(&mut self, now: Time, batch: &Batch, has_left_data: bool) -> Vec<usize> {
+        let all = batch
+            .read_by_lanes
+            .iter()
+            .map(|it| &it.2)
+            .chain(batch.datagrams.iter().map(|it| &it.1));
+        let mut wants_another = self.roster.on_turn(now, all.map(data_bytes).sum(), has_left_data);
+        let mut called = Vec::new();
+        for (number, lane) in self.lanes.iter_mut().enumerate().filter(|(_, it)| it.is_none()) {
+            if number < self.roster.standing || std::mem::take(&mut wants_another) {
+                *lane = Some(0);
+                called.push(number);
+            }
+        }
+        called
     }
 
     /// Whether the real event loop would hand these datagrams to its core together with earlier ones.
@@ -81,6 +91,11 @@ impl ReceivingLanes {
     }
 }
 
+fn data_bytes(delivery: &Delivery<Sent>) -> usize {
+    let Body::Burst(burst) = &delivery.payload().transmit.body else { return 0 };
+    burst.payload.len().min(delivery.packets.len() * usize::from(burst.piece_bytes))
+}
+
 fn datagram_in(bill: &Bill, times: f64) -> Bill {
     let mut one = bill.scaled(0.0);
     one.add(Cost::DatagramIn, 1);
@@ -92,15 +107,15 @@ impl Process {
     /// part. The event loop pays the whole of each control datagram.
     pub fn on_batch(&mut self, now: Time, batch: &mut Batch) {
         let (mut serial, mut paid) = (0.0, self.bill.scaled(0.0));
-        for (arrived, delivery) in batch.read_by_lanes.drain(..) {
+        for (arrived, read_at, delivery) in batch.read_by_lanes.drain(..) {
             let is_joined = self.receiving_lanes.joins(&delivery);
             if let Body::Control(_) = delivery.payload().transmit.body {
-                self.on_datagrams(now, arrived, &delivery);
+                self.on_datagrams(now, arrived..read_at, &delivery);
                 continue;
             }
             serial += SERIAL_PART_OF_RUN + if is_joined { 0.0 } else { SERIAL_PART_OF_JOINED_RUN };
             std::mem::swap(&mut self.bill, &mut paid);
-            self.on_datagrams(now, arrived, &delivery);
+            self.on_datagrams(now, arrived..read_at, &delivery);
             std::mem::swap(&mut self.bill, &mut paid);
         }
         if serial > 0.0 {
@@ -108,7 +123,7 @@ impl Process {
             self.bill.add_bill(&datagram_in(&paid, serial));
         }
         for (arrived, delivery) in batch.datagrams.drain(..) {
-            self.on_datagrams(now, arrived, &delivery);
+            self.on_datagrams(now, arrived..now, &delivery);
         }
     }
 }
@@ -117,16 +132,16 @@ impl World {
     /// Has a busy lane read its next batch, nap or leave. Those of a paused process leave.
     pub fn run_receiving_lane(&mut self, pid: Pid, number: usize) {
         let Some(process) = &mut self.processes[pid.0] else { return };
+        let stands_by = number < process.receiving_lanes.roster.standing;
         let lane = &mut process.receiving_lanes.lanes[number];
         *lane = lane.filter(|_| process.frozen.is_none());
         let Some(since_nap) = lane else { return };
         let (mut bill, mut runs, mut has_read) = (self.processors.new_bill(), 0, false);
-        for delivery in process.inbox.read_for_lane() {
+        for delivery in process.inbox.read_for_lane(self.now) {
             has_read = true;
             let transmit = &delivery.payload().transmit;
             let Body::Burst(burst) = &transmit.body else { continue };
-            let bytes =
-                burst.payload.len().min(delivery.packets.len() * usize::from(burst.piece_bytes));
+            let bytes = data_bytes(delivery);
             (runs, *since_nap) = (runs + 1, *since_nap + bytes);
             bill.add(Cost::Packet, delivery.packets.len());
             bill.add(Cost::DataByteIn, bytes);
@@ -139,7 +154,7 @@ impl World {
         if has_read {
             let read = Due::Read { lane: number, machine: process.machine };
             self.start_worker(pid, &bill, Some((Duration::ZERO, read)));
-        } else if std::mem::take(since_nap) >= BYTES_WORTH_A_NAP {
+        } else if std::mem::take(since_nap) >= BYTES_WORTH_A_NAP || stands_by {
             bill.add(Cost::WakeUp, 1);
             self.start_worker(pid, &bill, Some((NAP, Due::Napped { lane: number })));
         } else {

@@ -34,6 +34,8 @@ pub struct Run {
     pub piece_bytes: usize,
     pub bytes: usize,
     pub payload: Payload,
+    /// How long the first piece lay in the socket.
+    pub unread_us: u32,
 }
 
 pub enum Payload {
@@ -104,7 +106,7 @@ mod tests {
         let (count, late_us) = (index.into(), index as u16);
         let first = Header { index, count, late_us, ..Header::new(Kind::Data, addr, addr) };
         let payload = Payload::Placed(DestinationId(1));
-        Run { first, pieces, piece_bytes: 1000, bytes: 1000 * pieces, payload }
+        Run { first, pieces, piece_bytes: 1000, bytes: 1000 * pieces, payload, unread_us: 0 }
     }
 
     #[test]

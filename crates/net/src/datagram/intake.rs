@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::SystemTime;
 
 use chunkcast_wire::frame::{Header, Kind, SealerId};
-use chunkcast_wire::receiving_lanes::{Arrears, bytes_per_turn};
+use chunkcast_wire::receiving_lanes::{Roster, bytes_per_turn};
 use chunkcast_wire::relay::Notice;
 use chunkcast_wire::{Addr, Content, Control, Core, Held, NetOut, Pieces, Source, Time, codec};
 
@@ -32,7 +32,7 @@ pub struct Intake {
     pub has_input: bool,
     /// Whether lanes may have read more since. They do not wake the event loop.
     pub has_busy_lanes: bool,
-    arrears: Arrears,
+    roster: Roster,
     reader: Reader,
     lanes: ReceivingLanes,
     destinations: Destinations,
@@ -72,7 +72,7 @@ impl Intake {
             bulk_bytes: 0,
             has_input: false,
             has_busy_lanes: false,
-            arrears: Arrears::default(),
+            roster: Roster::default(),
             reader: Reader::new(config.clone()),
             lanes: ReceivingLanes::new(config),
             destinations,
@@ -100,6 +100,7 @@ impl Intake {
         let (now, wall_clock) = (Time::ZERO, SystemTime::UNIX_EPOCH);
         let mut delivery = Delivery { me, now, wall_clock, core, net, counters };
         let (mut spent, mut on_data, mut received) = (0, 0, false);
+        let bulk_bytes_before = self.bulk_bytes;
         // A whole batch of runs is a little short of its room.
         let budget = bytes_per_turn(self.has_busy_lanes) * 7 / 8;
         loop {
@@ -112,8 +113,11 @@ impl Intake {
                 break;
             }
         }
-        if self.arrears.on_turn(delivery.now, self.has_input && 2 * on_data > spent) {
-            self.lanes.call(self.sockets.inlets().cloned().collect());
+        let data_bytes = (self.bulk_bytes - bulk_bytes_before) as usize;
+        let has_left_data = self.has_input && 2 * on_data > spent;
+        let wants_another = self.roster.on_turn(delivery.now, data_bytes, has_left_data);
+        if wants_another || self.has_busy_lanes || self.roster.standing > 0 {
+            self.lanes.call(self.roster.standing, wants_another, &self.sockets);
             self.has_busy_lanes = true;
         }
         Ok(received)
@@ -195,7 +199,13 @@ impl Intake {
     fn deliver_run(&mut self, run: &Run, in_socket_us: u32, to: &mut Delivery<'_, impl Core>) {
         let Header { transfer, index, kind, sent: stamp, late_us, hops, .. } = run.first;
         let (from, repair) = (source_of(&run.first), kind == Kind::Repair);
-        let held = Held { by_writer_us: late_us.into(), in_socket_us, forwarders: hops.passed };
+        let after_read_us = in_socket_us.saturating_sub(run.unread_us);
+        let held = Held {
+            by_writer_us: late_us.into(),
+            in_socket_us,
+            after_read_us,
+            forwarders: hops.passed,
+        };
         let offset_of = |piece: u32| run.bytes.min(piece as usize * run.piece_bytes);
         for fresh in stretches(self.admit(&run.first, run.pieces, &[], to)) {
             let bytes = offset_of(fresh.start)..offset_of(fresh.end);

@@ -55,7 +55,8 @@ mod tests {
             let (sealer, transfer) = (SealerId([sender; 8]), TransferId(transfer));
             let count = index.into();
             let first = Header { sealer, transfer, index, count, ..Header::new(kind, addr, addr) };
-            let run = Run { first, pieces: 1, piece_bytes: 1000, bytes: 1000, payload };
+            let run =
+                Run { first, pieces: 1, piece_bytes: 1000, bytes: 1000, payload, unread_us: 0 };
             joiner.add((SystemTime::UNIX_EPOCH, run));
         }
         joiner

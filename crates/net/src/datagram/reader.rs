@@ -67,6 +67,7 @@ struct Sorter {
     arrivals: Vec<Arrival>,
     /// The chunk bytes among them.
     data_bytes: usize,
+    read_at: SystemTime,
 }
 
 /// What reading has cost, in bytes.
@@ -80,7 +81,14 @@ impl Reader {
     pub fn new(config: ReaderConfig) -> Reader {
         let ReaderConfig { keys, destinations, behind_relay } = config;
         let (verifier, arrivals) = (Verifier::new(keys), Vec::new());
-        let sorter = Sorter { verifier, destinations, behind_relay, arrivals, data_bytes: 0 };
+        let sorter = Sorter {
+            verifier,
+            destinations,
+            behind_relay,
+            arrivals,
+            data_bytes: 0,
+            read_at: SystemTime::UNIX_EPOCH,
+        };
         Reader { batch: RecvBatch::new(), sorter }
     }
 
@@ -90,8 +98,9 @@ impl Reader {
         for inlet in inlets {
             let Some(read) = inlet.begin_read() else { continue };
             let has_more = self.batch.receive(&inlet.socket);
+            self.sorter.read_at = SystemTime::now();
             for (from, at, datagrams) in self.batch.messages_mut() {
-                self.sorter.take(from, at.unwrap_or_else(SystemTime::now), datagrams);
+                self.sorter.take(from, at.unwrap_or(self.sorter.read_at), datagrams);
             }
             let is_empty = matches!(has_more, Ok(false));
             read.end(&mut self.sorter.arrivals, !is_empty, self.batch.drops);
@@ -145,7 +154,8 @@ impl Sorter {
         };
         let (piece_bytes, bytes) = (pieces[0].len(), pieces.iter().map(|it| it.len()).sum());
         self.data_bytes += bytes;
-        let run = Run { first, pieces: pieces.len(), piece_bytes, bytes, payload };
+        let unread_us = self.read_at.duration_since(at).unwrap_or_default().as_micros() as u32;
+        let run = Run { first, pieces: pieces.len(), piece_bytes, bytes, payload, unread_us };
         if let Some(Arrival { item: Item::Run(last), .. }) = self.arrivals.last_mut()
             && last.absorb(&run)
         {

@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::mpsc::{self, Receiver, SyncSender, TryRecvError};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -15,8 +15,11 @@ use chunkcast_wire::receiving_lanes::{BYTES_WORTH_A_NAP, NAP, lanes_for};
 
 use super::inlet::Inlet;
 use super::reader::{Reader, ReaderConfig};
-use crate::sys;
+use super::sockets::Sockets;
+use crate::{now, sys};
 
+/// A lane stands by for this long and is then called anew, so that it learns of new sockets.
+const STINT: Duration = Duration::from_millis(50);
 const TIMER_SLACK: Duration = Duration::from_micros(10);
 
 pub struct ReceivingLanes {
@@ -28,9 +31,15 @@ pub struct ReceivingLanes {
 
 struct Lane {
     calls: SyncSender<Vec<Arc<Inlet>>>,
-    /// Set from a call until the lane has ended its last read for it.
-    is_busy: Arc<AtomicBool>,
+    duty: Arc<Duty>,
     thread: JoinHandle<()>,
+}
+
+#[derive(Default)]
+struct Duty {
+    /// Set from a call until the lane has ended its last read for it.
+    is_busy: AtomicBool,
+    stands_by: AtomicBool,
 }
 
 impl ReceivingLanes {
@@ -43,20 +52,25 @@ impl ReceivingLanes {
     pub fn are_busy(&mut self) -> bool {
         // What a lane had read when it panicked is lost, as if by the network. Another takes its place.
         self.lanes.retain(|lane| !lane.thread.is_finished());
-        self.lanes.iter().any(|lane| lane.is_busy.load(SeqCst))
+        self.lanes.iter().any(|lane| lane.duty.is_busy.load(SeqCst))
     }
 
-    /// Sets one more lane to work on `inlets`, if there is one.
-    pub fn call(&mut self, inlets: Vec<Arc<Inlet>>) {
-        let is_idle = |lane: &&Lane| !lane.is_busy.load(SeqCst);
-        if self.lanes.len() < self.lanes_max && !self.lanes.iter().any(|lane| is_idle(&lane)) {
-            // If it cannot start, the node is only slower. We try again when it next falls behind.
-            self.lanes.extend(Lane::start(self.config.clone()));
-        }
-        if let Some(lane) = self.lanes.iter().find(is_idle) {
-            lane.is_busy.store(true, SeqCst);
-            // An idle lane has taken its last call, so this fails only if it has just ended.
-            let _ = lane.calls.try_send(inlets);
+    /// Keeps the first `standing` lanes at work on the `sockets`, and perhaps sets another to it.
+    pub fn call(&mut self, standing: usize, mut wants_another: bool, sockets: &Sockets) {
+        for number in 0..self.lanes_max {
+            if number == self.lanes.len() && (number < standing || wants_another) {
+                // If it cannot start, the node is only slower. We try again when it next falls behind.
+                self.lanes.extend(Lane::start(self.config.clone()));
+            }
+            let Some(Lane { calls, duty, .. }) = self.lanes.get(number) else { return };
+            duty.stands_by.store(number < standing, Relaxed);
+            if !duty.is_busy.load(SeqCst)
+                && (number < standing || std::mem::take(&mut wants_another))
+            {
+                duty.is_busy.store(true, SeqCst);
+                // An idle lane has taken its last call, so this fails only if it has just ended.
+                let _ = calls.try_send(sockets.inlets().cloned().collect());
+            }
         }
     }
 }
@@ -73,32 +87,33 @@ impl Drop for ReceivingLanes {
 impl Lane {
     fn start(config: ReaderConfig) -> io::Result<Lane> {
         let (calls, called) = mpsc::sync_channel::<Vec<_>>(1);
-        let is_busy = Arc::new(AtomicBool::new(false));
+        let duty = Arc::new(Duty::default());
         let thread = thread::Builder::new().name("receive".into()).spawn({
-            let is_busy = is_busy.clone();
+            let duty = duty.clone();
             move || {
                 sys::set_timer_slack(TIMER_SLACK);
                 let mut reader = Reader::new(config);
                 while let Ok(inlets) = called.recv_timeout(sys::THREAD_IDLE_AFTER) {
-                    help(&mut reader, &inlets, &called);
-                    is_busy.store(false, SeqCst);
+                    help(&mut reader, &inlets, &called, &duty);
+                    duty.is_busy.store(false, SeqCst);
                 }
             }
         })?;
-        Ok(Lane { calls, is_busy, thread })
+        Ok(Lane { calls, duty, thread })
     }
 }
 
 /// Reads until little is left to do, or the event loop has gone. A lasting error is left for the
 /// event loop to meet.
-fn help<T>(reader: &mut Reader, inlets: &[Arc<Inlet>], called: &Receiver<T>) {
-    let mut data_bytes = 0;
+fn help<T>(reader: &mut Reader, inlets: &[Arc<Inlet>], called: &Receiver<T>, duty: &Duty) {
+    let (mut data_bytes, ends_at) = (0, now() + STINT);
     while matches!(called.try_recv(), Err(TryRecvError::Empty))
         && let Ok(spent) = reader.read(inlets.iter())
     {
         data_bytes += spent.on_data;
         if spent.all == 0 {
-            if std::mem::take(&mut data_bytes) < BYTES_WORTH_A_NAP {
+            let is_well_fed = std::mem::take(&mut data_bytes) >= BYTES_WORTH_A_NAP;
+            if !(is_well_fed || duty.stands_by.load(Relaxed) && now() < ends_at) {
                 return;
             }
             thread::sleep(NAP);

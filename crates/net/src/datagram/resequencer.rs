@@ -115,7 +115,14 @@ mod tests {
         for &(kind, index) in runs {
             let (first, payload) =
                 (header(kind, transfer, index), Payload::Placed(DestinationId(1)));
-            let run = Run { first, pieces: 1, piece_bytes: RUN_BYTES, bytes: RUN_BYTES, payload };
+            let run = Run {
+                first,
+                pieces: 1,
+                piece_bytes: RUN_BYTES,
+                bytes: RUN_BYTES,
+                payload,
+                unread_us: 0,
+            };
             to.on_run(SystemTime::UNIX_EPOCH, run);
         }
         to.released.drain(..).map(|(_, run)| run.first.index).collect()
@@ -151,7 +158,14 @@ mod tests {
                 for index in 1..=runs_of_each {
                     let (first, payload) =
                         (header(EarlyData, transfer, index), Payload::Carried(vec![0; 1000]));
-                    let run = Run { first, pieces: 1, piece_bytes: 1000, bytes: 1000, payload };
+                    let run = Run {
+                        first,
+                        pieces: 1,
+                        piece_bytes: 1000,
+                        bytes: 1000,
+                        payload,
+                        unread_us: 0,
+                    };
                     to.on_run(SystemTime::UNIX_EPOCH, run);
                 }
                 released += to.released.drain(..).count();

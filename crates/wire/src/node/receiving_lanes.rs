@@ -23,6 +23,11 @@ pub const JOINABLE_RUNS_MAX: usize = 64;
 /// One more lane is called each time that the event loop has been behind with data for this long. A
 /// shorter burst is cheaper to read alone.
 const BEHIND_BEFORE_A_CALL: Duration = Duration::from_micros(500);
+/// A lane stands by for each so many bytes a second beyond the event loop's. Both are about half of what a
+/// thread can read.
+const LANE_BYTES_PER_S: f64 = 1.5e9;
+const LOOP_BYTES_PER_S: f64 = 2e9;
+const RATE_PERIOD: Duration = Duration::from_millis(4);
 /// A lane takes in 3 to 5 GB/s, so these fill a link of 400 Gb/s.
 const MAX_LANES: usize = 16;
 
@@ -37,16 +42,33 @@ pub fn bytes_per_turn(has_busy_lanes: bool) -> usize {
     if has_busy_lanes { BATCH_BYTES } else { BYTES_PER_TURN }
 }
 
-/// Since when every turn has left data in the sockets.
+/// When the event loop calls lanes, and how many of them *stand by* although they find little.
+///
+/// Lanes that had all emptied the sockets would otherwise leave together, and a fast node's queue would
+/// grow for milliseconds while they were called back one by one.
 #[derive(Default)]
-pub struct Arrears(Option<Time>);
+pub struct Roster {
+    /// The first so many lanes stay, and are called at once if they have left.
+    pub standing: usize,
+    /// Since when every turn has left data in the sockets.
+    behind_since: Option<Time>,
+    /// When the rate was last measured, and the data since.
+    period: (Time, usize),
+}
 
-impl Arrears {
-    /// Takes the end of a turn's reading. Returns whether to call one more lane.
-    pub fn on_turn(&mut self, now: Time, has_left_data: bool) -> bool {
-        let since = has_left_data.then(|| self.0.unwrap_or(now));
+impl Roster {
+    /// Takes the data that a turn has handed to the core. Returns whether to call one more lane.
+    pub fn on_turn(&mut self, now: Time, data_bytes: usize, has_left_data: bool) -> bool {
+        self.period.1 += data_bytes;
+        if now - self.period.0 >= RATE_PERIOD {
+            let (since, bytes) = std::mem::replace(&mut self.period, (now, 0));
+            let beyond_loop = bytes as f64 / (now - since).as_secs_f64() - LOOP_BYTES_PER_S;
+            let wanted = (beyond_loop / LANE_BYTES_PER_S) as usize;
+            self.standing = wanted.max(self.standing.saturating_sub(1)).min(MAX_LANES);
+        }
+        let since = has_left_data.then(|| self.behind_since.unwrap_or(now));
         let calls = since.is_some_and(|since| now - since >= BEHIND_BEFORE_A_CALL);
-        self.0 = if calls { Some(now) } else { since };
+        self.behind_since = if calls { Some(now) } else { since };
         calls
     }
 }
@@ -62,8 +84,19 @@ mod tests {
 
     #[test]
     fn a_lane_is_called_for_each_spell_in_which_no_turn_has_caught_up() {
-        let mut arrears = Arrears::default();
-        let calls = (0..20).filter(|&turn| arrears.on_turn(Time(turn * 100_000), turn != 7));
+        let mut roster = Roster::default();
+        let calls = (0..20).filter(|&turn| roster.on_turn(Time(turn * 100_000), 0, turn != 7));
         assert_eq!(Vec::from_iter(calls), [5, 13, 18]);
+    }
+
+    #[test]
+    fn lanes_stand_by_at_once_for_a_fast_flow_and_leave_one_by_one() {
+        let (mut roster, mut now) = (Roster::default(), Time::ZERO);
+        let standing = [3, 7, 0, 0, 0, 0].map(|gb_s| {
+            now += RATE_PERIOD;
+            roster.on_turn(now, gb_s * RATE_PERIOD.as_nanos() as usize, false);
+            roster.standing
+        });
+        assert_eq!(standing, [0, 3, 2, 1, 0, 0]);
     }
 }
