@@ -91,6 +91,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [Clients hold the runs that they use](decisions/holding-runs.md)
 - [Scrubbing archives](decisions/scrubbing-archives.md)
 - [Fair shares for beamlines](decisions/fair-shares.md)
+- [Fast hosts: 20 GB/s from a writer, and 15 into a server](decisions/fast-hosts.md)
 - [Fewer statuses for a fast writer](decisions/fewer-statuses.md)
 - [Following the bottleneck of flat-out ingest](decisions/ingest-bottlenecks.md)
 - [Groups of followers](decisions/groups-of-followers.md)
