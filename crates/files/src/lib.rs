@@ -164,23 +164,24 @@ impl Files {
     /// The placement is that of the chunk under `id`.
     pub async fn put(&self, id: ChunkId, bytes: Bytes) -> Result<Placement, Error> {
         match bytes.len() > MAX_CHUNK_BYTES {
-            true => self.put_in_parts(id, &bytes).await,
+            true => Box::pin(self.put_in_parts(id, &bytes)).await,
             false => self.put_hashed(id, Hashed::new(bytes)).await,
         }
     }
 
     /// The same for bytes whose digest the caller needs too.
+    // A writer may have tens of thousands of these futures, so their rare and large steps are boxed.
     pub async fn put_hashed(&self, id: ChunkId, hashed: Hashed) -> Result<Placement, Error> {
         check_name(&id)?;
         let (bytes, digest) = (hashed.bytes(), hashed.digest());
         // Bytes that would be taken for a manifest are stored as a part, which nothing interprets.
         if bytes.len() > MAX_CHUNK_BYTES || Manifest::decode(&id, bytes).is_some() {
-            return self.put_in_parts(id, bytes).await;
+            return Box::pin(self.put_in_parts(id, bytes)).await;
         }
         let (began, bytes) = (Instant::now(), bytes.clone());
         match self.client.put_hashed(id.clone(), hashed).await {
             Err(failed) if failed.error == Error::Conflict => {
-                self.settle_or_mend(began, &id, Source::Memory(&bytes, digest)).await
+                Box::pin(self.settle_or_mend(began, &id, Source::Memory(&bytes, digest))).await
             }
             outcome => outcome.map_err(|failed| failed.error),
         }

@@ -11,6 +11,7 @@ mod put;
 mod question;
 mod read;
 mod retired_runs;
+mod retry_line;
 mod roll_call;
 mod standing;
 
@@ -39,6 +40,7 @@ use self::put::Put;
 use self::question::QuestionTask;
 use self::read::Read;
 use self::retired_runs::RetiredRuns;
+use self::retry_line::RetryLine;
 use self::roll_call::Experience;
 use self::standing::Standing;
 use crate::Error;
@@ -64,6 +66,7 @@ pub struct ClientCore {
     log_check: LogCheck,
     foreign: ForeignServers,
     experience: Experience,
+    retry_line: RetryLine,
     fullness: Fullness,
     retired_runs: RetiredRuns,
     holds: OwnHolds,
@@ -116,6 +119,7 @@ struct Context<'a> {
     log_check: &'a mut LogCheck,
     foreign: &'a mut ForeignServers,
     experience: &'a mut Experience,
+    retry_line: &'a mut RetryLine,
     asked_of_voter: &'a mut BTreeMap<u64, Time>,
     rng: &'a mut SmallRng,
     net: &'a mut NetOut,
@@ -167,6 +171,7 @@ impl ClientCore {
             log_check: LogCheck::default(),
             foreign: ForeignServers::default(),
             experience: Experience::NONE,
+            retry_line: RetryLine::default(),
             fullness: Fullness::default(),
             retired_runs: RetiredRuns::default(),
             holds: OwnHolds::default(),
@@ -370,6 +375,7 @@ impl ClientCore {
             log_check: &mut self.log_check,
             foreign: &mut self.foreign,
             experience: &mut self.experience,
+            retry_line: &mut self.retry_line,
             asked_of_voter: &mut self.asked_of_voter,
             rng: &mut self.rng,
             net,
@@ -421,6 +427,7 @@ impl ClientCore {
                 self.open_writes -= 1;
                 self.log_check.finish(token);
                 self.foreign.finish(token);
+                self.retry_line.leave(token);
                 self.sender.finish(now, token, net);
             }
             Task::Read(read) => {
@@ -621,6 +628,9 @@ impl Core for ClientCore {
         }
         self.take_news(now);
         for token in self.calls.take_due(now) {
+            self.advance(now, token, out);
+        }
+        while let Some(token) = self.retry_line.next_turn() {
             self.advance(now, token, out);
         }
         self.end_overdue_waits(now, out);

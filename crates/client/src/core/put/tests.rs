@@ -92,6 +92,7 @@ fn context<'a>(core: &'a mut ClientCore, net: &'a mut NetOut) -> Context<'a> {
         log_check: &mut core.log_check,
         foreign: &mut core.foreign,
         experience: &mut core.experience,
+        retry_line: &mut core.retry_line,
         asked_of_voter: &mut core.asked_of_voter,
         rng: &mut core.rng,
         net,
@@ -114,6 +115,20 @@ fn noted() -> Holding {
 #[test]
 fn three_verdicts_acknowledge_a_write_at_once() {
     assert!(advance(&mut placed_by(&[0, 1, 2]), 0..1, &[]).0.is_some());
+}
+
+#[test]
+fn a_retry_behind_many_others_asks_and_suspects_nobody_until_its_turn() {
+    let (mut core, mut put) = (lone_client(), sending());
+    let others = Vec::from_iter((2..).take_while(|&token| core.retry_line.take_turn(token)));
+    put.on_verdict(Time::ZERO, ServerId(3), Verdict::Found(placement(1, [0, 1, 2])));
+    assert_eq!(advance_in(&mut core, &mut put, 0..5000, &[]), (None, BTreeSet::new()));
+
+    core.retry_line.leave(others[0]);
+    assert_eq!(core.retry_line.next_turn(), Some(1));
+    let answers = [0, 1, 2].map(|server| (server, Holding::Verified(put.chunk.digest)));
+    let (placed, asked) = advance_in(&mut core, &mut put, 5000..5002, &answers);
+    assert_eq!((placed, asked.len()), (Some(placement(1, [0, 1, 2])), 3));
 }
 
 #[test]
