@@ -290,6 +290,10 @@ pub const FULL_CLUSTER: Duration = ms(2000);
 pub const TRANSFER_RETRY: TimeoutBounds =
     TimeoutBounds { min: ms(1), initial: ms(10), max: ms(250) };
 
+/// On a path that loses next to nothing, a keeper that has the last piece waits this long for its disk,
+/// so that one status tells of both. Its writer asks that much later. Flash takes a few milliseconds.
+pub const QUIET_FOR_DISK: Duration = ms(10);
+
 /// The least silence after which a writer does without a member. It is longer than a switch's brief
 /// outage.
 pub const MEMBER_SILENCE_MIN: Duration = ms(4);

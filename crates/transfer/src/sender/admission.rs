@@ -7,7 +7,7 @@
 //! for their turn, since on crowded ports those take seconds each.
 
 use chunkcast_wire::send_lanes::USUAL_LANES;
-use chunkcast_wire::timeouts::SERVER_PROBE;
+use chunkcast_wire::timeouts::{SERVER_PROBE, WRITE_WINDOW_DELAY};
 use chunkcast_wire::{NetOut, ServerId, Time};
 
 use super::Sender;
@@ -121,6 +121,7 @@ impl Sender {
         }
         self.queue.remove(&number);
         self.told = None;
+        self.shared.is_behind = now - write.items[0].started_at > WRITE_WINDOW_DELAY;
         self.timers.hasten(number, &mut write.timer, now);
         if write.has_unsent() {
             self.sending.insert(number);
@@ -255,7 +256,7 @@ mod tests {
         sender.set_map(&ClusterMap::seed(addr(9), &servers, &[]));
         for _ in 0..200 {
             let mut slot = sender.shared.window.open(now, bytes.len(), false);
-            sender.shared.window.on_stored(now, &mut slot);
+            sender.shared.window.on_stored(now, &mut slot, 0);
             sender.shared.window.on_decided(now, slot, Default::default());
             sender.shared.chunks_sent += 1;
         }

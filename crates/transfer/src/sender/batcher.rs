@@ -7,7 +7,8 @@
 //!
 //! What counts as full follows the writer's rate: a batch holds a few milliseconds of it. So a
 //! faster writer makes larger transfers and not more of them, whatever the size of its chunks, and on
-//! a slow or failing path transfers stay small.
+//! a slow or failing path transfers stay small. A writer that is behind has its chunks at hand, so larger
+//! batches delay nothing, and it gets cheaper just when it is short of time.
 
 use std::collections::BTreeMap;
 
@@ -21,13 +22,18 @@ use super::window::Throughput;
 /// What a batch may hold at any rate. A batch of this size is sent without asking for credit.
 pub const BASE_BATCH_BYTES: usize = 240 << 10;
 /// Beyond this, a transfer's fixed cost is a small part of the whole.
-const MAX_BATCH_BYTES: usize = 4 << 20;
+const CHEAP_BATCH_BYTES: usize = 4 << 20;
+/// A batch grows further only so that a window has no more than so many, which is 640 a second, or while
+/// its writer is behind. It then still crosses a port in so many seconds, and has at most so many bytes.
+const MOST_BATCHES_PER_WINDOW: usize = 32;
+const LARGE_BATCH_SECONDS: f64 = 0.003;
+const MAX_BATCH_BYTES: usize = 16 << 20;
 /// A batch holds the window's throughput divided by this, which is 6 ms of it.
 const BATCHES_PER_WINDOW: usize = 8;
 /// A chunk shares a transfer if it is at most the throughput divided by this, within these bounds.
-/// A larger one pays for a transfer by itself.
+/// A larger one pays for a transfer by itself, unless two of its size fit a batch that has grown further.
 const SHARING_CHUNKS_PER_WINDOW: usize = 4 * BATCHES_PER_WINDOW;
-const SHARING_CHUNK_BYTES: (usize, usize) = (64 << 10, MAX_BATCH_BYTES / 2);
+const SHARING_CHUNK_BYTES: (usize, usize) = (64 << 10, CHEAP_BATCH_BYTES / 2);
 /// With this many batches open, one that is not full waits.
 const MAX_OPEN_FOR_PARTIAL_BATCH: usize = 4;
 
@@ -42,11 +48,17 @@ pub struct BatchLimits {
 }
 
 impl BatchLimits {
-    pub fn new(throughput: Throughput) -> BatchLimits {
+    /// A transfer usually goes at `pace` bytes a second.
+    pub fn new(throughput: Throughput, pace: f64, is_behind: bool) -> BatchLimits {
         let (least, most) = SHARING_CHUNK_BYTES;
+        let bytes = throughput.bytes / BATCHES_PER_WINDOW;
+        let for_the_loop =
+            if is_behind { bytes } else { throughput.bytes / MOST_BATCHES_PER_WINDOW };
+        let large = for_the_loop.min(MAX_BATCH_BYTES).min((pace * LARGE_BATCH_SECONDS) as usize);
+        let chunk_bytes = (throughput.bytes / SHARING_CHUNKS_PER_WINDOW).clamp(least, most);
         BatchLimits {
-            chunk_bytes: (throughput.bytes / SHARING_CHUNKS_PER_WINDOW).clamp(least, most),
-            bytes: (throughput.bytes / BATCHES_PER_WINDOW).clamp(BASE_BATCH_BYTES, MAX_BATCH_BYTES),
+            chunk_bytes: chunk_bytes.max(large / 2),
+            bytes: bytes.clamp(BASE_BATCH_BYTES, CHEAP_BATCH_BYTES).max(large),
             chunks: throughput.chunks / BATCHES_PER_WINDOW,
         }
     }
@@ -116,13 +128,26 @@ mod tests {
             batcher.waiting.insert(number, item);
         }
         let throughput = Throughput { bytes: mb_s * 50_000, chunks: mb_s * 50_000 / size };
-        batcher.take_batch(BatchLimits::new(throughput)).len()
+        batcher.take_batch(BatchLimits::new(throughput, f64::INFINITY, false)).len()
     }
 
     #[test]
     fn a_batch_holds_a_few_milliseconds_of_the_writers_rate() {
-        assert_eq!([0, 100, 400, 5000].map(|mb_s| batch(200_000, mb_s)), [1, 3, 12, 20]);
-        assert_eq!([0, 5000].map(|mb_s| batch(1_000_000, mb_s)), [1, 4]);
+        assert_eq!([0, 100, 400, 2500].map(|mb_s| batch(200_000, mb_s)), [1, 3, 12, 20]);
+        assert_eq!([0, 2500].map(|mb_s| batch(1_000_000, mb_s)), [1, 4]);
+    }
+
+    #[test]
+    fn a_batch_outgrows_4_mib_for_a_very_fast_or_late_writer_on_quick_ports() {
+        let megabytes = |mb_s: usize, pace: f64, is_behind: bool| {
+            let throughput = Throughput { bytes: mb_s * 50_000, chunks: 0 };
+            let limits = BatchLimits::new(throughput, pace, is_behind);
+            (limits.bytes / 1_000_000, limits.chunk_bytes / 1_000_000)
+        };
+        assert_eq!(megabytes(2000, 1e10, false), (4, 2));
+        assert_eq!(megabytes(2000, 1e10, true), (12, 6));
+        assert_eq!(megabytes(20_000, 1e10, false), (16, 8));
+        assert_eq!(megabytes(20_000, 1e9, true), (4, 2));
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use chunkcast_wire::plant::{Flaw, planted};
-use chunkcast_wire::timeouts::TRANSFER_KEEPALIVE;
+use chunkcast_wire::timeouts::{QUIET_FOR_DISK, TRANSFER_KEEPALIVE};
 use chunkcast_wire::{
     Addr, Burst, Control, DATA_OVERHEAD_BYTES, Duty, Hops, Nack, NetOut, Offer, REPLICAS, Seen,
     ServerId, Stamp, Time, TransferId,
@@ -53,6 +53,8 @@ pub struct Outbound {
     /// All of it goes unasked, and members stay quiet unless something goes wrong.
     small: bool,
     serial: u32,
+    /// How many servers have been offered it and not released.
+    told: usize,
     /// When it was opened, or last waited for its turn.
     pub began_at: Time,
     offered_at: Time,
@@ -107,6 +109,7 @@ impl Outbound {
             group_repairs: 0,
             small,
             serial: 0,
+            told: servers.len(),
             began_at: now,
             offered_at: now,
             data_stamp: Stamp::of(now),
@@ -129,9 +132,15 @@ impl Outbound {
         self.to.ip().is_multicast()
     }
 
-    /// Whether one offer and at most one piece were all that it took.
-    pub fn was_one_shot(&self) -> bool {
-        self.pieces <= 1 && self.serial == 1 && !self.was_overdue
+    /// Whether no member can still hold anything that is worth a release.
+    ///
+    /// One piece is cheaper to hold than six servers are to wake. But after any trouble some member may
+    /// lack it, and would keep a share of its port for it. A member that has handed the bytes to its disk
+    /// holds none.
+    pub fn leaves_nothing_held(&self) -> bool {
+        let has_handed_over = |member: &Member| member.step > Step::Receiving;
+        (self.pieces <= 1 && self.serial == 1 && !self.was_overdue)
+            || (self.members.len() == self.told && self.members.iter().all(has_handed_over))
     }
 
     pub fn was_quiet_and_polled(&self) -> bool {
@@ -185,6 +194,7 @@ impl Outbound {
     pub fn narrow(&mut self, now: Time, to: Addr, shared: &mut Shared, net: &mut NetOut) {
         self.to = to;
         for spare in self.members.extract_if(.., |member| !member.keep) {
+            self.told -= 1;
             let addr = shared.peers[spare.server].addr;
             shared.token_bucket.control(now, addr, Control::Release(self.id), net);
         }
@@ -346,7 +356,8 @@ impl Outbound {
             }
         }
         self.polls = 0;
-        if !self.has_unsent() && (repair || !self.small) {
+        let may_lose_tail = !self.small && !shared.repair_rate.is_negligible();
+        if !self.has_unsent() && (repair || may_lose_tail) {
             self.owed = self.owed.max(Some(Occasion::Marker));
         }
         !self.has_unsent() || self.room() == 0
@@ -507,7 +518,9 @@ impl Outbound {
                         .filter(|it| it.keep)
                         .map(|it| &it.flight)
                         .filter(|it| it.round_trip.is_some());
+                    let is_marked = self.small || self.offered_at >= at;
                     timed.map(Flight::timeout).fold(retry(self.polls / 3 + 1), Duration::max)
+                        + if is_marked { Duration::ZERO } else { QUIET_FOR_DISK }
                 } else {
                     ((self.offered_at - at) / 2).max(shared.timing.patience())
                 };

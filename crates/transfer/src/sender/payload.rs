@@ -2,6 +2,7 @@
 
 use chunkcast_wire::{Chunk, ChunkList, MAX_CONTROL_BYTES, Rope, Suspects, Time, codec};
 
+use super::batcher::BASE_BATCH_BYTES;
 use super::item::Item;
 
 /// What an offer has left for naming chunks.
@@ -28,7 +29,10 @@ impl Payload {
     pub fn of(items: &[Item], suspects: Suspects) -> Payload {
         assert!(items.len() == 1 || suspects.is_empty(), "a chunk with suspects travels alone");
         let chunks = Vec::from_iter(items.iter().map(|item| item.chunk.clone()));
-        let fit_offer = chunks.iter().map(naming_bytes).sum::<usize>() <= OFFER_ROOM_BYTES;
+        // A transfer that asks for credit may take many offers, and a batch's names go only once.
+        let bytes: usize = items.iter().map(|item| item.bytes.len()).sum();
+        let fit_offer = (items.len() == 1 || bytes <= BASE_BATCH_BYTES)
+            && chunks.iter().map(naming_bytes).sum::<usize>() <= OFFER_ROOM_BYTES;
         let list = (!fit_offer).then(|| codec::encode(&chunks));
         let chunk_list = list.as_ref().map(|list| ChunkList {
             start: chunks.iter().map(|chunk| chunk.size).sum(),

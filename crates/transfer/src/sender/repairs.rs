@@ -14,18 +14,35 @@ use chunkcast_wire::{Nack, PieceSet, ServerId, Stamp};
 /// Repairs are frequent while they are over this part of a writer's recent bytes.
 const FREQUENT_REPAIRS: f64 = 0.02;
 const RECENT_BYTES: f64 = 2e6;
+/// The same for rare ones, which take longer to show. A new writer has to send about 40 MB to earn that.
+const RARE_REPAIRS: f64 = 0.001;
+const MANY_BYTES: f64 = 32e6;
 
-/// The part of a writer's recent bytes that were repairs.
-#[derive(Default)]
-pub struct RepairRate(f64);
+/// The part of a writer's bytes that were repairs.
+pub struct RepairRate {
+    recent: f64,
+    lasting: f64,
+}
+
+impl Default for RepairRate {
+    fn default() -> RepairRate {
+        RepairRate { recent: 0.0, lasting: 4.0 * RARE_REPAIRS }
+    }
+}
 
 impl RepairRate {
     pub fn on_burst(&mut self, bytes: usize, repair: bool) {
-        self.0 += (f64::from(u8::from(repair)) - self.0) * bytes as f64 / RECENT_BYTES;
+        let sample = f64::from(u8::from(repair));
+        self.recent += (sample - self.recent) * bytes as f64 / RECENT_BYTES;
+        self.lasting += (sample - self.lasting) * bytes as f64 / MANY_BYTES;
     }
 
     pub fn is_high(&self) -> bool {
-        self.0 > FREQUENT_REPAIRS
+        self.recent > FREQUENT_REPAIRS
+    }
+
+    pub fn is_negligible(&self) -> bool {
+        self.lasting < RARE_REPAIRS
     }
 }
 

@@ -1,12 +1,12 @@
 //! A backlog must be cheap: the window of writes, polls by server, and batches of small chunks.
 
-use chunkcast_fabric::Fault;
+use chunkcast_fabric::{FabricConfig, Fault};
 use chunkcast_transfer::Hold;
 use chunkcast_wire::plant::{Flaw, plant};
 use chunkcast_wire::{ServerId, Time};
 
 use crate::seeds::for_each_seed;
-use crate::setup::{Setup, ms};
+use crate::setup::{Setup, links, ms};
 use crate::world::World;
 
 /// Starts `backlog` writes while the log decides nothing. Returns the control packets that all nodes
@@ -62,6 +62,31 @@ fn a_backlog_makes_each_small_chunk_cheaper() {
         assert_eq!(outcome.acknowledged, 4000);
         // A batch of 25 costs little more than the five control packets of a lone chunk.
         assert!(outcome.controls_per_write() < 0.5, "{}", outcome.controls_per_write());
+    });
+}
+
+/// Chunks that each ask for credit, on three quick servers.
+fn lone_large_chunks(loss: f64) -> Setup {
+    let fabric = FabricConfig { loss, ..links(25_000, 25_000, 8192, 20) };
+    let (sizes, warmup) = (vec![300_000], ms(200));
+    let setup = Setup { fabric, sizes, warmup, chunks_per_s: 1000.0, ..Setup::idle(3) };
+    Setup { share_transfers: false, links_known: true, verdicts_awaited: 3, ..setup }
+}
+
+#[test]
+fn a_write_on_a_clean_path_takes_one_offer_and_three_statuses_of_each_keeper() {
+    for_each_seed(|| {
+        let outcome = lone_large_chunks(0.0).run(ms(2000));
+        assert!(outcome.controls_per_write() < 10.5, "{}", outcome.controls_per_write());
+    });
+}
+
+#[test]
+fn a_lost_tail_is_soon_repaired_where_loss_is_too_rare_for_end_markers() {
+    for_each_seed(|| {
+        let outcome = lone_large_chunks(0.0002).run(ms(8000));
+        assert!(outcome.controls_per_write() < 11.0, "{}", outcome.controls_per_write());
+        assert!(outcome.wait(1.0) < ms(60), "{:?}", outcome.wait(1.0));
     });
 }
 
