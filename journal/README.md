@@ -93,6 +93,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [Fair shares for beamlines](decisions/fair-shares.md)
 - [Fast hosts: 20 GB/s from a writer, and 15 into a server](decisions/fast-hosts.md)
 - [Fewer statuses for a fast writer](decisions/fewer-statuses.md)
+- [Control traffic at 400 GB/s](decisions/control-traffic.md)
 - [Following the bottleneck of flat-out ingest](decisions/ingest-bottlenecks.md)
 - [Groups of followers](decisions/groups-of-followers.md)
 - [Healing and scrubbing use what is spare](decisions/healing-uses-what-is-spare.md)

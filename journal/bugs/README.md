@@ -412,6 +412,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A transaction stored an unclosed file](python/bug-transaction-stores-an-unclosed-file.md)
 - [A transaction that was broken off stored chunks](python/bug-aborted-transaction-stores-chunks.md)
 - [A worker in a child of `multiprocessing` loses its last acknowledgements](python/bug-childs-worker-loses-its-acknowledgements.md)
+- [A writer took 21 kB for each frame](python/bug-writer-takes-21-kb-a-frame.md)
 - [An array picked one of two frames with one index](python/bug-array-picks-one-of-two-frames-with-one-index.md)
 - [An array that was made again kept old chunks](python/bug-zarr-overwrite-keeps-old-chunks.md)
 - [An empty key in C took the admin's](python/bug-empty-key-in-c-takes-the-admins.md)
@@ -641,6 +642,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A read over a slow link failed, with time to spare](transport/bug-read-over-a-slow-link.md)
 - [A read stays with a crawling holder](transport/bug-read-stays-with-a-crawling-holder.md)
 - [A reader's own pause has its queued reads shed](transport/bug-short-pause-sheds-reads.md)
+- [A replay of many stored chunks collapsed](transport/bug-replay-collapses.md)
 - [A server that answered a survey late was flooded](transport/bug-late-answer-to-a-survey-floods-a-port.md)
 - [A small put was `busy` after 5 s](transport/bug-small-put-is-busy-after-five-seconds.md)
 - [A small read stayed with a frozen holder for 6 s](transport/bug-small-read-stays-with-a-frozen-holder.md)

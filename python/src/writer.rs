@@ -255,7 +255,8 @@ impl Writer {
         let (threads, (frames, size)) = (self.link.threads()?, write.frames_and_bytes());
         let mut buffer = self.with_room(py, size, wait)?;
         let (shared, number) = (self.shared.clone(), buffer.taken);
-        let writing = start(number);
+        // Unboxed, the task would have room for it twice: as it was captured, and as it is awaited.
+        let writing = Box::pin(start(number));
         let task = threads.runtime.spawn(async move { shared.settle(number, writing.await) });
         buffer.caller();
         buffer.sending.insert(number, (write, task.abort_handle()));

@@ -354,8 +354,8 @@ fn fuzz_both_ends_with_damaged_packets() {
 }
 
 /// What a keeper tells its writer, and after how many microseconds. It gets one piece in each, and the
-/// chunk then reaches a further stage every `stage_us`.
-fn told(pieces: u32, stage_us: u64) -> Vec<(u64, Progress)> {
+/// chunk then reaches a further stage every `stage_us`. An end marker may follow the last piece.
+fn told(pieces: u32, stage_us: u64, is_marked: bool) -> Vec<(u64, Progress)> {
     let (me, memory_bytes, socket_bytes) = (ServerId(0), 1 << 20, 1 << 18);
     let link_bits = Some(100 << 30);
     let config = ReceiverConfig { me, memory_bytes, socket_bytes, link_bits, seed: 1 };
@@ -368,6 +368,10 @@ fn told(pieces: u32, stage_us: u64) -> Vec<(u64, Progress)> {
         if (1..=u64::from(pieces)).contains(&us) {
             receiver.on_data(now, writer, Data { stamp: Stamp::of(now), ..piece(us as u32 - 1) });
             ticket = receiver.next_keep().map(|keep| keep.ticket);
+        } else if is_marked && us == u64::from(pieces) + 1 {
+            let mut marker = Offer { serial: 2, sent: pieces, ..offer(1, pieces as usize) };
+            marker.duties[0].answer = false;
+            receiver.on_control(now, writer, Control::Offer(marker));
         } else if let Some(ticket) = ticket.filter(|_| (us - u64::from(pieces)) % stage_us == 0) {
             receiver.report(now, ticket, stages.next().unwrap());
         }
@@ -382,17 +386,24 @@ fn told(pieces: u32, stage_us: u64) -> Vec<(u64, Progress)> {
 
 #[test]
 fn a_chunk_that_fits_its_window_and_meets_a_quick_disk_takes_three_statuses() {
-    let told = told(80, 100);
+    let told = told(80, 100, true);
     assert!(matches!(told[0], (0, Progress::Receiving { window: 90_000..100_000, .. })));
     assert_eq!(told[1..], [(180, Progress::Stored), (380, Progress::Decided)]);
 }
 
 #[test]
 fn a_writer_hears_of_a_window_that_it_needs_and_of_a_disk_that_lags() {
-    let told = told(120, 1000);
+    let told = told(120, 1000, true);
     assert!(matches!(told[1], (45, Progress::Receiving { have: 45, .. })), "{told:?}");
     let steps = [(420, Progress::Writing), (1120, Progress::Stored), (3120, Progress::Decided)];
     assert_eq!(told[2..], steps);
+}
+
+#[test]
+fn with_no_end_marker_only_a_far_slower_disk_is_told_of() {
+    let steps = [(1080, Progress::Stored), (3080, Progress::Decided)];
+    assert_eq!(told(80, 1000, false)[1..], steps);
+    assert_eq!(told(80, 20_000, false)[1], (10_380, Progress::Writing));
 }
 
 // Known issue: see journal/bugs/storage/bug-large-chunks-take-every-write-lane.md.
