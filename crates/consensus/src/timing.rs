@@ -10,6 +10,8 @@ pub(crate) struct Timing {
     pub heartbeat: Duration,
     /// 20 ms between heartbeats while there are writes, if each is answered in that time.
     pub busy_heartbeat: Duration,
+    /// 10 ms that a voter listens on, once it is awake and finds the leader's time nearly up.
+    pub last_chance: Duration,
     /// 100 ms between repeats of a question.
     pub retry: Duration,
     /// 200 ms after hearing from the leader, a voter still ignores candidates, and keeps its floor.
@@ -43,6 +45,7 @@ impl Timing {
         Timing {
             heartbeat,
             busy_heartbeat: heartbeat * 2 / 5,
+            last_chance: heartbeat / 5,
             retry: heartbeat * 2,
             lease: heartbeat * 4,
             election: BackoffPolicy {
@@ -63,14 +66,14 @@ impl Timing {
         }
     }
 
-    /// For a leader that has been heard every `gap` without fail. Its lease ends 90 ms after it is
-    /// next due, and a voter stands after 100 to 115 ms.
-    pub fn for_punctual_leader(self, gap: Duration) -> Timing {
-        let first_min = gap + self.heartbeat * 2;
-        let first_max = first_min + self.heartbeat * 3 / 10;
+    /// For a leader that has been heard without fail. A voter stands once it is 25 to 100 ms overdue, and
+    /// the lease ends 10 ms earlier.
+    pub fn for_punctual_leader(self, Due { gap, margin }: Due) -> Timing {
+        let first_min = gap + margin;
+        let first_max = first_min + margin * 3 / 20;
         Timing {
             election: BackoffPolicy { first_min, first_max, ..self.election },
-            lease: first_min - self.heartbeat / 5,
+            lease: first_min - self.last_chance,
             ..self
         }
     }
@@ -139,10 +142,21 @@ impl HeartbeatGaps {
     }
 }
 
+/// When a punctual leader is next heard, and how much later it is given up.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Due {
+    gap: Duration,
+    margin: Duration,
+}
+
 /// Learns whether leaders are so punctual that a short silence means that one has stopped.
 ///
 /// Hosts that are short of processor time stall again and again, so one late heartbeat is remembered
 /// for far longer than by [`HeartbeatGaps`]. So is a leader that speaks soon after it was replaced.
+///
+/// Writers wait for a busy leader, and it is heard so often that its worst lateness is soon known. So it is
+/// given only a multiple of that.
+#[derive(Default)]
 pub(crate) struct Punctuality {
     heartbeat: Duration,
     /// The present leader and the one before, and when each was last heard as such.
@@ -154,6 +168,14 @@ pub(crate) struct Punctuality {
     punctual_from: Time,
     /// A new leader is on trial until then, or until it has been heard so many more times.
     trial: (Time, u32),
+    /// When the leader last sent new entries.
+    appended_at: Option<Time>,
+    /// When it is due, if it is busy.
+    busy_due_at: Option<Time>,
+    /// The most by which a busy leader has been late, and until when that is remembered.
+    lateness: (Duration, Time),
+    /// How often a busy leader has been heard.
+    busy_hearings: u32,
 }
 
 impl Punctuality {
@@ -164,10 +186,15 @@ impl Punctuality {
     const TRIAL_HEARINGS: u32 = 256;
     /// A silence of 1 s is an outage, which no timeout would have waited for.
     const OUTAGE: u32 = 20;
+    /// A busy leader's margin is this multiple of its worst lateness.
+    const MARGIN: u32 = 6;
 
     pub fn new(heartbeat: Duration) -> Punctuality {
-        let (leader, former_leader, gaps, span_began, punctual_from, trial) = Default::default();
-        Punctuality { heartbeat, leader, former_leader, gaps, span_began, punctual_from, trial }
+        Punctuality { heartbeat, ..Punctuality::default() }
+    }
+
+    pub fn on_entries(&mut self, now: Time) {
+        self.appended_at = Some(now);
     }
 
     pub fn on_message(&mut self, from: SeatId, now: Time) {
@@ -176,14 +203,16 @@ impl Punctuality {
         }
     }
 
-    /// Returns the longest recent gap, if the leader is punctual.
-    pub fn on_leader_heard(&mut self, leader: SeatId, now: Time) -> Option<Duration> {
+    /// Returns when the leader is next due, if it is punctual.
+    pub fn on_leader_heard(&mut self, leader: SeatId, now: Time) -> Option<Due> {
+        let busy_due_at = self.busy_due_at.take();
         if now - self.span_began >= self.heartbeat * 2 {
             (self.span_began, self.gaps) = (now, [Duration::ZERO, self.gaps[0]]);
         }
         match self.leader.replace((leader, now)) {
             Some((seat, heard_at)) if seat == leader => {
                 self.gaps[0] = self.gaps[0].max(now - heard_at);
+                busy_due_at.inspect(|&due_at| self.on_busy_leader_heard(now - due_at, now));
                 if now - heard_at > self.heartbeat * 3 / 2 {
                     self.on_late(now - heard_at, now);
                 }
@@ -195,7 +224,35 @@ impl Punctuality {
         }
         self.trial.1 = self.trial.1.saturating_sub(1);
         let is_on_trial = now < self.trial.0 && self.trial.1 > 0;
-        (now >= self.punctual_from && !is_on_trial).then(|| self.gaps[0].max(self.gaps[1]))
+        let due = self.next_due(now);
+        (now >= self.punctual_from && !is_on_trial).then_some(due)
+    }
+
+    fn on_busy_leader_heard(&mut self, late_by: Duration, now: Time) {
+        self.busy_hearings = self.busy_hearings.saturating_add(1);
+        // Lateness that is half as bad renews the memory.
+        let (worst, until) = self.lateness;
+        if late_by >= worst / 2 || now >= until {
+            let worst = if now < until { worst.max(late_by) } else { late_by.max(worst / 2) };
+            self.lateness = (worst, now + self.heartbeat * Self::PROBATION_AFTER_LATENESS);
+        }
+    }
+
+    fn next_due(&mut self, now: Time) -> Due {
+        let Timing { heartbeat, busy_heartbeat, patience, .. } = Timing::new(self.heartbeat);
+        let usual = Due { gap: self.gaps[0].max(self.gaps[1]), margin: heartbeat * 2 };
+        // It stays busy for `patience` after its last proposal.
+        let has_entries = self.appended_at.is_some_and(|at| now - at < patience / 2);
+        if !has_entries || usual.gap > busy_heartbeat * 2 {
+            return usual;
+        }
+        self.busy_due_at = Some(now + busy_heartbeat);
+        let margin = (self.lateness.0 * Self::MARGIN).max(heartbeat / 2);
+        let is_known = self.busy_hearings >= Self::TRIAL_HEARINGS;
+        match is_known && busy_heartbeat + margin < usual.gap + usual.margin {
+            true => Due { gap: busy_heartbeat, margin },
+            false => usual,
+        }
     }
 
     fn on_late(&mut self, silence: Duration, now: Time) {

@@ -17,6 +17,7 @@ mod majority;
 mod maps;
 mod restores;
 mod search;
+mod slowest_pong;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -35,6 +36,7 @@ pub use self::majority::Quorum;
 use self::majority::{MajorityWatch, Proof};
 use self::restores::Restores;
 use self::search::Search;
+use self::slowest_pong::SlowestPong;
 use crate::map_seeker::{MapSeeker, crowd_factor};
 
 /// Another voter must answer this many times as quickly to be worth sending everything again.
@@ -62,6 +64,7 @@ pub struct Attachment {
     route_changes: u64,
     /// Watches the gaps between outcomes or replies while the owner waits for some.
     answers: FailureDetector,
+    slowest_pong: SlowestPong,
     /// Since when the voter in use has been missing, silent or without a leader.
     leaderless_since: Option<Time>,
     search: Search,
@@ -112,6 +115,7 @@ impl Attachment {
             last_route: None,
             route_changes: 0,
             answers: FailureDetector::new(timeouts::ANSWER_GAP),
+            slowest_pong: SlowestPong::default(),
             leaderless_since: Some(now),
             search: Search::default(),
             restores: Restores::default(),
@@ -374,8 +378,10 @@ impl Attachment {
         let connection = self.connection(index);
         let prompt = now < connection.suspect_at();
         let Some(pinged_at) = connection.on_pong(now) else { return };
-        connection.status = Some(status);
-        let stream = connection.stream;
+        let (stream, is_first) = (connection.stream, connection.status.replace(status).is_none());
+        if !is_first {
+            self.slowest_pong.on_pong(now, now - pinged_at);
+        }
         self.accepted = true;
         self.links[index].failed_dials = 0;
         if let Some(age_ms) = majority_age_ms {
@@ -543,6 +549,9 @@ impl Attachment {
         };
         if now >= connection.heartbeat_at(heartbeat).min(probe_at(connection, &self.answers)) {
             connection.ask(now, Message::Ping, net);
+        }
+        if self.answers.is_suspect(now) {
+            connection.hurry(self.slowest_pong.timeout());
         }
         // While the voter answers pings and nothing else, the pings come ever more seldom.
         if self.answers.suspect_at() <= connection.pinged_at {

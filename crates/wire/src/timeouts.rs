@@ -92,6 +92,8 @@ pub const ANSWER_GAP: TimeoutBounds = TimeoutBounds { min: ms(10), initial: ms(2
 /// How long a ping may go unanswered before another peer is tried as well. The lower bound is above
 /// the scheduling noise of a quiet host, and the first answer also waits for a handshake.
 pub const PING: TimeoutBounds = TimeoutBounds { min: ms(20), initial: ms(40), max: ms(400) };
+/// The same while the voter owes other answers, if no pong has lately taken over a quarter of this.
+pub const HURRIED_PING: Duration = ms(8);
 /// Small messages that take this long, one after another, are waiting in a standing queue. It is
 /// then worth finding out whether another voter would do better.
 pub const STANDING_DELAY: Duration = ms(100);

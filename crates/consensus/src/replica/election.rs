@@ -17,6 +17,8 @@ use crate::message::{Body, VoteKind};
 #[derive(Default)]
 pub(super) struct Election {
     stand_at: Time,
+    /// The leader is punctual, and this voter has yet to find its lease run out.
+    owes_last_chance: bool,
     /// Until then the leader is taken to be alive, and candidates are ignored.
     lease_until: Time,
     /// Until when, and in which term, a leader has said that it hears this voter.
@@ -50,15 +52,15 @@ impl Replica {
     }
 
     pub(super) fn on_leader_gone(&mut self, leader: SeatId) {
-        self.election.lease_until = Time::ZERO;
+        (self.election.lease_until, self.election.owes_last_chance) = (Time::ZERO, false);
         if self.election.doubt != Some((self.raft.term, false)) {
             self.stand_in_turn(leader);
         }
     }
 
     /// `true` if this voter is one of a majority that has proved far quicker than the leader. Those elect
-    /// one of themselves, so that nothing need pass the slow leader. With `false`, the leader seems slow
-    /// and this voter no better, so it is the last to stand.
+    /// one of themselves, so that nothing need pass the slow leader. With `false`, others find the leader
+    /// slow and this voter is no better, so it is the last to stand.
     pub fn doubt_leader(&mut self, is_quicker: Option<bool>) {
         let was_quicker = self.is_quicker_than_leader();
         self.election.doubt = is_quicker.map(|it| (self.raft.term, it));
@@ -85,8 +87,9 @@ impl Replica {
         let now = self.now();
         self.note_heartbeat(now);
         self.election.fruitless = 0;
-        let gap = self.punctuality.on_leader_heard(from.seat, now);
-        let timing = gap.map_or(self.timing, |gap| self.timing.for_punctual_leader(gap));
+        let due = self.punctuality.on_leader_heard(from.seat, now);
+        let timing = due.map_or(self.timing, |due| self.timing.for_punctual_leader(due));
+        self.election.owes_last_chance = due.is_some();
         self.election.lease_until = now + timing.lease;
         self.election.stand_at = now + timing.election.pause(0, &mut self.rng);
         self.postpone_second_recovery_round();
@@ -134,6 +137,12 @@ impl Replica {
 
     pub(super) fn poll_election(&mut self) -> Time {
         let now = self.now();
+        let Election { owes_last_chance, lease_until, .. } = self.election;
+        // Whatever stalled this voter may have stalled the leader too, and has only just ended.
+        if owes_last_chance && now >= lease_until {
+            self.election.owes_last_chance = false;
+            self.give_way(self.timing.last_chance);
+        }
         if self.leading.is_none() && now >= self.election.stand_at {
             self.restart_election_timer();
             self.stand();
@@ -141,6 +150,7 @@ impl Replica {
         self.ask_for_confirmations();
         match self.election.in_touch_until {
             _ if self.leading.is_some() => Time::NEVER,
+            _ if self.election.owes_last_chance => lease_until.min(self.election.stand_at),
             until if until > now => until.min(self.election.stand_at),
             _ => self.election.stand_at,
         }

@@ -135,6 +135,9 @@ impl Replica {
             Body::Append { epoch, after: Mark { id: after, .. }, entries, commit } => {
                 let mut append = raft_message(MessageType::MsgAppend, from.seat, from.term);
                 (append.index, append.log_term, append.commit) = (after.index, after.term, commit);
+                if current && !entries.is_empty() {
+                    self.punctuality.on_entries(self.clock.now());
+                }
                 // Without its entries it is an empty append, and the leader finds the gap later.
                 if !self.is_backlogged() {
                     let entries = entries.iter().zip(after.index + 1..);

@@ -71,6 +71,8 @@ pub struct Connection {
     /// What a pong has taken lately, not counting the handshake. It rises at once and falls slowly.
     pub round_trip: Duration,
     detector: FailureDetector,
+    /// A shorter silence that makes it a suspect, until it next answers.
+    hurried: Option<Duration>,
     /// When the ping left that last drew a proof, and the latest date that the proof can have had.
     last_proof: Option<(Time, Time)>,
     /// When the last ping left that the voter answered while its own proof was recent.
@@ -93,6 +95,7 @@ impl Connection {
             delays: Default::default(),
             round_trip: Duration::ZERO,
             detector: FailureDetector::new(bounds),
+            hurried: None,
             last_proof: None,
             vouched_at: None,
             arriving_at: None,
@@ -116,6 +119,7 @@ impl Connection {
             Some(_) => (now - sent_at).max(self.round_trip * 7 / 8),
         };
         self.detector.on_answer(now);
+        self.hurried = None;
         if self.owes_pong() {
             self.detector.expect(now);
         }
@@ -141,6 +145,12 @@ impl Connection {
     /// The voter has answered a claim or a request, or is in the midst of it, so it is alive and hears us.
     pub fn on_answer(&mut self, now: Time) {
         self.detector.on_sign_of_life(now);
+        self.hurried = None;
+    }
+
+    /// Its answers to claims or requests are overdue, so the pong that it owes has only this long.
+    pub fn hurry(&mut self, timeout: Option<Duration>) {
+        self.hurried = timeout.filter(|_| self.owes_pong());
     }
 
     /// If pongs keep coming late, the least that they take.
@@ -171,7 +181,8 @@ impl Connection {
 
     /// When the voter will have been silent for unusually long, if it owes a pong.
     pub fn suspect_at(&self) -> Time {
-        self.detector.suspect_at()
+        let hurried = self.hurried.map_or(Time::NEVER, |it| self.detector.silent_for_at(it));
+        self.detector.suspect_at().min(hurried)
     }
 
     /// When a pong will be so late that other voters should vouch for the majority, even if this one

@@ -144,6 +144,20 @@ fn two_frozen_voters_in_a_row_are_passed_in_under_100_ms_with_no_handshake() {
 }
 
 #[test]
+fn a_server_of_a_large_cluster_leaves_a_silent_voter_at_once_unless_a_pong_was_lately_slow() {
+    let took = [1, 50].map(|slowest| {
+        let mut rig = Rig::new(600, Some(ServerId(500)), 0);
+        for delay in [1, slowest, 1, 1, 1, 1] {
+            rig.voters[0].delay = delay;
+            rig.run(1000);
+        }
+        (rig.waiting, rig.voters[0].frozen) = (true, true);
+        rig.until(|rig| rig.voter_in_use() == Some(1))
+    });
+    assert!(took[0] < 40 && took[1] > 150, "{took:?}");
+}
+
+#[test]
 fn a_silent_voter_is_left_and_returned_to_only_after_a_rest() {
     let mut rig = Rig::settled();
     rig.voters[0].frozen = true;
