@@ -71,7 +71,7 @@ class Client:
         timeout: float = 10.0,
         rate_limit_mbit: float | None = None,
         host: str | None = None,
-        transport: Literal["multicast", "wide", "fanout"] | None = None,
+        transport: Literal["multicast", "narrow", "wide", "fanout"] | None = None,
     ) -> None:
         cluster = cluster or os.environ.get("CHUNKCAST_CLUSTER")
         if not cluster:

@@ -72,12 +72,13 @@ impl Connection {
             let has_multicast = !matches!(file.fabric, Fabric::Unicast {});
             let transport = match transport {
                 None | Some("multicast") if has_multicast => Transport::default(),
+                Some("narrow") if has_multicast => Transport::Narrow,
                 Some("wide") if has_multicast => Transport::Wide,
                 None | Some("fanout") => Transport::Fanout,
                 Some(_) => {
                     return Err(bad_input(
                         "set transport to \"fanout\", or if the cluster has multicast to \
-                         \"multicast\" or \"wide\"",
+                         \"multicast\", \"narrow\" or \"wide\"",
                     ));
                 }
             };

@@ -44,7 +44,9 @@ pub struct Connection {
 pub enum TransportKind {
     /// One multicast to six servers, narrowed to three under congestion
     Multicast,
-    /// The same, but never narrowed
+    /// The same, but it starts with three, to save the servers' processors
+    Narrow,
+    /// Never narrowed
     Wide,
     /// Three unicast copies
     Fanout,
@@ -54,6 +56,7 @@ impl From<TransportKind> for Transport {
     fn from(kind: TransportKind) -> Transport {
         match kind {
             TransportKind::Multicast => Transport::Multicast,
+            TransportKind::Narrow => Transport::Narrow,
             TransportKind::Wide => Transport::Wide,
             TransportKind::Fanout => Transport::Fanout,
         }

@@ -10,6 +10,11 @@ pub enum Transport {
     /// To a group, or to three of its members while the servers' ports are the bottleneck.
     #[default]
     Multicast,
+    /// The same, but it starts with three members unless a keeper has lately had to be replaced. Servers then
+    /// receive half as much, which saves a quarter of the processor time below the ceiling. It is not the default,
+    /// as the first write to meet a late keeper has no spare. Choose it where servers' processors are dear. See
+    /// journal/decisions/spares-and-dead-racks.md.
+    Narrow,
     /// Always to a whole group.
     Wide,
     /// Three unicasts, with the same repair and rate control.

@@ -97,6 +97,7 @@ impl<'a> Judge<'a> {
             Some(Fault::Slow)
         } else {
             let deadline = self.credit_due_at(outbound, member).min(self.step_due_at(member));
+            let deadline = deadline.min(self.data_due_at(outbound, member));
             if deadline > self.now {
                 self.next_at = self.next_at.min(deadline);
             }
@@ -201,6 +202,14 @@ impl<'a> Judge<'a> {
         {
             return true;
         }
+        // A trio has no other member to compare it with, so the usual port stands in.
+        let usual = self.shared.usual_pace();
+        if peer.has_slow_port(now, usual)
+            && (is_full || left as f64 / peer.share > 2.0 * (bytes as f64 / usual + LEAST_SECONDS))
+            && self.cheap_second_try().is_some()
+        {
+            return true;
+        }
         // A stand-in from outside costs our link another copy, and a report may dip for a moment. So we
         // wait as long as the stand-in would take, and then only if more than that is left.
         let Some(since) = member.straggles_since else { return false };
@@ -251,6 +260,11 @@ impl<'a> Judge<'a> {
         {
             return Time::NEVER;
         }
+        // The keepers can go on without the spares at no cost to anybody.
+        let keepers_wait = || outbound.paced().all(|it| !it.keep || !it.blocks());
+        if keepers_wait() && self.shared.trio_of(outbound).is_some() {
+            return since.max(member.step_since) + self.shared.timing.retry();
+        }
         // Credit from a port that others have filled is late because our data queues there. Sending past
         // it would lengthen the queue, until every writer had left the port out.
         let is_crowded = self.shared.peers[member.server].is_crowded();
@@ -260,6 +274,41 @@ impl<'a> Judge<'a> {
         let trip = member.flight.round_trip.unwrap_or_default();
         let allowed = self.shared.timing.patience() + 2 * trip + queue;
         since.max(member.step_since) + allowed * member.leniency()
+    }
+
+    /// How long the write would take elsewhere, if that is so little that a wrong guess does no harm. Where
+    /// writes are slow, reports differ by chance and a further copy makes them slower.
+    fn cheap_second_try(&self) -> Option<Duration> {
+        let Shared { peers, window, .. } = self.shared;
+        let sending = self.write.payload.total_bytes() as f64 / self.shared.usual_pace();
+        let anew = Duration::from_secs_f64(sending) + window.likely_duration();
+        let may_hedge = self.shared.class(self.write.payload).may_hedge();
+        (anew < MEMBER_DEAF && may_hedge && peers.own_queue(self.now).is_zero()).then_some(anew)
+    }
+
+    /// When a keeper is late that alone has held the data back, for twice as long as a whole write takes.
+    /// The other keepers' own times say nothing then, since they have gone at its pace.
+    fn data_due_at(&self, outbound: &Outbound, member: &Member) -> Time {
+        let Shared { peers, timing, .. } = self.shared;
+        let others = || self.write.members().filter(|it| it.counts() && it.server != member.server);
+        let waits = |it: &&Member| {
+            let peer = &peers[it.server];
+            // Where all ports are full, a stand-in would be no quicker.
+            peer.load < CROWDED_LOAD
+                && (it.step > Step::Receiving || peer.share > MARGIN * peers[member.server].share)
+        };
+        if !member.counts()
+            || member.step > Step::Receiving
+            || member.pardons > 0
+            || others().filter(waits).count() < REPLICAS - 1
+        {
+            return Time::NEVER;
+        }
+        let Some(anew) = self.cheap_second_try() else { return Time::NEVER };
+        let others_done = others().filter(|it| it.step > Step::Receiving);
+        let done_at = others_done.map(|it| outbound.began_at + it.took[0]).max();
+        (outbound.began_at.max(member.step_since) + 2 * anew)
+            .max(done_at.map_or(Time::ZERO, |at| at + timing.patience()))
     }
 
     /// When a keeper is late that gets nothing, while the others wait for it with idle ports. It holds

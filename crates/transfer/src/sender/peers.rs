@@ -1,5 +1,7 @@
 //! What a writer remembers of each server between transfers.
 
+mod racks;
+
 use std::collections::BTreeSet;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
@@ -9,7 +11,7 @@ use chunkcast_wire::timeouts::{
     LATE_KEEPER_AVOIDED, MEMBER_DEAF, MEMBER_SILENCE_MIN, REPORT_LIFE, SERVER_PROBE, SLOW_ANSWER,
     SLOW_MEMBER_DEAF,
 };
-use chunkcast_wire::{Addr, ClusterMap, Refusal, Report, ServerId, Stamp, Time};
+use chunkcast_wire::{Addr, CANDIDATES, ClusterMap, Refusal, Report, ServerId, Stamp, Time};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
@@ -174,6 +176,11 @@ impl Peer {
         delay > 2.0 * LEAST_SECONDS * (1.0 - self.load) && self.is_fresh(now)
     }
 
+    /// Whether even its whole port is far slower than transfers that go at `pace`.
+    pub fn has_slow_port(&self, now: Time, pace: f64) -> bool {
+        MARGIN * self.capacity(now) < pace
+    }
+
     /// Whether its port is nearly full, and mostly with other writers' data.
     pub fn is_crowded(&self) -> bool {
         self.load >= CROWDED_LOAD && self.capacity.is_finite() && self.capacity > 2.0 * self.share
@@ -233,7 +240,7 @@ impl Peer {
         self.is_only_busy() || (self.takes_writes && self.refusal() == Some(Refusal::NoMajority))
     }
 
-    pub fn on_silent(&mut self, now: Time) {
+    fn on_silent(&mut self, now: Time) {
         if self.health != Health::Silent {
             self.health = Health::Silent;
             self.begin_rest(now);
@@ -325,6 +332,8 @@ pub struct Peers {
     pub last_heard: Option<ServerId>,
     /// The load of the ports that we send to, smoothed over their reports.
     pub mean_load: f64,
+    /// How many reports that is the mean of.
+    reports: f64,
     /// The mean of their [`Peer::crowd`].
     pub crowd: f64,
     /// The same for the bytes a second that they carry.
@@ -336,6 +345,8 @@ pub struct Peers {
     pub log_relief: LogRelief,
     /// How many servers take writes.
     writable: usize,
+    /// How many racks have a server that takes writes.
+    racks: usize,
     /// The sum of every [`Peer::copies`].
     copies: f64,
 }
@@ -386,6 +397,8 @@ impl Peers {
     fn count_writable(&mut self) {
         let is_writable = |peer: &&Peer| peer.takes_writes && !peer.listed_as_full;
         self.writable = self.peers.iter().filter(is_writable).count();
+        self.racks =
+            BTreeSet::from_iter(self.peers.iter().filter(is_writable).map(|it| it.rack)).len();
     }
 
     /// Counts a copy for each server that has just been named a keeper.
@@ -456,7 +469,9 @@ impl Peers {
     ) -> Option<Duration> {
         (self.heard_at, self.last_heard) = (now, Some(report.server));
         let load = f64::from(report.load_percent) / 100.0;
-        follow(&mut self.mean_load, load);
+        // The first reports count for more, or a slow writer would go six wide into full ports for long.
+        self.reports = MEMORY_SAMPLES.min(self.reports + 1.0);
+        self.mean_load += (load - self.mean_load) / self.reports.max(CANDIDATES as f64);
         // Stamps wrap, so an old one cannot be compared. But if we forgot one while servers still tell of
         // it, it would seem to have only just come out of a long queue.
         self.arrived.take_if(|(_, at, _)| now - *at > 2 * STAMP_LIFE);

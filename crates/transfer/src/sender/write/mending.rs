@@ -1,6 +1,6 @@
 //! What a write does about the judge's findings: it names other keepers, narrows, or starts afresh.
 
-use chunkcast_wire::timeouts::{SPARE_LIFE, WRITE_STALL};
+use chunkcast_wire::timeouts::{LATE_KEEPER_AVOIDED, SPARE_LIFE, WRITE_STALL};
 use chunkcast_wire::{NetOut, Placement, REPLICAS, Refusal, ServerId, Time, Verdict};
 
 use super::{STRIKES_FOR_UNICAST, Write};
@@ -64,7 +64,8 @@ impl Write {
             match fault {
                 Fault::Silent => {
                     (member.silent, fell_silent) = (true, true);
-                    shared.peers[server].on_silent(now);
+                    let asked_at = member.question.map_or(now, |it| it.since);
+                    shared.peers.on_silent(now, server, asked_at);
                 }
                 Fault::Deaf => {
                     outbound.dismiss(server);
@@ -127,7 +128,7 @@ impl Write {
         }
         let is_mended = self.members().filter(|member| member.counts()).count() >= REPLICAS;
         self.outbounds.iter_mut().for_each(|outbound| outbound.demote(is_mended));
-        self.narrow_if_crowded(now, shared, net);
+        self.shed_spares(now, shared, net);
         self.dismiss_spares(now);
         if is_mended && self.outbounds.len() > 1 {
             self.outbounds.iter_mut().for_each(Outbound::dismiss_silent);
@@ -162,7 +163,12 @@ impl Write {
             self.strikes += 1;
             return true;
         }
-        let live = self.members().filter(|member| !member.silent).count();
+        // The rest of a trio's data would flood the slow port.
+        let is_left = |it: &Member| {
+            let has_slow_port = || shared.peers[it.server].has_slow_port(now, shared.usual_pace());
+            it.silent || (self.narrowed && it.slow_at.is_some() && has_slow_port())
+        };
+        let live = self.members().filter(|member| !is_left(member)).count();
         // Starting afresh wastes what the other ports have received, and mending costs our own link a
         // whole chunk for each member that is missing.
         let ports_are_scarcer =
@@ -176,8 +182,8 @@ impl Write {
     }
 
     /// A transfer that went six wide on old reports, or on none, goes on to its keepers alone once the
-    /// ports turn out to be full.
-    fn narrow_if_crowded(&mut self, now: Time, shared: &mut Shared, net: &mut NetOut) {
+    /// ports turn out to be full, or a spare cannot keep up. Sending past that one would flood its port.
+    pub(super) fn shed_spares(&mut self, now: Time, shared: &mut Shared, net: &mut NetOut) {
         let ([outbound], false) = (&mut self.outbounds[..], self.narrowed) else { return };
         let is_crowded = |member: &&Member| {
             let peer = &shared.peers[member.server];
@@ -186,13 +192,13 @@ impl Write {
                 && f64::from(peer.transfers) > 1.0
                 && shared.should_narrow(now, peer.load, peer.share)
         };
-        if outbound.sent == outbound.pieces
-            || outbound.members.iter().filter(is_crowded).count() < REPLICAS
+        let members = || outbound.members.iter();
+        let has_slow_spare = members().any(|it| !it.keep && it.slow_at.is_some())
+            && members().all(|it| !it.keep || it.counts());
+        if outbound.sent < outbound.pieces
+            && (has_slow_spare || members().filter(is_crowded).count() >= REPLICAS)
+            && let Some(to) = shared.trio_of(outbound)
         {
-            return;
-        }
-        let keepers = outbound.members.iter().filter(|it| it.keep).map(|it| it.server);
-        if let Some(to) = shared.router.trio(outbound.to, &Vec::from_iter(keepers)) {
             outbound.narrow(now, to, shared, net);
             shared.notices.counters.narrowed += 1;
             self.narrowed = true;
@@ -249,6 +255,7 @@ impl Write {
                 shared.peers.on_chosen(&[self.outbounds[outbound].members[at].server]);
             }
             shared.notices.counters.hedges += 1;
+            shared.wants_spares_until = now + LATE_KEEPER_AVOIDED;
         }
         true
     }
