@@ -28,8 +28,6 @@ use crate::{Out, VoterConfig};
 /// A silence is recorded in the log each time that it has grown by this much. An election forgets
 /// at most that, and a dead server costs the log one small command in that time.
 const RECORD_SILENCE_EVERY: Duration = Duration::from_secs(2);
-/// No write is decided during a hand-over, so a slow leader then resigns instead.
-const HAND_OVER_WITHIN: Duration = Duration::from_millis(200);
 
 pub(crate) struct Leader {
     pub term: u64,
@@ -39,7 +37,6 @@ pub(crate) struct Leader {
     pub has_begun_healing: bool,
     reconfiguration: Reconfiguration,
     lag_causes: LagCauses,
-    choked_since: Option<Time>,
     copysets: CopysetRenewal,
     repair_after: Duration,
     pub wanted_seats: usize,
@@ -67,7 +64,6 @@ impl Leader {
             is_rationed: false,
             listed_racks: listed.map(|(&server, it)| (server, it.location.rack)).collect(),
             lag_causes: LagCauses::new(now),
-            choked_since: None,
             copysets: CopysetRenewal::new(now, config.copysets),
             last_tick: now,
             milestones: VecDeque::new(),
@@ -209,33 +205,10 @@ impl Leader {
         self.reconfiguration.damaged()
     }
 
-    /// Hands over the lead if another voter would do better. `waited` is how long the present
-    /// checkpoint has taken, and `crawls` says whether a stream to that server does.
-    pub fn give_way_if_held_up(
-        &mut self,
-        now: Time,
-        replica: &mut Replica,
-        waited: Duration,
-        crawls: &dyn Fn(ServerId) -> bool,
-    ) {
-        let seats = replica.seats();
-        let is_choked = self.lag_causes.is_choked(now, seats);
-        self.choked_since = self.choked_since.or(Some(now)).filter(|_| is_choked);
-        if let Some(since) = self.choked_since {
-            tracing::error!(
-                "messages to or from most voters crawl or are lost, or this process is mostly \
-                 stopped; see `doctor`"
-            );
-            let mut unfit = self.lag_causes.unproven(now, seats);
-            unfit.extend(self.damaged_seats());
-            // Where entries crawl, no successor could catch up.
-            if seats.all().any(|(_, server)| crawls(server))
-                || now - since >= HAND_OVER_WITHIN
-                || !replica.hand_over_except(now, &unfit)
-            {
-                replica.step_aside(now);
-            }
-        } else if let Some(mut unfit) = self.lag_causes.as_slow(now, seats, waited) {
+    /// Hands over the lead if another voter's checkpoints are far quicker. `waited` is how long the present
+    /// one has taken.
+    pub fn give_way_if_held_up(&mut self, now: Time, replica: &mut Replica, waited: Duration) {
+        if let Some(mut unfit) = self.lag_causes.as_slow(now, replica.seats(), waited) {
             unfit.extend(self.damaged_seats());
             replica.hand_over_except(now, &unfit);
         }

@@ -2,9 +2,7 @@
 //! [`Channel`], and only echoes come back on them.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
-use chunkcast_wire::timeouts::STANDING_DELAY;
 use chunkcast_wire::{
     Addr, Backoff, ClusterMap, FailureDetector, Message, NetOut, ServerId, StreamId, Time, timeouts,
 };
@@ -17,15 +15,7 @@ use crate::voter_message::{LogIdentity, VoterMessage};
 
 /// A probe follows every so many bytes, so that echoes keep coming while a slow link works through a
 /// long queue. Such a stream is slow and not stuck, and replacing it would only lose the queue.
-pub(crate) const BYTES_PER_PROBE: usize = 64 << 10;
-
-/// A bulk stream crawls if its echoes are this late, and those of the control stream are not.
-const CRAWLING_LAG: Duration = Duration::from_millis(500);
-/// A control stream has a standing queue if so many echoes in a row were late. A single stall that
-/// delays them all is about as long as an election timeout.
-const LATE_ECHOES: usize = 2;
-/// They share the leader's link, and each is sent the same.
-const FOLLOWERS: usize = 4;
+const BYTES_PER_PROBE: usize = 64 << 10;
 
 struct Link {
     stream: Option<Stream>,
@@ -43,10 +33,6 @@ struct Stream {
     count: Count,
     /// Those that are unanswered. The stream is given up before many gather.
     probes: VecDeque<Probe>,
-    /// What the last echoes took on the way, the newest first. Where a stall at either end leaves that
-    /// open, it is as near to the one before as can be.
-    delays: [Duration; LATE_ECHOES],
-    unechoed_bytes: usize,
     bytes_since_probe: usize,
     detector: FailureDetector,
 }
@@ -55,24 +41,13 @@ struct Probe {
     sent_at: Time,
     /// The round trips that it told of.
     count: u64,
-    /// What was sent since the probe before, and all that had no echo yet.
-    own_bytes: usize,
-    bytes_ahead: usize,
-    is_trial: bool,
 }
 
 impl Stream {
-    fn probe(&mut self, now: Time, is_trial: bool, net: &mut NetOut) {
+    fn probe(&mut self, now: Time, net: &mut NetOut) {
         net.send(self.id, VoterMessage::Probe(self.count).message());
-        let own_bytes = std::mem::take(&mut self.bytes_since_probe);
-        self.unechoed_bytes += own_bytes;
-        self.probes.push_back(Probe {
-            sent_at: now,
-            count: self.count.round_trips,
-            own_bytes,
-            bytes_ahead: self.unechoed_bytes,
-            is_trial,
-        });
+        self.bytes_since_probe = 0;
+        self.probes.push_back(Probe { sent_at: now, count: self.count.round_trips });
         self.detector.expect(now);
     }
 
@@ -97,8 +72,6 @@ pub(crate) struct Peers {
     configured: BTreeMap<ServerId, Addr>,
     /// When the newest probe left that each peer has answered while it was able to vote.
     able_to_vote_at: BTreeMap<ServerId, Time>,
-    /// Queues drain while this voter stalls, so a probe that it sends on waking shows none.
-    pub woke_at: Time,
     rng: SmallRng,
 }
 
@@ -113,7 +86,6 @@ impl Peers {
             addresses: BTreeMap::new(),
             configured: BTreeMap::new(),
             able_to_vote_at: BTreeMap::new(),
-            woke_at: Time::NEVER,
             rng: SmallRng::seed_from_u64(seed),
         }
     }
@@ -129,37 +101,6 @@ impl Peers {
 
     fn stream(&self, server: ServerId, channel: Channel) -> Option<&Stream> {
         self.links.get(&(server, channel))?.stream.as_ref().filter(|stream| stream.up)
-    }
-
-    /// If the bulk stream to the peer crawls, the least that it takes for [`BYTES_PER_PROBE`].
-    pub fn crawl(&self, now: Time, server: ServerId) -> Option<Duration> {
-        let oldest = self.links.get(&(server, Channel::Bulk))?.stream.as_ref()?.probes.front()?;
-        let control = self.stream(server, Channel::Control)?.probes.front();
-        let (lag, control_lag) = (now - oldest.sent_at, control.map(|it| now - it.sent_at));
-        let parts = (oldest.bytes_ahead / BYTES_PER_PROBE).max(1) as u32;
-        (lag >= CRAWLING_LAG && control_lag.is_none_or(|it| 2 * it < lag)).then(|| lag / parts)
-    }
-
-    /// If even small messages to the peer keep waiting in a queue, the least that they wait. It is
-    /// counted for each [`BYTES_PER_PROBE`] of this voter's own, which any leader would have to send.
-    pub fn standing_delay(&self, now: Time, server: ServerId) -> Option<Duration> {
-        let stream = self.stream(server, Channel::Control)?;
-        let overdue = stream.probes.iter().map(|it| now - it.sent_at);
-        let delays = overdue.filter(|&it| it >= STANDING_DELAY).chain(stream.delays);
-        let least = delays.take(LATE_ECHOES).min().filter(|&it| it >= STANDING_DELAY)?;
-        let streams = self.links.iter().filter(|((peer, _), _)| *peer == server);
-        let streams = streams.filter_map(|(_, link)| link.stream.as_ref());
-        let under_way: usize = streams.map(|it| it.unechoed_bytes + it.bytes_since_probe).sum();
-        Some(least / (under_way * FOLLOWERS / BYTES_PER_PROBE).max(1) as u32)
-    }
-
-    /// Sends padding, which [`Peers::on_echo`] times.
-    pub fn send_trial(&mut self, now: Time, to: ServerId, bytes: usize, net: &mut NetOut) {
-        let stream = self.links.get_mut(&(to, Channel::Bulk)).and_then(|link| link.stream.as_mut());
-        let Some(stream) = stream.filter(|stream| stream.up) else { return };
-        net.send(stream.id, VoterMessage::Padding(vec![0; bytes].into()).message());
-        stream.bytes_since_probe += bytes;
-        stream.probe(now, true, net);
     }
 
     /// A time at or after which the peer heard this voter, was heard by it, and was able to vote.
@@ -183,7 +124,7 @@ impl Peers {
         }
         net.send(stream.id, message);
         if stream.bytes_since_probe >= BYTES_PER_PROBE {
-            stream.probe(now, false, net);
+            stream.probe(now, net);
         }
     }
 
@@ -229,8 +170,6 @@ impl Peers {
                 told: None,
                 count: self.counts.get(to, channel),
                 probes: VecDeque::new(),
-                delays: Default::default(),
-                unechoed_bytes: 0,
                 bytes_since_probe: 0,
                 detector: FailureDetector::new(timeouts::PEER_STUCK),
             });
@@ -266,24 +205,10 @@ impl Peers {
         }
     }
 
-    /// If it ends a trial, returns how long that took.
-    pub fn on_echo(
-        &mut self,
-        now: Time,
-        server: ServerId,
-        channel: Channel,
-        can_vote: bool,
-        stalled: Duration,
-    ) -> Option<Duration> {
-        let stream = self.links.get_mut(&(server, channel))?.stream.as_mut()?;
-        let Probe { sent_at, count, own_bytes, is_trial, .. } = stream.probes.pop_front()?;
-        let took = now - sent_at;
-        let delay = stream.delays[0].clamp(took.saturating_sub(stalled), took);
-        if sent_at != self.woke_at || delay >= STANDING_DELAY {
-            stream.delays.rotate_right(1);
-            stream.delays[0] = delay;
-        }
-        stream.unechoed_bytes -= own_bytes;
+    pub fn on_echo(&mut self, now: Time, server: ServerId, channel: Channel, can_vote: bool) {
+        let link = self.links.get_mut(&(server, channel));
+        let Some(stream) = link.and_then(|link| link.stream.as_mut()) else { return };
+        let Some(Probe { sent_at, count }) = stream.probes.pop_front() else { return };
         stream.count.round_trips = stream.count.round_trips.max(count + 1);
         stream.detector.on_answer(now);
         if !stream.probes.is_empty() {
@@ -295,7 +220,6 @@ impl Peers {
             let newest = self.able_to_vote_at.entry(server).or_default();
             *newest = sent_at.max(*newest);
         }
-        is_trial.then_some(took)
     }
 
     /// Returns whether the stream had been up.
@@ -337,7 +261,7 @@ impl Peers {
             if stream.count.channel == Channel::Control {
                 net.send(stream.id, gossip.clone());
             }
-            stream.probe(now, false, net);
+            stream.probe(now, net);
         }
         given_up
     }
@@ -345,6 +269,8 @@ impl Peers {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use chunkcast_wire::{Location, StreamOp};
 
     use super::*;
@@ -407,7 +333,7 @@ mod tests {
         (0..100).for_each(|_| peers.send(at(0), PEER, &batch, &map, net));
         let mut given_up = Vec::new();
         for now in (200..10_000).step_by(200).map(at) {
-            peers.on_echo(now, PEER, Channel::Bulk, true, Duration::ZERO);
+            peers.on_echo(now, PEER, Channel::Bulk, true);
             given_up.extend(peers.tick(now, &[PEER], &map, net));
         }
         assert!(

@@ -1,7 +1,5 @@
 //! What voters say to each other, inside [`Message::Voter`].
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use chunkcast_consensus::{LogId, PeerMessage};
 use chunkcast_placement::Summons;
@@ -29,8 +27,6 @@ pub(crate) enum VoterMessage {
         /// The oldest log for which the sender may vote, once it has learnt that. None too if it
         /// does not hear the prober.
         floor: Option<LogId>,
-        /// How long the probe may have waited for the voter's thread.
-        stalled: Duration,
     },
     Raft(PeerMessage),
 
@@ -98,18 +94,22 @@ pub(crate) enum VoterMessage {
     Hindered(LagCause),
     /// Answers a [`Count`] that is behind, on its stream. Nothing more is heard on that.
     WentBack,
-    /// From the leader, on each tick while its bulk stream to this voter crawls, and at what pace.
-    Crawling(Duration),
-    /// Means nothing. The probe that follows it times the path.
-    Padding(Bytes),
+    /// Answered by `LapBack`, on the other voter's own stream. See [`crate::races`].
+    Lap {
+        sent_ns: u64,
+        padding: Bytes,
+    },
+    LapBack {
+        sent_ns: u64,
+    },
+    /// To all voters, repeated: the sender would commit far sooner than the leader of this term does.
+    Blame {
+        term: u64,
+    },
     /// To be passed on if the server is attached.
     ShowReceipts(ServerId, Vec<ChunkId>),
     /// After `Belongs`, and on each tick: the counts that any voter is known to have heard.
     Gossip(Vec<Boot>),
-    /// From the leader, on each tick while small messages to most voters wait in a standing queue.
-    Delayed(Duration),
-    /// From a leader that is stopped most of the time, on each tick: for how long it lately was.
-    Stopped(Duration),
     /// To the leader, on each tick: the servers that have said [`Message::VoterInShortage`].
     Shortages(Vec<ServerId>),
 }
@@ -139,9 +139,7 @@ impl VoterMessage {
             | VoterMessage::ShortOfSpace(_)
             | VoterMessage::HasRoom
             | VoterMessage::Hindered(_)
-            | VoterMessage::Crawling(_)
-            | VoterMessage::Delayed(_)
-            | VoterMessage::Stopped(_)
+            | VoterMessage::Blame { .. }
             | VoterMessage::Awaiting(_)
             | VoterMessage::Gossip(_)
             | VoterMessage::Beacon { .. }

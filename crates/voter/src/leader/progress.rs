@@ -1,7 +1,6 @@
-//! When a leader gives way although its heartbeats are answered.
+//! When a leader gives way because its checkpoints stall.
 //!
-//! Heartbeats are small and touch no disk, so they say nothing of whether the leader can work. It
-//! gives way when it is held up in a way in which the others are not. While all are equally slow, an
+//! That slows no commit at first, so [no race](crate::races) shows it. While all disks are equally slow, an
 //! election would only add to their load.
 
 use std::collections::BTreeMap;
@@ -24,15 +23,12 @@ const REPORT_LIFE: Duration = PEER_PROBE.saturating_mul(5);
 pub(crate) struct LagCause {
     /// How long its last checkpoint took, or the present one has if that is longer.
     pub checkpoint: Duration,
-    /// Messages crawl between it and the leader, or large ones do, as they
-    /// [do not](crate::comparison) to another follower. Or the leader is stopped far more than it is.
-    pub is_choked: bool,
 }
 
 impl LagCause {
     /// Whether it could change the leader's mind.
     pub fn is_worth_telling(&self) -> bool {
-        self.is_choked || self.checkpoint * HEIR_SPEED > STALLED_CHECKPOINT
+        self.checkpoint * HEIR_SPEED > STALLED_CHECKPOINT
     }
 }
 
@@ -55,18 +51,6 @@ impl LagCauses {
     fn of(&self, now: Time, server: ServerId) -> LagCause {
         let fresh = self.reports.get(&server).filter(|(at, _)| now - *at < REPORT_LIFE);
         fresh.map(|(_, lag_cause)| *lag_cause).unwrap_or_default()
-    }
-
-    /// Whether large messages crawl, one way or the other, between this leader and so many voters that
-    /// those can elect another by themselves.
-    pub fn is_choked(&self, now: Time, seats: &Seats) -> bool {
-        let choked = seats.voters.values().filter(|&&it| self.of(now, it).is_choked);
-        choked.count() > seats.voters.len() / 2
-    }
-
-    /// The seats that have not shown their own ports to be sound.
-    pub fn unproven(&self, now: Time, seats: &Seats) -> Vec<SeatId> {
-        seats.all().filter(|(_, it)| !self.of(now, *it).is_choked).map(|(seat, _)| seat).collect()
     }
 
     /// If this leader's checkpoint has stalled, the seats that would do no better.

@@ -71,14 +71,10 @@ impl VoterCore {
                 }
             }
             StreamEvent::Message(Message::Voter(bytes)) => match VoterMessage::decode(&bytes) {
-                Some(VoterMessage::Echo { floor, stalled }) => {
-                    let stalled = stalled.saturating_add(self.stalls.just_ended(now));
+                Some(VoterMessage::Echo { floor }) => {
                     let can_vote = floor.is_some_and(|floor| self.replica.last_entry() >= floor);
-                    let trial = self.peers.on_echo(now, server, channel, can_vote, stalled);
+                    self.peers.on_echo(now, server, channel, can_vote);
                     self.boots.counts_are_saved = false;
-                    if let Some(took) = trial {
-                        self.on_trial_ended(now, server, (took, stalled), net);
-                    }
                 }
                 Some(VoterMessage::WentBack) if self.is_voter(server) => {
                     self.boots.went_back_says = Some(server.to_string());
@@ -257,6 +253,7 @@ impl VoterCore {
                     return self.is_voter(server);
                 }
                 Some(voter_message) if self.is_voter(server) => {
+                    self.races.on_bytes(server, bytes.len());
                     self.on_voter_message(now, stream, server, voter_message, net)
                 }
                 _ => return false,
@@ -435,8 +432,7 @@ impl VoterCore {
             VoterMessage::Probe(_) => {
                 self.boots.counts_are_saved = false;
                 let floor = self.replica.floor().filter(|_| !self.unheard.contains(&from));
-                let stalled = self.stalls.just_ended(now);
-                net.send(stream, VoterMessage::Echo { floor, stalled }.message());
+                net.send(stream, VoterMessage::Echo { floor }.message());
             }
             // The replica checks the seat itself, and tells a removed one that it was.
             VoterMessage::Raft(message) => {
@@ -502,14 +498,15 @@ impl VoterCore {
                 if let Some(leader_state) = &mut self.leader_state {
                     leader_state.on_lag(now, from, lag_cause);
                     self.watch_progress(now, net);
-                } else if let Some(it) = self.comparison.as_mut().filter(|_| lag_cause.is_choked) {
-                    it.on_seconded(now, from);
-                    self.weigh_blame(now);
                 }
             }
-            VoterMessage::Crawling(pace) if leads => self.on_crawl(now, from, pace),
-            VoterMessage::Delayed(delay) if leads => self.on_delay(now, from, delay, net),
-            VoterMessage::Stopped(span) if leads => self.on_leader_stopped(now, span, net),
+            VoterMessage::Lap { sent_ns, .. } if seated => {
+                self.say(now, from, &VoterMessage::LapBack { sent_ns }, net)
+            }
+            VoterMessage::LapBack { sent_ns } => self.races.on_lap_back(now, from, Time(sent_ns)),
+            VoterMessage::Blame { term } if seated && term == self.replica.term() => {
+                self.on_blame(now, from)
+            }
             VoterMessage::AskStatus(token) if seated => {
                 self.say(now, from, &VoterMessage::Status(token, self.status(now)), net);
             }
