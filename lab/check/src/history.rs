@@ -141,6 +141,7 @@ pub enum FaultKind {
     Partition,
     BurstLoss,
     AddServers,
+    LossyLink,
 }
 
 /// How old a disk is when it returns from [`FaultKind::Rollback`].

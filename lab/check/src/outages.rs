@@ -50,7 +50,9 @@ impl Outage<'_> {
             FaultKind::Partition => struck != self.blow.aims_at(peer),
             FaultKind::BitRot | FaultKind::AddServers => false,
             FaultKind::SlowDisk if self.blow.fault.hung.contains(&host) => true,
-            FaultKind::SlowDisk | FaultKind::SlowLink => struck && severity == Severity::DownOrSlow,
+            FaultKind::SlowDisk | FaultKind::SlowLink | FaultKind::LossyLink => {
+                struck && severity == Severity::DownOrSlow
+            }
             _ => struck,
         }
     }

@@ -255,15 +255,15 @@ rollback takes 5 s, and returns the disk to when it began.
 pub struct Break {
     dir: PathBuf,
     /// kill, pause, power_loss, wipe, rollback, slow_link, slow_disk, disk_full, bit_rot,
-    /// partition, burst_loss or add_servers
+    /// partition, lossy_link, burst_loss or add_servers
     kind: FaultKind,
     /// Joined by commas: server:N, rack:N, writer:N, reader:N, leader, all, random:K, voters:K,
     /// non_leaders:K. For add_servers: how many
     target: String,
-    /// For slow_link and slow_disk: the share of normal speed
+    /// For slow_link and slow_disk: the share of normal speed. For lossy_link: that of the packets that pass
     #[arg(long, default_value_t = 0.1)]
     factor: f64,
-    /// For partition: only what the targets send is lost
+    /// For partition and lossy_link: only what the targets send is lost
     #[arg(long)]
     one_way: bool,
     /// Wait this long, then undo it
@@ -280,8 +280,10 @@ impl Break {
         if !(0.001..=1.0).contains(&factor) {
             return Err(bad_input("set --factor from 0.001 to 1"));
         }
-        if one_way && kind != FaultKind::Partition {
-            return Err(bad_input("--one-way is only for a partition; leave it out"));
+        if one_way && !matches!(kind, FaultKind::Partition | FaultKind::LossyLink) {
+            return Err(bad_input(
+                "--one-way is only for a partition or a lossy link; leave it out",
+            ));
         }
         let mut cluster = running(&self.dir)?;
         let targets = self.targets(&cluster)?;
@@ -314,7 +316,8 @@ impl Break {
             return Ok((servers..servers + count).map(Host::Server).collect());
         }
         let aim: Targets = self.target.parse().map_err(bad_input)?;
-        let of_network = [FaultKind::Partition, FaultKind::SlowLink, FaultKind::BurstLoss];
+        let of_network =
+            [FaultKind::Partition, FaultKind::SlowLink, FaultKind::LossyLink, FaultKind::BurstLoss];
         let mut membership = Membership::default();
         for &target in &aim.0 {
             match target {

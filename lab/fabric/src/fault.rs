@@ -19,12 +19,15 @@ pub enum Fault {
     BurstLoss { targets: Vec<Place> },
     /// The targets keep each other and lose the rest. If `one_way`, they still hear the rest.
     Partition { targets: Vec<Place>, one_way: bool },
+    /// Only this share of the targets' packets passes. If `one_way`, they lose only what they send.
+    LossyLink { targets: Vec<Place>, factor: f64, one_way: bool },
 }
 
 impl Fault {
     pub fn targets(&self) -> &[Place] {
         match self {
             Fault::SlowLink { targets, .. }
+            | Fault::LossyLink { targets, .. }
             | Fault::BurstLoss { targets }
             | Fault::Partition { targets, .. } => targets,
         }
@@ -32,7 +35,7 @@ impl Fault {
 
     pub fn validate(&self) -> Result<(), ConfigError> {
         match self {
-            Fault::SlowLink { factor, .. } => {
+            Fault::SlowLink { factor, .. } | Fault::LossyLink { factor, .. } => {
                 require((1e-6..=1.0).contains(factor), "fault.factor", "from 0.000001 to 1")
             }
             _ => Ok(()),
@@ -42,7 +45,7 @@ impl Fault {
     /// Whether this stops a packet, given which of its ends are targets.
     pub(crate) fn blocks(&self, from_target: bool, to_target: bool) -> bool {
         match self {
-            Fault::SlowLink { .. } => false,
+            Fault::SlowLink { .. } | Fault::LossyLink { .. } => false,
             Fault::BurstLoss { .. } => to_target,
             Fault::Partition { one_way, .. } => {
                 from_target != to_target && (from_target || !one_way)

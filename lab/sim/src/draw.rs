@@ -12,8 +12,12 @@
 //!
 //! Seeds from [`FIRST_HEAVY_SEED`] on also draw frames of 4 MB, dozens of writers, and link rates that
 //! nobody is told. Lower seeds draw what they always did, since tests and the journal name them.
+//! The [`GREY_SEEDS`] add machines that lose packets, flap, stall or are slow.
 
+mod grey;
 mod themes;
+
+use std::ops::Range;
 
 use chunkcast_workload::{
     Cluster, Disk, Fabric, FaultKind, FaultSpec, Host, Pick, Readers, Target, Targets, Workload,
@@ -27,6 +31,7 @@ use self::themes::Theme;
 use crate::Hazards;
 
 pub const FIRST_HEAVY_SEED: u64 = 10_000_000;
+pub const GREY_SEEDS: Range<u64> = 4_000_000..5_000_000;
 /// Long enough for the last fault to end, and for the checker to insist that every write settles.
 const DRAIN_S: f64 = 25.0;
 const KINDS: [FaultKind; 12] = {
@@ -78,6 +83,9 @@ pub fn draw(seed: u64) -> Workload {
             Dice(SmallRng::seed_from_u64(mix(&[seed, 11]))).add_late_retries(&mut workload)
         }
         theme => Dice(SmallRng::seed_from_u64(mix(&[seed, 21]))).add_theme(theme, &mut workload),
+    }
+    if GREY_SEEDS.contains(&seed) {
+        Dice(SmallRng::seed_from_u64(mix(&[seed, 40]))).add_grey_faults(&mut workload);
     }
     workload.faults.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
     workload.cluster.copysets = may_need_resume(&workload);

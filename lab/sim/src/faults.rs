@@ -27,6 +27,7 @@ impl World {
         let on_network = match kind {
             FaultKind::Partition => Fault::Partition { targets, one_way },
             FaultKind::BurstLoss => Fault::BurstLoss { targets },
+            FaultKind::LossyLink => Fault::LossyLink { targets, factor, one_way },
             FaultKind::SlowLink => Fault::SlowLink { targets, factor },
             _ => return step.targets.iter().for_each(|&host| self.strike(host, step)),
         };

@@ -37,7 +37,7 @@ mod world;
 pub use chunkcast_transfer::Transport;
 pub use costs::{Cost, Costs, Ledger, Node, Work};
 pub use disaster::{Breach, Disaster, try_disaster};
-pub use draw::{FIRST_HEAVY_SEED, draw, draw_hazards};
+pub use draw::{FIRST_HEAVY_SEED, GREY_SEEDS, draw, draw_hazards};
 pub use hazards::Hazards;
 pub use holding::{Holding, try_holds};
 pub use layers::{Layers, Wrong, try_layers};

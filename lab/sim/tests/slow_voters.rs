@@ -69,7 +69,7 @@ fn the_lead_passes_over_a_second_slow_voter() {
     }
 }
 
-// Known issue: writes wait for seconds behind a slow port, also once the leader has given way.
+// Known issue: a few writes wait for seconds behind a slow port, also once the leader has given way.
 // See journal/bugs/consensus/bug-slow-leader-keeps-the-lead.md.
 #[test]
 #[should_panic(expected = "frames were lost")]
@@ -80,6 +80,21 @@ fn no_frame_is_lost_although_the_leader_is_one_of_two_slow_ones() {
         let workload = Workload::parse(SLOW_VOTERS, &settings).unwrap();
         let lost = run(&workload, Transport::Multicast).unwrap().0.frames_lost;
         assert!(lost == 0, "seed {seed}: {lost} frames were lost");
+    }
+}
+
+#[test]
+fn a_leader_that_loses_packets_gives_way_and_no_write_waits_long() {
+    let text = r#"
+duration_s = 6
+cluster = { servers = 8, repair_after_s = 600 }
+writers = { count = 3, chunks_per_s = 200, sizes = [[8000, 1]] }
+fault = [{ at_s = 2, kind = "lossy_link", target = "leader", factor = 0.7, one_way = true }]"#;
+    for seed in 1..=6 {
+        let workload = Workload::parse(text, &[format!("seed={seed}")]).unwrap();
+        let (report, _) = run(&workload, Transport::Multicast).unwrap();
+        let figures = (report.violations, report.frames_lost, report.elections);
+        assert!(figures == (0, 0, Some(1)) && report.ack_ms.unwrap().p50 < 20.0, "{report}");
     }
 }
 

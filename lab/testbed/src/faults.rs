@@ -62,6 +62,10 @@ impl Cluster {
             FaultKind::SlowLink => {
                 self.harm_links(fault, LinkFault::SlowLink { targets, factor: fault.factor })
             }
+            FaultKind::LossyLink => {
+                let Fault { factor, one_way, .. } = *fault;
+                self.harm_links(fault, LinkFault::LossyLink { targets, factor, one_way })
+            }
             FaultKind::BurstLoss => self.harm_links(fault, LinkFault::BurstLoss { targets }),
             FaultKind::Partition => {
                 self.harm_links(fault, LinkFault::Partition { targets, one_way: fault.one_way })
@@ -80,12 +84,13 @@ impl Cluster {
             FaultKind::Pause => self.signal(&fault.targets, Signal::CONT),
             FaultKind::SlowDisk => self.ail(&servers, |disk| disk.slow = None),
             FaultKind::DiskFull => self.ail(&servers, |disk| disk.full = false),
-            FaultKind::SlowLink | FaultKind::BurstLoss | FaultKind::Partition => {
-                match self.plan.fabric {
-                    FabricKind::Relay => Ok(self.relay()?.undo(FaultId(fault.id))?),
-                    FabricKind::Multicast => self.recable(|cuts| drop(cuts.remove(&fault.id))),
-                }
-            }
+            FaultKind::SlowLink
+            | FaultKind::LossyLink
+            | FaultKind::BurstLoss
+            | FaultKind::Partition => match self.plan.fabric {
+                FabricKind::Relay => Ok(self.relay()?.undo(FaultId(fault.id))?),
+                FabricKind::Multicast => self.recable(|cuts| drop(cuts.remove(&fault.id))),
+            },
             FaultKind::BitRot | FaultKind::AddServers => Ok(()),
         }
     }

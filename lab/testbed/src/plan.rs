@@ -27,6 +27,7 @@ impl FabricKind {
     pub fn check_fault(self, kind: FaultKind, one_way: bool) -> Result<(), BadInput> {
         let beyond_a_bridge = match kind {
             FaultKind::SlowLink => "slow_link",
+            FaultKind::LossyLink => "lossy_link",
             FaultKind::BurstLoss => "burst_loss",
             FaultKind::Partition if one_way => "a one-way partition",
             _ => return Ok(()),

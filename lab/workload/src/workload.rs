@@ -204,9 +204,9 @@ pub struct FaultSpec {
     pub every_s: f64,
     pub kind: FaultKind,
     pub target: Targets,
-    /// For `slow_link` and `slow_disk`: the share of normal speed.
+    /// For `slow_link` and `slow_disk`: the share of normal speed. For `lossy_link`: that of the packets that pass.
     pub factor: f64,
-    /// For `partition`: only what the targets send is lost.
+    /// For `partition` and `lossy_link`: only what the targets send is lost.
     pub one_way: bool,
     /// For `add_servers`.
     pub count: u16,

@@ -169,8 +169,10 @@ impl<P, S> Fabric<P, S> {
             return self.count_lost(&whole.flight.run, whole.packets, Cause::Fault(fault));
         }
         let data_loss = if whole.run().kind.is_bulk() { self.config.data_loss } else { 0.0 };
+        let link_loss = self.link_loss(whole.flight.source, host);
         for packet in whole.packets.clone() {
-            let lost = self.chance(self.config.loss) || self.chance(data_loss);
+            let lost =
+                self.chance(self.config.loss) || self.chance(data_loss) || self.chance(link_loss);
             let corrupt = self.chance(self.config.corrupt);
             let duplicate = self.chance(self.config.duplicate);
             let reorder = self.chance(self.config.reorder);
@@ -200,7 +202,7 @@ impl<P, S> Fabric<P, S> {
         self.deliver(whole);
     }
 
-    fn chance(&mut self, share: f64) -> bool {
+    pub(super) fn chance(&mut self, share: f64) -> bool {
         share > 0.0 && self.rng.random::<f64>() < share
     }
 

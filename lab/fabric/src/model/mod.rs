@@ -216,6 +216,18 @@ impl<P, S> Fabric<P, S> {
         self.faults.iter().find(|(_, active)| blocks(active)).map(|(&id, _)| id)
     }
 
+    /// The share of the packets from one host to another that lossy links drop.
+    fn link_loss(&self, from: HostIndex, to: HostIndex) -> f64 {
+        let passing = self.faults.values().filter_map(|active| match active.fault {
+            Fault::LossyLink { factor, one_way, .. } => {
+                let is_hit = active.targets(from) || (!one_way && active.targets(to));
+                (is_hit && from != to).then_some(factor)
+            }
+            _ => None,
+        });
+        1.0 - passing.product::<f64>()
+    }
+
     /// The queue that a packet of this class takes in a switch.
     fn queue_for(&self, class: Class) -> Class {
         if self.config.priority { class } else { Class::Bulk }

@@ -20,6 +20,10 @@ const WINDOW_SLACK_NS: u64 = 2_000_000;
 const WINDOW_BYTES_MAX: u64 = 4 << 20;
 /// How long a segment that found no room waits, as if it had been dropped and sent again.
 const RETRY: Duration = Duration::from_millis(1);
+/// On a lossy link: how soon Linux sends a lost segment again, and if that is lost too, its first timeout.
+const FAST_RETRANSMIT: Duration = Duration::from_millis(10);
+const FIRST_TIMEOUT: Duration = Duration::from_millis(200);
+const MAX_TIMEOUTS: u32 = 6;
 
 /// Never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -37,6 +41,8 @@ pub(super) struct Pipe<S> {
     delivered: u64,
     /// When the last [`Arrival`] was, or the write that ended an idle spell, and `delivered` then.
     reported: (Time, u64),
+    /// Until then it waits for a segment that a lossy link has dropped.
+    stalled_until: Time,
     /// With the offset at which each ends.
     writes: VecDeque<(u64, S)>,
     /// Set for a bulk pipe if the fabric has `greedy_streams`.
@@ -95,6 +101,7 @@ impl<P, S> Fabric<P, S> {
             received: 0,
             delivered: 0,
             reported: (self.now, 0),
+            stalled_until: Time::ZERO,
             writes,
             reno,
         };
@@ -198,8 +205,25 @@ impl<P, S> Fabric<P, S> {
                 reno.on_arrived(segment.bytes, self.config.mtu.into());
             }
             pipe.received += segment.bytes;
+            self.stall_if_lost(segment);
             self.deliver_received(segment.pipe);
         }
+    }
+
+    /// A stalled stream sends nothing, so the segments behind a lost one are not drawn.
+    fn stall_if_lost(&mut self, segment: Segment) {
+        let loss = self.link_loss(segment.from, segment.to);
+        let packets = segment.bytes.div_ceil(u64::from(self.config.mtu)) as i32;
+        if loss == 0.0
+            || self.now < self.pipes[&segment.pipe].stalled_until
+            || !self.chance(1.0 - (1.0 - loss).powi(packets))
+        {
+            return;
+        }
+        let timeouts = (0..MAX_TIMEOUTS).take_while(|_| self.chance(loss)).count();
+        let until = self.now + FAST_RETRANSMIT + FIRST_TIMEOUT * ((1 << timeouts) - 1);
+        self.pipes.entry(segment.pipe).and_modify(|pipe| pipe.stalled_until = until);
+        self.agenda.schedule(until, Event::SegmentAtHost(Segment { bytes: 0, ..segment }));
     }
 
     pub(super) fn resume_pipes(&mut self) {
@@ -210,7 +234,9 @@ impl<P, S> Fabric<P, S> {
     }
 
     fn deliver_received(&mut self, id: PipeId) {
-        if self.pipes.get(&id).is_some_and(|pipe| self.blocker(pipe.from, pipe.to).is_some()) {
+        let is_stopped =
+            |it: &Pipe<S>| self.now < it.stalled_until || self.blocker(it.from, it.to).is_some();
+        if self.pipes.get(&id).is_some_and(is_stopped) {
             return;
         }
         let Some(pipe) = self.pipes.get_mut(&id) else { return };

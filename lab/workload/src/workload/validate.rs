@@ -204,8 +204,8 @@ impl Workload {
             });
         }
         require(!fault.target.0.is_empty(), || format!("{key} has no target; set one"))?;
-        require(!fault.one_way || fault.kind == Partition, || {
-            format!("{key}.one_way is only for a partition; remove it")
+        require(!fault.one_way || matches!(fault.kind, Partition | LossyLink), || {
+            format!("{key}.one_way is only for a partition or a lossy link; remove it")
         })?;
         let needs_disk = matches!(fault.kind, Wipe | Rollback | SlowDisk | DiskFull | BitRot);
         let servers = self.servers_at_end();
