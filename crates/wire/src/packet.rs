@@ -108,6 +108,31 @@ impl Burst {
         Pieces { transfer, indexes, piece_bytes, repair, stamp, held, content }
     }
 
+    /// The most pieces of this size that every kernel takes in one segmented send.
+    pub fn pieces_of_a_run(piece_bytes: u16) -> u32 {
+        let fitting =
+            usize::from(u16::MAX) / (usize::from(piece_bytes) + crate::DATA_OVERHEAD_BYTES);
+        fitting.clamp(1, 64) as u32
+    }
+
+    fn run_bytes(&self) -> usize {
+        Burst::pieces_of_a_run(self.piece_bytes) as usize * usize::from(self.piece_bytes)
+    }
+
+    pub fn is_long(&self) -> bool {
+        self.payload.len() > self.run_bytes()
+    }
+
+    /// The bursts as which it passes through the kernels and the network.
+    pub fn runs(&self) -> impl Iterator<Item = Burst> {
+        let (all, each) = (self.payload.len(), self.run_bytes());
+        (0..all).step_by(each).map(move |start| Burst {
+            first_index: self.first_index + (start / usize::from(self.piece_bytes)) as u32,
+            payload: self.payload.slice(start..all.min(start + each)),
+            ..*self
+        })
+    }
+
     pub fn wire_bytes(&self) -> usize {
         let pieces = self.payload.len().div_ceil(self.piece_bytes.into());
         self.payload.len() + pieces * crate::DATA_OVERHEAD_BYTES

@@ -57,6 +57,13 @@ def seconds_of_threads(roles: dict[str, str]) -> dict[Thread, float]:
     return seconds
 
 
+def set_apart(roles: dict[str, str], real: str, count: int) -> None:
+    cores = sorted(os.sched_getaffinity(0))
+    for pid, role in roles.items():
+        own = ",".join(map(str, cores[:count] if role == real else cores[count:]))
+        subprocess.run(["taskset", "-a", "-p", "-c", own, pid], capture_output=True)
+
+
 def idle_seconds() -> float:
     return int(Path("/proc/stat").read_text().split()[4]) / os.sysconf("SC_CLK_TCK")
 
@@ -87,6 +94,7 @@ def main() -> None:
     parser.add_argument("part", choices=PARTS)
     parser.add_argument("--profile", action="append", default=[], metavar="THREAD")
     parser.add_argument("--lines", type=int, default=12)
+    parser.add_argument("--own-cores", type=int, help="give the real part so many to itself")
     parser.add_argument("--all-real", action="store_true")
     options, rest = parser.parse_known_args()
     real, shape = PARTS[options.part]
@@ -99,8 +107,11 @@ def main() -> None:
         said = ""
         while "Running the load" not in said and (line := bench.stderr.readline()):
             said += line
-        time.sleep(2)
+        time.sleep(0.5)
         roles = processes(folder)
+        if options.own_cores:
+            set_apart(roles, real, options.own_cores)
+        time.sleep(1.5)
         threads = describe_threads(roles, real, 1)
         if options.profile:
             pid = next(pid for pid, role in roles.items() if role == real)

@@ -182,8 +182,12 @@ impl Bill {
     }
 
     pub fn add(&mut self, cost: Cost, count: usize) {
-        self.work[cost as usize] += count as f64;
-        self.nanoseconds += self.costs.0[cost as usize] * count as f64;
+        self.add_part(cost, count as f64);
+    }
+
+    pub fn add_part(&mut self, cost: Cost, times: f64) {
+        self.work[cost as usize] += times;
+        self.nanoseconds += self.costs.0[cost as usize] * times;
     }
 
     pub fn add_transmit(&mut self, transmit: &Transmit) {

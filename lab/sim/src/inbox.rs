@@ -1,6 +1,7 @@
 //! What a kernel holds for a process until the process reads it.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::time::Duration;
 
 use chunkcast_fabric::Delivery;
 use chunkcast_wire::receiving_lanes::{BATCH_BYTES, QUEUED_ARRIVALS_MAX};
@@ -100,8 +101,15 @@ impl Inbox {
         0
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.datagrams.is_empty() && self.read_by_lanes.is_empty() && self.stream_events.is_empty()
+    /// Whether a turn that read this `batch` has left anything that lanes will not see to.
+    pub fn has_backlog(&self, batch: &Batch) -> bool {
+        !(self.stream_events.is_empty()
+            && (self.datagrams.is_empty() || batch.datagrams.is_empty()))
+    }
+
+    /// The age of the newest datagram that lanes have read for the next turn.
+    pub fn lag_of_lanes(&self, now: Time) -> Duration {
+        self.read_by_lanes.last().map_or(Duration::MAX, |(arrived, ..)| now - *arrived)
     }
 
     /// Takes a datagram out of the sockets, and reduces `left` by what it counts for.

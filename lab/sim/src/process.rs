@@ -11,7 +11,7 @@ use chunkcast_voter::VoterCore;
 use chunkcast_wire::send_lanes::REFILL_INTERVAL;
 use chunkcast_wire::{
     Body, Core, Crowd, Held, Message, NetOut, Outbox, Reply, Source, StreamEvent, StreamId,
-    StreamOp, Time, receiving_lanes,
+    StreamOp, Time,
 };
 use chunkcast_workload::Host;
 
@@ -318,12 +318,11 @@ impl Process {
             wake
         });
         self.bill.add(Cost::Decision, self.decisions().saturating_sub(decided) as usize);
-        self.send_lanes.take_from(now, &mut self.outgoing.transmits);
+        self.send_lanes.take_from(now, &mut self.outgoing.transmits, &mut self.bill);
         self.wants_at = self.send_lanes.loads.next_poll(now, self.clock.world_time(wake));
         self.wants_at = self.wants_at.min(self.inbox.gathered_due_at());
-        if self.receiving_lanes.are_busy() {
-            self.wants_at = self.wants_at.min(now + receiving_lanes::NAP);
-        }
+        let beside_lanes = self.receiving_lanes.longest_rest();
+        self.wants_at = self.wants_at.min(beside_lanes.map_or(Time::NEVER, |rest| now + rest));
         self.outgoing.transmits.iter().for_each(|transmit| self.bill.add_transmit(transmit));
         let mut streams_written = BTreeSet::new();
         for (stream, op) in &self.outgoing.stream_ops {
@@ -346,8 +345,8 @@ impl Process {
         let (last_at, bytes) = self.dense_data;
         let gathering = with_core!(&mut self.program, core, _out => core.gather_for());
         if last_at == self.last_turn_at && bytes >= DENSE_BYTES {
-            let naps = if self.receiving_lanes.are_busy() { 1 } else { 3 };
-            return gathering.clamp(SHORTEST_NAP, naps * SHORTEST_NAP);
+            let longest = self.receiving_lanes.longest_rest().unwrap_or(3 * SHORTEST_NAP);
+            return gathering.clamp(SHORTEST_NAP, longest);
         }
         // Statuses wait for the refill, since the lanes have work until then.
         if self.send_lanes.loads.is_busy() && self.wants_at - now <= REFILL_INTERVAL {

@@ -281,10 +281,11 @@ impl World {
         let catching_up = now - process.last_turn_at > HICCUP;
         let budgets = if catching_up { CATCH_UP_BUDGETS } else { 1 };
         process.inbox.release_gathered(now);
-        process.inbox.read(budgets, bytes_per_turn(process.receiving_lanes.are_busy()), &mut batch);
+        let lag = process.receiving_lanes.are_busy().then(|| process.inbox.lag_of_lanes(now));
+        process.inbox.read(budgets, bytes_per_turn(lag), &mut batch);
         let called = process.receiving_lanes.call(now, &batch, process.inbox.has_left_data(&batch));
         process.has_news = false;
-        process.has_backlog = !process.inbox.is_empty();
+        process.has_backlog = process.inbox.has_backlog(&batch);
         process.last_turn_at = now;
         process.bill.add(Cost::Turn, 1);
         process.bill.add(Cost::VoterTurn, usize::from(process.node() == Node::Voter));

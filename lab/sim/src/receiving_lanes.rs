@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use chunkcast_fabric::Delivery;
 use chunkcast_wire::receiving_lanes::{
-    BYTES_WORTH_A_NAP, JOINABLE_RUNS_MAX, NAP, RUN_MAX, Roster, lanes_for,
+    BYTES_WORTH_A_NAP, JOINABLE_RUNS_MAX, RUN_MAX, Roster, lanes_for, nap_of,
 };
 use chunkcast_wire::{Addr, Body, Stamp, Time, TransferId};
 
-use crate::costs::{Bill, Cost};
+use crate::costs::Cost;
 use crate::inbox::Batch;
 use crate::network::Sent;
 use crate::process::{Due, Pid, Process};
@@ -46,6 +46,10 @@ impl ReceivingLanes {
 
     pub fn are_busy(&self) -> bool {
         self.lanes.iter().any(Option::is_some)
+    }
+
+    pub fn longest_rest(&self) -> Option<Duration> {
+        self.are_busy().then(|| self.roster.longest_rest())
     }
 
     /// Returns the lanes that the event loop calls after it has read this `batch`.
@@ -96,12 +100,6 @@ fn data_bytes(delivery: &Delivery<Sent>) -> usize {
     burst.payload.len().min(delivery.packets.len() * usize::from(burst.piece_bytes))
 }
 
-fn datagram_in(bill: &Bill, times: f64) -> Bill {
-    let mut one = bill.scaled(0.0);
-    one.add(Cost::DatagramIn, 1);
-    one.scaled(times)
-}
-
 impl Process {
     /// Hands the core a turn's datagrams. The data that lanes have read is paid for already, but for its serial
     /// part. The event loop pays the whole of each control datagram.
@@ -120,7 +118,7 @@ impl Process {
         }
         if serial > 0.0 {
             self.receiving_lanes.joinable.clear();
-            self.bill.add_bill(&datagram_in(&paid, serial));
+            self.bill.add_part(Cost::DatagramIn, serial);
         }
         for (arrived, delivery) in batch.datagrams.drain(..) {
             self.on_datagrams(now, arrived..now, &delivery);
@@ -150,13 +148,13 @@ impl World {
             }
         }
         let own_part = 1.0 - SERIAL_PART_OF_RUN - SERIAL_PART_OF_JOINED_RUN;
-        bill.add_bill(&datagram_in(&bill, own_part * f64::from(runs)));
+        bill.add_part(Cost::DatagramIn, own_part * f64::from(runs));
         if has_read {
             let read = Due::Read { lane: number, machine: process.machine };
             self.start_worker(pid, &bill, Some((Duration::ZERO, read)));
         } else if std::mem::take(since_nap) >= BYTES_WORTH_A_NAP || stands_by {
             bill.add(Cost::WakeUp, 1);
-            self.start_worker(pid, &bill, Some((NAP, Due::Napped { lane: number })));
+            self.start_worker(pid, &bill, Some((nap_of(number), Due::Napped { lane: number })));
         } else {
             *lane = None;
         }

@@ -8,11 +8,15 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use chunkcast_wire::send_lanes::{Load, Loads, MAX_LAG, ordered_transfer};
-use chunkcast_wire::{Time, Transmit};
+use chunkcast_wire::{Body, Time, Transmit};
 
-use crate::costs::Cost;
+use crate::costs::{Bill, Cost};
 use crate::process::{Due, Pid};
 use crate::world::World;
+
+/// What the event loop spends on a burst that it hands to a lane, as a part of a [`Cost::LaneJob`].
+/// journal/decisions/fast-hosts.md has the measurement.
+const SERIAL_PART_OF_JOB: f64 = 0.25;
 
 pub struct SendLanes {
     lanes: Vec<Lane>,
@@ -50,11 +54,16 @@ impl SendLanes {
         }
     }
 
-    /// Takes out of a turn's `transmits` those that lanes will send.
-    pub fn take_from(&mut self, now: Time, transmits: &mut Vec<Transmit>) {
+    /// Takes out of a turn's `transmits` those that lanes will send, which the event loop pays for on its
+    /// `bill`. The network carries long bursts as their runs.
+    pub fn take_from(&mut self, now: Time, transmits: &mut Vec<Transmit>, bill: &mut Bill) {
         for grant in self.loads.share_out(transmits) {
-            self.lanes[grant.lane].jobs.extend(grant.transmits.into_iter().map(|it| (now, it)));
+            bill.add_part(Cost::LaneJob, SERIAL_PART_OF_JOB * grant.transmits.len() as f64);
+            self.lanes[grant.lane]
+                .jobs
+                .extend(in_runs(grant.transmits).into_iter().map(|it| (now, it)));
         }
+        *transmits = in_runs(std::mem::take(transmits));
     }
 
     /// Whether the event loop must wait for a lane.
@@ -62,6 +71,19 @@ impl SendLanes {
         let mut oldest = self.lanes.iter().filter_map(|lane| lane.jobs.front());
         oldest.any(|&(queued, _)| now - queued > MAX_LAG)
     }
+}
+
+fn in_runs(transmits: Vec<Transmit>) -> Vec<Transmit> {
+    let mut runs = Vec::with_capacity(transmits.len());
+    for transmit in transmits {
+        match &transmit.body {
+            Body::Burst(burst) if burst.is_long() => {
+                runs.extend(burst.runs().map(|it| Transmit { body: Body::Burst(it), ..transmit }));
+            }
+            _ => runs.push(transmit),
+        }
+    }
+    runs
 }
 
 impl World {

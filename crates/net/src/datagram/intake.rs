@@ -3,7 +3,7 @@
 
 use std::io;
 use std::ops::Range;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use chunkcast_wire::frame::{Header, Kind, SealerId};
 use chunkcast_wire::receiving_lanes::{Roster, bytes_per_turn};
@@ -30,8 +30,8 @@ pub struct Intake {
     pub bulk_bytes: u64,
     /// Whether the last turn left input in the sockets.
     pub has_input: bool,
-    /// Whether lanes may have read more since. They do not wake the event loop.
-    pub has_busy_lanes: bool,
+    /// Whether lanes may have read more since.
+    has_busy_lanes: bool,
     roster: Roster,
     reader: Reader,
     lanes: ReceivingLanes,
@@ -82,6 +82,11 @@ impl Intake {
         }
     }
 
+    /// How long the event loop may rest, if lanes are at work.
+    pub fn longest_rest(&self) -> Option<Duration> {
+        self.has_busy_lanes.then(|| self.roster.longest_rest())
+    }
+
     pub fn on_ready(&self, socket: usize) {
         self.sockets.ports[socket].inlet.on_ready();
     }
@@ -99,19 +104,19 @@ impl Intake {
         self.has_busy_lanes = self.lanes.are_busy();
         let (now, wall_clock) = (Time::ZERO, SystemTime::UNIX_EPOCH);
         let mut delivery = Delivery { me, now, wall_clock, core, net, counters };
-        let (mut spent, mut on_data, mut received) = (0, 0, false);
-        let bulk_bytes_before = self.bulk_bytes;
+        let (mut spent, mut on_data, bulk_bytes_before) = (0, 0, self.bulk_bytes);
+        let mut newest = self.has_busy_lanes.then(|| self.deliver(&mut delivery)).flatten();
+        let age = |at| delivery.wall_clock.duration_since(at).unwrap_or_default();
+        let lag = self.has_busy_lanes.then(|| newest.map_or(Duration::MAX, age));
         // A whole batch of runs is a little short of its room.
-        let budget = bytes_per_turn(self.has_busy_lanes) * 7 / 8;
-        loop {
+        let budget = bytes_per_turn(lag) * 7 / 8;
+        self.has_input = budget > 0;
+        while self.has_input && spent < budget {
             // In small steps, so that the core knows of an offer before most of its data is read.
             let step = self.reader.read(self.sockets.inlets())?;
             (spent, on_data) = (spent + step.all, on_data + step.on_data);
-            received |= self.deliver(&mut delivery);
+            newest = self.deliver(&mut delivery).or(newest);
             self.has_input = self.sockets.inlets().any(|inlet| inlet.is_readable());
-            if !self.has_input || spent >= budget {
-                break;
-            }
         }
         let data_bytes = (self.bulk_bytes - bulk_bytes_before) as usize;
         let has_left_data = self.has_input && 2 * on_data > spent;
@@ -120,16 +125,16 @@ impl Intake {
             self.lanes.call(self.roster.standing, wants_another, &self.sockets);
             self.has_busy_lanes = true;
         }
-        Ok(received)
+        Ok(newest.is_some())
     }
 
-    /// Returns whether there was anything.
-    fn deliver(&mut self, to: &mut Delivery<'_, impl Core>) -> bool {
+    /// Returns when the newest of it arrived, if there was anything.
+    fn deliver(&mut self, to: &mut Delivery<'_, impl Core>) -> Option<SystemTime> {
         let mut released = std::mem::take(&mut self.released);
         for inlet in self.sockets.inlets() {
             to.counters.socket_drops += u64::from(inlet.release(&mut released));
         }
-        let any = !released.is_empty();
+        let newest = released.iter().map(|it| it.at).max();
         (to.wall_clock, to.now) = (SystemTime::now(), clock::now());
         for Arrival { at, item } in released.drain(..) {
             match item {
@@ -144,7 +149,7 @@ impl Intake {
         }
         self.deliver_runs(None, to);
         self.released = released;
-        any
+        newest
     }
 
     fn deliver_single(
@@ -266,7 +271,6 @@ fn stretches(mut bits: u64) -> impl Iterator<Item = Range<u32>> {
 #[cfg(test)]
 mod tests {
     use std::net::UdpSocket;
-    use std::time::Duration;
 
     use chunkcast_wire::{
         Body, Burst, Hops, KeyId, Outbox, Stamp, StreamEvent, StreamId, TransferId, Transmit,

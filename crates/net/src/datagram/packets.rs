@@ -51,8 +51,9 @@ impl Packets {
         Some(burst.first_index as usize * usize::from(burst.piece_bytes))
     }
 
-    pub fn is_new_data(&self) -> bool {
-        self.header.kind == Kind::Data
+    /// Whether they may overtake others of the kind, and be overtaken. Receivers allow a lead of only so many runs.
+    pub fn may_be_striped(&self) -> bool {
+        matches!(&self.body, Body::Burst(burst) if !burst.repair && !burst.is_long())
     }
 
     /// Sends new data that may overtake other pieces of its transfer.
@@ -62,7 +63,7 @@ impl Packets {
         socket: &UdpSocket,
         counters: &mut NetCounters,
     ) {
-        assert!(self.is_new_data());
+        assert!(self.may_be_striped());
         self.send_as(Kind::EarlyData, outflow, socket, counters);
     }
 
@@ -80,13 +81,24 @@ impl Packets {
                 let write = |out: &mut _| self.subkey.append(&self.header, &payload, out);
                 outflow.push(self.hop, CONTROL_TOS, false, write);
             }
-            Body::Burst(burst) => self.send_burst(kind, burst, outflow, socket, counters),
+            Body::Burst(burst) => {
+                for run in burst.runs() {
+                    let count = self.header.count + u64::from(run.first_index - burst.first_index);
+                    self.send_run(
+                        Header { kind, count, ..self.header },
+                        &run,
+                        outflow,
+                        socket,
+                        counters,
+                    );
+                }
+            }
         }
     }
 
-    fn send_burst(
+    fn send_run(
         &self,
-        kind: Kind,
+        first: Header,
         burst: &Burst,
         outflow: &mut Outflow,
         socket: &UdpSocket,
@@ -95,7 +107,7 @@ impl Packets {
         let steps = |range| burst.payload.parts(range).flat_map(|it| it.chunks(PREFETCH_STEP));
         let mut not_prefetched =
             steps(PREFETCH_DISTANCE.min(burst.payload.len())..burst.payload.len());
-        for (header, piece) in self.headers(kind, burst).zip(piece_ranges(burst)) {
+        for (header, piece) in headers(first, burst).zip(piece_ranges(burst)) {
             outflow.make_room(HEADER_BYTES + piece.len() + SEAL_BYTES, socket, counters);
             outflow.push(self.hop, 0, header.index != burst.first_index, |out| {
                 let start = out.len();
@@ -111,16 +123,15 @@ impl Packets {
             outflow.send(socket, counters);
         }
     }
+}
 
-    /// Each piece's header. It says how long after its stamp the piece is leaving, so
-    /// that receivers do not take a wait in this host for a queue in the network.
-    fn headers(&self, kind: Kind, burst: &Burst) -> impl Iterator<Item = Header> {
-        let late_us = Stamp::of(clock::now()).since(burst.stamp).clamp(0, u16::MAX.into()) as u16;
-        let first =
-            Header { kind, transfer: burst.transfer, sent: burst.stamp, late_us, ..self.header };
-        let numbers = (burst.first_index..).zip(first.count..).take(piece_count(burst));
-        numbers.map(move |(index, count)| Header { index, count, ..first })
-    }
+/// Each piece's header. It says how long after its stamp the piece is leaving, so
+/// that receivers do not take a wait in this host for a queue in the network.
+fn headers(first: Header, burst: &Burst) -> impl Iterator<Item = Header> {
+    let late_us = Stamp::of(clock::now()).since(burst.stamp).clamp(0, u16::MAX.into()) as u16;
+    let first = Header { transfer: burst.transfer, sent: burst.stamp, late_us, ..first };
+    let numbers = (burst.first_index..).zip(first.count..).take(piece_count(burst));
+    numbers.map(move |(index, count)| Header { index, count, ..first })
 }
 
 /// Where each piece lies in the payload.

@@ -11,7 +11,7 @@ use std::sync::mpsc::{self, Receiver, SyncSender, TryRecvError};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use chunkcast_wire::receiving_lanes::{BYTES_WORTH_A_NAP, NAP, lanes_for};
+use chunkcast_wire::receiving_lanes::{BYTES_WORTH_A_NAP, lanes_for, nap_of};
 
 use super::inlet::Inlet;
 use super::reader::{Reader, ReaderConfig};
@@ -60,7 +60,7 @@ impl ReceivingLanes {
         for number in 0..self.lanes_max {
             if number == self.lanes.len() && (number < standing || wants_another) {
                 // If it cannot start, the node is only slower. We try again when it next falls behind.
-                self.lanes.extend(Lane::start(self.config.clone()));
+                self.lanes.extend(Lane::start(self.config.clone(), nap_of(number)));
             }
             let Some(Lane { calls, duty, .. }) = self.lanes.get(number) else { return };
             duty.stands_by.store(number < standing, Relaxed);
@@ -85,7 +85,7 @@ impl Drop for ReceivingLanes {
 }
 
 impl Lane {
-    fn start(config: ReaderConfig) -> io::Result<Lane> {
+    fn start(config: ReaderConfig, nap: Duration) -> io::Result<Lane> {
         let (calls, called) = mpsc::sync_channel::<Vec<_>>(1);
         let duty = Arc::new(Duty::default());
         let thread = thread::Builder::new().name("receive".into()).spawn({
@@ -94,7 +94,7 @@ impl Lane {
                 sys::set_timer_slack(TIMER_SLACK);
                 let mut reader = Reader::new(config);
                 while let Ok(inlets) = called.recv_timeout(sys::THREAD_IDLE_AFTER) {
-                    help(&mut reader, &inlets, &called, &duty);
+                    help(&mut reader, &inlets, &called, &duty, nap);
                     duty.is_busy.store(false, SeqCst);
                 }
             }
@@ -105,7 +105,13 @@ impl Lane {
 
 /// Reads until little is left to do, or the event loop has gone. A lasting error is left for the
 /// event loop to meet.
-fn help<T>(reader: &mut Reader, inlets: &[Arc<Inlet>], called: &Receiver<T>, duty: &Duty) {
+fn help<T>(
+    reader: &mut Reader,
+    inlets: &[Arc<Inlet>],
+    called: &Receiver<T>,
+    duty: &Duty,
+    nap: Duration,
+) {
     let (mut data_bytes, ends_at) = (0, now() + STINT);
     while matches!(called.try_recv(), Err(TryRecvError::Empty))
         && let Ok(spent) = reader.read(inlets.iter())
@@ -116,7 +122,7 @@ fn help<T>(reader: &mut Reader, inlets: &[Arc<Inlet>], called: &Receiver<T>, dut
             if !(is_well_fed || duty.stands_by.load(Relaxed) && now() < ends_at) {
                 return;
             }
-            thread::sleep(NAP);
+            thread::sleep(nap);
             inlets.iter().for_each(|inlet| inlet.on_ready());
         }
     }

@@ -1,13 +1,15 @@
 //! How much each transfer may still be given in one poll, so that several share a fast writer's lanes.
 
 use chunkcast_wire::TransferId;
-use chunkcast_wire::send_lanes::{Backlog, GRANT_BYTES, MIN_HANDED_BYTES};
+use chunkcast_wire::send_lanes::{Backlog, GRANT_BYTES, LANES_FOR_LONG_BURSTS, MIN_HANDED_BYTES};
 
 pub struct Grants {
     /// Few transfers send at once, so a list will do.
     left: Vec<(TransferId, usize)>,
     /// For a transfer that no lane holds.
     whole: usize,
+    /// A last burst may exceed a grant, and by no more than this.
+    pub long_burst_bytes: usize,
 }
 
 impl Grants {
@@ -21,7 +23,9 @@ impl Grants {
             false => 0,
         };
         let left = backlog.transfers.iter().map(|&(transfer, held)| (transfer, grant(held)));
-        Grants { left: left.collect(), whole: grant(0) }
+        let long_burst_bytes =
+            if backlog.busy_lanes >= LANES_FOR_LONG_BURSTS { grant(0) / 2 } else { 0 };
+        Grants { left: left.collect(), whole: grant(0), long_burst_bytes }
     }
 
     pub fn add(&mut self, transfer: TransferId, wire_bytes: usize) {

@@ -5,8 +5,8 @@ use std::time::Duration;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::timeouts::{QUIET_FOR_DISK, TRANSFER_KEEPALIVE};
 use chunkcast_wire::{
-    Addr, Burst, Control, DATA_OVERHEAD_BYTES, Duty, Hops, Nack, NetOut, Offer, REPLICAS, Seen,
-    ServerId, Stamp, Time, TransferId,
+    Addr, Burst, Control, Duty, Hops, Nack, NetOut, Offer, REPLICAS, Seen, ServerId, Stamp, Time,
+    TransferId,
 };
 
 use super::batcher::BASE_BATCH_BYTES;
@@ -24,8 +24,6 @@ const PREFIX_BYTES: (f64, f64) = (16_384.0, 65_536.0);
 const BURST_SECONDS: f64 = 0.001;
 /// A small window shows a queue, to which long bursts would add.
 const LEAST_BURSTS_PER_WINDOW: f64 = 8.0;
-/// The most that every kernel takes in one segmented send.
-const MOST_BURST_PIECES: u32 = 64;
 
 /// Why an offer is sent.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -289,11 +287,14 @@ impl Outbound {
         let of_window = window.unwrap_or(usize::MAX) as f64 / LEAST_BURSTS_PER_WINDOW;
         let bytes = bytes.min(of_window.max(bytes / 16.0));
         let piece_bytes = u32::from(shared.piece_bytes);
-        let fitting = MAX_IP_BYTES / (piece_bytes + DATA_OVERHEAD_BYTES as u32);
+        let of_a_run = Burst::pieces_of_a_run(shared.piece_bytes);
+        let runs = bytes.min(of_window).min(shared.long_burst_bytes as f64) as u32
+            / (of_a_run * piece_bytes);
+        let fitting = of_a_run * runs.max(1);
         let pieces = (bytes.max(LEAST_BURST_BYTES) as u32 / piece_bytes).min(fitting);
         let room = self.room().div_ceil(shared.packet_bytes());
         let pieces = pieces.min(room.try_into().unwrap_or(u32::MAX));
-        pieces.min(self.pieces).clamp(1, MOST_BURST_PIECES)
+        pieces.min(self.pieces).max(1)
     }
 
     /// The wire bytes of the longest burst of any transfer.

@@ -13,7 +13,9 @@ const BYTES_PER_TURN: usize = 1 << 20;
 /// A lane that has emptied the sockets looks again after a nap, if it had found this much data.
 /// With less, the other threads can do without it.
 pub const BYTES_WORTH_A_NAP: usize = 512 << 10;
-pub const NAP: Duration = Duration::from_micros(100);
+const NAP: Duration = Duration::from_micros(100);
+/// What a lane that keeps up has just read is younger than this.
+const USUAL_LAG: Duration = Duration::from_micros(400);
 /// Reads stop while so many runs or control datagrams wait for the event loop.
 pub const QUEUED_ARRIVALS_MAX: usize = 4096;
 /// The most datagrams that the event loop handles as one run.
@@ -36,10 +38,18 @@ pub fn lanes_for(cores: usize) -> usize {
     (cores / 4).clamp((cores / 2).clamp(1, 3), MAX_LANES)
 }
 
-/// How much the event loop reads in a turn. Beside busy lanes it reads one batch, which shows whether
-/// they keep up, and has the rest of its time for what only it can do.
-pub fn bytes_per_turn(has_busy_lanes: bool) -> usize {
-    if has_busy_lanes { BATCH_BYTES } else { BYTES_PER_TURN }
+/// How much the event loop reads in a turn. `lag` is the age of the newest datagram that busy lanes have
+/// brought it, or [`Duration::MAX`] if they have brought none.
+///
+/// While lanes keep up, the loop has all its time for what only it can do. Otherwise one batch shows
+/// whether they are behind.
+pub fn bytes_per_turn(lag: Option<Duration>) -> usize {
+    lag.map_or(BYTES_PER_TURN, |lag| if lag < USUAL_LAG { 0 } else { BATCH_BYTES })
+}
+
+/// Later lanes nap longer, so that they do not all wake together, and each finds more.
+pub fn nap_of(lane: usize) -> Duration {
+    (NAP + NAP / 2 * lane as u32).min(4 * NAP)
 }
 
 /// When the event loop calls lanes, and how many of them *stand by* although they find little.
@@ -57,6 +67,11 @@ pub struct Roster {
 }
 
 impl Roster {
+    /// How long the event loop may rest while lanes are busy, which do not wake it.
+    pub fn longest_rest(&self) -> Duration {
+        if self.standing > 1 { 2 * NAP } else { NAP }
+    }
+
     /// Takes the data that a turn has handed to the core. Returns whether to call one more lane.
     pub fn on_turn(&mut self, now: Time, data_bytes: usize, has_left_data: bool) -> bool {
         self.period.1 += data_bytes;

@@ -19,6 +19,9 @@ pub const MIN_HANDED_BYTES: usize = 256 << 10;
 /// A core gives one transfer about this much at most in a turn, and nothing while the transfer's lane
 /// holds as much.
 pub const GRANT_BYTES: usize = 1 << 20;
+/// With so many lanes busy, the event loop's work for each burst would soon be the writer's limit. Its
+/// bursts may then be *long*: several [runs](Burst::runs), which one thread sends in a row.
+pub const LANES_FOR_LONG_BURSTS: usize = 5;
 /// How often the event loop refills lanes that are busy. A grant lasts about twice as long.
 pub const REFILL_INTERVAL: Duration = Duration::from_micros(250);
 /// The longest that a packet waits in a lane while the core goes on. It is the least silence after

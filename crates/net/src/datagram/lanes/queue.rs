@@ -62,7 +62,7 @@ impl Queue {
             self.under_way.len() <= self.helpers
                 && self.next - oldest < LEAD_BURSTS
                 && self.may_overtake
-                && job.packets[place].1.is_new_data()
+                && job.packets[place].1.may_be_striped()
         };
         self.under_way.first().is_none_or(may_join).then_some((job, place))
     }
@@ -75,7 +75,7 @@ impl Queue {
         let (job, place) = self.peek()?;
         let is_early = !self.under_way.is_empty();
         let turn = Turn { job: job.clone(), place, is_early, number: self.next };
-        self.may_overtake = turn.job.packets[place].1.is_new_data();
+        self.may_overtake = turn.job.packets[place].1.may_be_striped();
         self.under_way.push(self.next);
         self.next += 1;
         Some(turn)
