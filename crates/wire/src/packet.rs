@@ -232,3 +232,29 @@ pub enum Holding {
     /// durably noted that the chunk is committed.
     Verified(Digest),
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_runs_of_a_long_burst_have_all_its_pieces_and_each_fits_a_segmented_send() {
+        for (piece_bytes, runs) in [(100, 79), (1396, 9), (8896, 9)] {
+            let payload = Vec::from_iter((0..500_001_u32).map(|at| (at % 251) as u8)).into();
+            let (transfer, stamp, hops) = (TransferId(1), Stamp(2), Hops::NONE);
+            let long = Burst {
+                transfer,
+                first_index: 3,
+                repair: false,
+                stamp,
+                piece_bytes,
+                payload,
+                hops,
+            };
+            let all = Vec::from_iter(long.runs());
+            assert!(long.is_long() && all.iter().flat_map(Burst::pieces).eq(long.pieces()));
+            assert!(all.iter().all(|run| !run.is_long() && run.wire_bytes() <= 65_535));
+            assert_eq!(all.len(), runs);
+        }
+    }
+}
