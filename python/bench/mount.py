@@ -1,6 +1,6 @@
 """Times programs on a mount, beside the same files on a local file system and on `rclone mount`.
 
-CHUNKCAST_CLUSTER=cluster.toml python python/bench/mount.py SCRATCH [--binary PATH] [--dials BIN]
+CHUNKCAST_CLUSTER=cluster.toml python python/bench/mount.py SCRATCH [--rclone] [--dials FOLDER]
 
 Each case runs twice on a new mount: first with nothing cached, and then again. Answers are checked.
 It stores about 3 GB. With `--dials`, it compares the spots of a running series and its export.
@@ -11,7 +11,6 @@ import json
 import os
 import random
 import re
-import shutil
 import subprocess
 import sys
 import tempfile
@@ -87,8 +86,12 @@ def small_files(root: Path) -> int:
     return sum(zlib.crc32((root / "files" / name).read_bytes()) for name in names)
 
 
+def tar(root: Path) -> int:
+    return int(subprocess.check_output("tar c --sort=name files | wc -c", shell=True, cwd=root))
+
+
 def find(root: Path) -> int:
-    return len(subprocess.check_output(["find", "files", "-size", "+1"], cwd=root))
+    return len(subprocess.check_output(["find", "files", "-type", "f", "-size", "+1"], cwd=root))
 
 
 def random_frames(name: str, root: Path) -> int:
@@ -121,15 +124,18 @@ def timed(case: Callable[[Path], int], root: Path) -> tuple[float, int]:
     return time.perf_counter() - began, answer
 
 
-def compare(client: chunkcast.Client, binary: str, run: str, scratch: Path) -> None:
+def compare(
+    client: chunkcast.Client, binary: str, run: str, scratch: Path, with_rclone: bool
+) -> None:
     store(client, run, local := scratch / "local")
     places: dict[str, Callable[[], AbstractContextManager[Path]]] = {
         "local": partial(nullcontext, local),
         "mount": partial(ours, binary, run, scratch / "mount"),
     }
-    if shutil.which("rclone"):
+    if with_rclone:
         places["rclone"] = partial(rclone, binary, run, scratch / "mount")
     cases = {"large file": large_file, "10,000 files": small_files, "find": find}
+    cases["tar of those"] = tar
     cases["large, O_DIRECT"] = partial(large_file, flags=os.O_DIRECT)
     seconds, _ = timed(lambda _: sum(map(len, client.stream(f"{run}/large", 1))), local)
     print(f"The client streams the large file of {LARGE_BYTES / 1e9:.2f} GB in {seconds:.2f} s")
@@ -202,32 +208,36 @@ def dials(programs: Path, binary: str, run: str, scratch: Path) -> None:
             "strong.refl",
             "show_all_reflection_data=1",
         ]
-        return [
-            it
-            for it in call(show).splitlines()
-            if str(master.parent) not in it and "dentifier" not in it
-        ]
+        # Paths, random identifiers and progress bars differ.
+        own = re.compile(f"{re.escape(str(master.parent))}|dentifier|%[|]")
+        return [it for it in call(show).splitlines() if not own.search(it)]
 
     line = [binary, "ingest", "dectris", "tcp://127.0.0.1:31001", "--run", run, "--series=1"]
     with (
         running(*line, "--json", "--spool", scratch / "spool") as receiver,
-        running(sys.executable, SIMULATOR, "--images=20", "--frame-time=1"),
+        running(sys.executable, SIMULATOR, "--images=20", "--frame-time=1") as simulator,
         ours(binary, run, scratch / "mount") as root,
     ):
         while not (masters := [it for it in os.listdir(root) if it.endswith(".nxs")]):
+            assert simulator.poll() is None
             time.sleep(0.1)
         live = spots(root / masters[0], "live")
         series = json.loads(receiver.stdout.readline())["series"]
         finished = spots(root / masters[0], "finished")
     subprocess.run(["chunkcast-nxmx", series, scratch / "export.nxs"], check=True)
-    assert live == finished == spots(scratch / "export.nxs", "export")
-    print(f"The models and the spots are the same, in {len(live)} lines")
+    exported = spots(scratch / "export.nxs", "export")
+    for found in (live, finished):
+        assert found == exported, [
+            it for it in zip(found, exported, strict=False) if it[0] != it[1]
+        ][:9]
+    print(f"The models and the spots are the same, in {len(live)} lines:", *live[-3:], sep="\n")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scratch", help="on the local file system")
     parser.add_argument("--binary", default="chunkcast")
+    parser.add_argument("--rclone", action="store_true", help="this adds minutes")
     parser.add_argument("--dials", type=Path, help="the folder with dials.import")
     given, run = parser.parse_args(), f"mount-{uuid.uuid4().hex[:8]}"
     with chunkcast.Client() as client, tempfile.TemporaryDirectory(dir=given.scratch) as scratch:
@@ -235,7 +245,7 @@ def main() -> None:
         if given.dials:
             dials(given.dials, given.binary, run, Path(scratch))
         else:
-            compare(client, given.binary, run, Path(scratch))
+            compare(client, given.binary, run, Path(scratch), given.rclone)
             beside_ingest(client, given.binary, run, Path(scratch))
         client.retire(run)
 

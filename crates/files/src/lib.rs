@@ -45,7 +45,7 @@ use tokio::time::Instant;
 
 pub use self::follower::Follower;
 use self::format::{MANIFEST_BYTES, Manifest, Naming};
-pub use self::format::{PART_BYTES, Part, internal_id, is_internal};
+pub use self::format::{PART_BYTES, Part, folder_of, internal_id, is_internal};
 pub use self::listing::{Entry, Page, is_undecided};
 use self::mending::Source;
 pub use self::pins::Pin;

@@ -31,8 +31,8 @@ impl Files {
 }
 
 impl Ranges {
-    pub fn size(&self) -> u64 {
-        self.file.size
+    pub fn file(&self) -> &FileInfo {
+        &self.file
     }
 
     /// As much of `range` as lies in the file, verified, in pieces that are all fetched at once.

@@ -3,13 +3,28 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use chunkcast_files::FileInfo;
+
 pub const ROOT: u64 = 1;
+const ORDERED_DIGITS: usize = 9;
 
 /// Tells a node from all others, and from other versions of itself. It is the same on every host.
 pub type Identity = u128;
 
 pub fn identity(kind: &str, name: &str, version: &[u8]) -> Identity {
     xxhash_rust::xxh3::xxh3_128(&[kind.as_bytes(), b"\0", name.as_bytes(), b"\0", version].concat())
+}
+
+/// `cp` takes a folder's files in the order of their numbers, and only an order of names can be fetched
+/// ahead. So the numbers of files whose names differ in their digits alone are in the order of those.
+pub fn identity_of_file(file: &FileInfo) -> Identity {
+    let (mut pattern, mut digits) = (file.id().as_str().as_bytes().to_vec(), Vec::new());
+    for byte in pattern.iter_mut().rev().filter(|it| it.is_ascii_digit()).take(ORDERED_DIGITS) {
+        digits.push(u64::from(std::mem::replace(byte, b'0') - b'0'));
+    }
+    let place = digits.iter().rev().fold(0, |sum, digit| sum * 10 + digit);
+    let number = xxhash_rust::xxh3::xxh3_64(&pattern).wrapping_add(place << 1);
+    identity("file", file.id().as_str(), &file.digest.0) >> 64 << 64 | u128::from(number)
 }
 
 /// The number that a node gets unless another has it, so that a node keeps it when it is forgotten.
@@ -62,7 +77,7 @@ impl<T> Inodes<T> {
     pub fn remember(&mut self, identity: Identity, node: Arc<T>, place: Place) -> u64 {
         let mut number = usual_number(identity);
         while self.known.get(&number).is_some_and(|it| it.identity != identity) {
-            number += 1;
+            number = usual_number(self::identity("taken", "", &number.to_le_bytes()));
         }
         self.turns += 1;
         let lookups = self.known.get(&number).map_or(0, |it| it.lookups) + 1;

@@ -1,7 +1,7 @@
 //! A cluster as a read-only file system, on FUSE. `docs/guide/mount.md` says what it promises.
 //!
-//! `names`, `inodes`, `read_ahead`, `hdf5`, `form` and `message` decide, and do no I/O. `tree`, `listing`,
-//! `series` and `reading` ask the cluster, and `kernel` alone speaks FUSE.
+//! `names`, `inodes`, `read_ahead`, `neighbours`, `hdf5`, `form` and `message` decide, and do no I/O.
+//! `tree`, `listing`, `series` and `reading` ask the cluster, and `kernel` alone speaks FUSE.
 
 mod cache;
 mod error;
@@ -14,6 +14,7 @@ mod masters;
 mod message;
 mod metrics;
 mod names;
+mod neighbours;
 mod read_ahead;
 mod reading;
 mod rope;
@@ -85,9 +86,10 @@ impl Mount {
             .enable_all()
             .build()?;
         let (cache, counters) = (Cache::new(options.cache_bytes), Arc::<Counters>::default());
-        let reader = Reader::new(cache, counters.clone(), client.timeout(), options.wait);
+        let files = Files::new(client);
+        let reader = Reader::new(cache, counters.clone(), files.clone(), options.wait);
         let prefix = options.prefix.as_ref().map_or("", Run::prefix).into();
-        let tree = Tree::new(Files::new(client), options);
+        let tree = Tree::new(files, options);
         let state = Arc::new(State::new(tree, reader, counters, prefix));
 
         let mut config = Config::default();

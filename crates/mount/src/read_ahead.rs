@@ -22,6 +22,10 @@ pub struct ReadAhead {
 }
 
 impl ReadAhead {
+    pub fn began_at_the_start(&self) -> bool {
+        self.streak.start == 0
+    }
+
     /// Notes a read, and returns the ranges to fetch beyond it. `widen` makes a range one that can be
     /// fetched, and makes it empty at the end of the file.
     pub fn after(

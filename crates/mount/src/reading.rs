@@ -6,19 +6,24 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use chunkcast_client::{Bytes, Error as ClusterError};
-use chunkcast_files::Ranges;
+use chunkcast_files::folding::list_records;
+use chunkcast_files::{FileInfo, Files, Ranges, folder_of};
+use quick_cache::unsync;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cache::{Cache, Cover, Purpose};
 use crate::error::{Error, Result, persist};
-use crate::inodes::Identity;
+use crate::inodes::{Identity, identity_of_file};
 use crate::metrics::Counters;
+use crate::neighbours::{self, Step, Walk};
 use crate::read_ahead::ReadAhead;
 use crate::rope::Rope;
 use crate::views::View;
 
 const MAX_BYTES_IN_FLIGHT: u32 = 256 << 20;
+const MAX_WALKS: usize = 32;
+const NEIGHBOURS_PER_LISTING: usize = 2048;
 const LOOK_FOR_FRAME_EVERY: Duration = Duration::from_millis(20);
 /// Frames may follow their series' end, from another host or after a retry.
 const WAIT_AFTER_END: Duration = Duration::from_secs(2);
@@ -32,7 +37,7 @@ pub enum Content {
 impl Content {
     fn size(&self) -> u64 {
         match self {
-            Content::File(file) => file.size(),
+            Content::File(file) => file.file().size,
             Content::Frames(view) => view.layout.size(),
             Content::Memory(bytes) => bytes.len() as u64,
         }
@@ -99,19 +104,34 @@ impl OpenFile {
     }
 }
 
+impl neighbours::File for FileInfo {
+    fn name(&self) -> &str {
+        self.id().as_str()
+    }
+
+    fn size(&self) -> u64 {
+        self.size
+    }
+}
+
 /// Reads for all open files.
 pub struct Reader {
     pub cache: Cache,
     counters: Arc<Counters>,
+    files: Files,
+    /// By folder.
+    walks: Mutex<unsync::Cache<String, Walk<FileInfo>>>,
     in_flight: Semaphore,
     timeout: Duration,
     wait: Duration,
 }
 
 impl Reader {
-    pub fn new(cache: Cache, counters: Arc<Counters>, timeout: Duration, wait: Duration) -> Reader {
+    pub fn new(cache: Cache, counters: Arc<Counters>, files: Files, wait: Duration) -> Reader {
+        let (timeout, walks) =
+            (files.client().timeout(), Mutex::new(unsync::Cache::new(MAX_WALKS)));
         let in_flight = Semaphore::new(MAX_BYTES_IN_FLIGHT as usize);
-        Reader { cache, counters, in_flight, timeout, wait }
+        Reader { cache, counters, files, walks, in_flight, timeout, wait }
     }
 
     /// All of `range` that lies in the file, or an error. HDF5 would take a short read for zeros.
@@ -148,6 +168,12 @@ impl Reader {
         for span in ahead.into_iter().take_while(|_| self.cache.has_room_ahead()) {
             self.cover(file, span, Purpose::Ahead);
         }
+        if let Content::File(ranges) = &file.content
+            && range.end == ranges.file().size
+            && file.ahead().began_at_the_start()
+        {
+            self.fetch_neighbours(ranges.file());
+        }
         while let Some(Cover { range: span, fetch, is_new }) = covers.next() {
             match fetch.await {
                 Ok(fetched) => {
@@ -165,6 +191,40 @@ impl Reader {
             }
         }
         Ok(())
+    }
+
+    fn with_walk<T>(&self, folder: &str, call: impl FnOnce(&mut Walk<FileInfo>) -> T) -> T {
+        let mut walks = self.walks.lock().unwrap_or_else(PoisonError::into_inner);
+        let (folder, mut walk) = walks.remove(folder).unwrap_or((folder.into(), Walk::default()));
+        let outcome = call(&mut walk);
+        walks.insert(folder, walk);
+        outcome
+    }
+
+    /// A failure here costs only time, since the read of each file fetches what is not there.
+    fn fetch_neighbours(self: &Arc<Self>, finished: &FileInfo) {
+        let folder = folder_of(finished.id()).to_owned();
+        let Step { fetch, list_after } = self.with_walk(&folder, |it| it.finished(finished));
+        for file in fetch.into_iter().take_while(|_| self.cache.has_room_ahead()) {
+            self.cache.cover(identity_of_file(&file), 0..file.size, Purpose::Ahead, |span| {
+                let (reader, file) = (self.clone(), file.clone());
+                async move {
+                    let content = Content::File(reader.files.ranges(file).await?.into());
+                    reader.fetch(&content, span, Purpose::Ahead).await
+                }
+            });
+        }
+        if let Some(after) = list_after {
+            let reader = self.clone();
+            tokio::spawn(async move {
+                let listing =
+                    list_records(&reader.files, (&folder, "/"), &after, NEIGHBOURS_PER_LISTING);
+                if let Ok(page) = listing.await {
+                    let files = page.files.into_iter().filter_map(FileInfo::of_listed);
+                    reader.with_walk(&folder, |it| it.listed(&after, files));
+                }
+            });
+        }
     }
 
     fn cover(

@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use chunkcast_client::{ChunkId, CommitTime, Error as ClusterError, ErrorKind, Run, RunStage};
 use chunkcast_files::folding::list_records;
-use chunkcast_files::{FileInfo, Files, INTERNAL_PREFIX};
+use chunkcast_files::{FileInfo, Files, INTERNAL_PREFIX, folder_of};
 use chunkcast_wire::MAX_ID_BYTES;
 use quick_cache::sync::Cache;
 use tokio::time::Instant;
 
 use crate::Options;
 use crate::error::{Error, Result, persist};
-use crate::inodes::{Identity, identity};
+use crate::inodes::{Identity, identity, identity_of_file};
 use crate::masters::{self, Masters};
 use crate::names::{FRAMES_SUFFIX, MASTER_SUFFIX, Meaning, meaning};
 use crate::views::{Version, Views};
@@ -39,7 +39,7 @@ impl Node {
     pub fn identity(&self) -> Identity {
         match self {
             Node::Folder(prefix) => identity("folder", prefix, &[]),
-            Node::File(file) => identity("file", file.id().as_str(), &file.digest.0),
+            Node::File(file) => identity_of_file(file),
             Node::Frames(Version { identity, .. }) | Node::Master { identity, .. } => *identity,
         }
     }
@@ -195,7 +195,7 @@ impl Tree {
 
     /// Fails if the file has been retired or its key revoked, though the kernel still has its bytes.
     pub async fn check(&self, id: &ChunkId) -> Result<()> {
-        let name = id.as_str().rfind('/').map_or(id.as_str(), |slash| &id.as_str()[..=slash]);
+        let name = Some(folder_of(id)).filter(|it| !it.is_empty()).unwrap_or(id.as_str());
         if self.checked.get(name).is_none_or(|at| at.elapsed() >= RUN_TRUSTED_FOR) {
             let asked_at = Instant::now();
             persist(self.timeout(), || async { Ok(self.files.client().locate(id.clone()).await?) })
