@@ -21,6 +21,8 @@ from ._series import Series
 # One read fetches about so many bytes of pixels, and dask is given chunks of this size.
 _BATCH_BYTES = 32 << 20
 _MAX_BATCH_FRAMES = 65_536
+# A part of a chunk takes two requests, so a smaller chunk is fetched whole.
+_MIN_CUT_BYTES = 128 << 10
 
 
 def pixel_form(series: Series) -> tuple[tuple[int, ...], np.dtype[Any], str]:
@@ -54,6 +56,8 @@ class FrameArray(ABC):
 
     shape: tuple[int, ...]
     dtype: np.dtype[Any]
+    # The axis along which a part of each frame can be fetched by itself.
+    _row_axis: int | None = None
 
     def __init__(self, run: str, frames: int | range | None, missing: str) -> None:
         if missing not in ("raise", "fill"):
@@ -79,8 +83,9 @@ class FrameArray(ABC):
         keys = key if isinstance(key, tuple) else (key,)
         if not keys or keys[0] is Ellipsis or keys[0] is None:
             return self._read(range(len(self)))[keys]
+        rows, keys = self._narrowed(keys)
         if isinstance(keys[0], slice):
-            return self._read(range(len(self))[keys[0]])[(slice(None), *keys[1:])]
+            return self._read(range(len(self))[keys[0]], rows)[(slice(None), *keys[1:])]
         picked = np.asarray(keys[0])
         if picked.dtype == bool and picked.shape == (len(self),):
             picked = np.flatnonzero(picked)
@@ -89,12 +94,33 @@ class FrameArray(ABC):
         if picked.size and not -len(self) <= picked.min() <= picked.max() < len(self):
             raise IndexError(f"{self._run} has {len(self)} frames")
         numbers = [number % len(self) for number in picked.ravel().tolist()]
-        return self._read(numbers)[(np.arange(picked.size).reshape(picked.shape), *keys[1:])]
+        return self._read(numbers, rows)[(np.arange(picked.size).reshape(picked.shape), *keys[1:])]
 
-    def _read(self, indices: Sequence[int]) -> NDArray[Any]:
-        frames = np.empty((len(indices), *self.shape[1:]), self.dtype)
+    def _narrowed(self, keys: tuple[Any, ...]) -> tuple[range | None, tuple[Any, ...]]:
+        """The rows of each frame that are enough to fetch, and the keys for an array of those."""
+        axis = self._row_axis
+        if axis is None or axis >= min(len(keys), self.ndim):
+            return None, keys
+        if not all(isinstance(it, slice | int | np.integer) for it in keys[1 : axis + 1]):
+            return None, keys
+        if any(isinstance(it, bool) for it in keys):
+            return None, keys
+        picked = range(self.shape[axis])[keys[axis]]
+        if isinstance(picked, int):
+            return range(picked, picked + 1), (*keys[:axis], 0, *keys[axis + 1 :])
+        rows = range(min(picked, default=0), max(picked, default=-1) + 1)
+        if len(rows) in (0, self.shape[axis]):
+            return None, keys
+        return rows, (*keys[:axis], slice(None, None, picked.step), *keys[axis + 1 :])
+
+    def _read(self, indices: Sequence[int], rows: range | None = None) -> NDArray[Any]:
+        shape, offset = [len(indices), *self.shape[1:]], None
+        if rows is not None and (axis := self._row_axis):
+            shape[axis] = len(rows)
+            offset = rows.start * math.prod(shape[axis + 1 :]) * self.dtype.itemsize
+        frames = np.empty(shape, self.dtype)
         if frames.size:
-            self._read_into([self._first + index for index in indices], frames)
+            self._read_into([self._first + index for index in indices], frames, offset)
         return frames
 
     def _fill(self, number: int) -> float:
@@ -105,7 +131,8 @@ class FrameArray(ABC):
         raise MissingFrames(words, [range(number, number + 1)])
 
     @abstractmethod
-    def _read_into(self, numbers: list[int], frames: NDArray[Any]) -> None: ...
+    def _read_into(self, numbers: list[int], frames: NDArray[Any], offset: int | None) -> None:
+        """With an `offset`, `frames` has room for only the bytes of each from there on."""
 
     @abstractmethod
     def _present(self) -> list[range]:
@@ -134,16 +161,18 @@ class SeriesArray(FrameArray):
         modules = (series.modules,) if series.modules > 1 else ()
         self.shape = (len(self._frames), *modules, *self._part_shape)
         self.chunks = (batch_frames(series), *self.shape[1:])
+        self._row_axis = 1 + len(modules) if self._encoding == "raw" else None
 
     def _present(self) -> list[range]:
         _, frames, gaps = self._series._open().survey(None)
         edges = [0, *(edge for gap in gaps for edge in gap), frames]
         return list(map(range, edges[::2], edges[1::2]))
 
-    def _read_into(self, numbers: list[int], frames: NDArray[Any]) -> None:
-        modules, parts = self._series.modules, frames.reshape(-1, *self._part_shape)
+    def _read_into(self, numbers: list[int], frames: NDArray[Any], offset: int | None) -> None:
+        modules = self._series.modules
+        parts = frames.reshape(len(numbers) * modules, *frames.shape[1 + (modules > 1) :])
         if self._encoding == "raw":
-            for place in self._series.read_into(numbers, parts):
+            for place in self._series.read_into(numbers, parts, offset=offset):
                 parts[place] = self._fill(numbers[place // modules])
             return
         from .dectris import Image
@@ -197,6 +226,9 @@ class RunArray(FrameArray):
             shape, dtype = image.shape, image.dtype
         length = int(last) + 1 if self._frames is None else len(self._frames)
         self.shape, self.dtype = (length, *map(operator.index, shape)), np.dtype(dtype)
+        self._frame_bytes = math.prod(self.shape[1:]) * self.dtype.itemsize
+        if not self._is_of_detector and encoding == "raw" and self._frame_bytes >= _MIN_CUT_BYTES:
+            self._row_axis = 1
 
     def _present(self) -> list[range]:
         return self._listed
@@ -230,28 +262,45 @@ class RunArray(FrameArray):
         place = bisect.bisect_right(listed, number, key=lambda it: it.start)
         return place > 0 and number in listed[place - 1]
 
-    def _read_into(self, numbers: list[int], frames: NDArray[Any]) -> None:
+    def _read_into(self, numbers: list[int], frames: NDArray[Any], offset: int | None) -> None:
         count = max(_BATCH_BYTES // frames[0].nbytes, 1)
-        if not self._is_of_detector and self._encoding == "raw":
+        if not self._is_of_detector and self._encoding == "raw" and offset is None:
             count = _MAX_BATCH_FRAMES
         for start in range(0, len(numbers), count):
             batch = slice(start, start + count)
-            self._read_padded(numbers[batch], frames[batch], self._widths)
+            self._read_padded(numbers[batch], frames[batch], offset, self._widths)
 
-    def _read_padded(self, numbers: list[int], frames: NDArray[Any], widths: list[int]) -> None:
+    def _read_padded(
+        self, numbers: list[int], frames: NDArray[Any], offset: int | None, widths: list[int]
+    ) -> None:
         """Tries names of the first width, and then of the others for frames that are not found."""
         ids = [f"{self._run}/{number:0{widths[0]}}" for number in numbers]
         if self._is_of_detector or self._encoding != "raw":
             absent = self._decode_into(numbers, ids, frames)
-        else:
+        elif offset is None:
             absent = self._client.get_many_into(ids, frames)
+        else:
+            absent = self._cut_into(ids, frames, offset)
         if absent and widths[1:]:
-            rest = np.empty((len(absent), *self.shape[1:]), self.dtype)
-            self._read_padded([numbers[place] for place in absent], rest, widths[1:])
+            rest = np.empty((len(absent), *frames.shape[1:]), self.dtype)
+            self._read_padded([numbers[place] for place in absent], rest, offset, widths[1:])
             frames[absent] = rest
         else:
             for place in absent:
                 frames[place] = self._fill(numbers[place])
+
+    def _cut_into(self, ids: list[str], frames: NDArray[Any], offset: int) -> list[int]:
+        """A chunk's last byte is read too, which shows that it is a frame of this shape."""
+        ranges = [(offset, frames[0].nbytes)] * len(ids) + [(self._frame_bytes - 1, 2)] * len(ids)
+        read, absent = self._client.get_many(ids * 2, ranges), []
+        for place, (id, part, end) in enumerate(zip(ids, read, read[len(ids) :], strict=False)):
+            if part is None or end is None:
+                absent.append(place)
+            elif len(end) != 1:
+                raise BadInput(f"{id} is not a frame of {self._frame_bytes} bytes")
+            else:
+                frames[place] = np.frombuffer(part, self.dtype).reshape(frames.shape[1:])
+        return absent
 
     def _decode_into(self, numbers: list[int], ids: list[str], frames: NDArray[Any]) -> list[int]:
         """Frames are decompressed here, so that no reader needs a codec of ours."""

@@ -333,6 +333,42 @@ class Client:
         """Deletes every chunk under `run/`, for ever, without asking. Needs an admin's key."""
         self._open().retire(run)
 
+    def seal(self, run: str) -> None:
+        """Closes a run to new IDs, for ever, without asking. Needs an admin's key."""
+        self._open().seal(run)
+
+    def archive(
+        self,
+        run: str,
+        place: str | os.PathLike[str],
+        *,
+        system_disk: bool = False,
+        may_expire: bool = False,
+        timeout: float = 60.0,
+    ) -> None:
+        """Seals a run, copies it to a folder or `s3://`, reads it back, and records that.
+
+        It needs an admin's key. `timeout` is for each chunk. The flags are as for `evict`, and
+        count when an evicted run is moved.
+        """
+        self._open().archive(run, os.fspath(place), system_disk, may_expire, timeout)
+
+    def evict(
+        self,
+        run: str,
+        *,
+        system_disk: bool = False,
+        may_expire: bool = False,
+        timeout: float | None = None,
+    ) -> None:
+        """Verifies a run's archive and frees the run, without asking. Needs an admin's key.
+
+        Args:
+            system_disk: The only copy may lie on the root file system, or in memory.
+            may_expire: The only copy may lie in a bucket whose lifecycle rule will delete it.
+        """
+        self._open().evict(run, system_disk, may_expire, timeout)
+
     def status(self) -> Status:
         """Says who leads, which servers are up, and how much they hold."""
         return Status(*self._open().status())

@@ -124,15 +124,23 @@ class Series:
         return self._open().read(self._module(module), [_number(number) for number in numbers])
 
     def read_into(
-        self, numbers: Iterable[int], buffer: Any, *, module: int | None = None
+        self,
+        numbers: Iterable[int],
+        buffer: Any,
+        *,
+        module: int | None = None,
+        offset: int | None = None,
     ) -> list[int]:
         """Reads frames of one size into an array, with one module's part or else all, in order.
 
         Returns the places of the parts that are `NotFound`, where the array is left as it was.
+        With an `offset`, it fetches only as many bytes from there on as the array has for each.
         """
         numbers = [_number(number) for number in numbers]
         module, parts = (None, self.modules) if module is None else (self._module(module), 1)
-        sizes = self._open().read_into(module, numbers, buffer)
+        size = memoryview(buffer).nbytes // max(len(numbers) * parts, 1)
+        within = None if offset is None else (_number(offset), offset + size)
+        sizes = self._open().read_into(module, numbers, buffer, within)
         return check_sizes(sizes, buffer, lambda at: f"{self.run}'s number {numbers[at // parts]}")
 
     def end(self, frames: int) -> None:

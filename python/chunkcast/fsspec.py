@@ -27,7 +27,9 @@ from fsspec.utils import isfilelike, tokenize
 
 from . import BadInput, Client, Denied, NotFound, Record, Retired
 from . import _fsspec_guards as guards
+from ._blocks import Blocks
 from ._drafts import draft_of
+from ._native import Connection, FileRanges
 from ._new_files import Decodable, NewFile, NewTextFile, compressed
 from ._one_hdf5_file import OneHdf5File
 from ._sources import read_steadily
@@ -38,7 +40,8 @@ __all__ = ["ChunkcastFileSystem"]
 
 # Smaller reads go through a cache of such blocks. HDF5 makes many for each that brings pixels.
 _BLOCK_BYTES = 64 << 10
-_CACHED_BLOCKS = 256
+# A larger read goes part by part, so that its bytes are in memory only once.
+_MAX_RANGE_BYTES = 8 << 20
 _COPY_BYTES = 4 << 20
 # fsspec and local folders both take a path with one of these for another path.
 _NOT_NAMES = frozenset(["", ".", ".."])
@@ -260,7 +263,7 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
                 guards.refuse_a_caches_read(path)
                 return _DraftFile(io.FileIO(os.dup(draft.fileno())), path)
         if "cache_type" not in options:
-            options |= {"cache_type": "blockcache", "cache_options": {"maxblocks": _CACHED_BLOCKS}}
+            options |= {"cache_type": Blocks.name, "cache_options": None}
         file = _StoredFile(self, path, mode, block_size or _BLOCK_BYTES, **options)
         if file.size == 0 and file.details["type"] != "file":
             raise FileNotFoundError(errno.ENOENT, "it is a folder, and no file", path)
@@ -461,6 +464,8 @@ class _StoredFile(AbstractBufferedFile):  # type: ignore[misc]
     def __init__(self, *arguments: Any, **options: Any) -> None:
         super().__init__(*arguments, **options)
         self._guard = OneHdf5File(self.path)
+        # With the connection that it is of, since a fork brings another.
+        self._ranges: tuple[Connection, FileRanges] | None = None
 
     def readinto(self, buffer: Any) -> int:
         self._guard.check_read(self, buffer)
@@ -479,7 +484,13 @@ class _StoredFile(AbstractBufferedFile):  # type: ignore[misc]
         return data
 
     def _fetch_range(self, start: int, end: int) -> bytes:
-        return bytes(self.fs.cat_file(self.path, start, end))
+        if end - start > _MAX_RANGE_BYTES or self.size <= self.blocksize:
+            return bytes(self.fs.cat_file(self.path, start, end))
+        connection = self.fs.client._open()
+        if self._ranges is None or self._ranges[0] is not connection:
+            self._ranges = connection, connection.ranges(self.path)
+        self.fs._member.note_read(self.path)
+        return self._ranges[1].read(start, end)
 
 
 @contextmanager

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import math
 import os
-import struct
+import sys
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -23,6 +23,7 @@ from numpy.typing import DTypeLike
 from . import BadInput, Client, MissingFrames, NotFound, Record, __version__
 from ._drafts import draft_of
 from ._hdf5_masters import open_master
+from ._native import fits
 from ._series import find_series
 
 __all__ = ["Exported", "export", "open_master"]
@@ -31,8 +32,6 @@ _READS_IN_FLIGHT = 8
 _GAPS_NAMED = 5
 # Each frame has a row in several tables in memory, even if it is missing.
 _MAX_MARKED_FRAMES = 10_000_000
-# The uncompressed sizes of the frame and of one block, in bytes.
-_BSLZ4_HEADER = struct.Struct(">QI")
 _FILTERS: dict[str, Any] = {
     "raw": {},
     "bslz4": hdf5plugin.Bitshuffle(cname="lz4"),
@@ -231,29 +230,13 @@ class _Form:
         return math.nan if self.dtype.kind == "f" else np.iinfo(self.dtype.name).max
 
     def check(self, id: str, frame: bytes) -> None:
-        size = len(frame) if self.encoding == "raw" else self._unpacked_size(frame)
-        if size != math.prod(self.shape) * self.dtype.itemsize:
+        size = min(math.prod(self.shape) * self.dtype.itemsize, sys.maxsize)
+        codec = None if self.encoding == "raw" else self.encoding
+        if not fits(frame, codec, size, self.dtype.itemsize):
             raise BadInput(
                 f"{id} ({len(frame)} bytes) is not a {self.encoding} frame of {self.shape} "
                 f"{self.dtype}; check the shape, dtype and encoding"
             )
-
-    def _unpacked_size(self, frame: bytes) -> int | None:
-        """What the header says, if the lengths of the blocks bear it out."""
-        if len(frame) < _BSLZ4_HEADER.size:
-            return None
-        size, block = _BSLZ4_HEADER.unpack_from(frame)
-        # Pixels are shuffled in eights. Any that are left over follow the blocks as they are.
-        # Plain LZ4 has the same header and blocks, and shuffles nothing.
-        eight = 8 * self.dtype.itemsize if self.encoding == "bslz4" else 1
-        if block == 0 or block % eight:
-            return None
-        at, left_over = _BSLZ4_HEADER.size, size % eight
-        for _ in range(0, size - left_over, block):
-            if at >= len(frame):
-                return None
-            at += 4 + int.from_bytes(frame[at : at + 4], "big")
-        return size if at + left_over == len(frame) else None
 
 
 def _gaps(present: Iterable[int], indices: range) -> list[range]:

@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use chunkcast_client::{
@@ -10,14 +11,15 @@ use chunkcast_client::{
 };
 use chunkcast_files::{Entry, Files, Reader};
 use chunkcast_net::Fabric;
+use chunkcast_tier::{self as tier, Place, Risks, Unreadable};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 
 use crate::errors::{self, bad_input};
-use crate::files::{FileReader, FileWriter, claim_id};
+use crate::files::{FileRanges, FileReader, FileWriter, claim_id};
 use crate::follower::Follower;
 use crate::holds::Hold;
-use crate::link::{Link, duration};
+use crate::link::{Link, duration, wait_on};
 use crate::loans::borrow;
 use crate::reads::{self, Batch, Wanted};
 use crate::writer::Writer;
@@ -240,6 +242,12 @@ impl Connection {
         Ok(FileReader::new(self.link.clone(), self.answer(py, open)?))
     }
 
+    fn ranges(&self, py: Python<'_>, id: &str) -> PyResult<FileRanges> {
+        let (files, id) = (self.files(None)?, chunk_id(id)?);
+        let open = async { files.ranges(files.locate(id).await?).await };
+        Ok(FileRanges::new(self.link.clone(), self.answer(py, open)?))
+    }
+
     fn page(&self, py: Python<'_>, prefix: &str, after: Option<&str>) -> PyResult<Page> {
         let after = after.map(chunk_id).transpose()?;
         let page = self.answer(py, self.files(None)?.list(checked_prefix(prefix)?, after))?;
@@ -276,6 +284,46 @@ impl Connection {
 
     fn retire(&self, py: Python<'_>, run: &str) -> PyResult<()> {
         self.answer(py, self.client(None)?.retire(run_named(run)?))
+    }
+
+    fn seal(&self, py: Python<'_>, run: &str) -> PyResult<()> {
+        self.answer(py, self.client(None)?.seal(run_named(run)?))
+    }
+
+    fn archive(
+        &self,
+        py: Python<'_>,
+        run: &str,
+        place: &str,
+        system_disk: bool,
+        may_expire: bool,
+        timeout: Option<f64>,
+    ) -> PyResult<()> {
+        let (client, run) = (self.client(timeout)?, run_named(run)?);
+        let (place, risks) =
+            (Place::from_user(place).map_err(bad_input)?, Risks { system_disk, may_expire });
+        self.in_archives(py, async move {
+            let archived =
+                tier::archive(&client, &run, (&place, risks), Unreadable::Refuse, Arc::default())
+                    .await?;
+            tier::withdraw_findings(&client, &archived).await;
+            Ok(())
+        })
+    }
+
+    fn evict(
+        &self,
+        py: Python<'_>,
+        run: &str,
+        system_disk: bool,
+        may_expire: bool,
+        timeout: Option<f64>,
+    ) -> PyResult<()> {
+        let (client, run) = (self.client(timeout)?, run_named(run)?);
+        self.in_archives(py, async move {
+            let archived = tier::own_archive(&client, &run).await?;
+            tier::evict(&client, archived, Risks { system_disk, may_expire }).await.map(drop)
+        })
     }
 
     fn status(&self, py: Python<'_>) -> PyResult<StatusFields> {
@@ -320,6 +368,16 @@ impl Connection {
             }
             Ok(())
         })
+    }
+
+    /// An archive may hang, and needs sockets, so it gets threads of its own.
+    fn in_archives(
+        &self,
+        py: Python<'_>,
+        work: impl Future<Output = Result<(), tier::Error>> + Send,
+    ) -> PyResult<()> {
+        let threads = tier::Threads::new()?;
+        wait_on(threads.runtime(), py, work)?.map_err(errors::of_tier)
     }
 
     fn timeout_or(&self, seconds: Option<f64>) -> PyResult<Duration> {

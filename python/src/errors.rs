@@ -1,6 +1,6 @@
 //! From the client's errors to the exceptions in `chunkcast/_errors.py`.
 
-use chunkcast_client::{ConnectError, Error};
+use chunkcast_client::{ConnectError, Error, ErrorKind};
 use chunkcast_net::NetError;
 use chunkcast_series::Error as SeriesError;
 use pyo3::prelude::*;
@@ -50,6 +50,16 @@ pub fn of_series(error: SeriesError) -> PyErr {
         SeriesError::Conflict(_) => Conflict::new_err(words),
         SeriesError::Malformed { .. } => Malformed::new_err(words),
         SeriesError::Cluster(error) => of_call(error),
+    }
+}
+
+pub fn of_tier(error: chunkcast_tier::Error) -> PyErr {
+    let words = error.to_string();
+    match (error.kind(), error) {
+        (_, chunkcast_tier::Error::Cluster(error)) => of_call(error),
+        (ErrorKind::BadInput, _) => BadInput::new_err(words),
+        (ErrorKind::Conflict, _) => Conflict::new_err(words),
+        _ => Unavailable::new_err(words),
     }
 }
 

@@ -4,13 +4,13 @@
 //! if the call succeeds. A file can then never go on with a piece missing. They are boxed because a
 //! hasher needs a stricter alignment than Python gives its objects.
 
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use chunkcast_client::{Bytes, ChunkId, Hashed};
 use chunkcast_files::saving::{self, SaveError};
-use chunkcast_files::{Reader, Writer, internal_id};
+use chunkcast_files::{Ranges, Reader, Writer, internal_id};
 use pyo3::exceptions::PyOSError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyList};
@@ -126,6 +126,29 @@ impl FileReader {
             SaveError::Source(error) => error,
             SaveError::Gathering(error) => os_error(error, Some(&std::env::temp_dir())),
             SaveError::Output(error) => os_error(error, Some(&path)),
+        })
+    }
+}
+
+/// A file that is read at any offsets, with one request for each read.
+#[pyclass(frozen, module = "chunkcast._native")]
+pub struct FileRanges {
+    ranges: OfProcess<Box<Ranges>>,
+    link: Link,
+}
+
+impl FileRanges {
+    pub fn new(link: Link, ranges: Ranges) -> FileRanges {
+        FileRanges { ranges: OfProcess::new(Box::new(ranges)), link }
+    }
+}
+
+#[pymethods]
+impl FileRanges {
+    fn read<'py>(&self, py: Python<'py>, start: u64, stop: u64) -> PyResult<Bound<'py, PyBytes>> {
+        let pieces = self.link.wait(py, self.ranges.read(start..stop))?.map_err(errors::of_call)?;
+        PyBytes::new_with(py, pieces.iter().map(Bytes::len).sum(), |mut rest| {
+            Ok(pieces.iter().try_for_each(|piece| rest.write_all(piece))?)
         })
     }
 }

@@ -29,8 +29,10 @@ fn native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(files::read_fresh, module)?)?;
     module.add_function(wrap_pyfunction!(files::replace, module)?)?;
     module.add_function(wrap_pyfunction!(files::target_of, module)?)?;
+    module.add_function(wrap_pyfunction!(series::fits, module)?)?;
     module.add_class::<connection::Connection>()?;
     module.add_class::<connection::Listed>()?;
+    module.add_class::<files::FileRanges>()?;
     module.add_class::<files::FileReader>()?;
     module.add_class::<files::FileWriter>()?;
     module.add_class::<follower::Follower>()?;

@@ -56,16 +56,25 @@ impl Link {
         py: Python<'_>,
         future: impl Future<Output = T> + Send,
     ) -> PyResult<T> {
-        let (runtime, mut future) = (&self.threads()?.runtime, pin!(future));
-        loop {
-            // Also before the first spell, since a call may consist of many short waits.
-            py.check_signals()?;
-            let spell = async { tokio::time::timeout(CHECK_SIGNALS_EVERY, &mut future).await };
-            let outcome = py.detach(|| runtime.block_on(spell));
-            free_returned(py);
-            if let Ok(output) = outcome {
-                return Ok(output);
-            }
+        wait_on(&self.threads()?.runtime, py, future)
+    }
+}
+
+/// [`Link::wait`] on another runtime.
+pub fn wait_on<T: Send>(
+    runtime: &Runtime,
+    py: Python<'_>,
+    future: impl Future<Output = T> + Send,
+) -> PyResult<T> {
+    let mut future = pin!(future);
+    loop {
+        // Also before the first spell, since a call may consist of many short waits.
+        py.check_signals()?;
+        let spell = async { tokio::time::timeout(CHECK_SIGNALS_EVERY, &mut future).await };
+        let outcome = py.detach(|| runtime.block_on(spell));
+        free_returned(py);
+        if let Ok(output) = outcome {
+            return Ok(output);
         }
     }
 }

@@ -6,7 +6,9 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use chunkcast_client::{Bytes, Run};
-use chunkcast_series::{self as series, Answers, Description, Error, WriterOptions};
+use chunkcast_series::{
+    self as series, Answers, Codec, Description, Error, MAX_GAP_BYTES, WriterOptions,
+};
 use chunkcast_wire::Backoff;
 use chunkcast_wire::timeouts::CALL_RETRY;
 use pyo3::prelude::*;
@@ -27,6 +29,12 @@ const MAX_READS_IN_FLIGHT: usize = 16;
 
 type Answer = Result<(), Arc<Error>>;
 type Gaps = Vec<(u64, u64)>;
+
+/// Whether a frame with this codec holds `size` bytes of pixels.
+#[pyfunction]
+pub fn fits(frame: &[u8], codec: Option<&str>, size: u64, pixel_bytes: u8) -> bool {
+    Codec::named(codec).is_some_and(|it| it.fits(frame, size, pixel_bytes))
+}
 
 #[pyclass(frozen, module = "chunkcast._native")]
 pub struct Series {
@@ -85,18 +93,23 @@ impl Series {
     }
 
     /// Each frame goes to its own equal part of the buffer, with all its modules unless one is named.
-    /// Returns the size of each module's part. One of another size than its place is not copied.
+    /// Returns the size of each module's part. One of another size than its place is not copied. With
+    /// `within`, only those bytes of each are read.
     fn read_into(
         &self,
         module: Option<u16>,
         numbers: Vec<u64>,
         buffer: &Bound<'_, PyAny>,
+        within: Option<(usize, usize)>,
     ) -> PyResult<Vec<Option<usize>>> {
         let modules = module.map_or(0..=self.series.description().modules - 1, |it| it..=it);
         reads::with_memory(buffer, |memory| {
             let mut sizes = vec![None; numbers.len() * modules.len()];
             let size = reads::row_bytes(memory, sizes.len())?;
-            let frames = (BYTES_PER_READ / size.max(1)).max(1);
+            // Small frames are fetched with what lies between their parts.
+            let whole = self.series.description().frame_bytes().filter(|_| within.is_some());
+            let fetched = size + whole.map_or(0, |it| (it as usize).min(MAX_GAP_BYTES));
+            let frames = (BYTES_PER_READ / fetched.max(1)).max(1);
             let mut pieces = numbers
                 .chunks(frames)
                 .enumerate()
@@ -115,7 +128,10 @@ impl Series {
                         && let Some((place, module, numbers)) = pieces.pop_front()
                     {
                         let series = self.series.clone();
-                        in_flight.spawn(async move { (place, series.read(module, numbers).await) });
+                        let within = within.map(|(start, end)| start..end);
+                        in_flight.spawn(async move {
+                            (place, series.read_part(module, numbers, within.as_ref()).await)
+                        });
                     }
                     let Some(ended) = in_flight.join_next().await else { return Ok(sizes) };
                     let (first, parts) = ended.map_err(|_| chunkcast_client::Error::Stopped)?;

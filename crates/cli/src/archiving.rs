@@ -11,33 +11,23 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use chunkcast_client::{ArchiveAt, Archived, Client, Error, Options, Run, RunStage, RunState};
+use chunkcast_client::{ArchiveAt, Archived, Error, Options, Run, RunStage, RunState};
 use chunkcast_console::block_on;
 use chunkcast_console::node::stop_on_signal;
-use chunkcast_tier::{Metrics, Place, Policy, Progress, Risks, Unreadable};
+use chunkcast_tier::{Metrics, Place, Policy, Progress, Risks, Threads, Unreadable};
 use chunkcast_wire::Wait;
 use indicatif::{DecimalBytes, HumanCount, ProgressBar, ProgressStyle};
 use serde_json::{Value, json};
-use tokio::runtime::{Builder, Runtime};
 
 use crate::connection::{Connection, Patience, listen, seconds};
 use crate::deleting::confirm;
 use crate::exit::bad_input;
 use crate::output;
 
-/// They hash what is fetched, and what is read back.
-const MAX_HASHING_THREADS: usize = 16;
 const SHOW_PROGRESS_EVERY: Duration = Duration::from_millis(200);
 
-/// It does not wait for threads that hang in a file system.
 fn on_every_core<T>(work: impl Future<Output = T>) -> Result<T> {
-    let threads = std::thread::available_parallelism()?.get().min(MAX_HASHING_THREADS);
-    let mut builder = Builder::new_multi_thread();
-    builder.worker_threads(threads).max_blocking_threads(chunkcast_archive::BLOCKING_THREADS);
-    let runtime = builder.enable_all().build()?;
-    let outcome = runtime.block_on(work);
-    chunkcast_sys::drop_aside(runtime).into_iter().for_each(Runtime::shutdown_background);
-    Ok(outcome)
+    Ok(Threads::new()?.runtime().block_on(work))
 }
 
 /// What may be true of a place that gets a run's only copy.
@@ -161,7 +151,7 @@ impl Archive {
         })?;
         bar.finish_and_clear();
         let archived = archived.with_context(|| format!("{run} was not archived"))?;
-        block_on(withdraw_findings(&client, &archived));
+        block_on(chunkcast_tier::withdraw_findings(&client, &archived));
         if json {
             let mut report = to_json(&archived);
             report["copied_bytes"] = progress.copied.load(Relaxed).into();
@@ -169,18 +159,6 @@ impl Archive {
         }
         let size = size_in_words(archived.chunks, archived.bytes);
         output::line(format_args!("{run} is archived at {place} and verified, with {size}"))
-    }
-}
-
-/// The run has left any other place. A `tier` that demands such a place reports it again.
-async fn withdraw_findings(client: &Client, archived: &Archived) {
-    let Ok(status) = client.status().await else { return };
-    for finding in &status.damaged_archives {
-        if finding.run.prefix().starts_with(archived.run.prefix())
-            && finding.place != archived.place
-        {
-            client.note_archive(&status, finding.clone(), false).await;
-        }
     }
 }
 

@@ -26,6 +26,7 @@
 //! ```
 
 mod arrivals;
+mod codec;
 pub mod core;
 mod error;
 mod failures;
@@ -45,11 +46,13 @@ use chunkcast_client::{Client, Error as ClusterError, Run};
 use chunkcast_files::Files;
 
 pub use self::arrivals::Arrivals;
+pub use self::codec::Codec;
 pub use self::core::{Answers, Ticket};
 pub use self::error::Error;
 pub use self::follower::{Follower, Frame};
 use self::format::Layout;
 pub use self::format::{Description, FRAME_LIMIT, MAX_BLOCK_FRAMES, MAX_FRAME_BYTES, MAX_MODULES};
+pub use self::reader::MAX_GAP_BYTES;
 use self::reader::Views;
 pub use self::survey::Survey;
 pub use self::writer::{Writer, WriterOptions};

@@ -14,6 +14,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
 use crate::core::{Block, ChainView, Extent, Index, Need, Slots};
+use crate::error::require;
 use crate::format::LINK_LIMIT;
 use crate::{Error, Series, links};
 
@@ -25,7 +26,7 @@ pub(crate) const BLOCKS_AT_ONCE: usize = 32;
 const RANGES_AT_ONCE: usize = 32;
 const SLOTS_AT_ONCE: usize = 8;
 /// Frames that lie closer than this are fetched as one range, which costs less than two requests.
-const MAX_GAP_BYTES: usize = 32 << 10;
+pub const MAX_GAP_BYTES: usize = 32 << 10;
 
 /// What one log has said of a chain may not hold in its successor.
 type ViewKey = (Option<Founding>, Block);
@@ -122,6 +123,20 @@ impl Series {
         module: u16,
         numbers: impl IntoIterator<Item = u64>,
     ) -> Result<Vec<Option<Bytes>>, Error> {
+        self.read_part(module, numbers, None).await
+    }
+
+    /// The same for only these bytes of each frame, if the series' frames have one size.
+    pub async fn read_part(
+        &self,
+        module: u16,
+        numbers: impl IntoIterator<Item = u64>,
+        part: Option<&Range<usize>>,
+    ) -> Result<Vec<Option<Bytes>>, Error> {
+        let size = self.description().frame_bytes().map(|it| it as usize);
+        require(part.is_none_or(|it| it.start <= it.end && Some(it.end) <= size), || {
+            format!("{} has no such bytes in each frame, or its frames are compressed", self.run())
+        })?;
         let places = numbers.into_iter().map(|number| self.layout.place(module, number));
         let places = places.collect::<Result<Vec<_>, _>>()?;
         let mut wanted = BTreeMap::<Block, Slots>::new();
@@ -129,7 +144,16 @@ impl Series {
             wanted.entry(block).or_default().insert(slot);
         }
         let reads = stream::iter(wanted).map(|(block, slots)| async move {
-            self.read_block(block, slots).await.map(|frames| (block, frames))
+            let mut found = self.find(block, slots, None).await?;
+            for Extent { record, frames } in &mut found.extents {
+                for ((_, at), part) in frames.iter_mut().zip(part.into_iter().cycle()) {
+                    if Some(at.len()) != size {
+                        return Err(Error::malformed(&record.chunk.id, "a frame has another size"));
+                    }
+                    *at = at.start + part.start..at.start + part.end;
+                }
+            }
+            self.read_found(found).await.map(|frames| (block, frames))
         });
         let found: HashMap<_, _> = reads.buffer_unordered(BLOCKS_AT_ONCE).try_collect().await?;
         let frame = |(block, slot): (Block, u16)| {

@@ -6,6 +6,7 @@
 //! Every call must run inside a Tokio runtime, and needs an admin's key.
 
 mod archiving;
+mod by_hand;
 mod copying;
 mod evicting;
 mod lasting;
@@ -24,6 +25,7 @@ use chunkcast_client::{ErrorKind, Run};
 pub use chunkcast_archive::Place;
 
 pub use self::archiving::{Unreadable, archive};
+pub use self::by_hand::{Threads, withdraw_findings};
 pub use self::copying::Progress;
 pub use self::evicting::{evict, own_archive};
 pub use self::lasting::Risks;
