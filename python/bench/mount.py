@@ -37,6 +37,12 @@ SMALL_FILES, SMALL_BYTES = 10_000, 16_000
 # Frames, and the shape of each.
 SERIES = {"small": (10_000, (80, 100)), "large": (100, (1400, 1400))}
 SIMULATOR = Path(__file__).parents[1] / "examples/simulated_eiger.py"
+LIST_SPOTS = """
+import json
+from dials.array_family import flex
+spots = flex.reflection_table.from_file("strong.refl")
+print(json.dumps(sorted(zip(spots["xyzobs.px.value"], spots["intensity.sum.value"]))))
+"""
 PIPE = {"stdout": subprocess.PIPE, "text": True}
 
 
@@ -194,23 +200,19 @@ def beside_ingest(client: chunkcast.Client, binary: str, run: str, scratch: Path
 
 
 def dials(programs: Path, binary: str, run: str, scratch: Path) -> None:
-    def spots(master: Path, name: str) -> list[str]:
+    def spots(master: Path, name: str) -> tuple[list[object], list[object]]:
         (folder := scratch / name).mkdir()
         plugins = os.environ | {"HDF5_PLUGIN_PATH": hdf5plugin.PLUGIN_PATH}
         call = partial(subprocess.check_output, cwd=folder, env=plugins, text=True)
         call([programs / "dials.import", master])
         images = len(os.listdir(master.with_suffix(""))) - 1 if name == "live" else "all"
         print(f"{name}: imported with {images} images stored")
-        call([programs / "dials.find_spots", "imported.expt", "nproc=2", "spotfinder.force_2d=1"])
-        show = [
-            programs / "dials.show",
-            "imported.expt",
-            "strong.refl",
-            "show_all_reflection_data=1",
-        ]
-        # Paths, random identifiers and progress bars differ.
-        own = re.compile(f"{re.escape(str(master.parent))}|dentifier|%[|]")
-        return [it for it in call(show).splitlines() if not own.search(it)]
+        # The simulator's image has only lone bright pixels.
+        options = "nproc=2", "spotfinder.force_2d=1", "min_spot_size=1"
+        call([programs / "dials.find_spots", "imported.expt", *options])
+        models = json.loads((folder / "imported.expt").read_text())
+        found = json.loads(call([programs / "python", "-c", LIST_SPOTS]))
+        return found, [models[it] for it in ("beam", "detector", "goniometer", "scan")]
 
     line = [binary, "ingest", "dectris", "tcp://127.0.0.1:31001", "--run", run, "--series=1"]
     with (
@@ -226,11 +228,8 @@ def dials(programs: Path, binary: str, run: str, scratch: Path) -> None:
         finished = spots(root / masters[0], "finished")
     subprocess.run(["chunkcast-nxmx", series, scratch / "export.nxs"], check=True)
     exported = spots(scratch / "export.nxs", "export")
-    for found in (live, finished):
-        assert found == exported, [
-            it for it in zip(found, exported, strict=False) if it[0] != it[1]
-        ][:9]
-    print(f"The models and the spots are the same, in {len(live)} lines:", *live[-3:], sep="\n")
+    assert exported[0] and live == finished == exported
+    print(f"The models and all {len(exported[0])} spots are the same")
 
 
 def main() -> None:
