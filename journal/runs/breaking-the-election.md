@@ -103,3 +103,14 @@ A founder renames its old seat's file in place of removing it, so a crash before
 
 Disaster seed 302036 of 55e08827 denied a chunk. Our first guess was limit C2, since three cut-off servers had been named as lost. That was wrong. The surviving table had the retirement of an inner run, and nothing else of the run around it.
 Any order should make its root doubtful. But a successor looked only at the orders that it inherited, and it inherits none that its table has already. It now goes through the table's orders too. The test is `recover-ignores-a-tables-orders`.
+
+## Seeds that end without a working cluster
+
+None of these loses or denies a chunk. Seeds 410000 to 412999 ran on de449f91, with the four tighter rules of [the judge](last-check-since-3e015efd.md#the-judge-of-simulated-disasters), and 2,998 passed.
+
+| Seed | Cause | What became of it |
+|---|---|---|
+| 300477 of 55e08827 | A forced recovery barred a disk, and waited for its server. The simulated operator never emptied that disk, as the disaster page says to | The operator now does so before the next try. `recover` says only "Waiting for server:4", and should say why |
+| 412437 of de449f91 | Our first mend of that emptied the disks at once, also when a majority had made barring needless, and so wiped three new voters | Mended by the order above |
+| 410926 of de449f91 | Every disk of the cluster had been wiped, and the simulated operator gives up no last disk | Open, in the simulator |
+| 200061 of 55e08827 | A recovery was forced on one server of nine, which had missed a recovery. So its log had the same count as that one's. Two emptied servers had joined the other log, and the new one refuses as `foreign` | Open. It is within C3, but `recover` then says that the log has no leader, where it should ask for `--force` |

@@ -23,9 +23,9 @@ impl Story {
         let mut works = self.takes_writes_and_orders(0);
         for (step, (force, has_authority)) in (1..).zip(ladder) {
             if !works {
+                self.empty_barred_servers();
                 let lost = self.absent_disks();
                 self.run_recover(Orders { lost, force, has_authority, ..Orders::default() });
-                self.empty_barred_servers();
                 works = self.takes_writes_and_orders(step);
                 self.lists_added_servers |= !works;
             }
