@@ -359,7 +359,9 @@ impl SeriesFollower {
             let fill = async {
                 let mut backoff = Backoff::new(CALL_RETRY);
                 loop {
-                    match frames.next_batch().await {
+                    let left =
+                        timeout.unwrap_or(std::time::Duration::MAX).saturating_sub(began.elapsed());
+                    match frames.next_batch_within(left).await {
                         Ok(Some(batch)) => ready.extend(batch),
                         Err(error) if error.is_transient() && !is_late() => {
                             let pause = backoff.next_pause(&mut rand::rng());

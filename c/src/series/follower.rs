@@ -35,7 +35,8 @@ impl Frames {
             if let Some(frame) = self.ready.pop_front() {
                 return Ok(frame);
             }
-            match (self.follower.next_batch().await, began.elapsed() < timeout) {
+            let left = timeout.saturating_sub(began.elapsed());
+            match (self.follower.next_batch_within(left).await, began.elapsed() < timeout) {
                 (Ok(Some(frames)), has_time)
                     if has_time || !frames.is_empty() || !self.follower.is_caught_up() =>
                 {

@@ -52,7 +52,7 @@ impl Follow {
         let mut warned = false;
         while left > 0 {
             let begun = follower.began_at().is_some();
-            let mut commits = match block_on(follower.next_batch()) {
+            let mut commits = match block_on(follower.next_batch_within(std::time::Duration::MAX)) {
                 Err(error) if error.is_transient() && begun => {
                     if !std::mem::replace(&mut waiting, true) {
                         output::note(format_args!("Waiting for the cluster ({error})"));

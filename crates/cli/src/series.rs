@@ -345,7 +345,7 @@ impl Follow {
         };
         let mut waiting = false;
         loop {
-            let frames = match block_on(follower.next_batch()) {
+            let frames = match block_on(follower.next_batch_within(std::time::Duration::MAX)) {
                 Err(error) if error.is_transient() => {
                     if !std::mem::replace(&mut waiting, true) {
                         output::note(format_args!("Waiting for the cluster ({error})"));

@@ -6,6 +6,7 @@ mod trail;
 
 use std::collections::VecDeque;
 use std::pin::Pin;
+use std::time::Duration;
 
 use chunkcast_wire::{
     ChunkId, Commit, Cursor, FollowPage, Founding, GroupReply, GroupRequest, Reply, Request,
@@ -90,12 +91,18 @@ impl Follower {
             if let Some(commit) = self.ready.pop_front() {
                 return Ok(commit);
             }
-            self.ready = self.next_batch().await?.into();
+            self.ready = self.next_batch_within(Duration::MAX).await?.into();
         }
     }
 
     /// The commits that are known now, after at most one short wait. There may be none.
     pub async fn next_batch(&mut self) -> Result<Vec<Commit>, Error> {
+        self.next_batch_within(Duration::ZERO).await
+    }
+
+    /// The same for a caller that can wait up to `longest`. An idle follower then asks the voters far
+    /// less often, and hears of a commit just as soon. It may still return early with none.
+    pub async fn next_batch_within(&mut self, longest: Duration) -> Result<Vec<Commit>, Error> {
         if !self.ready.is_empty() {
             return Ok(std::mem::take(&mut self.ready).into());
         }
@@ -104,7 +111,10 @@ impl Follower {
         }
         let prefix = self.prefix.clone();
         let request = match self.place.cursor {
-            Cursor::At(from) if self.caught_up => Request::FollowWhenNew { prefix, from },
+            Cursor::At(from) if self.caught_up => {
+                let hold = self.quiet.hold().min(longest).min(self.client.timeout() / 4);
+                Request::FollowWhenNew { prefix, from, hold }
+            }
             from => Request::Follow { prefix, from, after: self.place.after.clone() },
         };
         let reply = self.ask(request).await;

@@ -34,7 +34,8 @@ impl Follower {
         let (began, mut backoff) = (Instant::now(), Backoff::new(timeouts::CALL_RETRY));
         let is_late = || timeout.is_some_and(|timeout| began.elapsed() >= timeout);
         while self.ready.is_empty() {
-            match self.commits.next_batch().await {
+            let left = timeout.unwrap_or(Duration::MAX).saturating_sub(began.elapsed());
+            match self.commits.next_batch_within(left).await {
                 Ok(batch) => self.ready.extend(batch.into_iter().filter(is_file)),
                 Err(error) if error.is_transient() && !is_late() => {
                     let pause = self.client.draw(|dice| backoff.next_pause(dice));

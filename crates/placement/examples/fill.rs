@@ -2,7 +2,7 @@
 //!
 //! `cargo run --release -p chunkcast-placement --example fill -- FOLDER MILLIONS [random|churn] [retire]`
 //!
-//! Each chunk is claimed by three of 600 servers. IDs come from 64 interleaved runs, or with
+//! Each chunk is claimed by three of 96 servers. IDs come from 64 interleaved runs, or with
 //! `random` are in no order. With `churn`, a nested run whose name sorts anywhere begins every
 //! 10,000 chunks, and the one from 300 runs before is retired. With `retire`, the 64 runs are all
 //! retired at the end. A folder that has records gets more, which measures a restart too.
@@ -18,9 +18,9 @@ use chunkcast_disk::{Disk, RealDisk};
 use chunkcast_placement::{Command, Condition, RecordStore, Records, StateMachine, scan_table};
 use chunkcast_wire::*;
 
-const SERVERS: u16 = 600;
+const SERVERS: u16 = 96;
 const RUNS: u64 = 64;
-const CHUNKS_PER_ENTRY: u64 = 1000;
+const CHUNKS_PER_ENTRY: u64 = 250;
 const CHUNKS_PER_CHURNED_RUN: u64 = 10_000;
 const CHURNED_RUNS_KEPT: u64 = 300;
 const TABLE_MEMORY_BYTES: u64 = 512 << 20;
@@ -47,13 +47,19 @@ impl Voter {
         let start = Instant::now();
         let mut notices = Vec::new();
         self.state_machine.begin_entry(self.state_machine.index() + 1, 1);
-        for command in Command::read_batch(entry) {
-            self.state_machine.apply(
-                command.expect("just encoded"),
-                &mut self.records,
-                &mut notices,
-            )?;
+        let joined = chunkcast_placement::join(entry);
+        let commands = Command::read_batch(joined.as_deref().unwrap_or(entry))
+            .map(|it| it.expect("just encoded"));
+        let commands = Vec::from_iter(commands);
+        while commands.iter().filter(|it| !self.records.fetch_for(it)).count() > 0 {
+            let rows = self.records.begin_fetch(usize::MAX)?.run()?;
+            self.records.end_fetch(rows);
         }
+        for command in commands {
+            self.state_machine.apply(command, &mut self.records, &mut notices)?;
+        }
+        self.records.take_confirmed();
+        self.records.trim_caches();
         self.busy += start.elapsed();
         self.slowest = self.slowest.max(start.elapsed());
         Ok(())
@@ -93,6 +99,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut records = RecordStore::new(disk.table("placements", TABLE_MEMORY_BYTES)?);
     let state_machine = records.saved_state_machine()?.map_or_else(|| found(&mut records), Ok)?;
     println!("opened {} records in {:.2?}", state_machine.counters().chunks, start.elapsed());
+    records.set_audience((0..SERVERS).step_by(7).map(ServerId));
     let (busy, slowest) = Default::default();
     let mut voter = Voter { state_machine, records, writing: None, busy, slowest };
     fill(&mut voter, millions.parse::<u64>()? * 1_000_000, names)?;
@@ -189,9 +196,10 @@ fn churned_run(number: u64) -> String {
     format!("beam{}/{:x}", number % 3, scramble(number))
 }
 
-/// One claim a command, which is the worst case.
+/// No two chunks in a row have the same run or holders, which is the worst case.
 fn entry(numbers: Range<u64>, names: Names) -> Vec<u8> {
-    let mut batch = Vec::new();
+    let (mut batch, mut by_server) = (Vec::new(), vec![Vec::new(); SERVERS.into()]);
+    let mark = Mark { session: 1, writes: numbers.end };
     for number in numbers {
         let place = if names == Names::Random { scramble(number) } else { number };
         let mut id = format!("{}/{:08}", detector_run(place % RUNS), place / RUNS);
@@ -205,12 +213,13 @@ fn entry(numbers: Range<u64>, names: Names) -> Vec<u8> {
         let id = ChunkId::new(&id).expect("short");
         let chunk = Chunk { id, digest: Digest::of(&number.to_le_bytes()), size: 4_000_000 };
         for copy in 0..REPLICAS as u16 {
-            let server = ServerId((u16::from(chunk.digest.0[0]) + copy * 200) % SERVERS);
-            let claims = vec![Claim { number, chunk: chunk.clone(), kind: ClaimKind::Holds }];
-            let mark = Mark { session: 1, writes: number };
-            Command::Claims(Claims { server, session: 1, disk: 0, mark, claims })
-                .append_to(&mut batch);
+            let server = (u16::from(chunk.digest.0[0]) + copy * SERVERS / 3) % SERVERS;
+            let claim = Claim { number, chunk: chunk.clone(), kind: ClaimKind::Holds };
+            by_server[usize::from(server)].push(claim);
         }
+    }
+    for (server, claims) in (0..).map(ServerId).zip(by_server) {
+        Command::Claims(Claims { server, session: 1, disk: 0, mark, claims }).append_to(&mut batch);
     }
     batch
 }

@@ -10,7 +10,7 @@ use chunkcast_wire::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{CatalogueCommand, Condition, Entry, Move};
+use crate::{CatalogueCommand, Condition, Entry, Joined, Move};
 
 /// Any command may be lost, repeated or delayed on its way to the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -176,6 +176,8 @@ pub enum Command {
     RegisterBuild(Registration, Vec<Option<Site>>, Build),
     /// It does nothing unless the version is newer, and every server that counts supports it.
     Activate(Version),
+    /// Only the leader makes it, [of other commands](crate::join).
+    Joined(Joined),
 }
 
 /// What a roll call awaits, besides the log's own servers, if the voters have too many bad disks.
@@ -200,6 +202,7 @@ impl Command {
             Command::Claims(batch) | Command::ClaimsEvenIfDraining(batch) => {
                 batch.claims.iter().for_each(|claim| visit(&claim.chunk.id))
             }
+            Command::Joined(joined) => joined.chunks.iter().for_each(|it| visit(&it.0.id)),
             Command::Proven(chunk)
             | Command::Recover(RecoveryStep::ReturnLink(chunk, _) | RecoveryStep::AddLink(chunk)) => {
                 visit(&chunk.id)

@@ -16,6 +16,7 @@ use std::io;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use ahash::HashMap;
 use chunkcast_disk::{Changes, View, prefix_range};
 use chunkcast_wire::{ChunkId, codec};
 use serde::{Deserialize, Serialize};
@@ -115,6 +116,12 @@ struct Page {
     lines: String,
 }
 
+impl Page {
+    fn ids(&self) -> impl Iterator<Item = &str> {
+        self.lines.split_terminator('\n')
+    }
+}
+
 fn id_on(line: &str) -> ChunkId {
     ChunkId::new(line).expect("it came from an ID")
 }
@@ -126,7 +133,8 @@ impl Unsaved {
             .last()
             .is_none_or(|last| last.count == IDS_PER_PAGE || last.first + last.count != number)
         {
-            self.0.push(Arc::default());
+            let lines = String::with_capacity(self.0.last().map_or(0, |it| it.lines.len()));
+            self.0.push(Arc::new(Page { lines, ..Page::default() }));
         }
         let page = Arc::make_mut(self.0.last_mut().expect("it has one now"));
         (page.first, page.count) = (number - page.count, page.count + 1);
@@ -135,6 +143,11 @@ impl Unsaved {
 
     pub fn first(&self) -> Option<u64> {
         self.0.first().map(|page| page.first)
+    }
+
+    /// From the first commit to the last, with any jump between them.
+    pub fn numbers(&self) -> Option<std::ops::Range<u64>> {
+        Some(self.first()?..self.0.last().map(|page| page.first + page.count)?)
     }
 
     /// The number with which the first page after the commit `from` begins.
@@ -146,7 +159,7 @@ impl Unsaved {
     pub fn read(&self, prefix: &str, from: u64) -> Option<Excerpt> {
         let page = self.0[..self.0.partition_point(|page| page.first <= from)].last()?;
         let end = Some(page.first + page.count).filter(|&end| from < end)?;
-        let commits = (page.first..).zip(page.lines.lines());
+        let commits = (page.first..).zip(page.ids());
         let wanted = commits.filter(|(number, line)| *number >= from && line.starts_with(prefix));
         let commits = wanted.map(|(number, line)| (number, id_on(line))).collect();
         Some(Excerpt { commits, end, cost: (end - from) as usize / IDS_PER_LOOKUP })
@@ -161,16 +174,12 @@ impl Unsaved {
     ) -> io::Result<Changes> {
         let mut changes = Changes::new();
         let Some(first) = self.first() else { return Ok(changes) };
-        let new = self.0.iter().flat_map(|page| (page.first..).zip(page.lines.lines().map(id_on)));
-        let new = Vec::from_iter(new);
         let tail = read_tail(table)?;
+        let new = self.0.iter().flat_map(|page| (page.first..).zip(page.ids()));
         let (mut open, mut segment) = (Vec::new(), Segment::default());
         // A checkpoint that seemed to fail may be written again, and then the table has some of these.
-        let old = (tail.first..first).zip(&tail.ids);
-        let new = new
-            .iter()
-            .map(|(number, id)| (*number, id))
-            .skip_while(|(number, _)| *number < tail.first);
+        let old = (tail.first..first).zip(tail.ids.iter().map(ChunkId::as_str));
+        let new = new.skip_while(|(number, _)| *number < tail.first);
         for (number, id) in old.chain(new) {
             // Numbers jump at a recovery or a roll call, and an eviction may take one.
             if let Some(&(last, _)) = open.last()
@@ -179,11 +188,11 @@ impl Unsaved {
                 std::mem::take(&mut segment).write(last, &retired, &mut changes)?;
                 open.clear();
             }
-            segment.push(number, id.as_str());
+            segment.push(number, id);
             open.push((number, id));
         }
         let tail =
-            Stretch { first: open[0].0, ids: open.into_iter().map(|(_, id)| id.clone()).collect() };
+            Stretch { first: open[0].0, ids: open.into_iter().map(|(_, id)| id_on(id)).collect() };
         changes.push((TAIL_KEY.to_vec(), Some(codec::encode(&tail))));
         Ok(changes)
     }
@@ -191,7 +200,7 @@ impl Unsaved {
 
 #[derive(Default)]
 struct Segment<'a> {
-    rows: BTreeMap<&'a str, RowWriter<'a>>,
+    rows: HashMap<&'a str, RowWriter<'a>>,
     id_bytes: usize,
 }
 
@@ -224,7 +233,7 @@ impl<'a> Segment<'a> {
     ) -> io::Result<()> {
         // Inner runs sort right after the run that they lie in.
         let mut left_out = None;
-        for (run, writer) in self.rows {
+        for (run, writer) in BTreeMap::from_iter(self.rows) {
             if left_out.is_some_and(|outer| run.starts_with(outer)) {
                 continue;
             }

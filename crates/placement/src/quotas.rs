@@ -43,6 +43,7 @@ impl Quotas {
     }
 
     /// Whether a new chunk would take one of its runs beyond its quota. None of them may be freed.
+    #[inline]
     pub fn bar(&self, id: &ChunkId, size: u32, records: &impl Records) -> io::Result<bool> {
         if self.0.is_empty() {
             return Ok(false);

@@ -60,6 +60,10 @@ pub trait Records {
     /// The claim has made its server a holder of bytes that will not change, so a voter may sign for
     /// them. These come in the order of the claims' outcomes.
     fn confirm(&mut self, _claim: Confirmed) {}
+    /// Whether the owner passes outcomes on to this server. It may be spared those of any other.
+    fn is_heard_by(&self, _server: ServerId) -> bool {
+        true
+    }
     /// Puts the order in force.
     fn add_retirement(&mut self, retirement: &Retirement);
     /// Replaces the milestone of a name that has one.

@@ -9,6 +9,7 @@ pub(crate) mod format14;
 pub(crate) mod format3;
 pub(crate) mod format4;
 mod history;
+mod joined;
 mod legacy;
 mod moves;
 mod new_runs;
@@ -228,6 +229,7 @@ impl StateMachine {
     }
 
     /// A server's newest session, and whether it is still open.
+    #[inline]
     pub fn session(&self, server: ServerId) -> (Session, bool) {
         self.accounts.get(&server).map_or((0, false), |account| (account.session, account.open))
     }
@@ -314,14 +316,9 @@ impl StateMachine {
             Command::Readmit { chunk, withdrawn_at } => self.readmit(&chunk, withdrawn_at),
             Command::Spread { as_of } => self.on_spread(as_of),
             Command::Proven(chunk) => self.on_proven(chunk, records, notices)?,
-            Command::Claims(claims) => {
-                let is_draining =
-                    self.map().members.get(&claims.server).is_some_and(|it| it.draining);
-                self.claims(claims, is_draining, records, notices)?
-            }
-            Command::ClaimsEvenIfDraining(claims) => {
-                self.claims(claims, false, records, notices)?
-            }
+            Command::Claims(claims) => self.claims(claims, true, records, notices)?,
+            Command::ClaimsEvenIfDraining(it) => self.claims(it, false, records, notices)?,
+            Command::Joined(joined) => self.joined_claims(joined, records, notices)?,
             // The server asks again.
             Command::Register(_) | Command::RegisterAt(..) | Command::RegisterBuild(..)
                 if self.recovery_stage() == RecoveryStage::InheritingRetirements => {}
@@ -548,6 +545,7 @@ fn confirmed(id: &ChunkId, claim: &PendingClaim) -> Confirmed {
     }
 }
 
+#[inline]
 fn tell(claim: &PendingClaim, outcome: Outcome) -> Notice {
     let PendingClaim { holder, session, number, .. } = *claim;
     Notice::Outcome { server: holder.server, session, number, outcome }

@@ -12,6 +12,7 @@
 
 mod archives;
 mod fetching;
+mod folders;
 mod following;
 mod layer;
 mod row_cache;
@@ -25,11 +26,12 @@ use std::sync::Arc;
 use chunkcast_disk::{Changes, Table, View, prefix_range};
 use chunkcast_wire::{
     CatalogueEntry, Chunk, ChunkId, CommitTime, Fact, GroupFounding, GroupName, Record, Retirable,
-    RetiredPage, Retirement, Run, RunPage, RunStage, codec,
+    RetiredPage, Retirement, Run, RunPage, RunStage, ServerId, codec,
 };
 
 use self::fetching::Caches;
 pub use self::fetching::{Fetch, Fetched};
+pub(crate) use self::folders::Folder;
 pub(crate) use self::following::last_id_in;
 use self::layer::Layer;
 pub use self::view::{RecordView, Scope};
@@ -97,6 +99,8 @@ pub struct RecordStore {
     commit_time: Option<CommitTime>,
     /// Until they are taken, or the next checkpoint begins.
     confirmed: Vec<Confirmed>,
+    /// By number, whether each server is [heard](Records::is_heard_by). With `None`, all are.
+    audience: Option<Vec<bool>>,
 }
 
 /// The state as of one log index, to be written on any thread.
@@ -130,6 +134,7 @@ impl RecordStore {
             totals_read: 0,
             commit_time: None,
             confirmed: Vec::new(),
+            audience: None,
         }
     }
 
@@ -193,6 +198,16 @@ impl RecordStore {
     /// rule cannot depend on it.
     pub fn set_commit_time(&mut self, time: Option<CommitTime>) {
         self.commit_time = time;
+    }
+
+    /// Only these servers' outcomes are wanted from now on. Each voter passes on a fifth or less.
+    pub fn set_audience(&mut self, servers: impl Iterator<Item = ServerId>) {
+        let audience = self.audience.get_or_insert_default();
+        audience.clear();
+        for number in servers.map(|it| usize::from(it.0)) {
+            audience.resize(audience.len().max(number + 1), false);
+            audience[number] = true;
+        }
     }
 
     /// What [`Records::confirm`] has been told.
@@ -317,7 +332,7 @@ impl RecordStore {
             && let Some(layer) = self.saved.pop_back()
         {
             self.vacancies.on_saved(&layer.records);
-            self.caches.evictions += 1;
+            self.caches.on_evicted();
             old.push(layer);
         }
         old
@@ -467,6 +482,7 @@ impl Records for RecordStore {
 
     fn set_milestone(&mut self, name: &str, milestone: Milestone) {
         self.retirements.set_milestone(name, milestone);
+        self.caches.folders.forget_all();
     }
 
     fn add_entry(&mut self, number: u64, entry: &CatalogueEntry) {
@@ -487,6 +503,7 @@ impl Records for RecordStore {
 
     fn add_retirement(&mut self, retirement: &Retirement) {
         self.retirements.add(retirement);
+        self.caches.folders.forget_all();
         if let Retirable::Run(run) = &retirement.target {
             self.groups.drop_under(run);
         }
@@ -590,6 +607,11 @@ impl Records for RecordStore {
             Arc::make_mut(&mut self.fresh.removed).insert(target.name().into(), target.stage());
         }
         Ok(removed)
+    }
+
+    #[inline]
+    fn is_heard_by(&self, server: ServerId) -> bool {
+        self.audience.as_ref().is_none_or(|it| it.get(usize::from(server.0)) == Some(&true))
     }
 
     fn confirm(&mut self, claim: Confirmed) {

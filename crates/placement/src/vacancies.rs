@@ -12,8 +12,8 @@ use std::ops::ControlFlow;
 use chunkcast_disk::View;
 use chunkcast_wire::ChunkId;
 
-use crate::fingerprint::fingerprint_of;
 use crate::memtable::Memtable;
+use crate::store::Folder;
 
 /// Several for each run that is being written. When there are more, all are forgotten.
 const MAX_GAPS: usize = 1024;
@@ -51,10 +51,10 @@ pub(crate) struct Vacancies {
 }
 
 impl Vacancies {
-    pub fn covers(&self, id: &ChunkId) -> bool {
+    #[inline]
+    pub fn covers(&self, id: &ChunkId, folder: Folder<'_>) -> bool {
         let key = id.as_str().as_bytes();
-        let run = &key[..key.iter().rposition(|&byte| byte == b'/').unwrap_or(0)];
-        let Some(hint) = self.hints.get((fingerprint_of(run) >> (64 - HINT_BITS)) as usize) else {
+        let Some(hint) = self.hints.get((folder.print >> (64 - HINT_BITS)) as usize) else {
             return false;
         };
         let is_in = |place| {
@@ -114,7 +114,7 @@ mod tests {
         }
         let names = "r q p o n m l k j i h g f e d c b a".split(' ').rev();
         assert_eq!(
-            String::from_iter(names.filter(|name| vacancies.covers(&id(name)))),
+            String::from_iter(names.filter(|name| vacancies.covers(&id(name), Folder::of(name)))),
             "cdefgklmnoq"
         );
     }

@@ -151,7 +151,7 @@ impl Follower {
     /// `None`, with nothing lost. [`Error::Malformed`] follows the other frames of that pack's block.
     pub async fn next(&mut self) -> Result<Option<Frame>, Error> {
         while self.ready.is_empty() {
-            let Some(frames) = self.next_batch().await? else { break };
+            let Some(frames) = self.next_batch_within(Duration::MAX).await? else { break };
             self.ready = frames.into();
         }
         Ok(self.ready.pop_front())
@@ -159,6 +159,14 @@ impl Follower {
 
     /// The same for the frames that are there after at most one short wait. There may be none.
     pub async fn next_batch(&mut self) -> Result<Option<Vec<Frame>>, Error> {
+        self.next_batch_within(Duration::ZERO).await
+    }
+
+    /// The same for a caller that can wait up to `longest`, which spares the voters while it is idle.
+    pub async fn next_batch_within(
+        &mut self,
+        longest: Duration,
+    ) -> Result<Option<Vec<Frame>>, Error> {
         if !self.ready.is_empty() {
             return Ok(Some(std::mem::take(&mut self.ready).into()));
         }
@@ -167,11 +175,14 @@ impl Follower {
         }
         let takes_retry = !std::mem::take(&mut self.has_retry_failed);
         let is_idle = self.batches.is_empty() && self.changed.is_empty();
+        // A failed read becomes due again by itself, and a series that has ended must notice its quiet.
+        let longest =
+            if self.failed.is_empty() && self.end().is_none() { longest } else { Duration::ZERO };
         if is_idle || !self.commits.is_caught_up() && self.changed.len() < MAX_CHANGED_BLOCKS {
             tokio::select! {
                 biased;
                 () = self.failed.until_one_ends(), if takes_retry => {}
-                commits = self.commits.next_batch() => self.note_commits(commits?),
+                commits = self.commits.next_batch_within(longest) => self.note_commits(commits?),
             }
         }
         if self.batches.is_empty() && self.commits.take_return() {

@@ -15,8 +15,8 @@ use crate::entries::{DATED_ENTRY, PLAIN_ENTRY, VERIFIED_ENTRY, open_entry};
 use crate::lookahead::{Commands, Lookahead};
 
 const POSITION_KEY: &[u8] = b"\0position";
-/// A chunk's three claims take 180 bytes or more, and have five outcomes.
-const BYTES_PER_NOTICE: usize = 36;
+/// A chunk's three claims take 180 bytes or more, and have five outcomes, which all the voters share.
+const BYTES_PER_NOTICE: usize = 180;
 
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(2);
 const CHECKPOINT_RECORDS: usize = 1 << 15;

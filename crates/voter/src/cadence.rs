@@ -19,12 +19,26 @@ use chunkcast_wire::{Coalescing, Crowd, GatherUntil, Time};
 const DECISION_RATES: Range<f64> = 1000.0..8000.0;
 /// So the longest gap is 4 ms.
 const GATHERINGS_PER_GAP: u32 = 4;
+/// A longer gap than this pays only for many servers, each of which costs a read and a write in each cycle.
+const GAP_FOR_ENTRIES: Duration = Duration::from_millis(2);
+const GAP_PER_SERVER: Duration = Duration::from_micros(50);
+
+/// Decisions a second, over which the [scale](Cadence::scale) grows to its greatest. An entry then holds
+/// up to 10 ms of claims, so even a leader that is behind finds a chunk's three in one.
+const RATES_FOR_LARGE_ENTRIES: Range<f64> = 30_000.0..360_000.0;
+pub(crate) const MAX_ENTRY_SCALE: usize = 12;
+/// The scale outlasts an election, after which it is needed most.
+const SCALE_LIFE: Duration = Duration::from_secs(2);
 
 pub(crate) struct Cadence {
     decisions: Coalescing,
+    flood: Coalescing,
+    /// With when it was last earned.
+    scale: (usize, Time),
     /// The last index of the log, that of the proposals, and when either last changed.
     indexes: (u64, u64),
     grew_at: Time,
+    server_count: u32,
     servers: Reading,
     clients: Reading,
 }
@@ -40,8 +54,11 @@ impl Default for Cadence {
     fn default() -> Cadence {
         Cadence {
             decisions: Coalescing::new(DECISION_RATES),
+            flood: Coalescing::new(RATES_FOR_LARGE_ENTRIES),
+            scale: (1, Time::ZERO),
             indexes: (0, 0),
             grew_at: Time::ZERO,
+            server_count: 0,
             servers: Reading::default(),
             clients: Reading::default(),
         }
@@ -52,6 +69,17 @@ impl Cadence {
     /// Call on every turn, with what it has committed.
     pub fn on_committed(&mut self, now: Time, chunks: u64) {
         self.decisions.count(now, chunks);
+        self.flood.count(now, chunks);
+        let scale = 1 + (self.flood.level() * (MAX_ENTRY_SCALE - 1) as f64).ceil() as usize;
+        if scale >= self.scale.0 || now - self.scale.1 >= SCALE_LIFE {
+            self.scale = (scale, now);
+        }
+    }
+
+    /// The factor on the bounds of an entry, which are meant as spans of time. Only fast links and
+    /// processors can earn one above 1.
+    pub fn scale(&self) -> usize {
+        self.scale.0
     }
 
     /// Call whenever the log or the proposals may have grown.
@@ -59,6 +87,11 @@ impl Cadence {
         if std::mem::replace(&mut self.indexes, (last_index, last_proposed)) != self.indexes {
             self.grew_at = now;
         }
+    }
+
+    /// How many use this voter.
+    pub fn set_servers(&mut self, count: usize) {
+        self.server_count = count as u32;
     }
 
     pub fn on_heard(&mut self, crowd: Crowd) {
@@ -69,7 +102,8 @@ impl Cadence {
     }
 
     pub fn gap(&self) -> Duration {
-        GATHERINGS_PER_GAP * self.decisions.gathering()
+        let worthwhile = GAP_FOR_ENTRIES.max(GAP_PER_SERVER * self.server_count);
+        worthwhile.min(GATHERINGS_PER_GAP * self.decisions.gathering())
     }
 
     /// When the cycle ends that was under way at `since`. Entries that keep coming put it off by
@@ -81,7 +115,12 @@ impl Cadence {
     /// When to propose a batch whose first command came at `since`. One that is worth an entry of its
     /// own need not wait for the cycle's end.
     pub fn propose_at(&self, since: Time, is_worth_an_entry: bool) -> Time {
-        (if is_worth_an_entry { since } else { self.cycle_end(since) }) + self.gap() / 8
+        match self.scale() {
+            1 if is_worth_an_entry => since + self.gap() / 8,
+            1 => self.cycle_end(since) + self.gap() / 8,
+            // Each claim that misses the entry of its chunk's others costs as much as the chunk.
+            _ => self.cycle_end(since) + self.gap() / 2,
+        }
     }
 
     /// Call at the end of every turn.
@@ -107,11 +146,33 @@ pub(crate) mod tests {
 
     const START: Time = Time(1_000_000_000);
 
-    /// As of one second, with these commits behind it.
+    /// As of one second, with these commits behind it, and enough servers for the longest gap.
     pub fn after(chunks: u64) -> Cadence {
         let mut cadence = Cadence::default();
         cadence.on_committed(START, chunks);
+        cadence.set_servers(86);
         cadence
+    }
+
+    #[test]
+    fn only_many_servers_earn_the_longest_gap() {
+        let mut cadence = after(10_000);
+        let gaps = [2, 60, 900].map(|servers| {
+            cadence.set_servers(servers);
+            cadence.gap().as_millis()
+        });
+        assert_eq!(gaps, [2, 3, 4]);
+    }
+
+    #[test]
+    fn entries_grow_with_the_rate_and_stay_large_through_an_election() {
+        assert_eq!([10_000, 100_000, 900_000].map(|it| after(it).scale()), [1, 4, MAX_ENTRY_SCALE]);
+        let mut cadence = after(900_000);
+        let scales = [1, 2].map(|seconds| {
+            cadence.on_committed(START + Duration::from_secs(seconds), 0);
+            cadence.scale()
+        });
+        assert_eq!(scales, [MAX_ENTRY_SCALE, 1]);
     }
 
     #[test]

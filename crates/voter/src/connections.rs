@@ -245,9 +245,13 @@ impl Connections {
         }
     }
 
+    pub fn servers(&self) -> impl ExactSizeIterator<Item = ServerId> {
+        self.servers.keys().copied()
+    }
+
     /// In order.
     pub fn attached_servers(&self) -> Vec<ServerId> {
-        self.servers.keys().copied().collect()
+        self.servers().collect()
     }
 
     pub fn tell_writers(&self, message: &Message, net: &mut NetOut) {

@@ -2,24 +2,30 @@
 //!
 //! This decides only when a request starts. It is then answered like any other, with a majority's word.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use chunkcast_wire::{Cursor, Request, Time, timeouts};
+use chunkcast_wire::timeouts::FOLLOWER_HELD;
+use chunkcast_wire::{Cursor, Request, Time};
 
 use crate::applier::Applier;
 use crate::queries::{Asker, Queries};
 
 /// After looking for news, the voter pauses this long for each follower that it looked at, and for
-/// each that had some. So haste takes a few percent of its time, however many followers there are.
+/// each that had some. So haste takes a few percent of its time. No pause is longer than the shortest hold.
 const PAUSE_PER_LOOK: Duration = Duration::from_micros(50);
 const PAUSE_PER_EARLY_ANSWER: Duration = Duration::from_millis(1);
 
 /// [`Queries`] counts these requests, and so bounds them.
 #[derive(Default)]
 pub(crate) struct Followers {
-    /// Oldest first.
-    held: VecDeque<Held>,
+    /// By the end of the hold, and then by arrival.
+    held: BTreeMap<(Time, u64), Held>,
+    arrivals: u64,
+    /// No follower has seen less.
+    seen_by_all: u64,
+    /// The length of the catalogue at the last look.
+    orders: u64,
     look_at: Time,
 }
 
@@ -29,8 +35,6 @@ struct Held {
     from: u64,
     /// No commit from `from` up to this one is under the prefix.
     seen: u64,
-    /// It is set at the next poll.
-    until: Option<Time>,
 }
 
 impl Held {
@@ -40,40 +44,50 @@ impl Held {
 }
 
 impl Followers {
-    pub fn hold(&mut self, asker: Asker, prefix: String, from: u64, queries: &mut Queries) {
-        let held = Held { asker, prefix, from, seen: from, until: None };
+    pub fn hold(
+        &mut self,
+        now: Time,
+        asker: Asker,
+        (prefix, from): (String, u64),
+        hold: Duration,
+        queries: &mut Queries,
+    ) {
+        let held = Held { asker, prefix, from, seen: from };
         queries.count(asker, &held.request());
-        self.held.push_back(held);
+        (self.arrivals, self.seen_by_all) = (self.arrivals + 1, self.seen_by_all.min(from));
+        self.held.insert((now + hold.clamp(FOLLOWER_HELD.0, FOLLOWER_HELD.1), self.arrivals), held);
     }
 
     /// Returns when to call again, which is `now` if a request has started.
     pub fn poll(&mut self, now: Time, applier: &Applier, queries: &mut Queries) -> Time {
-        let new = self.held.iter_mut().rev().take_while(|it| it.until.is_none());
-        new.for_each(|it| it.until = Some(now + timeouts::FOLLOWER_HELD));
         let newest = applier.records.newest_cursor(&applier.state_machine.commit_numbers());
-        let count = self.held.len();
-        if now >= self.look_at {
-            self.look_at = now;
-            self.held.retain_mut(|held| {
-                self.look_at += PAUSE_PER_LOOK;
+        let (count, orders) = (self.held.len(), applier.state_machine.catalogue().length());
+        let mut start = |held: &Held| queries.await_majority_counted(held.asker, held.request());
+        let may_have_news = |it: &Followers| it.seen_by_all < newest || it.orders != orders;
+        if now >= self.look_at && may_have_news(self) {
+            // An order may have retired the follower's run.
+            let has_order = std::mem::replace(&mut self.orders, orders) != orders;
+            let mut pause = Duration::ZERO;
+            self.held.retain(|_, held| {
+                pause += PAUSE_PER_LOOK;
                 held.seen = applier.records.skip_other_commits(&held.prefix, held.seen);
-                if held.seen < newest {
-                    self.look_at += PAUSE_PER_EARLY_ANSWER;
-                    queries.await_majority_counted(held.asker, held.request());
+                let has_news = has_order || held.seen < newest;
+                if has_news {
+                    pause += PAUSE_PER_EARLY_ANSWER;
+                    start(held);
                 }
-                held.seen >= newest
+                !has_news
             });
+            (self.seen_by_all, self.look_at) = (newest, now + pause.min(FOLLOWER_HELD.0));
         }
-        while let Some(held) = self.held.pop_front_if(|it| it.until <= Some(now)) {
-            queries.await_majority_counted(held.asker, held.request());
+        while let Some(first) = self.held.first_entry().filter(|it| it.key().0 <= now) {
+            start(&first.remove());
         }
-        if self.held.len() < count {
-            return now;
+        match self.held.first_key_value() {
+            _ if self.held.len() < count => now,
+            Some((&(until, _), _)) if may_have_news(self) => until.min(self.look_at),
+            Some((&(until, _), _)) => until,
+            None => Time::NEVER,
         }
-        // Those between have seen as much as the oldest, or came in the same pause as the newest.
-        let ends = [self.held.front(), self.held.back()].into_iter().flatten();
-        let may_have_news = ends.clone().any(|it| it.seen < newest);
-        let times = ends.filter_map(|it| it.until).chain(may_have_news.then_some(self.look_at));
-        times.min().unwrap_or(Time::NEVER)
     }
 }

@@ -7,7 +7,8 @@ use chunkcast_wire::timeouts::{CLAIM_WINDOW_PERIOD, VOTER_LAG_MAX};
 use crate::applier::{Applier, MAX_UNSAVED_RECORDS};
 use crate::intake::unbatched;
 
-/// Queued, uncommitted and unapplied together. About 35,000 claims: a tenth of a second at ten times the planned load.
+/// Queued, uncommitted and unapplied together. It is multiplied by the cadence's scale, and so stands for a
+/// third of a second of claims or more at any rate.
 const BUSY_BACKLOG_BYTES: u64 = 2 << 20;
 
 #[derive(Default)]

@@ -11,7 +11,7 @@ use chunkcast_placement::Command;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{Claims, Time};
 
-use crate::cadence::Cadence;
+use crate::cadence::{Cadence, MAX_ENTRY_SCALE};
 use crate::deferral::Deferral;
 
 /// Beyond this, commands are dropped. The servers' windows keep the queue well below it.
@@ -20,10 +20,9 @@ const MAX_QUEUED_BYTES: usize = 48 << 20;
 const FULL_BATCH_BYTES: usize = 48 << 10;
 /// With IDs of the greatest length, this many claims take about 39 kB.
 const MAX_CLAIMS_PER_COMMAND: usize = 128;
-/// No voter makes a larger batch, as a heartbeat can overtake no entry, on a link or in a turn.
+/// No voter makes a larger batch, as a heartbeat can overtake no entry, on a link or in a turn. The
+/// [scale](Cadence::scale) of a fast log multiplies this and the size of a full batch.
 const MAX_BATCH_BYTES: usize = 64 << 10;
-/// Room for a few claims, so that most commands are allocated once.
-const USUAL_COMMAND_BYTES: usize = 1 << 10;
 /// Enough to keep the leader's disk, the network and the followers' disks all busy.
 const MAX_SMALL_ENTRIES_IN_FLIGHT: u64 = 4;
 /// About 40 decisions, which bear the cost of an entry as well as a cycle's do at ordinary rates.
@@ -43,12 +42,16 @@ pub(crate) struct Intake {
     batches: VecDeque<Vec<u8>>,
     /// These follow the batches.
     last_claims: Option<Claims>,
+    /// Empty, with room to encode a command.
+    scratch: Vec<u8>,
     bytes: usize,
     losses: u32,
     deferral: Deferral,
     /// Since the queue was last empty: when the leader first looked at it, and the most that it held.
     waits_since: Option<Time>,
     peak_bytes: usize,
+    /// The cadence's, which the owner sets on every turn.
+    pub scale: usize,
 }
 
 impl Intake {
@@ -75,11 +78,13 @@ impl Intake {
     }
 
     pub fn push(&mut self, command: &Command) {
-        let mut batch = Vec::with_capacity(USUAL_COMMAND_BYTES);
+        let mut batch = std::mem::take(&mut self.scratch);
         command.append_to(&mut batch);
         if !self.push_batch(&batch) {
             self.report_loss();
         }
+        batch.clear();
+        self.scratch = batch;
     }
 
     /// Those that follow each other from one disk become one command, which is cheaper to apply.
@@ -103,8 +108,8 @@ impl Intake {
     fn encode_last_claims(&mut self) {
         let Some(mut all) = self.last_claims.take() else { return };
         let most = if unbatched() { 1 } else { MAX_CLAIMS_PER_COMMAND };
-        if all.claims.is_empty() {
-            // It carries only the disk's mark.
+        if all.claims.len() <= most {
+            // With no claim, it carries only the disk's mark.
             return self.push(&Command::Claims(all));
         }
         let mut claims = std::mem::take(&mut all.claims).into_iter().peekable();
@@ -118,13 +123,16 @@ impl Intake {
     #[must_use]
     pub fn push_batch(&mut self, batch: &[u8]) -> bool {
         self.encode_last_claims();
-        if batch.len() > MAX_BATCH_BYTES || (self.bytes >= MAX_QUEUED_BYTES && !unbatched()) {
+        if batch.len() > MAX_BATCH_BYTES * MAX_ENTRY_SCALE
+            || (self.bytes >= MAX_QUEUED_BYTES && !unbatched())
+        {
             return false;
         }
         self.bytes += batch.len();
         self.peak_bytes = self.peak_bytes.max(self.bytes);
+        let most = MAX_BATCH_BYTES * self.scale.max(1);
         match self.batches.back_mut() {
-            Some(last) if last.len() + batch.len() <= MAX_BATCH_BYTES && !unbatched() => {
+            Some(last) if last.len() + batch.len() <= most && !unbatched() => {
                 last.extend_from_slice(batch);
             }
             _ => self.batches.push_back(batch.to_vec()),
@@ -136,7 +144,7 @@ impl Intake {
     pub fn due(&mut self, now: Time, in_flight: u64, cadence: &Cadence) -> Option<&[u8]> {
         self.encode_last_claims();
         let window = if unbatched() { 1 } else { MAX_SMALL_ENTRIES_IN_FLIGHT };
-        let full = self.bytes >= FULL_BATCH_BYTES && !unbatched();
+        let full = self.bytes >= FULL_BATCH_BYTES * cadence.scale() && !unbatched();
         let batch = self.batches.front()?;
         self.waits_since.get_or_insert(now);
         let has_turn = full || (in_flight < window && self.turn_at(cadence) <= Some(now));

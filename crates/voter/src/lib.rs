@@ -11,6 +11,7 @@
 mod applier;
 mod cadence;
 mod channel;
+mod check_pace;
 mod connections;
 mod counts;
 mod deferral;

@@ -13,7 +13,7 @@ use chunkcast_wire::codec::DecodeError;
 
 use crate::entries::commands_of;
 
-/// About 4,000 claims, which keep all the workers busy.
+/// About 4,000 IDs, which keep all the workers busy.
 const MAX_BYTES: usize = 256 << 10;
 const MAX_ENTRIES: usize = 1024;
 
@@ -65,7 +65,7 @@ impl Lookahead {
                 entry.fetch(records);
             }
         }
-        while self.bytes < MAX_BYTES
+        while (self.bytes < MAX_BYTES || self.entries.len() < 2)
             && self.entries.len() < MAX_ENTRIES
             && records.has_room_to_fetch()
             && let Some(entry) = self.decode_another(replica)

@@ -6,8 +6,7 @@ pub(crate) struct Outcomes {
     pub session: Session,
     /// Of the last entry that added any.
     pub index: u64,
-    /// In order of number, since the log takes a server's claims in no other. Each with whether it is
-    /// still pending.
+    /// The claims that were called pending. Each with whether it still is.
     counted: Vec<(u64, bool)>,
     decided: Vec<(u64, Outcome)>,
 }
@@ -18,17 +17,20 @@ impl Outcomes {
     }
 
     pub fn add(&mut self, number: u64, outcome: Outcome) {
-        if outcome == Outcome::Pending {
-            return self.counted.push((number, true));
+        match outcome {
+            Outcome::Pending => self.counted.push((number, true)),
+            _ => self.decided.push((number, outcome)),
         }
-        if let Ok(place) = self.counted.binary_search_by_key(&number, |it| it.0) {
-            self.counted[place].1 = false;
-        }
-        self.decided.push((number, outcome));
     }
 
     pub fn message(self) -> Message {
-        let Outcomes { session, counted, decided: mut outcomes, .. } = self;
+        let Outcomes { session, mut counted, decided: mut outcomes, .. } = self;
+        counted.sort_unstable();
+        for (number, _) in &outcomes {
+            if let Ok(place) = counted.binary_search_by_key(number, |it| it.0) {
+                counted[place].1 = false;
+            }
+        }
         outcomes.extend(counted.iter().filter(|it| it.1).map(|it| (it.0, Outcome::Pending)));
         Message::Outcomes { session, outcomes }
     }
@@ -41,7 +43,7 @@ mod tests {
     #[test]
     fn a_claim_that_is_decided_before_the_message_leaves_is_not_called_pending() {
         let mut owed = Outcomes::new(7);
-        (1..=3).for_each(|number| owed.add(number, Outcome::Pending));
+        [3, 1, 2].into_iter().for_each(|number| owed.add(number, Outcome::Pending));
         [2, 0].into_iter().for_each(|number| owed.add(number, Outcome::Conflict));
         let (decided, pending) = (Outcome::Conflict, Outcome::Pending);
         let outcomes = vec![(2, decided), (0, decided), (1, pending), (3, pending)];

@@ -53,6 +53,7 @@ enum IdText {
 }
 
 impl ChunkId {
+    #[inline]
     pub fn new(id: &str) -> Result<ChunkId, BadChunk> {
         match id.len() {
             0 => Err(BadChunk::EmptyId),
@@ -76,6 +77,7 @@ impl ChunkId {
 }
 
 /// Nearly every ID is printable ASCII, which is quicker to tell.
+#[inline]
 fn has_control(id: &str) -> bool {
     let is_plain = id.bytes().fold(true, |is_plain, byte| is_plain & matches!(byte, b' '..=b'~'));
     !is_plain && id.chars().any(char::is_control)
@@ -148,6 +150,7 @@ impl serde::de::Visitor<'_> for ChunkIdVisitor {
         f.write_str("a chunk ID")
     }
 
+    #[inline]
     fn visit_str<E: serde::de::Error>(self, id: &str) -> Result<ChunkId, E> {
         ChunkId::new(id).map_err(E::custom)
     }
@@ -155,7 +158,7 @@ impl serde::de::Visitor<'_> for ChunkIdVisitor {
 
 /// The BLAKE3 hash of a chunk's bytes.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Digest(pub [u8; 32]);
+pub struct Digest(#[serde(with = "crate::codec::in_words")] pub [u8; 32]);
 
 impl Digest {
     pub fn of(bytes: &[u8]) -> Digest {

@@ -39,6 +39,11 @@ impl Coalescing {
         }
     }
 
+    /// From 0 at the lower of its rates to 1 at the higher.
+    pub fn level(&self) -> f64 {
+        self.gathering.div_duration_f64(LONGEST_GATHERING)
+    }
+
     pub fn gathering(&self) -> Duration {
         self.gathering
     }

@@ -41,7 +41,33 @@ pub fn encoded_len<T: Serialize>(value: &T) -> usize {
     postcard::serialize_with_flavor(value, Size::default()).expect("our types have known lengths")
 }
 
-/// A digest is encoded byte by byte, and through `io::Write` each of those would be a `memcpy`.
+/// Encodes a digest as the same 32 bytes, but in four steps and not in 32.
+///
+/// `f64` is serde's only type of which postcard copies eight bytes as they are. Nothing computes with
+/// these, so every pattern of bits survives.
+pub(crate) mod in_words {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    #[inline]
+    pub fn serialize<S: Serializer>(bytes: &[u8; 32], serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            return bytes.serialize(serializer);
+        }
+        let words = bytes.as_chunks().0;
+        [0, 1, 2, 3].map(|at| f64::from_le_bytes(words[at])).serialize(serializer)
+    }
+
+    #[inline]
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<[u8; 32], D::Error> {
+        if deserializer.is_human_readable() {
+            return Deserialize::deserialize(deserializer);
+        }
+        let words = <[f64; 4]>::deserialize(deserializer)?.map(f64::to_le_bytes);
+        Ok(words.as_flattened().try_into().expect("four words have 32 bytes"))
+    }
+}
+
+/// Through `io::Write`, each single byte would be a `memcpy`.
 struct Append<'a>(&'a mut Vec<u8>);
 
 impl Flavor for Append<'_> {
@@ -96,6 +122,14 @@ mod tests {
             assert_eq!(decode::<T>(&encode(value)).as_ref(), Ok(value));
         }
         values
+    }
+
+    #[test]
+    fn a_digest_is_its_own_bytes_even_where_they_look_like_no_number() {
+        let nans = [0x7ff0_0000_0000_0001_u64, 0xfff8_0000_0000_0000, u64::MAX, 1 << 63];
+        let bytes = nans.map(u64::to_le_bytes).concat();
+        let digest = crate::Digest(bytes[..].try_into().unwrap());
+        assert_eq!((encode(&digest), decode(&bytes)), (bytes.clone(), Ok(digest)));
     }
 
     #[test]

@@ -200,6 +200,8 @@ pub struct LeaderStatus {
     /// Servers that the log awaited at its founding, and that have come with disks of another. A
     /// writer asks them about each ID. With a third, the log is shut.
     pub foreign: [Option<ServerId>; 2],
+    /// Writers leave so many milliseconds between their [`Request::Lookup`]s, unless one is full.
+    pub check_gap_ms: u8,
 }
 
 impl LeaderStatus {
@@ -276,10 +278,11 @@ pub enum Request {
         after: Option<ChunkId>,
     },
     /// `Follow`, from a follower that has seen all before `from`. The voter holds it until it knows of
-    /// a newer commit under `prefix`, for [`FOLLOWER_HELD`](crate::timeouts::FOLLOWER_HELD) at most.
+    /// a newer commit under `prefix`, or for `hold`, within [`FOLLOWER_HELD`](crate::timeouts::FOLLOWER_HELD).
     FollowWhenNew {
         prefix: String,
         from: u64,
+        hold: std::time::Duration,
     },
     /// To a voter, from an admin: delete a run, and refuse its IDs for ever. If there is no such
     /// chunk, nothing happens and the answer is `Located(None)`.

@@ -17,4 +17,6 @@ pub enum Refusal {
     UnknownServer,
     /// A recovery may have left the log without a chunk of this name. See [`Doubt`](crate::Doubt).
     Doubtful,
+    /// `Busy`, for the log's sake, so another server would say the same. Only a [`Report`](crate::Report) has it.
+    LogBehind,
 }

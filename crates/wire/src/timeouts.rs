@@ -48,8 +48,9 @@ pub const PEER_UNUSED: Duration = ms(5000);
 
 /// How long a voter waits for the leader's status before it gives its own view.
 pub const LEADER_STATUS: Duration = ms(500);
-/// The longest that a voter holds the request of a follower that has seen every commit.
-pub const FOLLOWER_HELD: Duration = ms(20);
+/// A voter holds the request of a follower that has seen every commit for the first of these, and the
+/// longer the follower has been idle, for up to the second.
+pub const FOLLOWER_HELD: (Duration, Duration) = (ms(20), ms(500));
 /// A voter waits this long for a worker's turn to come out of the log, and then has it repeated.
 pub const GROUP_TURN: Duration = ms(500);
 /// How long a voter waits for an admin's order to take effect before it says `busy`.

@@ -26,7 +26,7 @@ use serde::Serialize;
 use self::claimant::{Claimant, Hand, News};
 use self::dealer::Dealer;
 pub use self::dealer::Offering;
-use self::troupe::CLAIMANTS_PER_TROUPE;
+use self::troupe::TROUPES;
 use crate::child::Child;
 use crate::cluster::{FIRST_SERVER_PORT, private_loopback};
 use crate::process::Lifetime;
@@ -179,7 +179,8 @@ impl Drop for Claimants {
 
 fn start_claimants(file: &ClusterFile, news: &mpsc::Sender<News>) -> Result<Claimants> {
     let (mut claimants, map) = (Claimants(Vec::new()), file.seed_map());
-    for locations in file.servers[file.voters.len()..].chunks(CLAIMANTS_PER_TROUPE) {
+    let locations = &file.servers[file.voters.len()..];
+    for locations in locations.chunks(locations.len().div_ceil(TROUPES)) {
         let (mut troupe, news) = (Vec::new(), news.clone());
         for &location in locations {
             let credential = file.credential(Role::Server(location.server))?;

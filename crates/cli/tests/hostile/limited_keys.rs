@@ -228,7 +228,10 @@ fn a_limited_key_cannot_read_list_follow_or_find_an_id_outside_its_prefixes() {
             (voter, Request::Quotas { prefix: prefix.clone() }),
             (voter, list(&prefix)),
             (voter, follow(&prefix)),
-            (voter, Request::FollowWhenNew { prefix: prefix.clone(), from: 0 }),
+            (
+                voter,
+                Request::FollowWhenNew { prefix: prefix.clone(), from: 0, hold: Duration::ZERO },
+            ),
             (voter, Request::Runs { within: run.parse().ok(), after: None }),
             (voter, Request::RetiredRuns { prefix: prefix.clone(), from: String::new() }),
         ] {

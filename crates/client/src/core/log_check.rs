@@ -5,6 +5,7 @@
 //! so, and many writes share one question.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use chunkcast_links::Attachment;
 use chunkcast_transfer::Sender;
@@ -22,6 +23,7 @@ pub struct LogCheck {
     /// The writes of each request that has no answer yet.
     open: BTreeMap<u64, Vec<(u64, ChunkId)>>,
     sent: u64,
+    sent_at: Time,
     route_changes: u64,
 }
 
@@ -43,7 +45,7 @@ impl LogCheck {
         self.open.remove(&number)
     }
 
-    /// Returns when the rate bound lets more be sent, if any must wait for it.
+    /// Returns when the rate bound or the voter's gap lets more be sent, if any must wait for that.
     pub fn poll(
         &mut self,
         now: Time,
@@ -59,6 +61,10 @@ impl LogCheck {
         while self.due.len() >= MAX_LOOKUP_IDS
             || (!self.due.is_empty() && self.open.len() < MAX_SMALL_REQUESTS)
         {
+            let gap = Duration::from_millis(attachment.status().check_gap_ms.into());
+            if now < self.sent_at + gap && self.due.len() < MAX_LOOKUP_IDS {
+                return self.sent_at + gap;
+            }
             let request =
                 Request::Lookup(self.due.values().take(MAX_LOOKUP_IDS).cloned().collect());
             let number = FIRST_NUMBER + self.sent;
@@ -69,7 +75,7 @@ impl LogCheck {
             let first_left = self.due.keys().nth(MAX_LOOKUP_IDS).copied();
             let left = first_left.map(|token| self.due.split_off(&token)).unwrap_or_default();
             let writes = Vec::from_iter(std::mem::replace(&mut self.due, left));
-            self.sent += 1;
+            (self.sent, self.sent_at) = (self.sent + 1, now);
             net.send(route, message);
             self.open.insert(number, writes);
         }

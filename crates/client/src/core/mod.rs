@@ -70,7 +70,7 @@ pub struct ClientCore {
     fullness: Fullness,
     retired_runs: RetiredRuns,
     holds: OwnHolds,
-    /// The calls to which the voter owes a reply, and when each was sent.
+    /// The calls to which the voter owes a reply, and from when on.
     asked_of_voter: BTreeMap<u64, Time>,
     rng: SmallRng,
     calls: Calls,
@@ -206,8 +206,8 @@ impl ClientCore {
         self.sender.counters()
     }
 
-    fn awaits_voter(&self) -> bool {
-        !self.asked_of_voter.is_empty() || self.log_check.is_waiting()
+    fn awaits_voter(&self, now: Time) -> bool {
+        self.asked_of_voter.values().any(|&at| at <= now) || self.log_check.is_waiting()
     }
 
     /// What was sent on an earlier route and is no longer needed will never be answered.
@@ -587,7 +587,7 @@ impl Core for ClientCore {
         if self.open_writes > 0 {
             self.attachment.note_writing(now);
         }
-        let was_waiting = self.awaits_voter();
+        let was_waiting = self.awaits_voter(now);
         let mut attachment = self.attachment.poll(now, was_waiting, &mut out.net);
         if let Some(map) = self.attachment.take_new_map() {
             self.sender.set_map(map);
@@ -639,7 +639,7 @@ impl Core for ClientCore {
         }
         let checking = self.log_check.poll(now, &self.attachment, &mut self.sender, &mut out.net);
         self.foreign.poll(now, &self.attachment, &mut self.sender, &mut out.net);
-        if !was_waiting && self.awaits_voter() {
+        if !was_waiting && self.awaits_voter(now) {
             attachment = self.attachment.poll(now, true, &mut out.net);
         }
         let holding = self.holds.poll(now, self.attachment.answering_streams(), &mut out.net);

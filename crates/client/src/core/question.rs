@@ -70,7 +70,11 @@ impl Question {
                     return at.max(turn.now + LEAST_WAIT_FOR_TOKENS);
                 }
                 context.net.send(stream, message);
-                context.asked_of_voter.insert(turn.token, turn.now);
+                let owed_from = match self.request {
+                    Request::FollowWhenNew { hold, .. } => turn.now + hold,
+                    _ => turn.now,
+                };
+                context.asked_of_voter.insert(turn.token, owed_from);
                 self.state = State::Sent(stream, route_changes);
             }
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use chunkcast_wire::{REPLICAS, Time};
+use chunkcast_wire::{REPLICAS, Time, timeouts};
 
 use super::Follower;
 use crate::Error;
@@ -21,6 +21,11 @@ pub(super) struct Quiet {
 }
 
 impl Quiet {
+    /// How long the voter may hold the next question.
+    pub fn hold(&self) -> Duration {
+        (self.total / 4).min(timeouts::FOLLOWER_HELD.1)
+    }
+
     pub fn on_answer(&mut self, now: Time, has_news: bool) {
         let gap = self.answered_at.replace(now).map_or(Duration::ZERO, |before| now - before);
         self.total += gap.min(MAX_COUNTED_GAP);

@@ -5,13 +5,15 @@
 
 use std::collections::VecDeque;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Buf, Bytes};
 use chunkcast_wire::codec::{self, DecodeError};
 use chunkcast_wire::{MAX_CHUNK_BYTES, Message, Reply, Role};
 
 use super::spares::Spares;
 
 const HEAD_BYTES: usize = 5;
+/// Room for a few small messages.
+const USUAL_FRAMES_BYTES: usize = 256;
 /// The body is an encoded [`Message`].
 const ENCODED: u8 = 0;
 /// The body is a request's number (8 bytes), and the bytes of a [`Reply::Bytes`].
@@ -139,7 +141,10 @@ pub struct SendQueue {
 
 enum Part {
     /// Any number of small frames, so that they share TLS records.
-    Frames(BytesMut),
+    Frames {
+        bytes: Vec<u8>,
+        sent: usize,
+    },
     Bulk {
         rest: Bytes,
         size: usize,
@@ -153,12 +158,11 @@ impl SendQueue {
 
     pub fn push(&mut self, message: Message) -> Result<(), FrameError> {
         if let Message::Reply { number, reply: Reply::Bytes(rest) } = message {
-            self.push_frame(BULK, 8 + rest.len(), &number.to_be_bytes())?;
+            self.push_frame(BULK, rest.len(), |bytes| bytes.extend(number.to_be_bytes()))?;
             self.bulk_bytes += rest.len();
             self.parts.push_back(Part::Bulk { size: rest.len(), rest });
         } else {
-            let body = codec::encode(&message);
-            self.push_frame(ENCODED, body.len(), &body)?;
+            self.push_frame(ENCODED, 0, |bytes| codec::encode_into(&message, bytes))?;
         }
         self.check_bounds()
     }
@@ -167,7 +171,9 @@ impl SendQueue {
     pub fn append(&mut self, later: SendQueue) -> Result<(), FrameError> {
         for part in later.parts {
             match (self.parts.back_mut(), part) {
-                (Some(Part::Frames(frames)), Part::Frames(more)) => frames.unsplit(more),
+                (Some(Part::Frames { bytes, sent: 0 }), Part::Frames { bytes: more, sent }) => {
+                    bytes.extend_from_slice(&more[sent..])
+                }
                 (_, part) => self.parts.push_back(part),
             }
         }
@@ -182,22 +188,28 @@ impl SendQueue {
         if full { Err(FrameError::Overflow) } else { Ok(()) }
     }
 
-    fn push_frame(&mut self, form: u8, len: usize, start: &[u8]) -> Result<(), FrameError> {
-        self.own.check(form, len)?;
-        let mut frames = match self.parts.pop_back() {
-            Some(Part::Frames(frames)) => frames,
-            bulk => {
-                self.parts.extend(bulk);
-                BytesMut::new()
-            }
+    /// `write` appends the body, but for the last `bulk_bytes` of it.
+    fn push_frame(
+        &mut self,
+        form: u8,
+        bulk_bytes: usize,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) -> Result<(), FrameError> {
+        // A part that has begun to leave grows no more, so that it is freed some time.
+        let open = self.parts.pop_back_if(|it| matches!(it, Part::Frames { sent: 0, .. }));
+        let mut bytes = match open {
+            Some(Part::Frames { bytes, .. }) => bytes,
+            _ => Vec::with_capacity(USUAL_FRAMES_BYTES),
         };
-        frames.reserve(HEAD_BYTES + start.len());
-        frames.extend_from_slice(&[form]);
-        frames.extend_from_slice(&(len as u32).to_be_bytes());
-        frames.extend_from_slice(start);
-        self.parts.push_back(Part::Frames(frames));
-        self.message_bytes += HEAD_BYTES + start.len();
-        Ok(())
+        let start = bytes.len();
+        bytes.extend_from_slice(&[form; HEAD_BYTES]);
+        write(&mut bytes);
+        let len = bytes.len() - start - HEAD_BYTES + bulk_bytes;
+        bytes[start + 1..start + HEAD_BYTES].copy_from_slice(&(len as u32).to_be_bytes());
+        let allowed = self.own.check(form, len).inspect_err(|_| bytes.truncate(start));
+        self.message_bytes += bytes.len() - start;
+        self.parts.extend((!bytes.is_empty()).then_some(Part::Frames { bytes, sent: 0 }));
+        allowed
     }
 
     pub fn is_empty(&self) -> bool {
@@ -218,7 +230,7 @@ impl SendQueue {
 
     pub fn front(&self) -> Option<&[u8]> {
         self.parts.front().map(|part| match part {
-            Part::Frames(frames) => &frames[..],
+            Part::Frames { bytes, sent } => &bytes[*sent..],
             Part::Bulk { rest, .. } => &rest[..],
         })
     }
@@ -226,10 +238,10 @@ impl SendQueue {
     /// Drops `bytes` of the front. If that ends a bulk reply, returns the reply's size.
     pub fn advance(&mut self, bytes: usize) -> Option<usize> {
         let (left, bulk) = match self.parts.front_mut()? {
-            Part::Frames(frames) => {
+            Part::Frames { bytes: frames, sent } => {
                 self.message_bytes -= bytes;
-                frames.advance(bytes);
-                (frames.len(), None)
+                *sent += bytes;
+                (frames.len() - *sent, None)
             }
             Part::Bulk { rest, size } => {
                 self.bulk_bytes -= bytes;

@@ -4,149 +4,204 @@ use std::io;
 
 use chunkcast_wire::{
     Bar, Chunk, ChunkId, Claim, ClaimKind, Claims, Holder, Outcome, Placement, REPLICAS, RunStage,
-    Scope, ServerId,
+    Scope, ServerId, Session,
 };
 
 use super::{MAX_REPLACED_PER_SERVER, StateMachine, confirmed, reports, tell};
-use crate::pending::{MAX_PENDING_CHUNKS, PendingClaim};
+use crate::joined::Header;
+use crate::pending::{Key, MAX_PENDING_CHUNKS, PendingClaim};
 use crate::{Condition, Confirmed, CopyHealth, Entry, Notice, Records, Subject};
 
 /// Beyond this many cleared suspects, further ones may be replaced although they have answered.
 const MAX_CLEARED_SUSPECTS: usize = 16_384;
 
+/// What the rule knows of a server's disk for the length of one command. No claim changes it.
+pub(super) struct Claimant {
+    pub holder: Holder,
+    session: Session,
+    pub is_draining: bool,
+    /// The log may have lost commits, or this server knows of some that it lacks.
+    pub is_in_doubt: bool,
+    may_add_ids: bool,
+}
+
+impl Claimant {
+    #[inline]
+    pub fn pending(&self, number: u64, chunk: &Chunk, index: u64) -> PendingClaim {
+        let (holder, session, content) = (self.holder, self.session, (chunk.digest, chunk.size));
+        PendingClaim { holder, session, number, content, index }
+    }
+}
+
 impl StateMachine {
     pub(super) fn claims(
         &mut self,
-        batch: Claims,
-        is_draining: bool,
+        mut batch: Claims,
+        heeds_drains: bool,
         records: &mut impl Records,
         notices: &mut Vec<Notice>,
     ) -> io::Result<()> {
-        let Claims { server, session, disk, mark, mut claims } = batch;
+        let Some(mut by) = self.claimant(Header::of(&batch), notices) else { return Ok(()) };
+        by.is_draining &= heeds_drains;
+        let account = self.accounts.get_mut(&batch.server).expect("its session is open");
+        batch.claims.retain(|claim| account.accept(claim.number));
+        batch
+            .claims
+            .into_iter()
+            .try_for_each(|it| self.claim(&by, it, None, records, notices).map(drop))
+    }
+
+    /// Notes how far the disk has come. Returns `None` if its claims do not count.
+    pub(super) fn claimant(
+        &mut self,
+        header: Header,
+        notices: &mut Vec<Notice>,
+    ) -> Option<Claimant> {
+        let Header { server, session, disk, mark } = header;
         let current = self.accounts.get_mut(&server).filter(|a| a.open && a.session == session);
         let (Some(account), Some(member)) = (current, self.map_history.map().members.get(&server))
         else {
             notices.push(Notice::SessionEnded { server, session });
-            return Ok(());
+            return None;
         };
-        let Some(incarnation) = member.incarnations.of(disk) else { return Ok(()) };
-        let holder = Holder { server, incarnation };
+        let holder = Holder { server, incarnation: member.incarnations.of(disk)? };
         account.witness(disk, mark);
-        claims.retain(|claim| account.accept(claim.number));
-        let in_doubt = self.is_in_doubt() || self.history.is_ahead(server);
-        for Claim { number, chunk, kind } in claims {
-            let (mut kind, trace) = reports::split(kind);
-            // It may have been called drained, so it takes no sound holder's place.
-            if is_draining && matches!(kind, ClaimKind::Replaces(it) if !it.contains(server)) {
-                kind = ClaimKind::Holds;
+        Some(Claimant {
+            holder,
+            session,
+            is_draining: member.draining,
+            is_in_doubt: self.is_in_doubt() || self.history.is_ahead(server),
+            may_add_ids: self.takes_new_ids(),
+        })
+    }
+
+    /// The rule for one claim. `companions` are the next two on the same chunk, from two other servers.
+    /// Returns whether the three have committed it together. If not, the companions have yet to be applied.
+    pub(super) fn claim(
+        &mut self,
+        by: &Claimant,
+        Claim { number, chunk, kind }: Claim,
+        companions: Option<&[PendingClaim; 2]>,
+        records: &mut impl Records,
+        notices: &mut Vec<Notice>,
+    ) -> io::Result<bool> {
+        let Claimant { holder: holder @ Holder { server, .. }, session, is_draining, .. } = *by;
+        let (mut kind, trace) = reports::split(kind);
+        // It may have been called drained, so it takes no sound holder's place.
+        if is_draining && matches!(kind, ClaimKind::Replaces(it) if !it.contains(server)) {
+            kind = ClaimKind::Holds;
+        }
+        if by.is_in_doubt {
+            let outcome = self.outcome_in_doubt(&chunk, holder, kind, records)?;
+            if matches!(outcome, Outcome::Holder { .. }) {
+                records.confirm(Confirmed { server, session, number, chunk });
             }
-            if in_doubt {
-                let outcome = self.outcome_in_doubt(&chunk, holder, kind, records)?;
-                if matches!(outcome, Outcome::Holder { .. }) {
-                    records.confirm(Confirmed { server, session, number, chunk });
-                }
-                notices.push(Notice::Outcome { server, session, number, outcome });
-                continue;
+            notices.push(Notice::Outcome { server, session, number, outcome });
+            return Ok(false);
+        }
+        let replaced_copy = self.take_replaced(server, &chunk);
+        let is_withdrawn = self.withdrawn_at(&chunk).is_some();
+        let claim = by.pending(number, &chunk, self.index);
+        let (id, content @ (_, size)) = (chunk.id, claim.content);
+        // An ID with pending claims is neither sealed nor committed, which spares two lookups
+        // in three.
+        let key = Key::of(&id);
+        let contested = self.pending.has(key);
+        let stage = if contested { RunStage::Open } else { records.stage(id.as_str())? };
+        // A server names all its copies, with marks or without, before it has reported its marks.
+        if trace.is_some() && self.owes_marks(server) {
+            self.note_old_name(id.as_str(), records)?;
+        }
+        if stage.is_freed() && self.defer_for_order(id.as_str(), Subject::Chunks) {
+            notices.push(tell(&claim, Outcome::Pending));
+            return Ok(false);
+        } else if stage.is_freed() {
+            notices.push(tell(&claim, Outcome::Retired));
+            return Ok(false);
+        }
+        let committed = if contested { None } else { records.get(&id)? };
+        if let Some(trace) = trace
+            && let Some(outcome) =
+                self.screen_report((&id, committed), &claim, trace, records, notices)?
+        {
+            notices.push(tell(&claim, outcome));
+            return Ok(false);
+        }
+        let outcome = match (committed, kind) {
+            (Some(entry), _) if !entry.is_gap() => {
+                self.weigh((id, entry), claim, kind, records, notices)?
             }
-            let replaced_copy = self.take_replaced(server, &chunk);
-            let is_withdrawn = self.withdrawn_at(&chunk).is_some();
-            let Chunk { id, digest, size } = chunk;
-            let content = (digest, size);
-            let claim = PendingClaim { holder, session, number, content, index: self.index };
-            // An ID with pending claims is neither sealed nor committed, which spares two lookups
-            // in three.
-            let contested = self.pending.has(&id);
-            let stage = if contested { RunStage::Open } else { records.stage(id.as_str())? };
-            // A server names all its copies, with marks or without, before it has reported its marks.
-            if trace.is_some() && self.owes_marks(server) {
-                self.note_old_name(id.as_str(), records)?;
+            (gap, _) if let Some(trace) = trace => match self.frees_no_name() {
+                true => self.on_report((id, gap), claim, (kind, trace), records, notices)?,
+                false => self.adopt_by_earlier_rules((id, gap), claim, kind, records, notices)?,
+            },
+            (Some(_), _) => Outcome::Expired,
+            _ if self.doubts.unmarked_copies(&id).is_some() => {
+                self.on_withheld_claim(id, claim, kind, records, notices)?
             }
-            if stage.is_freed() && self.defer_for_order(id.as_str(), Subject::Chunks) {
-                notices.push(tell(&claim, Outcome::Pending));
-                continue;
-            } else if stage.is_freed() {
-                notices.push(tell(&claim, Outcome::Retired));
-                continue;
+            // A server that has not reported may hold other bytes under this ID.
+            (None, _) if !by.may_add_ids && !self.admit_to_new_run(&id) => Outcome::Expired,
+            (None, ClaimKind::Damaged | ClaimKind::Absent) => {
+                self.pending.withdraw(key, server, content);
+                Outcome::Expired
             }
-            let committed = if contested { None } else { records.get(&id)? };
-            if let Some(trace) = trace
-                && let Some(outcome) =
-                    self.screen_report((&id, committed), &claim, trace, records, notices)?
+            _ if self.defer_for_decision(&id) => Outcome::Pending,
+            _ if self.doubts(Scope::one(id.as_str()), records)? => match kind {
+                ClaimKind::Leftover if self.doubts.has_overflowed() => Outcome::Withheld,
+                _ => self.refusal_in_doubt(),
+            },
+            _ if stage != RunStage::Open => {
+                let must_wait = self.defer_for_order(id.as_str(), Subject::Stages);
+                if must_wait { Outcome::Pending } else { Outcome::Barred(Bar::Sealed) }
+            }
+            _ if self.doubts.closes(&id) => Outcome::Barred(Bar::Sealed),
+            _ if is_withdrawn => Outcome::Barred(Bar::OverQuota),
+            (None, ClaimKind::Leftover)
+                if self.may_have_forgotten_refusal_of(&id) || self.may_have_given_up(&id) =>
             {
-                notices.push(tell(&claim, outcome));
-                continue;
+                Outcome::Expired
             }
-            let outcome = match (committed, kind) {
-                (Some(entry), _) if !entry.is_gap() => {
-                    self.weigh((id, entry), claim, kind, records, notices)?
-                }
-                (gap, _) if let Some(trace) = trace => match self.frees_no_name() {
-                    true => self.on_report((id, gap), claim, (kind, trace), records, notices)?,
-                    false => {
-                        self.adopt_by_earlier_rules((id, gap), claim, kind, records, notices)?
-                    }
-                },
-                (Some(_), _) => Outcome::Expired,
-                _ if self.doubts.unmarked_copies(&id).is_some() => {
-                    self.on_withheld_claim(id, claim, kind, records, notices)?
-                }
-                // A server that has not reported may hold other bytes under this ID.
-                (None, _) if !self.takes_new_ids() && !self.admit_to_new_run(&id) => {
-                    Outcome::Expired
-                }
-                (None, ClaimKind::Damaged | ClaimKind::Absent) => {
-                    self.pending.withdraw(&id, server, content);
-                    Outcome::Expired
-                }
-                _ if self.defer_for_decision(&id) => Outcome::Pending,
-                _ if self.doubts(Scope::one(id.as_str()), records)? => match kind {
-                    ClaimKind::Leftover if self.doubts.has_overflowed() => Outcome::Withheld,
-                    _ => self.refusal_in_doubt(),
-                },
-                _ if stage != RunStage::Open => {
-                    let must_wait = self.defer_for_order(id.as_str(), Subject::Stages);
-                    if must_wait { Outcome::Pending } else { Outcome::Barred(Bar::Sealed) }
-                }
-                _ if self.doubts.closes(&id) => Outcome::Barred(Bar::Sealed),
-                _ if is_withdrawn => Outcome::Barred(Bar::OverQuota),
-                (None, ClaimKind::Leftover)
-                    if self.may_have_forgotten_refusal_of(&id) || self.may_have_given_up(&id) =>
+            // Otherwise a claim that comes after the refusal would keep its copy until it expires.
+            _ if !contested && self.quotas.bar(&id, size, records)? => {
+                Outcome::Barred(Bar::OverQuota)
+            }
+            _ if is_draining => {
+                self.pending.withdraw(key, server, content);
+                Outcome::Expired
+            }
+            _ if !contested && self.pending.chunks() >= MAX_PENDING_CHUNKS => Outcome::Expired,
+            (None, _) => {
+                let StateMachine { copysets, accounts, map_history, index, .. } = self;
+                let mut admit =
+                    |it| copysets.admit_holders(*index, it, map_history.map(), accounts);
+                if let Some(&[second, third]) =
+                    companions.filter(|_| !contested && replaced_copy.is_none())
+                    && admit([server, second.holder.server, third.holder.server])
                 {
-                    Outcome::Expired
+                    self.commit(id, third, &[claim, second, third], records, notices)?;
+                    return Ok(true);
                 }
-                // Otherwise a claim that comes after the refusal would keep its copy until it expires.
-                _ if !contested && self.quotas.bar(&id, size, records)? => {
-                    Outcome::Barred(Bar::OverQuota)
-                }
-                _ if is_draining => {
-                    self.pending.withdraw(&id, server, content);
-                    Outcome::Expired
-                }
-                _ if !contested && self.pending.chunks() >= MAX_PENDING_CHUNKS => Outcome::Expired,
-                (None, _) => {
-                    let StateMachine { copysets, accounts, map_history, index, .. } = self;
-                    let admit =
-                        |it| copysets.admit_holders(*index, it, map_history.map(), accounts);
-                    match self.pending.add(&id, claim, admit) {
-                        None => Outcome::Pending,
-                        Some(all) if self.quotas.bar(&id, size, records)? => {
-                            let barred = Outcome::Barred(Bar::OverQuota);
-                            notices.extend(all.iter().map(|claim| tell(claim, barred)));
-                            continue;
-                        }
-                        Some(all) => {
-                            self.commit(id, claim, &all, records, notices)?;
-                            continue;
-                        }
+                match self.pending.add(key, claim, admit) {
+                    None => Outcome::Pending,
+                    Some(all) if self.quotas.bar(&id, size, records)? => {
+                        let barred = Outcome::Barred(Bar::OverQuota);
+                        notices.extend(all.claims.iter().map(|claim| tell(claim, barred)));
+                        return Ok(false);
+                    }
+                    Some(all) => {
+                        self.commit(id, claim, &all.claims, records, notices)?;
+                        return Ok(false);
                     }
                 }
-            };
-            if let Some(chunk) = replaced_copy.filter(|_| kind != ClaimKind::Absent) {
-                self.follow_replaced_copy(server, chunk, outcome);
             }
+        };
+        if let Some(chunk) = replaced_copy.filter(|_| kind != ClaimKind::Absent) {
+            self.follow_replaced_copy(server, chunk, outcome);
+        }
+        if records.is_heard_by(server) {
             notices.push(tell(&claim, outcome));
         }
-        Ok(())
+        Ok(false)
     }
 
     /// A log that may have lost commits only repeats to a holder what it has decided before.
@@ -173,6 +228,7 @@ impl StateMachine {
         }))
     }
 
+    #[inline]
     fn take_replaced(&mut self, server: ServerId, chunk: &Chunk) -> Option<Chunk> {
         let replaced = self.replaced.get_mut(&server)?;
         let taken = replaced.take(chunk);
@@ -219,11 +275,14 @@ impl StateMachine {
         let entry = Entry::new(digest, size, placement);
         // Pending claims die with their session, so all three holders are sound.
         let won = Outcome::Holder { placement, whole: true, existing: false };
-        notices.extend(claims.iter().map(|claim| {
-            tell(claim, if claim.content == third.content { won } else { Outcome::Conflict })
-        }));
-        for claim in claims.iter().filter(|claim| claim.content == third.content) {
-            records.confirm(confirmed(&id, claim));
+        for claim in claims {
+            if records.is_heard_by(claim.holder.server) {
+                let has_won = claim.content == third.content;
+                notices.push(tell(claim, if has_won { won } else { Outcome::Conflict }));
+                if has_won {
+                    records.confirm(confirmed(&id, claim));
+                }
+            }
         }
         let (condition, racks) = entry.condition_and_racks(self.map());
         self.ever_flagged |= condition != Condition::Settled;

@@ -190,6 +190,7 @@ impl Doubts {
         self.0.has_overflowed
     }
 
+    #[inline]
     pub(super) fn unmarked_copies(&self, id: &ChunkId) -> Option<&[UnmarkedCopy]> {
         self.0.withheld.get(Scope::one(id.as_str())).map(Vec::as_slice)
     }
@@ -216,8 +217,10 @@ impl Doubts {
         self.0.decisions.around(ids).map(|(_, decided)| *decided).max()
     }
 
+    #[inline]
     pub fn closes(&self, id: &ChunkId) -> bool {
-        self.decision_on(Scope::one(id.as_str())).is_some_and(|it| it.closes)
+        self.0.decisions.len() > 0
+            && self.decision_on(Scope::one(id.as_str())).is_some_and(|it| it.closes)
     }
 
     /// Whether the log with so many recoveries has every chunk among these IDs, whatever disks are missing.
@@ -244,11 +247,15 @@ impl Doubts {
     }
 
     /// Whether the log with so many recoveries may lack a chunk among these IDs.
+    #[inline]
     pub fn cover(&self, ids: Scope<&str>, log: u16, records: &impl Records) -> io::Result<bool> {
-        Ok(self.touching(ids).next().is_some() && !self.is_settled(ids, log, records)?)
+        // Every claim asks, and a search costs as much as all else that the rule does for one.
+        let has_any = self.0.roots.len() + self.0.short_runs.len() + self.0.withheld.len() > 0;
+        Ok(has_any && self.touching(ids).next().is_some() && !self.is_settled(ids, log, records)?)
     }
 
     /// Whether a decision on any of these IDs is not among the first `firm` entries of the catalogue.
+    #[inline]
     pub fn await_firmness(&self, ids: Scope<&str>, firm: u64) -> bool {
         self.0.decided_through > firm
             && self.0.decisions.touching(ids).any(|(_, decided)| decided.number >= firm)

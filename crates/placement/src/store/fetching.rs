@@ -11,6 +11,7 @@ use chunkcast_disk::{View, Visitor};
 use chunkcast_wire::{ChunkId, Retirable, RunStage, links_before};
 
 use super::RecordStore;
+use super::folders::{Folder, Folders};
 use super::layer::Layer;
 use super::row_cache::RowCache;
 use crate::fingerprint::fingerprint;
@@ -38,7 +39,8 @@ pub(super) struct Caches {
     pub retired_within: RowCache<Box<str>, bool>,
     /// Awaited, and in no [`Fetch`] yet, by ID. The rows of all its runs lie side by side.
     wanted: VecDeque<Vec<Row>>,
-    pub evictions: u64,
+    pub folders: Folders,
+    evictions: u64,
     checkpoints: u64,
 }
 
@@ -52,9 +54,14 @@ enum Row {
 }
 
 impl Caches {
+    pub fn on_evicted(&mut self) {
+        self.evictions += 1;
+        self.folders.forget_all();
+    }
+
     pub fn on_saved(&mut self, layer: &Layer, retirements: &RetirementRows) {
         self.checkpoints += 1;
-        self.evictions += 1;
+        self.on_evicted();
         // Records are seldom needed twice.
         self.entries.forget_all();
         self.entries.on_saved(|id| layer.get(id, fingerprint(id)).map(Some));
@@ -156,7 +163,39 @@ impl RecordStore {
     /// Whether all that the rule may read for this ID is in memory. That holds until
     /// [`Self::evictions`] changes. What is missing goes into the next [`Fetch`].
     pub fn fetch(&mut self, id: &ChunkId) -> bool {
-        let (mut has_all, mut wanted) = (true, Vec::new());
+        let folder = Folder::of(id.as_str());
+        self.retirements.count_name();
+        let has_runs = self.caches.folders.stage(folder).is_some();
+        has_runs && self.vacancies.covers(id, folder) || self.fetch_rows(id, folder, has_runs)
+    }
+
+    fn fetch_rows(&mut self, id: &ChunkId, folder: Folder<'_>, has_runs: bool) -> bool {
+        let mut wanted = Vec::new();
+        let mut has_all = has_runs || self.fetch_runs(id, &mut wanted);
+        if has_all
+            && !has_runs
+            // This would be one more walk for an ID with hundreds of runs, which few others share.
+            && Retirable::names_covering(id.as_str()).nth(SHALLOW_NAMES).is_none()
+            && let Some(stage) = self.stage_in_memory(id.as_str())
+        {
+            self.caches.folders.add(folder, stage);
+        }
+        if self.entry_in_memory(id).is_none() {
+            has_all = false;
+            if self.caches.entries.begin_read(id.clone()) {
+                let wants_gap = self.vacancies.is_worth_a_seek();
+                wanted.push(Row::Entry { id: id.clone(), entry: None, wants_gap });
+            }
+        }
+        if !wanted.is_empty() {
+            self.caches.wanted.push_back(wanted);
+        }
+        has_all
+    }
+
+    /// Whether the rows of the ID's runs are in memory.
+    fn fetch_runs(&mut self, id: &ChunkId, wanted: &mut Vec<Row>) -> bool {
+        let mut has_all = true;
         let Caches { milestones, totals, empty_runs, .. } = &mut self.caches;
         for (depth, name) in Retirable::names_covering(id.as_str()).enumerate() {
             self.retirements.count_name();
@@ -183,16 +222,6 @@ impl RecordStore {
                     wanted.push(Row::Totals(name.into(), Totals::default()));
                 }
             }
-        }
-        if !self.vacancies.covers(id) && self.entry_in_memory(id).is_none() {
-            has_all = false;
-            if self.caches.entries.begin_read(id.clone()) {
-                let wants_gap = self.vacancies.is_worth_a_seek();
-                wanted.push(Row::Entry { id: id.clone(), entry: None, wants_gap });
-            }
-        }
-        if !wanted.is_empty() {
-            self.caches.wanted.push_back(wanted);
         }
         has_all
     }
@@ -272,7 +301,7 @@ impl RecordStore {
 
     /// Keeps the caches within their bound. Call it when what was fetched has been used.
     pub fn trim_caches(&mut self) {
-        let Caches { entries, milestones, totals, empty_runs, evictions, .. } = &mut self.caches;
+        let Caches { entries, milestones, totals, empty_runs, .. } = &mut self.caches;
         if entries.known() + milestones.known() + totals.known() + empty_runs.known()
             > MAX_CACHED_ROWS
         {
@@ -280,8 +309,8 @@ impl RecordStore {
             milestones.forget_all();
             totals.forget_all();
             empty_runs.forget_all();
-            *evictions += 1;
             self.caches.retired_within.forget_all();
+            self.caches.on_evicted();
         }
     }
 
@@ -314,7 +343,9 @@ impl RecordStore {
     }
 
     pub(super) fn add_gap(&mut self, gap: Gap) {
-        self.caches.evictions += u64::from(self.vacancies.add(gap));
+        if self.vacancies.add(gap) {
+            self.caches.on_evicted();
+        }
     }
 
     /// Whether memory alone can tell if the ID is retired, and if not, what its record is. The
@@ -331,6 +362,11 @@ impl RecordStore {
         }
     }
 
+    /// Whether the ID has an entry that is in memory. Its run may be freed.
+    pub fn has_in_memory(&self, id: &ChunkId) -> bool {
+        self.entry_in_memory(id).flatten().is_some()
+    }
+
     /// The ID's entry, or none if its run is freed, if memory alone can tell.
     pub fn held_in_memory(&self, id: &ChunkId) -> Option<Option<Entry>> {
         match self.stage_in_memory(id.as_str())? {
@@ -343,7 +379,9 @@ impl RecordStore {
         let print = fingerprint(id);
         let mut layers = self.layers().chain(self.saved.iter().map(|layer| &**layer));
         match layers.find_map(|layer| layer.get(id, print)) {
-            None if !self.vacancies.covers(id) => self.caches.entries.get(id),
+            None if !self.vacancies.covers(id, Folder::of(id.as_str())) => {
+                self.caches.entries.get(id)
+            }
             known => Some(known),
         }
     }
@@ -355,6 +393,10 @@ impl RecordStore {
     }
 
     pub(super) fn stage_in_memory(&self, id: &str) -> Option<RunStage> {
+        if let known @ Some(_) = self.caches.folders.stage(Folder::of(id)) {
+            self.retirements.count_name();
+            return known;
+        }
         let mut stage = RunStage::Open;
         for name in Retirable::names_covering(id) {
             stage = self.milestone_in_memory(name)?.map_or(stage, |it| it.stage.max(stage));

@@ -109,10 +109,20 @@ impl RecordStore {
         Ok(Some(page))
     }
 
-    /// The first commit from `from` on that may be under `prefix`, going by one page in memory.
-    pub fn skip_other_commits(&self, prefix: &str, from: u64) -> u64 {
-        let recent = self.layers().find_map(|layer| layer.feed.read(prefix, from));
-        recent.map_or(from, |it| it.commits.first().map_or(it.end, |&(number, _)| number))
+    /// The first commit from `from` on that may be under `prefix`. It passes over the layers in which
+    /// the prefix's run has not grown, and looks through one page of any other.
+    pub fn skip_other_commits(&self, prefix: &str, mut from: u64) -> u64 {
+        let run = crate::totals::runs_of(prefix).last();
+        for layer in self.saving.as_deref().into_iter().chain([&self.fresh]) {
+            let is_quiet = run.is_some_and(|it| !layer.totals.contains_key(it));
+            if let Some(numbers) = layer.feed.numbers().filter(|it| is_quiet && it.contains(&from))
+            {
+                from = numbers.end;
+            } else if let Some(page) = layer.feed.read(prefix, from) {
+                return page.commits.first().map_or(page.end, |&(number, _)| number);
+            }
+        }
+        from
     }
 
     /// The cursor's number, and that of the commit with which its follower goes on.

@@ -20,6 +20,10 @@ impl ServerCore {
     }
 
     pub(super) fn refusal(&self, now: Time) -> Option<Refusal> {
+        self.refusal_if(now, self.log_is_behind(now))
+    }
+
+    fn refusal_if(&self, now: Time, log_is_behind: bool) -> Option<Refusal> {
         if self.disks.is_broken() {
             Some(Refusal::NoSpace)
         } else if !self.in_touch(now) {
@@ -32,11 +36,18 @@ impl ServerCore {
             Some(Refusal::NoSpace)
         } else if !self.is_listed() || self.attachment.status().in_doubt {
             Some(Refusal::Unavailable)
-        } else if self.log_is_behind(now) || self.copies.len() >= MAX_COPIES_IN_PROGRESS {
+        } else if log_is_behind || self.copies.len() >= MAX_COPIES_IN_PROGRESS {
             Some(Refusal::Busy)
         } else {
             None
         }
+    }
+
+    /// Writers are told that the log is behind well before their offers are refused for that, since
+    /// each refusal wastes the bytes that came with the offer.
+    pub(super) fn refusal_of_offers(&self, now: Time) -> Option<Refusal> {
+        let is_far_behind = self.copies.claims.is_far_backed_up(now);
+        self.refusal_if(now, self.attachment.status().overloaded || is_far_behind)
     }
 
     /// Two reasons to refuse writes do not stop healing. Damaged copies can fill the table, and

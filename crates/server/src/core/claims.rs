@@ -83,9 +83,18 @@ impl OpenClaims {
 
     /// Whether it owes more answers than it is likely to give soon.
     pub fn is_backed_up(&self, now: Time) -> bool {
+        self.is_backed_up_by(now, 1)
+    }
+
+    /// Whether it owes twice that many.
+    pub fn is_far_backed_up(&self, now: Time) -> bool {
+        self.is_backed_up_by(now, 2)
+    }
+
+    fn is_backed_up_by(&self, now: Time, times: usize) -> bool {
         let oldest_sent_at = self.unanswered.first().map(|(_, &(_, at))| at);
         let waiting = self.unanswered.len() + self.unsent.len();
-        self.window.is_backed_up(now, waiting, oldest_sent_at) && !planted(Flaw::NoBatching)
+        self.window.is_backed_up(now, waiting / times, oldest_sent_at) && !planted(Flaw::NoBatching)
     }
 
     /// The chunk that the outcome is about, unless a later claim has replaced this one.

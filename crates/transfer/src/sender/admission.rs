@@ -8,7 +8,7 @@
 
 use chunkcast_wire::send_lanes::USUAL_LANES;
 use chunkcast_wire::timeouts::{SERVER_PROBE, WRITE_WINDOW_DELAY};
-use chunkcast_wire::{NetOut, ServerId, Time};
+use chunkcast_wire::{NetOut, Refusal, ServerId, Time};
 
 use super::Sender;
 use super::api::{Hold, SenderEvent};
@@ -49,6 +49,10 @@ impl Sender {
     pub(super) fn open_next(&mut self, now: Time, net: &mut NetOut) -> Result<(), Wait> {
         if !self.has_backlog() {
             return Err((Hold::Nothing, Time::NEVER));
+        }
+        if let Some(until) = self.shared.wait_for_log(now, net) {
+            self.tell_queue(Refusal::Busy);
+            return Err((Hold::Log, until));
         }
         match self.open_oldest(now, net) {
             Err((hold @ (Hold::Network | Hold::Disks), at)) => {
@@ -218,10 +222,14 @@ impl Sender {
 
     /// Chunks that were never offered learn of the refusal that holds them up.
     fn tell_queue_why(&mut self) {
+        let mut servers = self.shared.router.servers.iter();
+        if let Some(refusal) = servers.find_map(|&server| self.shared.peers[server].refusal()) {
+            self.tell_queue(refusal);
+        }
+    }
+
+    fn tell_queue(&mut self, refusal: Refusal) {
         let shared = &mut self.shared;
-        let refusal =
-            shared.router.servers.iter().find_map(|&server| shared.peers[server].refusal());
-        let Some(refusal) = refusal else { return };
         let from = self.told.filter(|(told, _)| *told == refusal).map_or(0, |(_, below)| below);
         for number in self.queue.range(from..) {
             self.writes.get_mut(number).expect("a queued write exists").on_refusal(refusal, shared);

@@ -46,6 +46,8 @@ impl VoterCore {
             let time = since_1970.and_then(|it| CommitTime::from_millis(it.as_millis() as u64));
             while let in_flight = self.replica.last_proposed() - self.replica.commit_index()
                 && let Some(batch) = self.intake.due(now, in_flight, &self.cadence)
+                && let joined = chunkcast_placement::join(batch)
+                && let batch = joined.as_deref().unwrap_or(batch)
                 && self.headroom.spend(now, batch.len() as u64)
                 && self.replica.propose(dated_entry(batch, time)).is_ok()
             {

@@ -186,6 +186,9 @@ impl VoterCore {
             }
             (Message::Request { number, request }, _) => {
                 let asker = Asker { from, number };
+                if let (Request::Lookup(_), Role::Writer | Role::Admin) = (&request, role) {
+                    self.check_pace.on_check(stream);
+                }
                 match (&request, role) {
                     (Request::Holds { prefix }, Role::Admin) => {
                         asker.reply(Reply::Holds(self.run_notes.heard_holds(now, prefix)), net)
@@ -194,7 +197,7 @@ impl VoterCore {
                         self.run_notes.note_archive(archive.clone(), *is_damaged);
                         asker.reply(Reply::Done, net)
                     }
-                    _ => self.on_request(asker, role, request, net),
+                    _ => self.on_request(now, asker, role, request, net),
                 }
             }
             (Message::Register(request, mut sites, build), Role::Server(server))
@@ -269,7 +272,14 @@ impl VoterCore {
             || self.voter_certificates.is_voter(self.applier.state_machine.map(), server)
     }
 
-    fn on_request(&mut self, asker: Asker, role: Role, request: Request, net: &mut NetOut) {
+    fn on_request(
+        &mut self,
+        now: Time,
+        asker: Asker,
+        role: Role,
+        request: Request,
+        net: &mut NetOut,
+    ) {
         let refusal = match request {
             Request::DrainAsOf { .. }
             | Request::Retire(_)
@@ -306,8 +316,8 @@ impl VoterCore {
             }
             Request::Scrub => return self.inspector.on_request(asker, net),
             Request::Recovery(request) => return self.on_recovery_request(asker, request, net),
-            Request::FollowWhenNew { prefix, from } => {
-                return self.followers.hold(asker, prefix, from, &mut self.queries);
+            Request::FollowWhenNew { prefix, from, hold } => {
+                return self.followers.hold(now, asker, (prefix, from), hold, &mut self.queries);
             }
             Request::FollowerGroup(ref it) if !it.is_valid() => Refusal::Denied,
             Request::FollowerGroup(GroupRequest::Peek(_)) => {
@@ -365,6 +375,15 @@ impl VoterCore {
             }
             Request::Receipt(_) if !self.can_serve() || self.replica.is_recovering() => {
                 return asker.reply(Reply::Receipt(None), net);
+            }
+            // A writer checks what holders have told it, so this voter is probably just behind. If it said
+            // that it lacks those chunks, the writer would ask a majority about each by itself.
+            Request::Lookup(ref ids)
+                if matches!(role, Role::Writer | Role::Admin)
+                    && self.replica.leader_in_touch().is_some()
+                    && !ids.iter().all(|id| self.applier.records.has_in_memory(id)) =>
+            {
+                return self.queries.await_majority(asker, request);
             }
             // These need no majority, but are large, so they too wait for their turn.
             Request::Status | Request::Lookup(_) | Request::Receipt(_) => {

@@ -118,7 +118,8 @@ impl VoterCore {
         let uncommitted = if leading { self.replica.uncommitted_bytes() } else { 0 };
         let backlog = self.intake.bytes() as u64 + uncommitted + self.replica.untaken_bytes();
         self.replica.leader_in_touch().inspect(|&term| self.gauge.on_leader_in_touch(now, term));
-        if self.gauge.measure(now, backlog, &self.applier) && leading {
+        if self.gauge.measure(now, backlog / self.cadence.scale() as u64, &self.applier) && leading
+        {
             self.send_beacons(now, net);
         }
         let can_forward = self.other_leader().is_none_or(|it| self.peers.is_up(it, Channel::Bulk));
@@ -128,6 +129,7 @@ impl VoterCore {
             wait: self.applier.state_machine.wait(),
             foreign: std::array::from_fn(|_| foreign.next()),
             losses: self.intake.losses(),
+            check_gap_ms: self.check_pace.gap_ms(now),
             awaits_voters: !self.awaited_voters(now).is_empty(),
             leader_term: self.replica.leader_in_touch().filter(|_| useful),
             overloaded: self.gauge.is_overloaded(leading),

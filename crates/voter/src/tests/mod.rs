@@ -77,11 +77,13 @@ fn a_follower_that_has_seen_all_is_answered_when_its_run_grows_or_its_time_is_up
             cluster.connection(server).claim(chunk(number), ClaimKind::Holds);
         }
         let (began, from) = (cluster.now, number as u64);
-        let request = Request::FollowWhenNew { prefix: prefix.into(), from };
+        let hold = chunkcast_wire::timeouts::FOLLOWER_HELD.1;
+        let request = Request::FollowWhenNew { prefix: prefix.into(), from, hold };
         let Reply::Followed(page) = cluster.ask(number as u16 % 5, request) else { panic!() };
         let (has_news, took) = (prefix == "run/", cluster.now - began);
         assert_eq!((page.commits.len(), page.next), (has_news.into(), from + 1));
-        assert_eq!(took < chunkcast_wire::timeouts::FOLLOWER_HELD, has_news, "{took:?}");
+        let soon = chunkcast_wire::timeouts::FOLLOWER_HELD.0;
+        assert!(if has_news { took < soon } else { took >= hold }, "{took:?}");
     }
 }
 

@@ -154,3 +154,23 @@ fn reads_never_go_back_while_copies_move_and_lookups_overtake_each_other() {
     let records = cluster.list(0);
     assert!((1..5).all(|voter| cluster.list(voter) == records));
 }
+
+#[test]
+fn a_voter_that_is_behind_catches_up_before_it_tells_a_writer_that_it_lacks_a_chunk() {
+    let mut cluster = with_old_chunks(7);
+    let leader = cluster.leader();
+    let slow = (leader + 1) % 5;
+    cluster.lookup_ends = Box::new(move |voter, _| voter != slow);
+    let new = Chunk::of("other/0".parse().unwrap(), b"").unwrap();
+    (5..8).for_each(|server| cluster.connection(server).claim(new.clone(), ClaimKind::Holds));
+    cluster.run(SECOND / 10);
+    cluster.lookup_ends = Box::new(move |voter, it| voter != slow || QUERY_WORKERS.contains(&it));
+    let check = begin_asking(&mut cluster, slow, Request::Lookup(vec![new.id.clone()]));
+    cluster.run(SECOND / 10);
+    assert_eq!(reply_on(&cluster, check), None);
+    cluster.lookup_ends = Box::new(|_, _| true);
+    cluster.run(SECOND / 10);
+    assert!(
+        matches!(reply_on(&cluster, check), Some(Reply::Unconfirmed(it)) if it[0].chunk == new)
+    );
+}

@@ -9,7 +9,7 @@ use chunkcast_net::Handle;
 
 use super::claimant::Hand;
 
-const CLAIMANTS_PER_COURIER: usize = 2 * super::troupe::CLAIMANTS_PER_TROUPE;
+const CLAIMANTS_PER_COURIER: usize = 150;
 
 /// The threads end with this. The dealer bounds the chunks that are on their way.
 pub struct Couriers(Vec<Sender<Vec<Hand>>>);

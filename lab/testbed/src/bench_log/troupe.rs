@@ -15,7 +15,8 @@ use rustix::io::Errno;
 
 use super::claimant::{Claimant, Hand, News};
 
-pub const CLAIMANTS_PER_TROUPE: usize = 75;
+/// One thread would be the bound, at about 300,000 decisions a second.
+pub const TROUPES: usize = 8;
 
 /// Returns when one of the drivers is stopped.
 pub fn run(troupe: Vec<(Driver<Hand>, Claimant)>, news: &Sender<News>) -> Result<()> {

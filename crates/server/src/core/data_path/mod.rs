@@ -112,6 +112,10 @@ impl DataPath {
         self.receiver.refuse(from, offer, refusal);
     }
 
+    pub fn set_log_is_behind(&mut self, is_behind: bool) {
+        self.receiver.set_log_is_behind(is_behind);
+    }
+
     pub fn count_refusal(&mut self, from: Source) {
         self.metrics.of(from.key.beamline()).refused += 1;
     }

@@ -261,6 +261,9 @@ impl Write {
     }
 
     fn add_outsider(&mut self, now: Time, shared: &mut Shared, net: &mut NetOut) -> bool {
+        if shared.wait_for_log(now, net).is_some() {
+            return false;
+        }
         // A silent member that answers probes may be deaf to the group, so it is fit for unicast.
         let mut taken: Vec<ServerId> =
             self.members().filter(|m| !m.silent).map(|m| m.server).collect();
