@@ -20,6 +20,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [Who asks for repairs, and by which path](decisions/nack-path.md)
 - [Resending against Reed-Solomon parity](decisions/parity.md)
 - [When a spare is promoted](decisions/hedging.md)
+- [Each byte once with no multicast: a chain against dealt bursts](decisions/each-byte-once.md)
 - [Narrowing against always six wide](decisions/narrowing.md)
 - [Receivers nap while data is dense](decisions/napping-receivers.md)
 - [One writer on many cores: sending lanes against shards](decisions/sending-lanes.md)

@@ -59,8 +59,9 @@ class Client:
         timeout: Seconds for which a call keeps trying.
         rate_limit_mbit: A bound on what this client sends, repairs included.
         host: Its place in a local cluster, such as "writer:0". By default, $CHUNKCAST_HOST.
-        transport: "fanout" sends three unicast copies, for a machine that multicast does not
-            leave. By default "multicast", unless the cluster has none.
+        transport: "forward" sends one unicast copy, which the servers pass on, for a machine that
+            multicast does not leave. "fanout" sends three. By default "multicast", or "forward" if
+            the cluster has none.
     """
 
     def __init__(
@@ -71,7 +72,7 @@ class Client:
         timeout: float = 10.0,
         rate_limit_mbit: float | None = None,
         host: str | None = None,
-        transport: Literal["multicast", "narrow", "wide", "fanout"] | None = None,
+        transport: Literal["multicast", "narrow", "wide", "forward", "fanout"] | None = None,
     ) -> None:
         cluster = cluster or os.environ.get("CHUNKCAST_CLUSTER")
         if not cluster:

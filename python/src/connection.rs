@@ -73,14 +73,16 @@ impl Connection {
             let file = ClusterFile::load(&cluster).map_err(bad_input)?;
             let has_multicast = !matches!(file.fabric, Fabric::Unicast {});
             let transport = match transport {
-                None | Some("multicast") if has_multicast => Transport::default(),
+                None => Transport::default(),
+                Some("multicast") if has_multicast => Transport::Multicast,
                 Some("narrow") if has_multicast => Transport::Narrow,
                 Some("wide") if has_multicast => Transport::Wide,
-                None | Some("fanout") => Transport::Fanout,
+                Some("forward") => Transport::Forward,
+                Some("fanout") => Transport::Fanout,
                 Some(_) => {
                     return Err(bad_input(
-                        "set transport to \"fanout\", or if the cluster has multicast to \
-                         \"multicast\", \"narrow\" or \"wide\"",
+                        "set transport to \"forward\" or \"fanout\", or if the cluster has multicast \
+                         to \"multicast\", \"narrow\" or \"wide\"",
                     ));
                 }
             };

@@ -29,7 +29,7 @@ pub struct Configure {
     /// That folder is meant to be on the root file system, so servers wait for no disk there
     #[arg(long)]
     system_disk: bool,
-    /// The network has no multicast, so writers send three copies
+    /// The network has no multicast, so servers pass each chunk on to each other
     #[arg(long, conflicts_with = "relay")]
     unicast: bool,
     /// Send everything through the relay at this IP:PORT; repeatable

@@ -48,6 +48,8 @@ pub enum TransportKind {
     Narrow,
     /// Never narrowed
     Wide,
+    /// One unicast copy, which each keeper passes on to the next
+    Forward,
     /// Three unicast copies
     Fanout,
 }
@@ -58,6 +60,7 @@ impl From<TransportKind> for Transport {
             TransportKind::Multicast => Transport::Multicast,
             TransportKind::Narrow => Transport::Narrow,
             TransportKind::Wide => Transport::Wide,
+            TransportKind::Forward => Transport::Forward,
             TransportKind::Fanout => Transport::Fanout,
         }
     }
@@ -94,9 +97,8 @@ impl Connection {
 
     pub fn options(&self, file: &ClusterFile, transport: Option<TransportKind>) -> Result<Options> {
         let transport = match (transport.map(Transport::from), &file.fabric) {
-            (None | Some(Transport::Fanout), Fabric::Unicast {}) => Transport::Fanout,
-            (Some(_), Fabric::Unicast {}) => {
-                return Err(bad_input("this cluster has no multicast; use --transport fanout"));
+            (Some(transport), Fabric::Unicast {}) if transport.uses_multicast() => {
+                return Err(bad_input("this cluster has no multicast; leave out --transport"));
             }
             (transport, _) => transport.unwrap_or_default(),
         };

@@ -6,6 +6,8 @@ pub struct NetCounters {
     pub datagrams_sent: u64,
     /// With IP and UDP headers.
     pub datagram_bytes_sent: u64,
+    /// The part of those that was passed on for writers.
+    pub forwarded_bytes: u64,
     /// Those that reached the core.
     pub datagrams_received: u64,
     /// Dropped by the kernel, mostly for a full receive buffer. A coalesced run counts once.
@@ -29,6 +31,7 @@ impl NetCounters {
     pub(crate) fn add(&mut self, other: NetCounters) {
         self.datagrams_sent += other.datagrams_sent;
         self.datagram_bytes_sent += other.datagram_bytes_sent;
+        self.forwarded_bytes += other.forwarded_bytes;
         self.datagrams_received += other.datagrams_received;
         self.socket_drops += other.socket_drops;
         self.send_drops += other.send_drops;

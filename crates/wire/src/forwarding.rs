@@ -7,11 +7,13 @@
 //! in the offer, and only once. A piece makes [`MAX_HOPS`] such hops at most.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::ops::Range;
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use crate::timeouts::EARLY_DATA_LIFE;
-use crate::{Addr, REPLICAS, Source, Time, TransferId};
+use crate::{Addr, Burst, REPLICAS, Source, Stamp, Time, TransferId};
 
 /// So one packet from a writer becomes three at most, as in a multicast to a trio.
 pub const MAX_HOPS: u8 = REPLICAS as u8 - 1;
@@ -25,20 +27,22 @@ const LEAST_RUN_BYTES: usize = 4 << 10;
 pub struct Hops {
     pub passed: u8,
     pub left: u8,
+    /// The piece before it never reached the last of those servers, so the next port has not lost that.
+    pub follows_gap: bool,
 }
 
 impl Hops {
     /// For a packet that stays with the first that gets it.
-    pub const NONE: Hops = Hops { passed: 0, left: 0 };
+    pub const NONE: Hops = Hops::of(0);
+
+    /// For a packet as its writer sends it.
+    pub const fn of(left: u8) -> Hops {
+        Hops { passed: 0, left, follows_gap: false }
+    }
 
     /// What the writer asked for.
     pub fn total(self) -> u8 {
         self.passed + self.left
-    }
-
-    /// The hops of the packet when it has been passed on, if it should be.
-    pub fn next(self) -> Option<Hops> {
-        Some(Hops { passed: self.passed + 1, left: self.left.checked_sub(1)? })
     }
 }
 
@@ -48,12 +52,23 @@ pub struct Passed {
     size: usize,
     piece_bytes: usize,
     words: Box<[AtomicU64]>,
+    /// See [`Passed::set_floor`]. A value beyond `i32` stands for none.
+    floors: [AtomicI64; MAX_HOPS as usize],
 }
 
 impl Passed {
     pub fn new(size: usize, piece_bytes: usize) -> Passed {
         let words = (0..size.div_ceil(piece_bytes).div_ceil(64)).map(|_| AtomicU64::new(0));
-        Passed { size, piece_bytes, words: words.collect() }
+        let floors = [i64::MAX; MAX_HOPS as usize].map(AtomicI64::new);
+        Passed { size, piece_bytes, words: words.collect(), floors }
+    }
+
+    /// Notes by how much the server's clock is ahead of the stamp of a packet that meets no queue and no busy
+    /// host, on its way here through so many `forwarders`.
+    pub fn set_floor(&self, forwarders: u8, offset_us: i32) {
+        if let Some(floor) = self.floors.get(usize::from(forwarders)) {
+            floor.store(offset_us.into(), Ordering::Relaxed);
+        }
     }
 }
 
@@ -74,13 +89,46 @@ pub struct Passage {
 }
 
 impl Passage {
-    /// Whether to pass on a piece of so many `bytes`. It must fit the offer, and not have gone before.
-    pub fn admits(&self, index: u32, bytes: usize) -> bool {
-        let Passed { size, piece_bytes, ref words } = *self.passed;
-        let (offset, bit) = (index as usize * piece_bytes, 1 << (index % 64));
-        offset < size
+    /// The hops with which a piece of so many `bytes` goes on. It must fit the offer, and not have gone before.
+    pub fn admit(&self, index: u32, bytes: usize, hops: Hops) -> Option<Hops> {
+        let Passed { size, piece_bytes, ref words, .. } = *self.passed;
+        let (offset, left) = (index as usize * piece_bytes, hops.left.checked_sub(1)?);
+        let (word, bit) = (|of: u32| &words[of as usize / 64], |of: u32| 1 << (of % 64));
+        let goes = offset < size
             && bytes == piece_bytes.min(size - offset)
-            && words[index as usize / 64].fetch_or(bit, Ordering::Relaxed) & bit == 0
+            && word(index).fetch_or(bit(index), Ordering::Relaxed) & bit(index) == 0;
+        let is_missing = |before| word(before).load(Ordering::Relaxed) & bit(before) == 0;
+        goes.then(|| {
+            let follows_gap = index.checked_sub(1).is_some_and(is_missing);
+            Hops { passed: hops.passed + 1, left, follows_gap }
+        })
+    }
+
+    /// How late a packet with this `stamp` and these `hops` is, which has spent `in_hosts` in hosts so far. That
+    /// includes its queues up to here, or else the next keeper would take them for its own port's.
+    pub fn lateness(&self, now: Time, stamp: Stamp, hops: Hops, in_hosts: Duration) -> Duration {
+        let floor = self.passed.floors[usize::from(hops.passed)].load(Ordering::Relaxed);
+        let late_us =
+            i32::try_from(floor).map_or(0, |it| Stamp::of(now).since(stamp).wrapping_sub(it));
+        in_hosts.max(Duration::from_micros(late_us.max(0) as u64))
+    }
+
+    /// What to pass on of those `packets` of a burst, counted from its first. It is for drivers that have
+    /// no datagrams.
+    pub fn pass(&self, burst: &Burst, packets: Range<u32>) -> Vec<Burst> {
+        let offset = |n: u32| burst.payload.len().min(n as usize * usize::from(burst.piece_bytes));
+        let admit = |n| {
+            Some((n, self.admit(burst.first_index + n, offset(n + 1) - offset(n), burst.hops)?))
+        };
+        let onward = |run: &[(u32, Hops)]| {
+            let (first, hops) = run[0];
+            let payload = burst.payload.slice(offset(first)..offset(first + run.len() as u32));
+            Burst { first_index: burst.first_index + first, payload, hops, ..*burst }
+        };
+        Vec::from_iter(packets.filter_map(admit))
+            .chunk_by(|a, b| a.0 + 1 == b.0)
+            .map(onward)
+            .collect()
     }
 }
 
@@ -169,11 +217,15 @@ mod tests {
     fn a_piece_passes_once_if_it_fits_and_only_while_its_transfer_is_open() {
         let (mut passages, passed) = (Passages::<()>::default(), Arc::new(Passed::new(2500, 1000)));
         passages.set(Time::ZERO, key(1), onward(&passed));
-        let admits = |index, bytes| passages.of(key(1)).unwrap().admits(index, bytes);
+        let admits =
+            |index, bytes| passages.of(key(1)).unwrap().admit(index, bytes, Hops::of(1)).is_some();
         assert!(!admits(0, 999) && !admits(2, 1000) && !admits(3, 0) && !admits(u32::MAX, 1000));
         assert!(admits(0, 1000) && admits(2, 500) && !admits(0, 1000));
         passages.set(Time::ZERO, key(1), onward(&passed));
-        assert!(!passages.of(key(1)).unwrap().admits(2, 500), "a new offer allows no more");
+        assert!(
+            passages.of(key(1)).unwrap().admit(2, 500, Hops::of(1)).is_none(),
+            "a new offer allows no more"
+        );
         assert!(passages.of(key(2)).is_none());
         drop(passed);
         assert!(passages.of(key(1)).is_none());

@@ -8,7 +8,8 @@
 //! 58 late (2)           60 payload ...       seal (16)
 //! ```
 //!
-//! The kind's byte also holds a data packet's [`Hops`]: those passed in bits 4 and 5, and those left in 6 and 7.
+//! The kind's byte also holds a data packet's [`Hops`]: whether it follows a gap in bit 3, those passed in bits 4
+//! and 5, and those left in 6 and 7.
 
 use std::net::Ipv4Addr;
 
@@ -122,20 +123,21 @@ impl Header {
     }
 
     /// The header as the seal covers it. A server passes a packet on under the writer's own seal, so that
-    /// leaves out what changes on the way: the next stop, the hops passed, the delay and the early mark.
+    /// leaves out what changes on the way: the next stop, the hops passed, the delay and the marks.
     pub fn sealed(&self) -> Header {
         if self.hops == Hops::NONE {
             return *self;
         }
         let kind = Kind::of_data(self.kind == Kind::Repair);
-        let hops = Hops { passed: 0, left: self.hops.total() };
+        let hops = Hops::of(self.hops.total());
         Header { kind, to: CHAIN, late_us: 0, hops, ..*self }
     }
 
     pub fn encode(&self) -> [u8; HEADER_BYTES] {
         let mut bytes = [0; HEADER_BYTES];
         bytes[0] = VERSION;
-        bytes[1] = self.kind as u8 | self.hops.passed << 4 | self.hops.left << 6;
+        let Hops { passed, left, follows_gap } = self.hops;
+        bytes[1] = self.kind as u8 | u8::from(follows_gap) << 3 | passed << 4 | left << 6;
         bytes[2..8].copy_from_slice(&encode_addr(self.to));
         bytes[8..14].copy_from_slice(&encode_addr(self.from));
         bytes[14..22].copy_from_slice(&self.key.0.to_be_bytes());
@@ -157,9 +159,14 @@ impl Header {
         if datagram[0] != VERSION {
             return Err(BadFrame::Version(datagram[0]));
         }
-        let hops = Hops { passed: datagram[1] >> 4 & 3, left: datagram[1] >> 6 };
-        let kind = Kind::ALL.get(usize::from(datagram[1] & 15));
-        let kind = kind.filter(|kind| hops.total() <= if kind.is_bulk() { MAX_HOPS } else { 0 });
+        let hops = Hops {
+            passed: datagram[1] >> 4 & 3,
+            left: datagram[1] >> 6,
+            follows_gap: datagram[1] & 8 != 0,
+        };
+        let kind = Kind::ALL.get(usize::from(datagram[1] & 7));
+        let is_chained = (1..=MAX_HOPS).contains(&hops.total());
+        let kind = kind.filter(|kind| hops == Hops::NONE || (is_chained && kind.is_bulk()));
         let header = Header {
             kind: *kind.ok_or(BadFrame::Kind(datagram[1]))?,
             to: decode_addr(field(datagram, 2)),
@@ -209,7 +216,7 @@ mod tests {
             index: (1 << 23) + 12,
             sent: Stamp(34),
             late_us: 56,
-            hops: Hops { passed: 1, left: 1 },
+            hops: Hops { passed: 1, left: 1, follows_gap: true },
         };
         let datagram = [&header.encode()[..], b"piece", &[0; SEAL_BYTES]].concat();
         assert_eq!(Header::decode(&datagram), Ok((header, &b"piece"[..])));
@@ -218,7 +225,10 @@ mod tests {
     #[test]
     fn only_data_has_hops_and_no_more_than_a_chain_needs() {
         let decodes = |kind, passed, left| {
-            let header = Header { hops: Hops { passed, left }, ..Header::new(kind, CHAIN, CHAIN) };
+            let header = Header {
+                hops: Hops { passed, ..Hops::of(left) },
+                ..Header::new(kind, CHAIN, CHAIN)
+            };
             Header::decode(&[&header.encode()[..], &[0; SEAL_BYTES]].concat()).is_ok()
         };
         assert!(decodes(Kind::Data, 0, 2) && decodes(Kind::EarlyData, 2, 0));

@@ -81,6 +81,8 @@ pub struct Held {
     pub after_read_us: u32,
     /// How many servers passed it on. Each adds a link to its way.
     pub forwarders: u8,
+    /// See [`Hops::follows_gap`].
+    pub follows_gap: bool,
 }
 
 /// Consecutive pieces of a chunk, as they leave. Each becomes one [`Data`] packet.

@@ -63,8 +63,7 @@ A member that gains pieces by unicast is now never deaf. The write takes 6 to 14
 
 With four ports of eight throttled, one seed of three still had a write of 7.1 s, down from 10.8 s.
 
-A writer uses groups or unicast, and does not split its load between them. If three copies fill three quarters of its link, about 1 seed in 40 has a write of just over 2 s. If they overfill it, writes fall behind.
-On real processes, with three copies at nine tenths of the link, the longest write of a run took 1.7 to 2.8 s, against under 1 s with `fanout`.
+Writes also fell behind where three copies overfilled the writer's link. The writer now falls back to [a chain](../../decisions/each-byte-once.md), and sends one.
 A writer with no bound that fills two thirds of its link may be slow to recover once multicast works again. After 3 s of lost data, 41 to 62 of its 240 writes were late in seven runs, and 138 in one on crowded cores.
 Excusing a trial's lost window while unicast loses windows too showed no gain on such cores, and was dropped.
 `status` and `doctor` send too little to meet the limit, so keep storm control off as [deploy.md](../../../docs/operate/deploy.md) says.
@@ -72,4 +71,3 @@ Excusing a trial's lost window while unicast loses windows too showed no gain on
 ## Test
 
 `a_writer_turns_to_unicast_while_multicast_is_throttled` and the other tests with `throttle` in their names in `crates/transfer/tests/network/deafness.rs`, and the script, which needs root.
-`a_throttle_makes_no_write_late_although_three_copies_overfill_the_link` is expected to fail.

@@ -118,6 +118,13 @@ impl Bench {
             return self.search.run(&workload, &self.arguments_for_probes(), dir, json);
         }
         let Bench { fabric, transport, history, keep, dir, records, stop_at_loss, .. } = self;
+        let transport = match (transport, workload.fabric.multicast) {
+            (TransportKind::Multicast, false) => TransportKind::Forward,
+            (TransportKind::Wide | TransportKind::Narrow, false) => {
+                bail!(BadInput("that --transport needs fabric.multicast; leave out one".into()))
+            }
+            (transport, _) => transport,
+        };
         if matches!(fabric, Fabric::Sim) && (keep || dir.is_some()) {
             bail!(BadInput("the simulator has no folder; leave out --dir and --keep".into()))
         }

@@ -35,6 +35,8 @@ pub struct FabricConfig {
     pub data_loss: f64,
     /// The largest IP packet that passes.
     pub mtu: u32,
+    /// With false, no switch delivers multicast.
+    pub multicast: bool,
 }
 
 impl Default for FabricConfig {
@@ -57,6 +59,7 @@ impl Default for FabricConfig {
             corrupt: 0.0,
             data_loss: 0.0,
             mtu: 9000,
+            multicast: true,
         }
     }
 }

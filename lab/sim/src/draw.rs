@@ -28,7 +28,8 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use self::themes::Theme;
-use crate::Hazards;
+use crate::seeds::has_multicast;
+use crate::{Hazards, Transport, transport_of};
 
 pub const FIRST_HEAVY_SEED: u64 = 10_000_000;
 pub const GREY_SEEDS: Range<u64> = 4_000_000..5_000_000;
@@ -76,6 +77,13 @@ pub fn draw(seed: u64) -> Workload {
     if seed >= FIRST_HEAVY_SEED {
         Dice(SmallRng::seed_from_u64(mix(&[seed, 30]))).add_weight(Theme::of(seed), &mut workload);
     }
+    if !has_multicast(seed) {
+        workload.fabric.multicast = false;
+        // Smaller chunks go by three unicasts, unless several share a transfer.
+        if !matches!(Theme::of(seed), Theme::FillingDisks | Theme::Overload) {
+            workload.writers.sizes.push((100_000, 0.3));
+        }
+    }
     workload.faults = dice.faults(&workload);
     Dice(SmallRng::seed_from_u64(mix(&[seed, 1]))).add_storylines(&mut workload);
     match Theme::of(seed) {
@@ -108,7 +116,9 @@ pub fn draw_hazards(seed: u64) -> Hazards {
     let mut dice = Dice(SmallRng::seed_from_u64(mix(&[seed, 2])));
     let untold = |salt, percent| seed >= FIRST_HEAVY_SEED && mix(&[seed, salt]) % 100 < percent;
     let (untold_servers, untold_writers) = (untold(31, 50), untold(32, 30));
-    let least = Hazards { untold_servers, untold_writers, ..Hazards::default() };
+    let untold_of_no_multicast = !has_multicast(seed) && transport_of(seed) == Transport::Multicast;
+    let least =
+        Hazards { untold_servers, untold_writers, untold_of_no_multicast, ..Hazards::default() };
     if dice.0.random_bool(0.25) {
         return least;
     }

@@ -47,6 +47,8 @@ pub struct Hazards {
     pub untold_servers: bool,
     /// Nor are writers, so they have no bound unless the workload gives them a limit.
     pub untold_writers: bool,
+    /// Writers are not told that the fabric has no multicast, and must fall back by themselves.
+    pub untold_of_no_multicast: bool,
 }
 
 /// What hazards have done to one machine.

@@ -122,13 +122,13 @@ impl Inbox {
     }
 
     /// Moves a lane's batch from the sockets to the event loop's queue, unless that is full.
-    pub fn read_for_lane(&mut self, now: Time) -> impl Iterator<Item = &Delivery<Sent>> {
+    pub fn read_for_lane(&mut self, now: Time) -> &[(Time, Time, Delivery<Sent>)] {
         let queued = self.read_by_lanes.len();
         let mut left = if queued < QUEUED_ARRIVALS_MAX { BATCH_BYTES } else { 0 };
         while let Some((arrived, delivery)) = self.next_datagram(&mut left) {
             self.read_by_lanes.push((arrived, now, delivery));
         }
-        self.read_by_lanes[queued..].iter().map(|(.., delivery)| delivery)
+        &self.read_by_lanes[queued..]
     }
 
     /// Whether the event loop has read mostly data, and has not emptied the sockets.

@@ -16,6 +16,7 @@ mod draw;
 mod ending;
 mod faults;
 mod following;
+mod forwarding;
 mod hazards;
 mod holding;
 mod hollow;

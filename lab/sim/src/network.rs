@@ -36,6 +36,8 @@ pub struct Socket {
 
 /// A datagram or a run of them, and how long its sender computed between making and sending it.
 pub struct Sent {
+    /// The node that made it, even if another has passed it on.
+    pub from: Addr,
     pub transmit: Transmit,
     pub late: Duration,
 }
@@ -227,7 +229,13 @@ impl Network {
                 Run::control(socket.addr, transmit.to, kind, self.scratch.len())
             }
         };
-        self.fabric.send(now, run, Sent { transmit, late });
+        self.fabric.send(now, run, Sent { from: socket.addr, transmit, late });
+    }
+
+    /// Passes on a writer's data.
+    pub fn forward(&mut self, now: Time, pid: Pid, sent: Sent) {
+        let Body::Burst(burst) = &sent.transmit.body else { unreachable!("only data has hops") };
+        self.fabric.send(now, Run::burst(self.sockets[&pid].addr, sent.transmit.to, burst), sent);
     }
 
     /// Answers a knock. Returns the new stream and its peer, unless the peer has given up.

@@ -16,6 +16,7 @@ use chunkcast_wire::{
 use chunkcast_workload::Host;
 
 use crate::costs::{Bill, Cost, Node};
+use crate::forwarding::Forwarding;
 use crate::inbox::Inbox;
 use crate::network::{Sent, message_bytes};
 use crate::receiving_lanes::ReceivingLanes;
@@ -149,6 +150,7 @@ pub struct Process {
     pub bill: Bill,
     /// What the present turn sends when it ends.
     pub outgoing: NetOut,
+    pub forwarding: Forwarding,
     pub receiving_lanes: ReceivingLanes,
     pub relief: Relief,
     pub send_lanes: SendLanes,
@@ -195,6 +197,7 @@ impl Process {
             loop_bill: bill.scaled(0.0),
             bill,
             outgoing: NetOut::default(),
+            forwarding: Forwarding::default(),
             receiving_lanes: ReceivingLanes::new(cores),
             relief: Relief::default(),
             send_lanes: SendLanes::new(cores),
@@ -223,8 +226,8 @@ impl Process {
 
     pub fn on_datagrams(&mut self, now: Time, in_socket: Range<Time>, delivery: &Delivery<Sent>) {
         let arrived = in_socket.start;
-        let Sent { transmit, late } = delivery.payload();
-        let from = Source { addr: delivery.run().from, key: transmit.key };
+        let Sent { from, transmit, late } = delivery.payload();
+        let from = Source { addr: *from, key: transmit.key };
         let local_now = self.clock.read(now);
         self.bill.add(Cost::DatagramIn, 1);
         let mut bytes = 0;
@@ -233,6 +236,9 @@ impl Process {
                 tracing::trace!("from {}: {control:?}", from.addr);
                 self.bill.add_control(control, delivery.run().bytes as usize);
                 core.on_control(local_now, from, control.clone(), &mut out.net);
+                for (transfer, onward) in out.net.onward.drain(..) {
+                    self.forwarding.set(local_now, transfer, onward, &mut self.bill);
+                }
             }
             Body::Burst(burst) => {
                 let held = Held {
@@ -240,6 +246,7 @@ impl Process {
                     in_socket_us: (now - arrived).as_micros() as u32,
                     after_read_us: (now - in_socket.end).as_micros() as u32,
                     forwarders: burst.hops.passed,
+                    follows_gap: burst.hops.follows_gap && delivery.packets.start == 0,
                 };
                 let pieces = burst.part(delivery.packets.clone(), held);
                 self.bill.add(Cost::Packet, pieces.indexes.len());

@@ -349,6 +349,7 @@ impl World {
         let computing = now - process.last_turn_at;
         self.network.flush(now, pid, &mut process.outgoing, computing);
         let wants_at = process.wants_at.min(self.carry_out_effects(pid));
+        self.send_forwarded(pid);
         self.start_send_lanes(pid);
         self.set_timer(pid, wants_at.max(now + WAKE_LATENCY));
         let Some(process) = &mut self.processes[pid.0] else { return };

@@ -121,6 +121,7 @@ impl Process {
             self.bill.add_part(Cost::DatagramIn, serial);
         }
         for (arrived, delivery) in batch.datagrams.drain(..) {
+            self.forwarding.on_read(self.clock.read(now), now - arrived, &delivery, &mut self.bill);
             self.on_datagrams(now, arrived..now, &delivery);
         }
     }
@@ -135,17 +136,15 @@ impl World {
         *lane = lane.filter(|_| process.frozen.is_none());
         let Some(since_nap) = lane else { return };
         let (mut bill, mut runs, mut has_read) = (self.processors.new_bill(), 0, false);
-        for delivery in process.inbox.read_for_lane(self.now) {
+        for (arrived, _, delivery) in process.inbox.read_for_lane(self.now) {
             has_read = true;
-            let transmit = &delivery.payload().transmit;
-            let Body::Burst(burst) = &transmit.body else { continue };
+            let Body::Burst(_) = delivery.payload().transmit.body else { continue };
             let bytes = data_bytes(delivery);
             (runs, *since_nap) = (runs + 1, *since_nap + bytes);
             bill.add(Cost::Packet, delivery.packets.len());
             bill.add(Cost::DataByteIn, bytes);
-            if burst.hops.left > 0 {
-                bill.add_transmit(transmit);
-            }
+            let (now, in_socket) = (process.clock.read(self.now), self.now - *arrived);
+            process.forwarding.on_read(now, in_socket, delivery, &mut bill);
         }
         let own_part = 1.0 - SERIAL_PART_OF_RUN - SERIAL_PART_OF_JOINED_RUN;
         bill.add_part(Cost::DatagramIn, own_part * f64::from(runs));

@@ -15,11 +15,17 @@ pub type Crash = String;
 
 /// Most seeds use the default transport.
 pub fn transport_of(seed: u64) -> Transport {
-    match seed % 8 {
+    match seed % 16 {
         6 => Transport::Wide,
         7 => Transport::Fanout,
+        13 | 15 => Transport::Forward,
         _ => Transport::Multicast,
     }
+}
+
+/// Whether the seed's fabric has multicast. A third of those with none leave writers to find that out.
+pub(crate) fn has_multicast(seed: u64) -> bool {
+    seed % 16 < 13
 }
 
 /// Runs the workload that `seed` draws. A panic in the code under test is a result like any other.

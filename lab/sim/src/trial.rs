@@ -91,6 +91,7 @@ pub(crate) fn fabric_config(workload: &Workload) -> Result<FabricConfig, CannotR
         greedy_streams: fabric.greedy_streams,
         data_loss: fabric.data_loss,
         mtu: fabric.mtu.into(),
+        multicast: fabric.multicast,
     };
     config.validate().map_err(|why| CannotRun(why.to_string()))?;
     Ok(config)

@@ -77,7 +77,10 @@ impl World {
         header.disk_bytes = header.disk_bytes.map(|bytes| bytes.saturating_sub(overhead));
         World {
             workload: workload.clone(),
-            transport,
+            transport: match workload.fabric.multicast || hazards.untold_of_no_multicast {
+                true => transport,
+                false => transport.without_multicast(),
+            },
             hazards,
             hazard_rng: SmallRng::seed_from_u64(!workload.seed),
             hollow,
@@ -276,6 +279,7 @@ impl World {
                 self.release_core(machine);
             }
             (Due::Read { lane, machine }, _) => {
+                self.send_forwarded(pid);
                 self.run_receiving_lane(pid, lane);
                 self.release_core(machine);
             }

@@ -64,6 +64,7 @@ impl Cluster {
         let ip = private_loopback();
         let fabric = match plan.fabric {
             FabricKind::Relay => Fabric::Relay { addresses: vec![Addr::new(ip, RELAY_PORT)] },
+            FabricKind::Multicast if !plan.links.multicast => Fabric::Unicast {},
             FabricKind::Multicast => Fabric::Multicast { interface: Some("eth0".into()), ttl: 1 },
         };
         let servers = (0..plan.servers).map(|number| location(&plan, ip, number)).collect();

@@ -182,14 +182,16 @@ fn links(table: &chunkcast_workload::Fabric) -> Result<FabricConfig, BadInput> {
         greedy_streams: table.greedy_streams,
         data_loss: table.data_loss,
         mtu: table.mtu.into(),
+        multicast: table.multicast,
     };
     links.validate().map_err(|error| BadInput(error.to_string()))?;
     Ok(links)
 }
 
-/// The first key, other than the MTU, that is not at its default.
+/// The first key, other than the MTU and multicast, that is not at its default.
 fn first_shaping_key(links: &FabricConfig) -> Option<String> {
-    let plain = serde_json::json!(FabricConfig { mtu: links.mtu, ..FabricConfig::default() });
+    let &FabricConfig { mtu, multicast, .. } = links;
+    let plain = serde_json::json!(FabricConfig { mtu, multicast, ..FabricConfig::default() });
     let asked = serde_json::json!(links);
     asked.as_object()?.iter().find(|&(key, value)| plain[key] != *value).map(|(key, _)| key.clone())
 }

@@ -104,6 +104,8 @@ pub struct Fabric {
     /// Further loss that strikes only data.
     pub data_loss: f64,
     pub mtu: u16,
+    /// With false, the fabric delivers no multicast, and nodes are configured for that.
+    pub multicast: bool,
     /// With false, no host is told the rate of its link, as by default in a deployment.
     pub rates_known: bool,
 }
@@ -272,6 +274,7 @@ impl Default for Fabric {
             corrupt: 0.0,
             data_loss: 0.0,
             mtu: 9000,
+            multicast: true,
             rates_known: true,
         }
     }

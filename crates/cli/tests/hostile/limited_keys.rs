@@ -26,7 +26,7 @@ impl Cluster {
         cluster
     }
 
-    fn issue(&self, role: &str, name: &str, limits: &str) -> Credential {
+    pub(super) fn issue(&self, role: &str, name: &str, limits: &str) -> Credential {
         outcome(self.run(&format!("keys issue {role} --name {name} {limits}"))).unwrap();
         Credential::load(self.file.keys.join(format!("{name}.key"))).unwrap()
     }
@@ -121,6 +121,19 @@ impl Peer {
         ids: &[&str],
         naming: Naming,
     ) -> Progress {
+        self.write_on(key, to, None, ids, naming)
+    }
+
+    /// The same, and asks the server to pass the bytes on to the `next`, if there is one.
+    pub(super) fn write_on(
+        &self,
+        key: &Credential,
+        to: Location,
+        next: Option<ServerId>,
+        ids: &[&str],
+        naming: Naming,
+    ) -> Progress {
+        let members = [to.server].into_iter().chain(next);
         let (mut chunks, mut bytes) =
             (Vec::from_iter(ids.iter().map(|id| chunk(id))), ids.concat().into_bytes());
         let chunk_list = (naming == Naming::AfterTheBytes).then(|| {
@@ -135,7 +148,7 @@ impl Peer {
             chunks,
             chunk_list,
             piece_bytes,
-            duties: vec![Duty { server: to.server, keep: true, answer: true }],
+            duties: members.map(|server| Duty { server, keep: true, answer: true }).collect(),
             sent: 1,
             repaired: true,
             stamp,
@@ -145,7 +158,7 @@ impl Peer {
             age_ms: 0,
             usual_kb_s: u32::MAX,
             suspects: None,
-            chained: false,
+            chained: next.is_some(),
         };
         let payload = chunkcast_client::Bytes::from(bytes).into();
         let burst = Burst {
@@ -155,7 +168,7 @@ impl Peer {
             stamp,
             piece_bytes,
             payload,
-            hops: Hops::NONE,
+            hops: Hops::of(next.is_some().into()),
         };
         let send = move |net: &mut NetOut| {
             net.control(to.addr, KeyId::default(), Control::Offer(offer.clone()));

@@ -1,5 +1,6 @@
 //! Real servers on loopback, against a program that has one of their keys and says what it likes.
 
+mod chains;
 mod false_record;
 mod false_slice;
 mod false_successor;

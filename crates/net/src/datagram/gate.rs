@@ -200,7 +200,7 @@ impl Peer {
 
     /// The datagram's flow. Only a stamp between the horizon and the present opens a new one.
     fn flow(&mut self, now: u64, horizon: u64, header: &Header) -> Option<&mut Flow> {
-        let (to, bulk) = (header.to, header.kind.is_bulk());
+        let (to, bulk) = (header.sealed().to, header.kind.is_bulk());
         if let Some(known) = self.flows.iter().position(|flow| (flow.to, flow.bulk) == (to, bulk)) {
             return self.flows.get_mut(known);
         }

@@ -11,6 +11,7 @@ use chunkcast_wire::relay::Notice;
 use chunkcast_wire::{Addr, Content, Control, Core, Held, NetOut, Pieces, Source, Time, codec};
 
 use super::arrival::{Arrival, Item, Payload, Run};
+use super::forwarding::Forwarding;
 use super::gate::{Admission, ClockPayload, Gate};
 use super::joiner::Joiner;
 use super::reader::{Destinations, Reader, ReaderConfig};
@@ -62,10 +63,17 @@ struct Delivery<'a, C> {
 }
 
 impl Intake {
-    pub fn new(sockets: Sockets, keys: &DatagramKeys, addr: Addr, behind_relay: bool) -> Intake {
+    pub fn new(
+        sockets: Sockets,
+        keys: &DatagramKeys,
+        addr: Addr,
+        relay: Option<Addr>,
+    ) -> io::Result<Intake> {
         let (keys, destinations) = (keys.clone(), Destinations::default());
-        let config = ReaderConfig { keys, destinations: destinations.clone(), behind_relay };
-        Intake {
+        let (forwarding, behind_relay) = (Forwarding::new(sockets.own(), relay)?, relay.is_some());
+        let config =
+            ReaderConfig { keys, destinations: destinations.clone(), forwarding, behind_relay };
+        Ok(Intake {
             sockets,
             gate: Gate::new(addr, clock::stamp(clock::now())),
             asides: Vec::new(),
@@ -79,7 +87,7 @@ impl Intake {
             resequencer: Resequencer::default(),
             joiner: Joiner::default(),
             released: Vec::new(),
-        }
+        })
     }
 
     /// How long the event loop may rest, if lanes are at work.
@@ -118,6 +126,7 @@ impl Intake {
             newest = self.deliver(&mut delivery).or(newest);
             self.has_input = self.sockets.inlets().any(|inlet| inlet.is_readable());
         }
+        delivery.counters.add(self.reader.forwarder().take_counters());
         let data_bytes = (self.bulk_bytes - bulk_bytes_before) as usize;
         let has_left_data = self.has_input && 2 * on_data > spent;
         let wants_another = self.roster.on_turn(delivery.now, data_bytes, has_left_data);
@@ -175,6 +184,9 @@ impl Intake {
         }
         self.deliver_runs(Some(header.sealer), to);
         to.core.on_control(to.now, source_of(header), control, to.net);
+        for (transfer, onward) in to.net.onward.drain(..) {
+            self.reader.forwarder().set_onward(transfer, onward);
+        }
         if let Some(transfer) = offered
             && let Some(destination) = to.core.destination(source_of(header), transfer)
         {
@@ -210,6 +222,7 @@ impl Intake {
             in_socket_us,
             after_read_us,
             forwarders: hops.passed,
+            follows_gap: hops.follows_gap,
         };
         let offset_of = |piece: u32| run.bytes.min(piece as usize * run.piece_bytes);
         for fresh in stretches(self.admit(&run.first, run.pieces, &[], to)) {
@@ -306,7 +319,8 @@ mod tests {
         let (keys, poll) = (DatagramKeys::Master(Secret([1; 32])), mio::Poll::new().unwrap());
         let sockets = Sockets::bind("127.0.0.1:0".parse().unwrap(), poll.registry()).unwrap();
         let to: Addr = sockets.own().local_addr().unwrap().to_string().parse().unwrap();
-        let (mut intake, mut sealer) = (Intake::new(sockets, &keys, to, false), Sealer::new(keys));
+        let (mut intake, mut sealer) =
+            (Intake::new(sockets, &keys, to, None).unwrap(), Sealer::new(keys));
         let [first, second, third] = [0, 2, 4].map(|first_index| {
             let (transfer, stamp, payload) = (TransferId(1), Stamp(0), vec![0; 2000].into());
             let burst = Burst {

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::UdpSocket;
+use std::ops::Range;
 use std::time::Duration;
 
 use chunkcast_wire::frame::IP_UDP_BYTES;
@@ -52,7 +53,26 @@ impl Outflow {
     pub fn push(&mut self, to: Addr, tos: u8, follows: bool, write: impl FnOnce(&mut Vec<u8>)) {
         let start = self.buffer.len();
         write(&mut self.buffer);
-        let bytes = start..self.buffer.len();
+        self.add(to, tos, follows, start..self.buffer.len());
+    }
+
+    /// Holds a datagram until the next [`Outflow::send`], which drops it unless it has been queued.
+    pub fn stage(&mut self, datagram: &[u8]) -> Range<usize> {
+        self.buffer.extend_from_slice(datagram);
+        self.buffer.len() - datagram.len()..self.buffer.len()
+    }
+
+    pub fn staged(&mut self, bytes: &Range<usize>) -> &mut [u8] {
+        &mut self.buffer[bytes.clone()]
+    }
+
+    /// Queues a datagram of data that has been staged.
+    pub fn queue(&mut self, to: Addr, bytes: Range<usize>) {
+        let follows = self.runs.last().is_some_and(|it| (it.to, it.bytes.end) == (to, bytes.start));
+        self.add(to, 0, follows, bytes);
+    }
+
+    fn add(&mut self, to: Addr, tos: u8, follows: bool, bytes: Range<usize>) {
         match self.runs.last_mut() {
             Some(run) if follows && self.offload && has_room(run, bytes.len()) => {
                 run.bytes.end = bytes.end;

@@ -4,7 +4,7 @@ use std::net::UdpSocket;
 use std::ops::Range;
 
 use chunkcast_wire::frame::{HEADER_BYTES, Header, Kind, SEAL_BYTES};
-use chunkcast_wire::{Addr, Body, Burst, Stamp, Transmit, codec};
+use chunkcast_wire::{Addr, Body, Burst, Hops, Stamp, Transmit, codec};
 
 use super::CONTROL_TOS;
 use super::outflow::Outflow;
@@ -35,7 +35,8 @@ impl Packets {
             Body::Burst(burst) => (Kind::of_data(burst.repair), piece_count(burst)),
         };
         let stamp = clock::stamp(clock::now());
-        let mut header = Header { key, stamp, ..Header::new(kind, to, from) };
+        let hops = if let Body::Burst(burst) = &body { burst.hops } else { Hops::NONE };
+        let mut header = Header { key, stamp, hops, ..Header::new(kind, to, from) };
         let subkey = sealer.number(&mut header, datagrams as u64).clone();
         Packets { hop, header, subkey, body }
     }

@@ -13,6 +13,7 @@ use chunkcast_wire::relay::Notice;
 use chunkcast_wire::{Addr, Destination, KeyId, TransferId};
 
 use super::arrival::{Arrival, Item, Payload, Run, follows};
+use super::forwarding::{Forwarder, Forwarding};
 use super::inlet::Inlet;
 use super::seal::Verifier;
 use crate::keys::DatagramKeys;
@@ -51,6 +52,7 @@ impl Destinations {
 pub struct ReaderConfig {
     pub keys: DatagramKeys,
     pub destinations: Destinations,
+    pub forwarding: Arc<Forwarding>,
     pub behind_relay: bool,
 }
 
@@ -62,6 +64,7 @@ pub struct Reader {
 
 struct Sorter {
     verifier: Verifier,
+    forwarder: Forwarder,
     destinations: Destinations,
     behind_relay: bool,
     arrivals: Vec<Arrival>,
@@ -79,10 +82,12 @@ pub struct Spent {
 
 impl Reader {
     pub fn new(config: ReaderConfig) -> Reader {
-        let ReaderConfig { keys, destinations, behind_relay } = config;
+        let ReaderConfig { keys, destinations, forwarding, behind_relay } = config;
+        let forwarder = Forwarder::new(forwarding);
         let (verifier, arrivals) = (Verifier::new(keys), Vec::new());
         let sorter = Sorter {
             verifier,
+            forwarder,
             destinations,
             behind_relay,
             arrivals,
@@ -92,11 +97,16 @@ impl Reader {
         Reader { batch: RecvBatch::new(), sorter }
     }
 
+    pub fn forwarder(&mut self) -> &mut Forwarder {
+        &mut self.sorter.forwarder
+    }
+
     /// Reads a batch from each of the `inlets` that has input and room for it.
     pub fn read<'a>(&mut self, inlets: impl Iterator<Item = &'a Arc<Inlet>>) -> io::Result<Spent> {
         let mut spent = Spent::default();
         for inlet in inlets {
             let Some(read) = inlet.begin_read() else { continue };
+            let _busy = self.sorter.forwarder.begin();
             let has_more = self.batch.receive(&inlet.socket);
             self.sorter.read_at = SystemTime::now();
             for (from, at, datagrams) in self.batch.messages_mut() {
@@ -104,6 +114,7 @@ impl Reader {
             }
             let is_empty = matches!(has_more, Ok(false));
             read.end(&mut self.sorter.arrivals, !is_empty, self.batch.drops);
+            self.sorter.forwarder.flush();
             has_more?;
             spent.all += self.batch.cost();
             spent.on_data += std::mem::take(&mut self.sorter.data_bytes);
@@ -122,8 +133,10 @@ impl Sorter {
                 self.arrivals.extend(item.map(|item| Arrival { at, item }));
                 continue;
             }
+            let copy = self.forwarder.copy(datagram);
             let item = match self.verifier.open(datagram) {
                 Some((header, payload)) if header.kind.is_bulk() => {
+                    self.forwarder.on_verified(header, at, copy);
                     let ended =
                         first.take_if(|first| count == RUN_MAX || !follows(first, count, &header));
                     if let Some(ended) = ended {

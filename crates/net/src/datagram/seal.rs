@@ -32,8 +32,8 @@ impl Subkey {
     /// gives its payload.
     fn open<'a>(&self, header: &Header, datagram: &'a mut [u8]) -> Option<&'a [u8]> {
         let (covered, seal) = datagram.split_last_chunk_mut::<SEAL_BYTES>()?;
-        let (encoded, payload) = covered.split_at_mut_checked(HEADER_BYTES)?;
-        self.cipher(header).decrypt_in_place(payload, seal, encoded).ok()?;
+        let (payload, sealed) = (covered.get_mut(HEADER_BYTES..)?, header.sealed());
+        self.cipher(&sealed).decrypt_in_place(payload, seal, &sealed.encode()).ok()?;
         Some(payload)
     }
 
@@ -47,8 +47,8 @@ impl Subkey {
 
     /// Seals the datagram whose header and payload lie in `out` from `start` on.
     pub fn finish(&self, header: &Header, out: &mut Vec<u8>, start: usize) {
-        let (encoded, payload) = out[start..].split_at_mut(HEADER_BYTES);
-        let seal = self.cipher(header).encrypt_in_place(payload, encoded);
+        let (payload, sealed) = (&mut out[start + HEADER_BYTES..], header.sealed());
+        let seal = self.cipher(&sealed).encrypt_in_place(payload, &sealed.encode());
         out.extend_from_slice(&seal);
     }
 
@@ -143,7 +143,7 @@ impl Sealer {
             header.key = own;
         }
         let bulk = header.kind.is_bulk();
-        let count = self.counts.entry((header.key, header.to, bulk)).or_insert(self.total);
+        let count = self.counts.entry((header.key, header.sealed().to, bulk)).or_insert(self.total);
         header.sealer = self.id;
         header.count = *count | if bulk { BULK_COUNTS } else { 0 };
         *count += datagrams;

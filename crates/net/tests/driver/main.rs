@@ -1,6 +1,7 @@
 //! Real drivers on real sockets.
 
 mod datagrams;
+mod forwarding;
 mod hiccups;
 mod lanes;
 mod multicast;

@@ -12,6 +12,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use chunkcast_wire::forwarding::{MAX_HOPS, Passed};
 use chunkcast_wire::{DATA_OVERHEAD_BYTES, Pieces, Source, Stamp, Time};
 
 use super::path::{Path, in_hosts_us};
@@ -358,6 +359,14 @@ impl Controller {
     /// The part by which our clock is faster than the writer's.
     pub fn skew_of(&self, writer: Source) -> f64 {
         self.paths.get(&writer).map_or(0.0, Path::skew)
+    }
+
+    /// Tells a transfer's forwarding what an unqueued packet of this writer looks like.
+    pub fn set_floors(&self, now: Time, writer: Source, passed: &Passed) {
+        let Some(path) = self.paths.get(&writer) else { return };
+        for forwarders in 0..MAX_HOPS {
+            path.floor_us(now, forwarders).inspect(|&floor| passed.set_floor(forwarders, floor));
+        }
     }
 
     /// The stamp of the writer's latest data, whichever transfer it was for, and when that came.

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use chunkcast_wire::{Pieces, Stamp, Time};
+use chunkcast_wire::{Pieces, REPLICAS, Stamp, Time};
 
 use super::skew::{MARK_GAP, Mark, WriterClock};
 use crate::fading::{Fading, blend};
@@ -42,9 +42,9 @@ pub struct Path {
     clock: WriterClock,
     control: Floor,
     latest_control: Option<Mark>,
-    data: Floor,
-    /// How many packets the data's floor is the least of.
-    packets: usize,
+    /// By the number of servers that have passed the data on, as each adds a link to its way. With how many
+    /// packets each floor is the least of.
+    data: [(Floor, usize); REPLICAS],
     /// The size of the pieces that the data's floor holds for, and when the last of them came.
     longest_piece: (usize, Time),
     /// The latest burst, and how many microseconds its quickest packet queued.
@@ -91,6 +91,12 @@ impl Path {
         self.burst.map(|(stamp, _)| (stamp, self.rate.changed_at))
     }
 
+    /// By how much our clock is now ahead of the stamp of data that meets no queue, by way of so many `forwarders`.
+    pub fn floor_us(&self, now: Time, forwarders: u8) -> Option<i32> {
+        let floor = self.data[usize::from(forwarders)].0.0?;
+        Some(Mark { at: now, offset_us: 0 }.later_than(floor, self.skew()).wrapping_neg())
+    }
+
     /// Takes an offer or a poll, and returns for how many seconds it queued. The first shows nothing.
     pub fn on_control(
         &mut self,
@@ -118,9 +124,10 @@ impl Path {
         let (piece_bytes, skew) = (run.piece_bytes.min(run.bytes()), self.skew());
         let (longest, longest_at) = self.longest_piece;
         if piece_bytes > longest || (piece_bytes < longest && now - longest_at > PACKET_SIZE_LIFE) {
-            (self.data, self.packets, self.longest_piece.0) = (Floor::default(), 0, piece_bytes);
+            (self.data, self.longest_piece.0) = (Default::default(), piece_bytes);
         }
-        let mut floor = self.data;
+        let way = usize::from(run.held.forwarders);
+        let (mut floor, packets) = self.data[way];
         let mut late_us = floor.measure(mark, skew);
         // The same bound holds for the data, beyond what it is later than a control packet.
         if let (Some(latest), Some(round_trip_us)) = (self.latest_control, self.round_trip_us) {
@@ -130,8 +137,7 @@ impl Path {
             }
         }
         if piece_bytes == self.longest_piece.0 {
-            (self.data, self.longest_piece.1) = (floor, now);
-            self.packets += run.indexes.len();
+            (self.data[way], self.longest_piece.1) = ((floor, packets + run.indexes.len()), now);
         }
         self.burst.take_if(|(stamp, _)| *stamp != run.stamp);
         if self.burst.is_none() && piece_bytes == self.longest_piece.0 {
@@ -146,7 +152,7 @@ impl Path {
         Delays {
             queueing: seconds(least_us),
             standing: self.standing,
-            doubt: (-(self.packets as f64) / FLOOR_PACKETS).exp(),
+            doubt: (-(self.data[way].1 as f64) / FLOOR_PACKETS).exp(),
             behind_control: seconds(behind_us),
             round_trip: self.round_trip_us.map(|it| seconds(it) + crossing),
         }

@@ -17,8 +17,22 @@ pub enum Transport {
     Narrow,
     /// Always to a whole group.
     Wide,
+    /// To one keeper, which passes the bytes on to the next. It needs no multicast, and those above fall
+    /// back to it.
+    Forward,
     /// Three unicasts, with the same repair and rate control.
     Fanout,
+}
+
+impl Transport {
+    pub fn uses_multicast(self) -> bool {
+        !matches!(self, Transport::Forward | Transport::Fanout)
+    }
+
+    /// What stands in for it on a network with no multicast.
+    pub fn without_multicast(self) -> Transport {
+        if self.uses_multicast() { Transport::Forward } else { self }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -62,8 +76,10 @@ pub struct SenderCounters {
     pub chunks: u64,
     /// Of those writes, the ones that went to three members of a group, from the start or later.
     pub narrowed: u64,
-    /// Of those writes, the ones that went by three unicasts.
+    /// Of those writes, the ones that went with no multicast.
     pub unicast: u64,
+    /// Of those in turn, the ones that keepers passed on. The others were sent three times.
+    pub forwarded: u64,
     /// Keepers named beyond the first three.
     pub hedges: u64,
     /// Writes that were told `busy`, and waited or went elsewhere.

@@ -134,6 +134,27 @@ impl<'a> Judge<'a> {
         others.filter(is_quicker).count() >= REPLICAS
     }
 
+    /// Whether a chain would end sooner if it began afresh. A slow port there holds back all the members behind
+    /// it, so that none is ever ahead, and there is no spare. We wait as long as a fresh start would take.
+    pub fn is_chain_held_up(&self, outbound: &Outbound) -> bool {
+        let (now, peers) = (self.now, &self.shared.peers);
+        let sending = self.write.payload.total_bytes() as f64 / self.best_pace();
+        let anew = 2.0 * sending + self.shared.timing.patience().as_secs_f64();
+        let waited = (now - outbound.began_at).as_secs_f64();
+        let capacity =
+            |it: &Member| peers[it.server].capacity(now).min(self.shared.token_bucket.rate());
+        let holds_up = |member: &Member| {
+            let left = outbound.pieces.saturating_sub(member.have);
+            let is_quicker = |other: &Member| capacity(other) > MARGIN * capacity(member);
+            member.step == Step::Receiving
+                && waited.min(waited * f64::from(left) / f64::from(member.have.max(1))) > anew
+                && outbound.paced().filter(|it| it.server != member.server).all(is_quicker)
+                && self.shared.router.servers.len() > REPLICAS
+        };
+        let is_late = |first: &Member| first.slow_at.is_some() && first.step == Step::Receiving;
+        outbound.is_chain() && (is_late(&outbound.members[0]) || outbound.paced().any(holds_up))
+    }
+
     fn is_silent(&self, member: &Member) -> bool {
         let Shared { peers, timing, .. } = self.shared;
         let Some(question) = member.question.filter(|it| timing.is_enough(it.tries)) else {
@@ -327,6 +348,13 @@ impl<'a> Judge<'a> {
         }
     }
 
+    /// When the last piece left, if `member` is the first of a chain.
+    fn sent_all_through(&self, member: &Member) -> Option<Time> {
+        let is_first = |it: &&Outbound| it.is_chain() && it.members[0].server == member.server;
+        let chain = self.write.outbounds.iter().find(is_first)?;
+        chain.sent_all_at
+    }
+
     /// When a keeper is late with its present step.
     fn step_due_at(&self, member: &Member) -> Time {
         let is_queued =
@@ -353,6 +381,12 @@ impl<'a> Judge<'a> {
             None if matches!(member.step, Step::Stored | Step::Counted) => {
                 let is_overtaken = self.shared.window.has_decided_one_since(member.step_since);
                 (4 * class.settling() + KEEPER_STARVED, is_overtaken || class.may_hedge())
+            }
+            // The data of a whole chain may wait at its first port.
+            None if let Some(sent_all_at) = self.sent_all_through(member) => {
+                let allowed = 4 * class.settling() + self.shared.timing.patience();
+                let is_overtaken = self.shared.window.has_decided_one_since(sent_all_at);
+                (sent_all_at - member.step_since + allowed, is_overtaken || class.may_hedge())
             }
             None => return self.starves_at(member),
         };

@@ -1,15 +1,18 @@
-//! One transfer: a write's bytes on their way to one address, be that a group, a trio or a single server.
+//! One transfer: a write's bytes on their way to one address, be that a group, a trio, a single server or
+//! the first of a [`Chain`].
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::timeouts::{QUIET_FOR_DISK, TRANSFER_KEEPALIVE};
 use chunkcast_wire::{
-    Addr, Burst, Control, Duty, Hops, Nack, NetOut, Offer, REPLICAS, Seen, ServerId, Stamp, Time,
-    TransferId,
+    Addr, Burst, Control, Duty, Hops, Nack, NetOut, Offer, PieceSet, REPLICAS, Seen, ServerId,
+    Stamp, Time, TransferId,
 };
 
 use super::batcher::BASE_BATCH_BYTES;
+use super::chain::Chain;
 use super::flight::Flight;
 use super::member::{Member, Step};
 use super::payload::Payload;
@@ -40,6 +43,8 @@ pub struct Outbound {
     pub id: TransferId,
     pub to: Addr,
     pub members: Vec<Member>,
+    /// Several members behind one server's address are a chain, in their order.
+    chain: Option<Chain>,
     /// Every piece below this has been sent once.
     pub sent: u32,
     pub pieces: u32,
@@ -100,6 +105,7 @@ impl Outbound {
             id,
             to,
             members: servers.iter().map(member).collect(),
+            chain: (servers.len() > 1 && !to.ip().is_multicast()).then(|| Chain::new(servers)),
             sent: 0,
             pieces,
             sent_all_at: (pieces == 0).then_some(now),
@@ -122,12 +128,53 @@ impl Outbound {
         let asked =
             outbound.members.iter().map(|m| !small || !shared.peers[m.server].is_fresh(now));
         let offer = outbound.next_offer(now, asked.collect(), payload, shared);
-        shared.token_bucket.control(now, to, Control::Offer(offer), net);
+        outbound.tell(now, Control::Offer(offer), shared, net);
         outbound
     }
 
     pub fn is_multicast(&self) -> bool {
         self.to.ip().is_multicast()
+    }
+
+    /// Whether one packet from us serves several members.
+    pub fn is_shared(&self) -> bool {
+        self.is_multicast() || self.chain.is_some()
+    }
+
+    /// Sends `control` to all members.
+    pub fn tell(&self, now: Time, control: Control, shared: &mut Shared, net: &mut NetOut) {
+        let Some(chain) = &self.chain else {
+            return shared.token_bucket.control(now, self.to, control, net);
+        };
+        for server in chain.listeners() {
+            shared.token_bucket.control(now, shared.peers[server].addr, control.clone(), net);
+        }
+    }
+
+    /// Keeps the members of a chain from being fed by one that is at fault. Call after they have been judged.
+    pub fn mend_chain(&mut self, now: Time, shared: &mut Shared) {
+        let Some(chain) = &mut self.chain else { return };
+        let Shared { peers, doubted_forwarders: doubted, .. } = shared;
+        let is_crowded = |server: ServerId| peers[server].load >= CROWDED_LOAD;
+        chain.judge_links(now, &self.members, self.sent, is_crowded, doubted);
+        if self.sent < self.pieces && chain.mend(now, &mut self.members, self.sent, doubted) {
+            self.owed = Some(Occasion::Poll);
+        }
+        self.to = self.members.first().map_or(self.to, |first| peers[first.server].addr);
+    }
+
+    /// Whether its first member feeds another.
+    pub fn is_chain(&self) -> bool {
+        self.chain.is_some() && self.members.len() > 1
+    }
+
+    /// The places in a chain of the members that get what is sent to one of them, or else to the first.
+    fn reach(&self, only_to: Option<ServerId>) -> Option<RangeInclusive<usize>> {
+        self.chain.as_ref()?;
+        let first =
+            self.members.iter().position(|it| only_to.is_none_or(|only| only == it.server))?;
+        let last = self.members.iter().rposition(|it| it.is_paced() && it.step == Step::Receiving);
+        Some(first..=last.unwrap_or(0).max(first))
     }
 
     /// Whether no member can still hold anything that is worth a release.
@@ -330,20 +377,17 @@ impl Outbound {
             self.sent_all_at = (self.sent == self.pieces).then_some(now);
             shared.chunks_sent += usize::from(self.sent == self.pieces);
         }
-        let burst = Burst {
-            transfer,
-            first_index: run.start,
-            repair,
-            stamp,
-            piece_bytes,
-            payload,
-            hops: Hops::NONE,
-        };
+        let reach = self.reach(only_to);
+        let hops = Hops::of(reach.as_ref().map_or(0, |it| (it.end() - it.start()) as u8));
+        let burst =
+            Burst { transfer, first_index: run.start, repair, stamp, piece_bytes, payload, hops };
         let wire_bytes = shared.token_bucket.burst(now, self.address(only_to, shared), burst, net);
         shared.repair_rate.on_burst(wire_bytes, repair);
-        let hears =
-            |it: &&mut Member| it.is_paced() && only_to.is_none_or(|only| only == it.server);
-        for member in self.members.iter_mut().filter(hears) {
+        let hears = |(at, it): &(usize, &mut Member)| {
+            let is_fed = reach.as_ref().is_some_and(|reach| reach.contains(at));
+            it.is_paced() && (is_fed || only_to.is_none_or(|only| only == it.server))
+        };
+        for (_, member) in self.members.iter_mut().enumerate().filter(hears) {
             shared.peers[member.server].on_burst(shared.due, wire_bytes);
             if member.step == Step::Receiving && (member.keep || !repair) {
                 if repair {
@@ -375,12 +419,19 @@ impl Outbound {
         if shared.peers.is_still_queued(now, nack.settled) {
             return;
         }
+        let asker = self.members.iter().position(|it| shared.peers[it.server].addr == from);
+        if let Some(chain) = &mut self.chain {
+            let Some(asker) = asker else { return };
+            let servers = Vec::from_iter(self.members.iter().map(|member| member.server));
+            chain.on_nack(servers[asker], nack.pieces.iter().count() as u32);
+            let pieces = self.repairs.on_nack_in_chain(nack, self.sent, &servers, asker);
+            return self.echo(now, pieces, Some(servers[asker]), shared, net);
+        }
         // Eight pieces in a row were lost in an outage, which the others are likely to have had too.
         let is_outage = nack.pieces.bits.contains(&u8::MAX);
-        let asker = self.members.iter().find(|member| shared.peers[member.server].addr == from);
         let only_to = asker
             .filter(|_| self.is_multicast() && shared.repair_rate.is_high() && !is_outage)
-            .map(|asker| asker.server);
+            .map(|asker| self.members[asker].server);
         let racks =
             || self.members.iter().filter(|it| it.keep).map(|it| shared.peers[it.server].rack);
         let share_a_rack =
@@ -392,6 +443,18 @@ impl Outbound {
             && !share_a_rack
             && shared.token_bucket.load(now) < CROWDED_LOAD;
         let pieces = self.repairs.on_nack(nack, self.sent, only_to);
+        self.echo(now, pieces, only_to, shared, net);
+    }
+
+    /// Says which `pieces` a NACK has added to the repairs.
+    fn echo(
+        &self,
+        now: Time,
+        pieces: PieceSet,
+        only_to: Option<ServerId>,
+        shared: &mut Shared,
+        net: &mut NetOut,
+    ) {
         if !pieces.bits.is_empty() {
             let echo = Control::Repairing { transfer: self.id, pieces };
             shared.token_bucket.control(now, self.address(only_to, shared), echo, net);
@@ -432,9 +495,10 @@ impl Outbound {
             let offer = self.next_offer(now, asked.collect(), payload, shared);
             match occasion {
                 Occasion::Repeat => {
-                    shared.repeat_offer(now, self.to, offer, &self.maybe_deaf(), net)
+                    let to = self.chain.is_none().then_some(self.to);
+                    shared.repeat_offer(now, to, offer, &self.maybe_deaf(), net)
                 }
-                _ => shared.token_bucket.control(now, self.to, Control::Offer(offer), net),
+                _ => self.tell(now, Control::Offer(offer), shared, net),
             }
         }
         self.offer_due_at(payload, shared)
@@ -588,7 +652,7 @@ impl Outbound {
             age_ms: payload.first_tried_at.map_or(0, |at| (now - at).as_millis() as u32),
             usual_kb_s: to_kb_s(shared.peers.usual_share()),
             suspects: (!payload.suspects.is_empty()).then_some(payload.suspects),
-            chained: false,
+            chained: self.chain.is_some(),
         }
     }
 }

@@ -69,16 +69,40 @@ impl Repairs {
     pub fn on_nack(&mut self, nack: &Nack, sent: u32, only_to: Option<ServerId>) -> PieceSet {
         let mut added = Vec::new();
         for piece in nack.pieces.iter().take_while(|&piece| piece < sent) {
-            let is_under_way = |to| {
-                self.queued.contains(&(piece, to))
-                    || self.resent_at.get(&(piece, to)).is_some_and(|at| at.since(nack.settled) > 0)
-            };
+            let is_under_way = |to| self.is_under_way((piece, to), nack);
             if !(is_under_way(None) || is_under_way(only_to)) || planted(Flaw::NoNackSuppression) {
                 self.add(piece, only_to);
                 added.push(piece);
             }
         }
         PieceSet::of(added)
+    }
+
+    /// The same for the member of a `chain` at `asker`. A repair goes on down the chain, since those behind a
+    /// member lack whatever it lacks. So it stands in for theirs.
+    pub fn on_nack_in_chain(
+        &mut self,
+        nack: &Nack,
+        sent: u32,
+        chain: &[ServerId],
+        asker: usize,
+    ) -> PieceSet {
+        let (mut added, (feeders, behind)) = (Vec::new(), chain.split_at(asker + 1));
+        for piece in nack.pieces.iter().take_while(|&piece| piece < sent) {
+            if !feeders.iter().any(|&to| self.is_under_way((piece, Some(to)), nack)) {
+                behind.iter().for_each(|&to| _ = self.queued.remove(&(piece, Some(to))));
+                self.queued.insert((piece, Some(chain[asker])));
+                self.queue.push_back((piece, Some(chain[asker])));
+                added.push(piece);
+            }
+        }
+        self.queue.retain(|repair| self.queued.contains(repair));
+        PieceSet::of(added)
+    }
+
+    fn is_under_way(&self, repair: Repair, nack: &Nack) -> bool {
+        self.queued.contains(&repair)
+            || self.resent_at.get(&repair).is_some_and(|at| at.since(nack.settled) > 0)
     }
 
     /// A piece that is still waiting to go to another member goes to all in its place.

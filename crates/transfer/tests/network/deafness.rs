@@ -142,10 +142,7 @@ fn a_writer_does_without_servers_whose_own_ports_throttle_multicast() {
     for_each_seed(|| [1, 3].into_iter().for_each(|ports| assert_no_write_is_late(5.0, ports, 15)));
 }
 
-// Known issue: a writer does not split its load between groups and unicast, though only both
-// together could carry it (journal/bugs/transport/bug-throttled-multicast.md).
 #[test]
-#[should_panic(expected = "a write is late")]
 fn a_throttle_makes_no_write_late_although_three_copies_overfill_the_link() {
     for quota in [180, 240, 320] {
         assert_no_write_is_late(12.0, 8, quota);

@@ -1,5 +1,6 @@
 //! The transfer protocol on the switch model. Every run is seeded and in virtual time.
 
+mod chains;
 mod deafness;
 mod faults;
 mod outcome;

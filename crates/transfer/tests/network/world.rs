@@ -2,11 +2,13 @@
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_fabric::{Arrival, Delivery, Fabric, Fault, FaultId, Run};
 use chunkcast_transfer::{Receiver, ReceiverConfig, Sender, SenderConfig, SenderEvent, Ticket};
+use chunkcast_wire::forwarding::{Passages, TransferKey};
 use chunkcast_wire::relay::Place;
 use chunkcast_wire::*;
 use rand::rngs::SmallRng;
@@ -20,9 +22,12 @@ const DISK_BYTES_PER_SECOND: f64 = 1.5e9;
 const COMMIT: Duration = Duration::from_millis(2);
 const WRITER_KEY: KeyId = KeyId(1 << 31);
 
+/// With the node that made it, which may not be the one that passed it on, and how late that found it.
+type Sent = (Addr, Body, Duration);
+
 enum Event {
     Due { writer: usize },
-    Packets(Delivery<Body>),
+    Packets(Delivery<Sent>),
     Stored { life: u32, ticket: Ticket, id: ChunkId },
     Committed { life: u32, ticket: Ticket, id: ChunkId },
     Report { life: u32, ticket: Ticket, stage: Stage },
@@ -47,6 +52,9 @@ pub struct Server {
     /// Storm control by a token bucket: one multicast piece reaches it in each such time.
     pub multicast_gap: Duration,
     next_multicast_at: Time,
+    /// The part of the runs that it should pass on, and loses.
+    pub forwarding_loss: f64,
+    passages: Passages<(Burst, Range<u32>)>,
     life: u32,
     disk_free_at: Time,
 }
@@ -82,7 +90,7 @@ pub struct World {
     pub map: ClusterMap,
     pub servers: Vec<Server>,
     pub senders: Vec<Sender>,
-    pub fabric: Fabric<Body>,
+    pub fabric: Fabric<Sent>,
     pub outcome: Outcome,
     /// Holders that the log no longer counts.
     pub unsound: BTreeSet<ServerId>,
@@ -211,6 +219,8 @@ impl World {
             multicast_seen: (0, 0),
             multicast_gap: Duration::ZERO,
             next_multicast_at: Time::ZERO,
+            forwarding_loss: 0.0,
+            passages: Passages::default(),
             life: 0,
             disk_free_at,
         });
@@ -382,7 +392,7 @@ impl World {
                     Run::control(addr(node), to, control.kind(), bytes)
                 }
             };
-            self.fabric.send(now, run, body);
+            self.fabric.send(now, run, (addr(node), body, Duration::ZERO));
         }
     }
 
@@ -399,7 +409,7 @@ impl World {
             }
             Event::Packets(delivery) if delivery.flipped_bit.is_none() => {
                 let from = Source { addr: delivery.run().from, key: WRITER_KEY };
-                let Body::Control(control) = delivery.payload() else {
+                let (_, Body::Control(control), _) = delivery.payload() else {
                     panic!("data for a writer")
                 };
                 self.senders[writer].on_control(now, from, control.clone(), &mut self.net);
@@ -437,11 +447,18 @@ impl World {
         let (now, server) = (self.now, &mut self.servers[node]);
         match event {
             Event::Packets(delivery) if delivery.flipped_bit.is_none() => {
-                let from = Source { addr: delivery.run().from, key: WRITER_KEY };
-                match delivery.payload() {
+                let from = Source { addr: delivery.payload().0, key: WRITER_KEY };
+                match &delivery.payload().1 {
                     Body::Control(control) => {
                         IS_BATCH.set(matches!(control, Control::Offer(it) if it.chunks.len() != 1));
-                        server.receiver.on_control(now, from, control.clone())
+                        server.receiver.on_control(now, from, control.clone());
+                        if let Control::Offer(Offer { transfer, chained: true, .. }) = *control {
+                            let addr_of = |server: ServerId| Some(addr(server.0.into()));
+                            let onward = server.receiver.onward((from, transfer), addr_of);
+                            for run in server.passages.set(now, (from, transfer), onward) {
+                                self.pass_on(node, (from, transfer), run);
+                            }
+                        }
                     }
                     Body::Burst(burst) => {
                         let pieces = burst.pieces().skip(delivery.packets.start as usize);
@@ -449,13 +466,26 @@ impl World {
                         let is_multicast = delivery.run().to.ip().is_multicast();
                         let largest = if is_multicast { by_group } else { direct };
                         let pieces = pieces.take(delivery.packets.len());
+                        let by_writer_us =
+                            delivery.payload().2.as_micros().min(u16::MAX.into()) as u32;
+                        let Hops { passed: forwarders, follows_gap, .. } = burst.hops;
+                        let held =
+                            Held { by_writer_us, forwarders, follows_gap, ..Held::default() };
+                        let mut heard = Vec::new();
                         for data in pieces.filter(|data| data.payload.len() <= largest) {
                             if server.data_loss > 0.0 && self.rng.random_bool(server.data_loss) {
                                 continue;
                             }
                             if !is_multicast || server.passes_storm_control(now) {
-                                server.receiver.on_data(now, from, data);
+                                server.receiver.on_data(now, from, Data { held, ..data });
+                                heard.push(data.index - burst.first_index);
                             }
+                        }
+                        for run in
+                            heard.chunk_by(|a, b| a + 1 == *b).filter(|_| burst.hops.left > 0)
+                        {
+                            let packets = run[0]..run[0] + run.len() as u32;
+                            self.pass_on(node, (from, burst.transfer), (burst.clone(), packets));
                         }
                     }
                 }
@@ -489,6 +519,21 @@ impl World {
         let receiver = &mut self.servers[node].receiver;
         self.outcome.most_held_bytes = self.outcome.most_held_bytes.max(receiver.held_bytes());
         receiver.poll(now, &mut self.net)
+    }
+
+    fn pass_on(&mut self, node: usize, key: TransferKey, (burst, packets): (Burst, Range<u32>)) {
+        let server = &mut self.servers[node];
+        let Some(passage) = server.passages.of(key) else {
+            let bytes = packets.len() * usize::from(burst.piece_bytes);
+            return server.passages.hold(self.now, key, bytes, (burst, packets));
+        };
+        let late = passage.lateness(self.now, burst.stamp, burst.hops, Duration::ZERO);
+        for burst in passage.pass(&burst, packets) {
+            if !self.rng.random_bool(server.forwarding_loss) {
+                let run = Run::burst(addr(node), passage.to, &burst);
+                self.fabric.send(self.now, run, (key.0.addr, Body::Burst(burst), late));
+            }
+        }
     }
 
     /// The log's rule in short. A restart voids a server's pending claims.

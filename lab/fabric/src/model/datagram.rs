@@ -73,7 +73,8 @@ impl<P, S> Fabric<P, S> {
         if run.packet_bytes.min(run.bytes) > self.config.mtu {
             return self.meter.count(now, |tally| tally.oversize_drops += u64::from(run.packets()));
         }
-        let listeners = self.topology.route(run.to).unwrap_or_default();
+        let is_delivered = self.config.multicast || !run.to.ip().is_multicast();
+        let listeners = self.topology.route(run.to).filter(|_| is_delivered).unwrap_or_default();
         let flight = Arc::new(Flight { run, source, listeners, payload });
         let host = &mut self.topology.hosts[source];
         let room = SEND_QUEUE_BYTES.saturating_sub(host.nic.backlog(self.now, run.class()));

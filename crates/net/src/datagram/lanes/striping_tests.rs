@@ -179,7 +179,7 @@ fn a_stalled_thread_and_a_loss_near_the_end_leave_all_else_in_order() {
         let sockets = Sockets::bind("127.0.0.1:0".parse().unwrap(), poll.registry()).unwrap();
         let to = addr_of(sockets.own());
         let (mut intake, mut writer) =
-            (Intake::new(sockets, &KEYS, to, false), Writer::new(1, key, to));
+            (Intake::new(sockets, &KEYS, to, None).unwrap(), Writer::new(1, key, to));
 
         // This thread takes the first turn, and stalls until the others can get no further.
         let mut jobs = writer.number(bursts(0..PIECES, false).chain([offer(PIECES)]));

@@ -22,8 +22,8 @@ use bytes::Bytes;
 use chunkcast_store::{Done, Failure, Job, PartialRecord};
 use chunkcast_transfer::{ArrivalId, Keep, Receiver, ReceiverConfig, Ticket};
 use chunkcast_wire::{
-    Assembler, BeamlineVitals, Chunk, Coalescing, Control, Destination, Digest, Grant, Ingest,
-    KeyId, NetOut, Offer, Pieces, Refusal, Reply, Source, Stage, StreamId, Suspects, Time,
+    Assembler, BeamlineVitals, Chunk, ClusterMap, Coalescing, Control, Destination, Digest, Grant,
+    Ingest, KeyId, NetOut, Offer, Pieces, Refusal, Reply, Source, Stage, StreamId, Suspects, Time,
     TransferId,
 };
 
@@ -105,6 +105,23 @@ impl DataPath {
     /// A control datagram. Those that concern no transfer are ignored.
     pub fn on_control(&mut self, now: Time, from: Source, control: Control) {
         self.receiver.on_control(now, from, control);
+    }
+
+    /// Takes an offer that the key may make. If it is of a chain, tells the driver where its data goes on to.
+    pub fn on_offer(
+        &mut self,
+        now: Time,
+        from: Source,
+        offer: Offer,
+        map: &ClusterMap,
+        net: &mut NetOut,
+    ) {
+        let (key, is_chained) = ((from, offer.transfer), offer.chained);
+        self.receiver.on_control(now, from, Control::Offer(offer));
+        if is_chained {
+            let addr_of = |server| Some(map.location(server)?.addr);
+            net.onward.push((key, self.receiver.onward(key, addr_of)));
+        }
     }
 
     pub fn refuse(&mut self, from: Source, offer: &Offer, refusal: Refusal) {
@@ -231,7 +248,11 @@ impl DataPath {
     /// See [`chunkcast_wire::Core::gather_for`].
     pub fn gather_for(&self) -> Duration {
         let for_bytes = self.byte_coalescing.gathering().min(LONGEST_GATHERING_OF_BYTES);
-        self.coalescing.gathering().max(for_bytes)
+        let for_chunks = self.coalescing.gathering();
+        // The data of a chain waits at each of its three servers.
+        let longest =
+            if self.receiver.has_chains() { LONGEST_GATHERING_OF_BYTES } else { for_chunks };
+        for_chunks.min(longest).max(for_bytes)
     }
 
     /// Whether ingest uses most of the port, the memory or the disk, so that healing should yield.

@@ -110,6 +110,7 @@ impl Write {
             self.outbounds.iter_mut().for_each(Outbound::drop_repairs);
             return Some(Time::NEVER);
         }
+        self.outbounds.iter_mut().for_each(|outbound| outbound.mend_chain(now, shared));
         if self.is_hopeless(now, shared) {
             return None;
         }
@@ -159,7 +160,8 @@ impl Write {
         }
         // Once only, since it may be our own link that crawls.
         let judge = self.judge(now, shared);
-        if self.strikes == 0 && self.outbounds.iter().all(|outbound| judge.crawls(outbound)) {
+        let crawls = |it| judge.crawls(it) || judge.is_chain_held_up(it);
+        if self.strikes == 0 && self.outbounds.iter().all(crawls) {
             self.strikes += 1;
             return true;
         }
@@ -174,9 +176,8 @@ impl Write {
         let ports_are_scarcer =
             self.narrowed && live == REPLICAS - 1 && shared.peers.mean_load > CROWDED_LOAD;
         let parts = if ports_are_scarcer { 32 } else { 2 };
-        let barely_begun = |outbound: &Outbound| {
-            outbound.is_multicast() && outbound.sent * parts < outbound.pieces
-        };
+        let barely_begun =
+            |outbound: &Outbound| outbound.is_shared() && outbound.sent * parts < outbound.pieces;
         self.members().all(|member| member.step == Step::Receiving)
             && (live == 0 || (live < REPLICAS && self.outbounds.iter().all(barely_begun)))
     }

@@ -1,0 +1,165 @@
+//! Sends each byte once where there is no multicast: to the first keeper, which passes it on to the second,
+//! and that to the third.
+//!
+//! No keeper is relied on for this. Offers, credit, NACKs and verdicts go between the writer and each member,
+//! and a repair goes to the member that asks. So what a forwarder fails to pass on is only a loss. The order
+//! of a transfer's members is its chain, and a member that is at fault moves to the end, where it feeds nobody.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use chunkcast_wire::timeouts::DOUBTED_FORWARDER;
+use chunkcast_wire::{ServerId, Time};
+
+use super::member::{Member, Step};
+
+/// A write up to this size goes by three unicasts. It is one burst, which further hops would only delay.
+pub const MAX_UNCHAINED_BYTES: usize = 64 << 10;
+/// A link is judged once it has lost so many pieces, or pieces so many times. Less may be chance.
+const TELLING_LOSS: (u32, u32) = (16, 3);
+/// When so many forwarders fail and none works in between, datagrams do not pass between servers at all.
+const FAILURES_OF_ALL: usize = 3;
+
+/// Why a server should feed no other, the lesser reason first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Doubt {
+    /// It has lost most of what we sent it ourselves. So may all servers, behind one full uplink. Three copies
+    /// would then only make things worse, so this cuts no chain.
+    Hearing,
+    /// It has lost most of what it should have passed on.
+    Forwarding,
+}
+
+#[derive(Default)]
+pub struct DoubtedForwarders {
+    /// When each server last gave cause for each doubt.
+    doubts: BTreeMap<(ServerId, Doubt), Time>,
+    /// The forwarders that have failed since one last worked, and when the last of them did.
+    failed_in_a_row: (BTreeSet<ServerId>, Time),
+}
+
+impl DoubtedForwarders {
+    fn has(&self, now: Time, server: ServerId, doubt: Doubt) -> bool {
+        let (failed, last_at) = &self.failed_in_a_row;
+        let of_all =
+            (doubt == Doubt::Forwarding && failed.len() >= FAILURES_OF_ALL).then_some(last_at);
+        self.doubts
+            .get(&(server, doubt))
+            .max(of_all)
+            .is_some_and(|&at| now - at < DOUBTED_FORWARDER)
+    }
+
+    fn add(&mut self, now: Time, server: ServerId, doubt: Doubt) {
+        self.doubts.insert((server, doubt), now);
+        if doubt == Doubt::Forwarding {
+            self.failed_in_a_row.0.insert(server);
+            self.failed_in_a_row.1 = now;
+        }
+    }
+
+    fn worst(&self, now: Time, server: ServerId) -> Option<Doubt> {
+        [Doubt::Forwarding, Doubt::Hearing].into_iter().find(|&doubt| self.has(now, server, doubt))
+    }
+
+    /// How many of these servers one chain reaches. It ends at the first that does not pass data on.
+    fn reach(&self, now: Time, mut servers: impl ExactSizeIterator<Item = ServerId>) -> usize {
+        let all = servers.len();
+        servers.position(|it| self.has(now, it, Doubt::Forwarding)).map_or(all, |last| last + 1)
+    }
+
+    /// Orders `keepers` as a chain, and returns how many that reaches. The others need copies of their own.
+    pub fn arrange(&self, now: Time, keepers: &mut [ServerId]) -> usize {
+        keepers.sort_by_key(|&server| self.worst(now, server));
+        self.reach(now, keepers.iter().copied())
+    }
+}
+
+pub struct Chain {
+    /// One for each that was ever a member.
+    links: Vec<Link>,
+    /// How many pieces had been sent when the order last changed.
+    sent_before: u32,
+}
+
+/// A member, and what it has asked for again since the order last changed.
+struct Link {
+    server: ServerId,
+    pieces: u32,
+    nacks: u32,
+}
+
+impl Chain {
+    pub fn new(servers: &[ServerId]) -> Chain {
+        let links = servers.iter().map(|&server| Link { server, pieces: 0, nacks: 0 }).collect();
+        Chain { links, sent_before: 0 }
+    }
+
+    /// Those that hear the transfer's offers and its release. One that was dismissed learns so from them.
+    pub fn listeners(&self) -> impl Iterator<Item = ServerId> {
+        self.links.iter().map(|link| link.server)
+    }
+
+    pub fn on_nack(&mut self, by: ServerId, pieces: u32) {
+        if let Some(link) = self.links.iter_mut().find(|link| link.server == by) {
+            link.pieces = link.pieces.saturating_add(pieces);
+            link.nacks = link.nacks.saturating_add(1);
+        }
+    }
+
+    /// Doubts a forwarder that has had most of the `sent` pieces and has lost most of them, unless a crowd at
+    /// the next port explains that. The fault may lie with that next member. It then comes first in some chain,
+    /// where it alone can be blamed, and from then on it excuses those that feed it.
+    pub fn judge_links(
+        &self,
+        now: Time,
+        members: &[Member],
+        sent: u32,
+        is_crowded: impl Fn(ServerId) -> bool,
+        doubted: &mut DoubtedForwarders,
+    ) {
+        let link_to = |member: &Member| self.links.iter().find(|link| link.server == member.server);
+        // Pieces then go one by one, and would take long to add up.
+        let is_stalled = members.iter().any(|member| member.flight.is_stalled());
+        let feeders = [None].into_iter().chain(members.iter().map(Some));
+        for (feeder, member) in feeders.zip(members) {
+            let link = link_to(member).expect("a chain gains no members");
+            let lost =
+                link.pieces.saturating_sub(feeder.and_then(link_to).map_or(0, |it| it.pieces));
+            if feeder.is_some() && member.step > Step::Receiving && link.pieces < sent / 2 {
+                doubted.failed_in_a_row.0.clear();
+            }
+            let is_telling = lost >= TELLING_LOSS.0 || link.nacks >= TELLING_LOSS.1 || is_stalled;
+            if lost <= (sent - self.sent_before) / 2 || !is_telling || is_crowded(member.server) {
+                continue;
+            }
+            let (blamed, doubt) = match feeder {
+                None => (member.server, Doubt::Hearing),
+                Some(_) if doubted.has(now, member.server, Doubt::Hearing) => continue,
+                Some(it) if it.step == Step::Receiving && it.have < self.sent_before + lost / 2 => {
+                    continue;
+                }
+                Some(it) => (it.server, Doubt::Forwarding),
+            };
+            doubted.add(now, blamed, doubt);
+        }
+    }
+
+    /// Moves the members that should feed nobody to the end, and dismisses those that the chain then does not
+    /// reach. Returns whether anything has changed.
+    pub fn mend(
+        &mut self,
+        now: Time,
+        members: &mut Vec<Member>,
+        sent: u32,
+        doubted: &DoubtedForwarders,
+    ) -> bool {
+        let hears_badly = |it: &Member| doubted.has(now, it.server, Doubt::Hearing);
+        let rank = |it: &Member| (!it.is_paced(), !it.counts(), hears_badly(it));
+        let (was_sorted, count) = (members.is_sorted_by_key(rank), members.len());
+        if !was_sorted {
+            members.sort_by_key(rank);
+            *self = Chain { sent_before: sent, ..Chain::new(&Vec::from_iter(self.listeners())) };
+        }
+        members.truncate(doubted.reach(now, members.iter().map(|member| member.server)));
+        !was_sorted || members.len() < count
+    }
+}
