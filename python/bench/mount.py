@@ -207,8 +207,8 @@ def dials(programs: Path, binary: str, run: str, scratch: Path) -> None:
         call([programs / "dials.import", master])
         images = len(os.listdir(master.with_suffix(""))) - 1 if name == "live" else "all"
         print(f"{name}: imported with {images} images stored")
-        # The simulator's image has only lone bright pixels.
-        options = "nproc=2", "spotfinder.force_2d=1", "min_spot_size=1"
+        # The simulator's image has only lone bright pixels, and is the same every time.
+        options = "nproc=2", "min_spot_size=1", "max_separation=100"
         call([programs / "dials.find_spots", "imported.expt", *options])
         models = json.loads((folder / "imported.expt").read_text())
         found = json.loads(call([programs / "python", "-c", LIST_SPOTS]))

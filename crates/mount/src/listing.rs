@@ -98,9 +98,9 @@ impl OpenFolder {
                     [names.frames, names.master]
                 }
                 Ok(Some(_)) => [names.frames, None],
-                // The lookup of the name will give the error.
+                // A mirror must not miss these names, and their lookups give the true answer.
                 Err(error) if !matches!(error.kind, ErrorKind::Retired | ErrorKind::Denied) => {
-                    [names.frames, None]
+                    [names.frames, names.master.filter(|_| tree.masters.can_be_made())]
                 }
                 _ => [None, None],
             };

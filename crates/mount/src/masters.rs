@@ -70,8 +70,7 @@ impl Masters {
         let exporter = self.exporter.as_ref().ok_or_else(|| {
             Error::other("a master needs chunkcast-nxmx; install it, and mount again")
         })?;
-        let key = identity("master", version.run.prefix(), &version.frames.to_le_bytes());
-        let known = || self.known().get(&key).cloned();
+        let known = || self.known().get(&version.identity).cloned();
         if let Some(master) = known() {
             return Ok(master);
         }
@@ -82,7 +81,7 @@ impl Masters {
         let folder = tempfile::tempdir().map_err(Error::other)?;
         let bytes = exporter.write(version, &folder.path().join("master")).await?;
         let master = Master { identity: identity("master", version.run.prefix(), &bytes), bytes };
-        self.known().insert(key, master.clone());
+        self.known().insert(version.identity, master.clone());
         Ok(master)
     }
 }
