@@ -280,6 +280,8 @@ pub struct Nack {
     /// All that was sent up to this stamp has arrived or is lost. Later repairs may be under way.
     pub settled: Stamp,
     pub pieces: PieceSet,
+    /// The asker loses packets all the time, so the other members are unlikely to lack the same ones.
+    pub alone: bool,
 }
 
 /// Bit `n % 8` of byte `n / 8` stands for piece `first + n`.

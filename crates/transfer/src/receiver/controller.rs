@@ -1,13 +1,14 @@
-//! The congestion controller: the window and the pace that this server grants to each writer.
+//! The congestion controller: the port's budget of bytes, and each writer's window and pace within it.
 //!
 //! A chunk is over too soon for its writer to find the right window, and only a server sees all the
-//! writers that compete for its port. So the server keeps one window for all of them, and moves it by one
-//! law. Every packet has a **price**, which grows with its queueing and with the recent loss. The window
-//! grows after a packet that cost less than 1, and shrinks after one that cost more. No loss is ever
-//! classified: loss shortens the queue that is tolerated, and with no queue it cuts next to nothing.
+//! writers that compete for its port. So the server keeps one **budget**, and divides it among the writers
+//! that are sending at the moment. One law moves the budget. Every packet has a **price**, which grows
+//! with its queueing and with the recent loss. The budget grows after a packet that cost less than 1, and
+//! shrinks after one that cost more. Loss shortens the queue that is tolerated, and random loss with no
+//! queue cuts next to nothing.
 //!
-//! `journal/decisions/clocked-window.md` has the measurements behind the constants. Times are in
-//! seconds, and rates in wire bytes a second.
+//! The journal's `clocked-window.md` and `a-ports-budget.md` have the measurements behind the constants.
+//! Times are in seconds, and rates in wire bytes a second.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,10 +16,11 @@ use std::time::Duration;
 use chunkcast_wire::forwarding::{MAX_HOPS, Passed};
 use chunkcast_wire::{DATA_OVERHEAD_BYTES, Pieces, Source, Stamp, Time};
 
-use super::path::{Path, in_hosts_us};
+use super::overflow::{Losses, Overflow};
+use super::path::{Crossing, Path, in_hosts_us};
 use crate::fading::{Fading, MEMORY, blend};
 // The law counts in packets of this size, so that it does not depend on the MTU.
-use crate::{FIRST_ROUND_TRIP, LEAST_BURST_BYTES as PACKET_BYTES, MAX_IP_BYTES};
+use crate::{CROWDED_LOAD, FIRST_ROUND_TRIP, LEAST_BURST_BYTES as PACKET_BYTES, MAX_IP_BYTES};
 
 /// Writers come and go, so beyond this many paths all are measured anew.
 const MAX_WRITERS: usize = 4096;
@@ -30,6 +32,8 @@ const IDLE: f64 = 0.5;
 
 /// The queueing that costs 1 at a window of two packets and with no loss, in round trips.
 const TARGET_ROUND_TRIPS: f64 = 4.0;
+/// Behind a buffer that holds less, the queueing that costs 1 is this part of its depth, plus so many seconds.
+const TARGET_OF_DEPTH: (f64, f64) = (0.5, 50e-6);
 /// Stamps, kernels and bursts add up to this much delay to packets that met no queue.
 const NOISE: f64 = 200e-6;
 /// This much loss doubles the price of queueing. It rises with the cube, up to the second.
@@ -58,6 +62,12 @@ const SMALLNESS: f64 = 5.0;
 /// The part by which the window moves in a round trip, for each unit that the price is off 1. The clock
 /// absorbs quick changes, and a higher gain only makes the ports behind one uplink oscillate.
 const GAIN: f64 = 0.02;
+/// The gain behind a shallow buffer, for all writers together. The queue there is too short to absorb an
+/// error, and a gain that grew with the crowd made the budget swing sixfold. Windows of a few packets
+/// keep the usual gain, since their round trips are counted in packets and pass slowly.
+const SHALLOW_GAIN: f64 = 0.05;
+/// The part by which the budget falls for each budget's worth of bytes that overflow.
+const OVERFLOW_CUT: f64 = 0.3;
 /// The gain of growth doubles, up to 1, in so many round trips in which every packet was calm.
 const GAIN_DOUBLING_TRIPS: f64 = 3.0;
 /// A round trip counts as at least so many packets.
@@ -65,6 +75,14 @@ const LEAST_TRIP_PACKETS: f64 = 4.0;
 /// The window stays within this factor of what the fastest writer uses. One that nobody fills, or that a
 /// writer ignores because it has left us out, says nothing about the path.
 const HEADROOM: f64 = 1.5;
+/// The budget stays within this multiple of the port. It must exceed the port, since each transfer goes
+/// at the pace of the slowest of its three ports.
+const MOST_BUDGET: f64 = 2.0;
+/// A crowd that lasts for about this many seconds is the usual one, and has moved the budget. Behind a full
+/// uplink, that gives the ports with more writers a larger part.
+const CROWD_MEMORY: f64 = 0.05;
+/// The last writers of a crowd get at most this multiple of their usual part, as the next crowd comes unasked.
+const MOST_ROOMINESS: f64 = 2.0;
 /// While the path is calm, a grant also lasts this long at its pace. It then takes few statuses, and
 /// covers the hosts' stalls.
 const CALM_GRANT: f64 = 0.02;
@@ -72,15 +90,6 @@ const CALM_GRANT: f64 = 0.02;
 /// The packets over which the queue is averaged for the pace, and over which the price is.
 const QUEUE_PACKETS: f64 = 8.0;
 const MEMORY_PACKETS: f64 = 128.0;
-/// Loss is steady if there is a gap in so many packets. Outages alone leave fewer.
-const STEADY_GAP_PACKETS: f64 = 256.0;
-
-/// What a run shows to be lost. Pieces that were only overtaken had been counted, and are taken back.
-#[derive(Clone, Copy, Default)]
-pub struct Losses {
-    pub skipped: u32,
-    pub overtaken: u32,
-}
 
 pub struct Controller {
     /// The port's configured rate, or infinity.
@@ -92,12 +101,13 @@ pub struct Controller {
     unqueued: Option<(Source, Time)>,
     /// The queues that only one writer's data has lately met, and when. The paths bound it.
     own_queues: BTreeMap<Source, (f64, Time)>,
-    /// How many transfers wait for their turn.
-    pub waiting: usize,
-    /// Whether that was 0 at some time since the last run.
+    /// How many writers divide the budget at the moment, and how many usually do.
+    running: f64,
+    usual_running: f64,
+    /// Whether no writer had data for us at some time since the last run.
     was_idle: bool,
 
-    /// One writer's window, divided by the round trip. It is the pace while nothing queues.
+    /// The budget for each of the usual writers, divided by the round trip. It is the pace while nothing queues.
     rate: f64,
     gain: f64,
     /// Every packet so far was calm, so the writers simply divide what the port is taken to carry.
@@ -114,9 +124,10 @@ pub struct Controller {
     steps: (f64, f64),
     /// How many samples that is the mean of.
     controls: f64,
-    /// The parts of the packets that are lost, and that follow a gap.
+    crossing: Crossing,
+    /// The part of the packets that are lost.
     loss: f64,
-    gaps: f64,
+    overflow: Overflow,
     /// Of the recent offers, how many were lost and how many were sent.
     offers: (f64, f64),
     most_in_hosts: Fading,
@@ -142,7 +153,8 @@ impl Controller {
             link,
             paths: BTreeMap::new(),
             writers: 0,
-            waiting: 0,
+            running: 1.0,
+            usual_running: 1.0,
             unqueued: None,
             own_queues: BTreeMap::new(),
             was_idle: true,
@@ -157,7 +169,8 @@ impl Controller {
             steps: (0.0, FIRST_ROUND_TRIP.as_secs_f64()),
             controls: 1.0,
             loss: 0.0,
-            gaps: 0.0,
+            overflow: Overflow::default(),
+            crossing: Crossing::default(),
             offers: (0.0, QUEUE_PACKETS),
             most_in_hosts: Fading::default(),
             most_behind_control: Fading::default(),
@@ -218,12 +231,14 @@ impl Controller {
         self.on_lost(now, losses.skipped, bytes / count);
         let taken_back = f64::from(losses.overtaken) / self.loss_memory();
         self.loss = (self.loss * (-count / self.loss_memory()).exp() - taken_back).max(0.0);
-        let gaps = f64::from(losses.skipped.min(1)) - f64::from(losses.overtaken.min(1));
-        blend(&mut self.gaps, gaps / count, count / (4.0 * STEADY_GAP_PACKETS));
+        let has_overflowed = self.overflow.on_run(now, count, losses, self.round_trip);
+        let passed = (now - self.arrivals.changed_at).as_secs_f64();
+        blend(&mut self.usual_running, self.running, passed / CROWD_MEMORY);
 
         let memory = self.use_memory(now);
         // A port whose window has closed gets too few packets to reopen it by their number alone.
-        let pause = 2.0 * (now - self.arrivals.changed_at).as_secs_f64().min(MEMORY) / MEMORY;
+        let pause = 2.0 * passed.min(MEMORY) / MEMORY;
+        let part = part * self.roominess();
         let path = self.path(from);
         path.rate.add(now, bytes / part, memory);
         let (delays, writer_rate) = (path.on_data(now, run), path.rate.at(now, memory));
@@ -248,7 +263,7 @@ impl Controller {
         if delays.queueing < TARGET_ROUND_TRIPS * self.round_trip {
             self.unqueued = Some((from, now));
         }
-        let mut queueing = delays.queueing;
+        let mut queueing = self.crossing.take_off(&delays, self.arrivals.at(now, MEMORY));
         if let Some(round_trip) = delays.round_trip {
             let round_trip = round_trip - self.control_queueing.min(round_trip / 2.0);
             // Even the quickest of a new writer's packets may have queued. Its round trip shows that.
@@ -262,13 +277,22 @@ impl Controller {
             packets / QUEUE_PACKETS,
         );
 
+        // The price of a longer queue already does what is needed.
+        if has_overflowed && queueing < TARGET_ROUND_TRIPS * self.round_trip {
+            self.overflow.on_overflow(now, queueing, TARGET_ROUND_TRIPS * self.round_trip);
+            // An outage says no more than its first burst does.
+            let lost = (f64::from(losses.skipped) * bytes / count).min(MAX_IP_BYTES.into())
+                / self.stretch(now);
+            self.rate *= (-OVERFLOW_CUT * self.trips(lost / PACKET_BYTES) / self.running).exp();
+        }
+
         let step = (queueing - std::mem::replace(&mut self.steps.0, queueing)).abs();
         blend(&mut self.steps.1, step, packets / MEMORY_PACKETS);
         let has_waited = self.has_waited(queueing, delays.standing, bytes / count);
-        let price = self.price_of(queueing, has_waited);
+        let price = self.price_of(queueing, self.overflow.depth(now), has_waited);
         // Jitter alone must not make an idle port look full.
         let beyond = (queueing - self.jitter()).max(0.0);
-        self.measure_port(now, bytes, queueing, self.price_of(beyond, has_waited));
+        self.measure_port(now, bytes, queueing, self.price_of(beyond, f64::INFINITY, has_waited));
         self.is_starting &= price < CALM_PRICE;
         self.gain = match price < CALM_PRICE {
             true => {
@@ -289,23 +313,40 @@ impl Controller {
         }
     }
 
-    pub fn set_writers(&mut self, writers: usize) {
+    /// Takes how many writers still have data for us, and how many transfers wait for their turn.
+    pub fn set_writers(&mut self, writers: usize, waiting: usize) {
+        self.running = writers.saturating_sub(waiting).max(1) as f64;
         if self.is_starting {
             self.rate *= self.writers.max(1) as f64 / writers.max(1) as f64;
+            self.usual_running = self.running;
         }
         self.writers = writers;
         self.was_idle |= writers == 0;
     }
 
-    /// The pace for all that one writer sends here: a window in each round trip, queue included.
-    pub fn share(&self, now: Time) -> f64 {
+    /// The pace of a writer in the usual crowd: a window in each round trip, queue included.
+    fn share(&self, now: Time) -> f64 {
         (self.rate / self.stretch(now)).min(self.link)
     }
 
-    /// The same for a writer that has this multiple of the window. One that was granted more than the port
+    /// The pace for all that a writer with this `part` sends here. One that was granted more than the port
     /// carries would take it for a slow one, and send its chunks again elsewhere.
     pub fn share_for(&self, now: Time, part: f64) -> f64 {
-        (part * self.rate / self.stretch(now)).min(self.capacity(now))
+        let capacity = self.capacity(now);
+        // A window of a few packets needs no bound, as it is clocked.
+        let clocked = LEAST_TRIP_PACKETS * PACKET_BYTES / self.round_trip;
+        let most = (MOST_BUDGET * capacity / self.running).max(clocked);
+        (part * most.min(self.rate * self.roominess() / self.stretch(now))).min(capacity)
+    }
+
+    /// The wire bytes that a writer in the usual crowd sends in a round trip while nothing queues.
+    fn usual_window(&self) -> f64 {
+        self.rate * self.round_trip
+    }
+
+    /// How many times its usual part of the budget a writer gets at the moment.
+    fn roominess(&self) -> f64 {
+        (self.usual_running / self.running).min(MOST_ROOMINESS)
     }
 
     /// The wire bytes that one transfer may have under way: two windows, as a status is sent for each half
@@ -313,7 +354,7 @@ impl Controller {
     pub fn grant(&self, now: Time, part: f64) -> usize {
         let calm = (1.0 - self.price / CALM_PRICE).max(0.0) * CALM_GRANT;
         let slack = self.share_for(now, part) * calm.max(self.most_in_hosts.at(now, MEMORY));
-        (2.0 * part * self.rate * self.round_trip + PACKET_BYTES + slack) as usize
+        (2.0 * part * self.roominess() * self.usual_window() + PACKET_BYTES + slack) as usize
     }
 
     /// The part of the grant that this writer gets. One with a queue of its own needs less.
@@ -329,9 +370,12 @@ impl Controller {
         (carried * (now - full_at).as_secs_f64().powi(2).exp()).min(self.link)
     }
 
-    /// The part of the capacity that has lately been in use.
+    /// The part of the capacity that has lately been in use. A path that overflows is crowded, however
+    /// little it carries.
     pub fn load(&self, now: Time) -> f64 {
-        (self.arrivals.at(now, MEMORY) / self.capacity(now)).max(self.busy.at(now, MEMORY)).min(1.0)
+        let used = self.arrivals.at(now, MEMORY) / self.capacity(now);
+        let overflows = 2.0 * self.overflow.depth(now) < TARGET_ROUND_TRIPS * self.round_trip;
+        used.max(self.busy.at(now, MEMORY)).clamp(if overflows { CROWDED_LOAD } else { 0.0 }, 1.0)
     }
 
     /// From 0 to 1: how badly a crowd overflows the path, or makes its writers pause between packets.
@@ -352,8 +396,8 @@ impl Controller {
     }
 
     /// Whether packets are lost all the time, and not just in an outage now and then.
-    pub fn loses_steadily(&self) -> bool {
-        self.gaps * STEADY_GAP_PACKETS > 1.0
+    pub fn loses_steadily(&self, now: Time) -> bool {
+        self.overflow.is_steady(now)
     }
 
     /// The part by which our clock is faster than the writer's.
@@ -388,8 +432,13 @@ impl Controller {
         self.is_starting || (self.price < CALM_PRICE && burst_gap < NOISE / 2.0)
     }
 
+    /// Whether the buffer has lately overflowed at less than the usual target.
+    fn is_shallow(&self, now: Time) -> bool {
+        self.overflow.depth(now) < TARGET_ROUND_TRIPS * self.round_trip
+    }
+
     fn window_packets(&self) -> f64 {
-        self.rate * self.round_trip / PACKET_BYTES
+        self.usual_window() / PACKET_BYTES
     }
 
     /// The round trips that so many packets stand for. At the start the round trip is only a guess.
@@ -401,7 +450,8 @@ impl Controller {
     /// By how much the queue lengthens the round trip. It drains while nothing comes. Under one packet a
     /// round trip, writers hear of a queue only once in each pause, and a stronger reaction would overshoot.
     fn stretch(&self, now: Time) -> f64 {
-        let queueing = self.queueing - NOISE - (now - self.arrivals.changed_at).as_secs_f64();
+        let noise = if self.is_shallow(now) { 0.0 } else { NOISE };
+        let queueing = self.queueing - noise - (now - self.arrivals.changed_at).as_secs_f64();
         1.0 + queueing.max(0.0) / self.round_trip.max(0.5 * PACKET_BYTES / self.rate)
     }
 
@@ -447,7 +497,7 @@ impl Controller {
         (self.loss.min(DEAR_LOSS.1) / DEAR_LOSS.0).powi(3)
     }
 
-    fn price_of(&self, queueing: f64, has_waited: bool) -> f64 {
+    fn price_of(&self, queueing: f64, depth: f64, has_waited: bool) -> f64 {
         let target = TARGET_ROUND_TRIPS * self.round_trip + PACKET_BYTES / self.drain_rate();
         // A larger window needs less of a queue to keep a link busy.
         let for_window = target / (self.window_packets().max(1.0) / 2.0).sqrt();
@@ -460,14 +510,15 @@ impl Controller {
             0.0
         };
         let for_loss = self.loss_factor() * (queueing - excused).max(0.0) / (target + NOISE);
-        let price = queueing / (for_window + NOISE) + for_loss;
+        let for_depth = TARGET_OF_DEPTH.0 * depth + TARGET_OF_DEPTH.1;
+        let price = queueing / for_depth.min(for_window + NOISE) + for_loss;
         let for_waiting = WAITING_PRICE.0 * loss / (loss + WAITING_PRICE.1);
         price.clamp(if has_waited { for_waiting } else { 0.0 }, MOST_PRICE)
     }
 
     /// The price at which the window stays as it is.
     fn accepted_price(&self, now: Time) -> f64 {
-        let offered = self.share(now) * self.writers.saturating_sub(self.waiting).max(1) as f64;
+        let offered = self.share(now) * self.usual_running;
         let unused = (1.0 - self.arrivals.at(now, MEMORY) / offered).clamp(0.0, LEVELLING);
         let smallness = (self.window_packets().min(1.0).ln() / SMALLNESS).powi(2);
         let behind = self.log_usual_share.map_or(0.0, |usual| usual - self.share(now).ln());
@@ -488,7 +539,11 @@ impl Controller {
             return;
         }
         let growth = self.gain.max(GAIN * (1.0 - self.price) / CALM_PRICE);
-        let gain = if price > 1.0 { GAIN } else { growth };
+        let gain = match (self.is_shallow(now), price > 1.0) {
+            (true, _) if self.window_packets() > LEAST_TRIP_PACKETS => SHALLOW_GAIN / self.running,
+            (false, false) => growth,
+            _ => GAIN,
+        };
         let step = gain * (self.accepted_price(now) - price) * self.trips(packets);
         let rate = (self.rate * step.exp()).clamp(least.min(self.rate), most.max(self.rate));
         self.rate = rate.max(PACKET_BYTES);

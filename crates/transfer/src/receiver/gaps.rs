@@ -30,8 +30,9 @@ struct Marker {
 /// that a piece that is merely overtaken has time to arrive.
 struct Round {
     began: Time,
-    /// The wait is not fixed as a time, since the round trip may be one that a freeze has stretched.
-    round_trips: f64,
+    /// A part of the longest wait. That is not fixed as a time, since the round trip may be one that a
+    /// freeze has stretched, and the new data may end meanwhile.
+    backoff: f64,
     below: u32,
 }
 
@@ -116,7 +117,7 @@ impl Gaps {
         let crossed = self.unechoed.is_some_and(|at| now - at < 2 * self.round_trip);
         let (sent, repaired) = (offer.sent.min(self.pieces), offer.repaired && !crossed);
         let repeat = self.marker.as_ref().is_some_and(|m| (m.sent, m.repaired) == (sent, repaired));
-        let quiet = 2 * (self.round_trip + queueing);
+        let quiet = self.round_trip.mul_f64(2.0) + 2 * queueing;
         if let Some(marker) = self.marker.as_mut().filter(|_| repeat) {
             marker.quiet = quiet;
             marker.believed_at = marker.believed_at.min(now + quiet);
@@ -178,8 +179,11 @@ impl Gaps {
     }
 
     fn round_due(&self) -> Time {
-        let due = |round: &Round| round.began + self.round_trip.mul_f64(round.round_trips);
-        self.round.as_ref().map_or(Time::NEVER, due)
+        let Some(round) = &self.round else { return Time::NEVER };
+        let longest = if self.expects_more() { MIDWAY_BACKOFF } else { FINAL_BACKOFF };
+        let wait = 0.5 + f64::from(longest) * round.backoff;
+        round.began
+            + self.round_trip.mul_f64(if planted(Flaw::NoNackSuppression) { 0.0 } else { wait })
     }
 
     /// What to ask for now: `most` pieces at most, as repairs need no further credit.
@@ -234,10 +238,8 @@ impl Gaps {
 
     fn begin_round(&mut self, now: Time, rng: &mut SmallRng) {
         if self.round.is_none() && self.askers > 0 {
-            let longest = if self.expects_more() { MIDWAY_BACKOFF } else { FINAL_BACKOFF };
-            let wait = 0.5 + f64::from(longest) * backoff(self.askers, rng.random());
-            let round_trips = if planted(Flaw::NoNackSuppression) { 0.0 } else { wait };
-            self.round = Some(Round { began: now, round_trips, below: self.frontier });
+            let backoff = backoff(self.askers, rng.random());
+            self.round = Some(Round { began: now, backoff, below: self.frontier });
         }
     }
 }

@@ -17,6 +17,10 @@ const MOST_DRIFT: f64 = 100e-6;
 const FLOOR_PACKETS: f64 = 16.0;
 /// Queueing counts as standing once it has lasted for about so many bursts.
 const STANDING_BURSTS: f64 = 256.0;
+/// The time to cross the links falls within the first of these many bytes, and rises within the second.
+const CROSSING_BYTES: (f64, f64) = (256e3, 8e6);
+/// A path has about so many links that count. This bound keeps a standing queue from passing for them.
+const MOST_LINKS: f64 = 3.0;
 /// A writer that has sent only shorter packets for this long is measured against those.
 const PACKET_SIZE_LIFE: Duration = Duration::from_secs(1);
 
@@ -49,6 +53,8 @@ pub struct Path {
     longest_piece: (usize, Time),
     /// The latest burst, and how many microseconds its quickest packet queued.
     burst: Option<(Stamp, i32)>,
+    /// The bytes of its first run, less one piece.
+    company_bytes: usize,
     /// The seconds for which even the luckiest of the recent bursts queued.
     standing: f64,
     /// Of control packets, as the writer has measured it. Only offers tell it.
@@ -61,6 +67,8 @@ pub struct Path {
 pub struct Delays {
     /// Of the quickest packet of its burst. Packets also wait for each other, which is no congestion.
     pub queueing: f64,
+    /// The bytes that came together with that packet, and so delayed it on each link.
+    company_bytes: usize,
     /// The part of that which all recent bursts had. An error in the floor ends up here.
     pub standing: f64,
     /// How much later than a control packet it may have come.
@@ -69,6 +77,26 @@ pub struct Delays {
     pub round_trip: Option<f64>,
     /// From 1 down to 0: how likely it is that no packet has yet found the queues empty.
     pub doubt: f64,
+}
+
+/// The seconds by which each further byte delays a run that meets no queue.
+///
+/// A run is timed when all of it has come, and the floor is that of a single packet. Behind a shallow
+/// buffer the difference is as long as the whole queue.
+#[derive(Default)]
+pub struct Crossing(f64);
+
+impl Crossing {
+    /// The run's queueing without that delay, at a port that gets `rate` bytes a second.
+    pub fn take_off(&mut self, delays: &Delays, rate: f64) -> f64 {
+        let bytes = delays.company_bytes as f64;
+        if bytes > 0.0 {
+            let sample = (delays.queueing / bytes).min(MOST_LINKS / rate);
+            let memory = if sample < self.0 { CROSSING_BYTES.0 } else { CROSSING_BYTES.1 };
+            blend(&mut self.0, sample, bytes / memory);
+        }
+        (delays.queueing - self.0 * bytes).max(0.0)
+    }
 }
 
 /// The run's time in the writer's host and in our socket, which is no queueing in the network.
@@ -140,6 +168,9 @@ impl Path {
             (self.data[way], self.longest_piece.1) = ((floor, packets + run.indexes.len()), now);
         }
         self.burst.take_if(|(stamp, _)| *stamp != run.stamp);
+        if self.burst.is_none() {
+            self.company_bytes = run.bytes() - piece_bytes;
+        }
         if self.burst.is_none() && piece_bytes == self.longest_piece.0 {
             let weight = if seconds(late_us) < self.standing { 1.0 } else { 1.0 / STANDING_BURSTS };
             blend(&mut self.standing, seconds(late_us), weight);
@@ -151,6 +182,7 @@ impl Path {
         let crossing = seconds((behind_us - late_us).max(0));
         Delays {
             queueing: seconds(least_us),
+            company_bytes: self.company_bytes,
             standing: self.standing,
             doubt: (-(self.data[way].1 as f64) / FLOOR_PACKETS).exp(),
             behind_control: seconds(behind_us),

@@ -320,8 +320,11 @@ impl Outbound {
         if !self.has_unsent() || self.room() == 0 {
             return Time::NEVER;
         }
-        let at = self.paced().map(|member| peers[member.server].next_burst_at()).max();
-        at.map_or(Time::NEVER, |at| if planted(Flaw::NoRateControl) { Time::ZERO } else { at })
+        let only_to = self.repairs.next_only_to();
+        let hearing =
+            self.paced().filter(|member| only_to.is_none_or(|only| only == member.server));
+        let at = hearing.map(|member| peers[member.server].next_burst_at()).max();
+        at.filter(|_| !planted(Flaw::NoRateControl)).unwrap_or(Time::ZERO)
     }
 
     /// The most pieces in the next burst.
@@ -427,17 +430,16 @@ impl Outbound {
             let pieces = self.repairs.on_nack_in_chain(nack, self.sent, &servers, asker);
             return self.echo(now, pieces, Some(servers[asker]), shared, net);
         }
-        // Eight pieces in a row were lost in an outage, which the others are likely to have had too.
-        let is_outage = nack.pieces.bits.contains(&u8::MAX);
+        // Unicast repairs must not hide a group that gets next to nothing.
+        let lacks_few = nack.pieces.iter().count() * 2 < self.sent as usize;
+        let is_outage = !lacks_few && nack.pieces.bits.contains(&u8::MAX);
         let only_to = asker
-            .filter(|_| self.is_multicast() && shared.repair_rate.is_high() && !is_outage)
+            .filter(|_| self.is_multicast() && nack.alone && !is_outage)
             .map(|asker| self.members[asker].server);
         let racks =
             || self.members.iter().filter(|it| it.keep).map(|it| shared.peers[it.server].rack);
         let share_a_rack =
             racks().enumerate().any(|(at, rack)| racks().take(at).any(|it| it == rack));
-        // Unicast repairs must not hide a group that gets next to nothing.
-        let lacks_few = nack.pieces.iter().count() * 2 < self.sent as usize;
         self.repairs.stay_apart = lacks_few
             && self.members.len() <= REPLICAS
             && !share_a_rack

@@ -3,7 +3,7 @@
 //! A repair that goes to the whole group costs every member's port, and mostly only one needs it. That
 //! is nothing while repairs are rare, and it answers an outage that struck all members with one NACK.
 //! But under lasting loss each port would carry three times the repairs that unicast costs it. So
-//! frequent repairs go only to the member that asked, unless another asks before they have left.
+//! those repairs go only to the member that asked, unless another asks before they have left.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -11,38 +11,27 @@ use std::ops::Range;
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{Nack, PieceSet, ServerId, Stamp};
 
-/// Repairs are frequent while they are over this part of a writer's recent bytes.
-const FREQUENT_REPAIRS: f64 = 0.02;
-const RECENT_BYTES: f64 = 2e6;
-/// The same for rare ones, which take longer to show. A new writer has to send about 40 MB to earn that.
+/// Repairs are rare while they are under this part of so many of a writer's last bytes. A new writer has to
+/// send about 40 MB to earn that.
 const RARE_REPAIRS: f64 = 0.001;
 const MANY_BYTES: f64 = 32e6;
 
 /// The part of a writer's bytes that were repairs.
-pub struct RepairRate {
-    recent: f64,
-    lasting: f64,
-}
+pub struct RepairRate(f64);
 
 impl Default for RepairRate {
     fn default() -> RepairRate {
-        RepairRate { recent: 0.0, lasting: 4.0 * RARE_REPAIRS }
+        RepairRate(4.0 * RARE_REPAIRS)
     }
 }
 
 impl RepairRate {
     pub fn on_burst(&mut self, bytes: usize, repair: bool) {
-        let sample = f64::from(u8::from(repair));
-        self.recent += (sample - self.recent) * bytes as f64 / RECENT_BYTES;
-        self.lasting += (sample - self.lasting) * bytes as f64 / MANY_BYTES;
-    }
-
-    pub fn is_high(&self) -> bool {
-        self.recent > FREQUENT_REPAIRS
+        self.0 += (f64::from(u8::from(repair)) - self.0) * bytes as f64 / MANY_BYTES;
     }
 
     pub fn is_negligible(&self) -> bool {
-        self.lasting < RARE_REPAIRS
+        self.0 < RARE_REPAIRS
     }
 }
 
@@ -146,7 +135,7 @@ mod tests {
 
     fn added(repairs: &mut Repairs, settled: u32, pieces: &[u32]) -> Vec<u32> {
         let pieces = PieceSet::of(pieces.iter().copied());
-        let nack = Nack { transfer: TransferId(1), settled: Stamp(settled), pieces };
+        let nack = Nack { transfer: TransferId(1), settled: Stamp(settled), pieces, alone: false };
         repairs.on_nack(&nack, 10, None).iter().collect()
     }
 
@@ -165,14 +154,19 @@ mod tests {
         let mut repairs = Repairs::default();
         added(&mut repairs, 5, &[1]);
         let pieces = PieceSet::of([1, 2]);
-        let nack = Nack { transfer: TransferId(1), settled: Stamp(5), pieces };
+        let nack = Nack { transfer: TransferId(1), settled: Stamp(5), pieces, alone: false };
         assert_eq!(runs(&mut repairs, &nack, &[7, 7]), [(None, 1..2), (Some(ServerId(7)), 2..3)]);
         assert_eq!(runs(&mut repairs, &nack, &[8, 7]), [(Some(ServerId(8)), 2..3)]);
     }
 
     #[test]
     fn a_piece_that_two_members_ask_for_in_time_goes_once_to_all() {
-        let nack = Nack { transfer: TransferId(1), settled: Stamp(5), pieces: PieceSet::of([2]) };
+        let nack = Nack {
+            transfer: TransferId(1),
+            settled: Stamp(5),
+            pieces: PieceSet::of([2]),
+            alone: true,
+        };
         assert_eq!(runs(&mut Repairs::default(), &nack, &[7, 8, 9]), [(None, 2..3)]);
     }
 

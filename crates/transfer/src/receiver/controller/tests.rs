@@ -55,7 +55,7 @@ struct Figures {
 impl Link {
     fn new(rate: f64, writers: u16) -> Link {
         let mut port = Controller::new(None);
-        port.set_writers(writers.into());
+        port.set_writers(writers.into(), 0);
         let (buffer_packets, loses_one_in, queue) = (10_000, u64::MAX, VecDeque::new());
         Link {
             port,
