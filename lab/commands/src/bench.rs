@@ -65,6 +65,10 @@ pub struct Bench {
     /// folder for temporary files]
     #[arg(long)]
     dir: Option<PathBuf>,
+    /// Give server N the empty folders N/0, N/1 and so on in this one as its disks, and N/voter for
+    /// its log if that exists. Faults that act on a folder take the first
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["search", "records"])]
+    drives: Option<PathBuf>,
     /// Record every call and fault here, for `chunkcast check`
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
@@ -125,8 +129,8 @@ impl Bench {
             }
             (transport, _) => transport,
         };
-        if matches!(fabric, Fabric::Sim) && (keep || dir.is_some()) {
-            bail!(BadInput("the simulator has no folder; leave out --dir and --keep".into()))
+        if matches!(fabric, Fabric::Sim) && (keep || dir.is_some() || self.drives.is_some()) {
+            bail!(BadInput("the simulator has no folder; leave out --dir, --drives and --keep".into()))
         }
         if matches!(fabric, Fabric::Sim) && records > 0 {
             bail!(BadInput("the simulator starts with an empty log; leave out --records".into()))
@@ -145,6 +149,7 @@ impl Bench {
             fabric,
             transport,
             parent,
+            drives: self.drives,
             keep,
             history: history.clone(),
             records,
@@ -218,6 +223,7 @@ impl Demo {
             fabric: FabricKind::Relay,
             transport: TransportKind::Multicast,
             parent: self.dir.unwrap_or_else(std::env::temp_dir),
+            drives: None,
             keep: false,
             history: None,
             records: 0,

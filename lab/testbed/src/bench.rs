@@ -36,6 +36,8 @@ pub struct Settings {
     pub transport: TransportKind,
     /// The cluster lives in a new folder inside this one.
     pub parent: PathBuf,
+    /// See [`Plan::drives`].
+    pub drives: Option<PathBuf>,
     /// Leaves that folder, with its logs and data.
     pub keep: bool,
     pub history: Option<PathBuf>,
@@ -109,7 +111,9 @@ pub fn run(
     settings: &Settings,
     tell: &dyn Fn(Progress<'_>),
 ) -> Result<Outcome> {
-    let plan = Plan::bench(workload, settings.fabric)?;
+    let drives = settings.drives.as_deref().map(std::fs::canonicalize).transpose();
+    let drives = drives.context("cannot find the folder of the drives")?;
+    let plan = Plan { drives, ..Plan::bench(workload, settings.fabric)? };
     let create = |path: &PathBuf| {
         File::create(path).with_context(|| format!("cannot write {}", path.display()))
     };
@@ -216,7 +220,8 @@ fn examine(
     let servers = cluster.servers();
     let copies = parallel::map(&servers, |&server| {
         interrupt::check()?;
-        aftermath::copies(server, &cluster.data(server))
+        let folders = [vec![cluster.data(server)], cluster.more_data(server)].concat();
+        Ok(parallel::map(&folders, |folder| aftermath::copies(server, folder))?.concat())
     });
     if let Some((records, copies)) = records.zip(journal.survive(copies)?) {
         history.audit = Some(Audit { servers, records, copies: copies.concat() });

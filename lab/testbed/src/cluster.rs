@@ -126,7 +126,18 @@ impl Cluster {
     }
 
     pub fn data(&self, server: u16) -> PathBuf {
-        self.slot(Host::Server(server)).dir.join("data")
+        self.drive(server, 0).unwrap_or_else(|| self.slot(Host::Server(server)).dir.join("data"))
+    }
+
+    /// Those of its further disks.
+    pub fn more_data(&self, server: u16) -> Vec<PathBuf> {
+        (1..).map_while(|disk| self.drive(server, disk)).collect()
+    }
+
+    /// The data folder on one of [`Plan::drives`], if there is such a drive.
+    fn drive(&self, server: u16, name: impl std::fmt::Display) -> Option<PathBuf> {
+        let mount = self.plan.drives.as_ref()?.join(format!("{server}/{name}"));
+        mount.is_dir().then(|| mount.join("data"))
     }
 
     /// Stands for the memory of a server's machine, in which its voter keeps a note. It is apart from
@@ -175,6 +186,10 @@ impl Cluster {
         fs::create_dir_all(self.data(number))?;
         // Relative paths, so that the folder can be moved or copied.
         let mut file = ServerFile::new("../cluster.toml".into(), id, "data".into());
+        file.data = self.drive(number, 0).unwrap_or(file.data);
+        (file.more_data, file.voter_data) = (self.more_data(number), self.drive(number, "voter"));
+        let own = [self.slot(Host::Server(number)).dir];
+        own.iter().chain(&file.more_data).chain(&file.voter_data).try_for_each(fs::create_dir_all)?;
         file.system_disk = true;
         file.link_mbit = self.plan.told_link_mbit;
         file.disk_gb = Some(self.plan.disk_gb).filter(|&gb| gb > 0.0);

@@ -1,5 +1,7 @@
 //! The shape of a local cluster, and what each fabric can and cannot do for it.
 
+use std::path::PathBuf;
+
 use chunkcast_fabric::FabricConfig;
 use chunkcast_wire::ServerId;
 use chunkcast_wire::relay::Place;
@@ -73,6 +75,9 @@ pub struct Plan {
     /// Servers drop chunks' bytes.
     #[serde(default)]
     pub discard: bool,
+    /// Server N's disks are the folders `N/0`, `N/1` and so on in this one. Its voter's is `N/voter`, if that exists.
+    #[serde(default)]
+    pub drives: Option<PathBuf>,
     pub lifetime: Lifetime,
 }
 
@@ -95,6 +100,7 @@ impl Plan {
             seed: 1,
             volatile_disks: true,
             discard: false,
+            drives: None,
             lifetime: Lifetime::Detached,
         }
     }
@@ -130,6 +136,7 @@ impl Plan {
             seed: workload.seed,
             volatile_disks: workload.faults.iter().any(|fault| fault.kind == FaultKind::PowerLoss),
             discard: workload.disk.discard,
+            drives: None,
             lifetime: Lifetime::Tied,
         })
     }
