@@ -31,6 +31,7 @@ fn still_writing(server: ServerId, question: Control) -> Option<Status> {
         load_percent: 0,
         transfers: 0,
         disk_us: 0,
+        disk_class: Default::default(),
     };
     let (progress, verdicts) = (Progress::Writing, Vec::new());
     let status =

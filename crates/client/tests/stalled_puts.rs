@@ -203,6 +203,7 @@ impl Rig {
             load_percent: 0,
             transfers: 0,
             disk_us: 0,
+            disk_class: Default::default(),
         };
         let transfers = transfers.iter().map(|it| self.status(server, &self.offers[it])).collect();
         Some(Control::Status(Status { report, transfers }))

@@ -10,6 +10,7 @@ mod real;
 mod reclaim;
 #[cfg(any(test, feature = "sim"))]
 pub mod sim;
+mod spindle;
 mod table;
 
 use std::io;
@@ -21,6 +22,7 @@ use rustix::io::Errno;
 pub use aligned::{Aligned, is_aligned};
 pub use folder::OpenFolder;
 pub use real::{RealDisk, create_folder};
+pub use spindle::HeldArm;
 
 /// A flat folder of files and tables. Creating, renaming and removing are durable only after
 /// [`Disk::sync_names`].
@@ -44,6 +46,14 @@ pub trait Disk: Send + Sync {
     /// Whether the files are in memory, so that a write is a copy which the calling thread makes.
     fn is_in_memory(&self) -> bool {
         false
+    }
+    /// Whether the files are on a hard disk, where each sync and each jump costs milliseconds.
+    fn is_hard(&self) -> bool {
+        false
+    }
+    /// On a hard disk, makes the process's other threads put their syncs off while the result lives.
+    fn hold_arm(&self) -> Option<HeldArm> {
+        None
     }
     /// Whether this is the laboratory's disk that drops chunks' bytes.
     #[cfg(feature = "faults")]

@@ -1,6 +1,8 @@
 //! How many claims a server may have waiting for the log.
 
-use chunkcast_wire::{Time, timeouts};
+use std::time::Duration;
+
+use chunkcast_wire::{DiskClass, Time, timeouts};
 
 /// So many claims may always wait before writes are refused, so that an idle server can start.
 const MIN_WAITING: usize = 64;
@@ -20,13 +22,20 @@ pub struct ClaimWindow {
     answered_at: Time,
     /// In the period of the last answer, and in the last one before that had any.
     answers: [usize; 2],
+    /// What the server's disks add to each of the times.
+    slack: Duration,
 }
 
 impl ClaimWindow {
+    /// A hard disk makes a cycle's claims at once, and the voters' disks may have cycles too.
+    pub fn follow_disks(&mut self, class: DiskClass) {
+        self.slack = 2 * class.cycle();
+    }
+
     pub fn on_answer(&mut self, now: Time) {
         if self.recent_answers(now) == 0 {
             self.answers = [0, 0];
-        } else if period_of(now) != period_of(self.answered_at) {
+        } else if self.period_of(now) != self.period_of(self.answered_at) {
             self.answers = [0, self.answers[0]];
         }
         self.answers[0] += 1;
@@ -42,17 +51,17 @@ impl ClaimWindow {
     /// oldest of those that were sent left at `oldest_sent_at`.
     pub fn is_backed_up(&self, now: Time, waiting: usize, oldest_sent_at: Option<Time>) -> bool {
         waiting >= MIN_WAITING + self.recent_answers(now)
-            && oldest_sent_at.is_none_or(|at| now - at >= timeouts::CLAIM_BURST)
+            && oldest_sent_at.is_none_or(|at| now - at >= timeouts::CLAIM_BURST + self.slack)
     }
 
     fn recent_answers(&self, now: Time) -> usize {
-        let is_recent = now - self.answered_at < timeouts::LEADERLESS_VOTER;
+        let is_recent = now - self.answered_at < timeouts::LEADERLESS_VOTER + self.slack;
         if is_recent { self.answers.iter().sum() } else { 0 }
     }
-}
 
-fn period_of(now: Time) -> u64 {
-    now.0 / timeouts::CLAIM_WINDOW_PERIOD.as_nanos() as u64
+    fn period_of(&self, now: Time) -> u64 {
+        now.0 / (timeouts::CLAIM_WINDOW_PERIOD + self.slack).as_nanos() as u64
+    }
 }
 
 #[cfg(test)]

@@ -1,6 +1,8 @@
 //! What the log remembers of each server, beyond what the map shows.
 
-use chunkcast_wire::{DiskNumber, DiskState, Incarnation, Incarnations, MAX_DISKS, Mark, Session};
+use chunkcast_wire::{
+    DiskNumber, DiskState, Incarnation, Incarnations, MAX_DISKS, Mark, Marks, Session,
+};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -14,7 +16,7 @@ pub(crate) struct Account {
     /// The highest claim number seen in `session`.
     pub claimed: Option<u64>,
     /// The highest mark on which a claim of each disk's present incarnation rests.
-    pub marks: [Mark; MAX_DISKS],
+    pub marks: Marks,
     pub last_incarnation: Incarnation,
     pub expiries: u32,
 }
@@ -30,7 +32,7 @@ impl Account {
     /// Notes how far the disk has come. A server saves its session before it claims, so a disk
     /// that lacks the session is old whatever mark the claims carried.
     pub fn witness(&mut self, disk: DiskNumber, mark: Mark) {
-        let known = &mut self.marks[usize::from(disk)];
+        let known = &mut self.marks.0[usize::from(disk)];
         *known = mark.max(*known).max(Mark { session: self.session, writes: 0 });
     }
 
@@ -38,14 +40,14 @@ impl Account {
     /// was claimed from it, and otherwise a new one. Disks may have changed places.
     pub fn admit(&mut self, mut old: Incarnations, disks: &[Option<DiskState>]) -> Incarnations {
         let (first_time, last_before) = (old.is_empty(), self.last_incarnation);
-        let old_marks = std::mem::take(&mut self.marks);
+        let old_marks = std::mem::take(&mut self.marks).0;
         let mut new = Incarnations::default();
         for (place, disk) in disks.iter().take(MAX_DISKS).enumerate() {
             let Some(DiskState { incarnation, mark }) = *disk else { continue };
             let was = old.0.iter().position(|&known| known != 0 && known == incarnation);
             if let Some(was) = was.filter(|&was| mark >= old_marks[was]) {
                 // Taken, so that a folder and a copy of it never share an incarnation.
-                (new.0[place], self.marks[place]) =
+                (new.0[place], self.marks.0[place]) =
                     (std::mem::take(&mut old.0[was]), old_marks[was]);
             } else {
                 self.last_incarnation += 1;

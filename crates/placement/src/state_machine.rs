@@ -531,7 +531,8 @@ impl StateMachine {
         } else if !repeated {
             return Admission::Outdated { newest: account.session };
         }
-        Admission::Welcome { session: account.session, incarnations, expiries: account.expiries }
+        let Account { session, expiries, .. } = account;
+        Admission::Welcome { session, incarnations: incarnations.into(), expiries }
     }
 }
 

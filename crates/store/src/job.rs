@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use chunkcast_wire::{
-    Chunk, ChunkId, Incarnation, LogPosition, Mark, Placement, Record, Run, SavedPage, Session,
-    Slice, Space,
+    Chunk, ChunkId, DiskClass, Incarnation, LogPosition, Mark, Placement, Record, Run, SavedPage,
+    Session, Slice, Space,
 };
 use serde::{Deserialize, Serialize};
 
@@ -190,4 +190,5 @@ pub struct Recovered {
     pub served: Vec<Chunk>,
     /// The file system is read-only, or too full for a start. The store serves its copies, and every change fails.
     pub read_only: bool,
+    pub class: DiskClass,
 }

@@ -5,6 +5,7 @@
 //! table so that a restart replays only a short tail. Each segment holds one run where it can, and
 //! is overwritten in place once that is retired. `docs/internals/storage.md` has the formats.
 
+mod arm;
 mod audit;
 mod buffer;
 mod catalogue;
@@ -28,6 +29,7 @@ use std::sync::{Mutex, MutexGuard};
 
 use chunkcast_disk::File;
 
+pub use arm::{Arm, Stroke};
 pub use audit::{Audit, Audited, audit};
 pub use buffer::assembler;
 pub use catalogue::{CataloguePart, CatalogueState};

@@ -115,6 +115,25 @@ pub(crate) fn end_after(end: u64, chunk: &Chunk) -> u64 {
     }
 }
 
+/// Cuts a row of records into the parts that are laid out and written at once. Each part starts on a
+/// fresh block. A disk is then at work on one part while the next is copied.
+#[derive(Default)]
+pub(crate) struct Parts {
+    bytes: usize,
+}
+
+impl Parts {
+    const BYTES: usize = 4 << 20;
+
+    /// Whether a part ends with `chunk`, which is the next in the row.
+    pub fn ends_with(&mut self, chunk: &Chunk) -> bool {
+        self.bytes += chunk.size as usize;
+        let ends = self.bytes >= Parts::BYTES;
+        self.bytes *= usize::from(!ends);
+        ends
+    }
+}
+
 /// Where a record is. No two records ever have the same extent, because generations only rise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Extent {

@@ -88,6 +88,7 @@ fn retry(servers: u16, seed: u64, suspect_lives: bool) -> Option<(Duration, usiz
                 load_percent: 0,
                 transfers: 0,
                 disk_us: 0,
+                disk_class: Default::default(),
             };
             let own = decided.iter().filter(|(by, _)| *by == server);
             let status = Status { report, transfers: own.map(|(_, it)| it.clone()).collect() };

@@ -19,6 +19,10 @@ const POSITION_KEY: &[u8] = b"\0position";
 const BYTES_PER_NOTICE: usize = 180;
 
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(2);
+/// A checkpoint's syncs cost a hard disk dozens of seeks. So the pause is this many times as long as the
+/// last checkpoint took, within a bound.
+const PAUSE_PER_CHECKPOINT: u32 = 10;
+const LONGEST_CHECKPOINT_PAUSE: Duration = Duration::from_secs(10);
 const CHECKPOINT_RECORDS: usize = 1 << 15;
 /// With this many records waiting for a slow disk, no more entries are applied.
 pub(crate) const MAX_UNSAVED_RECORDS: usize = 1 << 20;
@@ -202,7 +206,8 @@ impl Applier {
             && self.state_machine.index() > self.saved
             && let Some(checkpoint) = self.records.begin_checkpoint(&self.state_machine)
         {
-            self.next_checkpoint = now + CHECKPOINT_EVERY;
+            let pause = PAUSE_PER_CHECKPOINT * self.last_checkpoint_took;
+            self.next_checkpoint = now + pause.clamp(CHECKPOINT_EVERY, LONGEST_CHECKPOINT_PAUSE);
             self.saving_since = Some(now);
             let checkpoint = Box::new(checkpoint);
             Save { checkpoint, position: position(), forward }.submit(out);

@@ -292,7 +292,7 @@ impl Connections {
                     self.receipts.owe(server, number, chunk.clone(), state_machine.map());
                 }
             }
-            Notice::Admitted { server, nonce, admission } => {
+            Notice::Admitted { server, nonce, ref admission } => {
                 self.sites_are_due = true;
                 if let Some(&stream) = self.servers.get(&server) {
                     self.update_map(stream, state_machine.map_history(), net);
@@ -304,7 +304,7 @@ impl Connections {
                 if is_welcome && marks.iter().any(|mark| mark.pages() > 0) {
                     self.tell(server, Message::ClaimedMarks { nonce, marks }, net);
                 }
-                self.tell(server, Message::Admitted { nonce, admission }, net);
+                self.tell(server, Message::Admitted { nonce, admission: admission.clone() }, net);
             }
             Notice::SessionEnded { server, session } => {
                 self.tell(server, Message::SessionEnded { session }, net);

@@ -10,14 +10,22 @@ pub type Session = u32;
 pub type Incarnation = u32;
 
 /// The most disks that one server can have.
-pub const MAX_DISKS: usize = 16;
+pub const MAX_DISKS: usize = 64;
+/// The most that it could have up to version 0.2.0.
+pub const FEW_DISKS: usize = 16;
 
 /// A disk's place in its server's configuration. It holds for one session.
 pub type DiskNumber = u8;
 
 /// The incarnation of each of a server's disks, by number. 0 is no disk.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Incarnations(pub [Incarnation; MAX_DISKS]);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Incarnations(#[serde(with = "crate::by_disk")] pub [Incarnation; MAX_DISKS]);
+
+impl Default for Incarnations {
+    fn default() -> Incarnations {
+        Incarnations([0; MAX_DISKS])
+    }
+}
 
 impl Incarnations {
     /// Of a server with a single disk.
@@ -52,6 +60,16 @@ pub struct Mark {
     pub session: Session,
     /// A count, or in a store's marks [that and a checksum](Mark::new).
     pub writes: u64,
+}
+
+/// A mark for each of a server's disks, by number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Marks(#[serde(with = "crate::by_disk")] pub [Mark; MAX_DISKS]);
+
+impl Default for Marks {
+    fn default() -> Marks {
+        Marks([Mark::default(); MAX_DISKS])
+    }
 }
 
 /// Marks from before checksums lack this bit, and are plain counts.

@@ -140,11 +140,11 @@ pub struct DiskState {
     pub mark: Mark,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Admission {
     Welcome {
         session: Session,
-        incarnations: Incarnations,
+        incarnations: Box<Incarnations>,
         /// How often the log has stopped counting on this server's copies (a fence, a new
         /// incarnation). After each time, the server claims all that it has again.
         expiries: u32,

@@ -4,6 +4,24 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+/// What kind of drive a store has found beneath it. Ingest goes to the lowest class that has room.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum DiskClass {
+    #[default]
+    Flash,
+    Hard,
+}
+
+impl DiskClass {
+    /// For how long such a disk gathers writes for one sync, when it is saturated.
+    pub const fn cycle(self) -> Duration {
+        match self {
+            DiskClass::Flash => Duration::ZERO,
+            DiskClass::Hard => crate::timeouts::HARD_DISK_CYCLE,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Space {
     /// What chunks may take in all, after the reserves of the store and of a voter beside it.

@@ -268,6 +268,10 @@ pub const WRITE_WINDOW_DELAY: Duration = ms(50);
 /// 100 MB/s, which keeps every disk busy, and it leaves time to replace a disk that slows down.
 pub const DISK_WINDOW_DELAY: Duration = ms(150);
 
+/// A hard disk spends about 70 ms on the seeks of one sync, so it is near its full speed only if it
+/// syncs this seldom. Writers and servers add multiples of this to the delays above.
+pub const HARD_DISK_CYCLE: Duration = ms(400);
+
 /// A proof of a majority that is this much older than usual when it comes has waited in a queue. It is
 /// more than a [`WRITER_HEARTBEAT`], which is how long a new proof may wait to be asked for.
 pub const PROOF_QUEUE_DELAY: Duration = ms(150);

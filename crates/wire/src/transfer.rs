@@ -271,6 +271,8 @@ pub struct Report {
     pub transfers: u16,
     /// How long a chunk takes from complete to fsynced.
     pub disk_us: u32,
+    /// Of the disks that it now writes to.
+    pub disk_class: crate::DiskClass,
 }
 
 /// Asks the writer for pieces again.

@@ -130,7 +130,9 @@ impl Bench {
             (transport, _) => transport,
         };
         if matches!(fabric, Fabric::Sim) && (keep || dir.is_some() || self.drives.is_some()) {
-            bail!(BadInput("the simulator has no folder; leave out --dir, --drives and --keep".into()))
+            bail!(BadInput(
+                "the simulator has no folder; leave out --dir, --drives and --keep".into()
+            ))
         }
         if matches!(fabric, Fabric::Sim) && records > 0 {
             bail!(BadInput("the simulator starts with an empty log; leave out --records".into()))

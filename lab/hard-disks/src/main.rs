@@ -27,7 +27,7 @@ const FIRST_DISK_INODE: u64 = 3;
 const ATTRIBUTES_LIFE: Duration = Duration::from_secs(3600);
 
 /// Serves the file N in IMAGES as the file N in MOUNTPOINT, until that is unmounted. The file `counts`
-/// there says what each disk has done.
+/// there says what each disk has done. Syncing it makes them all fast, for the checks after a load.
 #[derive(Parser)]
 struct Arguments {
     mountpoint: PathBuf,
@@ -139,7 +139,7 @@ impl Filesystem for Disks {
         reply.attr(&ATTRIBUTES_LIFE, &self.attributes(inode));
     }
 
-    fn open(&self, _: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+    fn open(&self, _: &Request, _: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
         reply.opened(FileHandle(0), FopenFlags::FOPEN_DIRECT_IO);
     }
 
@@ -179,13 +179,18 @@ impl Filesystem for Disks {
         let Some(disk) = self.disk(inode) else { return reply.error(Errno::EROFS) };
         let size = data.len() as u32;
         match disk.image.write_all_at(data, offset) {
-            Ok(()) => disk.request(|it| it.write(offset, size.into(), Answer::Written(reply, size))),
+            Ok(()) => {
+                disk.request(|it| it.write(offset, size.into(), Answer::Written(reply, size)))
+            }
             Err(error) => reply.error(error.into()),
         }
     }
 
     fn fsync(&self, _: &Request, inode: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        let Some(disk) = self.disk(inode) else { return reply.ok() };
+        let Some(disk) = self.disk(inode) else {
+            self.0.iter().for_each(|disk| disk.mechanics().hurry());
+            return reply.ok();
+        };
         disk.request(|it| it.flush(Answer::Flushed(reply)));
     }
 }

@@ -63,6 +63,11 @@ impl<A> Mechanics<A> {
         }
     }
 
+    /// From now on nothing takes time.
+    pub fn hurry(&mut self) {
+        (self.seek, self.bytes_per_s) = (Duration::ZERO, f64::INFINITY);
+    }
+
     pub fn write(&mut self, offset: u64, bytes: u64, answer: A) -> Vec<A> {
         let dirty = self.dirty.entry(offset).or_default();
         self.cached_bytes += bytes.saturating_sub(*dirty);

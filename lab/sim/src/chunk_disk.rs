@@ -2,7 +2,7 @@
 
 use chunkcast_disk::sim::{SimDisk, Snapshot};
 use chunkcast_store::{self as store, Done, Failure, Job, Recovered, Store, StoreConfig};
-use chunkcast_wire::{Assembler, Chunk, ServerId};
+use chunkcast_wire::{Assembler, Chunk, DiskClass, ServerId};
 use chunkcast_workload::mix;
 
 use crate::hollow::{self, HollowStore};
@@ -12,6 +12,7 @@ pub struct ChunkDisk {
     config: StoreConfig,
     /// Stays empty under a hollow store, which takes only its faults from it.
     pub folder: SimDisk,
+    pub class: DiskClass,
     store: Contents,
     full: bool,
     /// To chunk files, by stores that are closed and by a hollow one.
@@ -30,6 +31,7 @@ pub struct ChunkSnapshot(Snapshot, Option<Box<HollowStore>>);
 impl ChunkDisk {
     pub fn new(
         server: ServerId,
+        class: DiskClass,
         hollow: bool,
         capacity_bytes: Option<u64>,
         seed: u64,
@@ -40,7 +42,9 @@ impl ChunkDisk {
             // Half the stores do in a short run what others do once in a gigabyte.
             (config.segment_bytes, config.checkpoint_changes) = (256 << 10, 32);
         }
-        ChunkDisk { config, folder: SimDisk::new(seed), store, full: false, bytes_written: 0 }
+        let folder = SimDisk::new(seed);
+        folder.set_hard(class == DiskClass::Hard);
+        ChunkDisk { config, folder, class, store, full: false, bytes_written: 0 }
     }
 
     pub fn assembler(&self) -> Assembler {
@@ -52,7 +56,7 @@ impl ChunkDisk {
 
     pub fn open(&mut self) -> Result<Recovered, String> {
         if let Contents::Hollow(store) = &self.store {
-            return Ok(store.recovered());
+            return Ok(Recovered { class: self.class, ..store.recovered() });
         }
         self.bytes_written = self.bytes_written();
         self.store = Contents::Closed;
@@ -74,6 +78,14 @@ impl ChunkDisk {
                 .into_iter()
                 .map(|job| store.run(job, capacity, &mut self.bytes_written))
                 .collect(),
+        }
+    }
+
+    pub fn has_copy(&self, chunk: &Chunk) -> bool {
+        match &self.store {
+            Contents::Closed => false,
+            Contents::Open(store) => store.has_copy(chunk),
+            Contents::Hollow(store) => store.copies.contains_key(chunk),
         }
     }
 

@@ -10,12 +10,13 @@ use chunkcast_store::{
     Failure, Job, LIGHT_SHARE, MAX_WRITE_BYTES, jobs_passed, read_lanes_for, write_lanes_for,
 };
 use chunkcast_voter::{VoterInput, WORKERS, Work};
-use chunkcast_wire::{Chunk, Core, DiskNumber, Time};
+use chunkcast_wire::{Chunk, Core, DiskClass, DiskNumber, Time};
 use chunkcast_workload::{Host, mix};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::costs::Cost;
+use crate::hard_disk::{FIRST_ARM, HardDisks};
 use crate::machine::Machine;
 use crate::process::{Due, Pid, Program};
 use crate::world::World;
@@ -23,8 +24,8 @@ use crate::world::World;
 /// As in the store's own workers, so that a note or a lookup never stands behind megabytes. Each
 /// worker has the disk's whole speed, which its threads share.
 const KEEPS: usize = 0;
-const CHANGES: usize = 1;
-const READS: usize = 2;
+pub const CHANGES: usize = 1;
+pub const READS: usize = 2;
 const LOOKUPS: usize = 3;
 /// A [`Due::Disk`] numbers the first threads of all workers, then their second threads, and so on.
 const JOB_WORKERS: usize = 4;
@@ -44,6 +45,7 @@ const SLOW_LOOKUPS: (u32, Duration) = (256, Duration::from_millis(20));
 #[derive(Default)]
 pub struct Queues {
     jobs: [JobWorker; JOB_WORKERS],
+    pub hard_disks: HardDisks,
     /// In each of the voter's workers, the first is under way.
     pub work: [VecDeque<Work>; WORKERS],
 }
@@ -100,7 +102,7 @@ impl JobWorker {
     }
 }
 
-fn worker_and_bytes(job: &Job) -> (usize, u64) {
+pub fn worker_and_bytes(job: &Job) -> (usize, u64) {
     match job {
         Job::Keep { .. } | Job::WriteAhead { .. } => (KEEPS, job.new_bytes() as u64),
         Job::Note(_)
@@ -142,7 +144,8 @@ impl Machine {
     /// Runs the work that is under way, on folders that have been told to fail in the middle of it.
     pub fn run_work_under_way(&mut self) {
         let jobs = self.queues.jobs.iter_mut().flat_map(|worker| worker.under_way.drain(..));
-        let tasks = jobs.flatten().collect();
+        let arms = self.queues.hard_disks.values_mut().flat_map(|disk| disk.under_way.drain(..));
+        let tasks = jobs.flatten().chain(arms).collect();
         self.run_tasks(tasks);
         if let Some((_, disk)) = &self.voter {
             for work in self.queues.work.iter_mut().filter_map(VecDeque::pop_front) {
@@ -154,6 +157,7 @@ impl Machine {
 
 impl World {
     pub fn submit_job(&mut self, number: u16, pid: Pid, task: Task) {
+        let Some(task) = self.submit_to_arm(number, pid, task) else { return };
         let (worker, _) = worker_and_bytes(&task.job);
         let waiting = &mut self.machine(number).queues.jobs[worker].waiting;
         let passed = jobs_passed(waiting.iter().map(|it| it.job.turn()), task.job.turn());
@@ -175,7 +179,10 @@ impl World {
         let (seeks, mut bill) = (work.seeks(), self.processors.new_bill());
         let Some(seeks) = seeks else {
             bill.add(Cost::LogWrite, 1);
-            let takes = self.device_time(number, 0, 1);
+            let takes = match self.machine(number).chunks[0].class {
+                DiskClass::Flash => self.device_time(number, 0, 1),
+                DiskClass::Hard => self.arm_time(number, 0, 1, 0),
+            };
             return self.start_worker(pid, &bill, Some((takes, Due::Disk(worker))));
         };
         // These dice are apart, so that one lookup more does not change every later draw of the run.
@@ -250,9 +257,18 @@ impl World {
     }
 
     fn finish_jobs(&mut self, number: u16, pid: Pid, thread: usize) {
-        let (now, machine, worker) = (self.now, self.machine(number), thread % JOB_WORKERS);
-        let tasks =
-            std::mem::take(&mut machine.queues.jobs[worker].under_way[thread / JOB_WORKERS]);
+        if let Some(disk) = thread.checked_sub(FIRST_ARM) {
+            let tasks = self.move_arm(number, pid, disk as DiskNumber);
+            return self.finish_tasks(number, pid, tasks);
+        }
+        let (jobs, worker) = (&mut self.machine(number).queues.jobs, thread % JOB_WORKERS);
+        let tasks = std::mem::take(&mut jobs[worker].under_way[thread / JOB_WORKERS]);
+        self.finish_tasks(number, pid, tasks);
+        self.start_jobs(number, pid, worker);
+    }
+
+    fn finish_tasks(&mut self, number: u16, pid: Pid, tasks: Vec<Task>) {
+        let (now, machine) = (self.now, self.machine(number));
         tasks.iter().for_each(|task| trace(&task.job));
         let checked = BTreeMap::from_iter(tasks.iter().filter_map(Task::checked_copy));
         let results = machine.run_tasks(tasks);
@@ -275,7 +291,6 @@ impl World {
             }
             server.core.on_input(now, done, &mut server.out);
         }
-        self.start_jobs(number, pid, worker);
     }
 
     fn finish_work(&mut self, number: u16, pid: Pid, worker: usize) {

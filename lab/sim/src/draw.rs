@@ -32,6 +32,8 @@ use crate::seeds::has_multicast;
 use crate::{Hazards, Transport, transport_of};
 
 pub const FIRST_HEAVY_SEED: u64 = 10_000_000;
+/// From here on servers have hard disks, and some have flash too.
+pub const FIRST_HARD_SEED: u64 = 20_000_000;
 pub const GREY_SEEDS: Range<u64> = 4_000_000..5_000_000;
 /// Long enough for the last fault to end, and for the checker to insist that every write settles.
 const DRAIN_S: f64 = 25.0;
@@ -62,7 +64,7 @@ pub fn draw(seed: u64) -> Workload {
         disk: Disk {
             write_mb_s: dice.one_of(&[100.0, 1500.0]),
             fsync_us: dice.one_of(&[50, 500, 500, 8000]),
-            discard: false,
+            ..Disk::default()
         },
         writers: dice.writers(duration_s),
         readers: Readers {
@@ -83,6 +85,11 @@ pub fn draw(seed: u64) -> Workload {
         if !matches!(Theme::of(seed), Theme::FillingDisks | Theme::Overload) {
             workload.writers.sizes.push((100_000, 0.3));
         }
+    }
+    if seed >= FIRST_HARD_SEED {
+        let mut dice = Dice(SmallRng::seed_from_u64(mix(&[seed, 40])));
+        workload.disk.hard_disks = dice.one_of(&[1, 1, 2, 20]);
+        workload.disk.servers_with_flash = dice.one_of(&[0, 0, 4, 99]);
     }
     workload.faults = dice.faults(&workload);
     Dice(SmallRng::seed_from_u64(mix(&[seed, 1]))).add_storylines(&mut workload);

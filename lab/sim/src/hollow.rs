@@ -105,6 +105,7 @@ impl HollowStore {
             position: self.position,
             undecided,
             read_only: false,
+            class: Default::default(),
         }
     }
 

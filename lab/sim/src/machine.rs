@@ -12,14 +12,15 @@ use chunkcast_voter::{
     self as voter, Genesis, MemoryNote, VoterConfig, VoterCore, VoterDisk, VoterEffect,
 };
 use chunkcast_wire::{
-    Addr, Chunk, ClusterId, ClusterMap, Equipment, Founding, Location, Role, SeatId, ServerId,
-    SimulatedAdmin, SimulatedKey, Time, VoterState, seats_for,
+    Addr, Chunk, ClusterId, ClusterMap, DiskClass, Equipment, Founding, Location, Role, SeatId,
+    ServerId, SimulatedAdmin, SimulatedKey, Time, VoterState, seats_for,
 };
 use chunkcast_workload::{Host, Workload};
 use rand::Rng;
 
 use crate::chunk_disk::{ChunkDisk, ChunkSnapshot};
 use crate::disk_work::{Queues, Task};
+use crate::hard_disk::classes;
 use crate::hazards::Ailments;
 use crate::network::Socket;
 use crate::process::{Pid, Program, running};
@@ -104,9 +105,10 @@ impl World {
             voter::found(&voter_folder, &genesis(&self.workload), SeatId(u64::from(number) + 1))
                 .expect("a new simulated disk takes a seat");
         }
-        let disks = 0..=self.hazards.extra_disks;
+        let disks = classes(&self.workload.disk, number, self.hazards.extra_disks).into_iter();
         let capacity = self.workload.disk_bytes().map(|bytes| bytes / disks.len() as u64);
-        let new_disk = |_| ChunkDisk::new(at.server, self.hollow, capacity, self.rng.random());
+        let new_disk =
+            |class| ChunkDisk::new(at.server, class, self.hollow, capacity, self.rng.random());
         let chunks = disks.map(new_disk).collect();
         self.machines.push(Machine {
             chunks,
@@ -208,8 +210,11 @@ impl World {
             link_bits: self.workload.server_link_bits(),
             ..Equipment::default()
         };
+        let disks = self.machine(number).chunks.iter();
+        let hard_disks = disks.filter(|disk| disk.class == DiskClass::Hard).count();
         let config = ServerConfig {
-            memory_bytes: ServerConfig::memory_for(equipment),
+            memory_bytes: ServerConfig::memory_for(equipment)
+                .max(ServerConfig::memory_for_hard_disks(equipment, hard_disks)),
             socket_bytes: self.processors.socket_bytes(),
             link_bits: self.workload.server_link_bits().filter(|_| !self.hazards.untold_servers),
             heal_bytes_per_s: ServerConfig::heal_rate_for(self.workload.server_link_bits()),

@@ -105,6 +105,7 @@ fn most_bytes(workload: &Workload) -> f64 {
         writers.sizes.iter().map(|&(size, weight)| f64::from(size) * weight / weights).sum();
     let link = workload.writer_bound_bits().unwrap_or(0) as f64 / 8.0;
     let window = f64::from(writers.in_flight) * mean / (disk.fsync_us as f64 / 1e6);
+    let disks_mb_s = disk.write_mb_s + f64::from(disk.hard_disks) * disk.hard_mb_s;
     let bounds = [
         writers.stop_after_gb * 1e9,
         // A store takes a block even for the smallest chunk.
@@ -113,7 +114,7 @@ fn most_bytes(workload: &Workload) -> f64 {
         duration_s
             * f64::from(writers.count)
             * if writers.chunks_per_s > 0.0 { 0.0 } else { window },
-        duration_s * f64::from(cluster.servers) * disk.write_mb_s * 1e6 / REPLICAS as f64,
+        duration_s * f64::from(cluster.servers) * disks_mb_s * 1e6 / REPLICAS as f64,
     ];
     bounds.into_iter().filter(|&bound| bound > 0.0).fold(f64::INFINITY, f64::min)
 }

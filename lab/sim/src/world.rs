@@ -73,7 +73,8 @@ impl World {
     ) -> World {
         let mut rng = SmallRng::seed_from_u64(workload.seed);
         let mut header = workload.history_header();
-        let overhead = DISK_OVERHEAD_BYTES * (1 + u64::from(hazards.extra_disks));
+        let overhead =
+            DISK_OVERHEAD_BYTES * (1 + u64::from(hazards.extra_disks + workload.disk.hard_disks));
         header.disk_bytes = header.disk_bytes.map(|bytes| bytes.saturating_sub(overhead));
         World {
             workload: workload.clone(),

@@ -189,7 +189,10 @@ impl Cluster {
         file.data = self.drive(number, 0).unwrap_or(file.data);
         (file.more_data, file.voter_data) = (self.more_data(number), self.drive(number, "voter"));
         let own = [self.slot(Host::Server(number)).dir];
-        own.iter().chain(&file.more_data).chain(&file.voter_data).try_for_each(fs::create_dir_all)?;
+        own.iter()
+            .chain(&file.more_data)
+            .chain(&file.voter_data)
+            .try_for_each(fs::create_dir_all)?;
         file.system_disk = true;
         file.link_mbit = self.plan.told_link_mbit;
         file.disk_gb = Some(self.plan.disk_gb).filter(|&gb| gb > 0.0);

@@ -116,6 +116,12 @@ pub struct Fabric {
 pub struct Disk {
     pub write_mb_s: f64,
     pub fsync_us: u64,
+    /// If this is not 0, each server has so many hard disks, in place of the flash that is described above.
+    pub hard_disks: u8,
+    /// So many servers, from the first on, keep that flash as their first disk.
+    pub servers_with_flash: u16,
+    pub hard_mb_s: f64,
+    pub seek_us: u64,
     /// On a real fabric: verify, journal and commit, but drop the bytes. It shows the ceiling that
     /// faster disks would have, and nothing of durability (`journal/decisions/timing-one-part.md`).
     pub discard: bool,
@@ -282,7 +288,15 @@ impl Default for Fabric {
 
 impl Default for Disk {
     fn default() -> Disk {
-        Disk { write_mb_s: 1500.0, fsync_us: 500, discard: false }
+        Disk {
+            write_mb_s: 1500.0,
+            fsync_us: 500,
+            hard_disks: 0,
+            servers_with_flash: 0,
+            hard_mb_s: 250.0,
+            seek_us: 8000,
+            discard: false,
+        }
     }
 }
 

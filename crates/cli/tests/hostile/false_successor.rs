@@ -60,7 +60,8 @@ fn a_successor_that_no_admin_ordered_deletes_no_copy() {
             Message::Ping | Message::Activate => vec![pong],
             Message::Register(Registration { nonce, disks, .. }, ..) => {
                 let incarnations = Incarnations::one(disks[0].unwrap().incarnation);
-                let admission = Admission::Welcome { session, incarnations, expiries: 0 };
+                let admission =
+                    Admission::Welcome { session, incarnations: incarnations.into(), expiries: 0 };
                 vec![Message::Admitted { nonce, admission }]
             }
             Message::Claims(Claims { claims, .. }) => {

@@ -38,6 +38,7 @@ impl Core for Forger {
             load_percent: 0,
             transfers: 0,
             disk_us: 0,
+            disk_class: Default::default(),
         };
         let mut first = ChunkSet::default();
         first.insert(0);

@@ -174,6 +174,14 @@ impl Disk for FaultyDisk {
         self.inner.is_in_memory()
     }
 
+    fn is_hard(&self) -> bool {
+        self.inner.is_hard()
+    }
+
+    fn hold_arm(&self) -> Option<crate::HeldArm> {
+        self.inner.hold_arm()
+    }
+
     fn table(&self, name: &str, memory_bytes: u64) -> io::Result<Arc<dyn Table>> {
         let inner = self.inner.table(name, memory_bytes)?;
         Ok(Arc::new(FaultyTable { inner, knobs: self.knobs.clone() }))

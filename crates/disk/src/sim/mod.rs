@@ -97,6 +97,11 @@ impl SimDisk {
         (state.operations_left, state.power_stays) = (Some(operations), true);
     }
 
+    /// Makes the disk pass for a hard disk. It fails in the same ways.
+    pub fn set_hard(&self, is_hard: bool) {
+        self.state().is_hard = is_hard;
+    }
+
     pub fn is_powered(&self) -> bool {
         self.state().powered
     }
@@ -255,6 +260,10 @@ impl Disk for SimDisk {
 
     fn free_bytes(&self) -> io::Result<u64> {
         Ok(self.powered()?.free_bytes())
+    }
+
+    fn is_hard(&self) -> bool {
+        self.state().is_hard
     }
 
     fn table(&self, name: &str, memory_bytes: u64) -> io::Result<Arc<dyn Table>> {

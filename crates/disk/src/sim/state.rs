@@ -60,6 +60,7 @@ pub(super) struct State {
     pub fail_next_sync: bool,
     pub read_only: bool,
     pub punches_holes: bool,
+    pub is_hard: bool,
     /// An inode and an offset in it.
     pub bad_sector: Option<(u64, u64)>,
 }
@@ -81,6 +82,7 @@ impl State {
             fail_next_sync: false,
             read_only: false,
             punches_holes: true,
+            is_hard: false,
             bad_sector: None,
         }
     }

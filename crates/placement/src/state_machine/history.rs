@@ -205,13 +205,13 @@ impl StateMachine {
         let account = self.accounts.get(&server).filter(|it| Some(it.session) == progress.session);
         account.is_some_and(|account| {
             account.claimed > Some(progress.last_claim)
-                || account.marks.iter().zip(&progress.marks).any(|(known, shown)| known > shown)
+                || account.marks.0.iter().zip(&progress.marks).any(|(known, shown)| known > shown)
         })
     }
 
     /// By disk, the highest marks that the server's claims rest on.
     pub fn claimed_marks(&self, server: ServerId) -> &[chunkcast_wire::Mark] {
-        self.accounts.get(&server).map_or(&[], |account| &account.marks)
+        self.accounts.get(&server).map_or(&[], |account| &account.marks.0)
     }
 
     /// The number of the last claim that the log has taken in this session.

@@ -13,9 +13,9 @@ use std::io;
 use std::ops::Range;
 
 use chunkcast_wire::{
-    ChunkId, ClaimKind, ClusterMap, Digest, DiskNumber, DiskState, Founding, Holder, Location,
-    MAX_DISKS, Member, Outcome, Placement, REPLICAS, RecoveryStage, RecoveryStatus, RecoveryStep,
-    Registration, ServerId, VOTERS,
+    ChunkId, ClaimKind, ClusterMap, Digest, DiskNumber, DiskState, FEW_DISKS, Founding, Holder,
+    Location, MAX_DISKS, Member, Outcome, Placement, REPLICAS, RecoveryStage, RecoveryStatus,
+    RecoveryStep, Registration, ServerId, VOTERS,
 };
 use serde::{Deserialize, Serialize};
 
@@ -305,7 +305,10 @@ impl StateMachine {
             // A disk that is away or disowned does not name its own, and a store that is given that
             // again takes it for the same log. Each session gave out one for each disk at most.
             let is_nameless = |disk: &Option<DiskState>| disk.is_none_or(|it| it.incarnation == 0);
-            let most = base.saturating_add((account.session - base) * MAX_DISKS as u32);
+            // Logs from when servers had few disks must replay as they ran.
+            let has_few = self.edition < Edition::FreesNoName && request.disks.len() <= FEW_DISKS;
+            let each = if has_few { FEW_DISKS } else { MAX_DISKS };
+            let most = base.saturating_add((account.session - base) * each as u32);
             let unnamed = request.disks.iter().any(is_nameless).then_some(most);
             account.last_incarnation =
                 incarnations.chain(unnamed).filter(of_sibling).fold(base, u32::max);

@@ -54,7 +54,7 @@ impl Log {
         match notices[..] {
             [
                 Notice::Admitted {
-                    admission: Admission::Welcome { incarnations, expiries, .. },
+                    admission: Admission::Welcome { ref incarnations, expiries, .. },
                     ..
                 },
             ] => (incarnations.first(), expiries),

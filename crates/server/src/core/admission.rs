@@ -1,11 +1,26 @@
 //! Deciding whether the server takes new writes and rebuilds copies, and if not, why.
 
-use chunkcast_wire::{Refusal, Time, timeouts};
+use chunkcast_wire::{DiskClass, Refusal, Time, timeouts};
 
 use super::ServerCore;
 use super::copies::MAX_COPIES_IN_PROGRESS;
 
+/// A copy on a hard disk is in progress for over a second, so there may be this many times as many.
+const MORE_COPIES_ON_HARD_DISKS: usize = 4;
+
 impl ServerCore {
+    /// Tells all that judge a wait which class of disks takes the chunks.
+    pub(super) fn follow_disks(&mut self) {
+        self.ingest_class = self.disks.class_for_ingest();
+        self.data_path.set_disk_class(self.ingest_class);
+        self.copies.claims.window.follow_disks(self.ingest_class);
+    }
+
+    fn has_too_many_copies(&self) -> bool {
+        let more = if self.ingest_class == DiskClass::Hard { MORE_COPIES_ON_HARD_DISKS } else { 1 };
+        self.copies.len() >= more * MAX_COPIES_IN_PROGRESS
+    }
+
     /// Whether its disks have room for a chunk, and the voters' for the chunk's record.
     pub fn has_room(&self) -> bool {
         !self.disks.is_broken() && !self.disks.is_full() && !self.attachment.status().full
@@ -36,7 +51,7 @@ impl ServerCore {
             Some(Refusal::NoSpace)
         } else if !self.is_listed() || self.attachment.status().in_doubt {
             Some(Refusal::Unavailable)
-        } else if log_is_behind || self.copies.len() >= MAX_COPIES_IN_PROGRESS {
+        } else if log_is_behind || self.has_too_many_copies() {
             Some(Refusal::Busy)
         } else {
             None

@@ -31,7 +31,7 @@ pub struct OpenClaims {
     unanswered: SerialMap<(Open, Time)>,
     /// Those that the log has counted, with the time at which to ask about each again.
     pending: SerialMap<(Open, Time)>,
-    window: ClaimWindow,
+    pub window: ClaimWindow,
     last_number: u64,
     /// What the log knows them by.
     sent: ClaimNumbers,

@@ -4,6 +4,8 @@ use chunkcast_wire::{Equipment, Location, RetirementVerifier, Site};
 
 /// Reads get the memory divided by this, and writes the rest.
 const READ_MEMORY_SHARE: usize = 4;
+/// A hard disk has two cycles of chunks in memory, and spares and reads take their parts.
+const HARD_DISK_MEMORY_BYTES: u64 = 512 << 20;
 /// The bounds of the default memory.
 const LEAST_MEMORY_BYTES: usize = 256 << 20;
 const MOST_MEMORY_BYTES: usize = 2 << 30;
@@ -62,6 +64,14 @@ impl ServerConfig {
         let by_cores = u64::from(equipment.cores) * (32 << 20);
         let bytes = by_link.min(by_cores).min(equipment.memory_bytes / 16);
         (bytes as usize).clamp(LEAST_MEMORY_BYTES, MOST_MEMORY_BYTES)
+    }
+
+    /// What keeps so many hard disks busy with ingest, as far as the link can, and at most an eighth
+    /// of the machine's memory.
+    pub fn memory_for_hard_disks(equipment: Equipment, disks: usize) -> usize {
+        let by_link = equipment.link_bits.map_or(u64::MAX, |bits| bits / 8);
+        (disks as u64 * HARD_DISK_MEMORY_BYTES).min(by_link).min(equipment.memory_bytes / 8)
+            as usize
     }
 
     pub(super) fn write_memory_bytes(&self) -> usize {

@@ -1,12 +1,17 @@
 //! Making a server's disks look like one store.
 
+mod forecast;
+mod ranking;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use chunkcast_store::{Done, Failure, Job};
-use chunkcast_wire::{Chunk, DiskNumber, Mark, SerialMap, Space, Time};
+use chunkcast_wire::{Chunk, DiskClass, DiskNumber, MAX_DISKS, Mark, SerialMap, Space, Time};
 use smallvec::SmallVec;
 
+use self::forecast::Forecast;
+use self::ranking::Ranking;
 use super::health::DiskHealth;
 
 type Outcome = Result<Done, Failure>;
@@ -19,9 +24,9 @@ const COMPLAINT_PAUSE: Duration = Duration::from_secs(10);
 
 /// Each disk is a store of its own, and knows nothing of the others.
 ///
-/// A chunk's digest ranks the disks. It is written to the first that has room and has not stalled,
-/// and looked for in the same order, so no table says where it is and the first try nearly always
-/// finds it.
+/// A chunk [ranks](Ranking) the disks. It is written to the first that has room and has not stalled, or
+/// to the second if the first is far behind. It is looked for in the same order, so no table says where
+/// it is and the first try mostly finds it.
 ///
 /// A broken disk is dropped until the next start, unless it is the last. If it only refuses writes,
 /// reads still fall back on it, because it may have the last copy of a chunk.
@@ -29,6 +34,9 @@ pub struct DiskSet {
     disks: BTreeMap<DiskNumber, DiskHealth>,
     /// The dropped disks that still answer.
     read_only: BTreeMap<DiskNumber, DiskHealth>,
+    /// By the disk's number.
+    forecasts: Vec<Forecast>,
+    now: Time,
     /// By the tag of the server's job.
     pending_jobs: SerialMap<PendingJob>,
     /// The jobs that disks have, by their own tags: the disk, and the server's tag.
@@ -79,6 +87,8 @@ impl DiskSet {
         DiskSet {
             disks: disks.map(|disk| (disk, DiskHealth::default())).collect(),
             read_only: BTreeMap::new(),
+            forecasts: Vec::from_iter((0..MAX_DISKS).map(|_| Forecast::default())),
+            now: Time::ZERO,
             pending_jobs: SerialMap::default(),
             open: SerialMap::default(),
             postponed: Vec::new(),
@@ -96,6 +106,25 @@ impl DiskSet {
             damaged_on_the_way: Vec::new(),
             freed_marks: Vec::new(),
         }
+    }
+
+    pub fn set_class(&mut self, disk: DiskNumber, class: DiskClass) {
+        self.forecasts[usize::from(disk)].class = class;
+    }
+
+    fn class_of(&self, disk: DiskNumber) -> DiskClass {
+        self.forecasts[usize::from(disk)].class
+    }
+
+    /// Of the disks that new chunks go to.
+    pub fn class_for_ingest(&self) -> DiskClass {
+        let classes = self.disks.iter().map(|(&disk, it)| (it.is_full(), self.class_of(disk)));
+        classes.min().unwrap_or_default().1
+    }
+
+    /// Call before jobs are submitted.
+    pub fn set_time(&mut self, now: Time) {
+        self.now = now;
     }
 
     /// For a disk that was found read-only at the start.
@@ -162,15 +191,15 @@ impl DiskSet {
         let answers = |disk| !self.disks.get(&disk).is_some_and(DiskHealth::is_stalled);
         match &job {
             Job::Keep { chunk, .. } | Job::WriteAhead { chunk, .. } if only.is_none() => {
-                untried.sort_by_key(|&it| (!self.is_disk_full(it), answers(it), rank(chunk, it)));
+                untried = self.order_for(chunk, true);
             }
             // A write that is meant for a stalled disk is overtaken too.
             Job::Keep { .. } => {
                 untried.insert_many(0, self.disks.keys().copied().filter(|&it| Some(it) != only));
             }
             Job::Lookup(_) => untried.sort_by_key(|&disk| answers(disk)),
-            Job::Verify(chunk) | Job::Read(chunk) | Job::ReadSlice(chunk, _) => {
-                untried.sort_by_key(|&disk| (answers(disk), rank(chunk, disk)))
+            Job::Verify(chunk) | Job::Read(chunk) | Job::ReadSlice(chunk, _) if only.is_none() => {
+                untried = self.order_for(chunk, false);
             }
             _ => {}
         }
@@ -202,8 +231,33 @@ impl DiskSet {
         self.go_on(tag, count);
     }
 
+    /// All disks, last first.
+    fn order_for(&self, chunk: &Chunk, is_write: bool) -> SmallVec<[DiskNumber; 8]> {
+        if self.disks.len() == 1 {
+            return self.disks.keys().copied().collect();
+        }
+        let ranking = Ranking::new(chunk, self.disks.keys().map(|&it| (it, self.class_of(it))));
+        let ranked = self.disks.iter().map(|(&disk, health)| {
+            let fitness = (!is_write || !health.is_full(), !health.is_stalled());
+            (fitness, ranking.of(disk, self.class_of(disk)), disk)
+        });
+        let mut ranked = SmallVec::<[_; MAX_DISKS]>::from_iter(ranked);
+        ranked.sort_unstable();
+        let forecast = |disk: DiskNumber| &self.forecasts[usize::from(disk)];
+        if let [.., second, first] = &mut ranked[..]
+            && is_write
+            && (first.0, self.class_of(first.2)) == (second.0, self.class_of(second.2))
+            && forecast(first.2).is_far_behind(self.now, forecast(second.2))
+        {
+            std::mem::swap(first, second);
+        }
+        ranked.into_iter().map(|(.., disk)| disk).collect()
+    }
+
     pub fn on_done(&mut self, now: Time, own_tag: u64, outcome: Outcome) {
         let Some((disk, tag)) = self.open.remove(own_tag) else { return };
+        self.now = now;
+        self.forecasts[usize::from(disk)].on_done(now, own_tag);
         self.abandoned.remove(&own_tag);
         if let Some(chunk) = self.overtaken.remove(&own_tag).filter(|_| outcome.is_ok()) {
             self.on_written_again(&chunk);
@@ -254,9 +308,13 @@ impl DiskSet {
             self.open.insert(self.last_tag, (disk, tag));
             self.to_run.push((self.last_tag, disk, pending_job.job.clone()));
         }
+        self.now = now;
+        let mut oldest = [None; MAX_DISKS];
+        for (own_tag, &(disk, _)) in self.open.iter() {
+            oldest[usize::from(disk)].get_or_insert(own_tag);
+        }
         for (&disk, health) in self.disks.iter_mut().chain(&mut self.read_only) {
-            let oldest = self.open.iter().find(|(_, (on, _))| *on == disk);
-            health.on_tick(now, oldest.map(|(own_tag, _)| own_tag));
+            health.on_tick(now, oldest[usize::from(disk)]);
             if health.start_measuring() {
                 self.last_tag += 1;
                 self.open.insert(self.last_tag, (disk, NO_SERVER_JOB));
@@ -378,6 +436,10 @@ impl DiskSet {
                 pending_job.awaited += 1;
                 self.last_tag += 1;
                 self.open.insert(self.last_tag, (disk, tag));
+                if let (Job::Keep { chunk, .. }, 2..) = (&pending_job.job, self.disks.len()) {
+                    let forecast = &mut self.forecasts[usize::from(disk)];
+                    forecast.on_write(self.now, self.last_tag, chunk.size.into());
+                }
                 self.to_run.push((self.last_tag, disk, pending_job.job.clone()));
             }
         }
@@ -395,12 +457,6 @@ impl DiskSet {
 /// Whether the job only serves a reader, so that no claim can come to rest on its outcome.
 fn is_read(job: &Job) -> bool {
     matches!(job, Job::Read(_) | Job::ReadSlice(..) | Job::Lookup(_))
-}
-
-/// Rendezvous hashing. A digest is random already, so two of its bytes serve each disk.
-fn rank(chunk: &Chunk, disk: DiskNumber) -> [u8; 2] {
-    let (pairs, _) = chunk.digest.0.as_chunks();
-    pairs[usize::from(disk) % pairs.len()]
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]

@@ -277,8 +277,10 @@ mod tests {
             SessionManager::new(at, &[Some(Recovered { identity, ..Recovered::default() })], 9);
         let nonce = session_manager.take_registration(Time::ZERO).unwrap().nonce;
         let incarnations = Incarnations::one(5);
-        session_manager
-            .on_admitted(nonce, Admission::Welcome { session: 2, incarnations, expiries: 0 });
+        session_manager.on_admitted(
+            nonce,
+            Admission::Welcome { session: 2, incarnations: incarnations.into(), expiries: 0 },
+        );
         session_manager.save_if_changed(Time::ZERO, &mut Jobs::default());
         session_manager.on_disowned(0);
         assert_eq!(session_manager.session(), None);
@@ -299,7 +301,7 @@ mod tests {
         incarnations.0[1] = 6;
         session_manager.on_admitted(
             second.nonce,
-            Admission::Welcome { session: 5, incarnations, expiries: 1 },
+            Admission::Welcome { session: 5, incarnations: incarnations.into(), expiries: 1 },
         );
         session_manager.save_if_changed(Time::ZERO, &mut Jobs::default());
         session_manager.on_saved(Time::ZERO, 0, true);

@@ -97,8 +97,11 @@ fn attack_saying(said: Outcome, founding: Founding, signer: Role, retirement: Re
                     Message::Register(request, ..) => {
                         seen.registered = true;
                         let incarnations = Incarnations::one(1);
-                        let admission =
-                            Admission::Welcome { session: 2, incarnations, expiries: 1 };
+                        let admission = Admission::Welcome {
+                            session: 2,
+                            incarnations: incarnations.into(),
+                            expiries: 1,
+                        };
                         vec![Message::Admitted { nonce: request.nonce, admission }]
                     }
                     Message::Claims(Claims { session, claims, .. }) => {

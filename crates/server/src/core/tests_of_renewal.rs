@@ -134,7 +134,8 @@ impl Rig {
                 let mut incarnations = Incarnations::one(1);
                 incarnations.0[1] = if self.spare.is_some() { 2 } else { 0 };
                 let (session, expiries) = (1 + self.expiries, self.expiries);
-                let admission = Admission::Welcome { session, incarnations, expiries };
+                let admission =
+                    Admission::Welcome { session, incarnations: incarnations.into(), expiries };
                 vec![Message::Admitted { nonce: request.nonce, admission }]
             }
             Message::Claims(Claims { session, claims, .. }) => {

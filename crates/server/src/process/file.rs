@@ -49,7 +49,8 @@ pub struct ServerFile {
     pub rack: Option<u16>,
     /// By default, the server's own in the cluster's key folder.
     pub key: Option<PathBuf>,
-    /// For chunks on their way in and out. By default it follows the machine, from 256 to 2,048.
+    /// For chunks on their way in and out. By default it follows the machine, from 256 to 2,048, and
+    /// hard disks raise it.
     pub memory_mib: Option<usize>,
     /// The speed of the server's port. Without it, the server finds out by watching for queues.
     pub link_mbit: Option<u64>,
@@ -179,18 +180,19 @@ impl ServerFile {
         location: Location,
         verifier: RetirementVerifier,
         socket_bytes: usize,
+        hard_disks: usize,
     ) -> ServerConfig {
         let usual = ServerConfig::new(location, verifier, rand::random());
         let million = |count: u64| count * 1_000_000;
         let link_bits = self.link_mbit.map(million);
         let card = link_bits.or_else(|| chunkcast_sys::link_bits((*location.addr.ip()).into()));
         let equipment = chunkcast_sys::equipment(card);
+        let memory_bytes = ServerConfig::memory_for(equipment)
+            .max(ServerConfig::memory_for_hard_disks(equipment, hard_disks));
         ServerConfig {
             equipment,
             socket_bytes,
-            memory_bytes: self
-                .memory_mib
-                .map_or(ServerConfig::memory_for(equipment), |mib| mib << 20),
+            memory_bytes: self.memory_mib.map_or(memory_bytes, |mib| mib << 20),
             link_bits,
             heal_bytes_per_s: self.heal_mb_s.map_or(ServerConfig::heal_rate_for(card), million),
             max_heal_bytes_per_s: self.heal_mb_s.map_or(u64::MAX, million),

@@ -39,7 +39,8 @@ use chunkcast_store::{
 };
 use chunkcast_voter::Genesis;
 use chunkcast_wire::{
-    Addr, ClusterId, ClusterMap, Doubting, Founding, Role, SeatId, ServerId, Site, VoterState,
+    Addr, ClusterId, ClusterMap, DiskClass, Doubting, Founding, Role, SeatId, ServerId, Site,
+    VoterState,
 };
 
 pub use self::file::ServerFile;
@@ -261,6 +262,7 @@ fn start(
     let stores = Vec::from_iter(stores.into_iter().map(|it| Some(it?.0)));
     let bound_to = stores.iter().flatten().filter_map(|(_, disk)| founding_of(disk)).max();
     let is_new = bound_to.is_none();
+    let hard_disks = stores.iter().flatten().filter(|(_, it)| it.class == DiskClass::Hard).count();
     let (stores, recovered) = stores.into_iter().map(Option::unzip).unzip();
     let (listen, rack) = (Some(location.addr), Some(location.rack));
     let config = EndpointConfig { listen, datagrams: true, place: None, rack };
@@ -294,7 +296,7 @@ fn start(
     let seat_ended = host_seat(file.clone(), host, inbox, phases.clone())?;
     warn_of_slips(file, &cluster, is_new && state.get() == VoterState::Absent);
 
-    let config = file.config(location, credential.verifier(), endpoint.socket_bytes());
+    let config = file.config(location, credential.verifier(), endpoint.socket_bytes(), hard_disks);
     let config = ServerConfig { sites, ..config };
     let (assembler, now) = (chunkcast_store::assembler(), chunkcast_net::now());
     let core = ServerCore::new(config, cluster.seed_map(), recovered, assembler, now);

@@ -164,6 +164,11 @@ impl Index {
         lock(&self.state).backlog
     }
 
+    /// The part of that which the pages themselves make.
+    pub fn backlog_of_pages(&self) -> usize {
+        self.unsaved_pages().count() * CHANGES_PER_PAGE
+    }
+
     /// About how many rows of retired runs a checkpoint would clear now.
     pub fn rows_to_clear(&self) -> u64 {
         let usages = &lock(&self.state).usages;

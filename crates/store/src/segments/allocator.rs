@@ -14,16 +14,18 @@ use std::io;
 use std::sync::{Arc, Weak};
 
 use chunkcast_disk::File;
-use chunkcast_wire::Chunk;
 use chunkcast_wire::plant::{Flaw, planted};
+use chunkcast_wire::{Chunk, DiskClass};
 
 use super::{Budget, IDLE_TICKS, Pin, Writer};
 use crate::BLOCK;
-use crate::record::{SegmentId, end_after, shared_directory};
+use crate::record::{Parts, SegmentId, end_after, shared_directory};
 
 /// A file grows by half its size within these bounds, so that a small store stays small.
 const MIN_GROWTH_BYTES: u64 = 256 << 10;
 const MAX_GROWTH_BYTES: u64 = 64 << 20;
+/// Each step may lie elsewhere on the disk and so cost a seek. On a hard disk it holds this many writes.
+const WRITES_PER_HARD_GROWTH: u64 = 8;
 /// A segment that one chunk does not fit stays open for smaller ones, if this fraction of it is left.
 const WORTHWHILE_TAIL: u64 = 4;
 /// Under [`Flaw::ClaimBeforeFsync`], about a second's worth of writes share one late sync.
@@ -72,6 +74,8 @@ pub(super) struct Grant {
     pub chunks: usize,
     pub is_new_file: bool,
     pub size_before: u64,
+    /// Whether another write can have a segment meanwhile, within the bound on open ones.
+    pub leaves_others: bool,
     /// The size to which the file must first grow, which is accounted for already.
     pub grow_to: Option<u64>,
 }
@@ -104,6 +108,7 @@ pub(super) struct Allocator {
     busy: usize,
     free: Vec<SegmentId>,
     next_file: u32,
+    pub class: DiskClass,
     pub total_bytes: u64,
     pub free_bytes: u64,
 }
@@ -148,19 +153,23 @@ impl Allocator {
 
         let size = self.size(segment.id.file);
         let limit = limit(size, segment.end);
-        let ends = chunks.iter().scan(segment.end, |end, chunk| {
-            *end = end_after(*end, chunk);
+        let ends = chunks.iter().scan((segment.end, Parts::default()), |(end, parts), chunk| {
+            let unit = if parts.ends_with(chunk) { BLOCK } else { 1 };
+            *end = end_after(*end, chunk).next_multiple_of(unit);
             Some(*end)
         });
         let (place, end) =
             ends.take_while(|end| *end <= limit).enumerate().last().expect("the first one fits");
         let grow_to = (end > size).then(|| {
             let step = (size / 2).clamp(MIN_GROWTH_BYTES, MAX_GROWTH_BYTES);
+            let writes = if self.class == DiskClass::Hard { WRITES_PER_HARD_GROWTH } else { 0 };
+            let step = step.max(writes * (end - segment.end));
             (size + step).max(end).next_multiple_of(BLOCK).min(limit)
         });
         self.set_size(segment.id.file, grow_to.unwrap_or(size));
         let is_new_file = self.files.len() > files_before;
-        Some(Grant { segment, chunks: place + 1, is_new_file, size_before: size, grow_to })
+        let (chunks, leaves_others) = (place + 1, self.busy < budget.max_open_segments);
+        Some(Grant { segment, chunks, is_new_file, size_before: size, leaves_others, grow_to })
     }
 
     /// `fits` says whether a file of some size, filled to some end, takes the first chunk.

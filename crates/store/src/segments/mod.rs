@@ -8,6 +8,7 @@
 //! block, so a torn one cannot touch what was synced before it.
 
 mod allocator;
+mod appending;
 mod budget;
 mod reservation;
 mod scan;
@@ -21,24 +22,18 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use chunkcast_disk::{Access, Aligned, BLOCK_BYTES, Disk, File};
-use chunkcast_wire::{Chunk, Subtrees};
+use chunkcast_wire::{Chunk, DiskClass, Subtrees};
 
 pub(crate) use self::allocator::FileState;
 use self::allocator::{Allocator, Grant, OpenSegment};
+pub(crate) use self::appending::Appended;
 pub(crate) use self::budget::Budget;
 use self::budget::Taken;
 pub(crate) use self::reservation::Reservation;
 pub(crate) use self::scan::{Scanned, TRIES_OF_A_SECTOR, scan};
-use crate::buffer::{Buffer, Buffers, LARGE_BYTES};
-use crate::record::{
-    Content, Extent, Layout, SUBTREES_OFFSET, SegmentId, decode_header, directory_of,
-    shared_directory,
-};
+use crate::buffer::{Buffer, Buffers};
+use crate::record::{Extent, Layout, SUBTREES_OFFSET, SegmentId, decode_header};
 use crate::{BLOCK, Meter, StoreConfig, check_length, lock};
-
-/// Each directory in a batch costs a sync of its own. Small chunks of more directories than this
-/// are written together instead, and give up being freed without compaction.
-const MAX_SMALL_STREAMS: usize = 8;
 
 /// A file is idle once the store has been measured so often since its last use, which takes 2 s.
 const IDLE_TICKS: u32 = 8;
@@ -114,12 +109,6 @@ pub(crate) enum Writer {
     Compaction,
 }
 
-pub(crate) struct Appended {
-    /// For each chunk, where it is durable. `None` if there was no room, or after `error`.
-    pub places: Vec<Option<(Extent, Pin)>>,
-    pub error: Option<io::Error>,
-}
-
 struct Reader {
     number: u32,
     file: Arc<dyn File>,
@@ -129,6 +118,7 @@ struct Reader {
 pub(crate) struct Segments {
     disk: Arc<dyn Disk>,
     pub is_in_memory: bool,
+    pub class: DiskClass,
     config: StoreConfig,
     meter: Meter,
     buffers: Buffers,
@@ -155,12 +145,11 @@ impl Segments {
             Ok((file, disk.open_read_only(&file_name(file), Access::Direct)?.size()?))
         };
         let sizes = list(&*disk)?.into_iter().map(size).collect::<io::Result<_>>()?;
+        let mut allocator = Allocator::new(sizes, unused_file, config.open_files / 2);
+        allocator.class = if disk.is_hard() { DiskClass::Hard } else { DiskClass::Flash };
         Ok(Segments {
-            allocator: Arc::new(Mutex::new(Allocator::new(
-                sizes,
-                unused_file,
-                config.open_files / 2,
-            ))),
+            class: allocator.class,
+            allocator: Arc::new(Mutex::new(allocator)),
             is_in_memory: disk.is_in_memory(),
             disk,
             config,
@@ -213,29 +202,6 @@ impl Segments {
         lock(&self.allocator).packing_makes_room(self.refused_bytes.load(Relaxed), budget)
     }
 
-    /// Writes and syncs `chunks`, each directory's together.
-    pub fn append(&self, chunks: &[&Content], writer: Writer) -> Appended {
-        let mut places = vec![None; chunks.len()];
-        let written = streams(chunks).into_iter().try_for_each(|(directory, members)| {
-            let stream = Vec::from_iter(members.iter().map(|&member| chunks[member]));
-            let mut done = 0;
-            while done < stream.len() {
-                let left = Vec::from_iter(stream[done..].iter().map(|(chunk, ..)| chunk));
-                let Some(grant) = self.grant(directory, &left, writer, 0)? else {
-                    self.refused_bytes.fetch_max(stream[done].0.size.into(), Relaxed);
-                    self.wanted_bytes.fetch_max(stream[done].0.size.into(), Relaxed);
-                    break;
-                };
-                for place in self.write(grant, &stream[done..])? {
-                    places[members[done]] = Some(place);
-                    done += 1;
-                }
-            }
-            Ok(())
-        });
-        Appended { places, error: written.err() }
-    }
-
     /// Finds room for the first of `chunks` at least, if so many segments' worth is spare.
     fn grant(
         &self,
@@ -265,20 +231,6 @@ impl Segments {
         Ok(allocator.grant(directory, writer, chunks, &budget, allowance as u64))
     }
 
-    fn write(&self, mut grant: Grant, chunks: &[&Content]) -> io::Result<Vec<(Extent, Pin)>> {
-        if let Err(error) = self.prepare(&mut grant) {
-            return Err(self.abandon_unprepared(grant, error));
-        }
-        match self.write_granted(&mut grant, chunks) {
-            Ok(extents) => {
-                let pin = grant.segment.pin.clone();
-                lock(&self.allocator).put_back(grant.segment);
-                Ok(extents.into_iter().map(|extent| (extent, pin.clone())).collect())
-            }
-            Err(error) => Err(self.abandon(grant.segment, error)),
-        }
-    }
-
     /// Closes a segment after `error`, which it passes on.
     fn abandon(&self, segment: OpenSegment, error: io::Error) -> io::Error {
         // The first error is the one to report. The size only corrects the accounts.
@@ -294,15 +246,6 @@ impl Segments {
         }
         lock(&self.allocator).abandon(grant.segment, Some(grant.size_before));
         error
-    }
-
-    fn write_granted(&self, grant: &mut Grant, chunks: &[&Content]) -> io::Result<Vec<Extent>> {
-        let segment = &mut grant.segment;
-        let chunks = &chunks[..grant.chunks];
-        let layout = Layout::new(segment.id, segment.end, chunks, &self.buffers, self.is_in_memory);
-        self.write_layout(segment, &layout)?;
-        segment.sync_up_to(layout.end)?;
-        Ok(layout.extents)
     }
 
     /// Opens the granted segment's file, and makes it large enough.
@@ -547,22 +490,4 @@ impl Segments {
             result => result,
         }
     }
-}
-
-/// Splits a batch into the parts that are written together: each with its directory, and the places
-/// of its chunks in the batch.
-fn streams<'a>(chunks: &[&'a Content]) -> Vec<(&'a str, Vec<usize>)> {
-    let mut directories: BTreeMap<&str, Vec<usize>> = BTreeMap::new();
-    for (place, (chunk, ..)) in chunks.iter().enumerate() {
-        directories.entry(directory_of(chunk)).or_default().push(place);
-    }
-    let is_small = |(_, members): &(&str, Vec<usize>)| {
-        members.iter().map(|&member| chunks[member].1.len()).sum::<usize>() < LARGE_BYTES
-    };
-    let (mut small, large): (Vec<_>, Vec<_>) = directories.into_iter().partition(is_small);
-    if small.len() > MAX_SMALL_STREAMS {
-        let directory = shared_directory(small[0].0, small[small.len() - 1].0);
-        small = vec![(directory, small.into_iter().flat_map(|(_, members)| members).collect())];
-    }
-    small.into_iter().chain(large).collect()
 }

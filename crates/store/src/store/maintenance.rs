@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 
-use chunkcast_wire::Run;
+use chunkcast_wire::{DiskClass, Run};
 
 use super::compaction::Compactor;
 use super::{Change, Progress, Store};
@@ -16,13 +16,23 @@ use crate::{BLOCK, Failure, journal, lock};
 
 /// Writes of chunks wait once the index is this many checkpoints behind.
 const MAX_CHECKPOINTS_BEHIND: usize = 4;
+/// A checkpoint costs a hard disk dozens of seeks, so it waits for this many times the changes. The
+/// journal grows no longer for that.
+const RARER_ON_HARD_DISKS: usize = 6;
 /// A store with no capacity of its own cuts off the unfilled ends of its files while they take more
 /// than this fraction of what is filled. A large store's never do.
 const MAX_UNFILLED_SHARE: u64 = 8;
 
 impl Store {
     fn is_behind(&self, checkpoints: usize) -> bool {
-        self.index.backlog() >= checkpoints * self.config.checkpoint_changes
+        let changes = checkpoints * self.config.checkpoint_changes;
+        match self.class() {
+            DiskClass::Flash => self.index.backlog() >= changes,
+            DiskClass::Hard => {
+                self.index.backlog() >= RARER_ON_HARD_DISKS * changes
+                    || self.index.backlog_of_pages() >= changes
+            }
+        }
     }
 
     pub(super) fn request_maintenance(&self) {

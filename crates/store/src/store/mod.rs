@@ -21,8 +21,8 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, LazyLock, Mutex, OnceLock};
 
 use bytes::Bytes;
-use chunkcast_disk::{Disk, is_shortage};
-use chunkcast_wire::{Chunk, ChunkId, Mark, Placement, Record, Slice, codec};
+use chunkcast_disk::{Disk, HeldArm, is_shortage};
+use chunkcast_wire::{Chunk, ChunkId, DiskClass, Mark, Placement, Record, Slice, codec};
 
 pub(crate) use self::commit::{Change, Staged};
 use self::compaction::{Compactor, Stuck};
@@ -111,7 +111,7 @@ pub(crate) enum Task {
 
 /// A job that writes to a segment.
 pub(crate) enum Write {
-    Keep { chunk: Chunk, bytes: Bytes, partial: Option<PartialRecord> },
+    Keep { chunk: Chunk, bytes: Bytes, partial: Option<PartialRecord>, turn: Option<u64> },
     Ahead { chunk: Chunk, prefix: Bytes, partial: PartialRecord },
 }
 
@@ -133,8 +133,8 @@ pub(crate) enum SoloJob {
 impl From<Job> for Task {
     fn from(job: Job) -> Task {
         match job {
-            Job::Keep { chunk, bytes, partial, .. } => {
-                Task::Write(Write::Keep { chunk, bytes, partial })
+            Job::Keep { chunk, bytes, partial, turn } => {
+                Task::Write(Write::Keep { chunk, bytes, partial, turn })
             }
             Job::WriteAhead { chunk, prefix, partial } => {
                 Task::Write(Write::Ahead { chunk, prefix, partial })
@@ -206,6 +206,19 @@ impl Store {
 
     pub fn meter(&self) -> Meter {
         self.meter.clone()
+    }
+
+    pub(crate) fn hold_arm(&self) -> Option<HeldArm> {
+        self.disk.hold_arm()
+    }
+
+    pub(crate) fn class(&self) -> DiskClass {
+        self.segments.class
+    }
+
+    /// Whether the index names a copy, so that a read of the chunk would go to the disk.
+    pub fn has_copy(&self, chunk: &Chunk) -> bool {
+        matches!(self.slot(chunk), Ok(Some(_)))
     }
 
     pub(crate) fn perform(&self, solo_job: SoloJob) -> Outcome {

@@ -241,6 +241,7 @@ impl Store {
             undecided,
             served,
             read_only: false,
+            class: store.class(),
         };
         Ok((store, recovered))
     }

@@ -123,10 +123,14 @@ fn list(store: &Store) -> Vec<chunkcast_store::Copy> {
 }
 
 fn cut_power_at_every_operation(seed: u64) {
-    let frames = frames();
+    cut_power_with(&frames(), false, seed);
+}
+
+fn cut_power_with(frames: &[Frame], is_hard: bool, seed: u64) {
     for operations in 0.. {
         let disk = SimDisk::new(seed << 32 | operations);
-        let mut model = Model::new(&frames, seed);
+        disk.set_hard(is_hard);
+        let mut model = Model::new(frames, seed);
         disk.lose_power_after(operations);
         if let Ok((store, _)) = Store::open(disk.shared(), config()) {
             model.work(&store, 8);
@@ -152,6 +156,14 @@ fn cut_power_at_every_operation(seed: u64) {
 fn a_power_cut_at_any_operation_loses_nothing_that_was_answered() {
     let seeds = std::env::var("CHUNKCAST_SEEDS").map_or(20, |seeds| seeds.parse().unwrap());
     (0..seeds).for_each(cut_power_at_every_operation);
+}
+
+/// A hard disk writes to the segments of several directories before it syncs the first.
+#[test]
+fn nor_does_a_power_cut_on_a_hard_disk() {
+    let frame = |n: usize| Frame::named(&format!("{}/{n}", n % 3), [0, 3000, 70_000, 9000][n % 4]);
+    let frames = Vec::from_iter((0..40).map(frame));
+    (0..4).for_each(|seed| cut_power_with(&frames, true, seed));
 }
 
 #[test]

@@ -1,6 +1,7 @@
 mod crashes;
 mod damage;
 mod damaged_files;
+mod hard_disk;
 mod hooked;
 mod jobs;
 mod receipts;

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use chunkcast_wire::{MAX_CHUNK_BYTES, SerialMap, Source, Time};
+use chunkcast_wire::{DiskClass, MAX_CHUNK_BYTES, SerialMap, Source, Time};
 
 use super::crowd::{Tenant, tenant_of};
 use super::keep::Ticket;
@@ -21,6 +21,7 @@ const SMOOTHING: f64 = 0.25;
 /// The chunks that wait for the disk, and how long that takes.
 #[derive(Default)]
 pub struct Backlog {
+    pub disk_class: DiskClass,
     /// Tickets rise with time, so the first is the oldest.
     waiting: SerialMap<(Time, Source, usize, u64)>,
     bytes: usize,
@@ -73,7 +74,8 @@ impl Backlog {
                 self.bytes_by_writer.remove(&writer);
             }
             self.bytes -= bytes;
-            if now > self.step_began_at {
+            // The news of one cycle of a hard disk takes a few turns to come.
+            if now > self.step_began_at + self.disk_class.cycle() / 16 {
                 self.step_seconds = self.step_if_finished_at(now);
                 self.step_cost *= 1.0 - SMOOTHING;
                 self.step_began_at = now;

@@ -101,6 +101,7 @@ mod tests {
             load_percent: 100,
             transfers: u16::MAX,
             disk_us: u32::MAX,
+            disk_class: Default::default(),
         };
         let holders = [1, 2, 3].map(|it| Holder { server: ServerId(it), incarnation: 1000 });
         for (transfers, chunks) in [(1000, 0), (50, 7), (3, MAX_BATCH_CHUNKS)] {

@@ -163,7 +163,10 @@ impl<'a> Judge<'a> {
         let (peer, patience) = (&peers[member.server], self.shared.patience_with(member.server));
         // A slow server is asked one question at a time, so this one may never have left.
         let answers_others = peer.questions.is_slow() && peer.report_age(self.now) < patience;
-        !answers_others && peers.heard_at > question.since + patience * self.write.leniency
+        // Hundreds of writes wait for one hard disk. A stand-in takes cycles, so no hiccup is worth sending them again.
+        let is_at_disk = member.step > Step::Receiving;
+        let slack = if is_at_disk { peer.disk_class.cycle() / 2 } else { Duration::ZERO };
+        !answers_others && peers.heard_at > question.since + patience * self.write.leniency + slack
     }
 
     fn is_deaf(&self, outbound: &Outbound, member: &Member) -> bool {

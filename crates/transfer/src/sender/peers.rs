@@ -11,7 +11,7 @@ use chunkcast_wire::timeouts::{
     LATE_KEEPER_AVOIDED, MEMBER_DEAF, MEMBER_SILENCE_MIN, REPORT_LIFE, SERVER_PROBE, SLOW_ANSWER,
     SLOW_MEMBER_DEAF,
 };
-use chunkcast_wire::{Addr, CANDIDATES, ClusterMap, Refusal, Report, ServerId, Stamp, Time};
+use chunkcast_wire::{DiskClass, Addr, CANDIDATES, ClusterMap, Refusal, Report, ServerId, Stamp, Time};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
@@ -85,6 +85,7 @@ pub struct Peer {
     /// How many transfers, of all writers, have data for it.
     pub transfers: u16,
     pub disk: Duration,
+    pub disk_class: DiskClass,
     /// The last burst towards it, which the share must pay off before the next.
     paced_from: Time,
     paced_bytes: usize,
@@ -119,6 +120,7 @@ impl Peer {
             load: 0.0,
             transfers: 0,
             disk: Duration::ZERO,
+            disk_class: DiskClass::Flash,
             paced_from: Time::ZERO,
             paced_bytes: 0,
         }
@@ -161,7 +163,9 @@ impl Peer {
     }
 
     pub fn disk_seconds(&self, now: Time) -> f64 {
-        LEAST_SECONDS + if self.is_fresh(now) { self.disk.as_secs_f64() } else { 0.0 }
+        // The cycle keeps ingest on flash, until that is as far behind.
+        let queue = if self.is_fresh(now) { self.disk } else { Duration::ZERO };
+        LEAST_SECONDS + (queue + self.disk_class.cycle()).as_secs_f64()
     }
 
     /// How long it would take to receive and store `bytes`, if they came no faster than at `pace`.
@@ -492,7 +496,7 @@ impl Peers {
         (peer.heard_at, peer.probed_at) = (Some(now), None);
         (peer.share, peer.capacity) =
             (from_kb_s(report.share_kb_s), from_kb_s(report.capacity_kb_s));
-        peer.transfers = report.transfers;
+        (peer.transfers, peer.disk_class) = (report.transfers, report.disk_class);
         (peer.load, peer.disk) = (load, Duration::from_micros(report.disk_us.into()));
 
         let echo = report.echo.and_then(|stamp| u64::try_from(Stamp::of(now).since(stamp)).ok());
@@ -584,6 +588,7 @@ mod tests {
             load_percent: 100,
             transfers: 50,
             disk_us: 0,
+            disk_class: Default::default(),
         };
         for now in (0..300).map(|poll| Time::ZERO + Duration::from_millis(200 * poll)) {
             peers.on_report(now, &report, Duration::ZERO);

@@ -235,6 +235,7 @@ fn seconds_beside_slow_holders(slow_until_ms: u64, third: Option<Holding>) -> u6
                 load_percent: 0,
                 transfers: 0,
                 disk_us: 0,
+                disk_class: Default::default(),
             };
             let addr = Addr::new([127, 0, 0, 1].into(), *number);
             let from = Source { addr, key: KeyId::new(0, false) };

@@ -58,7 +58,7 @@ impl Log {
             Mark { session: if disk.incarnation == 0 { 0 } else { newest.max(1) }, writes: 0 };
         let disks = vec![Some(DiskState { incarnation: disk.incarnation, mark })];
         let request = Registration { location, nonce: self.rule.index(), replaces, disks };
-        let [Notice::Admitted { admission, .. }] = self.apply(Command::Register(request))[..]
+        let [Notice::Admitted { admission, .. }] = &self.apply(Command::Register(request))[..]
         else {
             panic!()
         };
@@ -67,7 +67,7 @@ impl Log {
                 .insert(ServerId(server), ListedDisk { incarnation: incarnations.first(), ..disk });
             self.sync_to(ServerId(server), 0);
         }
-        admission
+        admission.clone()
     }
 
     fn sync_to(&mut self, server: ServerId, length: u64) {

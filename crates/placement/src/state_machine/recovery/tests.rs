@@ -326,7 +326,12 @@ fn a_server_from_a_sibling_gets_no_session_or_incarnation_that_it_had_there() {
 #[test]
 fn a_disk_that_does_not_name_its_incarnation_gets_none_that_a_sibling_could_have_given() {
     let nameless = USED;
-    for disks in [vec![nameless], vec![None, nameless]] {
+    let old = (EDITION.get(), chunkcast_wire::FEW_DISKS);
+    let new = (Edition::FreesNoName, chunkcast_wire::MAX_DISKS);
+    let cases =
+        [old, new].into_iter().flat_map(|it| [(it, vec![nameless]), (it, vec![None, nameless])]);
+    for ((edition, most), disks) in cases.chain([((old.0, new.1), vec![nameless; 17])]) {
+        EDITION.set(edition);
         let mut log = Log::successor(0..3);
         let base = log.state_machine.counter_base();
         let location = location(4);
@@ -337,7 +342,7 @@ fn a_disk_that_does_not_name_its_incarnation_gets_none_that_a_sibling_could_have
             disks,
         }));
         let given = log.state_machine.map().members[&ServerId(4)].incarnations.0.into_iter().max();
-        assert!(given > Some(base + chunkcast_wire::MAX_DISKS as u32), "{given:?}");
+        assert!(given > Some(base + most as u32), "{given:?}");
     }
 }
 

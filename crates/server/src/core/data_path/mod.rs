@@ -21,7 +21,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use chunkcast_store::{Done, Failure, Job, PartialRecord};
 use chunkcast_transfer::{ArrivalId, Keep, Receiver, ReceiverConfig, Ticket};
-use chunkcast_wire::{
+use chunkcast_wire::{DiskClass, 
     Assembler, BeamlineVitals, Chunk, ClusterMap, Coalescing, Control, Destination, Digest, Grant,
     Ingest, KeyId, NetOut, Offer, Pieces, Refusal, Reply, Source, Stage, StreamId, Suspects, Time,
     TransferId,
@@ -146,6 +146,10 @@ impl DataPath {
     pub fn on_stage(&mut self, now: Time, ticket: Ticket, stage: Stage) {
         self.metrics.on_stage(now, ticket, stage);
         self.receiver.report(now, ticket, stage);
+    }
+
+    pub fn set_disk_class(&mut self, class: DiskClass) {
+        self.receiver.set_disk_class(class);
     }
 
     /// See [`Receiver::retract_verdicts`].

@@ -291,3 +291,53 @@ fn listings_merge_without_skipping_a_copy() {
     });
     assert_eq!(page, listed(&[1, 2, 5]));
 }
+
+#[test]
+fn chunks_go_to_flash_until_it_is_full_and_are_found_on_any_disk() {
+    let mut disk_set = DiskSet::new(0..45);
+    (0..44).for_each(|disk| disk_set.set_class(disk, DiskClass::Hard));
+    let keep = |number| Job::keep(chunk(number), Bytes::new());
+    for number in 0..100 {
+        assert_eq!(run(&mut disk_set, keep(number), |_| Ok(Done::Saved)).0, [44]);
+    }
+    assert_eq!(disk_set.class_for_ingest(), DiskClass::Flash);
+    let flash_fails =
+        |it: Failure| move |disk| if disk == 44 { Err(it.clone()) } else { Ok(Done::Saved) };
+    let (written, _) = run(&mut disk_set, keep(100), flash_fails(Failure::Full));
+    assert_eq!((written.len(), disk_set.class_for_ingest()), (2, DiskClass::Hard));
+    assert_eq!(run(&mut disk_set, Job::Read(chunk(100)), flash_fails(Failure::Missing)).0, written);
+}
+
+/// Each disk is offered 120 MB/s, and works in cycles.
+#[test]
+fn one_hard_disk_of_44_that_is_ten_times_slower_holds_up_next_to_nothing() {
+    const SIZE: u32 = 4_000_000;
+    let mut disk_set = DiskSet::new(0..44);
+    (0..44).for_each(|disk| disk_set.set_class(disk, DiskClass::Hard));
+    // For each disk: the writes that wait, those of its cycle, and when that ends.
+    let mut disks = vec![(Vec::new(), Vec::new(), 0); 44];
+    let mut waits_ms = Vec::new();
+    for step in 0..20_000_u64 {
+        let now = Time(step * 750_000);
+        disk_set.set_time(now);
+        let digest = chunkcast_wire::Digest::of(&step.to_le_bytes());
+        disk_set.submit(
+            step + 1,
+            None,
+            Job::keep(Chunk { size: SIZE, digest, ..chunk(1) }, Bytes::new()),
+        );
+        disk_set.to_run.drain(..).for_each(|(tag, disk, _)| disks[usize::from(disk)].0.push(tag));
+        for (number, (waiting, cycle, ends_at)) in disks.iter_mut().enumerate() {
+            if *ends_at <= now.0 {
+                cycle.drain(..).for_each(|tag| disk_set.on_done(now, tag, Ok(Done::Saved)));
+                std::mem::swap(waiting, cycle);
+                let ms = cycle.len() * if number == 0 { 160 } else { 16 } + cycle.len().min(1) * 50;
+                *ends_at = now.0 + ms as u64 * 1_000_000;
+            }
+        }
+        waits_ms.extend(disk_set.finished.drain(..).map(|(tag, ..)| (step + 1 - tag) * 3 / 4));
+    }
+    waits_ms.sort();
+    let [most, longest] = [waits_ms[waits_ms.len() * 995 / 1000], waits_ms[waits_ms.len() - 1]];
+    assert!(waits_ms.len() > 19_700 && most < 400 && longest < 1500, "{most} and {longest} ms");
+}
