@@ -81,6 +81,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [Freeing files without holding up syncs](decisions/freeing-files.md)
 - [Knowing which servers are full](decisions/fullness.md)
 - [Several disks in one server](decisions/several-disks.md)
+- [Hard disks, and many disks in a server](decisions/hard-disks.md)
 - [The store's share of a large write](decisions/large-writes.md)
 - [Copies that were signed together share a receipt](decisions/shared-receipts.md)
 - [Healing and scrubbing follow the hardware](decisions/healing-follows-the-hardware.md)

@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use chunkcast_store::{Done, Failure, Job};
-use chunkcast_wire::{Chunk, DiskClass, DiskNumber, MAX_DISKS, Mark, SerialMap, Space, Time};
+use chunkcast_wire::{
+    Chunk, ChunkId, DiskClass, DiskNumber, MAX_DISKS, Mark, SerialMap, Space, Time,
+};
 use smallvec::SmallVec;
 
 use self::forecast::Forecast;
@@ -20,6 +22,8 @@ type Outcome = Result<Done, Failure>;
 const NO_SERVER_JOB: u64 = 0;
 /// Many times what a walk has listed and not yet dealt with.
 const MAX_DUPLICATES: usize = 16_384;
+/// A few seconds of small chunks.
+const HINTS: usize = 1 << 16;
 const COMPLAINT_PAUSE: Duration = Duration::from_secs(10);
 
 /// Each disk is a store of its own, and knows nothing of the others.
@@ -36,6 +40,9 @@ pub struct DiskSet {
     read_only: BTreeMap<DiskNumber, DiskHealth>,
     /// By the disk's number.
     forecasts: Vec<Forecast>,
+    /// By the hash of an ID, the disk that was last given such a chunk. An ID alone ranks no disks, and
+    /// writers ask by ID about their latest chunks. A wrong hint costs only time.
+    hints: Vec<DiskNumber>,
     now: Time,
     /// By the tag of the server's job.
     pending_jobs: SerialMap<PendingJob>,
@@ -88,6 +95,7 @@ impl DiskSet {
             disks: disks.map(|disk| (disk, DiskHealth::default())).collect(),
             read_only: BTreeMap::new(),
             forecasts: Vec::from_iter((0..MAX_DISKS).map(|_| Forecast::default())),
+            hints: vec![0; HINTS],
             now: Time::ZERO,
             pending_jobs: SerialMap::default(),
             open: SerialMap::default(),
@@ -178,6 +186,13 @@ impl DiskSet {
         }
     }
 
+    /// The disk that most likely has a chunk that was written lately, if there is a choice.
+    pub fn likeliest_for(&self, id: &ChunkId) -> Option<DiskNumber> {
+        let disk = self.hints[place_of_hint(id)];
+        (self.disks.len() > 1 && self.disks.get(&disk).is_some_and(|it| !it.is_stalled()))
+            .then_some(disk)
+    }
+
     pub fn may_have_twice(&self, chunk: &Chunk) -> bool {
         self.duplicates.contains(chunk)
     }
@@ -197,7 +212,10 @@ impl DiskSet {
             Job::Keep { .. } => {
                 untried.insert_many(0, self.disks.keys().copied().filter(|&it| Some(it) != only));
             }
-            Job::Lookup(_) => untried.sort_by_key(|&disk| answers(disk)),
+            Job::Lookup(id) if untried.len() > 1 => {
+                let likeliest = self.hints[place_of_hint(id)];
+                untried.sort_by_key(|&disk| (answers(disk), disk == likeliest));
+            }
             Job::Verify(chunk) | Job::Read(chunk) | Job::ReadSlice(chunk, _) if only.is_none() => {
                 untried = self.order_for(chunk, false);
             }
@@ -439,6 +457,7 @@ impl DiskSet {
                 if let (Job::Keep { chunk, .. }, 2..) = (&pending_job.job, self.disks.len()) {
                     let forecast = &mut self.forecasts[usize::from(disk)];
                     forecast.on_write(self.now, self.last_tag, chunk.size.into());
+                    self.hints[place_of_hint(&chunk.id)] = disk;
                 }
                 self.to_run.push((self.last_tag, disk, pending_job.job.clone()));
             }
@@ -452,6 +471,10 @@ impl DiskSet {
             self.finished.push((tag, disk, outcome));
         }
     }
+}
+
+fn place_of_hint(id: &ChunkId) -> usize {
+    xxhash_rust::xxh3::xxh3_64(id.as_str().as_bytes()) as usize % HINTS
 }
 
 /// Whether the job only serves a reader, so that no claim can come to rest on its outcome.

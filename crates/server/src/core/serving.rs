@@ -302,7 +302,13 @@ impl ServerCore {
             Some(_) => Holding::Undecided,
             None => Holding::Nothing,
         };
-        self.jobs.submit(Job::Lookup(id.clone()), Purpose::Answer { to: from, id, otherwise });
+        // A writer that is told to wait asks again, so no search of all disks is needed for that.
+        let only = self.disks.likeliest_for(&id).filter(|_| otherwise == Holding::Expecting);
+        self.jobs.submit_to(
+            only,
+            Job::Lookup(id.clone()),
+            Purpose::Answer { to: from, id, otherwise },
+        );
     }
 
     /// A note outlives its copy, so a copy that may have been found damaged is read first.

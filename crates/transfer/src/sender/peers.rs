@@ -11,7 +11,9 @@ use chunkcast_wire::timeouts::{
     LATE_KEEPER_AVOIDED, MEMBER_DEAF, MEMBER_SILENCE_MIN, REPORT_LIFE, SERVER_PROBE, SLOW_ANSWER,
     SLOW_MEMBER_DEAF,
 };
-use chunkcast_wire::{DiskClass, Addr, CANDIDATES, ClusterMap, Refusal, Report, ServerId, Stamp, Time};
+use chunkcast_wire::{
+    Addr, CANDIDATES, ClusterMap, DiskClass, Refusal, Report, ServerId, Stamp, Time,
+};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 

@@ -21,10 +21,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use chunkcast_store::{Done, Failure, Job, PartialRecord};
 use chunkcast_transfer::{ArrivalId, Keep, Receiver, ReceiverConfig, Ticket};
-use chunkcast_wire::{DiskClass, 
-    Assembler, BeamlineVitals, Chunk, ClusterMap, Coalescing, Control, Destination, Digest, Grant,
-    Ingest, KeyId, NetOut, Offer, Pieces, Refusal, Reply, Source, Stage, StreamId, Suspects, Time,
-    TransferId,
+use chunkcast_wire::{
+    Assembler, BeamlineVitals, Chunk, ClusterMap, Coalescing, Control, Destination, Digest,
+    DiskClass, Grant, Ingest, KeyId, NetOut, Offer, Pieces, Refusal, Reply, Source, Stage,
+    StreamId, Suspects, Time, TransferId,
 };
 
 use self::metrics::Metrics;

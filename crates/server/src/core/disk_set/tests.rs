@@ -341,3 +341,15 @@ fn one_hard_disk_of_44_that_is_ten_times_slower_holds_up_next_to_nothing() {
     let [most, longest] = [waits_ms[waits_ms.len() * 995 / 1000], waits_ms[waits_ms.len() - 1]];
     assert!(waits_ms.len() > 19_700 && most < 400 && longest < 1500, "{most} and {longest} ms");
 }
+
+#[test]
+fn a_lookup_of_a_recent_chunk_begins_where_that_went() {
+    let mut disk_set = DiskSet::new(0..44);
+    for number in 0..10 {
+        let (home, _) =
+            run(&mut disk_set, Job::keep(chunk(number), Bytes::new()), |_| Ok(Done::Saved));
+        let (asked, _) =
+            run(&mut disk_set, Job::Lookup(chunk(number).id), |_| Ok(Done::Found(None)));
+        assert_eq!((asked[0], asked.len()), (home[0], 44));
+    }
+}
