@@ -105,4 +105,4 @@ Clippy has its own profile at level 0, and so its own folder and lock. It starts
 | `interrupted-recover-forfeits-the-table` | [The table lacked the chunk](../runs/breaking-the-election.md#the-end-of-the-log). |
 | `starved-host-says-no-majority` | [A collapse that readers made worse](../bugs/consensus/bug-77-starved-host-says-no-majority.md). A few more bytes in a message had changed the seed's course. |
 | Eight in the first whole run, and `no_id_that_has_a_copy_becomes_unreadable` | Stand-ins and expectations that the new recovery had outdated, and one seed's rate. See [the tests that changed](../runs/tests-changed-since-3e015efd.md). |
-| `punched-copies-are-reported-as-rot` | [An open bug](../bugs/storage/bug-punched-copies-are-reported-as-rot.md#what-is-left): a walk overtook the retirements after a restart. |
+| `punched-copies-are-reported-as-rot` | [An open bug](../bugs/storage/bug-punched-copies-are-reported-as-rot.md#fix): a walk overtook the retirements after a restart. |

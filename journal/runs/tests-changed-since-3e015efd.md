@@ -90,4 +90,4 @@
 | `no_id_that_has_a_copy_becomes_unreadable` | Followers need not yet have a chunk that only an archive has, if its run is not evicted | They never had. Listings now have such chunks, and the test compared the two. It failed only when the lost disks happened to hold all three copies |
 | `no_writer_starves_behind_full_uplinks`, `no_write_starves_behind_tiny_buffers` | The quick suite runs 4 seeds of every case, and `--all` the former 48 | They took many core-minutes |
 | `interrupted-recover-forfeits-the-table` | It waits until the surviving voter's table has the chunk. It had assumed so. The old staging stays as the case of an open bug | It failed when [the table did not](breaking-the-election.md#the-end-of-the-log) |
-| `punched-copies-are-reported-as-rot` | Weaker: it may fail on a server that claims all copies anew at its start | That is [an open bug](../bugs/storage/bug-punched-copies-are-reported-as-rot.md#what-is-left), which it meets now and then |
+| `punched-copies-are-reported-as-rot` | Weaker: it may fail on a server that claims all copies anew at its start | That is [an open bug](../bugs/storage/bug-punched-copies-are-reported-as-rot.md#fix), which it meets now and then |
