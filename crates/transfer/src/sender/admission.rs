@@ -279,11 +279,11 @@ mod tests {
     fn a_writer_with_busy_lanes_sends_in_proportion_to_its_queue() {
         let cases = [(20, 1), (90, 1), (270, 1), (900, 1), (900, 0)];
         let opened = cases.map(|(queued, busy)| opened(queued, busy, USUAL_LANES));
-        assert_eq!(opened, [5, 10, 30, 64, 4]);
+        assert_eq!(opened, [9, 10, 30, 64, 8]);
     }
 
     #[test]
     fn a_writer_with_few_cores_sends_few_at_once_however_far_behind() {
-        assert_eq!([1, 3, 7].map(|lanes| opened(900, 1, lanes)), [5, 16, 37]);
+        assert_eq!([1, 3, 7].map(|lanes| opened(900, 1, lanes)), [9, 16, 37]);
     }
 }

@@ -24,10 +24,12 @@ pub const BASE_BATCH_BYTES: usize = 240 << 10;
 /// Beyond this, a transfer's fixed cost is a small part of the whole.
 const CHEAP_BATCH_BYTES: usize = 4 << 20;
 /// A batch grows further only so that a window has no more than so many, which is 640 a second, or while
-/// its writer is behind. It then still crosses a port in so many seconds, and has at most so many bytes.
+/// its writer is behind.
 const MOST_BATCHES_PER_WINDOW: usize = 32;
-const LARGE_BATCH_SECONDS: f64 = 0.003;
 const MAX_BATCH_BYTES: usize = 16 << 20;
+/// A batch travels at one port's share, whatever its writer's rate. So one of over so many bytes must
+/// cross a port in so many seconds. Smaller ones would only be more, on ports that are crowded anyway.
+const QUICK_BATCH: (usize, f64) = (1 << 20, 0.003);
 /// A batch holds the window's throughput divided by this, which is 6 ms of it.
 const BATCHES_PER_WINDOW: usize = 8;
 /// A chunk shares a transfer if it is at most the throughput divided by this, within these bounds.
@@ -36,6 +38,9 @@ const SHARING_CHUNKS_PER_WINDOW: usize = 4 * BATCHES_PER_WINDOW;
 const SHARING_CHUNK_BYTES: (usize, usize) = (64 << 10, CHEAP_BATCH_BYTES / 2);
 /// With this many batches open, one that is not full waits.
 const MAX_OPEN_FOR_PARTIAL_BATCH: usize = 4;
+/// The same for one of so many bytes. It pays for its transfer, and a writer that has few writes in flight
+/// cannot fill its link while they wait.
+const MAX_OPEN_FOR_FAIR_BATCH: (usize, usize) = (16, BASE_BATCH_BYTES / 2);
 
 /// How large batches may be at present.
 #[derive(Clone, Copy)]
@@ -54,11 +59,12 @@ impl BatchLimits {
         let bytes = throughput.bytes / BATCHES_PER_WINDOW;
         let for_the_loop =
             if is_behind { bytes } else { throughput.bytes / MOST_BATCHES_PER_WINDOW };
-        let large = for_the_loop.min(MAX_BATCH_BYTES).min((pace * LARGE_BATCH_SECONDS) as usize);
+        let large = for_the_loop.min(MAX_BATCH_BYTES);
+        let quick = QUICK_BATCH.0.max((pace * QUICK_BATCH.1) as usize);
         let chunk_bytes = (throughput.bytes / SHARING_CHUNKS_PER_WINDOW).clamp(least, most);
         BatchLimits {
-            chunk_bytes: chunk_bytes.max(large / 2),
-            bytes: bytes.clamp(BASE_BATCH_BYTES, CHEAP_BATCH_BYTES).max(large),
+            chunk_bytes: chunk_bytes.max(large / 2).min(quick / 2),
+            bytes: bytes.clamp(BASE_BATCH_BYTES, CHEAP_BATCH_BYTES).max(large).min(quick),
             chunks: throughput.chunks / BATCHES_PER_WINDOW,
         }
     }
@@ -81,7 +87,12 @@ impl Batcher {
         let Some((_, oldest)) = self.waiting.first_key_value() else { return Time::NEVER };
         let is_full =
             || self.waiting.len() > MAX_BATCH_CHUNKS || self.waiting.len() > self.fitting(limits);
-        if open_batches < MAX_OPEN_FOR_PARTIAL_BATCH || is_full() {
+        let (most_open, fair_bytes) = MAX_OPEN_FOR_FAIR_BATCH;
+        let bytes = || self.waiting.values().map(|item| item.bytes.len()).sum::<usize>();
+        if open_batches < MAX_OPEN_FOR_PARTIAL_BATCH
+            || is_full()
+            || (open_batches < most_open && bytes() >= fair_bytes)
+        {
             return Time::ZERO;
         }
         // The open batches may be stuck behind a fault that the next one would not meet.
@@ -147,7 +158,8 @@ mod tests {
         assert_eq!(megabytes(2000, 1e10, false), (4, 2));
         assert_eq!(megabytes(2000, 1e10, true), (12, 6));
         assert_eq!(megabytes(20_000, 1e10, false), (16, 8));
-        assert_eq!(megabytes(20_000, 1e9, true), (4, 2));
+        assert_eq!(megabytes(20_000, 1e9, true), (3, 1));
+        assert_eq!(megabytes(20_000, 1e6, true), (1, 0));
     }
 
     #[test]

@@ -20,7 +20,6 @@ use rand::rngs::SmallRng;
 use super::batcher::BASE_BATCH_BYTES;
 use super::log_relief::LogRelief;
 use super::questions::QuestionWindow;
-use super::window::MAX_SENDING;
 use crate::fading::MEMORY;
 use crate::{CROWDED_LOAD, STAMP_LIFE, from_kb_s};
 
@@ -32,6 +31,8 @@ pub const MARGIN: f64 = 4.0;
 /// What every write takes, however quick its servers are. Smaller differences between them are no
 /// reason to choose one.
 pub const LEAST_SECONDS: f64 = 0.005;
+/// More transfers than this, at a full port, may overflow its buffer.
+const OVERFLOWING_TRANSFERS: f64 = 4.0;
 /// What is usual is the mean of about so many samples.
 pub const MEMORY_SAMPLES: f64 = 64.0;
 
@@ -194,7 +195,7 @@ impl Peer {
 
     /// Whether so many writers keep its port busy that overflow may explain any loss.
     pub fn may_overflow(&self) -> bool {
-        self.load * f64::from(self.transfers) > MAX_SENDING as f64
+        self.load * f64::from(self.transfers) > OVERFLOWING_TRANSFERS
     }
 
     pub fn refusal(&self) -> Option<Refusal> {
