@@ -11,6 +11,7 @@ import os
 import resource
 import zipfile
 from contextlib import contextmanager, nullcontext, suppress
+from types import SimpleNamespace
 
 import fsspec
 import pytest
@@ -78,7 +79,9 @@ of_any_block = pytest.mark.parametrize(
 
 
 @of_any_block
-def test_a_closed_file_is_stored_and_may_be_written_again(case):
+def test_a_closed_file_is_stored_and_may_be_written_again(case, monkeypatch):
+    # A gzip header has the time, so the same text is the same file only within one second.
+    monkeypatch.setattr(gzip, "time", SimpleNamespace(time=lambda: 0))
     for _ in range(2):
         with case.block(), case.open() as file:
             file.write(case.line)
