@@ -202,7 +202,7 @@ impl Command {
             Command::Claims(batch) | Command::ClaimsEvenIfDraining(batch) => {
                 batch.claims.iter().for_each(|claim| visit(&claim.chunk.id))
             }
-            Command::Joined(joined) => joined.chunks.iter().for_each(|it| visit(&it.0.id)),
+            Command::Joined(joined) => joined.chunks().for_each(|it| visit(&it.0.id)),
             Command::Proven(chunk)
             | Command::Recover(RecoveryStep::ReturnLink(chunk, _) | RecoveryStep::AddLink(chunk)) => {
                 visit(&chunk.id)

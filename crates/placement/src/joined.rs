@@ -6,14 +6,12 @@
 //!
 //! A joined batch does what its commands would have done in some order in which they could have arrived.
 
-use std::ops::Range;
-
 use arrayvec::ArrayVec;
+use bytes::Bytes;
 use chunkcast_wire::{
     Chunk, ClaimKind, Claims, Digest, DiskNumber, Mark, REPLICAS, ServerId, Session, codec,
 };
 use hashbrown::HashTable;
-use postcard::take_from_bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Command;
@@ -27,8 +25,43 @@ const USUAL_CLAIM_BYTES: usize = 60;
 pub struct Joined {
     /// One for each of the commands, in their order.
     pub(crate) sources: Vec<Source>,
-    /// In the order of their first claims.
-    pub(crate) chunks: Vec<(Chunk, JoinedClaims)>,
+    /// Each chunk and its [`JoinedClaims`], in the order of their first claims. Decoded, they would take
+    /// twice the room, and have left the processor's cache by the time that they are committed.
+    chunks: Bytes,
+}
+
+impl Joined {
+    /// Every voter ends them at the same place if they are malformed.
+    #[inline]
+    pub(crate) fn chunks(&self) -> impl Iterator<Item = (Chunk, JoinedClaims)> {
+        let mut rest = &self.chunks[..];
+        std::iter::from_fn(move || take(&mut rest))
+    }
+
+    /// The IDs of those, and perhaps of some after a malformed one. They may not be valid.
+    #[inline]
+    pub(crate) fn raw_ids(&self) -> impl Iterator<Item = &[u8]> {
+        let mut rest = &self.chunks[..];
+        std::iter::from_fn(move || {
+            let id = take_raw_chunk(&mut rest)?;
+            take::<JoinedClaims>(&mut rest).and(Some(id))
+        })
+    }
+}
+
+#[inline]
+fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
+    let value;
+    (value, *bytes) = postcard::take_from_bytes(bytes).ok()?;
+    Some(value)
+}
+
+/// Passes over an encoded [`Chunk`], and returns its ID.
+#[inline]
+fn take_raw_chunk<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let id = take(bytes)?;
+    *bytes = bytes.get(size_of::<Digest>()..)?;
+    take::<u32>(bytes).and(Some(id))
 }
 
 /// Each is the place of its source, and how far its number lies above that source's first.
@@ -63,38 +96,35 @@ impl Header {
 /// The other commands follow it in their order. Among them are all of a server's claims from its first of
 /// another kind on, since the log takes no claim whose number is lower than one before it.
 pub fn join(batch: &[u8]) -> Option<Vec<u8>> {
-    let mut joiner = Joiner::new(batch);
+    let mut joiner = Joiner::new(batch.len() / USUAL_CLAIM_BYTES);
     let (mut rest, mut others, mut delayed_servers) = (batch, Vec::new(), Vec::new());
     while !rest.is_empty() {
-        rest = match joiner.read_plain_claims(rest) {
-            Some((header, after)) if !delayed_servers.contains(&header.server) => {
-                joiner.add(header)?;
-                after
-            }
+        let whole = rest;
+        match joiner.take_plain_claims(&mut rest) {
+            Some(header) if !delayed_servers.contains(&header.server) => joiner.add(header)?,
             _ => {
-                let (command, after) = take_from_bytes(rest).ok()?;
-                match command {
+                rest = whole;
+                match take(&mut rest)? {
                     Command::Claims(it) => delayed_servers.push(it.server),
                     Command::Joined(_) | Command::ClaimsEvenIfDraining(_) => return None,
                     _ => {}
                 }
-                others.extend_from_slice(&rest[..rest.len() - after.len()]);
-                after
+                others.extend_from_slice(&whole[..whole.len() - rest.len()]);
             }
-        };
+        }
     }
-    let mut joined = joiner.encode();
+    let mut joined = Vec::with_capacity(batch.len());
+    Command::Joined(joiner.finish(batch.len())).append_to(&mut joined);
     joined.extend_from_slice(&others);
     (joined.len() < batch.len()).then_some(joined)
 }
 
 /// It works on the encoded chunks as they are, since decoding them would cost more than joining saves.
 struct Joiner<'a> {
-    batch: &'a [u8],
     claims_tag: u8,
     holds_tag: u8,
-    /// Those of the command that was read last: each number, and where the chunk lies in the batch.
-    claims: Vec<(u64, Range<usize>)>,
+    /// Those of the command that was read last: each number and chunk.
+    claims: Vec<(u64, &'a [u8])>,
     sources: Vec<Source>,
     chunks: Vec<(&'a [u8], JoinedClaims)>,
     /// The last place of each chunk among those.
@@ -107,11 +137,9 @@ fn tag_of(variant: &impl Serialize) -> u8 {
 }
 
 impl<'a> Joiner<'a> {
-    fn new(batch: &'a [u8]) -> Joiner<'a> {
+    fn new(most_chunks: usize) -> Joiner<'a> {
         let (server, mark, claims) = (ServerId(0), Mark::default(), Vec::new());
-        let most_chunks = batch.len() / USUAL_CLAIM_BYTES;
         Joiner {
-            batch,
             claims_tag: tag_of(&Command::Claims(Claims {
                 server,
                 session: 0,
@@ -127,33 +155,29 @@ impl<'a> Joiner<'a> {
         }
     }
 
-    /// If this end of the batch begins with claims that can all be joined, returns their header and what
-    /// follows them.
-    fn read_plain_claims(&mut self, bytes: &'a [u8]) -> Option<(Header, &'a [u8])> {
-        let bytes = bytes.strip_prefix(&[self.claims_tag])?;
-        let ((header, count), mut rest) = take_from_bytes::<(Header, usize)>(bytes).ok()?;
+    /// Reads the next command, and returns its header, if it has only claims that can be joined.
+    fn take_plain_claims(&mut self, rest: &mut &'a [u8]) -> Option<Header> {
+        *rest = rest.strip_prefix(&[self.claims_tag])?;
+        let (header, count) = take::<(Header, usize)>(rest)?;
         self.claims.clear();
         for _ in 0..count {
-            let (number, chunk) = take_from_bytes::<u64>(rest).ok()?;
-            let (_id, digest) = take_from_bytes::<&[u8]>(chunk).ok()?;
-            let (_size, kind) = take_from_bytes::<u32>(digest.get(size_of::<Digest>()..)?).ok()?;
-            rest = kind.strip_prefix(&[self.holds_tag])?;
-            if self.claims.last().is_some_and(|last| last.0 >= number) {
-                return None;
-            }
-            self.claims
-                .push((number, self.batch.len() - chunk.len()..self.batch.len() - kind.len()));
+            let number =
+                take(rest).filter(|&it| self.claims.last().is_none_or(|last| last.0 < it))?;
+            let from_chunk = *rest;
+            take_raw_chunk(rest)?;
+            self.claims.push((number, &from_chunk[..from_chunk.len() - rest.len()]));
+            *rest = rest.strip_prefix(&[self.holds_tag])?;
         }
-        (count > 0).then_some((header, rest))
+        (count > 0).then_some(header)
     }
 
     /// Adds the claims that were read last.
     fn add(&mut self, header: Header) -> Option<()> {
-        let Joiner { batch, claims, sources, chunks, places, .. } = self;
+        let Joiner { claims, sources, chunks, places, .. } = self;
         let (source, first_number) = (u16::try_from(sources.len()).ok()?, claims.first()?.0);
         sources.push(Source { header, first_number, span: claims.last()?.0 - first_number });
-        for (number, range) in claims.drain(..) {
-            let (chunk, end) = (&batch[range], chunks.len() as u32);
+        for (number, chunk) in claims.drain(..) {
+            let end = chunks.len() as u32;
             let at = |place: &u32| chunks[*place as usize].0;
             let entry = places.entry(
                 fingerprint_of(chunk),
@@ -170,15 +194,12 @@ impl<'a> Joiner<'a> {
         Some(())
     }
 
-    /// As a [`Command::Joined`] is encoded.
-    fn encode(&self) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(self.batch.len());
-        let tag = tag_of(&Command::Joined(Joined::default()));
-        codec::encode_into(&(tag, &self.sources, self.chunks.len()), &mut bytes);
+    fn finish(self, most_bytes: usize) -> Joined {
+        let mut bytes = Vec::with_capacity(most_bytes);
         for (chunk, claims) in &self.chunks {
             bytes.extend_from_slice(chunk);
             codec::encode_into(claims, &mut bytes);
         }
-        bytes
+        Joined { sources: self.sources, chunks: bytes.into() }
     }
 }

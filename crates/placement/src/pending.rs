@@ -28,7 +28,7 @@ pub(crate) struct PendingClaim {
     pub index: u64,
 }
 
-pub(crate) type IdClaims = SmallVec<[PendingClaim; REPLICAS]>;
+pub(crate) type IdClaims = SmallVec<[PendingClaim; REPLICAS - 1]>;
 
 /// Each ID's claims are in the log's order, and from open sessions only.
 ///
@@ -112,20 +112,20 @@ impl Pending {
         self.0.find(key.1, |it| key.is_for(it)).is_some()
     }
 
-    /// Counts a claim. If it is the third for its content, returns all the ID's claims, unless
+    /// Counts a claim. If it is the third for its content, returns the ID's earlier ones, unless
     /// `admit` refuses the three servers. It is then not counted.
     #[inline]
     pub fn add(
         &mut self,
         key: Key<'_>,
-        claim: PendingClaim,
+        claim: &PendingClaim,
         admit: impl FnOnce([ServerId; REPLICAS]) -> bool,
     ) -> Option<Box<Contest>> {
         let mut place = match self.0.entry(key.1, |it| key.is_for(it), |it| it.print) {
             Entry::Occupied(place) => place,
             Entry::Vacant(place) => {
                 let contest = Contest { print: key.1, id: key.0.clone(), claims: IdClaims::new() };
-                place.insert(Box::new(contest)).into_mut().claims.push(claim);
+                place.insert(Box::new(contest)).into_mut().claims.push(*claim);
                 return None;
             }
         };
@@ -137,12 +137,12 @@ impl Pending {
         }
         let mut agreeing = claims.iter().filter(|other| other.content == claim.content);
         let others = agreeing.next().zip(agreeing.next());
-        let holders = others.map(|(a, b)| [a, b, &claim].map(|it| it.holder.server));
-        if !holders.is_none_or(admit) {
+        let holders = others.map(|(a, b)| [a, b, claim].map(|it| it.holder.server));
+        let Some(holders) = holders else {
+            claims.push(*claim);
             return None;
-        }
-        claims.push(claim);
-        holders?;
+        };
+        admit(holders).then_some(())?;
         let decided = place.remove().0;
         // Checkpoints copy the whole table, so it must not stay as large as its worst backlog.
         if self.0.capacity() > MIN_CAPACITY.max(8 * self.0.len()) {

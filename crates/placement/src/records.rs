@@ -56,7 +56,7 @@ pub trait Records {
         limit: usize,
     ) -> io::Result<(Vec<Record>, bool)>;
     /// The ID is the log's commit of this number. Numbers come in order, from 0.
-    fn announce(&mut self, _number: u64, _id: ChunkId) {}
+    fn announce(&mut self, _number: u64, _id: &ChunkId) {}
     /// The claim has made its server a holder of bytes that will not change, so a voter may sign for
     /// them. These come in the order of the claims' outcomes.
     fn confirm(&mut self, _claim: Confirmed) {}

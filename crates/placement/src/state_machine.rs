@@ -318,7 +318,7 @@ impl StateMachine {
             Command::Proven(chunk) => self.on_proven(chunk, records, notices)?,
             Command::Claims(claims) => self.claims(claims, true, records, notices)?,
             Command::ClaimsEvenIfDraining(it) => self.claims(it, false, records, notices)?,
-            Command::Joined(joined) => self.joined_claims(joined, records, notices)?,
+            Command::Joined(joined) => self.joined_claims(&joined, records, notices)?,
             // The server asks again.
             Command::Register(_) | Command::RegisterAt(..) | Command::RegisterBuild(..)
                 if self.recovery_stage() == RecoveryStage::InheritingRetirements => {}

@@ -618,8 +618,8 @@ impl Records for RecordStore {
         self.confirmed.push(claim);
     }
 
-    fn announce(&mut self, number: u64, id: ChunkId) {
-        self.fresh.feed.push(number, &id);
+    fn announce(&mut self, number: u64, id: &ChunkId) {
+        self.fresh.feed.push(number, id);
     }
 
     fn list(

@@ -52,13 +52,14 @@ pub(crate) struct Vacancies {
 
 impl Vacancies {
     #[inline]
-    pub fn covers(&self, id: &ChunkId, folder: Folder<'_>) -> bool {
-        let key = id.as_str().as_bytes();
+    pub fn covers(&self, key: &[u8], folder: Folder<'_>) -> bool {
         let Some(hint) = self.hints.get((folder.print >> (64 - HINT_BITS)) as usize) else {
             return false;
         };
         let is_in = |place| {
-            self.gaps.get(place).is_some_and(|it: &Gap| it.start < *id && key < &it.end[..])
+            self.gaps
+                .get(place)
+                .is_some_and(|it: &Gap| it.start.as_str().as_bytes() < key && key < &it.end[..])
         };
         is_in(hint.get().into()) || {
             let place = self.gaps.partition_point(|gap| &gap.end[..] <= key);
@@ -114,7 +115,9 @@ mod tests {
         }
         let names = "r q p o n m l k j i h g f e d c b a".split(' ').rev();
         assert_eq!(
-            String::from_iter(names.filter(|name| vacancies.covers(&id(name), Folder::of(name)))),
+            String::from_iter(
+                names.filter(|name| vacancies.covers(name.as_bytes(), Folder::of(name)))
+            ),
             "cdefgklmnoq"
         );
     }

@@ -36,11 +36,7 @@ impl Upcoming {
         } else {
             self.missing.clear();
             for command in self.commands.iter().flatten() {
-                command.for_each_id(|id| {
-                    if !records.fetch(id) {
-                        self.missing.push(id.clone());
-                    }
-                });
+                records.fetch_each(command, |id| self.missing.push(id.clone()));
             }
         }
         self.missing.is_empty()

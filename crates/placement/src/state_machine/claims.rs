@@ -45,10 +45,10 @@ impl StateMachine {
         by.is_draining &= heeds_drains;
         let account = self.accounts.get_mut(&batch.server).expect("its session is open");
         batch.claims.retain(|claim| account.accept(claim.number));
-        batch
-            .claims
-            .into_iter()
-            .try_for_each(|it| self.claim(&by, it, None, records, notices).map(drop))
+        for Claim { number, chunk, kind } in &batch.claims {
+            self.claim(&by, (*number, chunk, *kind), None, records, notices)?;
+        }
+        Ok(())
     }
 
     /// Notes how far the disk has come. Returns `None` if its claims do not count.
@@ -80,7 +80,7 @@ impl StateMachine {
     pub(super) fn claim(
         &mut self,
         by: &Claimant,
-        Claim { number, chunk, kind }: Claim,
+        (number, chunk, kind): (u64, &Chunk, ClaimKind),
         companions: Option<&[PendingClaim; 2]>,
         records: &mut impl Records,
         notices: &mut Vec<Notice>,
@@ -92,20 +92,20 @@ impl StateMachine {
             kind = ClaimKind::Holds;
         }
         if by.is_in_doubt {
-            let outcome = self.outcome_in_doubt(&chunk, holder, kind, records)?;
+            let outcome = self.outcome_in_doubt(chunk, holder, kind, records)?;
             if matches!(outcome, Outcome::Holder { .. }) {
-                records.confirm(Confirmed { server, session, number, chunk });
+                records.confirm(Confirmed { server, session, number, chunk: chunk.clone() });
             }
             notices.push(Notice::Outcome { server, session, number, outcome });
             return Ok(false);
         }
-        let replaced_copy = self.take_replaced(server, &chunk);
-        let is_withdrawn = self.withdrawn_at(&chunk).is_some();
-        let claim = by.pending(number, &chunk, self.index);
-        let (id, content @ (_, size)) = (chunk.id, claim.content);
+        let is_replaced = self.take_replaced(server, chunk);
+        let is_withdrawn = self.withdrawn_at(chunk).is_some();
+        let claim = by.pending(number, chunk, self.index);
+        let (id, content @ (_, size)) = (&chunk.id, claim.content);
         // An ID with pending claims is neither sealed nor committed, which spares two lookups
         // in three.
-        let key = Key::of(&id);
+        let key = Key::of(id);
         let contested = self.pending.has(key);
         let stage = if contested { RunStage::Open } else { records.stage(id.as_str())? };
         // A server names all its copies, with marks or without, before it has reported its marks.
@@ -119,33 +119,37 @@ impl StateMachine {
             notices.push(tell(&claim, Outcome::Retired));
             return Ok(false);
         }
-        let committed = if contested { None } else { records.get(&id)? };
+        let committed = if contested { None } else { records.get(id)? };
         if let Some(trace) = trace
             && let Some(outcome) =
-                self.screen_report((&id, committed), &claim, trace, records, notices)?
+                self.screen_report((id, committed), &claim, trace, records, notices)?
         {
             notices.push(tell(&claim, outcome));
             return Ok(false);
         }
         let outcome = match (committed, kind) {
             (Some(entry), _) if !entry.is_gap() => {
-                self.weigh((id, entry), claim, kind, records, notices)?
+                self.weigh((id.clone(), entry), claim, kind, records, notices)?
             }
             (gap, _) if let Some(trace) = trace => match self.frees_no_name() {
-                true => self.on_report((id, gap), claim, (kind, trace), records, notices)?,
-                false => self.adopt_by_earlier_rules((id, gap), claim, kind, records, notices)?,
+                true => {
+                    self.on_report((id.clone(), gap), claim, (kind, trace), records, notices)?
+                }
+                false => {
+                    self.adopt_by_earlier_rules((id.clone(), gap), claim, kind, records, notices)?
+                }
             },
             (Some(_), _) => Outcome::Expired,
-            _ if self.doubts.unmarked_copies(&id).is_some() => {
-                self.on_withheld_claim(id, claim, kind, records, notices)?
+            _ if self.doubts.unmarked_copies(id).is_some() => {
+                self.on_withheld_claim(id.clone(), claim, kind, records, notices)?
             }
             // A server that has not reported may hold other bytes under this ID.
-            (None, _) if !by.may_add_ids && !self.admit_to_new_run(&id) => Outcome::Expired,
+            (None, _) if !by.may_add_ids && !self.admit_to_new_run(id) => Outcome::Expired,
             (None, ClaimKind::Damaged | ClaimKind::Absent) => {
                 self.pending.withdraw(key, server, content);
                 Outcome::Expired
             }
-            _ if self.defer_for_decision(&id) => Outcome::Pending,
+            _ if self.defer_for_decision(id) => Outcome::Pending,
             _ if self.doubts(Scope::one(id.as_str()), records)? => match kind {
                 ClaimKind::Leftover if self.doubts.has_overflowed() => Outcome::Withheld,
                 _ => self.refusal_in_doubt(),
@@ -154,15 +158,15 @@ impl StateMachine {
                 let must_wait = self.defer_for_order(id.as_str(), Subject::Stages);
                 if must_wait { Outcome::Pending } else { Outcome::Barred(Bar::Sealed) }
             }
-            _ if self.doubts.closes(&id) => Outcome::Barred(Bar::Sealed),
+            _ if self.doubts.closes(id) => Outcome::Barred(Bar::Sealed),
             _ if is_withdrawn => Outcome::Barred(Bar::OverQuota),
             (None, ClaimKind::Leftover)
-                if self.may_have_forgotten_refusal_of(&id) || self.may_have_given_up(&id) =>
+                if self.may_have_forgotten_refusal_of(id) || self.may_have_given_up(id) =>
             {
                 Outcome::Expired
             }
             // Otherwise a claim that comes after the refusal would keep its copy until it expires.
-            _ if !contested && self.quotas.bar(&id, size, records)? => {
+            _ if !contested && self.quotas.bar(id, size, records)? => {
                 Outcome::Barred(Bar::OverQuota)
             }
             _ if is_draining => {
@@ -174,29 +178,30 @@ impl StateMachine {
                 let StateMachine { copysets, accounts, map_history, index, .. } = self;
                 let mut admit =
                     |it| copysets.admit_holders(*index, it, map_history.map(), accounts);
-                if let Some(&[second, third]) =
-                    companions.filter(|_| !contested && replaced_copy.is_none())
+                if let Some([second, third]) = companions.filter(|_| !contested && !is_replaced)
                     && admit([server, second.holder.server, third.holder.server])
                 {
-                    self.commit(id, third, &[claim, second, third], records, notices)?;
+                    self.commit(id, [&claim, second].into_iter(), third, records, notices)?;
                     return Ok(true);
                 }
-                match self.pending.add(key, claim, admit) {
+                match self.pending.add(key, &claim, admit) {
                     None => Outcome::Pending,
-                    Some(all) if self.quotas.bar(&id, size, records)? => {
+                    Some(earlier) if self.quotas.bar(id, size, records)? => {
                         let barred = Outcome::Barred(Bar::OverQuota);
-                        notices.extend(all.claims.iter().map(|claim| tell(claim, barred)));
+                        notices.extend(
+                            earlier.claims.iter().chain([&claim]).map(|it| tell(it, barred)),
+                        );
                         return Ok(false);
                     }
-                    Some(all) => {
-                        self.commit(id, claim, &all.claims, records, notices)?;
+                    Some(earlier) => {
+                        self.commit(id, earlier.claims.iter(), &claim, records, notices)?;
                         return Ok(false);
                     }
                 }
             }
         };
-        if let Some(chunk) = replaced_copy.filter(|_| kind != ClaimKind::Absent) {
-            self.follow_replaced_copy(server, chunk, outcome);
+        if is_replaced && kind != ClaimKind::Absent {
+            self.follow_replaced_copy(server, chunk.clone(), outcome);
         }
         if records.is_heard_by(server) {
             notices.push(tell(&claim, outcome));
@@ -229,9 +234,9 @@ impl StateMachine {
     }
 
     #[inline]
-    fn take_replaced(&mut self, server: ServerId, chunk: &Chunk) -> Option<Chunk> {
-        let replaced = self.replaced.get_mut(&server)?;
-        let taken = replaced.take(chunk);
+    fn take_replaced(&mut self, server: ServerId, chunk: &Chunk) -> bool {
+        let Some(replaced) = self.replaced.get_mut(&server) else { return false };
+        let taken = replaced.remove(chunk);
         if replaced.is_empty() {
             self.replaced.remove(&server);
         }
@@ -260,15 +265,17 @@ impl StateMachine {
     }
 
     /// Makes the first placement of an ID from the claims that agree with `third`.
-    fn commit(
+    #[inline]
+    fn commit<'a>(
         &mut self,
-        id: ChunkId,
-        third: PendingClaim,
-        claims: &[PendingClaim],
+        id: &ChunkId,
+        earlier: impl Iterator<Item = &'a PendingClaim> + Clone,
+        third: &'a PendingClaim,
         records: &mut impl Records,
         notices: &mut Vec<Notice>,
     ) -> io::Result<()> {
-        let mut winners = claims.iter().filter(|claim| claim.content == third.content);
+        let claims = earlier.chain([third]);
+        let mut winners = claims.clone().filter(|claim| claim.content == third.content);
         let holders = std::array::from_fn(|_| winners.next().expect("three agree").holder);
         let placement = Placement { generation: self.first_generation() + 1, holders };
         let (digest, size) = third.content;
@@ -280,7 +287,7 @@ impl StateMachine {
                 let has_won = claim.content == third.content;
                 notices.push(tell(claim, if has_won { won } else { Outcome::Conflict }));
                 if has_won {
-                    records.confirm(confirmed(&id, claim));
+                    records.confirm(confirmed(id, claim));
                 }
             }
         }
@@ -289,9 +296,10 @@ impl StateMachine {
         if condition != Condition::Settled || racks < REPLICAS {
             notices.push(Notice::Changed { id: id.clone(), condition, entry });
         }
-        self.insert(id, entry, records)
+        self.insert(id.clone(), entry, records)
     }
 
+    #[inline]
     pub(super) fn insert(
         &mut self,
         id: ChunkId,
@@ -303,7 +311,7 @@ impl StateMachine {
     }
 
     pub(super) fn count_commit(&mut self, id: &ChunkId, entry: &Entry, records: &mut impl Records) {
-        records.announce(self.counters.commits, id.clone());
+        records.announce(self.counters.commits, id);
         self.counters.commits += 1;
         self.counters.chunks += 1;
         self.counters.bytes += u64::from(entry.counted_size());

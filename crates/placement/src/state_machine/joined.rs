@@ -2,7 +2,7 @@
 
 use std::io;
 
-use chunkcast_wire::{Chunk, Claim, ClaimKind};
+use chunkcast_wire::{Chunk, ClaimKind};
 
 use super::StateMachine;
 use super::claims::Claimant;
@@ -21,18 +21,18 @@ struct OpenSource {
 impl StateMachine {
     pub(super) fn joined_claims(
         &mut self,
-        Joined { sources, chunks }: Joined,
+        joined: &Joined,
         records: &mut impl Records,
         notices: &mut Vec<Notice>,
     ) -> io::Result<()> {
-        let mut open = |Source { header, first_number, span }| {
+        let mut open = |&Source { header, first_number, span }| {
             let claimant = self.claimant(header, notices)?;
             let account = self.accounts.get_mut(&header.server)?;
             let seen = account.claimed;
             account.accept(first_number.saturating_add(span));
             Some(OpenSource { claimant, first_number, seen })
         };
-        let sources = Vec::from_iter(sources.into_iter().map(&mut open));
+        let sources = Vec::from_iter(joined.sources.iter().map(&mut open));
         // A claim can end another server's session, so each is looked up when its turn comes.
         let new_claim = |log: &StateMachine, &(place, above): &(u16, u64)| {
             let OpenSource { claimant, first_number, seen } =
@@ -40,7 +40,7 @@ impl StateMachine {
             let number = first_number.checked_add(above).filter(|&it| Some(it) > *seen)?;
             log.session(claimant.holder.server).1.then_some((claimant, number))
         };
-        for (chunk, claims) in chunks {
+        for (chunk, claims) in joined.chunks() {
             if let [a, b, c] = &claims[..]
                 && let (Some(first), Some(second), Some(third)) =
                     (new_claim(self, a), new_claim(self, b), new_claim(self, c))
@@ -48,7 +48,7 @@ impl StateMachine {
                 && let (Some(second), Some(third)) =
                     (self.as_companion(second, &chunk), self.as_companion(third, &chunk))
             {
-                let claim = Claim { number: first.1, chunk: chunk.clone(), kind: ClaimKind::Holds };
+                let claim = (first.1, &chunk, ClaimKind::Holds);
                 if !self.claim(first.0, claim, Some(&[second, third]), records, notices)? {
                     self.claim_each(&chunk, &claims[1..], new_claim, records, notices)?;
                 }
@@ -69,8 +69,7 @@ impl StateMachine {
     ) -> io::Result<()> {
         for claim in claims {
             if let Some((claimant, number)) = new_claim(self, claim) {
-                let claim = Claim { number, chunk: chunk.clone(), kind: ClaimKind::Holds };
-                self.claim(claimant, claim, None, records, notices)?;
+                self.claim(claimant, (number, chunk, ClaimKind::Holds), None, records, notices)?;
             }
         }
         Ok(())

@@ -163,14 +163,39 @@ impl RecordStore {
     /// Whether all that the rule may read for this ID is in memory. That holds until
     /// [`Self::evictions`] changes. What is missing goes into the next [`Fetch`].
     pub fn fetch(&mut self, id: &ChunkId) -> bool {
-        let folder = Folder::of(id.as_str());
-        self.retirements.count_name();
-        let has_runs = self.caches.folders.stage(folder).is_some();
-        has_runs && self.vacancies.covers(id, folder) || self.fetch_rows(id, folder, has_runs)
+        self.needs_no_row(id.as_str().as_bytes()) || self.fetch_rows(id)
     }
 
-    fn fetch_rows(&mut self, id: &ChunkId, folder: Folder<'_>, has_runs: bool) -> bool {
-        let mut wanted = Vec::new();
+    /// It holds for a run's next frames, which are nearly all IDs.
+    #[inline]
+    fn needs_no_row(&self, id: &[u8]) -> bool {
+        let folder = Folder::of(id);
+        self.retirements.count_name();
+        self.caches.folders.stage(folder).is_some() && self.vacancies.covers(id, folder)
+    }
+
+    /// [`Self::fetch`] for each of the command's IDs. Those that lack a row go to `on_missing`.
+    pub fn fetch_each(&mut self, command: &Command, mut on_missing: impl FnMut(&ChunkId)) {
+        let mut fetch = |store: &mut RecordStore, id: &ChunkId| {
+            if !store.fetch(id) {
+                on_missing(id);
+            }
+        };
+        let Command::Joined(joined) = command else {
+            return command.for_each_id(|it| fetch(self, it));
+        };
+        for id in joined.raw_ids() {
+            if !self.needs_no_row(id)
+                && let Some(id) = str::from_utf8(id).ok().and_then(|it| it.parse().ok())
+            {
+                fetch(self, &id);
+            }
+        }
+    }
+
+    fn fetch_rows(&mut self, id: &ChunkId) -> bool {
+        let (folder, mut wanted) = (Folder::of(id.as_str()), Vec::new());
+        let has_runs = self.caches.folders.stage(folder).is_some();
         let mut has_all = has_runs || self.fetch_runs(id, &mut wanted);
         if has_all
             && !has_runs
@@ -229,7 +254,7 @@ impl RecordStore {
     /// The same, for applying a command.
     pub fn fetch_for(&mut self, command: &Command) -> bool {
         let mut has_all = true;
-        command.for_each_id(|id| has_all &= self.fetch(id));
+        self.fetch_each(command, |_| has_all = false);
         if let Command::Retire(order) | Command::Inherit(order) = command
             && let (run, RunStage::Evicted) = (order.target.name(), order.target.stage())
             && self.caches.retired_within.get(run).is_none()
@@ -379,7 +404,7 @@ impl RecordStore {
         let print = fingerprint(id);
         let mut layers = self.layers().chain(self.saved.iter().map(|layer| &**layer));
         match layers.find_map(|layer| layer.get(id, print)) {
-            None if !self.vacancies.covers(id, Folder::of(id.as_str())) => {
+            None if !self.vacancies.covers(id.as_str().as_bytes(), Folder::of(id.as_str())) => {
                 self.caches.entries.get(id)
             }
             known => Some(known),

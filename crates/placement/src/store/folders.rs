@@ -20,8 +20,8 @@ pub(crate) struct Folder<'a> {
 
 impl<'a> Folder<'a> {
     #[inline]
-    pub fn of(id: &'a str) -> Folder<'a> {
-        let id = id.as_bytes();
+    pub fn of(id: &'a (impl AsRef<[u8]> + ?Sized)) -> Folder<'a> {
+        let id = id.as_ref();
         let slash = id.iter().rposition(|&byte| byte == b'/').filter(|&at| at > 0);
         let name = &id[..slash.map_or(0, |at| at + 1)];
         Folder { name, print: fingerprint_of(name) }

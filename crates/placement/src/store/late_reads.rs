@@ -82,7 +82,7 @@ fn change(records: &mut impl Records, id: &ChunkId, retires: bool, number: u64, 
     if old.is_some() {
         records.update(id.clone(), entry);
     } else {
-        records.announce(number, id.clone());
+        records.announce(number, id);
         records.insert(id.clone(), entry).unwrap();
     }
     Saw::Entry(old)

@@ -98,7 +98,8 @@ fn remembered_gaps_never_hide_a_record() {
             if rng.random_ratio(1, 8) { rng.random_range(0..3000) } else { rng.random_range(0..9) };
         let run = rng.random_range(0..4 + step / 10_000);
         let id = id(&format!("{run}/{:06}", step.saturating_sub(lag) / 4));
-        spared += u32::from(store.vacancies.covers(&id, Folder::of(id.as_str())));
+        spared +=
+            u32::from(store.vacancies.covers(id.as_str().as_bytes(), Folder::of(id.as_str())));
         assert_eq!(store.get(&id).unwrap(), expected.insert(id.clone(), entry(step)));
         store.update(id, entry(step));
         match step % 300 {

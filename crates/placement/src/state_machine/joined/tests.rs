@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use chunkcast_wire::{
-    ChunkId, Claims, ClusterId, ClusterMap, Digest, DiskState, Location, Mark, Outcome, Quota,
-    Registration, Retirable, ServerId, SimulatedAdmin,
+    ChunkId, Claim, Claims, ClusterId, ClusterMap, Digest, DiskState, Location, Mark, Outcome,
+    Quota, Registration, Retirable, ServerId, SimulatedAdmin,
 };
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -75,8 +75,8 @@ impl Log {
 
 /// Each with the place of its source.
 fn claims_in(joined: &Joined) -> impl Iterator<Item = (usize, Claim)> {
-    joined.chunks.iter().flat_map(move |(chunk, claims)| {
-        claims.iter().map(move |&(place, above)| {
+    joined.chunks().flat_map(move |(chunk, claims)| {
+        claims.into_iter().map(move |(place, above)| {
             let number = joined.sources[usize::from(place)].first_number + above;
             (place.into(), Claim { number, chunk: chunk.clone(), kind: ClaimKind::Holds })
         })
@@ -148,6 +148,8 @@ fn joining_keeps_every_command_and_the_order_of_each_servers_claims() {
     for _ in 0..300 {
         let commands = random_batch(rng, &log, &mut 0);
         let Some((joined, others)) = join_commands(&commands) else { continue };
+        let ids = Vec::from_iter(joined.chunks().map(|it| it.0.id));
+        assert!(joined.raw_ids().eq(ids.iter().map(|it| it.as_str().as_bytes())));
         let sources = joined.sources.iter().enumerate().map(|(place, source)| {
             let Header { server, session, disk, mark } = source.header;
             let mut claims =

@@ -65,7 +65,7 @@ impl Voter {
 
     fn commit(&mut self, numbers: Range<u64>) {
         for number in numbers.clone() {
-            self.records.announce(number, id(number));
+            self.records.announce(number, &id(number));
             self.records.insert(id(number), entry()).unwrap();
         }
         self.state_machine.set_commits(numbers.end);
