@@ -64,6 +64,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [After a recovery, no name is freed unasked](decisions/doubtful-runs.md)
 - [The log with 600 servers, and with few large chunks](decisions/log-with-many-servers.md)
 - [A busy log works in cycles](decisions/log-in-cycles.md)
+- [One record's work for a chunk's three claims](decisions/joined-claims.md)
 - [No disk on the thread that commits](decisions/lookups-off-the-log.md)
 - [Surveys and snapshots that outlast a leader](decisions/walks-that-outlast-a-leader.md)
 - [A punctual leader is missed sooner](decisions/punctual-leaders.md)

@@ -18,17 +18,21 @@ pub(super) struct Quiet {
     /// What `total` was when the cluster last could take writes.
     checked: Duration,
     answered_at: Option<Time>,
+    /// It grows by a quarter with each answer that has no news, and reads no clock.
+    hold: Duration,
 }
 
 impl Quiet {
     /// How long the voter may hold the next question.
     pub fn hold(&self) -> Duration {
-        (self.total / 4).min(timeouts::FOLLOWER_HELD.1)
+        self.hold
     }
 
     pub fn on_answer(&mut self, now: Time, has_news: bool) {
         let gap = self.answered_at.replace(now).map_or(Duration::ZERO, |before| now - before);
         self.total += gap.min(MAX_COUNTED_GAP);
+        let (least, most) = timeouts::FOLLOWER_HELD;
+        self.hold = if has_news { least } else { (self.hold * 5 / 4).clamp(least, most) };
         if has_news {
             (self.total, self.checked) = (Duration::ZERO, Duration::ZERO);
         }

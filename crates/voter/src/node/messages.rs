@@ -377,9 +377,11 @@ impl VoterCore {
                 return asker.reply(Reply::Receipt(None), net);
             }
             // A writer checks what holders have told it, so this voter is probably just behind. If it said
-            // that it lacks those chunks, the writer would ask a majority about each by itself.
+            // that it lacks those chunks, the writer would ask a majority about each by itself. A reader that
+            // has no majority names one ID, and must not wait.
             Request::Lookup(ref ids)
                 if matches!(role, Role::Writer | Role::Admin)
+                    && ids.len() > 1
                     && self.replica.leader_in_touch().is_some()
                     && !ids.iter().all(|id| self.applier.records.has_in_memory(id)) =>
             {

@@ -165,7 +165,8 @@ fn a_voter_that_is_behind_catches_up_before_it_tells_a_writer_that_it_lacks_a_ch
     (5..8).for_each(|server| cluster.connection(server).claim(new.clone(), ClaimKind::Holds));
     cluster.run(SECOND / 10);
     cluster.lookup_ends = Box::new(move |voter, it| voter != slow || QUERY_WORKERS.contains(&it));
-    let check = begin_asking(&mut cluster, slow, Request::Lookup(vec![new.id.clone()]));
+    let check =
+        begin_asking(&mut cluster, slow, Request::Lookup(vec![new.id.clone(), chunk(100).id]));
     cluster.run(SECOND / 10);
     assert_eq!(reply_on(&cluster, check), None);
     cluster.lookup_ends = Box::new(|_, _| true);
