@@ -3,8 +3,6 @@
 **Problem.** Plain chunks of 100 to 200 kB stopped near 110,000 a second in the simulator, and the target is 400,000. `workloads/small-chunks.toml` showed two different bounds at 55e08827.
 With 16 writers, a voter's thread spent 60% of its time on decisions and the bytes of claims. With 500 writers it spent 60% on reading and writing streams, mostly for the writers' checks.
 
-RESULT
-
 Real figures are from 32 Zen 3 cores with no other work, on tmpfs, unless a row says otherwise. The host's speed differed by up to a third between sittings, so only figures of one sitting are compared.
 
 ## Options for the log's commands

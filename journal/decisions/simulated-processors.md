@@ -206,3 +206,24 @@ So the old fit had the right total and the wrong payer: it charged the receiver 
 and a server's too cheap. That agrees with the ratios of 1.62 and 0.77 above. The other costs stay as they were fitted, and so do the fixed costs of tests.
 
 Outside tests, a writer now holds up to 2 GiB, as a real one does on a host of 64 GiB. Still not modelled: the wait for its hash before a write, and a reader's check of the bytes.
+
+## The voters, with joined claims
+
+[A probe](../patches/voter-probe.patch) counted a voter's work as the simulator does, beside its thread's processor time, with the second thread off. The code was that of f6d64657 but for switches,
+on 32 quiet Zen 3 cores. Six loads ran once each: `bench-log` at 50,000 to 247,000 decisions a second with 30, 96 and 600 servers, 4 kB flat out, and `busy-voters.toml`.
+Each gave a row for the leader and one for the followers, and least squares of the relative errors gave the costs. Those that other nodes share stayed as they were.
+
+| | Before | Now |
+|---|---|---|
+| A decision | 2.36 µs | 1.24 µs |
+| A byte of claims, outcomes or checks | 14 ns | 10.5 ns |
+| A byte to another voter, which now stands for joining too | 0.725 ns | **1.92 ns** |
+| A voter's turn, beyond any other | 15.9 µs | **38.5 µs** |
+| A write to a stream | 34.7 µs | 15 µs, not fitted |
+| Simulated over real, in the twelve rows | 0.98 to 1.71 | 0.87 to 1.19 |
+
+The fit cannot tell a write from the read and the messages that come with it, and set it to nothing. So it keeps the 15 µs of the earlier profile, which is dearer than the best fit.
+No load was held out. A second sitting was spoilt by the host, and gave 1.7 to 2.4 µs a decision while the cores waited 70 s for it. The rest of the table is from a Zen 5, which is faster, so the voters are now the dearest part of the model.
+
+**The second thread.** The model made the core wait in each turn for that turn's streams, so a second thread gained a leader nothing. A real one goes from 246,000 to 333,000 decisions a second with it.
+The streams' thread may now lag by 1 ms, and also decodes and encodes the messages, as the real one does. That corrects the model, and is no gain of the product.

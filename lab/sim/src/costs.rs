@@ -69,6 +69,9 @@ pub enum Cost {
     VoterTurn,
     /// Each byte that a voter gets from another.
     LogByteIn,
+    /// [`Cost::StreamWrite`] and [`Cost::MessageByte`] at a voter, which makes many in a row.
+    VoterStreamWrite,
+    VoterMessageByte,
     /// Applying the three claims of a chunk, in each voter.
     Decision,
     /// What a sending lane spends on a burst besides sending it, which is mostly sleeping and waking.
@@ -76,7 +79,7 @@ pub enum Cost {
 }
 
 impl Cost {
-    pub const ALL: [Cost; 30] = [
+    pub const ALL: [Cost; 32] = [
         Cost::WakeUp,
         Cost::Turn,
         Cost::DatagramIn,
@@ -105,6 +108,8 @@ impl Cost {
         Cost::LogByteOut,
         Cost::VoterTurn,
         Cost::LogByteIn,
+        Cost::VoterStreamWrite,
+        Cost::VoterMessageByte,
         Cost::Decision,
         Cost::LaneJob,
     ];
@@ -243,6 +248,19 @@ impl Bill {
         }
         self.nanoseconds -= other.nanoseconds;
         other
+    }
+
+    /// Charges the work on streams at a voter's prices.
+    pub fn of_voter(mut self) -> Bill {
+        let own = [
+            (Cost::StreamWrite, Cost::VoterStreamWrite),
+            (Cost::MessageByte, Cost::VoterMessageByte),
+        ];
+        for (usual, own) in own {
+            let count = self.split_off(&[usual]).work[usual as usize];
+            self.add(own, count as usize);
+        }
+        self
     }
 
     pub fn add_to(&self, total: &mut Work) {

@@ -326,6 +326,9 @@ impl World {
                 _ => None,
             }));
         let (node, mut bill) = (process.node(), process.bill.take());
+        if node == Node::Voter {
+            bill = bill.of_voter();
+        }
         if node == Node::Voter && self.processors.cores() >= RELIEF_CORES_MIN {
             lane_work.extend(process.relief.take_from(now, &mut bill, self.processors.slowdown()));
         }

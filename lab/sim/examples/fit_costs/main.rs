@@ -37,10 +37,20 @@ const PRIOR_WEIGHT: f64 = 0.4;
 const TELLING_CORES: f64 = 0.1;
 /// These keep their built-in values. The loads' handshakes fall in the warm-up, so the example `costs`
 /// of chunkcast-net times one. Control messages come in proportion to data, so totals cannot tell their
-/// costs apart, and `journal/decisions/simulated-processors.md` fits them turn by turn.
-const MEASURED: [Cost; 5] =
-    [Cost::Handshake, Cost::ControlByte, Cost::ControlItem, Cost::Offer, Cost::ControlOut];
-const BYTES_PER_DECISION: f64 = 200.0;
+/// costs apart, and `journal/decisions/simulated-processors.md` fits them turn by turn. It also fits the
+/// voters' own, at rates that no load here reaches.
+const MEASURED: [Cost; 10] = [
+    Cost::Handshake,
+    Cost::ControlByte,
+    Cost::ControlItem,
+    Cost::Offer,
+    Cost::ControlOut,
+    Cost::VoterTurn,
+    Cost::VoterStreamWrite,
+    Cost::VoterMessageByte,
+    Cost::LogByteOut,
+    Cost::Decision,
+];
 const DESCENT: (usize, f64) = (50_000, 0.01);
 
 #[derive(Parser)]
@@ -222,11 +232,8 @@ fn threads_of(cost: Cost) -> Threads {
 fn fit(rows: &[Row], left_out: &str) -> Costs {
     let (mut fixed, (steps, step)) = (Costs::fixed().0, DESCENT);
     // The fixed costs charge for applying claims wherever their bytes pass.
-    fixed[Cost::LogByteOut as usize] = fixed[Cost::ChunkByte as usize];
     fixed[Cost::LogByteIn as usize] = fixed[Cost::ChunkByte as usize];
-    fixed[Cost::Decision as usize] = fixed[Cost::MessageByte as usize] * BYTES_PER_DECISION;
     fixed[Cost::LaneJob as usize] = fixed[Cost::DatagramOut as usize];
-    fixed[Cost::VoterTurn as usize] = fixed[Cost::Turn as usize];
     MEASURED.iter().for_each(|&it| fixed[it as usize] = Costs::fitted().0[it as usize]);
     let mut costs = Costs(fixed);
     for _ in 0..steps {
