@@ -8,6 +8,8 @@ use chunkcast_wire::{DiskClass, Time, timeouts};
 const MIN_WAITING: usize = 64;
 /// So many may always be on their way. A thousand servers' worth is about 15 MB at the leader.
 const MIN_IN_FLIGHT: usize = 256;
+/// The same beside hard disks, where each doubling would take most of a second.
+const MIN_IN_FLIGHT_OF_CYCLES: usize = 2048;
 
 /// A window that is as large as the number of answers that the log has lately given.
 ///
@@ -29,7 +31,7 @@ pub struct ClaimWindow {
 impl ClaimWindow {
     /// A hard disk makes a cycle's claims at once, and the voters' disks may have cycles too.
     pub fn follow_disks(&mut self, class: DiskClass) {
-        self.slack = 2 * class.cycle();
+        self.slack = 3 * class.cycle();
     }
 
     pub fn on_answer(&mut self, now: Time) {
@@ -44,7 +46,8 @@ impl ClaimWindow {
 
     /// How many claims may be sent and not yet answered. The rest wait in the server's memory.
     pub fn limit(&self, now: Time) -> usize {
-        MIN_IN_FLIGHT + self.recent_answers(now)
+        let least = if self.slack.is_zero() { MIN_IN_FLIGHT } else { MIN_IN_FLIGHT_OF_CYCLES };
+        least + self.recent_answers(now)
     }
 
     /// Whether new writes should be refused as busy, when `waiting` claims have no answer and the
