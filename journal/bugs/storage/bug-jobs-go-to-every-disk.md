@@ -1,0 +1,20 @@
+# Open: releases and retries give a job to every disk of a server
+
+## How it showed
+
+`chunkcast sim --seed 20000005` fails `majority-writes`: a writer waits 10 s. Its servers have flash and 20 hard disks, on hosts that are ten times slower than usual,
+and 40% of its writes are retried. Nothing is lost. With no hard disk or one, the same workload keeps every promise. Of seeds 20,000,000 to 20,000,023 it is the only one that fails.
+
+## Cause
+
+For 12,382 `Keep` jobs the disks ran 97,519 `Free`, 34,839 `List` and 22,111 `Lookup` jobs. `DiskSet` asks every disk to list and to free a surplus copy,
+and after each retry it asks all others to free a duplicate. Each job wakes a thread, so the cost grows with the number of disks.
+
+## What was tried
+
+A writer's `Lookup` now begins on the disk that was given the chunk. The stall remains. Skipping disks that are still empty would pass this seed, and help no real server for long.
+
+## What should mend it
+
+A release should go to the disk that the copy's claim named, and the search for a duplicate to the chunk's first few disks. A walk finds any other copy.
+Then add seeds 20,000,000 to 20,000,011 to `lab/sim/tests/seeds.rs`.
