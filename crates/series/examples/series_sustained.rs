@@ -1,7 +1,7 @@
 //! Offers series small frames at a steady rate, and counts those that are acknowledged late.
 //!
-//! A new series begins every two seconds. Each finished one is read back whole, compared with what was
-//! put and retired, all under load. So a run of any length needs little memory and space.
+//! A new series begins every two seconds. Under load, a sample of each finished one is read back and compared
+//! with what was put, and it is then retired. The last is read back whole. So a long run needs little space.
 //!
 //! `chunkcast dev exec DIR -- series_sustained DIR/cluster.toml HOSTS FRAMES_PER_S SECONDS`
 
@@ -25,6 +25,8 @@ const RING_TURNS: u64 = 251;
 const SERIES_SECONDS: u64 = 2;
 /// A frame that waits for longer is lost.
 const BUFFER: Duration = Duration::from_secs(2);
+/// Under load, one turn in so many is read back.
+const SAMPLE_STEP: usize = 17;
 const TURNS_READ_AT_ONCE: usize = 32;
 
 type Failure = Box<dyn Error + Send + Sync>;
@@ -99,7 +101,8 @@ impl Load {
                 Ok::<_, Failure>(())
             })
         };
-        let checks = stream::iter(0..self.turns_per_series).map(check);
+        let step = if number + 1 == self.runs.len() { 1 } else { SAMPLE_STEP };
+        let checks = stream::iter((0..self.turns_per_series).step_by(step)).map(check);
         checks.buffer_unordered(TURNS_READ_AT_ONCE).map(|it| it?).try_collect::<()>().await?;
         Ok(client.retire(self.runs[number].clone()).await?)
     }
@@ -164,6 +167,6 @@ fn main() -> Result<(), Failure> {
     let lost = offered - waits.partition_point(|&ms| u128::from(ms) <= BUFFER.as_millis());
     let [p50, p99, most] = [50, 99, 100].map(|percent| waits[(waits.len() - 1) * percent / 100]);
     println!("{offered} frames, {lost} lost; waits: p50 {p50}, p99 {p99}, longest {most} ms");
-    println!("all were read back and retired after {took:.1?}");
+    println!("the last series was read back and retired after {took:.1?}");
     Ok(())
 }

@@ -14,5 +14,6 @@ python3 journal/runs/one-part/measure.py target/release/chunkcast server --set f
 | Writer | Hashes, seals and sends each chunk from a buffer of its own | Seals and sends one buffer, whose digest it knows |
 | Server | Reads, opens, copies and hashes every byte, and then discards it | Reads only the first header of each run |
 
-All run the real protocol, journal and log. Every chunk is zeros, and must have 1 MiB or more. `lane=8.6/20^0.76` means that 20 threads of that name used 8.6 cores, and the busiest 0.76.
+All run the real protocol, journal and log. Every chunk is zeros, must have 1 MiB or more, and travels alone, since a cheap server could not read a batch's list.
+`lane=8.6/20^0.76` means that 20 threads of that name used 8.6 cores, and the busiest 0.76.
 `s:` and `c:` mark the cheap servers and clients.

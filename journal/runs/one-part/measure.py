@@ -22,11 +22,12 @@ discard = true
 [writers]
 count = {writers}
 in_flight = {in_flight}
+share_transfers = false
 sizes = [[4000000, 1.0]]
 """
 PARTS = {
     "writer": ("client writer:0", {"servers": 6, "writers": 1, "in_flight": 128}),
-    "server": ("server 0", {"servers": 3, "writers": 4, "in_flight": 32}),
+    "server": ("server 0", {"servers": 3, "writers": 2, "in_flight": 64}),
 }
 
 Thread = tuple[str, str, str]

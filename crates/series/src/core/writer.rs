@@ -100,13 +100,15 @@ impl WriterCore {
         let cannot_take = |open: &OpenPack| {
             open.index.slots().contains(slot) || open.buffer.len() + bytes.len() > MAX_PACK_BYTES
         };
-        if self.open_pack(block).is_some_and(cannot_take) {
+        // One lookup serves nearly every frame, and a backlog makes that deep.
+        let mut state = self.blocks.entry(block).or_default();
+        if state.open.as_ref().is_some_and(cannot_take) {
             self.seal(now, block, out);
+            state = self.blocks.entry(block).or_default();
         }
 
         self.filling = Some(block);
         let room = bytes.len() + Index::max_trailer_bytes(&self.layout);
-        let state = self.blocks.entry(block).or_default();
         self.memory_bytes -= state.open.as_ref().map_or(0, |open| open.buffer.capacity());
         let open = state.open.get_or_insert_with(|| {
             self.due.push_back((now + LINGER, block));
