@@ -15,7 +15,7 @@ use crate::lock;
 
 /// From this size on a record has its blocks to itself and its header takes a whole one, so that
 /// its bytes are written without a copy. Smaller records are packed.
-pub(crate) const LARGE_BYTES: usize = 256 << 10;
+pub(crate) const LARGE_BYTES: usize = chunkcast_wire::LARGE_CHUNK_BYTES;
 /// The pool grows only while less than this is idle. So it never exceeds its greatest use by more.
 const SLACK_BYTES: usize = 64 << 20;
 /// A buffer that has been idle for this long goes back to the kernel.

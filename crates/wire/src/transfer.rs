@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+use std::ops::Range;
+
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -25,7 +27,7 @@ pub struct Offer {
     pub transfer: TransferId,
     /// Counts this transfer's offers from 1. Only a higher one has any effect.
     pub serial: u32,
-    /// The transfer carries these chunks' bytes one after another, with nothing between them. There
+    /// The transfer carries these chunks' bytes, at their [`places_in_transfer`]. There
     /// is at least one, and at most [`MAX_BATCH_CHUNKS`].
     pub chunks: Vec<Chunk>,
     /// In place of `chunks`, if a packet has no room for them.
@@ -109,8 +111,23 @@ impl<'de> Visitor<'de> for OfferVisitor {
     }
 }
 
+/// A store writes a chunk of this size or more straight from the memory in which it was received.
+pub const LARGE_CHUNK_BYTES: usize = 256 << 10;
+/// Direct I/O needs that memory to start at a multiple of this.
+const LARGE_CHUNK_ALIGNMENT: u64 = 4096;
+
+/// Where each of a transfer's chunks lies in it. They follow each other, but zeros align a large one.
+pub fn places_in_transfer(chunks: &[Chunk]) -> impl Iterator<Item = Range<u64>> {
+    chunks.iter().scan(0_u64, |end, chunk| {
+        let is_large = chunk.size as usize >= LARGE_CHUNK_BYTES;
+        let start = end.next_multiple_of(if is_large { LARGE_CHUNK_ALIGNMENT } else { 1 });
+        *end = start + u64::from(chunk.size);
+        Some(start..*end)
+    })
+}
+
 fn total_size(chunks: &[Chunk]) -> u64 {
-    chunks.iter().map(|chunk| u64::from(chunk.size)).sum()
+    places_in_transfer(chunks).last().map_or(0, |place| place.end)
 }
 
 /// Where a transfer carries the encoded list of its chunks: last, just after their bytes.
@@ -322,6 +339,15 @@ impl PieceSet {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_large_chunk_is_aligned_in_its_transfer() {
+        let small = Chunk::of("run/0".parse().unwrap(), b"").unwrap();
+        let chunks = [262_145, 5, 262_144, 262_143, 1].map(|size| Chunk { size, ..small.clone() });
+        let starts = Vec::from_iter(places_in_transfer(&chunks).map(|place| place.start));
+        assert_eq!(starts, [0, 262_145, 266_240, 528_384, 790_527]);
+        assert_eq!(total_size(&chunks), 790_528);
+    }
 
     #[test]
     fn a_piece_set_holds_what_fits() {

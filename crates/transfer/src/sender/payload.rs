@@ -1,6 +1,8 @@
 //! What the transfers of one write carry.
 
-use chunkcast_wire::{Chunk, ChunkList, MAX_CONTROL_BYTES, Rope, Suspects, Time, codec};
+use chunkcast_wire::{
+    Chunk, ChunkList, MAX_CONTROL_BYTES, Rope, Suspects, Time, codec, places_in_transfer,
+};
 
 use super::batcher::BASE_BATCH_BYTES;
 use super::item::Item;
@@ -16,7 +18,7 @@ pub fn naming_bytes(chunk: &Chunk) -> usize {
 pub struct Payload {
     pub chunks: Vec<Chunk>,
     pub chunk_list: Option<ChunkList>,
-    /// The chunks' bytes, one after another, and then any list of them.
+    /// The chunks' bytes, each at its place, and then any list of them.
     pub bytes: Rope,
     /// Holders that do not count for this write, although the log may think them healthy. Only a
     /// write of a single chunk has any.
@@ -29,16 +31,21 @@ impl Payload {
     pub fn of(items: &[Item], suspects: Suspects) -> Payload {
         assert!(items.len() == 1 || suspects.is_empty(), "a chunk with suspects travels alone");
         let chunks = Vec::from_iter(items.iter().map(|item| item.chunk.clone()));
+        let (mut parts, mut bytes) = (Vec::with_capacity(items.len() + 1), 0);
+        for (item, place) in items.iter().zip(places_in_transfer(&chunks)) {
+            let padding = place.start as usize - std::mem::replace(&mut bytes, place.end as usize);
+            parts.extend((padding > 0).then(|| vec![0; padding].into()));
+            parts.push(item.bytes.clone());
+        }
         // A transfer that asks for credit may take many offers, and a batch's names go only once.
-        let bytes: usize = items.iter().map(|item| item.bytes.len()).sum();
         let fit_offer = (items.len() == 1 || bytes <= BASE_BATCH_BYTES)
             && chunks.iter().map(naming_bytes).sum::<usize>() <= OFFER_ROOM_BYTES;
         let list = (!fit_offer).then(|| codec::encode(&chunks));
         let chunk_list = list.as_ref().map(|list| ChunkList {
-            start: chunks.iter().map(|chunk| chunk.size).sum(),
+            start: bytes as u32,
             bytes: list.len().try_into().expect("a batch has few chunks, and IDs are short"),
         });
-        let parts = items.iter().map(|item| item.bytes.clone()).chain(list.map(Into::into));
+        let parts = parts.into_iter().chain(list.map(Into::into));
         Payload { chunks, chunk_list, bytes: parts.collect(), suspects, first_tried_at: None }
     }
 
