@@ -16,8 +16,9 @@ use crate::lock;
 /// From this size on a record has its blocks to itself and its header takes a whole one, so that
 /// its bytes are written without a copy. Smaller records are packed.
 pub(crate) const LARGE_BYTES: usize = chunkcast_wire::LARGE_CHUNK_BYTES;
-/// The pool grows only while less than this is idle. So it never exceeds its greatest use by more.
+/// The pool grows only while less than this is idle or in excess. So it never exceeds its greatest use by more.
 const SLACK_BYTES: usize = 64 << 20;
+const MAX_EXCESS_BYTES: usize = SLACK_BYTES / 2;
 /// A buffer that has been idle for this long goes back to the kernel.
 const IDLE_LIFE: Duration = Duration::from_secs(10);
 /// The allocator is good enough at smaller buffers.
@@ -42,6 +43,8 @@ struct Idle {
     /// Each with the time at which it expires.
     oldest_first: VecDeque<(Aligned, Instant)>,
     bytes: usize,
+    /// By how much the buffers in use are larger than what was asked for.
+    excess_bytes: usize,
     has_sweeper: bool,
 }
 
@@ -53,11 +56,15 @@ impl Default for Buffers {
     }
 }
 
+/// Eight sizes to each doubling, so that chunks of similar sizes share buffers.
+fn capacity_for(len: usize) -> usize {
+    len.next_multiple_of((len.next_power_of_two() / 16).max(BLOCK_BYTES))
+}
+
 impl Buffers {
     /// A buffer of `len` bytes, which hold whatever its last user left.
     pub fn take(&self, len: usize) -> Buffer {
-        // Eight sizes to each doubling, so that chunks of similar sizes share buffers.
-        let capacity = len.next_multiple_of((len.next_power_of_two() / 16).max(BLOCK_BYTES));
+        let capacity = capacity_for(len);
         let memory = match capacity >= MIN_POOLED_BYTES {
             true => self.take_idle(capacity).unwrap_or_else(|| Aligned::mapped(capacity)),
             false => Aligned::zeroed(capacity),
@@ -65,13 +72,18 @@ impl Buffers {
         Buffer { memory, len, home: self.clone() }
     }
 
-    /// If there is none of that size, this makes room for a new one.
+    /// Takes the smallest that is up to twice as large, since with mixed sizes few have just that one.
+    /// If there is none, this makes room for a new one.
     fn take_idle(&self, capacity: usize) -> Option<Aligned> {
         let mut idle = lock(&self.0);
-        if let Some(place) = idle.oldest_first.iter().rposition(|(it, _)| it.len() == capacity) {
+        let sizes = idle.oldest_first.iter().map(|(it, _)| it.len()).enumerate().rev();
+        let largest = capacity + capacity.min(MAX_EXCESS_BYTES - idle.excess_bytes);
+        let fitting = sizes.filter(|(_, size)| (capacity..=largest).contains(size));
+        if let Some((place, size)) = fitting.min_by_key(|&(_, size)| size) {
+            idle.excess_bytes += size - capacity;
             return idle.remove(place);
         }
-        let to_keep = idle.bytes.saturating_sub(capacity).max(SLACK_BYTES);
+        let to_keep = idle.bytes.saturating_sub(capacity).max(SLACK_BYTES - idle.excess_bytes);
         drop(idle);
         self.free_while(|idle| idle.bytes > to_keep);
         None
@@ -113,6 +125,7 @@ impl Drop for Buffer {
         }
         let mut idle = lock(&self.home.0);
         idle.bytes += self.memory.len();
+        idle.excess_bytes -= self.memory.len() - capacity_for(self.len);
         let expiry = Instant::now() + IDLE_LIFE;
         idle.oldest_first.push_back((std::mem::take(&mut self.memory), expiry));
         if !idle.has_sweeper {
@@ -208,6 +221,15 @@ mod tests {
             drop(Vec::from_iter((0..160 / mib).map(|_| buffers.take(mib << 20))));
             assert!((160 << 20..=(160 << 20) + SLACK_BYTES).contains(&lock(&buffers.0).bytes));
         }
+    }
+
+    #[test]
+    fn a_chunk_gets_the_smallest_idle_buffer_that_is_not_far_too_large() {
+        let buffers = Buffers(Arc::default());
+        drop([5, 6, 9].map(|mib| buffers.take(mib << 20)));
+        let taken = [4, 4, 4].map(|mib| buffers.take(mib << 20));
+        assert_eq!(taken.map(|it| it.memory.len() >> 20), [5, 6, 4]);
+        assert_eq!(lock(&buffers.0).excess_bytes, 0);
     }
 
     #[test]
