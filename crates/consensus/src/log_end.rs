@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
-use chunkcast_disk::Disk;
+use chunkcast_disk::{Disk, is_unreadable};
 
 use crate::folder::{ABANDONED_SEAT_FILE, SEAT_FILE, SeatFile};
 use crate::{Committed, OpenError, Position, segments};
@@ -19,7 +19,7 @@ pub struct LogEnd {
 }
 
 impl LogEnd {
-    /// Changes nothing on the disk. A damaged log is read as far as it is intact.
+    /// Changes nothing on the disk. Whatever is intact beyond a damaged record is unsettled.
     pub fn read(disk: &dyn Disk, checkpoint: Option<Position>) -> io::Result<LogEnd> {
         let (file, is_abandoned) = match SeatFile::read(disk, SEAT_FILE) {
             Err(OpenError::NoSeat) => (SeatFile::read(disk, ABANDONED_SEAT_FILE), true),
@@ -27,20 +27,24 @@ impl LogEnd {
         };
         let file = match file {
             Ok(file) => file,
-            Err(OpenError::Io(error)) => return Err(error),
+            Err(OpenError::Io(error)) if !is_unreadable(&error) => return Err(error),
             Err(_) => return Ok(LogEnd::default()),
         };
-        let (state, log) = segments::read_intact(disk, file.salt())?;
+        let (state, log, beyond_damage) = segments::read_intact(disk, file.salt())?;
         let mut end = LogEnd { position: checkpoint.unwrap_or(file.origin), ..LogEnd::default() };
         // The table beside an abandoned seat may be a successor's already.
         let follows = log.reaches(end.position.mark());
         let commit = if follows && !is_abandoned { state.commit } else { 0 };
-        let after = if follows { end.position.index } else { log.base().index };
+        let covered = end.position.index;
+        let after = if follows { covered } else { log.base().index };
         for (index, entry) in (after + 1..).zip(log.entries_after(after)) {
             match index <= commit {
                 true => end.committed.push(end.position.advance(entry)),
                 false => end.unsettled.push(entry.command.clone()),
             }
+        }
+        for record in beyond_damage.into_iter().filter(|it| it.last().index > covered) {
+            end.unsettled.extend(record.entries.into_iter().map(|entry| entry.command));
         }
         Ok(end)
     }

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use chunkcast_disk::{Access, BLOCK_BYTES, Disk, File, is_full};
+use chunkcast_disk::{Access, BLOCK_BYTES, Disk, File, is_full, is_unreadable};
 use chunkcast_wire::codec;
 use serde::{Deserialize, Serialize};
 
@@ -322,29 +322,41 @@ impl Segments {
     }
 }
 
-/// The log as far as its first damaged record. It writes nothing.
-pub(crate) fn read_intact(disk: &dyn Disk, salt: u32) -> io::Result<(HardState, Log)> {
-    let mut replay = Replay::default();
+/// The log as far as its first damaged record, and the intact records beyond that. It writes nothing.
+pub(crate) fn read_intact(disk: &dyn Disk, salt: u32) -> io::Result<(HardState, Log, Vec<Record>)> {
+    let (mut replay, mut beyond, mut is_damaged) = (Replay::default(), Vec::new(), false);
     for name in disk.list()? {
-        if let Some(first) = first_number(&name)
-            && replay.segment(first, &read_from_device(disk, &name)?, salt).is_err()
-        {
-            break;
+        let Some(first) = first_number(&name) else { continue };
+        let bytes = read_around_bad_sectors(disk, &name)?;
+        is_damaged = is_damaged || replay.segment(first, &bytes, salt).is_err();
+        if is_damaged {
+            let found = (0..bytes.len()).filter_map(|offset| intact(&bytes[offset..], salt));
+            let unplayed = found.filter(|(number, _)| Some(*number) >= replay.next_number);
+            beyond.extend(unplayed.filter_map(|(_, body)| Record::decode(body)));
         }
     }
-    Ok((replay.state, replay.log))
+    Ok((replay.state, replay.log, beyond))
 }
 
-fn read_from_device(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
+/// A block that the device cannot read comes as zeros.
+fn read_around_bad_sectors(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
     let file = disk.open_read_only(name, Access::Buffered)?;
     file.drop_cache()?;
     let mut bytes = vec![0; file.size()? as usize];
-    file.read_at(0, &mut bytes)?;
+    for (offset, block) in (0..).step_by(BLOCK_BYTES).zip(bytes.chunks_mut(BLOCK_BYTES)) {
+        match file.read_at(offset, block) {
+            Err(error) if is_unreadable(&error) => block.fill(0),
+            read => read?,
+        }
+    }
     Ok(bytes)
 }
 
 fn verify_segment(disk: &dyn Disk, name: &str, numbers: Range<u64>, salt: u32) -> io::Result<()> {
-    let bytes = read_from_device(disk, name)?;
+    let file = disk.open_read_only(name, Access::Buffered)?;
+    file.drop_cache()?;
+    let mut bytes = vec![0; file.size()? as usize];
+    file.read_at(0, &mut bytes)?;
     let mut rest = &bytes[..];
     for number in numbers {
         let Some((_, body)) = intact(rest, salt).filter(|(found, _)| *found == number) else {

@@ -14,6 +14,7 @@ mod foundings;
 mod full_disks;
 mod history;
 mod late_mounts;
+mod log_ends;
 mod over_quota;
 mod own_disks;
 mod proofs;
