@@ -352,8 +352,6 @@ pub struct Peers {
     pub log_relief: LogRelief,
     /// How many servers take writes.
     writable: usize,
-    /// How many racks have a server that takes writes.
-    racks: usize,
     /// The sum of every [`Peer::copies`].
     copies: f64,
 }
@@ -404,8 +402,6 @@ impl Peers {
     fn count_writable(&mut self) {
         let is_writable = |peer: &&Peer| peer.takes_writes && !peer.listed_as_full;
         self.writable = self.peers.iter().filter(is_writable).count();
-        self.racks =
-            BTreeSet::from_iter(self.peers.iter().filter(is_writable).map(|it| it.rack)).len();
     }
 
     /// Counts a copy for each server that has just been named a keeper.
