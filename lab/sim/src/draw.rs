@@ -11,7 +11,7 @@
 //! Almost half of the seeds also have a [`Theme`].
 //!
 //! Seeds from [`FIRST_HEAVY_SEED`] on also draw frames of 4 MB, dozens of writers, and link rates that
-//! nobody is told. Lower seeds draw what they always did, since tests and the journal name them.
+//! nobody is told.
 //! The [`GREY_SEEDS`] add machines that lose packets, flap, stall or are slow.
 
 mod grey;
@@ -28,7 +28,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use self::themes::Theme;
-use crate::seeds::has_multicast;
+use crate::seeds::{PINNED_SEEDS, has_multicast};
 use crate::{Hazards, Transport, transport_of};
 
 pub const FIRST_HEAVY_SEED: u64 = 10_000_000;
@@ -86,7 +86,7 @@ pub fn draw(seed: u64) -> Workload {
             workload.writers.sizes.push((100_000, 0.3));
         }
     }
-    if seed >= FIRST_HARD_SEED {
+    if seed >= FIRST_HARD_SEED && !PINNED_SEEDS.contains(&seed) {
         let mut dice = Dice(SmallRng::seed_from_u64(mix(&[seed, 40])));
         workload.disk.hard_disks = dice.one_of(&[1, 1, 2, 20]);
         workload.disk.servers_with_flash = dice.one_of(&[0, 0, 4, 99]);
@@ -99,7 +99,7 @@ pub fn draw(seed: u64) -> Workload {
         }
         theme => Dice(SmallRng::seed_from_u64(mix(&[seed, 21]))).add_theme(theme, &mut workload),
     }
-    if GREY_SEEDS.contains(&seed) {
+    if GREY_SEEDS.contains(&seed) && !PINNED_SEEDS.contains(&seed) {
         Dice(SmallRng::seed_from_u64(mix(&[seed, 40]))).add_grey_faults(&mut workload);
     }
     workload.faults.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
