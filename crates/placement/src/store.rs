@@ -615,7 +615,10 @@ impl Records for RecordStore {
     }
 
     fn confirm(&mut self, claim: Confirmed) {
-        self.confirmed.push(claim);
+        // The owner pairs these with the outcomes in order, and gets no outcome for such a server.
+        if self.is_heard_by(claim.server) {
+            self.confirmed.push(claim);
+        }
     }
 
     fn announce(&mut self, number: u64, id: &ChunkId) {

@@ -17,6 +17,8 @@ pub struct Connection {
     pub follows_advice: bool,
     pub frees_replaced_copies: bool,
     pub receipts_demanded: Vec<ChunkId>,
+    /// The numbers of the claims that have earned a receipt.
+    pub signed: Vec<u64>,
     pub saw_overload: bool,
     pub log_is_full: bool,
     pub position: Option<LogPosition>,
@@ -62,6 +64,7 @@ impl Connection {
             follows_advice: true,
             frees_replaced_copies: false,
             receipts_demanded: Vec::new(),
+            signed: Vec::new(),
             saw_overload: false,
             log_is_full: false,
             position: None,
@@ -164,6 +167,11 @@ impl Connection {
                 if earlier != Some(news.position) {
                     self.sync();
                 }
+            }
+            Message::Receipts { branches, .. } => {
+                let voucher = Default::default();
+                let receipts = branches.iter().flat_map(|it| it.receipts(&voucher));
+                self.signed.extend(receipts.map(|(number, _)| number));
             }
             Message::WentBack { .. } => self.went_back = true,
             Message::ShowReceipts(ids) => self.receipts_demanded.extend(ids),

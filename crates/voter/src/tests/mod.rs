@@ -18,6 +18,7 @@ mod log_ends;
 mod over_quota;
 mod own_disks;
 mod proofs;
+mod receipts;
 mod replicas;
 mod reserve;
 mod resumed;
