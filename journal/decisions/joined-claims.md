@@ -75,3 +75,17 @@ The bound on the backlog was 2 MiB, or 100 ms at a national laboratory's rate, s
 
 A follower asked every 20 ms, each time with a majority's word. It now names a hold that grows by a quarter with each empty answer, up to 500 ms, and does not probe its voter meanwhile. A commit under its prefix or an order ends the hold.
 Each costs the servers 18 writes a second, where it cost 308. Workers of groups keep the short hold, since they also wait for each other.
+
+## Vacancies with many writers
+
+When a layer of records was saved, each vacancy kept only its part after the last saved ID. So all writers but one lost theirs at once, and commits stopped for 40 to 60 ms while rows were read.
+A vacancy is now split after each sequence of IDs in it. IDs in no order are left alone after 16 tries.
+
+## A bug that this change brought
+
+No outcome is made for another voter's server. A repeated claim of such a server was still noted as confirmed, so the receipts of that entry were matched against the wrong outcomes, and the later ones got none.
+It was found within half an hour of landing, by the repro `one-old-voter`, and `voter/src/tests/receipts.rs` now covers it.
+
+## Tried and dropped
+
+Counting a fast leader's entries in flight up to the applied one, so that a leader that is behind makes larger entries: 434,000 a second against 448,000 without, in the simulator.

@@ -15,8 +15,10 @@ use chunkcast_wire::ChunkId;
 use crate::memtable::Memtable;
 use crate::store::Folder;
 
-/// Several for each run that is being written. When there are more, all are forgotten.
-const MAX_GAPS: usize = 1024;
+/// A few for each writer's sequence of IDs. When there are more, all are forgotten.
+const MAX_GAPS: usize = 4096;
+/// With so many IDs in one gap that belong to no sequence, its IDs are taken to be in no order.
+const MAX_LONE_IDS: usize = 16;
 const HINT_BITS: u32 = 12;
 /// Finding a gap's end costs several lookups, so only one miss in this many does.
 const MISSES_PER_SEEK: u32 = 16;
@@ -90,20 +92,48 @@ impl Vacancies {
         is_full
     }
 
-    /// These IDs are now in the table. Each gap keeps its part after the last of them.
+    /// These IDs are now in the table. Each gap keeps its parts after the last ID of each sequence in it.
+    /// Otherwise all writers but one would lose theirs at once, and commits would stop while rows are read.
     pub fn on_saved(&mut self, saved: &Memtable) {
-        for Gap { start, end } in &mut self.gaps {
-            let last = saved.range(start.as_str(), Some(end)).next_back();
-            if let Some((last, _)) = last {
-                *start = ChunkId::new(last).expect("it came from an ID");
+        let id = |text| ChunkId::new(text).expect("it came from an ID");
+        let mut room = MAX_GAPS - self.gaps.len();
+        for Gap { start, mut end } in std::mem::take(&mut self.gaps).into_iter().rev() {
+            let mut lone_ids = 0;
+            loop {
+                let Some((last, _)) = saved.range(start.as_str(), Some(&end)).next_back() else {
+                    self.gaps.push(Gap { start, end });
+                    break;
+                };
+                self.gaps.push(Gap { start: id(last), end });
+                let stem = stem_of(last);
+                if stem <= start.as_str() || room == 0 || lone_ids == MAX_LONE_IDS {
+                    break;
+                }
+                let first = saved.range(stem, None).next().map_or(last, |it| it.0);
+                (end, room, lone_ids) =
+                    (first.into(), room - 1, lone_ids + usize::from(first == last));
             }
         }
+        self.gaps.reverse();
     }
+}
+
+/// What the IDs of a sequence begin with: all that comes before their last number. A digit in an ending
+/// such as `.h5` is no such number.
+fn stem_of(id: &str) -> &str {
+    let name =
+        id.rsplit_once('.').filter(|it| it.1.starts_with(char::is_alphabetic) && it.1.len() <= 4);
+    let is_digit = |it: char| it.is_ascii_digit();
+    let name = name.map_or(id, |it| it.0);
+    name.rfind(is_digit).map_or(id, |at| name[..at].trim_end_matches(is_digit))
 }
 
 #[cfg(test)]
 mod tests {
+    use chunkcast_wire::{Digest, Holder, Placement, ServerId};
+
     use super::*;
+    use crate::Entry;
 
     /// A gap is not narrowed while the IDs in it are in memory, but a seek finds them in the table.
     #[test]
@@ -120,5 +150,27 @@ mod tests {
             ),
             "cdefgklmnoq"
         );
+    }
+
+    #[test]
+    fn every_sequence_keeps_its_gap_and_no_saved_id_lies_in_one() {
+        let (mut vacancies, holder) =
+            (Vacancies::default(), Holder { server: ServerId(1), incarnation: 1 });
+        vacancies.add(Gap { start: ChunkId::new("a").unwrap(), end: END_OF_TABLE.into() });
+        let entry =
+            Entry::new(Digest([0; 32]), 1, Placement { generation: 1, holders: [holder; 3] });
+        let ids = |frames: std::ops::Range<u32>| {
+            frames.flat_map(|frame| {
+                (0..300).map(move |host| format!("run{}/w{host}-{frame:06}.h5", host % 7))
+            })
+        };
+        for end in [5, 10, 15] {
+            let mut saved = Memtable::default();
+            ids(end - 5..end).for_each(|id| saved.put(&id, entry));
+            vacancies.on_saved(&saved);
+            let covers = |id: String| vacancies.covers(id.as_bytes(), Folder::of(&id));
+            assert!(ids(end..end + 9).all(covers) && !ids(0..end).any(covers));
+            assert_eq!(vacancies.gaps.len(), 301);
+        }
     }
 }
