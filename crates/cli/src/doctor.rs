@@ -1,5 +1,6 @@
 //! `doctor`: tries what a write needs, from this machine, and says what to change.
 
+mod data_path;
 mod disks;
 mod limits;
 mod network;

@@ -10,8 +10,9 @@ use chunkcast_client::{Bytes, ConnectError, Error};
 use chunkcast_links::{Attachment, Heard};
 use chunkcast_net::{ClusterFile, Credential, Driver, Endpoint, EndpointConfig, Handle};
 use chunkcast_wire::{
-    Addr, ClusterMap, Control, Core, DATA_OVERHEAD_BYTES, GroupId, KeyId, Location, NetOut, Outbox,
-    ServerId, Source, StreamEvent, StreamId, Time, Trust, Vitals, VoterCertificateSigner, codec,
+    Addr, BounceTo, ClusterMap, Control, Core, DATA_OVERHEAD_BYTES, KeyId, Location, NetOut,
+    Outbox, ServerId, Source, StreamEvent, StreamId, Time, Trust, Vitals, VoterCertificateSigner,
+    codec,
 };
 
 use crate::connection::Connection;
@@ -37,8 +38,8 @@ pub enum Path {
     Direct,
     /// The server there sends it back.
     Back,
-    /// The server there sends it to this group.
-    OnTo(GroupId),
+    /// The server there sends it on.
+    OnTo(BounceTo),
 }
 
 impl Target {
@@ -107,6 +108,11 @@ impl Examiner {
         self.map.clone().ok_or(Error::Unavailable).context("no voter has sent the cluster's map")
     }
 
+    /// Whether a server has said so, of those that have been asked anything.
+    pub fn is_behind_nat(&self) -> bool {
+        self.handle.counters().aliases_taken > 0
+    }
+
     /// Sends IP packets of `packet_bytes`, or the smallest possible.
     pub fn ask(&mut self, targets: &[Target], packet_bytes: usize, how: Persistence) -> Answers {
         let first = self.next_token;
@@ -171,17 +177,17 @@ fn probe(token: u64, path: Path, packet_bytes: usize) -> Control {
     let room = packet_bytes.saturating_sub(DATA_OVERHEAD_BYTES);
     let zeros = |len| vec![0; len].into();
     let fitting = |full: Control| zeros((2 * room).saturating_sub(codec::encode(&full).len()));
-    let group = match path {
+    let to = match path {
         Path::Direct => {
             let padding = fitting(Control::Examine { token, padding: zeros(room) });
             return Control::Examine { token, padding };
         }
         Path::Back => None,
-        Path::OnTo(group) => Some(group),
+        Path::OnTo(to) => Some(to),
     };
     let (by, asker) = (ServerId(u16::MAX), Addr::new(Ipv4Addr::BROADCAST, u16::MAX));
     let padding = fitting(Control::Bounced { token, by, asker, padding: zeros(room) });
-    Control::Bounce { token, group, padding }
+    Control::Bounce { token, to, padding }
 }
 
 /// Sends what it is given, and passes on what comes back.

@@ -17,9 +17,9 @@ use crate::output;
 pub struct Configure {
     /// Where to write cluster.toml, server-N.toml and keys/
     dir: PathBuf,
-    /// One IP:PORT for each server, from server:0 on. Each also uses the next port
+    /// One IP:PORT or NAME:PORT for each server, from server:0 on. Each also uses the next port
     #[arg(required = true, value_name = "ADDRESS")]
-    servers: Vec<SocketAddrV4>,
+    servers: Vec<String>,
     /// Machines, told apart by IP address, are dealt to so many racks in turn [default: one each]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     racks: Option<u16>,
@@ -62,12 +62,21 @@ impl Configure {
             (false, addresses) if !addresses.is_empty() => Fabric::Relay { addresses },
             (false, _) => Fabric::Multicast { interface: None, ttl: 8 },
         };
-        let servers = locate(&self.servers, self.racks.unwrap_or(u16::MAX));
+        let addresses =
+            self.servers.iter().map(|text| chunkcast_net::resolve(text).map_err(bad_input));
+        let addresses = addresses.collect::<Result<Vec<_>>>()?;
+        let names = addresses
+            .iter()
+            .copied()
+            .zip(self.servers)
+            .filter(|(addr, text)| text.parse() != Ok(*addr));
+        let servers = locate(&addresses, self.racks.unwrap_or(u16::MAX));
         let (mtu, repair_after_s) = (self.mtu, self.repair_after);
         let file = ClusterFile {
             mtu,
             repair_after_s,
             copysets: self.copysets,
+            names: names.collect(),
             ..ClusterFile::new(servers, fabric)
         };
         file.check().map_err(bad_input)?;

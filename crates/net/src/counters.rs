@@ -22,6 +22,8 @@ pub struct NetCounters {
     pub replays: u64,
     /// Asked of senders whose datagrams were stamped too early or too late.
     pub clock_queries: u64,
+    /// How often this client has found itself behind NAT.
+    pub aliases_taken: u64,
     /// Streams that ended because one side refused the other's key.
     pub streams_denied: u64,
 }
@@ -39,6 +41,7 @@ impl NetCounters {
         self.misdirected += other.misdirected;
         self.replays += other.replays;
         self.clock_queries += other.clock_queries;
+        self.aliases_taken += other.aliases_taken;
         self.streams_denied += other.streams_denied;
     }
 }

@@ -188,11 +188,11 @@ pub enum Control {
     /// From a writer to a holder: read your copy of this chunk and check it. The reply is an
     /// `Answer` of `Verified`, `Undecided`, `Nothing`, or `Expecting` if the result is not known yet.
     Verify(Chunk),
-    /// From an operator's tool to a server, to test the paths that begin there: send `Bounced` to
-    /// this group, or else back.
+    /// From an operator's tool to a server, to test the paths that begin there: send `Bounced` on
+    /// to others, or else back.
     Bounce {
         token: u64,
-        group: Option<GroupId>,
+        to: Option<BounceTo>,
         padding: Bytes,
     },
     /// A server that hears this sends `Examined` to the asker.
@@ -211,6 +211,15 @@ pub enum Control {
     /// From a server, to an address that it has yet to answer. The client's driver echoes it.
     Cookie(u64),
     CookieEcho(u64),
+    /// Between drivers: from a server, to where a client's datagrams have come from through NAT.
+    Translated(u64),
+    TranslatedEcho(u64),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BounceTo {
+    Group(GroupId),
+    Server(ServerId),
 }
 
 impl Control {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use chunkcast_net::{AMPLE_SOCKET_BYTES, ClusterFile, Fabric};
 use chunkcast_wire::{ClusterMap, Refusal, Subgroup, Vitals};
 
-use super::{Finding, setup, some_of};
+use super::{Finding, data_path, setup, some_of};
 use crate::examiner::{Answers, Examiner, Path, Persistence, Target};
 
 /// A network that loses a tenth of its packets still passes.
@@ -38,18 +38,29 @@ pub fn examine(
         findings.push(voters(&vitals));
     }
     findings.extend(slips);
+    leave_out(&mut targets, &direct);
+    let (mut sound, mut of_multicast) = (targets.clone(), None);
     // Groups come with the map, so without a voter there are none to try.
     if !matches!(file.fabric, Fabric::Unicast {}) && map.version > 0 {
         let mut groups = groups(map);
         leave_out(&mut groups, &direct);
         let heard = examiner.ask(&groups, SMALL, THOROUGH);
-        findings.push(multicast(map, &heard));
+        let finding = match examiner.is_behind_nat() && heard.vitals.is_empty() {
+            true => no_multicast_through_nat(),
+            false => multicast(map, &heard),
+        };
+        findings.push(of_multicast.insert(finding).clone());
         findings.extend(multicast_range(*map.multicast.ip()));
         leave_out(&mut groups, &heard);
         targets.extend(groups);
     }
-    leave_out(&mut targets, &direct);
-    findings.extend([mtu(examiner, file, &targets, THOROUGH), buffers(&vitals)]);
+    let full = examiner.ask(&targets, file.mtu.into(), THOROUGH);
+    findings.push(mtu(examiner, file, &full, THOROUGH));
+    leave_out(&mut sound, &full);
+    if map.version > 0 {
+        findings.push(data_path::examine(examiner, file, &sound, of_multicast.as_ref(), THOROUGH));
+    }
+    findings.push(buffers(&vitals));
     (findings, vitals)
 }
 
@@ -62,7 +73,8 @@ pub fn examine_briskly(examiner: &mut Examiner, file: &ClusterFile) -> Vec<Findi
     findings.push(if direct.vitals.is_empty() {
         servers(&direct)
     } else {
-        mtu(examiner, file, &targets, BRISK)
+        let full = examiner.ask(&targets, file.mtu.into(), BRISK);
+        mtu(examiner, file, &full, BRISK)
     });
     findings
 }
@@ -101,9 +113,16 @@ pub fn servers(direct: &Answers) -> Finding {
 fn only_streams_pass() -> Finding {
     let found = "a voter answers over TCP, but no server answers datagrams, so this machine can \
                  read but not write";
-    let remedy = "Servers answer this machine's own address, so a writer cannot be behind NAT: give \
-                  its container the host's network. Otherwise let UDP pass both ways.";
-    Finding::failed("servers", found.into(), remedy)
+    Finding::failed(
+        "servers",
+        found.into(),
+        "Let UDP pass both ways between the servers and this machine.",
+    )
+}
+
+fn no_multicast_through_nat() -> Finding {
+    let remedy = "Write with `--transport forward`, or give the container the host's network.";
+    Finding::warning("multicast", "no server hears any group from behind this NAT".into(), remedy)
 }
 
 /// These ranges can pass every trial on one switch, and fail on the next.
@@ -147,14 +166,9 @@ fn multicast(map: &ClusterMap, heard: &Answers) -> Finding {
     Finding::failed("multicast", format!("{names} did not hear {addresses}"), remedy)
 }
 
-fn mtu(
-    examiner: &mut Examiner,
-    file: &ClusterFile,
-    targets: &[Target],
-    how: Persistence,
-) -> Finding {
+/// `full` are the answers to packets of the full size.
+fn mtu(examiner: &mut Examiner, file: &ClusterFile, full: &Answers, how: Persistence) -> Finding {
     let mtu = usize::from(file.mtu);
-    let full = examiner.ask(targets, mtu, how);
     let (raise, lower) = ("Raise the MTU of every port on the way", "in cluster.toml everywhere");
     if let Some(names) = some_of(full.silent_servers()) {
         let mut smaller = USUAL_MTUS.into_iter().filter(|&usual| usual < mtu);

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use chunkcast_admin::status::Probed;
 use chunkcast_client::{Client, ClusterStatus, ServerId};
 use chunkcast_net::{ClusterFile, Fabric};
-use chunkcast_wire::{Location, Subgroup};
+use chunkcast_wire::{BounceTo, Location, Subgroup};
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use tokio::task::JoinSet;
 
@@ -117,7 +117,7 @@ fn deaf_to_groups(
             let (to, path) = match helper {
                 // A machine hears itself whatever the network does.
                 Some(helper) if helper.addr.ip() == addr.ip() => continue,
-                Some(helper) => (helper.addr, Path::OnTo(id)),
+                Some(helper) => (helper.addr, Path::OnTo(BounceTo::Group(id))),
                 None => (map.group_addr(id, Subgroup::All), Path::Direct),
             };
             let target = targets.entry(id).or_insert(Target { to, members: BTreeSet::new(), path });

@@ -18,8 +18,8 @@ pub struct Arrival {
 }
 
 pub enum Item {
-    /// A datagram that is not chunk data, with its payload.
-    Single(Header, Vec<u8>),
+    /// A datagram that is not chunk data, with its payload, and the address that it came from.
+    Single(Header, Vec<u8>, Addr),
     Run(Run),
     /// A relay at this address sent this.
     Notice(Addr, Notice),
@@ -72,7 +72,7 @@ impl Arrival {
     /// Its place in the order of arrival. One sender's counts settle a tie.
     pub fn place(&self) -> (SystemTime, u64) {
         match &self.item {
-            Item::Single(header, _) | Item::Run(Run { first: header, .. }) => {
+            Item::Single(header, ..) | Item::Run(Run { first: header, .. }) => {
                 (self.at, header.count)
             }
             Item::Notice(..) | Item::Bad => (self.at, 0),
@@ -82,7 +82,7 @@ impl Arrival {
     /// The memory and the work that it stands for, in bytes.
     pub fn cost(&self) -> usize {
         match &self.item {
-            Item::Single(_, bytes) => ARRIVAL_COST + bytes.len(),
+            Item::Single(_, bytes, _) => ARRIVAL_COST + bytes.len(),
             Item::Run(run) => run.cost(),
             Item::Notice(..) | Item::Bad => ARRIVAL_COST,
         }

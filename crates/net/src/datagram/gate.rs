@@ -103,6 +103,10 @@ impl Gate {
         }
     }
 
+    pub fn addr(&self) -> Addr {
+        self.addr
+    }
+
     /// The windows stay, so nothing that was let in before is let in again.
     pub fn set_addr(&mut self, addr: Addr) {
         self.addr = addr;

@@ -12,8 +12,9 @@ use chunkcast_wire::{Addr, Content, Control, Core, Held, NetOut, Pieces, Source,
 
 use super::arrival::{Arrival, Item, Payload, Run};
 use super::forwarding::Forwarding;
-use super::gate::{Admission, ClockPayload, Gate};
+use super::gate::{Admission, Gate};
 use super::joiner::Joiner;
+use super::nat::{self, Routes};
 use super::reader::{Destinations, Reader, ReaderConfig};
 use super::receiving_lanes::ReceivingLanes;
 use super::resequencer::Resequencer;
@@ -24,6 +25,9 @@ use crate::{NetCounters, clock};
 pub struct Intake {
     pub sockets: Sockets,
     pub gate: Gate,
+    pub nat_routes: Routes,
+    /// Only a server does, and none behind a relay, through which all datagrams come.
+    looks_for_nat: bool,
     /// What the event loop must handle itself. It takes them in every turn, so the inlets' queues
     /// bound them.
     pub asides: Vec<Aside>,
@@ -45,8 +49,10 @@ pub struct Intake {
 
 /// A datagram that is not for the core.
 pub enum Aside {
-    /// The gate wants this sent.
-    Reply(Header, ClockPayload),
+    /// This is to be sent, and to this address if it answers a datagram that came through NAT.
+    Reply(Header, Vec<u8>, Option<Addr>),
+    /// A server says that our datagrams come through NAT, and wants this token back.
+    Translated(Source, u64),
     /// A relay at this address sent this.
     Notice(Addr, Notice),
 }
@@ -69,6 +75,7 @@ impl Intake {
         addr: Addr,
         relay: Option<Addr>,
     ) -> io::Result<Intake> {
+        let looks_for_nat = relay.is_none() && matches!(keys, DatagramKeys::Master(_));
         let (keys, destinations) = (keys.clone(), Destinations::default());
         let (forwarding, behind_relay) = (Forwarding::new(sockets.own(), relay)?, relay.is_some());
         let config =
@@ -76,6 +83,8 @@ impl Intake {
         Ok(Intake {
             sockets,
             gate: Gate::new(addr, clock::stamp(clock::now())),
+            nat_routes: Routes::new(),
+            looks_for_nat,
             asides: Vec::new(),
             bulk_bytes: 0,
             has_input: false,
@@ -147,7 +156,9 @@ impl Intake {
         (to.wall_clock, to.now) = (SystemTime::now(), clock::now());
         for Arrival { at, item } in released.drain(..) {
             match item {
-                Item::Single(header, payload) => self.deliver_single(&header, &payload, to),
+                Item::Single(header, payload, seen) => {
+                    self.deliver_single(&header, &payload, seen, to)
+                }
                 Item::Run(run) => {
                     self.resequencer.on_run(at, run);
                     self.join_runs(to);
@@ -165,16 +176,29 @@ impl Intake {
         &mut self,
         header: &Header,
         payload: &[u8],
+        seen: Addr,
         to: &mut Delivery<'_, impl Core>,
     ) {
-        if self.admit(header, 1, payload, to) == 0 {
+        let nat =
+            Some(seen).filter(|_| self.looks_for_nat && nat::is_translated(header.from, seen));
+        if self.admit(header, 1, payload, nat, to) == 0 {
             return;
         }
         let Ok(control) = codec::decode(payload) else { return to.counters.bad_datagrams += 1 };
         to.counters.datagrams_received += 1;
-        if let Control::Cookie(cookie) = control {
-            let Source { addr, key } = source_of(header);
-            return to.net.control(addr, key, Control::CookieEcho(cookie));
+        let from = source_of(header);
+        if let Some(token) = nat.and_then(|seen| self.nat_routes.on_control(from, seen, &control)) {
+            let reply =
+                Header { key: from.key, ..Header::new(Kind::Control, from.addr, self.gate.addr()) };
+            self.asides.push(Aside::Reply(reply, codec::encode(&token), nat));
+        }
+        match control {
+            Control::Cookie(cookie) => {
+                return to.net.control(from.addr, from.key, Control::CookieEcho(cookie));
+            }
+            Control::Translated(token) => return self.asides.push(Aside::Translated(from, token)),
+            Control::TranslatedEcho(_) => return,
+            _ => {}
         }
         let offered =
             if let Control::Offer(offer) = &control { Some(offer.transfer) } else { None };
@@ -225,7 +249,7 @@ impl Intake {
             follows_gap: hops.follows_gap,
         };
         let offset_of = |piece: u32| run.bytes.min(piece as usize * run.piece_bytes);
-        for fresh in stretches(self.admit(&run.first, run.pieces, &[], to)) {
+        for fresh in stretches(self.admit(&run.first, run.pieces, &[], None, to)) {
             let bytes = offset_of(fresh.start)..offset_of(fresh.end);
             to.counters.datagrams_received += fresh.len() as u64;
             self.bulk_bytes += bytes.len() as u64;
@@ -245,6 +269,7 @@ impl Intake {
         first: &Header,
         datagrams: usize,
         payload: &[u8],
+        nat: Option<Addr>,
         to: &mut Delivery<'_, C>,
     ) -> u64 {
         let (counters, count) = (&mut *to.counters, datagrams as u64);
@@ -256,7 +281,7 @@ impl Intake {
             Admission::Reply(header, payload) => {
                 counters.clock_queries += u64::from(header.kind == Kind::ClockQuery);
                 counters.replays += count - 1;
-                self.asides.push(Aside::Reply(header, payload));
+                self.asides.push(Aside::Reply(header, payload.into(), nat));
             }
             Admission::Consumed => {}
             Admission::Bad => counters.bad_datagrams += count,

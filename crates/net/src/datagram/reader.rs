@@ -147,7 +147,7 @@ impl Sorter {
                     count += 1;
                     continue;
                 }
-                Some((header, payload)) => Item::Single(header, payload.into()),
+                Some((header, payload)) => Item::Single(header, payload.into(), from),
                 None => Item::Bad,
             };
             self.arrivals.push(Arrival { at, item });

@@ -1,7 +1,7 @@
 //! Answering the datagrams with which `status` and `doctor` test the network.
 
 use bytes::Bytes;
-use chunkcast_wire::{Control, GroupId, NetOut, Source, Subgroup, Time};
+use chunkcast_wire::{BounceTo, Control, NetOut, Source, Subgroup, Time};
 
 use super::ServerCore;
 
@@ -15,14 +15,17 @@ impl ServerCore {
         &self,
         from: Source,
         token: u64,
-        group: Option<GroupId>,
+        to: Option<BounceTo>,
         padding: Bytes,
         net: &mut NetOut,
     ) {
         let map = self.attachment.directory();
-        let to = match group {
+        let to = match to {
             None => from.addr,
-            Some(group) if map.groups.contains_key(&group) => map.group_addr(group, Subgroup::All),
+            Some(BounceTo::Group(group)) if map.groups.contains_key(&group) => {
+                map.group_addr(group, Subgroup::All)
+            }
+            Some(BounceTo::Server(server)) if let Some(at) = map.location(server) => at.addr,
             Some(_) => return,
         };
         let (by, asker) = (self.config.location.server, from.addr);

@@ -117,7 +117,9 @@ impl ServerCore {
             | Control::Examined { .. }
             | Control::ShowCertificate
             | Control::Cookie(_)
-            | Control::CookieEcho(_) => return,
+            | Control::CookieEcho(_)
+            | Control::Translated(_)
+            | Control::TranslatedEcho(_) => return,
         };
         match control {
             control if is_allowed => self.on_allowed_control(now, from, control, net),
