@@ -60,7 +60,11 @@ impl Cookies {
     pub fn screen(&mut self, now: Time, out: &mut Vec<Transmit>) {
         let to = |it: &Transmit| Source { addr: it.to, key: it.key };
         // A server sends to no group but those of its map.
-        let waits = |it: &mut Transmit| !it.to.ip().is_multicast() && !self.is_proven(to(it));
+        // An echo is no larger than a cookie, and two servers would otherwise each wait for the other's.
+        let is_echo = |it: &Transmit| matches!(it.body, Body::Control(Control::CookieEcho(_)));
+        let waits = |it: &mut Transmit| {
+            !it.to.ip().is_multicast() && !is_echo(it) && !self.is_proven(to(it))
+        };
         for transmit in Vec::from_iter(out.extract_if(.., waits)) {
             let source = to(&transmit);
             self.forget_old(now);
