@@ -424,7 +424,14 @@ impl Outbound {
         }
         let asker = self.members.iter().position(|it| shared.peers[it.server].addr == from);
         if let Some(chain) = &mut self.chain {
-            let Some(asker) = asker else { return };
+            // A feeder that has stalled holds the pieces still. If it is given up, the asker asks again.
+            let has_stalled = |it: &Member| {
+                it.counts() && it.question.is_some_and(|it| now - it.since > shared.timing.retry())
+            };
+            let Some(asker) = asker.filter(|&at| !self.members[..at].iter().any(has_stalled))
+            else {
+                return;
+            };
             let servers = Vec::from_iter(self.members.iter().map(|member| member.server));
             chain.on_nack(servers[asker], nack.pieces.iter().count() as u32);
             let pieces = self.repairs.on_nack_in_chain(nack, self.sent, &servers, asker);
