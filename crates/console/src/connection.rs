@@ -98,7 +98,9 @@ impl Connection {
     pub fn options(&self, file: &ClusterFile, transport: Option<TransportKind>) -> Result<Options> {
         let transport = match (transport.map(Transport::from), &file.fabric) {
             (Some(transport), Fabric::Unicast {}) if transport.uses_multicast() => {
-                return Err(bad_input("this cluster has no multicast; leave out --transport"));
+                return Err(bad_input(
+                    "this cluster has no multicast; use --transport forward or --transport fanout",
+                ));
             }
             (transport, _) => transport.unwrap_or_default(),
         };
