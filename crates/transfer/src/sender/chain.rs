@@ -152,8 +152,8 @@ impl Chain {
         sent: u32,
         doubted: &DoubtedForwarders,
     ) -> bool {
-        let hears_badly = |it: &Member| doubted.has(now, it.server, Doubt::Hearing);
-        let rank = |it: &Member| (!it.is_paced(), !it.counts(), hears_badly(it));
+        // The doubts rank as in `arrange`, or a new chain would be cut at once, and begin afresh without end.
+        let rank = |it: &Member| (!it.is_paced(), !it.counts(), doubted.worst(now, it.server));
         let (was_sorted, count) = (members.is_sorted_by_key(rank), members.len());
         if !was_sorted {
             members.sort_by_key(rank);
