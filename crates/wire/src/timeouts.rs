@@ -372,7 +372,7 @@ pub const MEMBER_DEAF: Duration = ms(250);
 pub const SLOW_MEMBER_DEAF: Duration = ms(2000);
 /// How long such a server is left out of groups, and is the last choice for unicast.
 pub const DEAF_SERVER_AVOIDED: BackoffPolicy = BackoffPolicy::new(ms(2000), ms(8000));
-/// How long a server that has lost most of what it should pass on comes last in every chain.
+/// How long a server that has lost much of what it should pass on comes last in every chain.
 pub const DOUBTED_FORWARDER: Duration = ms(4000);
 /// While multicast does not work, one write tries a group this often.
 pub const MULTICAST_TRIAL: Duration = ms(1000);

@@ -14,18 +14,20 @@ use super::member::{Member, Step};
 
 /// A write up to this size goes by three unicasts. It is one burst, which further hops would only delay.
 pub const MAX_UNCHAINED_BYTES: usize = 64 << 10;
-/// A link is judged once it has lost so many pieces, or pieces so many times. Less may be chance.
+/// A link is judged once it has lost all of so many pieces, or some so many times. Less may be chance, or a stall.
 const TELLING_LOSS: (u32, u32) = (16, 3);
+/// A link is at fault if it loses more than one piece in so many.
+const TELLING_PART: u32 = 4;
 /// When so many forwarders fail and none works in between, datagrams do not pass between servers at all.
 const FAILURES_OF_ALL: usize = 3;
 
 /// Why a server should feed no other, the lesser reason first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Doubt {
-    /// It has lost most of what we sent it ourselves. So may all servers, behind one full uplink. Three copies
+    /// It has lost much of what we sent it ourselves. So may all servers, behind one full uplink. Three copies
     /// would then only make things worse, so this cuts no chain.
     Hearing,
-    /// It has lost most of what it should have passed on.
+    /// It has lost much of what it should have passed on.
     Forwarding,
 }
 
@@ -105,7 +107,7 @@ impl Chain {
         }
     }
 
-    /// Doubts a forwarder that has had most of the `sent` pieces and has lost most of them, unless a crowd at
+    /// Doubts a forwarder that has had the `sent` pieces and has lost many of them, unless a crowd at
     /// the next port explains that. The fault may lie with that next member. It then comes first in some chain,
     /// where it alone can be blamed, and from then on it excuses those that feed it.
     pub fn judge_links(
@@ -127,8 +129,12 @@ impl Chain {
             if feeder.is_some() && member.step > Step::Receiving && link.pieces < sent / 2 {
                 doubted.failed_in_a_row.0.clear();
             }
-            let is_telling = lost >= TELLING_LOSS.0 || link.nacks >= TELLING_LOSS.1 || is_stalled;
-            if lost <= (sent - self.sent_before) / 2 || !is_telling || is_crowded(member.server) {
+            let is_all = lost >= TELLING_LOSS.0.max(sent - self.sent_before);
+            let is_telling = is_all || link.nacks >= TELLING_LOSS.1 || is_stalled;
+            if lost <= (sent - self.sent_before) / TELLING_PART
+                || !is_telling
+                || is_crowded(member.server)
+            {
                 continue;
             }
             let (blamed, doubt) = match feeder {

@@ -99,17 +99,16 @@ fn forwarders_that_stall_for_a_moment_draw_few_repairs_and_no_doubt() {
     });
 }
 
-/// A lesser loss is only repaired. A server that loses most comes last in its chains, and so costs less.
 #[test]
-fn a_lossy_forwarder_costs_little_time_and_few_bytes() {
+fn a_forwarder_that_loses_what_it_passes_on_comes_last() {
     for_each_seed(|| {
-        for (loss, most_bytes) in [(0.3, 1.2), (1.0, 1.1)] {
+        for loss in [0.3, 1.0] {
             let mut world = World::new(without_multicast(steady(), Forward));
             world.servers[0].forwarding_loss = loss;
             world.run(ms(2000));
             assert!(world.servers[0].kept > 100, "it is still a keeper");
             let outcome = world.finish();
-            assert!(outcome.wait(1.0) < ms(100) && outcome.writer_bytes_per_byte() <= most_bytes);
+            assert!(outcome.wait(1.0) < ms(100) && outcome.writer_bytes_per_byte() <= 1.1);
         }
     });
 }
