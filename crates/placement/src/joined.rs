@@ -94,7 +94,8 @@ impl Header {
 /// A batch that begins with a [`Command::Joined`], unless that is no shorter than `batch`.
 ///
 /// The other commands follow it in their order. Among them are all of a server's claims from its first of
-/// another kind on, since the log takes no claim whose number is lower than one before it.
+/// another kind on, since the log takes no claim whose number is lower than one before it. So are those
+/// that follow its word on the log's history, which decides whether they count.
 pub fn join(batch: &[u8]) -> Option<Vec<u8>> {
     let mut joiner = Joiner::new(batch.len() / USUAL_CLAIM_BYTES);
     let (mut rest, mut others, mut delayed_servers) = (batch, Vec::new(), Vec::new());
@@ -105,7 +106,11 @@ pub fn join(batch: &[u8]) -> Option<Vec<u8>> {
             _ => {
                 rest = whole;
                 match take(&mut rest)? {
-                    Command::Claims(it) => delayed_servers.push(it.server),
+                    Command::Claims(Claims { server, .. })
+                    | Command::Shown { server, .. }
+                    | Command::ShownWithoutSession { server, .. }
+                    | Command::Succeeded(server)
+                    | Command::Foreign(server) => delayed_servers.push(server),
                     Command::Joined(_) | Command::ClaimsEvenIfDraining(_) => return None,
                     _ => {}
                 }

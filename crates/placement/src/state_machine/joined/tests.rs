@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use chunkcast_wire::{
-    ChunkId, Claim, Claims, ClusterId, ClusterMap, Digest, DiskState, Location, Mark, Outcome,
-    Quota, Registration, Retirable, ServerId, SimulatedAdmin,
+    ChunkId, Claim, Claims, ClusterId, ClusterMap, Digest, DiskState, Founding, Location,
+    LogPosition, Mark, Outcome, Quota, Registration, Retirable, ServerId, SimulatedAdmin,
 };
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -205,6 +205,29 @@ fn a_batch_of_chunks_is_named_once() {
         })
     }));
     assert!(join(&batch).unwrap().len() * 5 < batch.len() * 2);
+}
+
+/// The lost part of the log may have given that ID to other bytes.
+#[test]
+fn no_claim_counts_ahead_of_its_servers_word_that_the_log_has_lost_commits() {
+    let (mut log, founding) = (Log::new(), Founding::LEGACY);
+    log.apply(Command::Found(founding));
+    log.0.begin_entry(1, 1);
+    log.apply(Command::Begin { epoch: 1, doubts: Vec::new() });
+    let position = Some(LogPosition { founding, epoch: 2, index: 9 });
+    let chunk = |n| Chunk::of(format!("run/{n}").parse().unwrap(), b"frame").unwrap();
+    let claims = |server, ids: std::ops::Range<u64>| {
+        let claim = |number| Claim { number, chunk: chunk(number), kind: ClaimKind::Holds };
+        let (session, claims) = (log.0.session(server).0, ids.map(claim).collect());
+        Command::Claims(Claims { server, session, disk: 0, mark: Mark::default(), claims })
+    };
+    let mut commands = vec![Command::Shown { server: ServerId(0), position }];
+    commands.extend((0..3).map(|it| claims(ServerId(it), 1..9)));
+    commands.extend((3..6).map(|it| claims(ServerId(it), 11..13)));
+    let (joined, others) = join_commands(&commands).unwrap();
+    [Command::Joined(joined)].into_iter().chain(others).for_each(|it| drop(log.apply(it)));
+    assert!(log.0.may_lack_commits());
+    assert_eq!(log.0.counters().commits, 2);
 }
 
 /// Any server with a seat can forward such bytes, and every voter must survive them alike.
