@@ -30,24 +30,17 @@ fn part_of_fanout(text: &str, settings: &[&str], figure: fn(&Report) -> f64) -> 
     ours / fanout
 }
 
-/// The writers finish in waves of 4 s, so one seed's goodput is off by up to 4%.
 #[test]
 fn hundreds_of_writers_behind_one_uplink_do_not_collapse() {
     let text = include_str!("../../../workloads/congestion/stress/08-128-writers.toml");
-    for (writers, seeds) in [(64, 1), (128, 1), (256, 4)] {
-        let mut goodputs = Vec::new();
-        for seed in 1..=seeds {
-            let settings =
-                [&format!("writers.count={writers}"), &format!("seed={seed}"), "duration_s=20"];
-            let report = report(text, &settings, Transport::Multicast);
-            assert_eq!(report.violations, 0, "{settings:?}: {report}");
-            assert!(report.writer_bytes_per_byte.unwrap() < 1.5, "{settings:?}: {report}");
-            assert!(report.goodput_mb_s >= 0.77 * 7.4, "{settings:?}: {report}");
-            goodputs.push(report.goodput_mb_s);
-        }
+    for (writers, seed) in [(64, 1), (128, 1), (256, 1), (256, 2), (256, 3), (256, 4)] {
+        let settings =
+            [&format!("writers.count={writers}"), &format!("seed={seed}"), "duration_s=20"];
+        let report = report(text, &settings, Transport::Multicast);
+        assert_eq!(report.violations, 0, "{settings:?}: {report}");
+        assert!(report.writer_bytes_per_byte.unwrap() < 1.5, "{settings:?}: {report}");
         // The uplink carries 7.4 MB/s.
-        let mean = goodputs.iter().sum::<f64>() / f64::from(seeds);
-        assert!(mean >= 0.8 * 7.4, "{writers} writers: {goodputs:?}");
+        assert!(report.goodput_mb_s >= 0.8 * 7.4, "{settings:?}: {report}");
     }
 }
 

@@ -39,9 +39,9 @@ const NOISE: f64 = 200e-6;
 /// This much loss doubles the price of queueing. It rises with the cube, up to the second.
 const DEAR_LOSS: (f64, f64) = (0.11, 0.5);
 /// A buffer of a few packets overflows before any queue is long. So under loss, a packet costs up to the
-/// first of these for having waited at all, and half as much at a loss of the second. Nearly half of the
+/// first of these for having waited at all, and half as much at a loss of the second. Two fifths of the
 /// packets may then wait, which still keeps a link busy.
-const WAITING_PRICE: (f64, f64) = (2.9, 0.0025);
+const WAITING_PRICE: (f64, f64) = (3.3, 0.0025);
 /// A packet has waited if it queued for this multiple of the control packets' mean. Jitter does not.
 const BEYOND_JITTER: f64 = 1.75;
 /// A lost packet costs this much more than is accepted. So loss alone shrinks the window only if it takes most packets.

@@ -7,8 +7,12 @@
 //! So a beamline weighs more the less it has lately sent, as a sparse flow does in FQ-CoDel (RFC 8290).
 //! That also evens out the beamlines that want all that they can get. `journal/decisions/fair-shares.md`
 //! has the measurements.
+//!
+//! Within one beamline, a writer weighs more the longer its write has lasted. With equal parts, a large
+//! chunk that meets an unlucky port takes several times as long as the others.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use chunkcast_wire::timeouts::REPORT_LIFE;
 use chunkcast_wire::{Beamline, KeyId, MAX_CHUNK_BYTES, Source, Time};
@@ -25,6 +29,8 @@ const CONTESTED_MEMORY_BYTES: f64 = 2.0 * MAX_CHUNK_BYTES as f64;
 /// The same at other times. A newcomer is favoured until it has caught up, which must not take long
 /// beside a beamline that took nothing from anyone.
 const CALM_MEMORY_BYTES: f64 = 8e6;
+/// A write that is older than this weighs more, by the cube of its age, up to the second number.
+const URGENCY: (Duration, f64) = (Duration::from_secs(1), 64.0);
 /// The scale follows about so many bytes, which are a few of the longest bursts.
 const SCALE_BYTES: f64 = 280e3;
 
@@ -36,8 +42,8 @@ pub fn tenant_of(key: KeyId) -> Tenant {
 }
 
 pub struct Crowd {
-    /// How many transfers still expect data. The open transfers bound it.
-    writers: BTreeMap<Source, usize>,
+    /// Those with transfers that still expect data. The open transfers bound it.
+    writers: BTreeMap<Source, Writer>,
     transfers: usize,
     /// Those with such transfers, and those whose bytes still count. The keys that were issued bound it.
     tenants: BTreeMap<Tenant, Account>,
@@ -48,6 +54,13 @@ pub struct Crowd {
     scale: f64,
     /// Until then it stays as it is, for data that is on its way.
     expects_until: Time,
+}
+
+#[derive(Default)]
+struct Writer {
+    transfers: usize,
+    /// The age of the oldest of them.
+    age: Duration,
 }
 
 #[derive(Default)]
@@ -74,7 +87,7 @@ impl Crowd {
     }
 
     pub fn transfers_of(&self, writer: Source) -> usize {
-        self.writers.get(&writer).copied().unwrap_or(0)
+        self.writers.get(&writer).map_or(0, |it| it.transfers)
     }
 
     /// Whether several beamlines have lately written here.
@@ -88,19 +101,30 @@ impl Crowd {
     }
 
     pub fn join(&mut self, writer: Source) {
-        let own = self.writers.entry(writer).or_default();
+        let own = &mut self.writers.entry(writer).or_default().transfers;
         self.tenants.entry(tenant_of(writer.key)).or_default().writers += usize::from(*own == 0);
         (*own, self.transfers) = (*own + 1, self.transfers + 1);
     }
 
     pub fn leave(&mut self, writer: Source, place: Place) {
-        let own = self.writers.get_mut(&writer).expect("it has joined");
+        let Writer { transfers: own, age } = self.writers.get_mut(&writer).expect("it has joined");
+        // Its other transfers tell their ages again with their next packets.
+        *age = Duration::ZERO;
         let account = self.tenants.get_mut(&tenant_of(writer.key)).expect("it has joined");
         account.turns.leave(place);
         (*own, self.transfers) = (*own - 1, self.transfers - 1);
         if *own == 0 {
             self.writers.remove(&writer);
             account.writers -= 1;
+        }
+    }
+
+    /// Takes the age of one of the writer's transfers.
+    pub fn note_age(&mut self, writer: Source, age: Duration) {
+        if age > URGENCY.0
+            && let Some(own) = self.writers.get_mut(&writer)
+        {
+            own.age = own.age.max(age);
         }
     }
 
@@ -124,7 +148,10 @@ impl Crowd {
     /// The multiple of the controller's window that this writer gets.
     pub fn part_for(&self, writer: Source) -> f64 {
         let most = (self.writers.len() + usize::from(!self.writers.contains_key(&writer))) as f64;
-        (self.weight_of(writer) * self.scale).clamp(0.5 / self.most_favour(), most)
+        // A member that has all the data tells no newer share, and its last one still paces the repairs.
+        let may_be_stale = !self.is_mixed() && !self.writers.contains_key(&writer);
+        let least = if may_be_stale { 0.5 } else { 0.5 / self.most_favour() };
+        (self.weight_of(writer) * self.scale).clamp(least, most)
     }
 
     fn most_favour(&self) -> f64 {
@@ -142,7 +169,8 @@ impl Crowd {
     fn weight_of(&self, writer: Source) -> f64 {
         let account = self.tenants.get(&tenant_of(writer.key));
         if self.tenants.len() == usize::from(account.is_some()) {
-            return 1.0;
+            let age = self.writers.get(&writer).map_or(Duration::ZERO, |it| it.age);
+            return age.div_duration_f64(URGENCY.0).powi(3).clamp(1.0, URGENCY.1);
         }
         let (own, sent) = account.map_or((0, 0.0), |it| (it.writers, it.sent));
         let modesty = ((self.most_sent - sent) / (sent + 1.0)).min(1.0);

@@ -12,9 +12,9 @@ use crate::fading::{Fading, MEMORY, blend};
 const CHANCE_OF_GAP: f64 = 1e-3;
 /// The depth is the mean of about so many overflows. The few gaps of one outage then move it little.
 const DEPTH_SAMPLES: f64 = 8.0;
-/// Loss is steady if there is a gap in so many packets, or in so many separate round trips within
-/// [`MEMORY`]. Outages alone leave fewer.
-const STEADY_GAP_PACKETS: f64 = 256.0;
+/// Loss is steady if there are so many gaps in so many packets, or gaps in so many separate round trips
+/// within [`MEMORY`]. Outages alone leave fewer.
+const STEADY_GAPS: (f64, f64) = (4.0, 1024.0);
 const STEADY_GAP_TRIPS: f64 = 4.0;
 
 /// What a run shows to be lost. Pieces that were only overtaken had been counted, and are taken back.
@@ -26,8 +26,9 @@ pub struct Losses {
 
 #[derive(Default)]
 pub struct Overflow {
-    /// The part of the packets that follow a gap.
+    /// The part of the packets that follow a gap, and how many packets that is the mean of.
     gaps: f64,
+    packets: f64,
     /// How many round trips a second have a gap.
     lossy_trips: Fading,
     /// In seconds, and when the buffer last overflowed.
@@ -38,7 +39,8 @@ impl Overflow {
     /// Takes a run of so many packets. Returns whether the gap before it is too long for chance.
     pub fn on_run(&mut self, now: Time, packets: f64, losses: Losses, round_trip: f64) -> bool {
         let gaps = f64::from(losses.skipped.min(1)) - f64::from(losses.overtaken.min(1));
-        blend(&mut self.gaps, gaps / packets, packets / (4.0 * STEADY_GAP_PACKETS));
+        self.packets = (self.packets + packets).min(STEADY_GAPS.1);
+        blend(&mut self.gaps, gaps / packets, packets / self.packets);
         if gaps > 0.0 && (now - self.lossy_trips.changed_at).as_secs_f64() > 2.0 * round_trip {
             self.lossy_trips.add(now, 1.0, MEMORY);
         }
@@ -61,7 +63,7 @@ impl Overflow {
 
     /// Whether packets are lost all the time, and not just in an outage now and then.
     pub fn is_steady(&self, now: Time) -> bool {
-        self.gaps * STEADY_GAP_PACKETS > 1.0
+        self.gaps * self.packets > STEADY_GAPS.0
             || self.lossy_trips.at(now, MEMORY) * MEMORY > STEADY_GAP_TRIPS
     }
 }

@@ -320,11 +320,8 @@ impl Outbound {
         if !self.has_unsent() || self.room() == 0 {
             return Time::NEVER;
         }
-        let only_to = self.repairs.next_only_to();
-        let hearing =
-            self.paced().filter(|member| only_to.is_none_or(|only| only == member.server));
-        let at = hearing.map(|member| peers[member.server].next_burst_at()).max();
-        at.filter(|_| !planted(Flaw::NoRateControl)).unwrap_or(Time::ZERO)
+        let at = self.paced().map(|member| peers[member.server].next_burst_at()).max();
+        at.map_or(Time::NEVER, |at| if planted(Flaw::NoRateControl) { Time::ZERO } else { at })
     }
 
     /// The most pieces in the next burst.

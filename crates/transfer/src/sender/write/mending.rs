@@ -68,6 +68,7 @@ impl Write {
                     shared.peers.on_silent(now, server, asked_at);
                 }
                 Fault::Deaf => {
+                    self.has_deaf_chain |= outbound.is_chain();
                     outbound.dismiss(server);
                     shared.peers[server].on_deaf(now);
                 }

@@ -1,0 +1,72 @@
+# A port's budget, and the depth of its buffer
+
+## The problem
+
+[The clocked window](clocked-window.md) got 94% on the matrix, whose flat-out cases have no port over 1 Gb/s. On cases that `scripts/draw-cases` draws, seeds 1001 to 1032, it got
+84% on average, 65% at the tenth percentile and 33% at worst. Some writers sent 2.5 bytes for each byte.
+
+We counted what reached the ports, and timed each write's stages. Then we plotted one port's arrivals, losses, crowd, share and queueing over 40 ms. That showed four things.
+
+1. **The law oscillated.** In case 1016 the share swung between 80 and 480 MB/s every 10 ms, and the port was in turn overflowing and half idle. Each packet moved the window by a part of
+   *one writer's* window, so ten writers made ten times the gain. A queue of four round trips absorbs that. This buffer held 0.4 of one.
+2. **The law ignored the queue that there was.** The delay rose cleanly from 0 to 500 µs before each overflow, and cost next to nothing.
+3. **Half of that delay was no queue.** A run is timed when all of it has come, and the floor is that of a single packet. An idle port of 2.5 Gb/s showed 350 µs.
+4. **Repairs waited longer than the data took.** From a write's last new piece to its last repair took 5 to 30 ms, at a round trip of 1 ms. A keeper waited up to 24 round trips so that another's NACK might
+   spare its own, although overflow takes other pieces from each keeper. The repairs then queued behind the writer's older writes.
+
+## The decision
+
+[transfer.md](../../docs/internals/transfer.md#credit) has the rules.
+
+- A port divides one budget among the writers that are sending now, so the sum of their shares no longer follows the crowd.
+- It learns its buffer's depth from the queueing behind gaps that are too long for chance, and aims at half of that. The gain is then 5% a round trip for all writers together.
+- It takes the time to cross the links off each run's delay.
+- A keeper that loses packets all the time asks at once, and says so. The writer repairs it alone, before any new data.
+
+Like SIRD, this schedules the link that one receiver owns, and reacts to the links that receivers share. Homa, NDP and EQDS grant each byte to one sender at a time. A transfer here needs three ports
+at the same moment, and [turns on every full port](one-judge.md#what-failed) lost 11 points for that reason. So the budget is still spent as paces and windows, and unasked prefixes still pass only through the pace.
+
+## What each change gained
+
+All figures are simulated, one run each, over 0.3 s or a sixth of the case, after the warm-up. They are mean shares of the ceiling on the hardest cases of seeds 1001 to 1040, so they are lower than a full set's.
+A case moves by about a point by chance, and case 32 by ten. The variants were switches in a working copy.
+
+| Change | Cases | Before | After |
+|---|---|---|---|
+| No random wait before a NACK | 19, with the old cost of control bytes | 74.9 | 78.7 |
+| Repairs by unicast and first, and shorter waits for a lost tail | the same | 78.7 | 80.0 |
+| The budget is divided by the present crowd | 19 | 83.0, and 1.23 bytes a byte | 83.6, and 1.20 |
+| A gain that does not grow with the crowd | 11 | 82.0 | 82.7 |
+| A target of 0.6 of the depth, and a cut for each overflow | the same | 82.7, and 1.20 | 83.2, and 1.14 |
+| The time to cross the links is taken off | 1004 | 87 | 91 |
+| All of these, with trios only | the 11 drawn cases of one trial | 73, and 1.75 | 85, and 1.19 |
+
+The law's changes mostly turn waste into headroom. In case 1039 the goodput rose from 95% to 99%, and the bytes sent for each byte fell from 1.99 to 1.22.
+
+## What failed
+
+| Tried | Result |
+|---|---|
+| A price for the recent share of overflow, with a memory of 256 packets | It gained 4 points over the old law, but it lags, and so feeds the oscillation. |
+| Tolerating more overflow | No gain at 1.4 bytes a byte. With the old cost of control bytes, the servers' loops filled with NACKs and statuses, and case 1024 fell to 41%. |
+| A budget that never follows the crowd | 82.0 against 84.1. Behind one uplink, a port with more writers should get more. |
+| Leaving transfers that are about to end out of the crowd | Nothing beyond chance. Measured against the present window, it fed on itself: case 1024 fell to 53%. |
+| Growing by the port's idle time | 77 against 83, but that trial clamped only the growth, so it is no fair test. An uplink's idle time cannot be seen anyway. |
+| Charging a transfer by the sum of its three ports' prices, for proportional fairness | 83.4 against 84.1. |
+| Bursts of at most 16 kB | Case 1022, with 37 kB of buffer a port, rose from 68% to 79%. Case 1024 fell from 88% to 50%, for want of processor time. |
+| Batches of 2 ms of the share | Case 1028 rose to 98%, and case 1035 fell from 93% to 64%. |
+| Cutting for overflow behind a deep queue too | At a round trip of 50 µs and a queue of 2 ms, a cold start cut some ports to nothing, and Larkspur's p99 was 377 ms. |
+| Bounding the budget before the queue slows it | Two fast writers fell from 267 to 244 MB/s. |
+| The shallow gain for windows of a few packets | Repairs rose from 10% to 16% in `overflow_that_shows_no_delay…`. |
+
+## Wrong guesses
+
+- That the law's constants mattered. Ten settings of them gave 83 to 84%, until the plot showed the oscillation.
+- That waste costs goodput. Loss in front of the bottleneck costs it nothing: case 1001 got 100% at 1.58 bytes a byte. What costs is the idle time between two overflows, and the wait for repairs.
+
+## What is left
+
+- A port with few writers idles when each of them is held back by one of its other two ports. That leaves about 90% in cases 1004 and 1016. A better choice of servers could mend it, and no law at one port can.
+- A buffer of one or two bursts overflows at any load. The server should choose the length of bursts, by its depth and its processor time.
+- Closed loops of small chunks, such as 1025 and 1038, spend half of each write waiting for the log.
+- A gap of one packet is never taken for overflow, so ports with jumbo frames and windows of a packet keep the old law. Matrix cases 04 and 06 still send 2 bytes a byte.
