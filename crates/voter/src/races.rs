@@ -23,13 +23,17 @@ const fn ms(millis: u64) -> Duration {
 /// The least time between laps: to the leader, a little under a heartbeat; and on each path of a race.
 const LAP_GAP: Duration = ms(40);
 const RACING_LAP_GAP: Duration = ms(10);
-/// A lap that takes this long is late. A leader whose laps are younger on average is not worth an election.
+/// A lap that takes this long is late.
 const LATE: Duration = ms(50);
-/// Another leader must be this many times as quick. Voters that are equally starved differ by up to 4.6.
+/// A leader with a lower score is not worth an election. One stall of 200 ms in each second scores this.
+const LEAST_SCORE: Duration = ms(20);
+/// Another leader must be this many times as quick. Voters that are equally starved differ by up to 5.2 (arithmetic).
 const QUICKER: f64 = 6.0;
 /// A leader is blamed only if it is late so long after the race began, so never for one short stall.
 const SHORTEST_RACE: Duration = ms(300);
-/// That time doubles, at most so often, with each leader that was blamed within [`STEADY`] of the last.
+/// Lost packets stall one stream after another. So once another follower has blamed it, this is enough.
+const SHORTEST_SECONDING: Duration = ms(100);
+/// The former doubles, at most so often, with each leader that was blamed within [`STEADY`] of the last.
 /// Leading may itself be what makes them slow.
 const MAX_DOUBLINGS: u32 = 5;
 const STEADY: Duration = ms(30_000);
@@ -75,7 +79,7 @@ struct Path {
     sent_at: Time,
     answered: Time,
     awaited: Option<Time>,
-    /// The age of `answered` in seconds, summed over [`Race::seconds`].
+    /// The seconds by which `answered` is older than a gap between laps, summed over [`Race::seconds`].
     score: f64,
     /// When a padded lap left that is not back yet, how many have been timed, and when the next may leave.
     padded_at: Option<Time>,
@@ -164,15 +168,19 @@ impl Races {
         self.score(now);
         let late_at = self.paths.entry(leader).or_default().late_at();
         if now >= late_at {
-            self.on_late(now, leader, voters);
+            self.on_late(now, voters);
         } else if self.race.take_if(|race| now - race.late_at >= MEMORY).is_some() {
             self.paths.retain(|&server, _| server == leader);
         }
+        self.judge(now, leader, voters);
         let (is_racing, mut wake) = (self.race.is_some(), Time::NEVER);
+        let mut has_padded = false;
         let gap = if is_racing { RACING_LAP_GAP } else { LAP_GAP };
         for (&server, path) in &mut self.paths {
             if now >= path.next_lap_at(gap) {
-                let pads = server != leader && path.padded_at.is_none() && now >= path.pad_at;
+                let is_due = server != leader && path.padded_at.is_none() && now >= path.pad_at;
+                // Two at once would share this voter's link, and each seem slower.
+                let pads = is_due && !std::mem::replace(&mut has_padded, true);
                 path.padded_at = path.padded_at.or(pads.then_some(now));
                 (path.sent_at, path.awaited) = (now, path.awaited.or(Some(now)));
                 send(server, if pads { PADDING_BYTES } else { 0 });
@@ -182,7 +190,7 @@ impl Races {
         wake
     }
 
-    fn on_late(&mut self, now: Time, leader: ServerId, voters: &[ServerId]) {
+    fn on_late(&mut self, now: Time, voters: &[ServerId]) {
         if self.race.is_none() {
             let (began_at, late_at, scored_at, tell_at) = (now, now, now, now);
             let (blamed_at, seconds, bytes) = (None, 0.0, 0.0);
@@ -190,12 +198,20 @@ impl Races {
                 Some(Race { began_at, late_at, blamed_at, tell_at, scored_at, seconds, bytes });
             voters.iter().for_each(|&server| self.paths.entry(server).or_default().score = 0.0);
         }
-        let race = self.race.as_mut().expect("it has begun");
-        race.late_at = now;
+        self.race.iter_mut().for_each(|race| race.late_at = now);
+    }
+
+    fn judge(&mut self, now: Time, leader: ServerId, voters: &[ServerId]) {
+        let is_seconded = voters.iter().any(|&it| self.is_seconded_by(now, it));
+        let Some(race) = &mut self.race else { return };
         if now - self.blamed.0 >= STEADY {
             self.blamed.1 = 0;
         }
-        if now - race.began_at < SHORTEST_RACE * (1 << self.blamed.1.min(MAX_DOUBLINGS)) {
+        let (lasted, shortest) =
+            (now - race.began_at, SHORTEST_RACE * (1 << self.blamed.1.min(MAX_DOUBLINGS)));
+        // Followers that only second each other would keep a blame alive for as long as their races last.
+        let seconds = is_seconded && lasted >= SHORTEST_SECONDING && race.blamed_at.is_none();
+        if !seconds && (lasted < shortest || race.late_at < now) {
             return;
         }
         let leaders = self.paths[&leader].score / race.seconds;
@@ -204,7 +220,7 @@ impl Races {
         let own = |it: &Path| Some(it.score / race.seconds + paddings * it.pace?.as_secs_f64());
         let quicker = self.paths.values().filter_map(own).filter(|own| own * QUICKER <= leaders);
         // With this follower, they are a majority.
-        if leaders >= LATE.as_secs_f64() && quicker.count() >= voters.len().div_ceil(2) {
+        if leaders >= LEAST_SCORE.as_secs_f64() && quicker.count() >= voters.len().div_ceil(2) {
             (race.blamed_at, self.blamed.0) = (Some(now), now);
         }
     }
@@ -216,7 +232,9 @@ impl Races {
         (race.seconds, race.bytes) = (race.seconds * kept + seconds, race.bytes * kept);
         for path in self.paths.values_mut() {
             let age = (now - path.answered.max(race.began_at)).as_secs_f64();
-            path.score = path.score * kept + (age - seconds / 2.0) * seconds;
+            let excess = (age - RACING_LAP_GAP.as_secs_f64()).max(0.0);
+            let span = seconds.min(excess);
+            path.score = path.score * kept + (excess - span / 2.0) * span;
         }
     }
 }

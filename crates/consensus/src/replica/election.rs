@@ -62,9 +62,12 @@ impl Replica {
     /// one of themselves, so that nothing need pass the slow leader. With `false`, others find the leader
     /// slow and this voter is no better, so it is the last to stand.
     pub fn doubt_leader(&mut self, is_quicker: Option<bool>) {
-        let was_quicker = self.is_quicker_than_leader();
         self.election.doubt = is_quicker.map(|it| (self.raft.term, it));
-        if !was_quicker && self.is_quicker_than_leader() {
+    }
+
+    pub fn stand_if_quicker(&mut self, now: Time) {
+        self.clock.advance(now);
+        if self.is_quicker_than_leader() {
             self.stand();
         }
     }

@@ -35,26 +35,36 @@ impl VoterCore {
             let lap = VoterMessage::Lap { sent_ns: now.0, padding: vec![0; bytes].into() };
             self.say(now, to, &lap, net);
         }
-        // A voter with a damaged table must not lead.
-        let blames = self.races.blames_leader(now) && !self.scrubber.is_damaged();
-        if blames && self.races.take_telling(now) {
+        self.weigh_blame(now);
+        if !self.scrubber.is_damaged() && self.races.take_telling(now) {
             voters.iter().for_each(|&to| self.say(now, to, &VoterMessage::Blame { term }, net));
+            // If the others stood on hearing this, all would stand at once and split the vote.
+            self.replica.stand_if_quicker(now);
         }
-        // A minority does not stand, since its clients would then turn to the slow leader.
-        let seconds = voters.iter().filter(|&&it| self.races.is_seconded_by(now, it)).count();
-        let is_quicker = match blames {
-            true => (seconds + 1 >= self.replica.seats().majority()).then_some(true),
-            false => (seconds > 0).then_some(false),
+        wake
+    }
+
+    fn others_who_blame(&self, now: Time) -> usize {
+        let voters = self.replica.seats().voters.values();
+        voters.filter(|&&it| self.races.is_seconded_by(now, it)).count()
+    }
+
+    /// A minority does not stand, since its clients would then turn to the slow leader. Nor does a voter
+    /// with a damaged table.
+    fn weigh_blame(&mut self, now: Time) {
+        let others = self.others_who_blame(now);
+        let is_quicker = match self.races.blames_leader(now) && !self.scrubber.is_damaged() {
+            true => (others + 1 >= self.replica.seats().majority()).then_some(true),
+            false => (others > 0).then_some(false),
         };
         self.replica.doubt_leader(is_quicker);
-        wake
     }
 
     pub(super) fn on_blame(&mut self, now: Time, by: ServerId) {
         self.races.on_seconded(now, by);
-        let seats = self.replica.seats();
-        let blames = seats.voters.values().filter(|&&it| self.races.is_seconded_by(now, it));
-        if self.replica.is_leader() && blames.count() >= seats.majority() {
+        if !self.replica.is_leader() {
+            self.weigh_blame(now);
+        } else if self.others_who_blame(now) >= self.replica.seats().majority() {
             tracing::error!(
                 "messages to or from most voters crawl or are lost, or this process is mostly \
                  stopped; see `doctor`"
