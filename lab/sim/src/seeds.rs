@@ -25,6 +25,7 @@ fn network_lot(seed: u64) -> u64 {
 /// Most seeds use the default transport.
 pub fn transport_of(seed: u64) -> Transport {
     match network_lot(seed) {
+        5 if crate::GREY_SEEDS.contains(&seed) => Transport::Narrow,
         6 => Transport::Wide,
         7 => Transport::Fanout,
         13 | 15 => Transport::Forward,
