@@ -85,3 +85,18 @@ fn repairs_to_a_member_that_was_left_behind_do_not_hold_up_a_writer_after_its_pa
         assert!(wait < 10.0, "a write took {wait} s with seed {seed}");
     }
 }
+
+/// A port that is left alone soon reports its full rate again, so most trios have one that crawls.
+const HALF_THE_PORTS_CRAWL: &str = r#"
+duration_s = 4
+cluster = { servers = 18, repair_after_s = 600 }
+fabric = { writer_link_mbit = 1000, server_link_mbit = 1000, buffer_kib = 1024, delay_us = 100, rates_known = false }
+writers = { count = 4, chunks_per_s = 60, sizes = [[1000000, 1.0]] }
+fault = [{ at_s = 1, kind = "slow_link", target = "non_leaders:9", factor = 0.005 }]"#;
+
+#[test]
+fn writers_keep_their_spares_where_half_the_ports_crawl() {
+    let workload = Workload::parse(HALF_THE_PORTS_CRAWL, &[]).unwrap();
+    let (report, _) = run(&workload, Transport::Multicast).unwrap();
+    assert!(report.violations == 0 && report.narrowed_share.unwrap() < 0.65, "{report}");
+}

@@ -230,7 +230,7 @@ impl<'a> Judge<'a> {
         let usual = self.shared.usual_pace();
         if peer.has_slow_port(now, usual)
             && (is_full || left as f64 / peer.share > 2.0 * (bytes as f64 / usual + LEAST_SECONDS))
-            && self.cheap_second_try().is_some()
+            && self.shared.cheap_second_try(self.now, self.write.payload).is_some()
         {
             return true;
         }
@@ -286,7 +286,10 @@ impl<'a> Judge<'a> {
         }
         // The keepers can go on without the spares at no cost to anybody.
         let keepers_wait = || outbound.paced().all(|it| !it.keep || !it.blocks());
-        if keepers_wait() && self.shared.trio_of(outbound).is_some() {
+        if keepers_wait()
+            && self.shared.can_do_without_spares(self.now, self.write.payload)
+            && self.shared.trio_of(outbound).is_some()
+        {
             return since.max(member.step_since) + self.shared.timing.retry();
         }
         // Credit from a port that others have filled is late because our data queues there. Sending past
@@ -298,16 +301,6 @@ impl<'a> Judge<'a> {
         let trip = member.flight.round_trip.unwrap_or_default();
         let allowed = self.shared.timing.patience() + 2 * trip + queue;
         since.max(member.step_since) + allowed * member.leniency()
-    }
-
-    /// How long the write would take elsewhere, if that is so little that a wrong guess does no harm. Where
-    /// writes are slow, reports differ by chance and a further copy makes them slower.
-    fn cheap_second_try(&self) -> Option<Duration> {
-        let Shared { peers, window, .. } = self.shared;
-        let sending = self.write.payload.total_bytes() as f64 / self.shared.usual_pace();
-        let anew = Duration::from_secs_f64(sending) + window.likely_duration();
-        let may_hedge = self.shared.class(self.write.payload).may_hedge();
-        (anew < MEMBER_DEAF && may_hedge && peers.own_queue(self.now).is_zero()).then_some(anew)
     }
 
     /// When a keeper is late that alone has held the data back, for twice as long as a whole write takes.
@@ -328,7 +321,9 @@ impl<'a> Judge<'a> {
         {
             return Time::NEVER;
         }
-        let Some(anew) = self.cheap_second_try() else { return Time::NEVER };
+        let Some(anew) = self.shared.cheap_second_try(self.now, self.write.payload) else {
+            return Time::NEVER;
+        };
         let others_done = others().filter(|it| it.step > Step::Receiving);
         let done_at = others_done.map(|it| outbound.began_at + it.took[0]).max();
         (outbound.began_at.max(member.step_since) + 2 * anew)
@@ -402,9 +397,14 @@ impl<'a> Judge<'a> {
         // one whose data waits behind our older writes has had no chance.
         let had_chance =
             member.flight.has_timed_out() || !self.write.outbounds.iter().any(Outbound::has_unsent);
+        // The others' time at the log may have been an election, which is over.
+        let most = match member.step >= Step::Stored && may_hedge {
+            true => KEEPER_STARVED.min(MEMBER_DEAF + 4 * class.settling()),
+            false => KEEPER_STARVED,
+        };
         match ahead().map(|it| it.step_since).max() {
             Some(at) if had_chance || member.step > Step::Receiving => {
-                deadline.min(at.max(member.step_since).max(member.gained_at) + KEEPER_STARVED)
+                deadline.min(at.max(member.step_since).max(member.gained_at) + most)
             }
             _ => deadline,
         }

@@ -138,6 +138,10 @@ impl SizeClass {
         self.hedges >= 1.0
     }
 
+    pub fn has_hedged_little(&self) -> bool {
+        self.hedges >= MOST_HEDGES_SAVED / 2.0
+    }
+
     pub fn on_hedge(&mut self) {
         self.hedges = (self.hedges - 1.0).max(0.0);
     }

@@ -196,7 +196,8 @@ impl Write {
         };
         let members = || outbound.members.iter();
         let has_slow_spare = members().any(|it| !it.keep && it.slow_at.is_some())
-            && members().all(|it| !it.keep || it.counts());
+            && members().all(|it| !it.keep || it.counts())
+            && shared.can_do_without_spares(now, &self.payload);
         if outbound.sent < outbound.pieces
             && (has_slow_spare || members().filter(is_crowded).count() >= REPLICAS)
             && let Some(to) = shared.trio_of(outbound)
