@@ -22,6 +22,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [When a spare is promoted](decisions/hedging.md)
 - [Each byte once with no multicast: a chain against dealt bursts](decisions/each-byte-once.md)
 - [Narrowing against always six wide](decisions/narrowing.md)
+- [Slow spares, crawling keepers, dead racks, and starting narrow](decisions/spares-and-dead-racks.md)
 - [Receivers nap while data is dense](decisions/napping-receivers.md)
 - [One writer on many cores: sending lanes against shards](decisions/sending-lanes.md)
 - [A server's receive path: streaming stores, and two threads that take turns](decisions/receive-path.md)
@@ -69,6 +70,8 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [No disk on the thread that commits](decisions/lookups-off-the-log.md)
 - [Surveys and snapshots that outlast a leader](decisions/walks-that-outlast-a-leader.md)
 - [A punctual leader is missed sooner](decisions/punctual-leaders.md)
+- [Failing over in tens of milliseconds](decisions/quick-failover.md)
+- [One rule for slow leaders: a race](decisions/racing-the-leader.md)
 - [Two empty or damaged voters need no operator](decisions/empty-and-damaged-voters.md)
 - [A roll call does without servers that include no copyset](decisions/copysets.md)
 - [Seven voters in a large cluster](decisions/seven-voters.md)

@@ -94,7 +94,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A recovered log lost its fourth vote for good, and `recover` waited for a full `voter_data`](consensus/bug-fourth-vote-is-not-given-back.md)
 - [A restored log acknowledged a retirement that no server archived](consensus/bug-restored-log-loses-a-retirement.md)
 - [A resumed leader gave new entries the names of forgotten commits](consensus/bug-resumed-leader-forges-entries.md)
-- [A second leader whose port drops large packets stalls writes for 10 s (open)](consensus/bug-second-choked-leader-stalls-ten-seconds.md)
+- [A second leader whose port drops large packets stalled writes for 10 s](consensus/bug-second-choked-leader-stalls-ten-seconds.md)
 - [A voter that met a shortage of descriptors at its start never ran](consensus/bug-voter-without-descriptors.md)
 - [A voter that missed half a minute of log had to copy the whole table](consensus/bug-54-returned-voter-stalls-the-majority.md)
 - [A voter that was only cut off lost its seat, with no successor](consensus/bug-cut-off-voter-loses-its-seat.md)

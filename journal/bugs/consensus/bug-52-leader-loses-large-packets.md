@@ -1,5 +1,7 @@
 # A leader whose port dropped large packets kept the lead
 
+The mechanisms below have since been replaced by [one rule](../../decisions/racing-the-leader.md). The tests stay.
+
 ## How it showed
 
 Heartbeats passed and entries did not, so all writes failed for as long as the fault lasted (`scripts/repro/consensus/leader-loses-large-packets`).

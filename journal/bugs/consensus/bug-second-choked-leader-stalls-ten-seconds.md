@@ -1,4 +1,4 @@
-# A second leader whose port drops large packets stalls writes for 10 s (open)
+# A second leader whose port drops large packets stalled writes for 10 s
 
 ## How it showed
 
@@ -10,8 +10,8 @@ Found by an independent test of the core. A leader's port drops large packets un
 
 ## Fix
 
-Open. No fix has been tried.
+[The race](../../decisions/racing-the-leader.md) replaced those trials. Padding that was lost with its stream ends when a later lap is back.
 
 ## Test
 
-`scripts/repro/consensus/second-choked-leader-stalls-ten-seconds` is expected to fail. CI leaves it out, since a busy machine stalls writes too.
+`scripts/repro/consensus/second-choked-leader-stalls-ten-seconds` stalled for 11.0 to 12.6 s in three runs of 3e015efd, and now does for 0.9 to 2.8 s. Its bursts now come from `chunkcast put`, so that it runs on any build. CI leaves it out, since a busy machine stalls writes too.

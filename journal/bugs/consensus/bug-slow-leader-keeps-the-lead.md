@@ -1,5 +1,7 @@
 # A leader behind a slow link kept the lead
 
+The mechanisms below have since been replaced by [one rule](../../decisions/racing-the-leader.md). The tests stay.
+
 **How it showed.** In the simulator, the leader and one other of eight servers fall from 100 Mb/s to 2 Mb/s for 5 s, behind 4 MiB of buffer. Eight writers offer 400 small chunks a second.
 They dropped 242 to 1,594 of 2,400 frames from their full buffers, although at least three voters were sound. No chunk that was acknowledged was lost, and no answer was wrong.
 

@@ -1,5 +1,7 @@
 # Equally starved voters handed the lead over
 
+The mechanisms below have since been replaced by [one rule](../../decisions/racing-the-leader.md). The tests stay.
+
 **How it showed.** On real processes, all five voters were stopped for about 160 ms in every 200, each at its own times. The lead changed twice in each of two runs of 50 s, and in neither run of 881a991.
 No answer was wrong. Stalls of all voters at once, and equally slow links, did not show it.
 
