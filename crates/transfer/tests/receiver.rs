@@ -406,6 +406,31 @@ fn with_no_end_marker_only_a_far_slower_disk_is_told_of() {
     assert_eq!(told(80, 20_000, false)[1], (10_380, Progress::Writing));
 }
 
+#[test]
+fn a_crowd_takes_turns_at_the_sockets_credit_and_no_window_is_tiny() {
+    let (me, memory_bytes, socket_bytes) = (ServerId(0), 1 << 30, 16 << 20);
+    let config =
+        ReceiverConfig { me, memory_bytes, socket_bytes, link_bits: Some(400 << 30), seed: 1 };
+    let mut receiver = Receiver::new(config, Box::new(|size| Box::new(vec![0; size])));
+    let (offer, mut net) = (offer(1, 400), NetOut::default());
+    for writer in 0..200 {
+        receiver.on_control(Time::ZERO, source(writer, true), Control::Offer(offer.clone()));
+    }
+    receiver.poll(Time::ZERO, &mut net);
+    let windows = net.transmits.iter().filter_map(|sent| match &sent.body {
+        Body::Control(Control::Status(status)) => match status.transfers[0].progress {
+            Progress::Receiving { window, .. } => Some(window).filter(|&it| it > 0),
+            _ => None,
+        },
+        _ => None,
+    });
+    let windows = Vec::from_iter(windows);
+    assert!(
+        (32..50).contains(&windows.len()) && windows.iter().all(|&it| it >= 300_000),
+        "{windows:?}"
+    );
+}
+
 // Known issue: see journal/bugs/storage/bug-large-chunks-take-every-write-lane.md.
 #[test]
 #[should_panic(expected = "a small chunk was refused")]

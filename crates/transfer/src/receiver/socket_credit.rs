@@ -14,6 +14,10 @@ use crate::fading::Fading;
 const PART_OF_SOCKET: f64 = 0.75;
 /// Data and its status may spend this many seconds in the hosts. The rate is averaged over as long.
 const IN_HOSTS: f64 = 0.012;
+/// Smaller windows take a status for every few packets, and a loop that is behind would fall further behind.
+/// So transfers take turns instead, though at least so many run at once.
+const LEAST_WINDOW_BYTES: usize = 300_000;
+const FEWEST_RUNNING: usize = 32;
 /// A full socket is remembered for about so many seconds.
 const MEMORY: f64 = 0.02;
 
@@ -43,10 +47,18 @@ impl SocketCredit {
 
     /// The largest window for each of so many transfers.
     pub fn for_each_of(&self, now: Time, transfers: usize) -> usize {
+        (self.total(now) / transfers.max(1)).min((self.socket_bytes * PART_OF_SOCKET) as usize / 2)
+    }
+
+    /// How many transfers should share the credit at once, if the port would grant each this `window`.
+    pub fn most_running(&self, now: Time, window: usize) -> usize {
+        (self.total(now) / window.clamp(1, LEAST_WINDOW_BYTES)).max(FEWEST_RUNNING)
+    }
+
+    fn total(&self, now: Time) -> usize {
         let safe = self.socket_bytes * PART_OF_SOCKET;
         let empty = (1.0 - self.most_queued.at(now, MEMORY) / self.socket_bytes).max(0.0);
-        let all = safe.max(empty * self.rate.at(now, IN_HOSTS) * IN_HOSTS);
-        (all as usize / transfers.max(1)).min(safe as usize / 2)
+        safe.max(empty * self.rate.at(now, IN_HOSTS) * IN_HOSTS) as usize
     }
 }
 

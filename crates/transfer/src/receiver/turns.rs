@@ -6,6 +6,8 @@
 //! A transfer needs its turn at three servers, which have other rivals for it. So the turns multiply while the
 //! path has room, and no circle of waiting, nor any dead writer, can keep a port idle. Where nothing
 //! is lost they would only cost goodput (`journal/decisions/one-judge.md`).
+//!
+//! A crowd that would cut the socket's credit into tiny windows takes turns too.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -55,6 +57,11 @@ impl Turns {
         self.running.insert(place);
         Some(key)
     }
+}
+
+/// The pressure under which so many transfers run.
+pub fn pressure_for(running: usize) -> f64 {
+    TURNS / running as f64
 }
 
 fn has_room(older: usize, pressure: f64) -> bool {

@@ -6,8 +6,10 @@
 //! Writes are opened oldest first. But one batch of small chunks may pass the large writes that wait
 //! for their turn, since on crowded ports those take seconds each.
 
+use std::time::Duration;
+
 use chunkcast_wire::send_lanes::USUAL_LANES;
-use chunkcast_wire::timeouts::{SERVER_PROBE, WRITE_WINDOW_DELAY};
+use chunkcast_wire::timeouts::SERVER_PROBE;
 use chunkcast_wire::{NetOut, Refusal, ServerId, Time};
 
 use super::Sender;
@@ -25,6 +27,8 @@ const MAX_SENDING_SMALL: (usize, usize) = (32, 256 << 10);
 /// A machine with fewer lanes gets its part of that: four cores lost 40% of their rate with so many.
 const QUEUED_PER_SENDING: usize = 8;
 const MAX_SENDING_BEHIND: usize = 64;
+/// A writer is behind while its writes wait this long to be opened.
+const BEHIND_AFTER: Duration = Duration::from_millis(25);
 /// While ports usually have more than this many transfers, a writer sends as many writes at once as its
 /// share of one port carries in so many seconds. With less, ports idle while a server is frozen.
 const CROWD: f64 = 3.0;
@@ -125,7 +129,7 @@ impl Sender {
         }
         self.queue.remove(&number);
         self.told = None;
-        self.shared.is_behind = now - write.items[0].started_at > WRITE_WINDOW_DELAY;
+        self.shared.is_behind = now - write.items[0].started_at > BEHIND_AFTER;
         self.timers.hasten(number, &mut write.timer, now);
         if write.has_unsent() {
             self.sending.insert(number);
