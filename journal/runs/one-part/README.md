@@ -15,5 +15,5 @@ python3 journal/runs/one-part/measure.py target/release/chunkcast server --set f
 | Server | Reads, opens, copies and hashes every byte, and then discards it | Reads only the first header of each run |
 
 All run the real protocol, journal and log. Every chunk is zeros, must have 1 MiB or more, and travels alone, since a cheap server could not read a batch's list.
-`lane=8.6/20^0.76` means that 20 threads of that name used 8.6 cores, and the busiest 0.76.
+With `NO_HASH=1` the real part hashes nothing either. `lane=8.6/20^0.76` means that 20 threads of that name used 8.6 cores, and the busiest 0.76.
 `s:` and `c:` mark the cheap servers and clients.
