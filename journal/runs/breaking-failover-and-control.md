@@ -1,6 +1,6 @@
 # Breaking failover, the shorter control traffic and the end of the log
 
-An engineer who wrote none of it read what changed between 55e08827 and 4b4a7454 in failover, control messages, recovery and versions, attacked it, and reviewed the changed tests.
+An engineer who wrote none of it read what changed between 55e08827 and 4b4a7454 in failover, control messages, recovery and versions, and attacked it. The review of the changed tests goes up to 60273e2b.
 
 ## What was found
 
@@ -14,7 +14,7 @@ Each test failed before its fix.
 | With four racks, two silent servers took two racks out of use, so a write could put two copies into one rack. | The guess counted the map's racks, and not those in use. | It needs three others in use. | `guesses_leave_three_racks_in_use` |
 
 The first guesses about `one-old-voter` were wrong: the suspicion of whole racks, the quicker change of voters, and a voucher lost in that change. The record ruled out a fault of all receipts, since 27 of 32 reads from a lone holder worked.
-Every failure was at one of the two servers whose first voter was cut off. The simulator's seeds had not shown it, as they check receipts only through reads in a minority.
+Every failure was at one of the two servers whose first voter was cut off. The simulator's seeds had not shown it, as they check receipts only through reads in a minority. With the fix, `one-old-voter` passed.
 
 ## What held
 
@@ -34,11 +34,11 @@ These simulated runs have 8 servers and 400 chunks a second for 20 s, with one s
 
 Links of 40 ms with 20 ms of jitter lost 6 frames of 8,000 to a buffer of 2 s, and none before. The median wait there rose from 777 to 856 ms.
 
-- Writers of 0.3 to 1.1 GB/s were paused until they were behind, or had servers restarted under them, or lost 0.03% of their data, with and without multicast. No frame was lost, and no verdict was wrong.
+- Writers of up to 1.1 GB/s were paused until they were behind, or had servers restarted under them, or lost 0.03% of their data, with and without multicast. No frame was lost, and no promise broke.
 - A transfer that gets no release holds no bytes at its keepers, and ends with the writer's next offer or after 3 s. That is from reading.
 - A power cut at each disk operation of a promise and a founding forgets no run, nor does a full disk.
 - On real processes, `recover` doubted every run of a log whose first record was rotten. It refused folders of 3e015efd whose log was lost before the upgrade, said why, and denied nothing.
-- Grey seeds 4,100,000 to 4,100,149 and disaster seeds 520,000 to 520,149 passed.
+- 150 disaster seeds from 520,000 and 100 heavy seeds from 14,100,000 passed. So did 399 of 400 grey seeds, from 4,100,000 and 4,200,000. In 4,200,195 one of four voters was cut off, another lost half its packets, and writes said `no-majority`.
 - Versions were only read, since one version exists.
 
 ## What is left
@@ -62,5 +62,9 @@ If it is the last voter, and all copies of a run are lost too, that run looks ne
 | `a_voter_that_is_behind_catches_up…` | It asks about two IDs, since a lookup of one no longer waits. | Narrower, as the behaviour is. No test says that a lookup of one ID is answered at once. |
 | `a_disk_that_does_not_name_its_incarnation…`, `store/tests/store/crashes.rs` | More cases | Stricter |
 | `test_a_closed_file_is_stored…` | It stops the clock in gzip's header. | As strict. The test was wrong. |
+| `second-choked-leader-stalls-ten-seconds` | Each burst comes from a new process, where one client wrote them all. It is no longer expected to fail. | **Weakened**: no client keeps a stream through the fault. The former script stalled for 0.5 s four times, 2.7 s and **5.4 s** on fbb05388, against a limit of 5. In that run the second leader gave way only then. The machine was busy, so the stall is shorter but not shown to be gone. |
+| The checker, for `lossy_link` | Such a link counts as down, and counted as slow. That was changed after grey seeds had failed. | **Looser**: it now excuses `no-majority` and early refusals. That is fair at 50% loss, where a stream is silent for seconds, but it holds at 10% too. The rules on answers and on progress are the same. |
+| `a_forwarder_that_loses_what_it_passes_on_comes_last` | After it had failed, it came to count a keeper's copies only from 1.2 s on. | **Looser** in that count, by the second for which a late keeper is avoided by design. Its limits on waits and bytes cover the longer run. |
+| `hundreds_of_writers_behind_one_uplink…`, `writer-behind-nat`, `every_write_ends_after_any_mix_of_faults` | A limit for each seed; the write must succeed; 20 more cases, for chains | Stricter |
 
 All other edits only follow new fields and signatures. No test was deleted.
