@@ -22,6 +22,7 @@ We counted what reached the ports, and timed each write's stages. Then we plotte
 - It learns its buffer's depth from the queueing behind gaps that are too long for chance, and aims at half of that. The gain is then 5% a round trip for all writers together.
 - It takes the time to cross the links off each run's delay.
 - A keeper that loses packets all the time asks at once, and says so. The writer repairs it alone, before any new data.
+- Where one beamline writes, a write that is over a second old weighs more, by the cube of its age.
 
 Like SIRD, this schedules the link that one receiver owns, and reacts to the links that receivers share. Homa, NDP and EQDS grant each byte to one sender at a time. A transfer here needs three ports
 at the same moment, and [turns on every full port](one-judge.md#what-failed) lost 11 points for that reason. So the budget is still spent as paces and windows, and unasked prefixes still pass only through the pace.
@@ -43,6 +44,21 @@ A case moves by about a point by chance, and case 32 by ten. The variants were s
 
 The law's changes mostly turn waste into headroom. In case 1039 the goodput rose from 95% to 99%, and the bytes sent for each byte fell from 1.99 to 1.22.
 
+### Age
+
+These runs lasted 7 s after the warm-up, or the whole case. The budget alone had already cut the longest wait of case 48 to 1.4 s.
+
+| | Equal parts | By age |
+|---|---|---|
+| Case 28: longest time with nothing settled; share | 4.6 s; 98% | 3.6 s; 95% |
+| 256 writers behind one uplink, four seeds: MB/s of 7.4; longest wait | 6.2 to 6.4; 5.2 to 6.0 s | 6.7 to 6.8; 4.3 to 4.6 s |
+| Fault seed 7011000 | a stall of 5.3 s | none over 4 s |
+
+The first version starved about one writer in 200 for the whole run. A keeper that had all the data told a last share for a writer of no age, a sixteenth of the usual one, and that share paced the other keepers' repairs for ever.
+Such a writer is now told at least half of the usual share. The same floor for every writer lost the gain: 6.0 to 6.4 MB/s.
+
+`a_full_uplink_that_no_receiver_sees…` allows 5% of repairs, and one seed reached that. With most of the new rules switched off it still had 4.8%. Raising the price of having waited from 2.9 to 3.3 gave 4.4%.
+
 ## What failed
 
 | Tried | Result |
@@ -57,6 +73,9 @@ The law's changes mostly turn waste into headroom. In case 1039 the goodput rose
 | Batches of 2 ms of the share | Case 1028 rose to 98%, and case 1035 fell from 93% to 64%. |
 | Cutting for overflow behind a deep queue too | At a round trip of 50 µs and a queue of 2 ms, a cold start cut some ports to nothing, and Larkspur's p99 was 377 ms. |
 | Bounding the budget before the queue slows it | Two fast writers fell from 267 to 244 MB/s. |
+| Pacing a unicast repair by its own member alone | Repairs rose from 4.6% to 5.0% behind a full uplink, six wide. Its gain was never measured alone. |
+| A rate of gaps that starts at zero | At 80% random loss a new port took its first gaps for overflow, and a chunk of 4 MB took over a minute. |
+| Weighing by the square of the age, from half a second | Case 28 waited 3.75 s, and case 48 lost 1.6 points that it had no need to. |
 | The shallow gain for windows of a few packets | Repairs rose from 10% to 16% in `overflow_that_shows_no_delay…`. |
 
 ## Wrong guesses
@@ -70,3 +89,5 @@ The law's changes mostly turn waste into headroom. In case 1039 the goodput rose
 - A buffer of one or two bursts overflows at any load. The server should choose the length of bursts, by its depth and its processor time.
 - Closed loops of small chunks, such as 1025 and 1038, spend half of each write waiting for the log.
 - A gap of one packet is never taken for overflow, so ports with jumbo frames and windows of a packet keep the old law. Matrix cases 04 and 06 still send 2 bytes a byte.
+- Beside greedy neighbours, a modest beamline's chunks wait for every batch that a disk's threads have begun. That can be eight chunks of 9 MB. The server should begin fewer of a greedy beamline's while a modest one writes. That was not built.
+- The weights for beamlines are unchanged, so a newcomer still has its head start on a port that is always full.
