@@ -22,7 +22,7 @@ We counted what reached the ports, and timed each write's stages. Then we plotte
 - It learns its buffer's depth from the queueing behind gaps that are too long for chance, and aims at half of that. The gain is then 5% a round trip for all writers together.
 - It takes the time to cross the links off each run's delay.
 - A keeper that loses packets all the time asks at once, and says so. The writer repairs it alone, before any new data.
-- Where one beamline writes, a write that is over a second old weighs more, by the cube of its age.
+- Where one beamline writes, a write that is over a second old weighs more, by the cube of its age, and gets up to twice the usual share.
 
 Like SIRD, this schedules the link that one receiver owns, and reacts to the links that receivers share. Homa, NDP and EQDS grant each byte to one sender at a time. A transfer here needs three ports
 at the same moment, and [turns on every full port](one-judge.md#what-failed) lost 11 points for that reason. So the budget is still spent as paces and windows, and unasked prefixes still pass only through the pace.
@@ -57,6 +57,9 @@ These runs lasted 7 s after the warm-up, or the whole case. The budget alone had
 The first version starved about one writer in 200 for the whole run. A keeper that had all the data told a last share for a writer of no age, a sixteenth of the usual one, and that share paced the other keepers' repairs for ever.
 Such a writer is now told at least half of the usual share. The same floor for every writer lost the gain: 6.0 to 6.4 MB/s.
 
+The table's runs had no bound on an old write's share. Packets then overflowed on 1 of 60 seeds of `a_port_that_overestimates…`. With a bound of three times the usual share they did on 1 of 120, and with no weight for age on none of 120.
+A bound of two gave none of 180, and kept 6.6 to 6.8 MB/s for the 256 writers. We did not trace how the queue builds, so a rare overflow may remain.
+
 `a_full_uplink_that_no_receiver_sees…` allows 5% of repairs, and one seed reached that. With most of the new rules switched off it still had 4.8%. Raising the price of having waited from 2.9 to 3.3 gave 4.4%.
 
 ## What failed
@@ -90,4 +93,6 @@ Such a writer is now told at least half of the usual share. The same floor for e
 - Closed loops of small chunks, such as 1025 and 1038, spend half of each write waiting for the log.
 - A gap of one packet is never taken for overflow, so ports with jumbo frames and windows of a packet keep the old law. Matrix cases 04 and 06 still send 2 bytes a byte.
 - Beside greedy neighbours, a modest beamline's chunks wait for every batch that a disk's threads have begun. That can be eight chunks of 9 MB. The server should begin fewer of a greedy beamline's while a modest one writes. That was not built.
+- Three cases of the family `neighbours` lost no frame, with a p99 of 3.2, 3.5 and 8.2 times the calm one. The last is behind full uplinks. In an earlier draw with full disks, the modest beamline lost 1,039 frames, with a buffer of 0.12 s.
+- No full set has been run on fresh seeds yet.
 - The weights for beamlines are unchanged, so a newcomer still has its head start on a port that is always full.

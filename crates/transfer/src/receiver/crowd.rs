@@ -31,6 +31,8 @@ const CONTESTED_MEMORY_BYTES: f64 = 2.0 * MAX_CHUNK_BYTES as f64;
 const CALM_MEMORY_BYTES: f64 = 8e6;
 /// A write that is older than this weighs more, by the cube of its age, up to the second number.
 const URGENCY: (Duration, f64) = (Duration::from_secs(1), 64.0);
+/// The oldest get at most this part. A larger one can overflow the port before the others have heard of theirs.
+const MOST_URGENT_PART: f64 = 2.0;
 /// The scale follows about so many bytes, which are a few of the longest bursts.
 const SCALE_BYTES: f64 = 280e3;
 
@@ -148,6 +150,7 @@ impl Crowd {
     /// The multiple of the controller's window that this writer gets.
     pub fn part_for(&self, writer: Source) -> f64 {
         let most = (self.writers.len() + usize::from(!self.writers.contains_key(&writer))) as f64;
+        let most = if self.is_mixed() { most } else { most.min(MOST_URGENT_PART) };
         // A member that has all the data tells no newer share, and its last one still paces the repairs.
         let may_be_stale = !self.is_mixed() && !self.writers.contains_key(&writer);
         let least = if may_be_stale { 0.5 } else { 0.5 / self.most_favour() };
