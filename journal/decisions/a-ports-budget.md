@@ -94,5 +94,6 @@ A bound of two gave none of 180, and kept 6.6 to 6.8 MB/s for the 256 writers. W
 - A gap of one packet is never taken for overflow, so ports with jumbo frames and windows of a packet keep the old law. Matrix cases 04 and 06 still send 2 bytes a byte.
 - Beside greedy neighbours, a modest beamline's chunks wait for every batch that a disk's threads have begun. That can be eight chunks of 9 MB. The server should begin fewer of a greedy beamline's while a modest one writes. That was not built.
 - Three cases of the family `neighbours` lost no frame, with a p99 of 3.2, 3.5 and 8.2 times the calm one. The last is behind full uplinks. In an earlier draw with full disks, the modest beamline lost 1,039 frames, with a buffer of 0.12 s.
+- With the bound on an old write's share, the whole of case 28 gets 96%, but four times a writer still has nothing settled for 4 s, and one write takes 9.8 s. Case 48 gets 99% and keeps every promise.
 - No full set has been run on fresh seeds yet.
 - The weights for beamlines are unchanged, so a newcomer still has its head start on a port that is always full.
