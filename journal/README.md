@@ -164,6 +164,7 @@ Measurements and checks of past commits.
 - [Breaking fetched rows, resumed copies, moves and surveys](runs/breaking-lookups-copies-and-moves.md)
 - [Breaking the catalogue and the election](runs/breaking-the-election.md)
 - [Breaking failover, the shorter control traffic and the end of the log](runs/breaking-failover-and-control.md)
+- [Breaking joined claims, many disks and chains](runs/breaking-the-log-disks-and-chains.md)
 - [The last check of the new recovery](runs/last-check-since-3e015efd.md)
 - [Breaking the receiver](runs/breaking-the-receiver.md)
 - [Checking the promises near and past capacity](runs/promises-under-load.md)

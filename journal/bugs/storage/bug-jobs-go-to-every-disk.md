@@ -14,6 +14,9 @@ and after each retry it asks all others to free a duplicate. Each job wakes a th
 
 A writer's `Lookup` now begins on the disk that was given the chunk. The stall remains. Skipping disks that are still empty would pass this seed, and help no real server for long.
 
+After a retry, only the chunk's first three other disks were told to free a duplicate, while one that a walk had found still went to all. The seed then kept every promise, and its
+processor time for a write fell from 68 to 44 ms. Seeds 20,000,000 to 20,000,011 passed. Servers with up to four disks are not affected. This was run only on top of 1067e75a, and is not yet merged.
+
 ## What should mend it
 
 A release should go to the disk that the copy's claim named, and the search for a duplicate to the chunk's first few disks. A walk finds any other copy.
