@@ -610,13 +610,21 @@ fn withhold_an_id(lab: &Lab) -> String {
         |chunk| cluster.servers[5..8].iter().any(|&at| has_copy(&client, at, chunk).unwrap());
     eventually("only the holders had a copy", || !is_kept(&first));
 
-    // A writer sends only while it has just heard from a voter, so no command may run in between.
-    let voters = lab.servers().into_iter().take(5).map(|it| it["pid"].as_u64().unwrap() as u32);
-    let voters = Vec::from_iter(voters);
-    runtime.block_on(client.locate(first.id.clone())).unwrap();
-    voters.into_iter().for_each(|pid| signal(pid, Signal::KILL));
-    assert!(runtime.block_on(client.put(first.id.clone(), b"rival".to_vec())).is_err());
-    eventually("a server had stored the rival", || is_kept(&rival));
+    // The rival must reach a disk in the moment before the writer and the servers miss their voters. No
+    // command may run in between, and where that moment passes, the voters start again for another.
+    for tries in 1.. {
+        let voters = lab.servers().into_iter().take(5).map(|it| it["pid"].as_u64().unwrap() as u32);
+        let voters = Vec::from_iter(voters);
+        runtime.block_on(client.locate(first.id.clone())).unwrap();
+        voters.into_iter().for_each(|pid| signal(pid, Signal::KILL));
+        assert!(runtime.block_on(client.put(first.id.clone(), b"rival".to_vec())).is_err());
+        if is_kept(&rival) {
+            break;
+        }
+        assert!(tries < 20, "no server has stored the rival");
+        start_together(lab, 0..5);
+        lab.await_status("it is healthy again", |status| status["health"] == "healthy");
+    }
     drop(client);
     lab.run(&format!("dev fault . wipe {}", names(0..5))).ok();
     let recover = format!("recover --yes --timeout 3 {}", declaring(0..5, 8));
