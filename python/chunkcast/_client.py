@@ -60,8 +60,8 @@ class Client:
         rate_limit_mbit: A bound on what this client sends, repairs included.
         host: Its place in a local cluster, such as "writer:0". By default, $CHUNKCAST_HOST.
         transport: "forward" sends one unicast copy, which the servers pass on, for a machine that
-            multicast does not leave. "fanout" sends three. "narrow" multicasts with no spares, which
-            saves the servers' processors. By default "multicast", or "forward" if the cluster has
+            multicast does not leave. "fanout" sends three. "narrow" multicasts with no spares,
+            to save the servers' processors. By default "multicast", or "forward" if the cluster has
             none.
     """
 
