@@ -43,7 +43,7 @@ Links of 40 ms with 20 ms of jitter lost 6 frames of 8,000 to a buffer of 2 s, a
 
 ## What is left
 
-A voter whose table is damaged passes nothing on to a successor, not even the names in its log. One whose `seat` file is damaged passes on its table alone, since that file seeds the log's checksums.
+A voter whose `seat` file is damaged passes on its table alone, since that file seeds the log's checksums.
 If it is the last voter, and all copies of a run are lost too, that run looks new. Both are from reading, and the first was so before.
 
 ## The changed tests

@@ -99,6 +99,8 @@ The gap was real. A run was denied if all its copies lay on disks that were decl
 
 A founder renames its old seat's file in place of removing it, so a crash before its first checkpoint leaves the old log readable. `recover-ignores-an-unsettled-commit` is the test of the uncommitted end.
 
+A table that is damaged founds no successor. Its promise still names the folders of its whole log, and the first folders of the rows that can be read.
+
 ## A table's orders
 
 Disaster seed 302036 of 55e08827 denied a chunk. Our first guess was limit C2, since three cut-off servers had been named as lost. That was wrong. The surviving table had the retirement of an inner run, and nothing else of the run around it.

@@ -2,11 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::ops::{Bound, ControlFlow};
 
 use bytes::Bytes;
 use chunkcast_consensus::{self as consensus, LogEnd, OpenError};
-use chunkcast_disk::{Disk, is_full};
-use chunkcast_wire::{ClusterId, ClusterMap, Doubting, MAX_UNSETTLED_SCOPES, Scope, VoterTable};
+use chunkcast_disk::{Disk, Table, is_damage, is_full};
+use chunkcast_placement::scan_table;
+use chunkcast_wire::{
+    ChunkId, ClusterId, ClusterMap, Doubting, MAX_UNSETTLED_SCOPES, Scope, StoppedVoter, VoterTable,
+};
 
 use crate::applier::{Applier, no_position_row, position_row};
 use crate::entries::commands_of;
@@ -53,11 +57,46 @@ pub fn succeed(
 
 /// What a successor could start from, in the folder of a voter that does not run. The table first
 /// takes in all that the voter knew to be committed.
-pub fn settle_table(disk: &dyn Disk) -> io::Result<Option<VoterTable>> {
-    let Some(slot) = Slot::in_use(disk)? else { return Ok(None) };
-    if slot.is_damaged(disk)? {
-        return Ok(None);
+pub fn settle_table(disk: &dyn Disk) -> io::Result<StoppedVoter> {
+    let Some(slot) = Slot::in_use(disk)? else { return Ok(StoppedVoter::default()) };
+    if !slot.is_damaged(disk)? {
+        match replay_into_table(disk, slot) {
+            Err(error) if is_damage(&error) => {
+                tracing::warn!(%error, "the voter's table is damaged")
+            }
+            result => return result,
+        }
     }
+    // No successor starts from such a table, but whatever can be read of it or its log is still a record.
+    let LogEnd { committed, mut unsettled, .. } = LogEnd::read(disk, None)?;
+    unsettled.extend(committed.into_iter().map(|it| it.command));
+    let roots = slot.open(disk).map_or(Vec::new(), |table| readable_roots(&*table));
+    Ok(StoppedVoter { table: None, unsettled: scopes_of(&unsettled, &roots) })
+}
+
+/// The first folders of the table's IDs, as far as its first damaged row.
+fn readable_roots(table: &dyn Table) -> Vec<Scope> {
+    let (mut roots, mut from) = (Vec::new(), Bound::Unbounded);
+    loop {
+        let mut first = None;
+        let read = scan_table(table, from.as_ref(), |id, _| {
+            first = ChunkId::new(id).ok();
+            ControlFlow::Break(())
+        });
+        let Some(id) = first.filter(|_| read.is_ok() && roots.len() <= MAX_UNSETTLED_SCOPES) else {
+            return roots;
+        };
+        let root = Scope::root_of(id.as_str(), 1).owned();
+        // A zero follows the slash among the bytes.
+        let past =
+            root.prefix.strip_suffix('/').and_then(|it| ChunkId::new(&format!("{it}0")).ok());
+        from = past.map_or(Bound::Excluded(id), Bound::Included);
+        roots.push(root);
+        roots.dedup();
+    }
+}
+
+fn replay_into_table(disk: &dyn Disk, slot: Slot) -> io::Result<StoppedVoter> {
     let (mut applier, checkpoint) = Applier::open(slot.open(disk)?)?;
     let LogEnd { committed, position, mut unsettled } = LogEnd::read(disk, checkpoint)?;
     let mut table = describe(&applier);
@@ -74,7 +113,7 @@ pub fn settle_table(disk: &dyn Disk) -> io::Result<Option<VoterTable>> {
             Err(error) => return Err(error),
         }
     }
-    Ok(table.map(|it| VoterTable { unsettled: scopes_of(&unsettled), ..it }))
+    Ok(StoppedVoter { table, unsettled: scopes_of(&unsettled, &[]) })
 }
 
 fn describe(Applier { state_machine: it, .. }: &Applier) -> Option<VoterTable> {
@@ -83,20 +122,21 @@ fn describe(Applier { state_machine: it, .. }: &Applier) -> Option<VoterTable> {
         continues: it.catalogue().resumable().map(|(epoch, _)| epoch),
         applied: it.index(),
         voter_certificates: it.map().voter_certificates.clone(),
-        unsettled: Vec::new(),
     };
     (table.applied > 0 || table.continues.is_some()).then_some(table)
 }
 
-/// The narrowest folders that hold all the IDs of these entries, and are not too many.
-fn scopes_of(entries: &[Bytes]) -> Vec<Scope> {
+/// The narrowest folders that hold all the IDs of these entries and these roots, and are not too many.
+fn scopes_of(entries: &[Bytes], roots: &[Scope]) -> Vec<Scope> {
     let mut ids = BTreeSet::new();
     for command in entries.iter().flat_map(|entry| commands_of(entry)).flatten() {
         command.for_each_id(|id| _ = ids.insert(id.clone()));
     }
-    let roots_at =
-        |depth| BTreeSet::from_iter(ids.iter().map(|id| Scope::root_of(id.as_str(), depth)));
+    let scopes_at = |depth| {
+        let of_ids = ids.iter().map(|id| Scope::root_of(id.as_str(), depth));
+        BTreeSet::from_iter(of_ids.chain(roots.iter().map(Scope::borrowed)))
+    };
     let fitting =
-        (0..=MAX_SCOPE_DEPTH).rev().map(roots_at).find(|it| it.len() <= MAX_UNSETTLED_SCOPES);
-    fitting.expect("depth 0 has one root").into_iter().map(Scope::owned).collect()
+        (1..=MAX_SCOPE_DEPTH).rev().map(scopes_at).find(|it| it.len() <= MAX_UNSETTLED_SCOPES);
+    fitting.unwrap_or([Scope::under("")].into()).into_iter().map(Scope::owned).collect()
 }

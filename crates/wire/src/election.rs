@@ -12,7 +12,7 @@ use crate::{
 /// An admin signs for an epoch before its first voter is chosen, with a voter certificate for this.
 pub const NO_SERVER: ServerId = ServerId(u16::MAX);
 
-/// The most scopes in [`VoterTable::unsettled`].
+/// The most scopes in [`StoppedVoter::unsettled`].
 pub const MAX_UNSETTLED_SCOPES: usize = 256;
 
 /// Only an admin may ask these.
@@ -45,7 +45,7 @@ pub enum RecoveryRequest {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Doubting {
     pub run_depth: u8,
-    /// The [`VoterTable::unsettled`] of all who have promised.
+    /// The [`StoppedVoter::unsettled`] of all who have promised.
     pub unsettled: Vec<Scope>,
 }
 
@@ -88,9 +88,17 @@ pub struct DescribedDisk {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Promise {
     pub catalogues: Vec<DiskCatalogue>,
-    pub table: Option<VoterTable>,
+    pub stopped: StoppedVoter,
     pub space: Option<Space>,
     pub voter: VoterState,
+}
+
+/// What is left in the folder of the server's voter, if it had one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoppedVoter {
+    pub table: Option<VoterTable>,
+    /// Where the IDs lie that the folder names besides that table. Their chunks may have been acknowledged.
+    pub unsettled: Vec<Scope>,
 }
 
 /// The table of a voter that has stopped.
@@ -103,8 +111,6 @@ pub struct VoterTable {
     pub applied: u64,
     /// Of its map. They show that its server had a seat.
     pub voter_certificates: Vec<VoterCertificate>,
-    /// Where the IDs lie that its log names after that index. Their chunks may have been acknowledged.
-    pub unsettled: Vec<Scope>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -332,10 +332,10 @@ impl World {
         }
         let machine = self.machine(number);
         machine.lowest_seat = machine.lowest_seat.max(seat);
-        let table = holds_one.then(|| voter::settle_table(&machine.voter_folder).ok()?).flatten();
+        let left = holds_one.then(|| voter::settle_table(&machine.voter_folder).ok()).flatten();
         self.show_voter_state(number);
         if let Some(Program::Server(it)) = self.process_mut(server).map(|it| &mut it.program) {
-            it.core.on_voter_stopped(seat, table);
+            it.core.on_voter_stopped(seat, left.unwrap_or_default());
             self.stir(server);
         }
     }

@@ -310,7 +310,7 @@ impl Elected {
     /// holds only what was committed, so the one that has come furthest has all that any other has.
     pub fn choose_founder(&self, census: &Census, failed: &BTreeSet<ServerId>) -> (ServerId, bool) {
         let progress = |id: ServerId, promise: &Promise| {
-            let table = promise.table.as_ref()?;
+            let table = promise.stopped.table.as_ref()?;
             // A later log may have given other bytes to the IDs of an older table.
             ([Some(table.log), table.continues].contains(&Some(self.ballot.best.catalogue.epoch))
                 && !census.is_usurped

@@ -31,8 +31,8 @@ impl Command {
         let map = ClusterMap { members: ballot.members(census), ..census.seed.clone() };
         let mut map = map.for_successor(epoch, founder);
         map.voter_certificates.push(self.means.signer.voter_certificate(epoch, founder));
-        let tables = promises.values().filter_map(|it| it.table.as_ref());
-        let unsettled = tables.flat_map(|it| it.unsettled.iter().take(MAX_UNSETTLED_SCOPES));
+        let folders = promises.values().map(|it| &it.stopped);
+        let unsettled = folders.flat_map(|it| it.unsettled.iter().take(MAX_UNSETTLED_SCOPES));
         let unsettled = BTreeSet::from_iter(unsettled.cloned()).into_iter().collect();
         let doubting = Box::new(Doubting { run_depth: self.plan.run_depth, unsettled });
         let succeed = |from_table| RecoveryRequest::Succeed {

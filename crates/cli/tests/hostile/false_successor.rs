@@ -136,13 +136,13 @@ impl Core for Liar {
             }
             Request::Recovery(RecoveryRequest::Promise { .. }) => {
                 let table = Some(VoterTable {
-                    unsettled: Vec::new(),
                     log: epoch,
                     continues: None,
                     applied: u64::MAX,
                     voter_certificates: vec![],
                 });
-                let promise = Promise { catalogues, table, space: None, voter };
+                let stopped = chunkcast_wire::StoppedVoter { table, unsettled: Vec::new() };
+                let promise = Promise { catalogues, stopped, space: None, voter };
                 Reply::Recovery(RecoveryReply::Promised(Box::new(promise)))
             }
             Request::Recovery(RecoveryRequest::ReadCatalogue { .. }) => {

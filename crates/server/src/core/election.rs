@@ -6,8 +6,8 @@
 use chunkcast_store::{Done, Failure, Job};
 use chunkcast_wire::{
     DescribedDisk, Doubting, Founding, MapUpdate, Message, NetOut, Promise, RecoveryReply,
-    RecoveryRequest, Refusal, Reply, SeatId, ServerId, StreamId, Time, VoterCertificate,
-    VoterState, VoterTable,
+    RecoveryRequest, Refusal, Reply, SeatId, ServerId, StoppedVoter, StreamId, Time,
+    VoterCertificate, VoterState,
 };
 
 use super::jobs::Purpose;
@@ -19,8 +19,8 @@ const MAX_OPEN_ADMIN_READS: usize = 16;
 pub struct Election {
     /// The last epoch that this process has promised.
     pub promised: Option<Founding>,
-    /// The shell runs no voter below this seat. It has this table left of one.
-    stopped: Option<(SeatId, Option<VoterTable>)>,
+    /// The shell runs no voter below this seat. This is left of one.
+    stopped: Option<(SeatId, StoppedVoter)>,
     open_admin_reads: usize,
     has_refused_a_successor: bool,
     /// For the shell.
@@ -29,8 +29,8 @@ pub struct Election {
 
 impl ServerCore {
     /// The shell's answer to [`ServerEffect::StopVoterBelow`].
-    pub fn on_voter_stopped(&mut self, below: SeatId, table: Option<VoterTable>) {
-        self.election.stopped = Some((below, table));
+    pub fn on_voter_stopped(&mut self, below: SeatId, stopped: StoppedVoter) {
+        self.election.stopped = Some((below, stopped));
     }
 
     /// The sender is an admin. Returns the reply, unless it comes later.
@@ -122,10 +122,10 @@ impl ServerCore {
             self.election.effects.push(ServerEffect::StopVoterBelow(seat));
         }
         match &self.election.stopped {
-            Some((below, table)) if *below >= seat && self.is_bound_to(epoch) => {
+            Some((below, stopped)) if *below >= seat && self.is_bound_to(epoch) => {
                 Reply::Recovery(RecoveryReply::Promised(Box::new(Promise {
                     catalogues: self.saved_catalogues(),
-                    table: table.clone(),
+                    stopped: stopped.clone(),
                     space: self.disks.space(),
                     voter: self.voter_state.unwrap_or_default(),
                 })))

@@ -128,8 +128,8 @@ impl Core for Monitored {
         if now >= self.pin_at
             && let Ok(mut board) = self.board.try_lock()
         {
-            if let Some((below, table)) = self.voter.lock().stopped.take() {
-                self.core.on_voter_stopped(below, table);
+            if let Some((below, left)) = self.voter.lock().stopped.take() {
+                self.core.on_voter_stopped(below, left);
             }
             self.core.set_voter_state(self.voter.get());
             *board = (now, self.core.vitals(now), self.core.beamlines());

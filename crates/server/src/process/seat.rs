@@ -14,7 +14,7 @@ use chunkcast_voter::{
     YIELDING_WORKERS, has_damaged_table, holds_up_commits, is_damage,
 };
 use chunkcast_wire::timeouts::HAND_OVER_AT_STOP;
-use chunkcast_wire::{ClusterMap, Doubting, Location, SeatId, VoterState, VoterTable};
+use chunkcast_wire::{ClusterMap, Doubting, Location, SeatId, StoppedVoter, VoterState};
 
 use super::generation::{Generation, Watched};
 use super::guard::{Guard, Port};
@@ -64,7 +64,7 @@ pub struct SharedVoterState(Arc<Mutex<VoterNews>>);
 pub struct VoterNews {
     state: VoterState,
     /// The answer to a [`SeatHost::stop_below`], until the core takes it.
-    pub stopped: Option<(SeatId, Option<VoterTable>)>,
+    pub stopped: Option<(SeatId, StoppedVoter)>,
 }
 
 impl SharedVoterState {
@@ -181,16 +181,16 @@ _ => VoterState::Failed,
     /// Keeps the folder, since a successor may start from its table.
     pub fn stop_below(&mut self, seat: SeatId) {
         self.lowest_seat = self.lowest_seat.max(seat);
-        let mut table = None;
+        let mut left = StoppedVoter::default();
         if self.may_hold_seat_below(seat) || self.is_unread {
             self.halt();
             self.unfounded = None;
             let read = self.open().and_then(|disk| {
                 chunkcast_voter::settle_table(&*disk).map_err(|error| OpenError::from(error).into())
             });
-            self.report(read.map(|found| table = found));
+            self.report(read.map(|found| left = found));
         }
-        self.state.lock().stopped = Some((seat, table));
+        self.state.lock().stopped = Some((seat, left));
     }
 
     /// Becomes the first voter of a successor log.

@@ -58,8 +58,9 @@ impl Survivor {
     }
 
     fn promise(&self) -> io::Result<Doubting> {
-        let table = settle_table(&*self.disk.shared())?.expect("the table is sound");
-        Ok(Doubting { unsettled: table.unsettled, ..Doubting::default() })
+        let StoppedVoter { table, unsettled } = settle_table(&*self.disk.shared())?;
+        assert!(table.is_some(), "the table is sound");
+        Ok(Doubting { unsettled, ..Doubting::default() })
     }
 
     fn found(&self, doubting: &Doubting) -> bool {
@@ -133,4 +134,19 @@ fn a_bad_sector_in_the_seat_does_not_cost_the_table() {
     let survivor = Survivor::new();
     survivor.disk.set_bad_sector(chunkcast_consensus::SEAT_FILE, 0);
     assert!(survivor.promise().is_ok());
+}
+
+#[test]
+fn a_damaged_table_and_its_log_each_still_name_their_runs() {
+    let survivor = Survivor::new();
+    let disk = survivor.disk.shared();
+    disk.open(Slot::in_use(&*disk).unwrap().unwrap().damage_marker(), Access::Buffered).unwrap();
+    let names = |id| {
+        let StoppedVoter { table, unsettled } = settle_table(&*disk).unwrap();
+        assert_eq!(table, None);
+        unsettled.iter().any(|it| it.borrowed().contains(Scope::one(id)))
+    };
+    assert!(LATE_IDS.into_iter().all(names) && !names("new/0"));
+    disk.remove(chunkcast_consensus::SEAT_FILE).unwrap();
+    assert!(names("run/new") && !names(LATE_IDS[0]) && !names("new/0"));
 }
