@@ -89,3 +89,19 @@ It was found within half an hour of landing, by the repro `one-old-voter`, and `
 ## Tried and dropped
 
 Counting a fast leader's entries in flight up to the applied one, so that a leader that is behind makes larger entries: 434,000 a second against 448,000 without, in the simulator.
+
+## Results in the simulator
+
+With the voters' fitted costs, one seed each. A voter's write to a stream is not fitted, and stands at 15 µs.
+
+| Load | Result |
+|---|---|
+| `small-chunks.toml` for 1.5 s: 400,000 chunks of 100 to 200 kB a second from 16 hosts | All 600,000 acknowledged. The backlog of the cold start drains at 420,000 a second, so there is little room |
+| The same rate in chunks of 8 kB from 500 hosts | 192,000 a second, and 153,000 before vacancies were split and the relief model changed. Few claims meet in an entry, and commits still stop for up to 50 ms. **Missed** |
+| 100 to 200 kB from 500 hosts | 40,000 a second, and 190,000 once batches followed demand (5e1847a2). The servers' loops bound it. **Missed** |
+| A national laboratory for 1 s, losing a rack and then the leader | 422 GB/s, no frame lost, and 100 ms without commits. The voters are 70% busy on average, and 80% with five left |
+| Its rates with smaller chunks, losing two leaders 0.5 s apart | 100 ms each. With the earlier costs and 0.3 s between them, the voters are full, and the second takes 470 ms |
+
+## Not done
+
+A lone write still ends with the writer's own lookup, and its claims still pass through a follower. A check that the writer sends early, and the voter answers at the commit, was drafted and never run.
