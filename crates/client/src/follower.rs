@@ -141,7 +141,7 @@ impl Follower {
                 self.place.advance(&mut page);
                 self.caught_up = !page.more && self.detour.is_none();
                 let is_news = |it: &Commit| it.id.as_str().starts_with(&self.news_prefix);
-                self.quiet.on_answer(chunkcast_net::now(), page.commits.iter().any(is_news));
+                self.quiet.on_answer(tokio::time::Instant::now(), page.commits.iter().any(is_news));
                 Ok(page.commits)
             }
             Reply::Retired => Err(Error::Retired),

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use chunkcast_wire::{REPLICAS, Time, timeouts};
+use chunkcast_wire::{REPLICAS, timeouts};
+use tokio::time::Instant;
 
 use super::Follower;
 use crate::Error;
@@ -17,8 +18,9 @@ pub(super) struct Quiet {
     total: Duration,
     /// What `total` was when the cluster last could take writes.
     checked: Duration,
-    answered_at: Option<Time>,
-    /// It grows by a quarter with each answer that has no news, and reads no clock.
+    /// On the runtime's clock, which the simulator controls.
+    answered_at: Option<Instant>,
+    /// It grows by a quarter with each answer that has no news.
     hold: Duration,
 }
 
@@ -28,7 +30,7 @@ impl Quiet {
         self.hold
     }
 
-    pub fn on_answer(&mut self, now: Time, has_news: bool) {
+    pub fn on_answer(&mut self, now: Instant, has_news: bool) {
         let gap = self.answered_at.replace(now).map_or(Duration::ZERO, |before| now - before);
         self.total += gap.min(MAX_COUNTED_GAP);
         let (least, most) = timeouts::FOLLOWER_HELD;
