@@ -102,6 +102,20 @@ With the voters' fitted costs, one seed each. A voter's write to a stream is not
 | A national laboratory for 1 s, losing a rack and then the leader | 422 GB/s, no frame lost, and 100 ms without commits. The voters are 70% busy on average, and 80% with five left |
 | Its rates with smaller chunks, losing two leaders 0.5 s apart | 100 ms each. With the earlier costs and 0.3 s between them, the voters are full, and the second takes 470 ms |
 
+## Results on real processes
+
+32 cores, tmpfs, thin LTO, three alternating runs of 3 s. Both builds spread the claimants over eight threads. Medians, with ranges.
+
+| | 3e015efd | Now | Target |
+|---|---|---|---|
+| `bench-log`, thousand a second | 205 (194 to 210) | 260 (236 to 264) | 2.5 times: **missed** |
+| The same with 600 servers | 148 (142 to 148) | 151 (139 to 160) | |
+| Writes of 4 kB, thousand a second | 77 (77 to 78) | 100 (93 to 100) | |
+| Their processor time, µs each | 131 (129 to 131) | 136 (134 to 146) | Half: **missed** |
+
+With 4,096 in flight, `bench-log` is bound by a cycle's wait as well as by a voter's thread. Voters are only about 28% of a small write's time, so the log cannot halve it.
+55e08827 was 8% dearer than 3e015efd. Searching the doubts on every claim was probably a part of that, and 3% is still unexplained.
+
 ## Not done
 
 A lone write still ends with the writer's own lookup, and its claims still pass through a follower. A check that the writer sends early, and the voter answers at the commit, was drafted and never run.
