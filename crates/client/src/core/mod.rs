@@ -47,6 +47,9 @@ use crate::Error;
 
 /// How often all calls are looked at, for deadlines and for what the attachment says.
 const REVIEW_EVERY: Duration = Duration::from_millis(25);
+/// A series asks the voters on behalf of frames that have waited longer than this. Those have a write's
+/// promise, so late proofs put off such a question's refusal no longer than a write's.
+const HAS_WAITED_LONG: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug)]
 pub struct ClientConfig {
@@ -353,6 +356,9 @@ impl ClientCore {
             _ if now < grace_ends_at && !is_shed => Quorum::Awaited,
             Task::Put(_) if self.attachment.status().in_minority => Quorum::Lost,
             Task::Put(_) => self.attachment.quorum(now, open.called_at..open.deadline),
+            Task::QuestionTask(_) if open.started_at - open.called_at >= HAS_WAITED_LONG => {
+                self.attachment.quorum(now, open.called_at..open.deadline)
+            }
             _ if self.attachment.majority_lost(now) => Quorum::Lost,
             _ => Quorum::Awaited,
         };
