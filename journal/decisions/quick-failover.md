@@ -39,7 +39,23 @@ None of these touches safety. A needless election or move costs repeated claims,
 
 The three changes were measured together. Each row but the fourth depends mainly on one of them.
 
+## A second leader that dies soon after the first
+
+At the full rate, where the rack took the first leader and the second died 0.5 s later, its successor was elected only after 310 ms. We blamed a split vote, since four of five voters had to agree and they now stand within 4 ms of each other.
+That was wrong: the term had risen by one. Our next guess is that the second leader was still on trial, since saturated voters make few, large entries, and 256 messages may have taken it longer than it lived.
+[A patch](../patches/successors-trial.patch) ends the trial after 32 messages for followers that have known a busy leader. It is not merged, as we have not shown its gain: at a seventh of the rate, two leaders that die
+250 ms apart are each replaced in 50 ms with it and without it. With the voters' refitted costs, the same took 100 ms each at the full count of chunks.
+
+[Another](../patches/repeated-pre-votes.patch), for the wrong guess, repeats a refused pre-vote after 25 ms, and lets the better of two candidates stand again after 50. We tried it on five voters of seven whose loops are late at random,
+over 60 seeds. With lateness of up to 20 ms the median election fell from 195 to 150 ms. With up to 12, 30 and 45 ms it stayed at 70, 215 and 390. That is too little for two more rules in elections.
+
+## A refusal that came 12 µs late
+
+The changed timing made seed 332, run as a series, refuse two frames after just over 2 s in a minority. A partition had healed for 32 ms, and old pongs then made the majority seem slow for 1.6 s.
+A write's wait for such a majority is bounded from its own start. But these frames waited behind a read, and the listing that asks on their behalf had no such bound. Now a question that has waited 200 ms follows the writes' rule.
+
 ## What is left
 
 Writes whose keepers use a dead voter still wait 20 to 30 ms. Only a second path for claims would end that.
 The first stall of 45 ms or more on a calm, busy cluster now costs an election, where it took 100 ms. No timeout can tell such a stall from a power cut.
+Seed 347, run as a series, settles no write for 20 s, with that mend and without it. It was not traced.
