@@ -60,3 +60,54 @@ The first applies only to batches of 120 KiB or more, so that tiny chunks cost n
 | The 3 ms with no floor of 1 MiB | On crowded ports chunks stopped sharing. 1024 fell from 77% to 55%, and 1037 from 92% to 72%. |
 | [A standing allowance](../patches/standing-allowance.patch): the last window covers the next transfer, whose offer draws no answer | It gains nothing above. It can apply only to ports with room, where statuses are no bottleneck, and a lost offer would cost the whole transfer. |
 | A larger least disk window, 16 | The cold start was no quicker. |
+
+## A writer that is behind
+
+Two loops made waiting dearer. A server divided its socket's credit equally, so a crowd got windows of two packets, each with a status. And batches followed what a writer got through, so one that was held back stopped sharing transfers.
+
+`small-chunks.toml` with 500 writers offers 60 GB/s. These are its first 0.3 s:
+
+| Change | GB/s | Messages a chunk |
+|---|---|---|
+| None | 7.3 | 35 |
+| A writer that is behind narrows, alone (after 10 ms) | 13.1 | 22 |
+| Its batches follow what it is offered, alone | 7.0 | 35 |
+| Both, after 25 ms | 13.5 | 22 |
+| Both, and transfers take turns so that each window has 2 MB | 18.0 | 13 |
+| **Both, and turns for windows of 300 kB** | **32.7** | **11** |
+
+The second does nothing alone, as tiny shares bound the batches. The last row, with at least 32 running, gave 27.8 GB/s over 0.4 s on a later commit. **So half of that load is still not carried.**
+There, a dozen servers got 3.5 times the offers of another dozen, and had full loops.
+
+On the slice at 183 GB/s, turns of 2 MB raised 179 GB/s to 192. Dropping the rule that opens more transfers for a longer queue gave 185 alone, and nothing beside turns, so it stays. On three lanes, turns of 4 MB cut 73 GB/s to 56: too few ran.
+
+## The whole of `national-lab.toml`
+
+| Code and costs | GB/s | Frames lost | p99, longest, ms | What bound it |
+|---|---|---|---|---|
+| 55e08827 | 213 | 53% | 2,516; 2,670 | The model's charge for statuses |
+| The corrected costs | 154 | 70% | 2,687; 2,743 | The servers' loops |
+| Lanes, quick failover and fewer messages | 370 | 2.3% | 587; 787 | Servers refused for 80 ms, 300 ms after an election, as the log's backlog passed a fixed bound |
+| [Joined claims](joined-claims.md) and the port's budget too | 405 | 0 | 282; 483 | Full voters, and two elections |
+| e83a4814, with early narrowing and no rule for long queues | **259** | **14%** | 698; 763 | The second election and its first commits took 550 ms, on full voters |
+| 5e1847a2 before its last rebase, with the voters' costs fitted again | **407** | **0** | 122; 312 | One election, since the dead rack did not lead |
+
+Goodput passes 400 because the backlog of the first 0.2 s is cleared within the measured time. Servers store through an election at the full rate, so a frame is lost only if no commit comes for about 0.45 s.
+**The margin is the election's,** and a run in which both faults kill a leader was not made again at full size.
+
+## The roofline
+
+| Part | Its ceiling for this mix, GB/s | At 400 GB/s |
+|---|---|---|
+| The servers' event loops | About 680, seen for 40 ms while a backlog cleared | 86% busy: datagrams in 33, statuses out 28, waking and turns 14, writes to streams 10, readers' handshakes 8 and offers 4 parts in 100 |
+| Their disks, with a rack off | 704 | 57% |
+| Racks' uplinks; servers' ports, three wide | 1,100; 1,470 | 36%; 27% |
+| The busiest writer | 520, by its link | Its link 77%, and its loop 70%, half of that in statuses |
+| The voters' loops | [See the log's own figures](joined-claims.md) | About 80% busy, in turns that shorten as they idle |
+
+Six wide, the servers' loops stop at 250 GB/s, so 94% of transfers narrow. A keeper still sends 4.5 statuses for a transfer: the grant, 1.2 further windows, `Stored`, `Decided`, and answers to polls.
+No window exceeds 6 MB on a socket of 16 MiB, which causes most of those further ones.
+
+**Towards 1 TB/s and 1,000 servers.** This is arithmetic. A transfer's messages do not grow with the cluster, so 240 such servers would carry 1 TB/s at today's load on each, and 1,000 would be far from full.
+The log would have to decide 272,000 chunks a second beside 2.5 to 10 times today's servers at each voter, and elect under that load. That is the first limit. The second is the choice of servers: a writer of 1 GB/s would hear from
+each of 1,000 about once a second, so it would choose nearly blind, as the 500 slow writers above do. From 402 servers on, a group also has only two trios to choose from.
