@@ -81,6 +81,20 @@ There, a dozen servers got 3.5 times the offers of another dozen, and had full l
 
 On the slice at 183 GB/s, turns of 2 MB raised 179 GB/s to 192. Dropping the rule that opens more transfers for a longer queue gave 185 alone, and nothing beside turns, so it stays. On three lanes, turns of 4 MB cut 73 GB/s to 56: too few ran.
 
+### Names in repeated offers
+
+`a_larger_burst_of_dozens_of_writers_clears_by_multicast_too` has 20 s, took 13 to 15 at 55e08827, and came to fail. Its starved servers spent nearly half of their loops reading control bytes, much of them the names in small batches' repeated offers.
+We did not find which change had made it slower.
+
+| Change, alone | The longest wait on seeds 1 to 4, s |
+|---|---|
+| None | 14.0, 12.4, **over 20**, 16.6 |
+| No waiting for the log; a least window of four writes | Over 20 on seed 3, and slower on the others |
+| A slow server is asked half as often; a quarter as often | 17.3, 12.9, 16.9, over 20; 16.8, 12.8, 15.7, 15.7 |
+| A busy server is probed less often | 14.4, 13.9, 18.3, 14.3 |
+| Every batch's names follow its bytes | 11.9, 10.0, 13.3, 10.3 |
+| **Those of a batch of over five chunks do** | **11.8, 10.7, 13.1, 11.5** |
+
 ## The whole of `national-lab.toml`
 
 | Code and costs | GB/s | Frames lost | p99, longest, ms | What bound it |
@@ -94,6 +108,8 @@ On the slice at 183 GB/s, turns of 2 MB raised 179 GB/s to 192. Dropping the rul
 
 Goodput passes 400 because the backlog of the first 0.2 s is cleared within the measured time. Servers store through an election at the full rate, so a frame is lost only if no commit comes for about 0.45 s.
 **The margin is the election's,** and a run in which both faults kill a leader was not made again at full size.
+
+On the code of the last row, `campus.toml` carries 199.7 GB/s with no frame lost and a p99 of 83 ms, which was 255 to 285. The Larkspur workloads were not run again, and the costs of control messages were not fitted again.
 
 ## The roofline
 

@@ -117,7 +117,10 @@ fn verdicts_that_were_lost_with_a_part_of_a_status_are_asked_for_again() {
 fn nothing_is_kept_of_a_transfer_whose_list_makes_no_sense() {
     for shift in [1, 2, 45, 1000] {
         let counts = write(|_, control| {
-            if let Control::Offer(Offer { chunk_list: Some(list), .. }) = control {
+            // The first batches are short. If they failed too, the servers would rest for longer than the test.
+            if let Control::Offer(Offer { chunk_list: Some(list), .. }) = control
+                && usize::from(list.bytes) > MAX_CONTROL_BYTES
+            {
                 *list =
                     ChunkList { start: list.start + u32::from(shift), bytes: list.bytes - shift };
             }

@@ -10,7 +10,10 @@ use super::item::Item;
 /// What an offer has left for naming chunks.
 pub const OFFER_ROOM_BYTES: usize = MAX_CONTROL_BYTES - 107;
 
-/// An upper bound on what that takes.
+/// More would be most of an offer, which each member reads again whenever it is repeated.
+const MOST_NAMES_IN_OFFER: usize = 5;
+
+/// An upper bound on what naming a chunk takes.
 pub fn naming_bytes(chunk: &Chunk) -> usize {
     37 + chunk.id.as_str().len()
 }
@@ -37,8 +40,9 @@ impl Payload {
             parts.extend((padding > 0).then(|| vec![0; padding].into()));
             parts.push(item.bytes.clone());
         }
-        // A transfer that asks for credit may take many offers, and a batch's names go only once.
-        let fit_offer = (items.len() == 1 || bytes <= BASE_BATCH_BYTES)
+        // A transfer that asks for credit may take many offers, and under overload any does. A list goes once.
+        let fit_offer = items.len() <= MOST_NAMES_IN_OFFER
+            && (items.len() == 1 || bytes <= BASE_BATCH_BYTES)
             && chunks.iter().map(naming_bytes).sum::<usize>() <= OFFER_ROOM_BYTES;
         let list = (!fit_offer).then(|| codec::encode(&chunks));
         let chunk_list = list.as_ref().map(|list| ChunkList {
