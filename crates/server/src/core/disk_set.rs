@@ -3,7 +3,7 @@
 mod forecast;
 mod ranking;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use chunkcast_store::{Done, Failure, Job};
@@ -24,6 +24,8 @@ const NO_SERVER_JOB: u64 = 0;
 const MAX_DUPLICATES: usize = 16_384;
 /// A few seconds of small chunks.
 const HINTS: usize = 1 << 16;
+/// Besides the disk that has it now, so many of a chunk's first disks are told to free an earlier write of it.
+const LIKELY_DISKS: usize = 3;
 const COMPLAINT_PAUSE: Duration = Duration::from_secs(10);
 
 /// Each disk is a store of its own, and knows nothing of the others.
@@ -54,7 +56,7 @@ pub struct DiskSet {
     complain_at: Time,
     /// Chunks that were written again, or that the walk has met on several disks. Once the log has
     /// named one disk as a holder, and that disk has noted it, the others free theirs.
-    duplicates: BTreeSet<Chunk>,
+    duplicates: BTreeMap<Chunk, Duplicate>,
     /// The writes that a stalled disk still has although another took them over, by their own tags.
     /// It gets no more until it answers.
     overtaken: BTreeMap<u64, Chunk>,
@@ -76,6 +78,14 @@ pub struct DiskSet {
     pub damaged_on_the_way: Vec<Chunk>,
     /// The marks that disks have reached by freeing copies.
     pub freed_marks: Vec<(DiskNumber, Mark)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Duplicate {
+    /// A retry may have made one. Retries come in floods, so only [`LIKELY_DISKS`] get a job for each.
+    /// A walk finds any that lies elsewhere.
+    Possible,
+    Known,
 }
 
 struct PendingJob {
@@ -101,7 +111,7 @@ impl DiskSet {
             open: SerialMap::default(),
             postponed: Vec::new(),
             complain_at: Time::ZERO,
-            duplicates: BTreeSet::new(),
+            duplicates: BTreeMap::new(),
             overtaken: BTreeMap::new(),
             abandoned: BTreeMap::new(),
             last_tag: 0,
@@ -182,7 +192,7 @@ impl DiskSet {
     /// A write goes where there is room now, and an earlier one may have gone elsewhere.
     pub fn on_written_again(&mut self, chunk: &Chunk) {
         if self.disks.len() > 1 && self.duplicates.len() < MAX_DUPLICATES {
-            self.duplicates.insert(chunk.clone());
+            self.duplicates.entry(chunk.clone()).or_insert(Duplicate::Possible);
         }
     }
 
@@ -194,7 +204,7 @@ impl DiskSet {
     }
 
     pub fn may_have_twice(&self, chunk: &Chunk) -> bool {
-        self.duplicates.contains(chunk)
+        self.duplicates.contains_key(chunk)
     }
 
     /// Runs the job on the disk named, or else wherever it belongs.
@@ -279,6 +289,7 @@ impl DiskSet {
         self.abandoned.remove(&own_tag);
         if let Some(chunk) = self.overtaken.remove(&own_tag).filter(|_| outcome.is_ok()) {
             self.on_written_again(&chunk);
+            self.duplicates.entry(chunk.clone()).and_modify(|it| *it = Duplicate::Known);
             self.late_copies.push(chunk);
         }
         match (self.disks.get_mut(&disk), &outcome) {
@@ -408,7 +419,8 @@ impl DiskSet {
             if self.duplicates.len() >= MAX_DUPLICATES {
                 self.duplicates.clear();
             }
-            self.duplicates.extend(later.iter().map(|it| &it.chunk).filter(is_twice).cloned());
+            let twice = later.iter().map(|it| &it.chunk).filter(is_twice);
+            self.duplicates.extend(twice.map(|it| (it.clone(), Duplicate::Known)));
         }
         if let Job::Verify(chunk) | Job::Read(chunk) | Job::ReadSlice(chunk, _) = &pending_job.job
             && outcome == Err(Failure::Damaged)
@@ -417,15 +429,14 @@ impl DiskSet {
             self.damaged_on_the_way.push(chunk.clone());
         }
         if let (Job::Note(record), Ok(_)) = (&pending_job.job, &outcome)
-            && let Some(chunk) = self.duplicates.take(&record.chunk)
+            && let Some((chunk, duplicate)) = self.duplicates.remove_entry(&record.chunk)
         {
-            pending_job.job = Job::Free(chunk);
-            // What a stalled disk has is left to a later walk.
-            let others =
-                self.disks.iter().filter(|&(&other, it)| other != disk && !it.is_stalled());
-            pending_job.untried = others.map(|(&other, _)| other).collect();
-            pending_job.best = Some((disk, outcome));
-            pending_job.is_decided = true;
+            let untried = self.disks_to_free(&chunk, duplicate, disk);
+            let (job, best) = (Job::Free(chunk), Some((disk, outcome)));
+            // A note goes to one disk, so no other answer is awaited.
+            self.pending_jobs
+                .insert(tag, PendingJob { job, untried, awaited: 0, best, is_decided: true });
+            return self.go_on(tag, 1);
         } else if !pending_job.is_decided
             && (self.disks.contains_key(&disk) || is_read(&pending_job.job))
         {
@@ -438,6 +449,22 @@ impl DiskSet {
         if pending_job.awaited == 0 {
             self.go_on(tag, 1);
         }
+    }
+
+    /// What a stalled disk has is left to a later walk.
+    fn disks_to_free(
+        &self,
+        chunk: &Chunk,
+        duplicate: Duplicate,
+        noted_on: DiskNumber,
+    ) -> SmallVec<[DiskNumber; 8]> {
+        let mut disks = self.order_for(chunk, false);
+        disks.retain(|disk| *disk != noted_on && !self.disks[disk].is_stalled());
+        if duplicate == Duplicate::Possible {
+            disks.drain(..disks.len().saturating_sub(LIKELY_DISKS));
+        }
+        disks.sort_unstable();
+        disks
     }
 
     /// Asks `count` more disks, or finishes if there are none.

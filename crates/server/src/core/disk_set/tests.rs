@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use chunkcast_store::Copy;
 
@@ -163,6 +165,32 @@ fn the_note_of_a_retry_waits_for_no_stalled_disk() {
         let failure = if job == keep() { Failure::Full } else { Failure::Missing };
         assert_eq!(run(&mut disk_set, job, |_| Err(failure.clone())).0, [0]);
     }
+}
+
+#[test]
+fn a_retry_has_a_few_disks_free_its_earlier_copy_and_a_walk_has_them_all() {
+    let mut disk_set = DiskSet::new(0..20);
+    let (order, _) = run(&mut disk_set, Job::Verify(chunk(1)), |_| Err(Failure::Missing));
+    let told_to_free = |disk_set: &mut DiskSet| {
+        let record = chunkcast_wire::Record::new(chunk(1), crate::core::tests::placement());
+        disk_set.submit(1, Some(order[1]), Job::Note(record));
+        let mut told = BTreeSet::new();
+        while let Some((tag, disk, job)) = disk_set.to_run.pop() {
+            told.extend(matches!(job, Job::Free(_)).then_some(disk));
+            disk_set.on_done(Time::ZERO, tag, Ok(Done::Saved));
+        }
+        assert_eq!(std::mem::take(&mut disk_set.finished), [(1, order[1], Ok(Done::Saved))]);
+        told
+    };
+    disk_set.on_written_again(&chunk(1));
+    assert_eq!(told_to_free(&mut disk_set), [order[0], order[2], order[3]].into());
+
+    let copy = || Copy { chunk: chunk(1), noted: None };
+    let has_it = |disk| [order[1], order[19]].contains(&disk);
+    let listed = |disk| Ok(Done::Listed(Vec::from_iter(has_it(disk).then(copy))));
+    run(&mut disk_set, Job::Walk { after: None, limit: 9, begins: true }, listed).1.unwrap();
+    disk_set.on_written_again(&chunk(1));
+    assert_eq!(told_to_free(&mut disk_set).len(), 19);
 }
 
 #[test]
