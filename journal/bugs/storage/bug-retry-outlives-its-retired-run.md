@@ -17,4 +17,5 @@ The new copy has no note, so the next start should claim and free it. That was n
 
 ## What should mend it
 
-A copy that a writer has just sent should be listed and freed only on the disk that its claim named. That also removes most of [the jobs that releases give to every disk](bug-jobs-go-to-every-disk.md).
+If the log answers `Retired` for a copy that a writer has just sent, it should be listed and freed only on the disk that its claim named. A trial of that passed seeds 0 to 99, and is not yet merged.
+In it seed 20,000,013 ended a put with `Unavailable`, for no known cause. Later changes have moved seed 20,000,025, which now passes without any mend.
