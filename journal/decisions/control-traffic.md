@@ -127,3 +127,18 @@ No window exceeds 6 MB on a socket of 16 MiB, which causes most of those further
 **Towards 1 TB/s and 1,000 servers.** This is arithmetic. A transfer's messages do not grow with the cluster, so 240 such servers would carry 1 TB/s at today's load on each, and 1,000 would be far from full.
 The log would have to decide 272,000 chunks a second beside 2.5 to 10 times today's servers at each voter, and elect under that load. That is the first limit. The second is the choice of servers: a writer of 1 GB/s would hear from
 each of 1,000 about once a second, so it would choose nearly blind, as the 500 slow writers above do. From 402 servers on, a group also has only two trios to choose from.
+
+## Turns at a socket, among beamlines
+
+The turns were first divided equally among the beamlines. That failed `a_modest_beamline_waits_under_twice_as_long…`, where slow ports are the limit and the socket is not.
+Our first guesses were the narrowing and the larger batches of a writer that is behind. Switching either off changed little. These are seeds 1 to 4 of that test.
+
+| | The modest beamline's p99, ms | The greediest over the least | MB/s |
+|---|---|---|---|
+| Turns divided among the beamlines | 29 to 31 | 1.22 to 1.25 | 234 |
+| The same, with four times the favour for a modest one | 23 to 26 | 1.23 to 1.28 | 222 to 228 |
+| No turns until all together exceed them | 24 to 28 | 1.11 to 1.14 | 237 to 241 |
+| No turns at the socket among beamlines | 23 to 25 | 1.10 to 1.13 | 241 to 242 |
+| **Each beamline runs as many as one alone** | 23 to 24 | 1.11 to 1.14 | 238 to 242 |
+
+So hundreds of writers that are spread over dozens of beamlines still cut a busy socket's credit into small windows. That case has not been run.

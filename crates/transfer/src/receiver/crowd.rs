@@ -80,6 +80,10 @@ impl Crowd {
         Crowd { writers, transfers, tenants, most_sent, scale: 1.0, expects_until: Time::ZERO }
     }
 
+    pub fn beamlines(&self) -> usize {
+        self.tenants.len()
+    }
+
     pub fn writers(&self) -> usize {
         self.writers.len()
     }
