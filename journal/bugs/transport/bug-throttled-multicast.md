@@ -71,3 +71,8 @@ Excusing a trial's lost window while unicast loses windows too showed no gain on
 ## Test
 
 `a_writer_turns_to_unicast_while_multicast_is_throttled` and the other tests with `throttle` in their names in `crates/transfer/tests/network/deafness.rs`, and the script, which needs root.
+
+## With chains
+
+`scripts/repro/transport/multicast-throttled` failed once in three whole runs of CI since writers fall back to chains. At 1,250 kB/s, 3 of 16 frames were over 2 s late, on a machine with other loads beside CI.
+Twelve further loads at that limit had no late frame, with 192 to 352 MB sent for 64 MB. The cause was not traced, and the case is unchanged.
