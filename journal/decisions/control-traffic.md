@@ -111,6 +111,17 @@ Goodput passes 400 because the backlog of the first 0.2 s is cleared within the 
 
 On the code of the last row, `campus.toml` carries 199.7 GB/s with no frame lost and a p99 of 83 ms, which was 255 to 285. The Larkspur workloads were not run again, and the costs of control messages were not fitted again.
 
+These are of abcd0d5f, with every change above but the last section's. The job's limit is 1.5 s. Seed 5002 had not been run before.
+
+| | GB/s | Frames lost of 163,490 | p50, p99, longest, ms | Elections | Messages a chunk | Bytes sent a byte |
+|---|---|---|---|---|---|---|
+| 3e015efd | 206 | 55% | 607, 2,520, over 3,500 | | 42 | |
+| Seed 1 | 408 | 0 | 27, 134, 332 | 1 | 17 | 1.02 |
+| Seed 5002 | 406 | 0 | 27, 166, 364 | 2 | 17 | 1.03 |
+| Seed 1, no multicast | 240 | 54,880 | 276, 2,050, 2,353 | 1 | 31 | 1.04 |
+
+With no multicast the goodput halves when the rack fails, and stays there until the backlog is gone at 2.5 s. Sockets dropped 152,000 packets, and 3.8 GB were sent again for 73 MB that the network lost. The cause was not traced.
+
 ## The roofline
 
 | Part | Its ceiling for this mix, GB/s | At 400 GB/s |
