@@ -198,6 +198,7 @@ Measurements and checks of past commits.
 - [Breaking the fixes for archives](runs/breaking-the-archive-fixes.md)
 - [What the fixes since 4a446ef2 cost](runs/cost-of-the-fixes-since-4a446ef2.md)
 - [What the fixes since 3e015efd cost](runs/cost-of-the-fixes-since-3e015efd.md)
+- [The transport and the log, measured against 3e015efd](runs/after-the-transport.md)
 - [What the placement log can take](runs/log.md)
 - [When a server fails](runs/tails.md)
 - [Why goodput sank under overload on 40 machines](runs/overload-on-many-machines.md)
