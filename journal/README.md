@@ -166,6 +166,7 @@ Measurements and checks of past commits.
 - [Breaking failover, the shorter control traffic and the end of the log](runs/breaking-failover-and-control.md)
 - [Breaking joined claims, many disks and chains](runs/breaking-the-log-disks-and-chains.md)
 - [The last check of the new recovery](runs/last-check-since-3e015efd.md)
+- [The check after the changes to the transport](runs/check-after-the-transport.md)
 - [Breaking the receiver](runs/breaking-the-receiver.md)
 - [Checking the promises near and past capacity](runs/promises-under-load.md)
 - [Checks of the promises, up to fcecef5](runs/checks-up-to-fcecef5.md)
