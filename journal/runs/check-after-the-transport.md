@@ -46,7 +46,7 @@ To see it, put ten chunks into one run on eight servers, kill three voters, and 
 | a3800a12, and 55e08827 | 10 of 10 | **0 of 10** | 10 of 10 |
 | 3e015efd, whose `recover` exits 4 there | 10 of 10 | 10 of 10 | it has no such option |
 
-So it came with doubtful runs, and not with the transport. It is open. In a minority the gateway already serves the bytes and says that the metadata is unknown, which may suit here too.
+So it came with doubtful runs, and not with the transport. The gateway now serves the bytes and says that the metadata is unknown, as it does in a minority. The checksum that clients ask for by default had the same fault. The test is `scripts/repro/recovery/gateway-refuses-a-doubtful-run`.
 
 ### Trials before the last change
 

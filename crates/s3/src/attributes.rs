@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use chunkcast_client::{Bytes, Error};
 use chunkcast_files::{FileInfo, Files};
 use chunkcast_wire::codec;
 use http::{HeaderMap, HeaderValue};
@@ -12,6 +13,7 @@ use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::{Algorithm, ObjectChecksum};
+use crate::errors::to_s3;
 use crate::side_chunks::{self, Kind, SideChunk};
 
 /// The first byte of the chunk.
@@ -58,9 +60,20 @@ impl Attributes {
 
     /// They are empty if none were kept.
     pub async fn load(files: &Files, file: &FileInfo) -> S3Result<Attributes> {
-        let Some(bytes) = side_chunks::load(files, file, Kind::Attributes).await? else {
-            return Ok(Attributes::default());
-        };
+        Attributes::of(file, side_chunks::load(files, file, Kind::Attributes).await)
+    }
+
+    /// `None` in a minority or in doubt, where nobody can know whether any were kept.
+    pub async fn load_if_known(files: &Files, file: &FileInfo) -> S3Result<Option<Attributes>> {
+        if !file.confirmed {
+            return Ok(None);
+        }
+        let loaded = side_chunks::load(files, file, Kind::Attributes).await;
+        (!side_chunks::is_in_doubt(&loaded)).then(|| Attributes::of(file, loaded)).transpose()
+    }
+
+    fn of(file: &FileInfo, loaded: Result<Option<Bytes>, Error>) -> S3Result<Attributes> {
+        let Some(bytes) = loaded.map_err(to_s3)? else { return Ok(Attributes::default()) };
         let attributes = Attributes::decode(&bytes, file.size)
             .ok_or_else(|| s3_error!(InternalError, "the object's attributes are malformed"))?;
         // A multipart upload never makes one chunk, so it only repeated the object's bytes.

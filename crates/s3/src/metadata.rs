@@ -6,6 +6,7 @@ use chunkcast_wire::codec;
 use http::{HeaderMap, HeaderName, HeaderValue};
 use s3s::{S3Result, s3_error};
 
+use crate::errors::to_s3;
 use crate::side_chunks::{self, Kind, SideChunk};
 
 const PREFIX: &str = "x-amz-meta-";
@@ -40,19 +41,26 @@ impl Metadata {
         SideChunk { kind: Kind::Metadata, bytes: self.0.into() }
     }
 
-    /// A minority cannot know that an object has none, so there the answer says if they may be missing.
+    /// Neither a minority nor a log in doubt can know that an object has none, so there the answer says
+    /// if they may be missing.
     pub async fn headers_of(files: &Files, file: &FileInfo) -> S3Result<HeaderMap> {
+        let unknown = || HeaderMap::from_iter([(UNKNOWN, HeaderValue::from_static("true"))]);
         if file.confirmed {
             let stored = side_chunks::load(files, file, Kind::Metadata).await;
+            if side_chunks::is_in_doubt(&stored) {
+                return Ok(unknown());
+            }
             // The majority that located the object may have gone since.
             if stored.is_ok()
                 || files.client().exists(file.id().clone()).await != Err(Error::NoMajority)
             {
-                return Ok(stored?.and_then(|bytes| decode(&bytes)).unwrap_or_default());
+                return Ok(stored
+                    .map_err(to_s3)?
+                    .and_then(|bytes| decode(&bytes))
+                    .unwrap_or_default());
             }
         }
         let found = side_chunks::find_final(files, file, Kind::Metadata).await;
-        let unknown = || HeaderMap::from_iter([(UNKNOWN, HeaderValue::from_static("true"))]);
         Ok(found.map_or_else(unknown, |bytes| decode(&bytes).unwrap_or_default()))
     }
 }

@@ -63,18 +63,24 @@ impl Gateway {
             (Some(range), None) => (Some(range.check(file.size)?), None, Checksum::None),
             (None, Some(number)) => {
                 // One chunk is one part, so only its checksum depends on a majority.
-                let attributes = match file.confirmed || file.has_parts() {
+                let attributes = match file.has_parts() {
                     true => Attributes::load(&self.files, file).await?,
-                    false => Attributes::default(),
+                    false => {
+                        Attributes::load_if_known(&self.files, file).await?.unwrap_or_default()
+                    }
                 };
                 let (range, checksum) = attributes.part(number, file.size)?;
                 let count = Some(attributes.parts.len() as i32).filter(|&count| count > 0);
                 (Some(range), count, checksum.map_or(Checksum::None, Checksum::Kept))
             }
-            // Clients ask for a checksum by default. A minority cannot know whether one was kept.
-            (None, None) if checksum_mode.is_some() && file.confirmed => {
-                let attributes = Attributes::load(&self.files, file).await?;
-                (None, None, Checksum::of_whole(attributes.checksum, file))
+            // Clients ask for a checksum by default, and do without if there is none.
+            (None, None) if checksum_mode.is_some() => {
+                let known = Attributes::load_if_known(&self.files, file).await?;
+                (
+                    None,
+                    None,
+                    known.map_or(Checksum::None, |it| Checksum::of_whole(it.checksum, file)),
+                )
             }
             (None, None) => (None, None, Checksum::None),
         };

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use chunkcast_client::{Bytes, ChunkId, Error, Hashed};
 use chunkcast_files::{FileInfo, Files, IfPresent, internal_id};
-use chunkcast_wire::{BadChunk, Digest};
+use chunkcast_wire::{BadChunk, Digest, Wait};
 use futures_util::future::{join_all, try_join_all};
 use s3s::{S3Result, s3_error};
 
@@ -196,7 +196,7 @@ pub async fn save_with<T>(
     }
     let file = files.locate(id.clone()).await.map_err(to_s3)?;
     for (kind, name, own) in finals {
-        let shown = load(files, &file, kind).await?;
+        let shown = load(files, &file, kind).await.map_err(to_s3)?;
         let is_shown = shown.is_some();
         match files.client().put(name, shown.unwrap_or(own)).await.map_err(|it| it.error) {
             Ok(_) | Err(Error::Conflict) => {}
@@ -258,8 +258,13 @@ pub async fn find_final(files: &Files, file: &FileInfo, kind: Kind) -> Option<By
     files.client().with_timeout(MINORITY_PATIENCE).get(kind.final_id(file.id()).ok()?).await.ok()
 }
 
+/// Whether the log knows of no such chunk but cannot deny it, as in a run that `recover` has left in doubt.
+pub fn is_in_doubt(loaded: &Result<Option<Bytes>, Error>) -> bool {
+    matches!(loaded, Err(Error::Waiting(wait)) if *wait != Wait::Archive)
+}
+
 /// `None` only if a majority says that the object has none.
-pub async fn load(files: &Files, file: &FileInfo, kind: Kind) -> S3Result<Option<Bytes>> {
+pub async fn load(files: &Files, file: &FileInfo, kind: Kind) -> Result<Option<Bytes>, Error> {
     let of_write = |write| kind.draft_id(file.id(), file.digest, write);
     let names =
         [kind.final_id(file.id()), of_write(file.written_with()), of_write(IfPresent::Succeed)];
@@ -269,10 +274,10 @@ pub async fn load(files: &Files, file: &FileInfo, kind: Kind) -> S3Result<Option
     let reads = join_all(names.clone().into_iter().map(|name| files.client().get(name))).await;
     let first = names.into_iter().zip(reads).find(|(_, read)| *read != Err(Error::NotFound));
     let Some((name, read)) = first else { return Ok(None) };
-    let mut bytes = read.map_err(to_s3)?;
+    let mut bytes = read?;
     if Ok(name) == of_write(IfPresent::Succeed) {
         let draft = Revision { object: file.id(), digest: file.digest, kind, number: 0 };
-        bytes = draft.last(files, bytes).await.map_err(to_s3)?;
+        bytes = draft.last(files, bytes).await?;
     }
     Ok(Some(bytes).filter(|it| !it.is_empty()))
 }

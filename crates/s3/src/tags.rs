@@ -49,12 +49,12 @@ impl Tags {
 
     /// If the object had other tags before their upload, that is a conflict.
     pub async fn check_are_kept(&self, files: &Files, file: &FileInfo) -> S3Result<()> {
-        let kept = side_chunks::load(files, file, Kind::Tags).await?;
+        let kept = side_chunks::load(files, file, Kind::Tags).await.map_err(to_s3)?;
         if kept.as_ref() == Some(&self.0) { Ok(()) } else { Err(to_s3(Error::Conflict)) }
     }
 
     pub async fn load(files: &Files, file: &FileInfo) -> S3Result<Vec<Tag>> {
-        let Some(xml) = side_chunks::load(files, file, Kind::Tags).await? else {
+        let Some(xml) = side_chunks::load(files, file, Kind::Tags).await.map_err(to_s3)? else {
             return Ok(Vec::new());
         };
         parse(&xml)
