@@ -43,8 +43,8 @@ Links of 40 ms with 20 ms of jitter lost 6 frames of 8,000 to a buffer of 2 s, a
 
 ## What is left
 
-A voter whose `seat` file is damaged passes on its table alone, since that file seeds the log's checksums.
-If it is the last voter, and all copies of a run are lost too, that run looks new. Both are from reading, and the first was so before.
+Nothing that was found. A voter whose `seat` file was damaged passed on its table alone, since that file seeds the log's checksums. If it was the last voter, and all copies of a run were lost too, that run looked new.
+A CRC can be run backwards, so the seed is now worked out from a segment's first header, and all that follows the table counts as unsettled. `a_lost_seat_costs_neither_the_table_nor_the_end_of_the_log` failed before.
 
 ## The changed tests
 

@@ -8,7 +8,7 @@ use crate::log::NO_DIGEST;
 use crate::{OpenError, Position, Seats, segments};
 
 pub const SEAT_FILE: &str = "seat";
-/// It stays for as long as its log does, which cannot be read without it.
+/// It stays for as long as its log does, whose checksums it seeds.
 pub(crate) const ABANDONED_SEAT_FILE: &str = "seat.old";
 const DRAFT_NAME: &str = "seat.new";
 /// Of this file and of the log beside it.

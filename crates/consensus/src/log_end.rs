@@ -25,16 +25,19 @@ impl LogEnd {
             Err(OpenError::NoSeat) => (SeatFile::read(disk, ABANDONED_SEAT_FILE), true),
             file => (file, false),
         };
-        let file = match file {
-            Ok(file) => file,
+        let (salt, origin, is_seated) = match file {
+            Ok(file) => (file.salt(), file.origin, !is_abandoned),
             Err(OpenError::Io(error)) if !is_unreadable(&error) => return Err(error),
-            Err(_) => return Ok(LogEnd::default()),
+            Err(_) => match segments::find_salt(disk)? {
+                Some(salt) => (salt, Position::default(), false),
+                None => return Ok(LogEnd::default()),
+            },
         };
-        let (state, log, beyond_damage) = segments::read_intact(disk, file.salt())?;
-        let mut end = LogEnd { position: checkpoint.unwrap_or(file.origin), ..LogEnd::default() };
-        // The table beside an abandoned seat may be a successor's already.
+        let (state, log, beyond_damage) = segments::read_intact(disk, salt)?;
+        let mut end = LogEnd { position: checkpoint.unwrap_or(origin), ..LogEnd::default() };
+        // The table beside an abandoned or lost seat may be a successor's already.
         let follows = log.reaches(end.position.mark());
-        let commit = if follows && !is_abandoned { state.commit } else { 0 };
+        let commit = if follows && is_seated { state.commit } else { 0 };
         let covered = end.position.index;
         let after = if follows { covered } else { log.base().index };
         for (index, entry) in (after + 1..).zip(log.entries_after(after)) {

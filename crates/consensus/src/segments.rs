@@ -338,6 +338,24 @@ pub(crate) fn read_intact(disk: &dyn Disk, salt: u32) -> io::Result<(HardState, 
     Ok((replay.state, replay.log, beyond))
 }
 
+/// The salt of a log whose seat is lost, worked out from the checksum of a segment's first header.
+pub(crate) fn find_salt(disk: &dyn Disk) -> io::Result<Option<u32>> {
+    const CASTAGNOLI: u32 = 0x82f6_3b78;
+    let undo_bit =
+        |sum: u32, _| if sum >> 31 == 1 { (sum ^ CASTAGNOLI) << 1 | 1 } else { sum << 1 };
+    let undo_byte = |sum, byte: &u8| (0..8).fold(sum, undo_bit) ^ u32::from(*byte);
+    for name in disk.list()?.iter().rev().filter(|name| first_number(name).is_some()) {
+        let bytes = read_around_bad_sectors(disk, name)?;
+        let header = bytes.first_chunk::<HEADER_BYTES>().and_then(|it| it.split_last_chunk());
+        let Some((fields, sum)) = header else { continue };
+        let salt = !fields.iter().rfold(!u32::from_le_bytes(*sum), undo_byte);
+        if intact(&bytes, salt).is_some() {
+            return Ok(Some(salt));
+        }
+    }
+    Ok(None)
+}
+
 /// A block that the device cannot read comes as zeros.
 fn read_around_bad_sectors(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
     let file = disk.open_read_only(name, Access::Buffered)?;

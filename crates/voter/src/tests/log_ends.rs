@@ -2,6 +2,7 @@
 
 use std::io;
 
+use chunkcast_consensus::SEAT_FILE;
 use chunkcast_disk::sim::{SimDisk, Snapshot};
 use chunkcast_disk::{Access, BLOCK_BYTES};
 
@@ -130,10 +131,19 @@ fn a_bad_sector_in_the_log_costs_neither_the_table_nor_the_end_of_the_log() {
 }
 
 #[test]
-fn a_bad_sector_in_the_seat_does_not_cost_the_table() {
+fn a_lost_seat_costs_neither_the_table_nor_the_end_of_the_log() {
     let survivor = Survivor::new();
-    survivor.disk.set_bad_sector(chunkcast_consensus::SEAT_FILE, 0);
-    assert!(survivor.promise().is_ok());
+    let losses: [(&str, fn(&SimDisk)); 3] = [
+        ("rot", |disk| assert!(disk.flip_bit(SEAT_FILE, 6, 0))),
+        ("no seat", |disk| disk.shared().remove(SEAT_FILE).unwrap()),
+        ("a bad sector", |disk| disk.set_bad_sector(SEAT_FILE, 0)),
+    ];
+    for (case, lose) in losses {
+        survivor.disk.restore(&survivor.stopped);
+        lose(&survivor.disk);
+        assert!(survivor.found(&survivor.promise().unwrap()), "{case}");
+        survivor.assert_doubts_every_run(case);
+    }
 }
 
 #[test]
@@ -147,6 +157,8 @@ fn a_damaged_table_and_its_log_each_still_name_their_runs() {
         unsettled.iter().any(|it| it.borrowed().contains(Scope::one(id)))
     };
     assert!(LATE_IDS.into_iter().all(names) && !names("new/0"));
-    disk.remove(chunkcast_consensus::SEAT_FILE).unwrap();
+    for name in disk.list().unwrap().iter().filter(|it| it.starts_with("log-")) {
+        disk.remove(name).unwrap();
+    }
     assert!(names("run/new") && !names(LATE_IDS[0]) && !names("new/0"));
 }
