@@ -1,7 +1,8 @@
 //! The leader's plan for keeping five or seven healthy voters in as many racks.
 //!
-//! One step at a time: add a learner, promote it once it has caught up, then remove the seat that
-//! it replaces. Each step follows from the committed seats alone, so a new leader carries on.
+//! One step at a time: add a learner, promote it once it has caught up, and remove the seat that it
+//! replaces. That seat goes before the promotion if the log could otherwise not do without the learner.
+//! Each step follows from the committed seats alone, so a new leader carries on.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -181,7 +182,7 @@ impl Reconfiguration {
                 return Some(remove(learner));
             }
             if peer(learner).is_some_and(|peer| peer.caught_up) {
-                return Some(Move::Change(SeatChange::Promote(learner.id), None));
+                return step_towards_promotion(learner, &seats, peers);
             }
             let writes_wait = seats.len() <= VOTERS_TO_OPEN
                 && state_machine.recovery_stage() != RecoveryStage::Complete;
@@ -368,6 +369,28 @@ impl Reconfiguration {
             false => Fitness::Fit,
         }
     }
+}
+
+/// A sixth or eighth vote raises the majority by one. If the other voters could not make that majority,
+/// the learner's death would stop the log, although they were enough until then. So a lost seat then
+/// goes first, which leaves the majority as it is in both steps.
+fn step_towards_promotion(
+    learner: Seat,
+    seats: &[(Fitness, Seat)],
+    peers: &[PeerStatus],
+) -> Option<Move> {
+    let voters = seats.iter().filter(|(_, seat)| seat.joining.is_none());
+    let count = voters.clone().count();
+    let lagging =
+        voters.filter(|(_, seat)| peers.iter().any(|it| it.seat == seat.id && !it.caught_up));
+    let would_be_needed = count % 2 == 1 && lagging.clone().count() >= count / 2;
+    // Fewer than four voters do not survive two old disks, so those must grow at any price.
+    if count < VOTERS_TO_OPEN || !would_be_needed {
+        return Some(Move::Change(SeatChange::Promote(learner.id), None));
+    }
+    // Seats that are still fit will either catch up or be judged lost.
+    let (_, lost) = lagging.filter(|it| it.0 < Fitness::Fit).min_by_key(|it| it.0)?;
+    Some(Move::Change(SeatChange::Remove(lost.id), None))
 }
 
 #[cfg(test)]

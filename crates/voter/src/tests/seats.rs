@@ -46,3 +46,38 @@ fn voters_that_are_all_damaged_are_all_replaced_with_no_server_to_spare() {
     });
     assert_eq!(cluster.status().chunks, 1);
 }
+
+/// The other voters are a majority throughout, so no change of seats may make the log need the newcomer.
+#[test]
+fn a_newcomer_that_dies_beside_lost_voters_never_stops_the_log() {
+    for (servers, voters) in [(6, 5), (40, 7)] {
+        for has_vote in [false, true] {
+            let mut cluster = Cluster::start_with(servers, 1, SECOND);
+            let seats =
+                |c: &Cluster, at: u16| c.voters[&at].core.state_machine().map().seats.clone();
+            let leader = cluster.leader();
+            cluster.until("all seats vote", |c| {
+                seats(c, leader).iter().filter(|it| it.joining.is_none()).count() == voters
+            });
+            let mut kept = Vec::from_iter(seats(&cluster, leader).iter().map(|it| it.server.0));
+            let newest = seats(&cluster, leader).iter().map(|it| it.id).max().unwrap();
+            kept.sort_by_key(|&it| it != leader);
+            kept.drain(voters / 2 + 1..).for_each(|voter| drop(cluster.kill(voter)));
+
+            let newcomer = |c: &Cluster| seats(c, leader).into_iter().find(|it| it.id > newest);
+            cluster.until("a newcomer that has caught up, or votes", |c| {
+                newcomer(c).is_some_and(|seat| {
+                    let voter = c.voters.get(&seat.server.0);
+                    let index = |it: &crate::VoterCore| it.state_machine().index();
+                    voter.is_some_and(|it| index(&it.core) == index(&c.voters[&leader].core))
+                        && seat.joining.is_none() == has_vote
+                })
+            });
+            // The leader hears that it has caught up.
+            cluster.run(Duration::from_millis(5));
+            cluster.kill(newcomer(&cluster).unwrap().server.0);
+            cluster.run(SECOND * 3);
+            cluster.write(0..1, &kept[..3]);
+        }
+    }
+}
