@@ -107,6 +107,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [Large chunks at and above the disks' peak](decisions/disks-at-their-peak.md)
 - [Levelling ports by what their writers get elsewhere](decisions/levelling-ports.md)
 - [Limited keys, and revoking them](decisions/limited-keys.md)
+- [Revoking a server's key in a running cluster](decisions/revoking-a-server.md)
 - [Overload that fed itself, and the window that ended it](decisions/overload.md), with oldest first against newest first
 - [Python for analysis, and the other interfaces](decisions/python-for-analysis.md)
 - [Quotas](decisions/quotas.md)

@@ -26,14 +26,17 @@ pub enum Keys {
     Issue(Issue),
     /// List the clients' keys, with their limits and whether they are revoked
     List {
+        /// List the servers' keys instead
+        #[arg(long)]
+        servers: bool,
         /// How long to wait for the servers' word on revocations
         #[arg(long, value_name = "SECONDS", default_value = "2", value_parser = seconds)]
         timeout: Duration,
     },
-    /// Withdraw a client's key from the running cluster, for ever. For an admin's key with no
+    /// Withdraw a key from the running cluster, for ever. For a server's key, and an admin's with no
     /// prefixes, this needs the authority in the cluster's key folder
     Revoke {
-        /// As `keys list` shows it, or else the path of the key's file
+        /// As `keys list` shows it, or the path of the key's file, or server:N for all keys of a server
         name: String,
         #[command(flatten)]
         patience: Patience,
@@ -78,7 +81,7 @@ impl Keys {
                 };
                 output::line(path.display())
             }
-            Keys::List { timeout } => list(connection, &file, timeout, json),
+            Keys::List { servers, timeout } => list(connection, &file, servers, timeout, json),
             Keys::Revoke { name, patience } => revoke(connection, &file, &name, patience.timeout),
         }
     }
@@ -91,8 +94,15 @@ pub fn issue_to_servers(authority: &Authority, file: &ClusterFile) -> Result<()>
     Ok(())
 }
 
-fn list(connection: &Connection, file: &ClusterFile, timeout: Duration, json: bool) -> Result<()> {
-    let issued = keys::issued(&file.keys)?;
+fn list(
+    connection: &Connection,
+    file: &ClusterFile,
+    servers: bool,
+    timeout: Duration,
+    json: bool,
+) -> Result<()> {
+    let mut issued = keys::issued(&file.keys)?;
+    issued.retain(|key| matches!(key.role, Role::Server(_)) == servers);
     let imposed = connection.connect(timeout).and_then(|it| Ok(restrictions::gather(&it, file)?));
     if let Err(error) = &imposed {
         output::note(format_args!("No server has said which keys are revoked: {error}"));
@@ -104,15 +114,21 @@ fn list(connection: &Connection, file: &ClusterFile, timeout: Duration, json: bo
         let grant = key.grant.as_ref();
         // These servers know nothing of another cluster's key.
         let is_ours = credential.as_ref().is_some_and(|it| key.has_authority_of(it));
-        let revoked =
-            imposed.as_ref().ok().filter(|_| is_ours).map(|all| all.contains(&key.revocation()));
+        let revoked = imposed
+            .as_ref()
+            .ok()
+            .filter(|_| is_ours)
+            .map(|all| all.iter().any(|it| key.is_revoked_by(it)));
         let state = match revoked {
             Some(true) => "revoked",
             _ if grant.is_some_and(|it| it.has_expired(calendar)) => "expired",
             Some(false) => "valid",
             None => "unknown",
         };
-        let role = format!("{:?}", key.role).to_lowercase();
+        let role = match key.role {
+            Role::Server(server) => server.to_string(),
+            client => format!("{client:?}").to_lowercase(),
+        };
         let prefixes = Vec::from_iter(grant.iter().flat_map(|it| &it.prefixes).map(Run::prefix));
         let beamline = grant.map(|it| it.beamline.clone());
         let expires = grant.and_then(|it| it.expires).map(date);
@@ -140,14 +156,15 @@ fn revoke(
     name: &str,
     timeout: Duration,
 ) -> Result<()> {
+    let is_meant =
+        |key: &IssuedKey| key.name == name || name.parse().map(Role::Server).ok() == Some(key.role);
     let named = match name.contains(['/', '.']) {
         true => vec![IssuedKey::load(Path::new(name))?],
-        false => keys::issued(&file.keys)?.into_iter().filter(|key| key.name == name).collect(),
+        false => keys::issued(&file.keys)?.into_iter().filter(is_meant).collect(),
     };
-    if named.is_empty() || named.iter().any(|key| matches!(key.role, Role::Server(_))) {
+    if named.is_empty() {
         return Err(bad_input(format_args!(
-            "no client's key is named {name:?}; `keys list` shows those that there are. A server's \
-             key is withdrawn only by making new keys"
+            "no key is named {name:?}; `keys list` and `keys list --servers` show those that there are"
         )));
     }
     let client = connection.connect(timeout)?;
@@ -169,6 +186,12 @@ fn revoke(
         return Err(bad_input(
             "this would revoke the key in use; issue another admin's key, and pass that as --key",
         ));
+    }
+    let (of_servers, named): (Vec<_>, Vec<_>) =
+        named.into_iter().partition(|key| matches!(key.role, Role::Server(_)));
+    if !of_servers.is_empty() {
+        let keys = of_servers.iter().map(|key| key.fingerprint).collect();
+        restrictions::pass_on(&client, file, &Authority::load(&file.keys)?.withdraw(keys)?)?;
     }
     for key in &named {
         restrictions::impose(&client, file, &key.revocation())?;

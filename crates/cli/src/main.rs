@@ -142,7 +142,7 @@ enum Command {
 
     /// Write the files and keys of a new cluster of real machines
     Configure(setup::Configure),
-    /// Make a cluster's keys; issue, list and revoke clients' keys
+    /// Make a cluster's keys; issue, list and revoke them
     #[command(subcommand)]
     Keys(keys::Keys),
     /// Bound the bytes under a prefix

@@ -9,7 +9,7 @@ use chunkcast_console::block_on;
 use chunkcast_net::keys::Authority;
 use chunkcast_wire::{
     ClusterStatus, Dismissal, KeyFingerprint, Location, MAX_QUOTAS, REPLICAS, RecoveryReply, Reply,
-    Restriction,
+    Restriction, SignedRestriction,
 };
 use futures_util::future::join_all;
 
@@ -131,7 +131,11 @@ pub fn dismiss(
     // With no leader, the log may be one that has been replaced.
     let status = block_on(client.status())?;
     let log = status.leader.and(status.custody.founding).ok_or(Error::NoMajority)?;
-    let signed = authority.sign(Dismissal { key, log, upheld })?;
+    pass_on(client, file, &authority.sign(Dismissal { key, log, upheld })?)
+}
+
+/// The same as [`impose`], for an order that the authority has signed.
+pub fn pass_on(client: &Client, file: &ClusterFile, signed: &SignedRestriction) -> Result<()> {
     tell_all(client, file, async |client: Client, server| {
         client.pass_on(server, signed.clone()).await
     })
@@ -156,7 +160,7 @@ fn tell_all<F: Future<Output = Result<(), Error>>>(
         })?;
         if !failed.is_empty() {
             output::note(format_args!(
-                "No answer from {silent}. Each learns of this as soon as it reaches a voter that has."
+                "No answer from {silent}. Each learns of this as soon as it reaches a voter that has, with a valid key."
             ));
         }
         Ok(())

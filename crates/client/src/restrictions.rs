@@ -35,6 +35,10 @@ impl Client {
 
     /// The same for one that the authority has signed.
     pub async fn pass_on(&self, server: ServerId, signed: SignedRestriction) -> Result<(), Error> {
+        // Its secret must not reach the key that it withdraws, at whatever address that answers.
+        if let Restriction::Withdrawal(withdrawal, _) = &signed.restriction {
+            self.credential().shun([withdrawal.clone()]);
+        }
         let request = Request::Restrict(Box::new(signed));
         self.reply_to(Call::AskServer(server, request)).await.map(drop)
     }

@@ -5,6 +5,7 @@
 mod authority;
 mod credential;
 mod issued;
+mod renewal;
 mod signing;
 
 use std::io::{self, Write};
@@ -20,8 +21,8 @@ use serde::{Deserialize, Serialize};
 
 pub use authority::{Authority, Limits};
 pub use credential::Credential;
-pub(crate) use credential::DatagramKeys;
 pub use issued::{IssuedKey, issued, issued_servers};
+pub(crate) use renewal::DatagramKeys;
 
 use crate::ClusterFile;
 

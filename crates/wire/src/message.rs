@@ -169,6 +169,8 @@ pub enum Message {
         nonce: u64,
         marks: Vec<crate::Mark>,
     },
+    /// Between a client and a server, on any stream. No core sees it.
+    Rekeying(crate::Rekeying),
 }
 
 /// How a voter sees the log.

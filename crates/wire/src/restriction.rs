@@ -10,8 +10,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterId, Digest, Founding, KeyFingerprint, KeyId, RetirementVerifier, Role, Run,
-    VoterCertificateSigner, codec,
+    ClusterId, Digest, Founding, KeyFingerprint, KeyId, KeySecret, RetirementVerifier, Role, Run,
+    VoterCertificateSigner, Withdrawal, codec,
 };
 
 /// A server with this many quotas in force takes no order for a further one. Revocations and removed
@@ -29,6 +29,8 @@ pub enum Restriction {
     Revocation(KeyId, KeyFingerprint),
     Quota(Run, Quota),
     Dismissal(Dismissal),
+    /// The secret goes only to servers.
+    Withdrawal(Withdrawal, KeySecret),
 }
 
 /// Voids all that a revoked admin's key has signed or will sign, but for what is listed here.
@@ -91,6 +93,16 @@ impl Restriction {
         statement
     }
 
+    /// As a client may see it.
+    pub fn without_secret(&self) -> Restriction {
+        match self {
+            Restriction::Withdrawal(it, _) => {
+                Restriction::Withdrawal(it.clone(), KeySecret::default())
+            }
+            other => other.clone(),
+        }
+    }
+
     pub fn hash(&self) -> u64 {
         let digest = Digest::of(&codec::encode(self));
         u64::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"))
@@ -100,7 +112,7 @@ impl Restriction {
     /// keeps out a good one, and no revocation waits behind quotas.
     fn place(&self) -> u64 {
         let rank = match self {
-            Restriction::Dismissal(_) => 0,
+            Restriction::Dismissal(_) | Restriction::Withdrawal(..) => 0,
             Restriction::Revocation(..) => 1,
             Restriction::Quota(..) => 2,
         };
@@ -109,11 +121,11 @@ impl Restriction {
 }
 
 impl SignedRestriction {
-    /// For a dismissal, that is whoever has the authority's key.
+    /// For a dismissal or a withdrawal, that is whoever has the authority's key.
     pub fn is_by_an_admin(&self, verifier: &RetirementVerifier) -> bool {
         let statement = self.restriction.statement(verifier.cluster());
         match self.restriction {
-            Restriction::Dismissal(_) => {
+            Restriction::Dismissal(_) | Restriction::Withdrawal(..) => {
                 self.certificate.is_empty() && verifier.is_by_authority(&statement, &self.signature)
             }
             _ => verifier.is_by(Role::Admin, &statement, &self.certificate, &self.signature),
@@ -141,6 +153,7 @@ pub struct Restrictions {
     revoked_fingerprints: BTreeSet<KeyFingerprint>,
     quotas: BTreeMap<Run, Quota>,
     dismissals: BTreeMap<u64, Dismissal>,
+    withdrawals: BTreeMap<Withdrawal, KeySecret>,
 }
 
 impl Restrictions {
@@ -202,6 +215,9 @@ impl Restrictions {
         let place = signed.restriction.place();
         match &signed.restriction {
             Restriction::Dismissal(it) => _ = self.dismissals.insert(place, it.clone()),
+            Restriction::Withdrawal(it, secret) => {
+                _ = self.withdrawals.insert(it.clone(), secret.clone())
+            }
             &Restriction::Revocation(key, fingerprint) => {
                 self.revoked_keys.insert(key);
                 self.revoked_fingerprints.insert(fingerprint);
@@ -224,6 +240,10 @@ impl Restrictions {
 
     pub fn revokes_fingerprint(&self, key: KeyFingerprint) -> bool {
         self.revoked_fingerprints.contains(&key)
+    }
+
+    pub fn withdrawals(&self) -> &BTreeMap<Withdrawal, KeySecret> {
+        &self.withdrawals
     }
 
     pub fn quotas(&self) -> &BTreeMap<Run, Quota> {

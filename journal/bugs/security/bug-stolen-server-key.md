@@ -1,4 +1,4 @@
-# A stolen server's key can destroy chunks, and cannot be revoked (open)
+# A stolen server's key can destroy chunks until it is revoked (open)
 
 ## How it showed
 
@@ -12,8 +12,8 @@ The protocol survives servers that fail, not servers that lie. Servers' certific
 
 ## Fix
 
-Open. None is planned.
+The key [can now be revoked](../../decisions/revoking-a-server.md). What it can do before that is open, since Raft survives no lying voter.
 
 ## Test
 
-None. `crates/cli/tests/hostile` shows only what such a key cannot do.
+`withdrawn_servers.rs` tests the revocation. The rest of `crates/cli/tests/hostile` shows only what such a key cannot do.

@@ -210,7 +210,9 @@ impl Cluster {
     pub fn up(&self) -> Result<()> {
         self.start_fabric()?;
         self.start_servers(&self.servers())?;
-        let issued = keys::issued(&self.file.keys)?.into_iter();
+        let issued = keys::issued(&self.file.keys)?
+            .into_iter()
+            .filter(|key| !matches!(key.role, Role::Server(_)));
         let paths = issued.map(|key| self.file.keys.join(format!("{}.key", key.name)));
         for key in paths.filter(|path| path.exists()) {
             let client = self.connect_with(Options { key: Some(key), ..Options::default() })?;

@@ -13,6 +13,7 @@ mod roles;
 mod saved;
 mod seatless_voter;
 mod vouching;
+mod withdrawn_servers;
 
 use std::path::Path;
 use std::process::{Child, Command, Output};

@@ -75,7 +75,7 @@ impl Intake {
         addr: Addr,
         relay: Option<Addr>,
     ) -> io::Result<Intake> {
-        let looks_for_nat = relay.is_none() && matches!(keys, DatagramKeys::Master(_));
+        let looks_for_nat = relay.is_none() && keys.own.is_none();
         let (keys, destinations) = (keys.clone(), Destinations::default());
         let (forwarding, behind_relay) = (Forwarding::new(sockets.own(), relay)?, relay.is_some());
         let config =
@@ -341,7 +341,7 @@ mod tests {
 
     #[test]
     fn striped_bursts_reach_the_core_in_order() {
-        let (keys, poll) = (DatagramKeys::Master(Secret([1; 32])), mio::Poll::new().unwrap());
+        let (keys, poll) = (DatagramKeys::master(Secret([1; 32])), mio::Poll::new().unwrap());
         let sockets = Sockets::bind("127.0.0.1:0".parse().unwrap(), poll.registry()).unwrap();
         let to: Addr = sockets.own().local_addr().unwrap().to_string().parse().unwrap();
         let (mut intake, mut sealer) =

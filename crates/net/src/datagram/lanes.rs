@@ -340,7 +340,7 @@ mod tests {
             hops: Hops::NONE,
         };
         let mut transmits = vec![Transmit { to, key: KeyId::default(), body: Body::Burst(burst) }];
-        let mut sealer = Sealer::new(DatagramKeys::Master(Secret([1; 32])));
+        let mut sealer = Sealer::new(DatagramKeys::master(Secret([1; 32])));
         let number = |transmit| Packets::new(transmit, to, to, &mut sealer);
         let jobs = lanes.take_from(&mut transmits, &bind(), number);
         lanes.start(jobs, || 0.0);

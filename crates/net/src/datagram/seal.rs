@@ -83,6 +83,9 @@ impl Verifier {
     /// The header and payload of a datagram that is as a holder of its key made it.
     pub fn open<'a>(&mut self, datagram: &'a mut [u8]) -> Option<(Header, &'a [u8])> {
         let (header, _) = Header::decode(datagram).ok()?;
+        if self.keys.take_renewal() {
+            *self = Verifier::new(self.keys.clone());
+        }
         let sender = (header.key, header.sealer);
         if let Some((_, subkey)) = self.latest.as_ref().filter(|(latest, _)| *latest == sender) {
             return Some((header, subkey.open(&header, datagram)?));
@@ -132,14 +135,14 @@ impl Sealer {
     /// Fills in `header` as [`Sealer::seal`] does, for the first of `datagrams` that have consecutive
     /// counts. Returns the key for their seals.
     pub fn number(&mut self, header: &mut Header, datagrams: u64) -> &Subkey {
-        if self.total + datagrams > BULK_COUNTS {
+        if self.keys.take_renewal() || self.total + datagrams > BULK_COUNTS {
             *self = Sealer::new(self.keys.clone());
         }
         if self.counts.len() > FLOWS_MAX {
             self.counts.clear();
             self.subkeys.clear();
         }
-        if let DatagramKeys::Client(own, _) = self.keys {
+        if let Some(own) = self.keys.own {
             header.key = own;
         }
         let bulk = header.kind.is_bulk();
@@ -173,7 +176,7 @@ mod tests {
     #[test]
     fn no_key_sends_a_payload_in_the_clear() {
         let (keys, to) =
-            (DatagramKeys::Master(Secret([1; 32])), Addr::new([10, 0, 0, 1].into(), 1));
+            (DatagramKeys::master(Secret([1; 32])), Addr::new([10, 0, 0, 1].into(), 1));
         let payload = b"a frame, or its name";
         for key in [KeyId::default(), KeyId::new(1, true), KeyId::limited("mx", 1, true)] {
             for kind in [Kind::Data, Kind::Control] {
@@ -188,7 +191,7 @@ mod tests {
 
     #[test]
     fn a_change_to_any_bit_of_an_encrypted_datagram_is_caught() {
-        let keys = DatagramKeys::Master(Secret([1; 32]));
+        let keys = DatagramKeys::master(Secret([1; 32]));
         let (to, mut datagram) = (Addr::new([10, 0, 0, 1].into(), 1), Vec::new());
         let header =
             Header { key: KeyId::limited("mx", 1, true), ..Header::new(Kind::Data, to, to) };
@@ -204,7 +207,7 @@ mod tests {
 
     #[test]
     fn no_nonce_repeats_when_flows_are_forgotten() {
-        let mut sealer = Sealer::new(DatagramKeys::Master(Secret([1; 32])));
+        let mut sealer = Sealer::new(DatagramKeys::master(Secret([1; 32])));
         let mut nonces = HashSet::new();
         for port in (0..FLOWS_MAX as u16).cycle().take(2 * FLOWS_MAX) {
             for (kind, port) in [(Kind::Data, port), (Kind::Control, port), (Kind::Data, 0)] {
@@ -216,7 +219,7 @@ mod tests {
 
     #[test]
     fn a_sealer_that_runs_out_of_counts_takes_a_new_name() {
-        let mut sealer = Sealer::new(DatagramKeys::Master(Secret([1; 32])));
+        let mut sealer = Sealer::new(DatagramKeys::master(Secret([1; 32])));
         sealer.total = BULK_COUNTS - 1;
         let last = seal_to(&mut sealer, Kind::Control, 1);
         assert_ne!(seal_to(&mut sealer, Kind::Control, 1).sealer, last.sealer);

@@ -1,9 +1,10 @@
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use chunkcast_wire::{
-    ClusterId, Dismissal, Grant, KeyId, MAX_CONTROL_BYTES, MAX_SIGNATURE_BYTES, Restriction, Role,
-    Run, ServerId, SignedRestriction,
+    ClusterId, Dismissal, Grant, KeyFingerprint, KeyId, KeySecret, MAX_CONTROL_BYTES,
+    MAX_SIGNATURE_BYTES, Restriction, Role, Run, ServerId, SignedRestriction, Withdrawal,
 };
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
@@ -106,7 +107,20 @@ impl Authority {
     }
 
     pub fn sign(&self, dismissal: Dismissal) -> Result<SignedRestriction, KeyError> {
-        let restriction = Restriction::Dismissal(dismissal);
+        self.order(Restriction::Dismissal(dismissal))
+    }
+
+    /// Makes the order that withdraws these keys of servers, with a new secret for the datagrams.
+    pub fn withdraw(&self, keys: BTreeSet<KeyFingerprint>) -> Result<SignedRestriction, KeyError> {
+        let number = u64::from_be_bytes(random());
+        let signature = self.signer()?(&Withdrawal::statement(self.cluster(), &keys, number));
+        self.order(Restriction::Withdrawal(
+            Withdrawal { keys, number, signature },
+            KeySecret(random()),
+        ))
+    }
+
+    fn order(&self, restriction: Restriction) -> Result<SignedRestriction, KeyError> {
         let signature = self.signer()?(&restriction.statement(self.cluster()));
         Ok(SignedRestriction { restriction, certificate: Bytes::new(), signature })
     }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use chunkcast_wire::{
-    ClusterId, Digest, Grant, KeyId, Retirable, Retirement, RetirementVerifier, Role, ServerId,
-    VoterCertificateSigner, codec,
+    ClusterId, Digest, Grant, KeyFingerprint, KeyId, Retirable, Retirement, RetirementVerifier,
+    Role, ServerId, VoterCertificateSigner, Withdrawal, codec,
 };
 use rustls::crypto::{CryptoProvider, aws_lc_rs as provider};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
@@ -15,8 +15,9 @@ use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 
+use super::renewal::Shared;
 use super::signing::{AdminCheck, Signer};
-use super::{KeyError, Secret};
+use super::{DatagramKeys, KeyError, Secret};
 use crate::ClusterFile;
 
 /// The version of all that a stream carries, agreed in the handshake.
@@ -28,7 +29,9 @@ pub struct Credential {
     cluster: ClusterId,
     role: Role,
     grant: Option<Arc<Grant>>,
+    pub(super) fingerprint: KeyFingerprint,
     pub(crate) datagrams: DatagramKeys,
+    pub(super) withdrawals: Arc<Shared<BTreeSet<Withdrawal>>>,
     pub(crate) opening: Arc<ClientConfig>,
     pub(crate) accepting: Arc<ServerConfig>,
     pub(super) signer: Arc<Signer>,
@@ -36,21 +39,6 @@ pub struct Credential {
     verifier: RetirementVerifier,
     /// Of its certificate.
     authority: Digest,
-}
-
-#[derive(Clone, Debug)]
-pub(crate) enum DatagramKeys {
-    Master(Secret),
-    Client(KeyId, Secret),
-}
-
-impl DatagramKeys {
-    pub fn client_key(&self, id: KeyId) -> Option<Secret> {
-        match self {
-            DatagramKeys::Master(master) => Some(master.client_key(id)),
-            DatagramKeys::Client(own, key) => (*own == id).then(|| key.clone()),
-        }
-    }
 }
 
 /// Certificates and the private key are DER.
@@ -82,14 +70,14 @@ impl Credential {
     pub(super) fn parse(text: &str) -> Result<Credential, String> {
         let file: CredentialFile = super::parse_private(text)?;
         let holder = super::holder_of(&file.certificate[..].into());
-        let (role, _, grant) = holder.ok_or("its certificate states no role")?;
+        let (role, fingerprint, grant) = holder.ok_or("its certificate states no role")?;
         let grant = grant.map(Arc::new);
         let datagrams = match (role, file.key_id) {
-            (Role::Server(_), None) => DatagramKeys::Master(file.secret.clone()),
+            (Role::Server(_), None) => DatagramKeys::master(file.secret.clone()),
             (Role::Server(_), Some(_)) | (_, None) => return Err("its parts do not match".into()),
             (_, Some(id)) => {
                 let id = grant.as_ref().map_or(KeyId(id.into()), |grant| grant.key);
-                DatagramKeys::Client(id, file.secret.clone())
+                DatagramKeys::client(id, file.secret.clone())
             }
         };
         let (opening, accepting) = tls_configs(&file).map_err(|error| error.to_string())?;
@@ -106,7 +94,9 @@ impl Credential {
             cluster,
             role,
             grant,
+            fingerprint,
             datagrams,
+            withdrawals: Arc::default(),
             opening,
             accepting,
             signer,
@@ -154,10 +144,7 @@ impl Credential {
 
     /// Names a client's own datagram key. A server has none, and gets the default.
     pub fn key_id(&self) -> KeyId {
-        match self.datagrams {
-            DatagramKeys::Master(_) => KeyId::default(),
-            DatagramKeys::Client(id, _) => id,
-        }
+        self.datagrams.own.unwrap_or_default()
     }
 }
 

@@ -1,5 +1,5 @@
 //! Which keys there are. A key's file is meant to leave the keys folder, so the authority also notes
-//! each one's public half. By that a client's is listed and revoked, and `recover` learns of a server.
+//! each one's public half. By that a key is listed and revoked, and `recover` learns of a server.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -54,33 +54,37 @@ impl IssuedKey {
         other.admin_check.has_issued(&self.certificate)
     }
 
+    pub fn is_revoked_by(&self, restriction: &Restriction) -> bool {
+        match restriction {
+            Restriction::Withdrawal(withdrawal, _) => withdrawal.keys.contains(&self.fingerprint),
+            other => *other == self.revocation(),
+        }
+    }
+
     pub fn revocation(&self) -> Restriction {
         Restriction::Revocation(self.id, self.fingerprint)
     }
 }
 
-/// The clients' keys that were issued in `folder` or lie there, by name. Several have one name if a
+/// The keys that were issued in `folder` or lie there, by name. Several have one name if a
 /// file was moved away and the name used again.
 pub fn issued(folder: &Path) -> Result<Vec<IssuedKey>, KeyError> {
-    Ok(all_in(folder)?.into_iter().filter(|key| !matches!(key.role, Role::Server(_))).collect())
-}
-
-/// The servers whose keys were issued in `folder` or lie there. None if there is no such folder.
-pub fn issued_servers(folder: &Path) -> Result<BTreeSet<ServerId>, KeyError> {
-    let keys = if folder.exists() { all_in(folder)? } else { Vec::new() };
-    let server = |key: IssuedKey| if let Role::Server(it) = key.role { Some(it) } else { None };
-    Ok(keys.into_iter().filter_map(server).collect())
-}
-
-fn all_in(folder: &Path) -> Result<Vec<IssuedKey>, KeyError> {
     let files =
         fs::read_dir(folder).map_err(|error| KeyError::Read { path: folder.into(), error })?;
     let files =
         files.flatten().map(|it| it.path()).filter(|it| it.extension() == Some("key".as_ref()));
     let (present, notes) = (files.filter_map(|path| IssuedKey::load(&path).ok()), notes(folder)?);
     let keys = present.chain(notes.lines().filter_map(IssuedKey::parse));
-    let keys = BTreeMap::from_iter(keys.map(|key| ((key.name.clone(), key.id), key)));
+    let keys =
+        BTreeMap::from_iter(keys.map(|key| ((key.name.clone(), key.id, key.fingerprint), key)));
     Ok(keys.into_values().collect())
+}
+
+/// The servers whose keys were issued in `folder` or lie there. None if there is no such folder.
+pub fn issued_servers(folder: &Path) -> Result<BTreeSet<ServerId>, KeyError> {
+    let keys = if folder.exists() { issued(folder)? } else { Vec::new() };
+    let server = |key: IssuedKey| if let Role::Server(it) = key.role { Some(it) } else { None };
+    Ok(keys.into_iter().filter_map(server).collect())
 }
 
 pub(super) fn is_taken(folder: &Path, id: KeyId) -> Result<bool, KeyError> {

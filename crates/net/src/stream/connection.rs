@@ -4,7 +4,7 @@ use std::io::{self, BufRead, Read, Write};
 
 use chunkcast_wire::relay::Preamble;
 use chunkcast_wire::timeouts::{STREAM_DEAD, STREAM_KEEPALIVE};
-use chunkcast_wire::{Addr, Grant, KeyFingerprint, Message, Reply, Role, StreamEvent};
+use chunkcast_wire::{Addr, Grant, KeyFingerprint, Message, Rekeying, Reply, Role, StreamEvent};
 use mio::event::Event;
 use mio::net::TcpStream;
 use rustls::{AlertDescription as Alert, CertificateError, ClientConnection, ServerConnection};
@@ -30,6 +30,8 @@ pub enum Break {
     NoRole,
     #[error("the peer's key has too many streams, or too much waiting in them")]
     OverBudget,
+    #[error("the key of {0:?} is revoked")]
+    Withdrawn(Role),
 }
 
 impl Break {
@@ -64,6 +66,10 @@ impl Break {
 pub struct Connection {
     pub socket: TcpStream,
     tls: rustls::Connection,
+    credential: Credential,
+    /// How often the process's withdrawals had changed when the peer was last compared with them.
+    withdrawals_seen: u64,
+    key: Option<(Role, KeyFingerprint)>,
     /// What a relay must get before the handshake.
     preamble: Vec<u8>,
     /// Made when the handshake has told who the peer is.
@@ -86,21 +92,24 @@ impl Connection {
     ) -> Result<Connection, Break> {
         let name = keys::ANY_SERVER.try_into().expect("it is a well-formed name");
         let tls = ClientConnection::new(credential.opening.clone(), name)?;
-        let own = Allowance { role: credential.role(), accepted: false };
-        let mut connection = Connection::new(TcpStream::connect(hop.into())?, tls.into(), own)?;
+        let mut connection =
+            Connection::new(TcpStream::connect(hop.into())?, tls.into(), credential)?;
+        if let Some(claim) = credential.key_claim() {
+            connection.queue.push(Message::Rekeying(claim))?;
+        }
         connection.preamble.extend(preamble.iter().flat_map(Preamble::encode));
         Ok(connection)
     }
 
     pub fn accept(credential: &Credential, socket: TcpStream) -> Result<Connection, Break> {
         let tls = ServerConnection::new(credential.accepting.clone())?;
-        Connection::new(socket, tls.into(), Allowance { role: credential.role(), accepted: true })
+        Connection::new(socket, tls.into(), credential)
     }
 
     fn new(
         socket: TcpStream,
         mut tls: rustls::Connection,
-        own: Allowance,
+        credential: &Credential,
     ) -> Result<Connection, Break> {
         let options = SockRef::from(&socket);
         options.set_tcp_nodelay(true)?;
@@ -108,11 +117,16 @@ impl Connection {
         options.set_tcp_keepalive(&keepalive.with_interval(STREAM_KEEPALIVE / 3))?;
         options.set_tcp_user_timeout(Some(STREAM_DEAD))?;
         tls.set_buffer_limit(Some(SLICE_BYTES));
+        let accepted = matches!(tls, rustls::Connection::Server(_));
+        let own = Allowance { role: credential.role(), accepted };
         let (preamble, queue) = (Vec::new(), SendQueue::new(own));
         let (readable, writable) = (false, false);
         Ok(Connection {
             socket,
             tls,
+            credential: credential.clone(),
+            withdrawals_seen: 0,
+            key: None,
             preamble,
             deframer: None,
             queue,
@@ -160,6 +174,7 @@ impl Connection {
             Err(error) => return retry_later(error, &mut self.readable),
         };
         self.readable = len == scratch.len() || self.has_ended;
+        self.check_peer()?;
         let mut input = &scratch[..len];
         while !input.is_empty() {
             if self.tls.read_tls(&mut input)? == 0 {
@@ -172,6 +187,8 @@ impl Connection {
             }
             if !self.is_up() && !self.tls.is_handshaking() {
                 let (role, key, grant) = self.holder().ok_or(Break::NoRole)?;
+                self.key = Some((role, key));
+                self.check_peer()?;
                 let accepted = matches!(self.tls, rustls::Connection::Client(_));
                 self.deframer = Some(Deframer::new(Allowance { role, accepted }, spares.clone()));
                 emit(StreamEvent::Up { peer: role, key, grant: grant.map(Box::new) });
@@ -181,7 +198,12 @@ impl Connection {
             while let Ok(mut plain @ [_, ..]) = reader.fill_buf() {
                 let plain_len = plain.len();
                 while let Some(message) = deframer.next(&mut plain)? {
-                    emit(StreamEvent::Message(message));
+                    match (message, self.key) {
+                        (Message::Rekeying(Rekeying::Renewed(told, key)), Some((_, from))) => {
+                            self.credential.take_key(from, told, key)
+                        }
+                        (message, _) => emit(StreamEvent::Message(message)),
+                    }
                 }
                 reader.consume(plain_len);
             }
@@ -191,7 +213,18 @@ impl Connection {
 
     /// Who is at the other end, once the handshake has told.
     pub fn peer(&self) -> Option<(Role, KeyFingerprint)> {
-        self.holder().map(|(role, key, _)| (role, key))
+        self.key
+    }
+
+    fn check_peer(&mut self) -> Result<(), Break> {
+        match self.key {
+            Some((role, key))
+                if self.credential.has_come_to_shun(key, &mut self.withdrawals_seen) =>
+            {
+                Err(Break::Withdrawn(role))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn holder(&self) -> Option<(Role, KeyFingerprint, Option<Grant>)> {
@@ -208,6 +241,7 @@ impl Connection {
 
     /// Encrypts up to a slice, writes once, and returns how many bytes.
     pub fn write(&mut self, emit: &mut impl FnMut(StreamEvent)) -> Result<usize, Break> {
+        self.check_peer()?;
         while self.is_up()
             && let Some(front) = self.queue.front()
         {

@@ -8,10 +8,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
+use chunkcast_net::Credential;
 use chunkcast_wire::{
     Control, Core, Destination, DiskNumber, Grant, KeyFingerprint, Lapse, MAX_PAGE_RESTRICTIONS,
-    Message, NetOut, Outbox, Pieces, Refusal, Reply, Request, RestrictionGossip, Restrictions,
-    Role, ServerId, SignedRestriction, Source, StreamEvent, StreamId, StreamOp, Time, TransferId,
+    Message, NetOut, Outbox, Pieces, Refusal, Rekeying, Reply, Request, RestrictionGossip,
+    Restrictions, Role, ServerId, SignedRestriction, Source, StreamEvent, StreamId, StreamOp, Time,
+    TransferId,
 };
 
 use super::cookies::Cookies;
@@ -55,6 +57,7 @@ pub enum Port {
 pub struct Guard<C> {
     core: C,
     me: (ServerId, Port),
+    credential: Credential,
     shared: SharedRestrictions,
     /// As of `version`.
     restrictions: Arc<Restrictions>,
@@ -75,6 +78,8 @@ struct Peer {
     grant: Option<Box<Grant>>,
     /// Only between a voter and any server.
     pass: Option<Pass>,
+    /// Which datagram key a client has.
+    claim: Option<Rekeying>,
 }
 
 /// Fetching the restrictions that a peer has and this process lacks, from the first place to the last.
@@ -98,6 +103,15 @@ impl Pass {
 }
 
 impl Peer {
+    fn renew_key(&self, stream: StreamId, own: &Credential, all: &Restrictions, net: &mut NetOut) {
+        let answer = |claim| own.answer_claim(all, (self.role, self.key), claim);
+        if let Some(renewed) = self.claim.as_ref().and_then(answer)
+            && self.lapse(all, calendar()).is_none()
+        {
+            net.send(stream, Message::Rekeying(renewed));
+        }
+    }
+
     fn lapse(&self, restrictions: &Restrictions, calendar: Duration) -> Option<Lapse> {
         match &self.grant {
             _ if matches!(self.role, Role::Server(_)) => None,
@@ -115,7 +129,12 @@ fn send_summary(stream: StreamId, own: &Restrictions, net: &mut NetOut) {
 }
 
 impl<C: Guarded> Guard<C> {
-    pub fn new(mut core: C, me: (ServerId, Port), shared: SharedRestrictions) -> Guard<C> {
+    pub fn new(
+        mut core: C,
+        me: (ServerId, Port),
+        credential: Credential,
+        shared: SharedRestrictions,
+    ) -> Guard<C> {
         let (version, restrictions) = (shared.version(), shared.current());
         core.on_restrictions(calendar(), restrictions.clone());
         let (peers, turned_away, unsaved, review_at) = Default::default();
@@ -123,6 +142,7 @@ impl<C: Guarded> Guard<C> {
         Guard {
             core,
             me,
+            credential,
             shared,
             restrictions,
             version,
@@ -178,11 +198,17 @@ impl<C: Guarded> Guard<C> {
 
     /// Returns whether the message is for the core.
     fn on_message(&mut self, stream: StreamId, message: &mut Message, net: &mut NetOut) -> bool {
-        let Some(peer) = self.peers.get(&stream) else { return false };
+        let Some(peer) = self.peers.get_mut(&stream) else { return false };
         let (number, request) = match message {
             Message::Request { number, request } => (*number, request),
             Message::Restrictions(gossip) if matches!(peer.role, Role::Server(_)) => {
                 self.on_gossip(stream, gossip, net);
+                return false;
+            }
+            Message::Rekeying(claim) => {
+                if peer.claim.replace(claim.clone()).is_none() {
+                    peer.renew_key(stream, &self.credential, &self.restrictions, net);
+                }
                 return false;
             }
             Message::Holds(holds) if holds.is_valid() => {
@@ -211,7 +237,9 @@ impl<C: Guarded> Guard<C> {
             Request::Restrict(signed) => self.restrict(stream, number, signed),
             Request::Restrictions => {
                 let all = self.shared.current();
-                Some(Reply::Restrictions(all.iter().map(|it| it.restriction.clone()).collect()))
+                Some(Reply::Restrictions(
+                    all.iter().map(|it| it.restriction.without_secret()).collect(),
+                ))
             }
             Request::StandingOrders => Some(Reply::StandingOrders {
                 dismissals: self.shared.current().dismissals().cloned().collect(),
@@ -309,7 +337,8 @@ impl<C: Guarded> Core for Guard<C> {
     ) {
         let is_for_core = match &mut event {
             StreamEvent::Up { peer, key, grant } => {
-                let peer = Peer { role: *peer, key: *key, grant: grant.clone(), pass: None };
+                let peer =
+                    Peer { role: *peer, key: *key, grant: grant.clone(), pass: None, claim: None };
                 self.on_up(now, stream, peer, &mut out.net)
             }
             StreamEvent::Message(message) => self.on_message(stream, message, &mut out.net),
@@ -353,10 +382,14 @@ impl<C: Guarded> Core for Guard<C> {
         let version = self.shared.version();
         if std::mem::replace(&mut self.version, version) != version {
             let dismissed = self.restrictions.dismissals().count();
+            let withdrawn = self.restrictions.withdrawals().len();
             (self.restrictions, self.review_at) = (self.shared.current(), now);
             // An order that is void now may have kept out a good one, which no peer offers again.
             let may_lack_some = self.restrictions.dismissals().count() > dismissed;
             for (&stream, peer) in &mut self.peers {
+                if self.restrictions.withdrawals().len() > withdrawn {
+                    peer.renew_key(stream, &self.credential, &self.restrictions, &mut out.net);
+                }
                 let Some(pass) = &mut peer.pass else { continue };
                 send_summary(stream, &self.restrictions, &mut out.net);
                 if may_lack_some {

@@ -257,7 +257,8 @@ fn start(
     let stores = open_stores(file, &cluster, &voter_space, open_files, &open_disk)?;
     let opened = (0..).zip(file.data_folders()).zip(&stores).filter(|(_, store)| store.is_some());
     let opened = opened.map(|((disk, folder), _)| (disk, folder.clone())).collect();
-    let restrictions = SharedRestrictions::open(opened, credential.verifier())?;
+    let own = credential.clone();
+    let restrictions = SharedRestrictions::open(opened, own.verifier(), move |it| own.heed(it))?;
     let sites = stores.iter().map(|it| it.as_ref()?.1).collect();
     let stores = Vec::from_iter(stores.into_iter().map(|it| Some(it?.0)));
     let bound_to = stores.iter().flatten().filter_map(|(_, disk)| founding_of(disk)).max();
@@ -305,7 +306,7 @@ fn start(
     let metrics = file.metrics.map(monitor::bind).transpose()?;
     let (metrics, listener) = metrics.unzip();
     let core = Monitored::start(file, listener, core, driver.handle(), state)?;
-    let core = Guard::new(core, (file.id, Port::Server), restrictions);
+    let core = Guard::new(core, (file.id, Port::Server), credential.clone(), restrictions);
     let core_ended = serve(file, driver, core, stores, events.clone(), phases.clone())?;
     let phases = phases.clone();
     spawn("address", move || {

@@ -24,6 +24,8 @@ pub struct SharedRestrictions(Arc<Shared>);
 
 struct Shared {
     verifier: RetirementVerifier,
+    /// It hears of a withdrawal before any thread can pass on that one's secret.
+    on_withdrawal: Box<dyn Fn(&Restrictions) + Send + Sync>,
     current: Mutex<Arc<Restrictions>>,
     /// The quotas of an earlier authority. They bind nobody, and are kept so that `recover` can name them.
     former_quotas: BTreeMap<Run, Quota>,
@@ -40,6 +42,7 @@ impl SharedRestrictions {
     pub fn open(
         folders: Vec<(DiskNumber, PathBuf)>,
         verifier: RetirementVerifier,
+        on_withdrawal: impl Fn(&Restrictions) + Send + Sync + 'static,
     ) -> Result<SharedRestrictions, ServerError> {
         let mut copies = Vec::new();
         for (_, folder) in &folders {
@@ -63,7 +66,9 @@ impl SharedRestrictions {
         let (current, changed, version) = Default::default();
         let saved = folders.iter().map(|&(disk, _)| (disk, AtomicU64::new(0))).collect();
         let former_quotas = former.quotas().clone();
-        let shared = Shared { verifier, current, former_quotas, changed, version, saved };
+        let on_withdrawal = Box::new(on_withdrawal);
+        let shared =
+            Shared { verifier, on_withdrawal, current, former_quotas, changed, version, saved };
         let shared = SharedRestrictions(Arc::new(shared));
         genuine.into_iter().for_each(|copy| shared.add_genuine(copy));
         for (disk, folder) in folders {
@@ -107,10 +112,14 @@ impl SharedRestrictions {
         let mut current = self.lock();
         for signed in page {
             let dismisses = matches!(signed.restriction, Restriction::Dismissal(_));
+            let withdraws = matches!(signed.restriction, Restriction::Withdrawal(..));
             if current.lacks(&signed.restriction) && !current.voids(&signed, &self.0.verifier) {
                 Arc::make_mut(&mut current).add(signed);
                 if dismisses {
                     Arc::make_mut(&mut current).drop_void(&self.0.verifier);
+                }
+                if withdraws {
+                    (self.0.on_withdrawal)(&current);
                 }
                 self.0.version.fetch_add(1, SeqCst);
                 self.0.changed.notify_all();
@@ -166,7 +175,8 @@ mod tests {
         fs::create_dir(bad.path().join("restrictions.new")).unwrap();
         let folders = vec![(0, good.path().into()), (2, bad.path().into())];
         let shared =
-            SharedRestrictions::open(folders, SimulatedAdmin.verifier(ClusterId(1))).unwrap();
+            SharedRestrictions::open(folders, SimulatedAdmin.verifier(ClusterId(1)), |_| ())
+                .unwrap();
         let revocation = Restriction::Revocation(KeyId(1), KeyFingerprint(2));
         assert!(shared.add(vec![revocation.signed_by(&SimulatedKey(ClusterId(1), Role::Admin))]));
         let began = Instant::now();

@@ -342,7 +342,12 @@ _ => VoterState::Failed,
         };
         read_calendar();
         let me = (self.location.server, Port::Voter);
-        let core = Guard::new(Watched(core, generation), me, self.restrictions.clone());
+        let core = Guard::new(
+            Watched(core, generation),
+            me,
+            self.credential.clone(),
+            self.restrictions.clone(),
+        );
         threads.push(spawn("voter", move || {
             // Every write in the cluster waits for this thread, and an election for its heartbeats.
             if !chunkcast_sys::raise_thread_priority() {

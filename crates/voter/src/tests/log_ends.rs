@@ -133,7 +133,8 @@ fn a_bad_sector_in_the_log_costs_neither_the_table_nor_the_end_of_the_log() {
 #[test]
 fn a_lost_seat_costs_neither_the_table_nor_the_end_of_the_log() {
     let survivor = Survivor::new();
-    let losses: [(&str, fn(&SimDisk)); 3] = [
+    type Loss = fn(&SimDisk);
+    let losses: [(&str, Loss); 3] = [
         ("rot", |disk| assert!(disk.flip_bit(SEAT_FILE, 6, 0))),
         ("no seat", |disk| disk.shared().remove(SEAT_FILE).unwrap()),
         ("a bad sector", |disk| disk.set_bad_sector(SEAT_FILE, 0)),

@@ -26,11 +26,11 @@ impl Node {
     }
 
     fn server(port: u16, now: u64) -> Node {
-        Node::start(DatagramKeys::Master(MASTER), port, 0, now)
+        Node::start(DatagramKeys::master(MASTER), port, 0, now)
     }
 
     fn client(key: KeyId, skew: i64) -> Node {
-        Node::start(DatagramKeys::Client(key, MASTER.client_key(key)), 9, skew, START)
+        Node::start(DatagramKeys::client(key, MASTER.client_key(key)), 9, skew, START)
     }
 
     fn seal(&mut self, now: u64, header: Header, payload: &[u8]) -> Vec<u8> {
@@ -95,7 +95,7 @@ fn a_client_has_only_its_own_key_and_role() {
     assert_eq!(reader.admit(START, &for_the_writer), Admission::Bad);
     assert!(server.takes(START, &reader.send(START, Kind::Control, server.addr)));
     assert!(!server.takes(START, &reader.send(START, Kind::Data, server.addr)));
-    let relabelled = DatagramKeys::Client(WRITER, MASTER.client_key(KeyId(5)));
+    let relabelled = DatagramKeys::client(WRITER, MASTER.client_key(KeyId(5)));
     let datagram = Node::start(relabelled, 9, 0, START).send(START, Kind::Data, server.addr);
     assert_eq!(server.admit(START, &datagram), Admission::Bad);
 }

@@ -108,7 +108,7 @@ mod tests {
 
     fn job(repairs: &[bool]) -> Job {
         let to = Addr::new([10, 0, 0, 1].into(), 1);
-        let mut sealer = Sealer::new(DatagramKeys::Master(Secret([1; 32])));
+        let mut sealer = Sealer::new(DatagramKeys::master(Secret([1; 32])));
         let (transfer, stamp) = (TransferId(1), Stamp(0));
         let packets = repairs.iter().map(|&repair| {
             let payload = vec![0].into();

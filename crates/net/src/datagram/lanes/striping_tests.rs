@@ -14,7 +14,7 @@ use crate::datagram::seal::Sealer;
 use crate::datagram::sockets::Sockets;
 use crate::keys::{DatagramKeys, Secret};
 
-const KEYS: DatagramKeys = DatagramKeys::Master(Secret([1; 32]));
+const MASTER: Secret = Secret([1; 32]);
 const LANES: u64 = 6;
 const PIECE_BYTES: u16 = 100;
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -81,7 +81,7 @@ impl Writer {
         (0..busy).for_each(|n| lanes.loads.0[n as usize].transfers.push(TransferId(n)));
         let hop = UdpSocket::bind("127.0.0.1:0").unwrap();
         hop.set_read_timeout(Some(PATIENCE)).unwrap();
-        Writer { lanes, sealer: Sealer::new(KEYS), key, to, hop }
+        Writer { lanes, sealer: Sealer::new(DatagramKeys::master(MASTER)), key, to, hop }
     }
 
     fn number(&mut self, bodies: impl Iterator<Item = Body>) -> Jobs {
@@ -178,8 +178,10 @@ fn a_stalled_thread_and_a_loss_near_the_end_leave_all_else_in_order() {
         let poll = mio::Poll::new().unwrap();
         let sockets = Sockets::bind("127.0.0.1:0".parse().unwrap(), poll.registry()).unwrap();
         let to = addr_of(sockets.own());
-        let (mut intake, mut writer) =
-            (Intake::new(sockets, &KEYS, to, None).unwrap(), Writer::new(1, key, to));
+        let (mut intake, mut writer) = (
+            Intake::new(sockets, &DatagramKeys::master(MASTER), to, None).unwrap(),
+            Writer::new(1, key, to),
+        );
 
         // This thread takes the first turn, and stalls until the others can get no further.
         let mut jobs = writer.number(bursts(0..PIECES, false).chain([offer(PIECES)]));
