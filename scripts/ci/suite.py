@@ -105,6 +105,7 @@ def lints() -> Iterator[Job]:
         " --extensions md",
         "build/venv",
     )
+    yield lint("reference", f"scripts/write-reference --check '{DEBUG}'", "build/rust")
     yield lint(
         "dependencies",
         f"""{deny} bans licenses sources

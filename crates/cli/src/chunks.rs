@@ -77,7 +77,7 @@ pub struct Put {
     parallel: Parallel,
     #[command(flatten)]
     patience: Patience,
-    /// [default: multicast, or fanout where the network has none]
+    /// [default: multicast, or forward where the network has none]
     #[arg(long)]
     transport: Option<TransportKind>,
     /// Send no faster than this, repairs included

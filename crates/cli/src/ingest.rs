@@ -107,7 +107,7 @@ pub struct Dectris {
     /// Serve /metrics and /live here, to all who can reach it
     #[arg(long, value_name = "ADDRESS")]
     metrics: Option<SocketAddr>,
-    /// [default: multicast, or fanout where the network has none]
+    /// [default: multicast, or forward where the network has none]
     #[arg(long)]
     transport: Option<TransportKind>,
     #[command(flatten)]

@@ -14,11 +14,14 @@ use crate::Risks;
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Policy {
+    /// How often the runs are listed. 10 by default. Raise it for a hundred thousand runs in one folder.
     #[serde(rename = "every_s", deserialize_with = "seconds")]
     pub(crate) every: Duration,
-    /// Shares of the cluster's space.
+    /// Above this share of the cluster's space, archived runs are evicted, oldest first. 0.8 by default.
     pub(crate) evict_above: f64,
+    /// The share at which that stops. 0.7 by default.
     pub(crate) evict_down_to: f64,
+    /// A table for each rule. The first that fits a run counts.
     #[serde(rename = "rule")]
     pub(crate) rules: Vec<Rule>,
 }
@@ -33,21 +36,26 @@ impl Default for Policy {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Rule {
-    /// Names between slashes, of which `*` stands for any.
+    /// Which runs are archived, each by itself: names between slashes, of which `*` stands for any.
     pub runs: String,
-    /// Evicted runs are read from the first. The others must have them too.
+    /// A place, or several that must all have a run before it is evicted. Reads come only from the first,
+    /// until `archive RUN OTHER` turns them. A folder must exist.
     #[serde(deserialize_with = "places")]
     pub archive: Vec<String>,
-    /// Both count from the run's last commit.
+    /// A run is sealed and archived once it has had no commit and no user for this long. A sealed run is
+    /// archived at once.
     #[serde(rename = "archive_after_s", deserialize_with = "seconds")]
     pub archive_after: Duration,
+    /// An archived run is evicted this long after its last commit. Never by default.
     #[serde(rename = "evict_after_s", deserialize_with = "seconds", default = "never")]
     pub evict_after: Duration,
-    /// Zero for never.
+    /// How often the evicted runs are read again. 30 days by default, and 0 is never.
     #[serde(rename = "scrub_every_s", deserialize_with = "seconds", default = "thirty_days")]
     pub scrub_every: Duration,
+    /// Accepts a place on the root file system, or in memory.
     #[serde(default)]
     system_disk: bool,
+    /// Accepts a bucket whose lifecycle rule will delete the archive.
     #[serde(default)]
     may_expire: bool,
 }

@@ -67,7 +67,7 @@ pub struct Load {
     /// How far this machine's clock may be from that of the one that reads back
     #[arg(long, value_name = "MS", default_value_t = 10)]
     clock_error: u32,
-    /// [default: multicast, or fanout where the network has none]
+    /// [default: multicast, or forward where the network has none]
     #[arg(long)]
     transport: Option<TransportKind>,
     #[command(flatten)]

@@ -30,33 +30,40 @@ pub struct ServerFile {
     /// The data folder, for chunks and, while the server votes, for the log.
     pub data: PathBuf,
     /// A folder on a disk of the voter's own, to be used for the log instead of `data`. Chunks then
-    /// neither take the log's space nor hold up its syncs.
+    /// neither take the log's space nor hold up its syncs. Allow 60 bytes a chunk, twice over, and 1 GB.
+    /// To set it on a server that votes, stop the server and move `data/voter` there.
     pub voter_data: Option<PathBuf>,
-    /// A folder on each further disk. Losing a disk loses only the copies on it.
+    /// A folder on each further disk, up to 63. Losing a disk loses only the copies on it. Chunks go to
+    /// flash while it has room, and then to hard disks.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub more_data: Vec<PathBuf>,
     /// Whether a new store may lie on the root file system. Otherwise the server takes a data folder
-    /// there for the mount point of a disk that is not mounted yet.
+    /// there for the mount point of a disk that is not mounted yet. A temporary folder, or a server on
+    /// loopback, does not need it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub system_disk: bool,
     /// The space that chunks may take, in units of 10^9 bytes, shared equally by the data folders.
-    /// By default, or with 0, only their file systems limit it.
+    /// By default, or with 0, only their file systems limit it. The server keeps that space, and overwrites it
+    /// in place. What one folder already holds above its share comes out of the others'.
     pub disk_gb: Option<f64>,
-    /// For a server that the cluster file does not list, which joins by starting. It also uses the
+    /// The address of a server that the cluster file does not list, which joins by starting. It also uses the
     /// next port while it votes.
     pub listen: Option<Addr>,
-    /// Likewise.
+    /// The rack of such a server.
     pub rack: Option<u16>,
-    /// By default, the server's own in the cluster's key folder.
+    /// The server's key. By default, its own in the cluster's key folder.
     pub key: Option<PathBuf>,
-    /// For chunks on their way in and out. By default it follows the machine, from 256 to 2,048, and
-    /// hard disks raise it.
+    /// Memory for chunks on their way in and out. The default is the least of 32 a core, 0.1 s of the link
+    /// and a sixteenth of the memory, from 256 to 2,048. Hard disks raise it to 512 each, within 1 s of the
+    /// link and an eighth of the memory. It is taken as needed, and given back after 10 idle seconds.
     pub memory_mib: Option<usize>,
     /// The speed of the server's port. Without it, the server finds out by watching for queues.
     pub link_mbit: Option<u64>,
-    /// How fast the server rebuilds copies, 100 by default. It takes a quarter while ingest is busy.
+    /// The most that the server rebuilds, and verifies when that is urgent. By default it takes what is spare,
+    /// and for rebuilding at most a fifth of its card. Both give way to writers.
     pub heal_mb_s: Option<u64>,
-    /// How fast the server verifies its copies as a routine. 8 by default.
+    /// How fast the server verifies its copies as a routine. By default all of them in a week, and 8 at least.
+    /// It takes a quarter while ingest is near its limit.
     pub scrub_mb_s: Option<u64>,
     /// Where to answer `/metrics`, `/live` and `/ready`, in plain HTTP. Nowhere by default.
     pub metrics: Option<SocketAddr>,
