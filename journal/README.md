@@ -41,6 +41,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [One way to become a holder, and one way to lose a copy](decisions/one-path-to-the-log.md)
 - [The placement rule, and what the model says of it](decisions/placement-rule.md)
 - [The holders tell the writer, by datagram](decisions/who-tells-the-writer.md)
+- [Waits and costs that safety brings](decisions/waits-and-costs.md)
 - [A retry must hear from its holders](decisions/retries.md)
 - [Batching claims without a timer](decisions/claim-batching.md)
 - [Offering the log more than it can commit](decisions/log-overload.md)
@@ -176,6 +177,8 @@ Measurements and checks of past commits.
 - [Overload, as measured up to fcecef5](runs/overload.md)
 - [Performance](runs/performance.md)
 - [Power cuts with bad disks, and a log's first opening](runs/power-cuts-with-bad-disks.md)
+- [The gateway against ceph/s3-tests](runs/s3-tests.md)
+- [What keys cost](runs/what-keys-cost.md)
 - [Reading seats, probation, quotas and dismissals for faults](runs/breaking-seats-probation-and-quotas.md)
 - [Runs of the outside check](runs/outside-check-runs.md)
 - [Runs on separate machines](runs/many-machines.md)

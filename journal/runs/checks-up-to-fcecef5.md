@@ -2,7 +2,7 @@
 
 ## The check of 7a00d61
 
-The newest checks are [those of `scripts/outside-check/run`](outside-check-runs.md), against [the frozen list of promises](../../docs/reference/promise-list.md). Before them came [that under load](promises-under-load.md#the-whole-check-on-1b7505b): all 19 scenarios of `scripts/promise-check` passed on 1b7505b, real multicast included.
+The newest checks are [those of `scripts/outside-check/run`](outside-check-runs.md), against [the frozen list of promises](../../scripts/outside-check/promises.md). Before them came [that under load](promises-under-load.md#the-whole-check-on-1b7505b): all 19 scenarios of `scripts/promise-check` passed on 1b7505b, real multicast included.
 The rest of this section is about an earlier one.
 
 Run on 7a00d61, by someone who wrote none of the system. Each row but those on separate machines had virtual machines of 8 cores to itself.

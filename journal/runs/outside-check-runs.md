@@ -1,6 +1,6 @@
 # Runs of the outside check
 
-Every run of `scripts/outside-check/run` since the fixes began, failed ones included. The ids are those of the [list of promises](../../docs/reference/promise-list.md).
+Every run of `scripts/outside-check/run` since the fixes began, failed ones included. The ids are those of the [list of promises](../../scripts/outside-check/promises.md).
 The machine was shared with builds and tests on its other cores. Clusters lived in `/dev/shm`, unless it says otherwise.
 
 | Run | Commit | Seed | Cores | Scenarios |

@@ -60,7 +60,7 @@ def _map_of(test: Callable[[Any], bool]) -> Callable[[Any], bool]:
     return lambda it: _is_map(it) and all(map(_is_text, it)) and all(map(test, it.values()))
 
 
-# Every field that is understood. docs/guide/detector.md says what becomes of each.
+# Every field that is understood. docs/reference/nxmx.md says what becomes of each.
 FIELDS: dict[str, Callable[[Any], bool]] = {
     "arm_date": lambda it: isinstance(it, datetime) and 1 < it.year < 9999,
     "beam_center_x": _is_number,

@@ -1,11 +1,11 @@
-"""The examples of docs/guide/python.md, run in their order as one program."""
+"""The examples of the guides to Python, run in their order as one program."""
 
 import re
 import subprocess
 import sys
 from pathlib import Path
 
-GUIDE = Path(__file__).parents[2] / "docs/guide/python.md"
+GUIDES = [Path(__file__).parents[2] / "docs/guide" / it for it in ("python.md", "zarr-and-hdf5.md")]
 
 # What the examples leave to the reader.
 BEFORE = """
@@ -31,7 +31,7 @@ assert h5py.File(fs.open("run44/scan.h5"))["counts"][1:].tolist() == [2, 3]
 
 
 def test_the_guides_examples_run(own_cluster, tmp_path):
-    examples = re.findall(r"```python\n(.*?)```", GUIDE.read_text(), re.S)
+    examples = re.findall(r"```python\n(.*?)```", "".join(map(Path.read_text, GUIDES)), re.S)
     # A follower's loop never ends.
     examples = [it for it in examples if "client.follow(" not in it]
     program = "\n".join([BEFORE, *examples, AFTER, TRANSACTION])

@@ -264,7 +264,7 @@ def test_images_of_different_channels_are_not_mixed(series: Series) -> None:
 def test_the_guide_has_every_field_that_is_understood() -> None:
     from chunkcast._start import FIELDS
 
-    guide = (Path(__file__).parents[2] / "docs/guide/detector.md").read_text()
+    guide = (Path(__file__).parents[2] / "docs/reference/nxmx.md").read_text()
     assert [name for name in FIELDS if f"`{name}`" not in guide] == []
 
 

@@ -4,7 +4,7 @@
 //! parts, and a small *manifest* under the file's own ID. The manifest is written last, so a reader
 //! finds the whole file or nothing, and the log's rule of one content for each ID covers files too.
 //! Parts are named by their digests and lie in the file's folder, so they are retired with it.
-//! `docs/guide/files.md` has the format.
+//! `docs/reference/files.md` has the format.
 //!
 //! Every call must run inside a Tokio runtime, because parts travel in tasks of their own.
 //!

@@ -1,7 +1,7 @@
 //! The server's side of the rule that bytes leave a disk only on positive evidence.
 //!
 //! This joins the parts that decide who may have a copy deleted: the log that the disks are bound to, the
-//! signed retirements, and the count of copies that nothing explains. `docs/reference/promises.md` lists every
+//! signed retirements, and the count of copies that nothing explains. `docs/internals/evidence.md` lists every
 //! path by which a copy is deleted.
 
 use chunkcast_store::Recovered;
