@@ -28,6 +28,7 @@ fn still_writing(server: ServerId, question: Control) -> Option<Status> {
         refusal: None,
         share_kb_s: 100_000,
         capacity_kb_s: 100_000,
+        carried_kb_s: 0,
         load_percent: 0,
         transfers: 0,
         disk_us: 0,

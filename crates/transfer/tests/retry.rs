@@ -85,6 +85,7 @@ fn retry(servers: u16, seed: u64, suspect_lives: bool) -> Option<(Duration, usiz
                 refusal: None,
                 share_kb_s: u32::MAX,
                 capacity_kb_s: u32::MAX,
+                carried_kb_s: 0,
                 load_percent: 0,
                 transfers: 0,
                 disk_us: 0,

@@ -282,7 +282,9 @@ pub struct Report {
     pub share_kb_s: u32,
     /// What the port carries for all writers together. `u32::MAX` if no limit has shown.
     pub capacity_kb_s: u32,
-    /// How much of that has been in use lately, or of the process that reads it, if that is more.
+    /// What has lately come in at the port, from all writers.
+    pub carried_kb_s: u32,
+    /// How much of the capacity has been in use lately, or of the process that reads it, if that is more.
     pub load_percent: u8,
     /// How many transfers, of all writers, have data for it.
     pub transfers: u16,

@@ -35,6 +35,7 @@ impl Core for Forger {
             refusal: None,
             share_kb_s: u32::MAX,
             capacity_kb_s: u32::MAX,
+            carried_kb_s: 0,
             load_percent: 0,
             transfers: 0,
             disk_us: 0,

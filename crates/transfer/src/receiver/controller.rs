@@ -370,6 +370,12 @@ impl Controller {
         (carried * (now - full_at).as_secs_f64().powi(2).exp()).min(self.link)
     }
 
+    /// What has lately arrived. The capacity times the load may be far more, since a capacity that is
+    /// being forgotten grows without bound.
+    pub fn carried(&self, now: Time) -> f64 {
+        self.arrivals.at(now, MEMORY)
+    }
+
     /// The part of the capacity that has lately been in use. A path that overflows is crowded, however
     /// little it carries.
     pub fn load(&self, now: Time) -> f64 {

@@ -98,6 +98,7 @@ mod tests {
             refusal: None,
             share_kb_s: u32::MAX,
             capacity_kb_s: u32::MAX,
+            carried_kb_s: u32::MAX,
             load_percent: 100,
             transfers: u16::MAX,
             disk_us: u32::MAX,

@@ -523,7 +523,7 @@ impl Peers {
         peer.health = report.refusal.map_or(Health::Good, Health::Refusing);
         follow(&mut self.crowd, peer.crowd());
         if peer.capacity.is_finite() {
-            follow(&mut self.carried, peer.capacity * load);
+            follow(&mut self.carried, from_kb_s(report.carried_kb_s));
         }
         took
     }
@@ -584,6 +584,7 @@ mod tests {
             refusal: None,
             share_kb_s: 1000,
             capacity_kb_s: 1000,
+            carried_kb_s: 1000,
             load_percent: 100,
             transfers: 50,
             disk_us: 0,

@@ -232,6 +232,7 @@ fn seconds_beside_slow_holders(slow_until_ms: u64, third: Option<Holding>) -> u6
                 refusal: None,
                 share_kb_s: u32::MAX,
                 capacity_kb_s: u32::MAX,
+                carried_kb_s: 0,
                 load_percent: 0,
                 transfers: 0,
                 disk_us: 0,
