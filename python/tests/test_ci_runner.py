@@ -45,6 +45,20 @@ def test_small_jobs_do_not_starve_a_large_one():
     assert list(dict(lanes.admit([("large", 4)]))) == ["large"]
 
 
+@pytest.mark.parametrize("cores", [2, 5, 7])
+def test_a_job_that_wants_a_lane_shares_none_of_it(cores):
+    assert list(dict(Lanes(range(cores)).admit([("timed", 4), ("tiny", 0.4)]))) == ["timed"]
+
+
+def test_a_timed_job_waits_until_nothing_is_left_to_build_or_compute(tmp_path):
+    def job(name, kind, **more):
+        return Job(f"a/{name}", kind, shell(f"echo {name} >>{tmp_path}/order"), **more)
+
+    timed, build = job("timed", Kind.REAL, quiet_cores=1), job("build", Kind.BUILD)
+    run_jobs(tmp_path, timed, build, job("compute", Kind.COMPUTE, needs=["a/build"]))
+    assert (tmp_path / "order").read_text().split() == ["build", "compute", "timed"]
+
+
 def test_a_failed_job_runs_once_and_what_needs_it_fails_unrun(tmp_path):
     total = run_jobs(
         tmp_path,

@@ -6,6 +6,7 @@ A case passes if it exits 0. These lines in its header change that, or how it is
     # Expected to fail, depending on timing: REGEX   it may also say `ok:` or `setup:`
     # Not in CI: REASON                              only `scripts/test --all` runs it
     # Needs a disk.                                  its temporary folder is not in memory
+    # Needs quiet cores.                             it asserts a deadline, a rate or a share
 
 A case that needs an earlier release in CHUNKCAST_OLD_BINARY is not in CI either.
 """

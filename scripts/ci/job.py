@@ -50,8 +50,8 @@ class Job:
     needs_root: bool = False
     # Its temporary folder must be on a disk, and not in memory.
     needs_disk: bool = False
-    # The cores that a real job books, in place of a share by its recorded use.
-    cores: int = 0
+    # A real job that asserts a deadline, a rate or a share gets so many cores, which no other job uses.
+    quiet_cores: int = 0
     # Only `scripts/test --all` runs it.
     is_slow: bool = False
     folder: Path = Path()

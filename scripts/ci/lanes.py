@@ -1,7 +1,7 @@
 """Shares out the machine's cores among the jobs that run real clusters. It does no I/O.
 
 The cores are split into lanes. A job is pinned to one lane and books a share of it, since most
-clusters mostly wait. A job that needs more than a lane takes several, whole.
+clusters mostly wait. A job that needs a lane or more takes them whole.
 """
 
 from collections.abc import Iterator, Sequence
@@ -60,8 +60,8 @@ class Lanes:
                 return
             count = min(len(self.lanes), max(1, round(cores / LANE_CORES)))
             lanes = sorted(open_lanes, key=lambda it: -it.free)[:count]
-            wanted = round(cores * PARTS)
-            parts = {it: min(wanted, it.size) for it in lanes}
+            is_whole, wanted = cores >= LANE_CORES, round(cores * PARTS)
+            parts = {it: it.size if is_whole else min(wanted, it.size) for it in lanes}
             if len(lanes) == count and all(parts[it] <= it.free for it in lanes):
                 for lane in lanes:
                     lane.booked += parts[lane]

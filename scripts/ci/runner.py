@@ -88,10 +88,10 @@ class Runner:
     def admit(self, ready: list[Job]) -> list[tuple[Job, Booking]]:
         builds, computing, real = ([it for it in ready if it.kind is kind] for kind in Kind)
         room = self.cores - sum(it.kind is Kind.COMPUTE for it, _ in self.running.values())
-        # A job that wants more cores than there are waits until it has them all to itself.
+        # What only computes runs on every core, so no lane is quiet until all of that has ended.
         if builds or computing or any(it.kind is not Kind.REAL for it, _ in self.running.values()):
-            real = [it for it in real if it.cores <= self.cores]
-        shares = [(it, it.cores or min(LANE_CORES, self.time_of(it).share)) for it in real]
+            real = [it for it in real if not it.quiet_cores]
+        shares = [(it, it.quiet_cores or min(LANE_CORES, self.time_of(it).share)) for it in real]
         unpinned = [(job, Booking({})) for job in builds + computing[:room]]
         return [*unpinned, *self.lanes.admit(shares)]
 

@@ -38,6 +38,8 @@ SIMULATED = {"check", "consensus", "placement", "sim", "transfer", "voter", "wir
 ON_DISK = re.compile(
     r"^rust/(disk|store|sys)/|^rust/cli/end_to_end/(faults|old_disks|real_machines|space|upgrade)::"
 )
+# The Rust and Python tests that assert a deadline, a rate or a share on real processes.
+TIMED = re.compile(r"^rust/cli/call_timeouts/")
 # A longer file of Python tests is run in parts, each with a cluster of its own.
 PYTHON_PART_S = 45
 QUICK_SCENARIOS = "crashes", "one-old-voter"
@@ -171,18 +173,19 @@ def repro_cases() -> Iterator[Job]:
             PACKAGE,
             needs_root=True,
             needs_disk=case.has_line("Needs a disk."),
+            # Most of the slow cases measure a rate or a time.
+            quiet_cores=LANE_CORES if case.is_slow or case.has_line("Needs quiet cores.") else 0,
             environment={"PYTHONPATH": str(cases.HARNESS)},
             judge=case.judge,
         )
-        # Most of the slow cases measure a rate or a time.
-        yield on_releases(replace(job, cores=LANE_CORES)) if case.is_slow else job
+        yield on_releases(job) if case.is_slow else job
 
 
 def outside_check() -> Iterator[Job]:
     def check(name: str, *arguments: str) -> Job:
         command = f"""scripts/outside-check/run --records "$CHUNKCAST_KEPT_LOGS" \
             --scratch "$TMPDIR" {" ".join(arguments)}"""
-        return Job(f"outside/{name}", Kind.REAL, shell(command), PACKAGE, cores=SCENARIO_CORES)
+        return Job(f"outside/{name}", Kind.REAL, shell(command), PACKAGE, quiet_cores=SCENARIO_CORES)
 
     # An open bug breaks this rule when a cut overtakes the news of a commit. See
     # journal/bugs/consensus/bug-unacknowledged-chunk-in-a-minority.md.
@@ -199,7 +202,7 @@ def outside_check() -> Iterator[Job]:
 
 def other_tests() -> Iterator[Job]:
     def slow(name: str, command: str, *needs: str, kind: Kind = Kind.REAL) -> Job:
-        job = Job(f"slow/{name}", kind, shell(command), needs, cores=SCENARIO_CORES, is_slow=True)
+        job = Job(f"slow/{name}", kind, shell(command), needs, quiet_cores=SCENARIO_CORES, is_slow=True)
         return replace(job, environment={"CHUNKCAST": RELEASE, "CHUNKCAST_BIN": RELEASE})
 
     c_tools = "cmake", "pkg-config"
@@ -234,6 +237,8 @@ def choose(options: argparse.Namespace) -> list[Job]:
     patterns = options.only or [""]
 
     def placed(job: Job) -> Job:
+        if TIMED.search(job.name):
+            job = replace(job, quiet_cores=LANE_CORES)
         if job.needs_disk or ON_DISK.search(job.name):
             return replace(job, needs_disk=True, needs=(*job.needs, "build/sync"))
         return job

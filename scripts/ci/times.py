@@ -12,9 +12,9 @@ FILE = Path(__file__).with_name("times.tsv")
 MIN_RECORDED_S = 2
 MOSTLY_LONG = "rust/cli/", "rust/sim/", "rust/transfer/network/"
 # A job's use of the cores comes in bursts, so it books this many times its mean.
-HEADROOM = 1.5
+HEADROOM = 2.5
 # This bounds the jobs that share a core, and their memory.
-MIN_SHARE = 0.4
+MIN_SHARE = 0.8
 
 
 @dataclass(frozen=True)
