@@ -186,11 +186,12 @@ impl<'a> Judge<'a> {
 
     /// Whether the member still lacks data, though repairs to its group have cost more than unicast
     /// would. A token bucket lets a piece through every few milliseconds, so the member never stalls.
+    /// Slow answers earn it no more time, since data that only waits in a queue draws no repairs.
     fn is_throttled(&self, outbound: &Outbound, member: &Member) -> bool {
         let peer = &self.shared.peers[member.server];
         member.step == Step::Receiving
             && outbound.group_repairs / REPLICAS as u32 > outbound.sent.max(FEWEST_PIECES_JUDGED)
-            && outbound.time_sending() > peer.longest_wait_for_data()
+            && outbound.time_sending() > MEMBER_DEAF
             && !peer.may_overflow()
     }
 

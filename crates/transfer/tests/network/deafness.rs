@@ -118,6 +118,22 @@ fn a_writer_turns_to_unicast_while_multicast_only_trickles() {
     });
 }
 
+/// Busy hosts answer slowly, as those behind a very slow link do.
+#[test]
+fn slow_answers_do_not_hide_that_multicast_only_trickles() {
+    for_each_seed(|| {
+        let (fabric, sizes) = (links(10_000, 10_000, 4096, 100), vec![4_000_000]);
+        let mut world = World::new(Setup { fabric, sizes, chunks_per_s: 2.0, ..Setup::idle(6) });
+        world.run(ms(2000));
+        for gap_ms in [[0; 100], [2; 100], [2; 100]].concat() {
+            world.servers.iter_mut().for_each(|server| server.multicast_gap = ms(gap_ms));
+            (0..6).for_each(|server| world.freeze(server, ms(10)));
+            world.run(ms(20));
+            assert!(world.longest_open() < ms(750));
+        }
+    });
+}
+
 /// The first `ports` servers of eight get only `quota` pieces by multicast in each tenth of a second.
 fn assert_no_write_is_late(chunks_per_s: f64, ports: usize, quota: usize) {
     let mut world = World::new(Setup { chunks_per_s, ..Setup::idle(8) });
