@@ -173,8 +173,13 @@ impl<'a> Judge<'a> {
         let Shared { peers, fallback, .. } = self.shared;
         let stalled = member.flight.stalled;
         // There is no better way to it than unicast, and a stand-in would begin again on a path as lossy.
-        let gains = member.have > 0 && self.now - member.gained_at < 2 * KEEPER_STARVED;
-        if member.step > Step::Receiving || (gains && !outbound.is_multicast()) {
+        // So the longer its pieces took to come, the longer a pause may last before they are thrown away.
+        let pause = 2 * KEEPER_STARVED + (member.gained_at - outbound.began_at);
+        let gains = member.have > 0 && self.now - member.gained_at < pause;
+        // But loss multiplies along a chain, where a copy of its own is a better way.
+        let is_best =
+            !outbound.is_multicast() && !(outbound.is_chain() && stalled > KEEPER_STARVED);
+        if member.step > Step::Receiving || (gains && is_best) {
             return false;
         }
         // Once groups have failed, one that is under way or on trial is given up sooner.
