@@ -177,9 +177,9 @@ impl<'a> Judge<'a> {
         let pause = 2 * KEEPER_STARVED + (member.gained_at - outbound.began_at);
         let gains = member.have > 0 && self.now - member.gained_at < pause;
         // But loss multiplies along a chain, where a copy of its own is a better way.
-        let is_best =
-            !outbound.is_multicast() && !(outbound.is_chain() && stalled > KEEPER_STARVED);
-        if member.step > Step::Receiving || (gains && is_best) {
+        let has_better_way =
+            outbound.is_multicast() || (outbound.is_chain() && stalled > KEEPER_STARVED);
+        if member.step > Step::Receiving || (gains && !has_better_way) {
             return false;
         }
         // Once groups have failed, one that is under way or on trial is given up sooner.
