@@ -77,6 +77,7 @@ impl World {
     pub fn send_forwarded(&mut self, pid: Pid) {
         let Some(process) = &mut self.processes[pid.0] else { return };
         for (at, sent) in process.forwarding.outgoing.drain(..) {
+            process.receiving_lanes.roster.on_forwarded(sent.transmit.wire_bytes());
             let late = sent.late + (process.clock.read(self.now) - at);
             self.network.forward(self.now, pid, Sent { late, ..sent });
         }

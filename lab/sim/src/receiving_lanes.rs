@@ -26,7 +26,7 @@ const SERIAL_PART_OF_JOINED_RUN: f64 = 0.11;
 pub struct ReceivingLanes {
     /// For each lane that is busy, the data that it has read since its last nap.
     lanes: Vec<Option<usize>>,
-    roster: Roster,
+    pub roster: Roster,
     /// As in the real `Joiner`. It is empty between turns.
     joinable: Vec<Joinable>,
 }

@@ -135,7 +135,9 @@ impl Intake {
             newest = self.deliver(&mut delivery).or(newest);
             self.has_input = self.sockets.inlets().any(|inlet| inlet.is_readable());
         }
-        delivery.counters.add(self.reader.forwarder().take_counters());
+        let of_forwarding = self.reader.forwarder().take_counters();
+        self.roster.on_forwarded(of_forwarding.forwarded_bytes as usize);
+        delivery.counters.add(of_forwarding);
         let data_bytes = (self.bulk_bytes - bulk_bytes_before) as usize;
         let has_left_data = self.has_input && 2 * on_data > spent;
         let wants_another = self.roster.on_turn(delivery.now, data_bytes, has_left_data);

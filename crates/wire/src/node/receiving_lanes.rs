@@ -29,6 +29,8 @@ const BEHIND_BEFORE_A_CALL: Duration = Duration::from_micros(500);
 /// thread can read.
 const LANE_BYTES_PER_S: f64 = 1.5e9;
 const LOOP_BYTES_PER_S: f64 = 2e9;
+/// Passing a byte on to the next keeper takes as long as reading so many more.
+const READS_PER_FORWARDING: usize = 2;
 const RATE_PERIOD: Duration = Duration::from_millis(4);
 /// A lane takes in 3 to 5 GB/s, so these fill a link of 400 Gb/s.
 const MAX_LANES: usize = 16;
@@ -70,6 +72,12 @@ impl Roster {
     /// How long the event loop may rest while lanes are busy, which do not wake it.
     pub fn longest_rest(&self) -> Duration {
         if self.standing > 1 { 2 * NAP } else { NAP }
+    }
+
+    /// Takes the data that the node's threads have passed on. Lanes that stood by only for the reading would be
+    /// full at any rate. The event loop would then do their work, grant less, and see lanes leave as the rate fell.
+    pub fn on_forwarded(&mut self, bytes: usize) {
+        self.period.1 += READS_PER_FORWARDING * bytes;
     }
 
     /// Takes the data that a turn has handed to the core. Returns whether to call one more lane.
