@@ -84,3 +84,28 @@ fn a_bound_writer_spares_busy_servers_until_it_nears_its_bound() {
     assert_eq!((report.violations, report.frames_lost), (0, 0), "{report}");
     assert!((0.85..=1.0).contains(&report.rate_over_bound.unwrap()), "{report}");
 }
+
+/// Each server has the load that it has in `national-lab.toml` with no multicast, and passes two thirds of it on.
+const FORWARDING: &str = r#"
+duration_s = 0.25
+warmup_s = 0.1
+cluster = { servers = 6, racks = 6 }
+processors = { cores = 64, socket_kib = 16384 }
+disk = { write_mb_s = 24000, fsync_us = 100 }
+writers = { count = 16, chunks_per_s = 6800, sizes = [[4000000, 1]] }
+
+[fabric]
+multicast = false
+writer_link_mbit = 200000
+server_link_mbit = 400000
+buffer_kib = 65536
+delay_us = 10"#;
+
+#[test]
+fn servers_that_pass_data_on_keep_enough_lanes_for_it() {
+    let workload = Workload::parse(FORWARDING, &[]).unwrap();
+    let (report, _) =
+        run_at_costs(&workload, Transport::Forward, Default::default(), Costs::fixed()).unwrap();
+    assert_eq!((report.violations, report.frames_lost), (0, 0), "{report}");
+    assert!(report.host_drops.unwrap() < 1000, "{report}");
+}
