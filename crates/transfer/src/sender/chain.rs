@@ -24,6 +24,9 @@ const FAILURES_OF_ALL: usize = 3;
 /// Why a server should feed no other, the lesser reason first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Doubt {
+    /// A whole window that it should have passed on is lost, but that was too small to prove anything. Proof would
+    /// take a timeout for every few pieces, while the end of a chain is as good a place as any.
+    Unproven,
     /// It has lost much of what we sent it ourselves. So may all servers, behind one full uplink. Three copies
     /// would then only make things worse, so this cuts no chain.
     Hearing,
@@ -59,7 +62,8 @@ impl DoubtedForwarders {
     }
 
     fn worst(&self, now: Time, server: ServerId) -> Option<Doubt> {
-        [Doubt::Forwarding, Doubt::Hearing].into_iter().find(|&doubt| self.has(now, server, doubt))
+        let worst_first = [Doubt::Forwarding, Doubt::Hearing, Doubt::Unproven];
+        worst_first.into_iter().find(|&doubt| self.has(now, server, doubt))
     }
 
     /// How many of these servers one chain reaches. It ends at the first that does not pass data on.
@@ -132,7 +136,7 @@ impl Chain {
             let is_all = lost >= TELLING_LOSS.0.max(sent - self.sent_before);
             let is_telling = is_all || link.nacks >= TELLING_LOSS.1 || is_stalled;
             if lost <= (sent - self.sent_before) / TELLING_PART
-                || !is_telling
+                || !(is_telling || (feeder.is_some() && member.flight.has_timed_out()))
                 || is_crowded(member.server)
             {
                 continue;
@@ -143,6 +147,7 @@ impl Chain {
                 Some(it) if it.step == Step::Receiving && it.have < self.sent_before + lost / 2 => {
                     continue;
                 }
+                Some(it) if !is_telling => (it.server, Doubt::Unproven),
                 Some(it) => (it.server, Doubt::Forwarding),
             };
             doubted.add(now, blamed, doubt);
@@ -163,6 +168,7 @@ impl Chain {
         let (was_sorted, count) = (members.is_sorted_by_key(rank), members.len());
         if !was_sorted {
             members.sort_by_key(rank);
+            members.iter_mut().for_each(|member| member.flight.on_new_path());
             *self = Chain { sent_before: sent, ..Chain::new(&Vec::from_iter(self.listeners())) };
         }
         members.truncate(doubted.reach(now, members.iter().map(|member| member.server)));

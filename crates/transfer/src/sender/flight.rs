@@ -85,6 +85,14 @@ impl Flight {
         }
     }
 
+    /// The member is fed by another server from now on. If its windows were lost, that says nothing of the new path.
+    pub fn on_new_path(&mut self) {
+        if self.has_timed_out() {
+            self.bursts.clear();
+            (self.bytes, self.timeouts, self.stalled) = (0, 0, Duration::ZERO);
+        }
+    }
+
     /// Returns whether there were such bursts.
     fn forget_up_to(&mut self, last: Seen) -> bool {
         let before = self.bytes;

@@ -105,11 +105,8 @@ fn a_forwarder_that_loses_what_it_passes_on_comes_last() {
         for loss in [0.3, 1.0] {
             let mut world = World::new(without_multicast(steady(), Forward));
             world.servers[0].forwarding_loss = loss;
-            // Its first writes may find it late, and a late keeper is avoided for a second.
-            world.run(ms(1200));
-            let kept = world.servers[0].kept;
             world.run(ms(2000));
-            assert!(world.servers[0].kept - kept > 100, "it is still a keeper");
+            assert!(world.servers[0].kept > 100, "it is still a keeper");
             let outcome = world.finish();
             assert!(outcome.wait(1.0) < ms(100) && outcome.writer_bytes_per_byte() <= 1.1);
         }
