@@ -30,7 +30,10 @@ const BEHIND_BEFORE_A_CALL: Duration = Duration::from_micros(500);
 const LANE_BYTES_PER_S: f64 = 1.5e9;
 const LOOP_BYTES_PER_S: f64 = 2e9;
 /// Passing a byte on to the next keeper takes as long as reading so many more.
-const READS_PER_FORWARDING: usize = 2;
+const READS_PER_FORWARDING: f64 = 2.0;
+/// A node that passes on so many bytes a second keeps one lane for that. The event loop would send a whole turn's
+/// data at once, and the next ports would take its wait in front of our link for a queue of their own.
+const FORWARDED_BYTES_PER_S: f64 = 0.35e9;
 const RATE_PERIOD: Duration = Duration::from_millis(4);
 /// A lane takes in 3 to 5 GB/s, so these fill a link of 400 Gb/s.
 const MAX_LANES: usize = 16;
@@ -66,6 +69,7 @@ pub struct Roster {
     behind_since: Option<Time>,
     /// When the rate was last measured, and the data since.
     period: (Time, usize),
+    forwarded_bytes: usize,
 }
 
 impl Roster {
@@ -77,7 +81,7 @@ impl Roster {
     /// Takes the data that the node's threads have passed on. Lanes that stood by only for the reading would be
     /// full at any rate. The event loop would then do their work, grant less, and see lanes leave as the rate fell.
     pub fn on_forwarded(&mut self, bytes: usize) {
-        self.period.1 += READS_PER_FORWARDING * bytes;
+        self.forwarded_bytes += bytes;
     }
 
     /// Takes the data that a turn has handed to the core. Returns whether to call one more lane.
@@ -85,8 +89,11 @@ impl Roster {
         self.period.1 += data_bytes;
         if now - self.period.0 >= RATE_PERIOD {
             let (since, bytes) = std::mem::replace(&mut self.period, (now, 0));
-            let beyond_loop = bytes as f64 / (now - since).as_secs_f64() - LOOP_BYTES_PER_S;
-            let wanted = (beyond_loop / LANE_BYTES_PER_S) as usize;
+            let rate = |bytes: usize| bytes as f64 / (now - since).as_secs_f64();
+            let forwarded = rate(std::mem::take(&mut self.forwarded_bytes));
+            let beyond_loop = rate(bytes) + READS_PER_FORWARDING * forwarded - LOOP_BYTES_PER_S;
+            let least = usize::from(forwarded >= FORWARDED_BYTES_PER_S);
+            let wanted = least.max((beyond_loop / LANE_BYTES_PER_S) as usize);
             self.standing = wanted.max(self.standing.saturating_sub(1)).min(MAX_LANES);
         }
         let since = has_left_data.then(|| self.behind_since.unwrap_or(now));
@@ -121,5 +128,18 @@ mod tests {
             roster.standing
         });
         assert_eq!(standing, [0, 3, 2, 1, 0, 0]);
+    }
+
+    #[test]
+    fn forwarding_calls_for_more_lanes_and_for_the_first_one_sooner() {
+        let standing =
+            [(0.4, 0.2), (1.0, 0.6), (12.0, 0.0), (12.0, 8.0)].map(|(read, forwarded)| {
+                let bytes = |gb_s: f64| (gb_s * RATE_PERIOD.as_nanos() as f64) as usize;
+                let mut roster = Roster::default();
+                roster.on_forwarded(bytes(forwarded));
+                roster.on_turn(Time::ZERO + RATE_PERIOD, bytes(read), false);
+                roster.standing
+            });
+        assert_eq!(standing, [0, 1, 6, MAX_LANES]);
     }
 }
