@@ -5,6 +5,7 @@ mod disks;
 mod limits;
 mod network;
 mod presence;
+mod releases;
 mod setup;
 mod writes;
 
@@ -13,7 +14,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use chunkcast_admin::some_of;
-use chunkcast_client::Error;
+use chunkcast_client::{Client, Error};
 use chunkcast_console::block_on;
 use serde::Serialize;
 
@@ -81,14 +82,14 @@ impl Doctor {
         let file = connection.file()?;
         let mut examiner = Examiner::connect(connection, &file)?;
         let from_voter = examiner.map(self.patience.timeout).ok();
+        let client = connection.connect(self.patience.timeout)?;
         if from_voter.is_none()
-            && let Err(Error::Denied) =
-                block_on(connection.connect(self.patience.timeout)?.status())
+            && let Err(Error::Denied) = block_on(client.status())
         {
             return Err(Error::Denied.into());
         }
         let map = from_voter.clone().unwrap_or_else(|| file.seed_map());
-        let (mut findings, vitals) = network::examine(&mut examiner, &file, &map);
+        let (mut findings, vitals) = network::examine((&mut examiner, &client), &file, &map);
         if from_voter.is_none() {
             let found = "no voter sent the cluster's map, so only the servers in the cluster file \
                          were tried, and multicast was not";
@@ -97,7 +98,6 @@ impl Doctor {
             findings.push(Finding::failed("map", found.into(), remedy));
         }
         if from_voter.is_some() && !vitals.is_empty() {
-            let client = connection.connect(self.patience.timeout)?;
             let servers = Vec::from_iter(vitals.iter().map(|it| it.server));
             findings.push(presence::reads(&client, &servers, presence::STREAM_WITHIN).0);
             // With no leader to answer, the check of the voters has failed already.
@@ -122,10 +122,11 @@ impl Doctor {
 }
 
 /// For `status`: names on standard error any slip in the setup that a quick look finds.
-pub fn note_slips(connection: &Connection) {
+pub fn note_slips(connection: &Connection, client: &Client) {
     let look = || {
         let file = connection.file()?;
-        anyhow::Ok(network::examine_briskly(&mut Examiner::connect(connection, &file)?, &file))
+        let tools = (&mut Examiner::connect(connection, &file)?, client);
+        anyhow::Ok(network::examine_briskly(tools, &file))
     };
     // If even that fails, `status` has met the same trouble, and reports it.
     let findings = look().unwrap_or_default();

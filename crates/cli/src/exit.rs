@@ -62,6 +62,8 @@ fn of_server(error: &ServerError) -> ErrorKind {
         ServerError::Net(NetError::Interface(_)) | ServerError::NotMounted { .. } => {
             ErrorKind::Unavailable
         }
+        // This is one voter's word, which must not stop a server for good.
+        ServerError::Unsupported(_) => ErrorKind::Unavailable,
         ServerError::Net(NetError::Bind { error, .. }) | ServerError::Metrics(_, error)
             if error.kind() == std::io::ErrorKind::AddrNotAvailable =>
         {

@@ -56,7 +56,7 @@ impl Status {
         // Scripts ask for JSON many times a second, so they pay for this only when nothing works.
         let is_broken = status.as_ref().map_or_else(Error::is_transient, |it| it.leader.is_none());
         if is_broken || (status.is_ok() && !json) {
-            crate::doctor::note_slips(connection);
+            crate::doctor::note_slips(connection, &client);
         }
         let status = status?;
         let receipts = Receipts::ask(&client, &connection.file()?, &status);

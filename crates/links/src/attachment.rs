@@ -15,6 +15,7 @@ mod link;
 mod long_waits;
 mod majority;
 mod maps;
+mod releases;
 mod restores;
 mod search;
 mod slowest_pong;
@@ -314,6 +315,7 @@ impl Attachment {
             }
             StreamEvent::Up { .. } => {
                 self.links[index].has_other_keys = false;
+                self.links[index].other_release = None;
                 let took = self.connection(index).silence(now);
                 self.majority.on_delay(now, took);
             }

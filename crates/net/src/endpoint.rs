@@ -4,7 +4,7 @@ use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use chunkcast_wire::relay::Place;
-use chunkcast_wire::{Addr, KeyId, Location, Role};
+use chunkcast_wire::{Addr, KeyId, Location, Role, Version};
 use mio::{Poll, Token, Waker};
 
 use crate::datagram::Datagrams;
@@ -112,6 +112,11 @@ impl Endpoint {
     pub fn with_streams_max(mut self, streams_max: usize) -> Endpoint {
         self.streams.set_max(streams_max);
         self
+    }
+
+    pub(crate) fn set_version(&mut self, active: Version) {
+        self.streams.version = active;
+        self.datagrams.iter_mut().for_each(|it| it.set_version(active));
     }
 
     /// The key that a client's datagrams carry.

@@ -6,6 +6,7 @@ mod framing;
 mod key_budgets;
 mod lane;
 mod lanes;
+pub mod protocols;
 mod read_line;
 mod spares;
 mod tokens;
@@ -17,7 +18,9 @@ use std::time::Duration;
 
 use chunkcast_wire::relay::{Place, Preamble};
 use chunkcast_wire::timeouts::STREAM_HANDSHAKE;
-use chunkcast_wire::{Addr, Crowd, Message, Role, StreamEvent, StreamId, StreamOp, Time};
+use chunkcast_wire::{
+    Addr, Crowd, Message, OtherRelease, Role, StreamEvent, StreamId, StreamOp, Time, Version,
+};
 use mio::event::Event;
 use mio::net::TcpListener;
 use mio::{Interest, Registry, Waker};
@@ -82,7 +85,11 @@ pub struct Streams {
     pub moving: Option<(StreamId, Movement)>,
     /// Likewise: the stream whose peer has other keys of this cluster.
     pub other_keys: Option<StreamId>,
+    /// Likewise: the stream whose peer shares no version with this build.
+    pub other_release: Option<(StreamId, OtherRelease)>,
     pub denied: u64,
+    /// See [`NetOut::version`](chunkcast_wire::NetOut::version).
+    pub version: Version,
 }
 
 /// The streams that switches are asked to put first, so that the log never waits behind data.
@@ -171,7 +178,9 @@ impl Streams {
             events: VecDeque::new(),
             moving: None,
             other_keys: None,
+            other_release: None,
             denied: 0,
+            version: Version::FIRST,
         }
     }
 
@@ -227,8 +236,8 @@ impl Streams {
             StreamOp::Send(message) => {
                 let Some(stream) = self.streams.get_mut(&id) else { return };
                 let queued = match &mut stream.holder {
-                    Holder::EventLoop(connection) => connection.queue.push(message),
-                    Holder::Lane(loan) => self.lanes.send(loan, message),
+                    Holder::EventLoop(connection) => connection.send(message, self.version),
+                    Holder::Lane(loan) => self.lanes.send(loan, message, self.version),
                 };
                 match queued {
                     Ok(()) => {
@@ -469,7 +478,7 @@ impl Streams {
         }
         if stream.charge.is_none() {
             // The socket of a new stream has room for this.
-            connection.queue.push(Message::TooManyStreams)?;
+            connection.send(Message::TooManyStreams, self.version)?;
             connection.write(&mut drop)?;
             return Err(Break::OverBudget);
         }
@@ -562,6 +571,9 @@ impl Streams {
         }
         let denied = reason.is_denial();
         self.other_keys = reason.shows_other_keys().then_some(id);
+        if let Break::OtherRelease { release, .. } = reason {
+            self.other_release = Some((id, release));
+        }
         self.denied += u64::from(denied);
         match reason {
             Break::Io(error) => tracing::debug!(?id, %error, "a stream ended"),

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex};
 use std::thread::available_parallelism;
 
-use chunkcast_wire::{ClusterId, ServerId};
+use chunkcast_wire::{ClusterId, Release, ServerId, Version};
 
 use crate::Neighbours;
 
@@ -121,6 +121,11 @@ pub enum OpenError {
     OtherServer { found: ServerId, wanted: ServerId },
     #[error("the data folder has format {0}, which this build cannot read; run a newer chunkcast")]
     UnknownVersion(u32),
+    #[error(
+        "the cluster was upgraded to version {version}, which release {} does not support; start release {release} again",
+        Release::own()
+    )]
+    LaterVersion { version: Version, release: Release },
     #[error(
         "the data folder is damaged ({0}); nothing was deleted; restore it, or empty it and the cluster rebuilds its copies"
     )]

@@ -6,7 +6,7 @@
 use std::io;
 
 use chunkcast_disk::{Access, Disk, is_damage, is_full};
-use chunkcast_wire::{ClusterId, ServerId, codec};
+use chunkcast_wire::{Build, ClusterId, Release, ServerId, Version, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::{OpenError, StoreConfig};
@@ -18,6 +18,9 @@ const VERSION_5: u32 = 5;
 /// Its files are read as they are. The label is raised before anything of a later format is written,
 /// so that an old build refuses the folder instead of taking new journal pages for damage.
 const OLDEST_VERSION: u32 = 1;
+/// From the cluster's second [`Version`] on, the label has this plus that version, and ends with the release
+/// that raised it. No release may change that, since earlier ones read it to say why they refuse the folder.
+const LATER_VERSIONS: u32 = 1000;
 const LABEL_FILE: &str = "label";
 pub(crate) const SCRUB_CURSOR_FILE: &str = "scrub-cursor";
 pub(crate) const SERVED_FILE: &str = "served";
@@ -34,6 +37,9 @@ pub(crate) struct Label {
     pub is_outdated: bool,
     #[serde(skip)]
     pub has_catalogue: bool,
+    /// A version after the first, in which the folder may have been written, and the release that allowed it.
+    #[serde(skip)]
+    pub raised: Option<(Version, Release)>,
 }
 
 impl Label {
@@ -54,7 +60,15 @@ impl Label {
                     ..label
                 })
             }
-            other => Err(OpenError::UnknownVersion(other)),
+            other => {
+                let version = other.checked_sub(LATER_VERSIONS).and_then(|it| it.try_into().ok());
+                let version = version.map(Version).ok_or(OpenError::UnknownVersion(other))?;
+                let (label, release) = codec::decode(rest).map_err(|_| damaged())?;
+                if version > Build::own().newest {
+                    return Err(OpenError::LaterVersion { version, release });
+                }
+                Ok(Label { has_catalogue: true, raised: Some((version, release)), ..label })
+            }
         }
     }
 
@@ -64,10 +78,19 @@ impl Label {
             server: config.server,
             is_outdated: false,
             has_catalogue: false,
+            raised: None,
         }
     }
 
+    pub fn version(&self) -> Version {
+        self.raised.map_or(Version::FIRST, |(version, _)| version)
+    }
+
     fn encode(&self) -> Vec<u8> {
+        if let Some((Version(version), release)) = self.raised {
+            let version = LATER_VERSIONS + u32::from(version);
+            return [&version.to_le_bytes()[..], &codec::encode(&(self, release))].concat();
+        }
         let version = if self.has_catalogue { VERSION } else { VERSION_5 };
         [&version.to_le_bytes()[..], &codec::encode(self)].concat()
     }
@@ -81,6 +104,16 @@ impl Label {
         if !self.has_catalogue {
             Label { has_catalogue: true, ..*self }.save(disk)?;
             self.has_catalogue = true;
+        }
+        Ok(())
+    }
+
+    /// Call before anything is written in that version.
+    pub fn allow_version(&mut self, disk: &dyn Disk, version: Version) -> io::Result<()> {
+        if version > self.version() {
+            let raised = Label { raised: Some((version, Build::own().release)), ..*self };
+            raised.save(disk)?;
+            *self = raised;
         }
         Ok(())
     }
@@ -172,6 +205,22 @@ mod tests {
     fn a_label_of_another_version_is_refused() {
         let error = Label::decode(&seal(&[7, 0, 0, 0, 9, 9, 9]));
         assert!(matches!(error, Err(OpenError::UnknownVersion(7))));
+    }
+
+    #[test]
+    fn a_folder_of_a_later_version_is_refused_with_the_name_of_its_release() {
+        let disk = chunkcast_disk::sim::SimDisk::new(1);
+        let mut label = Label::of(&StoreConfig::new(ClusterId(1), ServerId(2)));
+        label.save(&*disk.shared()).unwrap();
+        disk.set_full(true);
+        let newest = Version(Build::own().newest.0 + 1);
+        let pose = Build { release: Release([9, 8, 7]), newest, ..Build::own() }.pose();
+        label.allow_version(&*disk.shared(), newest).unwrap();
+        disk.power_loss();
+        assert_eq!(Label::load(&*disk.shared()).unwrap().unwrap().version(), newest);
+        drop(pose);
+        let error = Label::load(&*disk.shared()).unwrap_err().to_string();
+        assert!(error.contains("release 9.8.7"), "{error}");
     }
 
     #[test]

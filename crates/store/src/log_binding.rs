@@ -5,7 +5,7 @@
 use std::io;
 
 use chunkcast_disk::{Disk, is_damage};
-use chunkcast_wire::{Digest, Founding, codec};
+use chunkcast_wire::{Digest, Founding, Version, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::catalogue::CatalogueFile;
@@ -30,6 +30,9 @@ pub struct LogBinding {
     pub reported: bool,
     /// The disk has no copy left under any of that log's orders below this number.
     pub swept: u64,
+    /// The folder may be written in it, and no release that lacks it opens the folder. The label holds it.
+    #[serde(skip)]
+    pub version: Version,
 }
 
 /// The content of the `standing` file.
@@ -135,8 +138,12 @@ mod tests {
     #[test]
     fn a_file_of_the_first_version_is_read() {
         let disk = SimDisk::new(1).shared();
-        let log_binding =
-            LogBinding { founding: Some(Founding::first(1)), reported: true, swept: 3 };
+        let log_binding = LogBinding {
+            founding: Some(Founding::first(1)),
+            reported: true,
+            swept: 3,
+            ..LogBinding::default()
+        };
         let content = (FIRST_VERSION, log_binding, 3_u64, 900_u64, 7_u32, None::<Digest>);
         label::replace(&*disk, LOG_BINDING_FILE, &codec::encode(&content)).unwrap();
         let saved = SavedLogBinding::load(&*disk).unwrap();

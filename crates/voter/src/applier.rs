@@ -11,7 +11,7 @@ use chunkcast_wire::{Build, GroupRequest, Incarnation, Reply, Seat, Time, codec}
 
 use crate::Out;
 use crate::Submit;
-use crate::entries::{DATED_ENTRY, PLAIN_ENTRY, VERIFIED_ENTRY, open_entry};
+use crate::entries::{DATED_ENTRY, PLAIN_ENTRY, VERIFIED_ENTRY, is_checked, open_entry};
 use crate::lookahead::{Commands, Lookahead};
 
 const POSITION_KEY: &[u8] = b"\0position";
@@ -145,6 +145,13 @@ impl Applier {
             self.mirror(&seats, codec::decode(body).unwrap_or(None));
             return Ok(entry.command.len());
         }
+        if let Some(Err(error)) = commands.last().filter(|_| is_checked(&entry.command)) {
+            let (index, release) = (entry.index, Build::own().release);
+            return Err(io::Error::other(format!(
+                "entry {index} of the log has a command that release {release} does not know ({error}); \
+                 install the release that the other voters run"
+            )));
+        }
         notices.reserve(body.len() / BYTES_PER_NOTICE);
         let verified = kind == VERIFIED_ENTRY;
         for command in commands {
@@ -162,7 +169,7 @@ impl Applier {
                     check_version(&self.state_machine)?;
                 }
                 Ok(command) => self.state_machine.apply(command, &mut self.records, notices)?,
-                // Every voter skips the same bytes. Stopping would stop them all, for ever.
+                // The voters that wrote this old log all skipped the same bytes.
                 Err(error) => tracing::error!(entry.index, %error, "skipped the rest of an entry"),
             }
         }

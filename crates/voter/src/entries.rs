@@ -9,7 +9,7 @@ use chunkcast_wire::{CommitTime, Incarnation, codec};
 /// differently must stop rather than disagree.
 const ENTRY_VERSION: u8 = 3;
 /// The first byte of an entry whose commands the leader has verified. Only the leader writes that
-/// byte, so a batch that another voter forwards can never pass for one, and need not be inspected.
+/// byte, so a batch that another voter forwards can never pass for one.
 pub(crate) const VERIFIED_ENTRY: u8 = 0x80 | ENTRY_VERSION;
 /// The first byte of an entry whose commands follow eight bytes of the leader's calendar time.
 pub(crate) const DATED_ENTRY: u8 = 0x60 | ENTRY_VERSION;
@@ -18,21 +18,23 @@ const OLD_DATED_ENTRY: u8 = 0x40 | ENTRY_VERSION;
 /// The first byte of any other entry. Commit numbers jump at a roll call that it begins, as they did not
 /// for a bare [`ENTRY_VERSION`].
 pub(crate) const PLAIN_ENTRY: u8 = 0x20 | ENTRY_VERSION;
+/// Set in the first byte by a leader that has decoded what others forwarded. Releases before 0.3.0 did not.
+const CHECKED: u8 = 0x10;
 
 /// An entry that carries a batch of commands.
 pub(crate) fn batch_entry(batch: &[u8]) -> Bytes {
-    [&[PLAIN_ENTRY], batch].concat().into()
+    [&[PLAIN_ENTRY | CHECKED], batch].concat().into()
 }
 
 /// Likewise, for a batch that may commit chunks. Their records get this time.
 pub(crate) fn dated_entry(batch: &[u8], time: Option<CommitTime>) -> Bytes {
     let millis = time.map_or(0, CommitTime::millis).to_le_bytes();
-    [&[DATED_ENTRY], &millis[..], batch].concat().into()
+    [&[DATED_ENTRY | CHECKED], &millis[..], batch].concat().into()
 }
 
 /// An entry with a command that the leader has verified.
 pub(crate) fn verified_entry(command: &Command) -> Bytes {
-    let mut entry = vec![VERIFIED_ENTRY];
+    let mut entry = vec![VERIFIED_ENTRY | CHECKED];
     command.append_to(&mut entry);
     entry.into()
 }
@@ -42,14 +44,19 @@ pub(crate) fn reconfiguration_entry(joining: Option<Incarnation>) -> Bytes {
     batch_entry(&codec::encode(&joining))
 }
 
-/// An entry's first byte, its time and the rest, unless it has an unknown format.
+/// Whether a command in it that cannot be decoded is this voter's own lack.
+pub(crate) fn is_checked(entry: &[u8]) -> bool {
+    entry.first().is_some_and(|it| it & CHECKED != 0)
+}
+
+/// An entry's kind, its time and the rest, unless it has an unknown format.
 pub(crate) fn open_entry(entry: &[u8]) -> Option<(u8, Option<CommitTime>, &[u8])> {
-    match entry.split_first() {
+    match entry.split_first().map(|(first, rest)| (first & !CHECKED, rest)) {
         None => Some((ENTRY_VERSION, None, &[])),
-        Some((&kind @ (ENTRY_VERSION | PLAIN_ENTRY | VERIFIED_ENTRY), body)) => {
+        Some((kind @ (ENTRY_VERSION | PLAIN_ENTRY | VERIFIED_ENTRY), body)) => {
             Some((kind, None, body))
         }
-        Some((&kind @ (DATED_ENTRY | OLD_DATED_ENTRY), dated)) => {
+        Some((kind @ (DATED_ENTRY | OLD_DATED_ENTRY), dated)) => {
             let (millis, body) = dated.split_first_chunk()?;
             Some((kind, CommitTime::from_millis(u64::from_le_bytes(*millis)), body))
         }

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use chunkcast_placement::Command;
 use chunkcast_wire::plant::{Flaw, planted};
-use chunkcast_wire::{Claims, Time};
+use chunkcast_wire::{Claims, Time, Version};
 
 use crate::cadence::{Cadence, MAX_ENTRY_SCALE};
 use crate::deferral::Deferral;
@@ -52,6 +52,8 @@ pub(crate) struct Intake {
     peak_bytes: usize,
     /// The cadence's, which the owner sets on every turn.
     pub scale: usize,
+    /// The active one, likewise.
+    pub version: Version,
 }
 
 impl Intake {
@@ -77,7 +79,11 @@ impl Intake {
         }
     }
 
+    /// Drops a command whose version is not active yet.
     pub fn push(&mut self, command: &Command) {
+        if command.since() > self.version {
+            return;
+        }
         let mut batch = std::mem::take(&mut self.scratch);
         command.append_to(&mut batch);
         if !self.push_batch(&batch) {

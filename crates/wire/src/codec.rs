@@ -6,7 +6,7 @@ use postcard::ser_flavors::{Flavor, Size};
 use serde::{Deserialize, Serialize};
 
 /// Room for a chunk with a short ID, so that most small values are allocated once.
-const USUAL_BYTES: usize = 64;
+pub(crate) const USUAL_BYTES: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {

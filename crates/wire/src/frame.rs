@@ -14,10 +14,10 @@
 use std::net::Ipv4Addr;
 
 use crate::forwarding::MAX_HOPS;
-use crate::{Addr, Hops, KeyId, Stamp, TransferId};
+use crate::{Addr, Build, Hops, KeyId, Stamp, TransferId, Version};
 
-/// Covers the header, the seal and the encoding of [`Control`](crate::Control).
-pub const VERSION: u8 = 9;
+/// The first byte is this plus the [`Version`]. Releases before 0.3.0 have the bytes up to it.
+const VERSION_BASE: u8 = 8;
 pub const HEADER_BYTES: usize = 60;
 pub const SEAL_BYTES: usize = 16;
 /// What IPv4 and UDP put in front of a datagram.
@@ -69,6 +69,8 @@ pub struct SealerId(pub [u8; 8]);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Header {
+    /// Covers the header, the seal and the encoding of [`Control`](crate::Control).
+    pub version: Version,
     pub kind: Kind,
     /// A node's socket address, or a multicast group.
     pub to: Addr,
@@ -96,7 +98,7 @@ pub struct Header {
 pub enum BadFrame {
     #[error("a datagram of {0} bytes is too short for chunkcast; is this port used by others?")]
     Short(usize),
-    #[error("a datagram has version {0}, not {VERSION}; run one release on every node")]
+    #[error("a datagram begins with {0}, so its release cannot work with this one")]
     Version(u8),
     #[error("a datagram is of the unknown kind {0}; run one release on every node")]
     Kind(u8),
@@ -107,6 +109,7 @@ impl Header {
     pub fn new(kind: Kind, to: Addr, from: Addr) -> Header {
         let (key, sealer, transfer) = (KeyId::default(), SealerId::default(), TransferId(0));
         Header {
+            version: Build::own().oldest,
             kind,
             to,
             from,
@@ -122,6 +125,11 @@ impl Header {
         }
     }
 
+    /// The header of a driver's own answer to this datagram.
+    pub fn reply(&self, kind: Kind, from: Addr) -> Header {
+        Header { version: self.version, key: self.key, ..Header::new(kind, self.from, from) }
+    }
+
     /// The header as the seal covers it. A server passes a packet on under the writer's own seal, so that
     /// leaves out what changes on the way: the next stop, the hops passed, the delay and the marks.
     pub fn sealed(&self) -> Header {
@@ -135,7 +143,7 @@ impl Header {
 
     pub fn encode(&self) -> [u8; HEADER_BYTES] {
         let mut bytes = [0; HEADER_BYTES];
-        bytes[0] = VERSION;
+        bytes[0] = VERSION_BASE + self.version.0 as u8;
         let Hops { passed, left, follows_gap } = self.hops;
         bytes[1] = self.kind as u8 | u8::from(follows_gap) << 3 | passed << 4 | left << 6;
         bytes[2..8].copy_from_slice(&encode_addr(self.to));
@@ -156,7 +164,8 @@ impl Header {
         if datagram.len() < HEADER_BYTES + SEAL_BYTES {
             return Err(BadFrame::Short(datagram.len()));
         }
-        if datagram[0] != VERSION {
+        let version = Version(datagram[0].saturating_sub(VERSION_BASE).into());
+        if !Build::own().supports(version) {
             return Err(BadFrame::Version(datagram[0]));
         }
         let hops = Hops {
@@ -168,6 +177,7 @@ impl Header {
         let is_chained = (1..=MAX_HOPS).contains(&hops.total());
         let kind = kind.filter(|kind| hops == Hops::NONE || (is_chained && kind.is_bulk()));
         let header = Header {
+            version,
             kind: *kind.ok_or(BadFrame::Kind(datagram[1]))?,
             to: decode_addr(field(datagram, 2)),
             from: decode_addr(field(datagram, 8)),
@@ -205,6 +215,7 @@ mod tests {
     #[test]
     fn every_field_survives_the_wire() {
         let header = Header {
+            version: Build::own().newest,
             kind: Kind::Repair,
             to: "239.1.2.3:7000".parse().unwrap(),
             from: "10.0.0.9:41000".parse().unwrap(),
@@ -240,7 +251,7 @@ mod tests {
     fn fuzz_header() {
         bolero::check!().for_each(|bytes: &[u8]| {
             let _ = Header::decode(bytes);
-            let datagram = [&[VERSION, bytes.len() as u8], bytes].concat();
+            let datagram = [&[VERSION_BASE + 1, bytes.len() as u8], bytes].concat();
             if let Ok((header, _)) = Header::decode(&datagram) {
                 assert_eq!(header.encode(), datagram[..HEADER_BYTES]);
             }

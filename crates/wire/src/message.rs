@@ -204,6 +204,8 @@ pub struct LeaderStatus {
     pub foreign: [Option<ServerId>; 2],
     /// Writers leave so many milliseconds between their [`Request::Lookup`]s, unless one is full.
     pub check_gap_ms: u8,
+    /// The cluster runs this version or a later one, and most servers have saved the order for it.
+    pub version: crate::Version,
 }
 
 impl LeaderStatus {
@@ -261,6 +263,9 @@ pub enum Wait {
          closes the run to new IDs, and `--reopen PREFIX` leaves it writable"
     )]
     Doubt,
+    /// And this.
+    #[error("the servers run {0}. Upgrade the older side")]
+    OtherRelease(crate::OtherRelease),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

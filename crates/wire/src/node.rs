@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::forwarding::{Onward, TransferKey};
 use crate::{
     Addr, Beamline, Burst, Control, DATA_OVERHEAD_BYTES, Destination, Grant, KeyId, Message,
-    Pieces, Role, Time, TransferId,
+    OtherRelease, Pieces, Role, Time, TransferId, Version,
 };
 
 /// Protocol logic with no I/O, threads, clock or unseeded randomness.
@@ -58,6 +58,9 @@ pub trait Core {
     /// The peer's certificate names this cluster, but is not from our key's authority, so one of us has
     /// keys that were replaced. It is not authenticated. [`StreamEvent::Closed`] follows.
     fn on_other_keys(&mut self, _stream: StreamId) {}
+
+    /// The peer shares no version with this build. [`StreamEvent::Closed`] follows.
+    fn on_other_release(&mut self, _stream: StreamId, _release: OtherRelease) {}
 
     /// Runs timers and sends what is due. Returns when to call again, or [`Time::NEVER`].
     fn poll(&mut self, now: Time, out: &mut Outbox<Self::Effect>) -> Time;
@@ -222,6 +225,8 @@ pub struct NetOut {
     pub backlog: send_lanes::Backlog,
     /// Holds until the core changes it.
     pub gather_until: GatherUntil,
+    /// The newest that the core knows to be active. It holds likewise.
+    pub version: Version,
     streams_opened: u64,
 }
 

@@ -63,6 +63,12 @@ pub enum Flaw {
     EvictionTrustsTheArchive,
     /// A group's worker acknowledges a delivery as soon as it has read it.
     WorkerAcksOnReading,
+    /// A node writes its newest version before that is active.
+    NewBuildWritesNewVersion,
+    /// A server answers every client in the active version.
+    OldClientsGetNewAnswers,
+    /// A version is activated although some servers lack it.
+    ActivationAwaitsNobody,
 }
 
 #[cfg(not(feature = "plant"))]

@@ -1,12 +1,34 @@
 //! Releases, and the versions of a cluster that each can work in.
 //!
 //! The log holds one *active* version. An admin raises it once every server's build supports the next.
+//! A node writes only that, and reads all that it supports. `docs/internals/versions.md` says how to add one.
 
+mod datagrams;
+mod encodings;
+
+use std::cell::Cell;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::datagrams::DatagramVersions;
+pub use self::encodings::Versioned;
 use crate::ServerId;
+use crate::plant::{Flaw, planted};
+
+/// A release supports the newest version of the release before it, and no older one.
+const OLDEST: Version = Version(1);
+const NEWEST: Version = Version(1);
+const RELEASE: Release = Release([
+    number(env!("CARGO_PKG_VERSION_MAJOR")),
+    number(env!("CARGO_PKG_VERSION_MINOR")),
+    number(env!("CARGO_PKG_VERSION_PATCH")),
+]);
+
+const fn number(digits: &str) -> u16 {
+    let Ok(number) = u16::from_str_radix(digits, 10) else { panic!("Cargo has checked it") };
+    number
+}
 
 /// Stands for the wire, the log's commands and rule, and the stored formats, all together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -17,6 +39,12 @@ impl Version {
     pub const FIRST: Version = Version(1);
 }
 
+impl Default for Version {
+    fn default() -> Version {
+        Version::FIRST
+    }
+}
+
 impl fmt::Display for Version {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(f)
@@ -25,16 +53,11 @@ impl fmt::Display for Version {
 
 /// A release's number: major, minor and patch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Release([u16; 3]);
+pub struct Release(pub [u16; 3]);
 
 impl Release {
     pub fn own() -> Release {
-        let parts = [
-            env!("CARGO_PKG_VERSION_MAJOR"),
-            env!("CARGO_PKG_VERSION_MINOR"),
-            env!("CARGO_PKG_VERSION_PATCH"),
-        ];
-        Release(parts.map(|it| it.parse().expect("Cargo has checked it")))
+        RELEASE
     }
 }
 
@@ -42,6 +65,20 @@ impl fmt::Display for Release {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let [major, minor, patch] = self.0;
         write!(f, "{major}.{minor}.{patch}")
+    }
+}
+
+/// A peer's release, which shares no version with this one. Those before 0.3.0 do not name themselves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct OtherRelease(pub Option<Release>);
+
+impl fmt::Display for OtherRelease {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.0 {
+            Some(release) => write!(f, "release {release}")?,
+            None => f.write_str("release 0.2.0 or earlier")?,
+        }
+        write!(f, ", which cannot work with this program's {RELEASE}")
     }
 }
 
@@ -53,9 +90,42 @@ pub struct Build {
     pub newest: Version,
 }
 
+thread_local! {
+    static POSE: Cell<Option<Build>> = const { Cell::new(None) };
+}
+
+/// While it lives, [`Build::own`] is another build on this thread.
+#[cfg(feature = "sim")]
+#[must_use]
+pub struct Pose(Option<Build>);
+
+#[cfg(feature = "sim")]
+impl Drop for Pose {
+    fn drop(&mut self) {
+        POSE.set(self.0);
+    }
+}
+
 impl Build {
+    const COMPILED: Build = Build { release: RELEASE, oldest: OLDEST, newest: NEWEST };
+
+    #[inline]
     pub fn own() -> Build {
-        Build { release: Release::own(), oldest: Version::FIRST, newest: Version::FIRST }
+        cfg!(feature = "sim").then(|| POSE.get()).flatten().unwrap_or(Build::COMPILED)
+    }
+
+    /// Lets one thread run nodes of several releases.
+    #[cfg(feature = "sim")]
+    pub fn pose(self) -> Pose {
+        Pose(POSE.replace(Some(self)))
+    }
+
+    /// What it writes, given the newest version that it knows to be active.
+    pub fn writes(self, active: Version) -> Version {
+        match planted(Flaw::NewBuildWritesNewVersion) {
+            true => self.newest,
+            false => active.clamp(self.oldest, self.newest),
+        }
     }
 
     pub fn supports(self, version: Version) -> bool {

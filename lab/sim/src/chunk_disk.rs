@@ -2,7 +2,7 @@
 
 use chunkcast_disk::sim::{SimDisk, Snapshot};
 use chunkcast_store::{self as store, Done, Failure, Job, Recovered, Store, StoreConfig};
-use chunkcast_wire::{Assembler, Chunk, DiskClass, ServerId};
+use chunkcast_wire::{Assembler, Build, Chunk, DiskClass, ServerId};
 use chunkcast_workload::mix;
 
 use crate::hollow::{self, HollowStore};
@@ -67,6 +67,20 @@ impl ChunkDisk {
 
     fn open_on(&self, folder: &SimDisk) -> Result<(Store, Recovered), String> {
         Store::open(folder.shared(), self.config.clone()).map_err(|why| why.to_string())
+    }
+
+    /// Whether that build would refuse the folder for its version, if the power failed now.
+    pub fn refuses(&self, build: Build) -> bool {
+        if let Contents::Hollow(store) = &self.store {
+            return !build.supports(store.recovered().log_binding.version);
+        }
+        let (_pose, copy) = (build.pose(), SimDisk::new(0));
+        copy.restore(&self.folder.snapshot());
+        copy.power_loss();
+        matches!(
+            Store::open(copy.shared(), self.config.clone()),
+            Err(store::OpenError::LaterVersion { .. })
+        )
     }
 
     pub fn run(&mut self, jobs: Vec<Job>) -> Vec<Result<Done, Failure>> {

@@ -13,9 +13,11 @@
 //! Seeds from [`FIRST_HEAVY_SEED`] on also draw frames of 4 MB, dozens of writers, and link rates that
 //! nobody is told.
 //! The [`GREY_SEEDS`] add machines that lose packets, flap, stall or are slow.
+//! The [`UPGRADE_SEEDS`] add an upgrade.
 
 mod grey;
 mod themes;
+mod upgrade;
 
 use std::ops::Range;
 
@@ -35,6 +37,7 @@ pub const FIRST_HEAVY_SEED: u64 = 10_000_000;
 /// From here on servers have hard disks, and some have flash too.
 pub const FIRST_HARD_SEED: u64 = 20_000_000;
 pub const GREY_SEEDS: Range<u64> = 4_000_000..5_000_000;
+pub const UPGRADE_SEEDS: Range<u64> = 9_000_000..10_000_000;
 /// Long enough for the last fault to end, and for the checker to insist that every write settles.
 const DRAIN_S: f64 = 25.0;
 const KINDS: [FaultKind; 12] = {
@@ -102,6 +105,9 @@ pub fn draw(seed: u64) -> Workload {
     if GREY_SEEDS.contains(&seed) && !PINNED_SEEDS.contains(&seed) {
         Dice(SmallRng::seed_from_u64(mix(&[seed, 40]))).add_grey_faults(&mut workload);
     }
+    if UPGRADE_SEEDS.contains(&seed) {
+        Dice(SmallRng::seed_from_u64(mix(&[seed, 50]))).add_rolling_restarts(&mut workload);
+    }
     workload.faults.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
     workload.cluster.copysets = may_need_resume(&workload);
     workload
@@ -124,8 +130,14 @@ pub fn draw_hazards(seed: u64) -> Hazards {
     let untold = |salt, percent| seed >= FIRST_HEAVY_SEED && mix(&[seed, salt]) % 100 < percent;
     let (untold_servers, untold_writers) = (untold(31, 50), untold(32, 30));
     let untold_of_no_multicast = !has_multicast(seed) && transport_of(seed) == Transport::Multicast;
-    let least =
-        Hazards { untold_servers, untold_writers, untold_of_no_multicast, ..Hazards::default() };
+    let upgrade = UPGRADE_SEEDS.contains(&seed).then(|| upgrade::plan(seed));
+    let least = Hazards {
+        untold_servers,
+        untold_writers,
+        untold_of_no_multicast,
+        upgrade,
+        ..Hazards::default()
+    };
     if dice.0.random_bool(0.25) {
         return least;
     }

@@ -30,6 +30,7 @@ impl World {
     /// Every fault must have been undone, and the history must have the loads' operations.
     pub fn conclude(&mut self) {
         self.restart_servers_whose_disks_hung();
+        self.finish_upgrade();
         self.history.healed_ns = Some(self.elapsed());
         if self.workload.disk_bytes().is_some() {
             self.make_room();
@@ -83,9 +84,7 @@ impl World {
         for number in 0..self.machines.len() as u16 {
             let hangs = &self.machine(number).ailments.hangs;
             if hangs.iter().any(|hang| hang.end - hang.start >= DISK_GIVEN_UP_AFTER) {
-                self.stop(Host::Server(number), FaultKind::Kill);
-                self.machine(number).up = true;
-                self.start_processes(number);
+                self.restart(number);
                 self.run_to(self.now + OPERATOR_WAITS);
             }
         }

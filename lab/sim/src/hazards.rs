@@ -49,6 +49,8 @@ pub struct Hazards {
     pub untold_writers: bool,
     /// Writers are not told that the fabric has no multicast, and must fall back by themselves.
     pub untold_of_no_multicast: bool,
+    /// Servers change their builds as they restart, and half the clients stay old.
+    pub upgrade: Option<crate::Upgrade>,
 }
 
 /// What hazards have done to one machine.
@@ -170,6 +172,7 @@ impl World {
     /// Called twice a second.
     pub fn pursue_hazards(&mut self) {
         self.keep_following();
+        self.pursue_upgrade();
         // An order can be lost or late, so the admin repeats it until the map agrees.
         let map_version = self.newest_voter().map_or(0, |it| it.state_machine().map().version);
         for (server, draining) in self.drains_amiss() {

@@ -34,14 +34,16 @@ mod send_lanes;
 mod series;
 mod stream_lanes;
 mod trial;
+mod upgrade;
 mod world;
 
 pub use chunkcast_transfer::Transport;
 pub use costs::{Cost, Costs, Ledger, Node, Work};
 pub use disaster::{Breach, Disaster, try_disaster};
-pub use draw::{FIRST_HARD_SEED, FIRST_HEAVY_SEED, GREY_SEEDS, draw, draw_hazards};
+pub use draw::{FIRST_HARD_SEED, FIRST_HEAVY_SEED, GREY_SEEDS, UPGRADE_SEEDS, draw, draw_hazards};
 pub use hazards::Hazards;
 pub use holding::{Holding, try_holds};
 pub use layers::{Layers, Wrong, try_layers};
 pub use seeds::{Crash, for_each_seed, transport_of, try_seed, try_seeds};
 pub use trial::{CannotRun, count_work, run, run_at_costs, run_with};
+pub use upgrade::Upgrade;

@@ -40,6 +40,7 @@ pub struct Machine {
     pub voter: Option<(Pid, VoterDisk)>,
     /// Whether its processes should run.
     pub up: bool,
+    pub has_new_build: bool,
     /// The seat that its process remembers, as a real one does, even while the folder cannot be read.
     known_seat: Option<chunkcast_wire::SeatId>,
     /// Its server has promised to obey no log that has lower seats.
@@ -120,6 +121,7 @@ impl World {
             known_seat: None,
             lowest_seat: SeatId(0),
             up: true,
+            has_new_build: false,
             paused: false,
             full: false,
             met_full_disk: false,
@@ -144,6 +146,10 @@ impl World {
     /// Starts whatever should run on the machine and does not.
     pub fn start_processes(&mut self, number: u16) {
         let Machine { up: true, paused: false, server, .. } = *self.machine(number) else { return };
+        if server.is_none() {
+            self.install_build(number);
+        }
+        let _pose = self.pose_as(Host::Server(number));
         let mut started = if server.is_none() { self.start_server(number) } else { Ok(()) };
         let machine = self.machine(number);
         if started.is_ok()
@@ -156,6 +162,7 @@ impl World {
         if let Err(why) = started
             && !self.machine(number).full
             && self.machine(number).ailments.failing.is_none()
+            && !self.lacks_active_version(number)
         {
             self.complain(&ServerId(number).to_string(), format!("cannot start: {why}"));
         }
@@ -304,6 +311,10 @@ impl World {
                 self.leave_seat(number);
             }
             ServerEffect::TakeSeat { .. } | ServerEffect::LeaveSeatBelow(_) => {}
+            ServerEffect::Unsupported(_) => {
+                self.is_activated = true;
+                self.restart(number)
+            }
             ServerEffect::NotMounted { .. } => unreachable!("no simulated store has a site"),
             ServerEffect::StopVoterBelow(seat) => {
                 let holds_one = own_seat().is_some_and(|own| own < seat);
@@ -348,9 +359,10 @@ impl World {
             VoterEffect::Space { .. } => {}
             VoterEffect::Unseated => self.leave_seat(number),
             VoterEffect::Failed(why) => {
+                let is_too_old = self.lacks_active_version(number);
                 self.end_voter(number);
                 let machine = self.machine(number);
-                if !machine.met_full_disk && machine.ailments.failing.is_none() {
+                if !machine.met_full_disk && machine.ailments.failing.is_none() && !is_too_old {
                     self.complain(&ServerId(number).to_string(), why);
                 }
             }

@@ -11,12 +11,13 @@ use chunkcast_fabric::{Arrival, Class, Delivery, Fabric, FabricConfig, PipeId, R
 use chunkcast_wire::relay::Place;
 use chunkcast_wire::{
     Addr, Body, KeyId, Message, NetOut, Reply, Role, StreamEvent, StreamId, StreamOp, Time,
-    Transmit, codec,
+    Transmit, Version, codec,
 };
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 
 use crate::process::Pid;
+use crate::upgrade::Speakers;
 
 /// What TLS and our framing add to a message.
 const MESSAGE_OVERHEAD_BYTES: usize = 26;
@@ -97,6 +98,7 @@ pub struct Network {
     pub fabric: Fabric<Sent, (EndId, Segment)>,
     /// Control datagrams and stream messages sent.
     pub messages: u64,
+    pub speakers: Speakers,
     /// Every address that streams may be opened to, whether or not anybody listens.
     ports: HashMap<Addr, (Place, Class)>,
     listeners: HashMap<Addr, Pid>,
@@ -117,6 +119,7 @@ impl Network {
         Network {
             fabric: Fabric::new(config, seed),
             messages: 0,
+            speakers: Speakers::default(),
             ports: HashMap::new(),
             listeners: HashMap::new(),
             sockets: HashMap::new(),
@@ -185,7 +188,9 @@ impl Network {
                 // The seal of a damaged packet would not verify.
                 Arrival::Datagrams(delivery) if delivery.flipped_bit.is_some() => {}
                 Arrival::Datagrams(delivery) => {
-                    if let Some(&pid) = self.listeners.get(&delivery.to) {
+                    if let Some(&pid) = self.listeners.get(&delivery.to)
+                        && self.speakers.admit(delivery.payload(), delivery.to)
+                    {
                         return Some((pid, Incoming::Datagrams(delivery)));
                     }
                 }
@@ -198,6 +203,9 @@ impl Network {
 
     /// Carries out all that a core has asked for.
     pub fn flush(&mut self, now: Time, pid: Pid, net: &mut NetOut, late: Duration) {
+        if net.version > Version::FIRST {
+            self.speakers.set_active(self.sockets[&pid].addr, net.version);
+        }
         if let Some(joins) = net.joins.take() {
             let socket = self.sockets[&pid];
             self.fabric.plug(socket.addr, socket.place, &joins);

@@ -320,6 +320,7 @@ impl Process {
             self.outgoing.transmits.append(&mut out.net.transmits);
             self.outgoing.stream_ops.append(&mut out.net.stream_ops);
             self.outgoing.joins = out.net.joins.take();
+            self.outgoing.version = out.net.version;
             let until = |crowd| self.clock.world_time(out.net.gather_until.of(crowd));
             self.inbox.gather_until = Crowd::ALL.map(until);
             wake

@@ -270,7 +270,7 @@ impl World {
     /// Hands the core what has arrived, and polls it. Returns how long that takes.
     fn begin_turn(&mut self, pid: Pid) -> Duration {
         let now = self.now;
-        let _span = self.span(pid);
+        let (_span, _pose) = (self.span(pid), self.pose_as_process(pid));
         let process = self.processes[pid.0].as_mut().expect("only a live process has a turn");
         if process.send_lanes.lag(now) {
             process.has_backlog = true;

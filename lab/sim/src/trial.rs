@@ -53,6 +53,7 @@ pub fn run_at_costs(
             "packs need real bytes, so with writers.series set writers.stop_after_gb to 3 or less";
         return Err(CannotRun(why.into()));
     }
+    let _pose = hazards.upgrade.map(crate::Upgrade::pose);
     let mut world = World::new(workload, fabric, transport, hazards, costs, hollow);
     world.boot()?;
     let measured = world.run_load();

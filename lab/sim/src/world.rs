@@ -54,6 +54,8 @@ pub struct World {
     /// The highest index that any voter has applied, and the servers that had seats then.
     pub seats: (u64, Membership),
     pub audit_ack_at: Time,
+    /// Whether some voter has applied the activation of the new version.
+    pub is_activated: bool,
     pub processors: Processors,
     /// Packets that found a socket's buffer full.
     pub socket_drops: u64,
@@ -97,6 +99,7 @@ impl World {
             history: History { header, ..History::default() },
             seats: (0, Membership::default()),
             audit_ack_at: Time::ZERO,
+            is_activated: false,
             processors: Processors::new(workload.processors.clone(), costs, workload.seed),
             socket_drops: 0,
             processes: Vec::new(),
@@ -160,6 +163,9 @@ impl World {
             self.processors.new_bill(),
         )));
         self.network.bind(pid, socket);
+        if let Some(_pose) = self.pose_as(host) {
+            self.network.speakers.add(socket.addr, host.server().is_some());
+        }
         self.stir(pid);
         pid
     }
@@ -271,7 +277,7 @@ impl World {
             }
             (Due::Disk(lane), Some(Process { frozen: Some(finished), .. })) => finished.push(lane),
             (Due::Disk(lane), Some(_)) => {
-                let _span = self.span(pid);
+                let (_span, _pose) = (self.span(pid), self.pose_as_process(pid));
                 self.finish_disk_work(pid, lane);
                 self.stir(pid);
             }

@@ -1,12 +1,14 @@
 //! Each check asks only the servers that passed the one before, so that one fault gives one finding.
 
+use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
+use chunkcast_client::{Client, ServerId};
 use chunkcast_net::{AMPLE_SOCKET_BYTES, ClusterFile, Fabric};
 use chunkcast_wire::{ClusterMap, Refusal, Subgroup, Vitals};
 
-use super::{Finding, data_path, setup, some_of};
+use super::{Finding, data_path, releases, setup, some_of};
 use crate::examiner::{Answers, Examiner, Path, Persistence, Target};
 
 /// A network that loses a tenth of its packets still passes.
@@ -17,7 +19,7 @@ const USUAL_MTUS: [usize; 5] = [9000, 4000, 1500, 1400, 1280];
 const SMALL: usize = 0;
 
 pub fn examine(
-    examiner: &mut Examiner,
+    (examiner, client): (&mut Examiner, &Client),
     file: &ClusterFile,
     map: &ClusterMap,
 ) -> (Vec<Finding>, Vec<Vitals>) {
@@ -28,7 +30,9 @@ pub fn examine(
     if vitals.is_empty() && map.version > 0 {
         return (vec![only_streams_pass()], vitals);
     }
-    let mut findings = vec![servers(&direct)];
+    let mut silent = direct.silent_servers();
+    let mut findings = releases::examine(client, &mut silent);
+    findings.extend(silence(&silent).or((!vitals.is_empty()).then(|| answering(&direct))));
     if vitals.is_empty() {
         return (findings, vitals);
     }
@@ -65,16 +69,21 @@ pub fn examine(
 }
 
 /// The few checks that `status` makes: for slips in the setup, and for a wrong MTU.
-pub fn examine_briskly(examiner: &mut Examiner, file: &ClusterFile) -> Vec<Finding> {
+pub fn examine_briskly(
+    (examiner, client): (&mut Examiner, &Client),
+    file: &ClusterFile,
+) -> Vec<Finding> {
     let mut targets = servers_of(&file.seed_map());
     let direct = examiner.ask(&targets, SMALL, BRISK);
     leave_out(&mut targets, &direct);
     let mut findings = setup::examine(file, &Vec::from_iter(direct.vitals.values().copied()));
-    findings.push(if direct.vitals.is_empty() {
-        servers(&direct)
+    let mut silent = direct.silent_servers();
+    findings.extend(releases::examine(client, &mut silent));
+    findings.extend(if direct.vitals.is_empty() {
+        silence(&silent)
     } else {
         let full = examiner.ask(&targets, file.mtu.into(), BRISK);
-        mtu(examiner, file, &full, BRISK)
+        Some(mtu(examiner, file, &full, BRISK))
     });
     findings
 }
@@ -103,11 +112,17 @@ fn leave_out(targets: &mut [Target], answers: &Answers) {
 }
 
 pub fn servers(direct: &Answers) -> Finding {
-    let Some(names) = some_of(direct.silent_servers()) else {
-        return Finding::ok("servers", format!("{} answer datagrams", direct.vitals.len()));
-    };
+    silence(&direct.silent_servers()).unwrap_or_else(|| answering(direct))
+}
+
+fn answering(direct: &Answers) -> Finding {
+    Finding::ok("servers", format!("{} answer datagrams", direct.vitals.len()))
+}
+
+fn silence(silent: &BTreeSet<ServerId>) -> Option<Finding> {
+    let names = some_of(silent)?;
     let remedy = "Start them. If they run, let UDP pass both ways between them and this machine.";
-    Finding::failed("servers", format!("no answer from {names}"), remedy)
+    Some(Finding::failed("servers", format!("no answer from {names}"), remedy))
 }
 
 fn only_streams_pass() -> Finding {

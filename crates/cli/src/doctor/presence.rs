@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use chunkcast_admin::status::Probed;
-use chunkcast_client::{Client, ClusterStatus, ServerId};
+use chunkcast_client::{Client, ClusterStatus, Error, ServerId};
 use chunkcast_net::{ClusterFile, Fabric};
 use chunkcast_wire::{BounceTo, Location, Subgroup};
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
@@ -25,7 +25,7 @@ const LEAST_TIME: Duration = Duration::from_secs(1);
 /// With three, each server hears from a sound one although one of them cannot send.
 const HELPERS: usize = 3;
 /// Each takes a handshake, so `status` opens streams to no more servers, and `doctor` to no more at once.
-const MAX_STREAMS: usize = 32;
+pub(super) const MAX_STREAMS: usize = 32;
 
 /// For a cluster that is not healthy anyway, so that nothing needs confirming.
 pub fn ask_for_failed_disks(examiner: &mut Examiner, status: &ClusterStatus) -> Probed {
@@ -141,21 +141,29 @@ pub(super) fn reads(
     servers: &[ServerId],
     within: Duration,
 ) -> (Finding, BTreeSet<ServerId>) {
-    let mut closed = BTreeSet::new();
-    for some in servers.chunks(MAX_STREAMS) {
-        let asks = some.iter().map(|&server| {
-            let client = client.with_timeout(within);
-            async move { client.vitals(server).await.is_err().then_some(server) }
-        });
-        let answers = run_tasks(async { asks.collect::<JoinSet<_>>().join_all().await });
-        closed.extend(answers.into_iter().flatten());
-    }
+    let closed = BTreeSet::from_iter(refusals(client, servers, within).into_keys());
     let remedy = "Let TCP pass from this machine to each server's own port.";
     let finding = match some_of(&closed) {
         None => Finding::ok("reads", format!("{} take streams from readers", servers.len())),
         Some(names) => Finding::failed("reads", format!("no stream opens to {names}"), remedy),
     };
     (finding, closed)
+}
+
+/// Why each of these servers gave no answer on a stream, if it gave none.
+pub(super) fn refusals(
+    client: &Client,
+    servers: &[ServerId],
+    within: Duration,
+) -> BTreeMap<ServerId, Error> {
+    let ask = |some: &[ServerId]| {
+        let asks = some.iter().map(|&server| {
+            let client = client.with_timeout(within);
+            async move { Some((server, client.vitals(server).await.err()?)) }
+        });
+        run_tasks(async { asks.collect::<JoinSet<_>>().join_all().await })
+    };
+    servers.chunks(MAX_STREAMS).flat_map(ask).flatten().collect()
 }
 
 #[cfg(test)]

@@ -23,8 +23,9 @@ use bytes::Bytes;
 use chunkcast_links::{Attachment, Fetcher, Heard, Quorum};
 use chunkcast_transfer::{Sender, SenderConfig, SenderCounters, SenderEvent};
 use chunkcast_wire::{
-    ChunkId, ClusterMap, Control, Core, Grant, Holding, Message, NetOut, Outbox, Record, Refusal,
-    Reply, RetirementVerifier, ServerId, Source, StreamEvent, StreamId, Time, Trust, timeouts,
+    ChunkId, ClusterMap, Control, Core, Grant, Holding, Message, NetOut, OtherRelease, Outbox,
+    Record, Refusal, Reply, RetirementVerifier, ServerId, Source, StreamEvent, StreamId, Time,
+    Trust, Wait, timeouts,
 };
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -141,6 +142,11 @@ fn unavailable(attachment: &Attachment) -> Error {
 
 /// The kind of `error` that says most, going by what the voters have told.
 fn with_cause(error: Error, now: Time, attachment: &Attachment) -> Error {
+    if let (Error::NoMajority | Error::Unavailable | Error::Busy, Some(release)) =
+        (&error, attachment.other_release())
+    {
+        return Error::Waiting(Wait::OtherRelease(release));
+    }
     match error {
         Error::NoMajority if attachment.awaiting_voter(now).is_some() => Error::AwaitingVoters,
         Error::NoMajority if attachment.status().in_minority => Error::RecoveryInMinority,
@@ -509,6 +515,17 @@ impl Core for ClientCore {
         self.attachment.on_other_keys(stream);
     }
 
+    fn on_other_release(&mut self, stream: StreamId, release: OtherRelease) {
+        self.attachment.on_other_release(stream, release);
+        for (_, task) in self.calls.tasks() {
+            if let Task::QuestionTask(it) = task
+                && it.own_stream == Some(stream)
+            {
+                it.other_release = Some(release);
+            }
+        }
+    }
+
     fn on_stream(
         &mut self,
         now: Time,
@@ -599,6 +616,7 @@ impl Core for ClientCore {
             self.sender.set_map(map);
             self.retired_runs.set_founding(map.founding);
         }
+        out.net.version = out.net.version.max(self.attachment.status().version);
         self.foreign.follow(now, &self.attachment, &mut out.net);
         if let Some((dated, stalled, next_due_at)) = self.attachment.newest_proof(now) {
             self.sender.note_proof(now, dated, stalled, next_due_at);

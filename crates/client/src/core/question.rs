@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use chunkcast_links::Attachment;
 use chunkcast_wire::{
-    Addr, Backoff, Message, NetOut, Refusal, Reply, Request, Role, ServerId, StreamId, Time, Wait,
-    timeouts,
+    Addr, Backoff, Message, NetOut, OtherRelease, Refusal, Reply, Request, Role, ServerId,
+    StreamId, Time, Wait, timeouts,
 };
 
 use super::{Answer, Context, Ending, Turn, unavailable};
@@ -98,6 +98,7 @@ pub struct QuestionTask {
     pub own_stream: Option<StreamId>,
     /// The key is wrong, or else another cluster has inherited the address.
     pub handshake_refused: bool,
+    pub other_release: Option<OtherRelease>,
     reply: Option<Reply>,
     /// The voter's last word, if that was to try again.
     refusal: Option<Refusal>,
@@ -117,6 +118,7 @@ impl QuestionTask {
             addr: None,
             own_stream: None,
             handshake_refused: false,
+            other_release: None,
             reply: None,
             refusal: None,
             not_before: Time::ZERO,
@@ -159,6 +161,9 @@ impl QuestionTask {
     }
 
     pub fn advance(&mut self, turn: &Turn, context: &mut Context<'_>) -> Ending {
+        if let Some(release) = self.other_release.filter(|_| self.addr.is_none()) {
+            return Ending::Now(Err(Error::Waiting(Wait::OtherRelease(release))));
+        }
         if self.handshake_refused {
             let refusal = match context.attachment.is_accepted() {
                 true => Refusal::Unavailable,

@@ -35,6 +35,8 @@ pub struct VoterLink {
     pub full_until: Time,
     /// At its last handshake it had other keys of this cluster.
     pub has_other_keys: bool,
+    /// Or it shared no version with this build.
+    pub other_release: Option<chunkcast_wire::OtherRelease>,
     /// It was left in the midst of a message, and no long one has come whole from any voter since.
     pub was_left_in_a_message: bool,
     /// It has left a request unanswered, and until then is no better for being the first choice.
@@ -51,6 +53,7 @@ impl VoterLink {
             failed_dials: 0,
             was_left_in_a_message: false,
             has_other_keys: false,
+            other_release: None,
             full_until: Time::ZERO,
             avoided_until: Time::ZERO,
         }

@@ -149,7 +149,7 @@ impl Gate {
             let mut payload = ClockPayload::default();
             payload[..8].copy_from_slice(&header.sealer.0);
             payload[8..].copy_from_slice(&stamp.to_be_bytes());
-            let reply = Header { key: header.key, ..Header::new(kind, header.from, self.addr) };
+            let reply = header.reply(kind, self.addr);
             Admission::Reply(reply, payload)
         };
         if matches!(header.kind, Kind::ClockQuery | Kind::ClockAnswer) {

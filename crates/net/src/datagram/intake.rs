@@ -8,7 +8,9 @@ use std::time::{Duration, SystemTime};
 use chunkcast_wire::frame::{Header, Kind, SealerId};
 use chunkcast_wire::receiving_lanes::{Roster, bytes_per_turn};
 use chunkcast_wire::relay::Notice;
-use chunkcast_wire::{Addr, Content, Control, Core, Held, NetOut, Pieces, Source, Time, codec};
+use chunkcast_wire::{
+    Addr, Build, Content, Control, Core, Held, NetOut, Pieces, Source, Time, Version, Versioned,
+};
 
 use super::arrival::{Arrival, Item, Payload, Run};
 use super::forwarding::Forwarding;
@@ -53,6 +55,8 @@ pub enum Aside {
     Reply(Header, Vec<u8>, Option<Addr>),
     /// A server says that our datagrams come through NAT, and wants this token back.
     Translated(Source, u64),
+    /// A control datagram has come in this version.
+    Wrote(Source, Version),
     /// A relay at this address sent this.
     Notice(Addr, Notice),
 }
@@ -186,13 +190,17 @@ impl Intake {
         if self.admit(header, 1, payload, nat, to) == 0 {
             return;
         }
-        let Ok(control) = codec::decode(payload) else { return to.counters.bad_datagrams += 1 };
+        let Ok(control) = Control::decode_in(header.version, payload) else {
+            return to.counters.bad_datagrams += 1;
+        };
         to.counters.datagrams_received += 1;
         let from = source_of(header);
+        if Build::own().oldest < Build::own().newest {
+            self.asides.push(Aside::Wrote(from, header.version));
+        }
         if let Some(token) = nat.and_then(|seen| self.nat_routes.on_control(from, seen, &control)) {
-            let reply =
-                Header { key: from.key, ..Header::new(Kind::Control, from.addr, self.gate.addr()) };
-            self.asides.push(Aside::Reply(reply, codec::encode(&token), nat));
+            let reply = header.reply(Kind::Control, self.gate.addr());
+            self.asides.push(Aside::Reply(reply, token.encoded_in(header.version), nat));
         }
         match control {
             Control::Cookie(cookie) => {

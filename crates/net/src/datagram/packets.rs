@@ -4,7 +4,7 @@ use std::net::UdpSocket;
 use std::ops::Range;
 
 use chunkcast_wire::frame::{HEADER_BYTES, Header, Kind, SEAL_BYTES};
-use chunkcast_wire::{Addr, Body, Burst, Hops, Stamp, Transmit, codec};
+use chunkcast_wire::{Addr, Body, Burst, Hops, Source, Stamp, Transmit, Versioned};
 
 use super::CONTROL_TOS;
 use super::outflow::Outflow;
@@ -36,7 +36,8 @@ impl Packets {
         };
         let stamp = clock::stamp(clock::now());
         let hops = if let Body::Burst(burst) = &body { burst.hops } else { Hops::NONE };
-        let mut header = Header { key, stamp, hops, ..Header::new(kind, to, from) };
+        let version = sealer.versions.toward(Source { addr: to, key });
+        let mut header = Header { version, key, stamp, hops, ..Header::new(kind, to, from) };
         let subkey = sealer.number(&mut header, datagrams as u64).clone();
         Packets { hop, header, subkey, body }
     }
@@ -77,7 +78,7 @@ impl Packets {
     ) {
         match &self.body {
             Body::Control(control) => {
-                let payload = codec::encode(control);
+                let payload = control.encoded_in(self.header.version);
                 outflow.make_room(HEADER_BYTES + payload.len() + SEAL_BYTES, socket, counters);
                 let write = |out: &mut _| self.subkey.append(&self.header, &payload, out);
                 outflow.push(self.hop, CONTROL_TOS, false, write);

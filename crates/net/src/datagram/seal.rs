@@ -6,7 +6,7 @@ use std::collections::HashMap;
 
 use aegis::aegis128x4::{Aegis128X4, Key, Nonce};
 use chunkcast_wire::frame::{self, HEADER_BYTES, Header, SEAL_BYTES, SealerId};
-use chunkcast_wire::{Addr, KeyId};
+use chunkcast_wire::{Addr, Build, DatagramVersions, KeyId};
 
 use crate::keys::DatagramKeys;
 
@@ -115,12 +115,14 @@ pub struct Sealer {
     /// Datagrams sealed so far. No count exceeds it, so a forgotten flow that starts again from
     /// here repeats no nonce. At ten million a second, 47 bits last five months, so it is checked.
     total: u64,
+    pub versions: DatagramVersions,
 }
 
 impl Sealer {
     pub fn new(keys: DatagramKeys) -> Sealer {
         let id = SealerId(crate::random::random());
-        Sealer { id, keys, subkeys: HashMap::new(), counts: HashMap::new(), total: 0 }
+        let versions = DatagramVersions::new(Build::own(), matches!(keys, DatagramKeys::Master(_)));
+        Sealer { id, keys, subkeys: HashMap::new(), counts: HashMap::new(), total: 0, versions }
     }
 
     pub fn id(&self) -> SealerId {

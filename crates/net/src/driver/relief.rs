@@ -11,7 +11,7 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use chunkcast_wire::{Core, GatherUntil, Outbox, StreamEvent, StreamId, StreamOp, Time};
+use chunkcast_wire::{Core, GatherUntil, Outbox, StreamEvent, StreamId, StreamOp, Time, Version};
 use rustix::time::{ClockId, clock_gettime};
 
 use super::Handle;
@@ -77,6 +77,7 @@ struct Turn<E> {
     effects: Vec<E>,
     stream_ops: Vec<(StreamId, StreamOp)>,
     gather_until: GatherUntil,
+    version: Version,
     deadline: Time,
     processor_time: Duration,
 }
@@ -147,6 +148,7 @@ impl<C: Core> Guest<C> {
             effects: std::mem::take(&mut self.out.effects),
             stream_ops: std::mem::take(&mut self.out.net.stream_ops),
             gather_until: self.out.net.gather_until,
+            version: self.out.net.version,
             deadline,
             processor_time: processor_time(),
         }
@@ -164,6 +166,7 @@ impl<C: Core> Away<C> {
             out.effects.append(&mut turn.effects);
             out.net.stream_ops.append(&mut turn.stream_ops);
             out.net.gather_until = turn.gather_until;
+            out.net.version = turn.version;
             (self.deadline, self.processor_time) = (turn.deadline, turn.processor_time);
         }
     }
@@ -230,6 +233,7 @@ impl<C: Core<Input: Send, Effect: Send> + Send + 'static> Relieved<C> {
         };
         // The outbox numbers the core's streams, so it goes along.
         let mut guest = Guest { core, out: std::mem::take(out), closed: HashSet::new() };
+        out.net.version = guest.out.net.version;
         guest.closed.extend(closed_by(&guest.out.net.stream_ops));
         drop(send_guest.send(guest));
         let (events, deadline, processor_time) = (Vec::new(), Time::ZERO, Duration::ZERO);

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use chunkcast_wire::{
-    ClusterId, Digest, Grant, KeyFingerprint, KeyId, Retirable, Retirement, RetirementVerifier,
-    Role, ServerId, VoterCertificateSigner, Withdrawal, codec,
+    Build, ClusterId, Digest, Grant, KeyFingerprint, KeyId, Retirable, Retirement,
+    RetirementVerifier, Role, ServerId, VoterCertificateSigner, Withdrawal, codec,
 };
 use rustls::crypto::{CryptoProvider, aws_lc_rs as provider};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
@@ -19,9 +19,7 @@ use super::renewal::Shared;
 use super::signing::{AdminCheck, Signer};
 use super::{DatagramKeys, KeyError, Secret};
 use crate::ClusterFile;
-
-/// The version of all that a stream carries, agreed in the handshake.
-const PROTOCOL: &[u8] = b"chunkcast/13";
+use crate::stream::protocols;
 
 /// One node's proof of its role. Cheap to clone.
 #[derive(Clone)]
@@ -192,7 +190,7 @@ fn tls_configs(
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_root_certificates(roots.clone())
         .with_client_cert_resolver(identity.clone());
-    opening.alpn_protocols = vec![PROTOCOL.into()];
+    opening.alpn_protocols = protocols::offered(Build::own());
     opening.resumption = rustls::client::Resumption::disabled();
 
     let verifier = WebPkiClientVerifier::builder_with_provider(roots, crypto.clone()).build()?;
@@ -200,7 +198,7 @@ fn tls_configs(
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_client_cert_verifier(verifier)
         .with_cert_resolver(identity);
-    accepting.alpn_protocols = vec![PROTOCOL.into()];
+    accepting.alpn_protocols = protocols::offered(Build::own());
     accepting.session_storage = Arc::new(NoServerSessionStorage {});
     accepting.send_tls13_tickets = 0;
     Ok((opening, accepting))

@@ -4,13 +4,17 @@ use std::io::{self, BufRead, Read, Write};
 
 use chunkcast_wire::relay::Preamble;
 use chunkcast_wire::timeouts::{STREAM_DEAD, STREAM_KEEPALIVE};
-use chunkcast_wire::{Addr, Grant, KeyFingerprint, Message, Rekeying, Reply, Role, StreamEvent};
+use chunkcast_wire::{
+    Addr, Build, Grant, KeyFingerprint, Message, OtherRelease, Rekeying, Release, Reply, Role,
+    StreamEvent, Version, codec,
+};
 use mio::event::Event;
 use mio::net::TcpStream;
 use rustls::{AlertDescription as Alert, CertificateError, ClientConnection, ServerConnection};
 use socket2::{SockRef, TcpKeepalive};
 
-use super::framing::{Allowance, Deframer, FrameError, SendQueue};
+use super::framing::{Allowance, Deframer, FrameError, QUEUED_MESSAGE_BYTES_MAX, SendQueue};
+use super::protocols;
 use super::spares::Spares;
 use crate::keys::{self, Credential};
 
@@ -32,6 +36,8 @@ pub enum Break {
     OverBudget,
     #[error("the key of {0:?} is revoked")]
     Withdrawn(Role),
+    #[error("{peer} runs {release}")]
+    OtherRelease { peer: String, release: OtherRelease },
 }
 
 impl Break {
@@ -75,6 +81,9 @@ pub struct Connection {
     /// Made when the handshake has told who the peer is.
     deframer: Option<Deframer>,
     pub queue: SendQueue,
+    /// Messages that wait for the handshake to agree on their version, and their size.
+    early: (Vec<(Message, Version)>, usize),
+    has_named_release: bool,
     /// What TLS has taken from the queue and the socket has not taken from TLS.
     encrypted_bytes: usize,
     /// Epoll reports only changes, so these are set until the socket would block.
@@ -95,7 +104,7 @@ impl Connection {
         let mut connection =
             Connection::new(TcpStream::connect(hop.into())?, tls.into(), credential)?;
         if let Some(claim) = credential.key_claim() {
-            connection.queue.push(Message::Rekeying(claim))?;
+            connection.send(Message::Rekeying(claim), Version::FIRST)?;
         }
         connection.preamble.extend(preamble.iter().flat_map(Preamble::encode));
         Ok(connection)
@@ -118,7 +127,8 @@ impl Connection {
         options.set_tcp_user_timeout(Some(STREAM_DEAD))?;
         tls.set_buffer_limit(Some(SLICE_BYTES));
         let accepted = matches!(tls, rustls::Connection::Server(_));
-        let own = Allowance { role: credential.role(), accepted };
+        let Build { oldest, newest, .. } = Build::own();
+        let own = Allowance { role: credential.role(), accepted, oldest, newest };
         let (preamble, queue) = (Vec::new(), SendQueue::new(own));
         let (readable, writable) = (false, false);
         Ok(Connection {
@@ -130,6 +140,8 @@ impl Connection {
             preamble,
             deframer: None,
             queue,
+            early: Default::default(),
+            has_named_release: false,
             encrypted_bytes: 0,
             readable,
             writable,
@@ -139,6 +151,15 @@ impl Connection {
 
     pub fn is_up(&self) -> bool {
         self.deframer.is_some()
+    }
+
+    pub fn send(&mut self, message: Message, active: Version) -> Result<(), FrameError> {
+        if self.is_up() {
+            return self.queue.push(message, active);
+        }
+        self.early.1 += codec::encoded_len(&message);
+        self.early.0.push((message, active));
+        if self.early.1 > QUEUED_MESSAGE_BYTES_MAX { Err(FrameError::Overflow) } else { Ok(()) }
     }
 
     pub fn on_ready(&mut self, event: &Event) {
@@ -183,15 +204,17 @@ impl Connection {
             if let Err(error) = self.tls.process_new_packets() {
                 // The alert tells the peer why, if the socket has room for it.
                 let _ = self.tls.write_tls(&mut self.socket);
-                return Err(error.into());
+                return Err(match error {
+                    // Every release that has versions offers one name in common.
+                    rustls::Error::NoApplicationProtocol
+                    | rustls::Error::AlertReceived(Alert::NoApplicationProtocol) => {
+                        self.other_release(None)
+                    }
+                    error => error.into(),
+                });
             }
             if !self.is_up() && !self.tls.is_handshaking() {
-                let (role, key, grant) = self.holder().ok_or(Break::NoRole)?;
-                self.key = Some((role, key));
-                self.check_peer()?;
-                let accepted = matches!(self.tls, rustls::Connection::Client(_));
-                self.deframer = Some(Deframer::new(Allowance { role, accepted }, spares.clone()));
-                emit(StreamEvent::Up { peer: role, key, grant: grant.map(Box::new) });
+                self.come_up(spares, emit)?;
             }
             let Some(deframer) = &mut self.deframer else { continue };
             let mut reader = self.tls.reader();
@@ -209,6 +232,48 @@ impl Connection {
             }
         }
         Ok(len)
+    }
+
+    fn come_up(
+        &mut self,
+        spares: &Spares,
+        emit: &mut impl FnMut(StreamEvent),
+    ) -> Result<(), Break> {
+        let (role, key, grant) = self.holder().ok_or(Break::NoRole)?;
+        self.key = Some((role, key));
+        self.check_peer()?;
+        let agreed = self.tls.alpn_protocol().and_then(|it| protocols::agreed(Build::own(), it));
+        let Some((oldest, newest)) = agreed.map(|it| it.into_inner()) else {
+            return self.exchange_releases();
+        };
+        let own = Allowance { oldest, newest, ..self.queue.own() };
+        self.queue = SendQueue::new(own);
+        for (message, active) in std::mem::take(&mut self.early).0 {
+            self.queue.push(message, active)?;
+        }
+        let peer = Allowance { role, accepted: !own.accepted, ..own };
+        self.deframer = Some(Deframer::new(peer, spares.clone()));
+        emit(StreamEvent::Up { peer: role, key, grant: grant.map(Box::new) });
+        Ok(())
+    }
+
+    /// Fails once the peer has named its own.
+    fn exchange_releases(&mut self) -> Result<(), Break> {
+        if !std::mem::replace(&mut self.has_named_release, true) {
+            self.tls.writer().write_all(&codec::encode(&Build::own().release))?;
+            // The socket of a new stream has room for this.
+            self.tls.write_tls(&mut self.socket)?;
+        }
+        let release = match self.tls.reader().fill_buf() {
+            Ok(record @ [_, ..]) => codec::decode(record).map_err(FrameError::from)?,
+            _ => return Ok(()),
+        };
+        Err(self.other_release(Some(release)))
+    }
+
+    fn other_release(&self, release: Option<Release>) -> Break {
+        let peer = self.socket.peer_addr().map_or("a peer".into(), |it| it.ip().to_string());
+        Break::OtherRelease { peer, release: OtherRelease(release) }
     }
 
     /// Who is at the other end, once the handshake has told.

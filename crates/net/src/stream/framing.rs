@@ -1,23 +1,22 @@
-//! Messages as bytes within TLS. The handshake has agreed on the version.
+//! Messages as bytes within TLS.
 //!
 //! A frame is a form (1 byte), the length of its body (4 bytes, big-endian), and the body. A bulk
-//! reply has a form of its own, so that its bytes are neither encoded nor copied to be decoded.
+//! reply has a form of its own, so that its bytes are neither encoded nor copied to be decoded. Any other
+//! form is the version in which a [`Message`] is encoded.
 
 use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes};
-use chunkcast_wire::codec::{self, DecodeError};
-use chunkcast_wire::{MAX_CHUNK_BYTES, Message, Reply, Role};
+use chunkcast_wire::codec::DecodeError;
+use chunkcast_wire::{MAX_CHUNK_BYTES, Message, Reply, Role, Version, Versioned};
 
 use super::spares::Spares;
 
 const HEAD_BYTES: usize = 5;
 /// Room for a few small messages.
 const USUAL_FRAMES_BYTES: usize = 256;
-/// The body is an encoded [`Message`].
-const ENCODED: u8 = 0;
 /// The body is a request's number (8 bytes), and the bytes of a [`Reply::Bytes`].
-const BULK: u8 = 1;
+const BULK: u8 = 0;
 
 const CLIENT_MESSAGE_BYTES_MAX: usize = 64 << 10;
 const SERVER_MESSAGE_BYTES_MAX: usize = 16 << 20;
@@ -42,16 +41,19 @@ pub struct Allowance {
     pub role: Role,
     /// It accepted the stream, so it is a server that was asked.
     pub accepted: bool,
+    /// The handshake has agreed on the versions from the one to the other.
+    pub oldest: Version,
+    pub newest: Version,
 }
 
 impl Allowance {
     fn check(self, form: u8, len: usize) -> Result<(), FrameError> {
         let allowed = match (form, self.role) {
-            // An admin sends the whole map, in `recover`.
-            (ENCODED, Role::Server(_) | Role::Admin) => len <= SERVER_MESSAGE_BYTES_MAX,
-            (ENCODED, _) => len <= CLIENT_MESSAGE_BYTES_MAX,
             (BULK, Role::Server(_)) => self.accepted && (8..=8 + MAX_CHUNK_BYTES).contains(&len),
-            _ => false,
+            _ if !(self.oldest..=self.newest).contains(&Version(form.into())) => false,
+            // An admin sends the whole map, in `recover`.
+            (_, Role::Server(_) | Role::Admin) => len <= SERVER_MESSAGE_BYTES_MAX,
+            _ => len <= CLIENT_MESSAGE_BYTES_MAX,
         };
         if allowed { Ok(()) } else { Err(FrameError::Forbidden { form, len }) }
     }
@@ -87,12 +89,13 @@ impl Deframer {
     /// Consumes `input` up to the end of the next message, or all of it.
     pub fn next(&mut self, input: &mut &[u8]) -> Result<Option<Message>, FrameError> {
         if self.frame.is_empty()
-            && let Some((&[ENCODED, ref len @ ..], rest)) = input.split_first_chunk::<HEAD_BYTES>()
+            && let Some((&[form, ref len @ ..], rest)) = input.split_first_chunk::<HEAD_BYTES>()
+            && form != BULK
             && let Some((body, rest)) = rest.split_at_checked(u32::from_be_bytes(*len) as usize)
         {
-            self.peer.check(ENCODED, body.len())?;
+            self.peer.check(form, body.len())?;
             *input = rest;
-            return Ok(Some(codec::decode(body)?));
+            return Ok(Some(Message::decode_in(Version(form.into()), body)?));
         }
         self.fill(HEAD_BYTES, input);
         let Some(&[form, ref len @ ..]) = self.frame.first_chunk::<HEAD_BYTES>() else {
@@ -112,8 +115,8 @@ impl Deframer {
             return Ok(None);
         }
         let frame = std::mem::take(&mut self.frame);
-        if form == ENCODED {
-            return Ok(Some(codec::decode(&frame[HEAD_BYTES..])?));
+        if form != BULK {
+            return Ok(Some(Message::decode_in(Version(form.into()), &frame[HEAD_BYTES..])?));
         }
         let mut body = self.spares.lend(frame).split_off(HEAD_BYTES);
         Ok(Some(Message::Reply { number: body.get_u64(), reply: Reply::Bytes(body) }))
@@ -156,13 +159,15 @@ impl SendQueue {
         SendQueue { own, parts: VecDeque::new(), message_bytes: 0, bulk_bytes: 0 }
     }
 
-    pub fn push(&mut self, message: Message) -> Result<(), FrameError> {
+    /// Writes the agreed version that is nearest to the `active` one.
+    pub fn push(&mut self, message: Message, active: Version) -> Result<(), FrameError> {
         if let Message::Reply { number, reply: Reply::Bytes(rest) } = message {
             self.push_frame(BULK, rest.len(), |bytes| bytes.extend(number.to_be_bytes()))?;
             self.bulk_bytes += rest.len();
             self.parts.push_back(Part::Bulk { size: rest.len(), rest });
         } else {
-            self.push_frame(ENCODED, 0, |bytes| codec::encode_into(&message, bytes))?;
+            let version = active.clamp(self.own.oldest, self.own.newest);
+            self.push_frame(version.0 as u8, 0, |bytes| message.encode_in(version, bytes))?;
         }
         self.check_bounds()
     }
@@ -263,7 +268,10 @@ mod tests {
 
     use super::*;
 
-    const SERVER: Allowance = Allowance { role: Role::Server(ServerId(0)), accepted: true };
+    const FIRST: Version = Version::FIRST;
+    const ENCODED: u8 = 1;
+    const SERVER: Allowance =
+        Allowance { role: Role::Server(ServerId(0)), accepted: true, oldest: FIRST, newest: FIRST };
 
     fn bulk(bytes: &'static [u8]) -> Message {
         Message::Reply { number: 9, reply: Reply::Bytes(bytes.into()) }
@@ -274,7 +282,7 @@ mod tests {
         let messages = [Message::Ping, bulk(b"frame"), bulk(b""), Message::Voter("x".into())];
         let (mut queue, mut deframer) =
             (SendQueue::new(SERVER), Deframer::new(SERVER, Spares::default()));
-        messages.iter().for_each(|message| queue.push(message.clone()).unwrap());
+        messages.iter().for_each(|message| queue.push(message.clone(), FIRST).unwrap());
         let (mut received, mut sizes) = (Vec::new(), Vec::new());
         while let Some(front) = queue.front() {
             let len = front.len().min(1);
@@ -287,11 +295,12 @@ mod tests {
     #[test]
     fn sizes_are_bounded_by_role_and_cost_nothing_until_sent() {
         let head = |form, len: u32| [&[form][..], &len.to_be_bytes(), b"start"].concat();
-        let writer = Allowance { role: Role::Writer, accepted: false };
+        let writer = Allowance { role: Role::Writer, accepted: false, ..SERVER };
         let opener = Allowance { accepted: false, ..SERVER };
         for (peer, form, len, allowed) in [
             (writer, ENCODED, 1 << 16, true),
             (writer, ENCODED, 1 << 17, false),
+            (writer, ENCODED + 1, 100, false),
             (writer, BULK, 100, false),
             (opener, BULK, 100, false),
             (SERVER, ENCODED, 1 << 26, false),
@@ -309,15 +318,15 @@ mod tests {
         let addr = "10.0.0.1:7000".parse().unwrap();
         let at = |number| Location { server: ServerId(number), rack: number, addr };
         let map = ClusterMap::seed(addr, &Vec::from_iter((0..=u16::MAX).map(at)), &[]);
-        let admin = Allowance { role: Role::Admin, accepted: false };
-        assert_eq!(SendQueue::new(admin).push(Message::Map(map.whole())), Ok(()));
+        let admin = Allowance { role: Role::Admin, accepted: false, ..SERVER };
+        assert_eq!(SendQueue::new(admin).push(Message::Map(map.whole()), FIRST), Ok(()));
     }
 
     #[test]
     fn a_queue_that_nobody_reads_overflows() {
         let (mut queue, message) =
             (SendQueue::new(SERVER), Message::Voter(vec![0; 1 << 23].into()));
-        let results: Vec<_> = (0..8).map(|_| queue.push(message.clone())).collect();
+        let results: Vec<_> = (0..8).map(|_| queue.push(message.clone(), FIRST)).collect();
         assert_eq!(results[6..], [Ok(()), Err(FrameError::Overflow)]);
     }
 

@@ -14,7 +14,7 @@ use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use chunkcast_wire::{Message, StreamId, Time};
+use chunkcast_wire::{Message, StreamId, Time, Version};
 use mio::{Poll, Waker};
 
 use super::connection::{Connection, SLICE_BYTES};
@@ -183,9 +183,14 @@ impl Lanes {
         Loan { lane, own, posted: post, gauge }
     }
 
-    pub fn send(&mut self, loan: &Loan, message: Message) -> Result<(), FrameError> {
+    pub fn send(
+        &mut self,
+        loan: &Loan,
+        message: Message,
+        active: Version,
+    ) -> Result<(), FrameError> {
         let mut frames = SendQueue::new(loan.own);
-        frames.push(message)?;
+        frames.push(message, active)?;
         let bytes = frames.message_bytes();
         if loan.gauge.posted_bytes.fetch_add(bytes, SeqCst) + bytes > QUEUED_MESSAGE_BYTES_MAX {
             return Err(FrameError::Overflow);

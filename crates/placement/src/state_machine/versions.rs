@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 
+use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
-    Admission, Build, Fact, Member, Registration, ServerId, Site, Version, VersionStatus,
+    Admission, Build, Fact, Member, RecoveryStep, Registration, ServerId, Site, Version,
+    VersionStatus,
 };
 use serde::{Deserialize, Serialize};
 
 use super::StateMachine;
-use crate::Records;
+use crate::{Command, Records};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Versions {
@@ -35,6 +37,25 @@ impl Versions {
     }
 }
 
+impl Command {
+    /// The version that must be active before the command may enter the log.
+    pub fn since(&self) -> Version {
+        Version::FIRST
+    }
+
+    /// Whether a voter of this build could go on after the command, in a log that runs the `active` version.
+    pub fn suits(&self, build: Build, active: Version) -> bool {
+        let is_too_new = |fact: &Fact| matches!(fact, Fact::Activated(it) if *it > build.newest);
+        match self {
+            Command::Activate(version) => *version <= build.newest,
+            Command::Recover(RecoveryStep::Inherit(page)) => {
+                !page.entries.iter().any(|(_, entry)| is_too_new(&entry.fact))
+            }
+            _ => self.since() <= active,
+        }
+    }
+}
+
 impl StateMachine {
     pub fn active_version(&self) -> Version {
         self.versions.active
@@ -43,6 +64,11 @@ impl StateMachine {
     /// How many entries must be firm before anybody is told of the active version.
     pub fn entries_needed_for_version(&self) -> u64 {
         self.versions.activated_in.max(self.catalogue.begun().unwrap_or(0))
+    }
+
+    /// The active version, once servers and clients may be told of it.
+    pub fn firm_version(&self) -> Option<Version> {
+        (self.catalogue.firm() >= self.entries_needed_for_version()).then_some(self.versions.active)
     }
 
     pub fn version_status(&self) -> VersionStatus {
@@ -78,7 +104,8 @@ impl StateMachine {
     pub(super) fn activate(&mut self, version: Version, records: &mut impl Records) {
         if version > self.versions.active
             && self.takes_entries()
-            && self.version_status().lacking(version).next().is_none()
+            && (self.version_status().lacking(version).next().is_none()
+                || planted(Flaw::ActivationAwaitsNobody))
         {
             self.versions.activated_in = self.append(Fact::Activated(version), records) + 1;
             self.versions.raise_to(version);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use chunkcast_store::{CataloguePart, CatalogueState, Job, LogBinding, Recovered};
 use chunkcast_wire::{
-    CatalogueEntry, CatalogueNews, Digest, DiskName, DiskNumber, Founding, Time, codec,
+    CatalogueEntry, CatalogueNews, Digest, DiskName, DiskNumber, Founding, Time, Version, codec,
 };
 
 use super::jobs::{Jobs, Purpose};
@@ -61,7 +61,8 @@ impl LogBindings {
             disks.iter().flatten().filter(|it| founding_of(it).is_some() || it.mark.writes > 0);
         let swept = |disk: LogBinding| if disk.founding == founding { disk.swept } else { 0 };
         let swept = used.map(log_binding).map(swept).min().unwrap_or(0);
-        let wanted = LogBinding { founding, reported, swept };
+        let version = disks.iter().flatten().map(|it| it.log_binding.version).max();
+        let wanted = LogBinding { founding, reported, swept, version: version.unwrap_or_default() };
         let (saving, retry_at) = (BTreeMap::new(), Time::ZERO);
         LogBindings { wanted, saved, saving, news: None, page: None, retry_at, seed }
     }
@@ -95,13 +96,23 @@ impl LogBindings {
 
     pub fn bind(&mut self, founding: Founding) {
         assert!(founding.continues(self.founding()), "a disk never changes its lineage");
-        self.wanted = LogBinding { founding: Some(founding), reported: false, swept: 0 };
+        self.wanted =
+            LogBinding { founding: Some(founding), reported: false, swept: 0, ..self.wanted };
         (self.news, self.page) = (None, None);
     }
 
     /// All the orders below `swept` are carried out.
     pub fn set_swept(&mut self, swept: u64) {
         self.wanted.swept = swept;
+    }
+
+    pub fn raise_version(&mut self, version: Version) {
+        self.wanted.version = self.wanted.version.max(version);
+    }
+
+    /// The version that every disk durably allows. The server writes no later one.
+    pub fn saved_version(&self) -> Version {
+        self.saved.values().map(|it| it.log_binding.version).min().unwrap_or_default()
     }
 
     pub fn on_news(&mut self, news: CatalogueNews) {
@@ -150,6 +161,7 @@ impl LogBindings {
         for (&disk, Saved { log_binding: saved, catalogue }) in &self.saved {
             let lags = (saved.founding, saved.reported)
                 != (log_binding.founding, log_binding.reported)
+                || saved.version < log_binding.version
                 || saved.swept + MAX_UNSAVED_SWEPT <= log_binding.swept;
             let news = self.news.filter(|news| {
                 let length = catalogue.length_in(news.position.epoch).unwrap_or(0);

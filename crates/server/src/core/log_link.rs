@@ -118,6 +118,8 @@ impl ServerCore {
             net.send(route, Message::Space(space));
         }
         let Some(session) = session else { return };
+        let active = self.attachment.status().version;
+        self.custody.log_bindings.raise_version(Build::own().writes(active));
         if let Some(position) = self.custody.high_water_mark.meet_demand(&mut self.jobs) {
             net.send(route, Message::PositionSaved(position));
         }

@@ -4,7 +4,7 @@ use chunkcast_store::{Identity, Job, Recovered};
 use chunkcast_wire::timeouts::REPEAT_REGISTRATION;
 use chunkcast_wire::{
     Admission, Build, DiskNumber, DiskState, Incarnation, Location, Mark, Registration, Session,
-    Site, Time, UnsupportedVersion, Version,
+    Site, Time, UnsupportedVersion,
 };
 
 use super::jobs::{Jobs, Purpose};
@@ -23,8 +23,8 @@ pub struct SessionManager {
     pub not_mounted: Option<(DiskNumber, Site)>,
     /// The last disk that was logged as empty or barred.
     refused_disk: Option<DiskNumber>,
-    /// The log's version, if the log has refused this build.
-    refused_in: Option<Version>,
+    /// The log's refusal of this build, until it is taken.
+    pub unsupported: Option<UnsupportedVersion>,
 }
 
 /// One disk's identity with the log.
@@ -72,7 +72,7 @@ impl SessionManager {
             state,
             not_mounted: None,
             refused_disk: None,
-            refused_in: None,
+            unsupported: None,
         }
     }
 
@@ -155,12 +155,10 @@ impl SessionManager {
                      `chunkcast salvage`, and empty its folder"
                 );
             }
-            Admission::Unsupported { active }
-                if self.refused_in.replace(active) != Some(active) =>
-            {
-                tracing::error!("{}", UnsupportedVersion { build: Build::own(), active });
+            Admission::Unsupported { active } => {
+                self.unsupported = Build::own().check(active).err()
             }
-            Admission::Empty { .. } | Admission::Barred { .. } | Admission::Unsupported { .. } => {}
+            Admission::Empty { .. } | Admission::Barred { .. } => {}
             Admission::Welcome { session, incarnations, expiries } => {
                 tracing::info!(session, expiries, "registered");
                 for (disk, incarnation) in self.disks.iter_mut().zip(incarnations.0) {

@@ -97,6 +97,8 @@ pub enum ServerError {
     #[error("cannot start a thread: {0}; raise the limit on processes")]
     Thread(io::Error),
     #[error(transparent)]
+    Unsupported(#[from] chunkcast_wire::UnsupportedVersion),
+    #[error(transparent)]
     Cluster(#[from] ClusterFileError),
     #[error(transparent)]
     Key(#[from] keys::KeyError),
@@ -509,6 +511,7 @@ fn serve(
             }
             ServerEffect::StopVoterBelow(seat) => tell(Event::StopVoterBelow(seat)),
             ServerEffect::LeaveSeatBelow(seat) => tell(Event::LeaveSeatBelow(seat)),
+            ServerEffect::Unsupported(why) => drop(phases.send(Phase::Ending(Err(why.into())))),
             ServerEffect::NotMounted { disk, earlier } => {
                 let Some(folder) = folders.get(usize::from(disk)).cloned() else { return };
                 let noted = mounts::note_refusal(&folder.join(CHUNKS_FOLDER), &earlier);

@@ -267,6 +267,9 @@ impl Store {
             }
             SoloJob::SaveLogBinding { log_binding, part } => {
                 self.check_writable()?;
+                let raised =
+                    crate::lock(&self.label).allow_version(&*self.disk, log_binding.version);
+                raised.map_err(|e| self.fail_unless_full(e))?;
                 if part.is_some() {
                     let allowed = crate::lock(&self.label).allow_catalogue(&*self.disk);
                     allowed.map_err(|e| self.fail_unless_full(e))?;

@@ -170,10 +170,10 @@ impl Store {
         for file in index.occupancies().into_keys().filter(|file| !files.contains_key(file)) {
             index.forget_file(file);
         }
-        let has_catalogue = Label::load(&*disk)?.is_some_and(|it| it.has_catalogue);
+        let label = Label::load(&*disk)?.unwrap_or(Label::of(&config));
         let store = Store {
             log_binding: Mutex::new(log_binding),
-            label: Mutex::new(Label { has_catalogue, ..Label::of(&config) }),
+            label: Mutex::new(label),
             metadata_checked_in: 0.into(),
             disk,
             config,
@@ -235,7 +235,10 @@ impl Store {
             mark: store.mark(),
             map,
             scrub_cursor,
-            log_binding,
+            log_binding: crate::LogBinding {
+                version: crate::lock(&store.label).version(),
+                ..log_binding
+            },
             catalogue: catalogue.state,
             position: store.index.position(),
             undecided,

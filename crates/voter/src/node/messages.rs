@@ -480,7 +480,7 @@ impl VoterCore {
             }
             VoterMessage::Forward(batch) if seated && self.replica.is_leader() => {
                 // Closing the stream is how the sender learns that its commands were dropped.
-                let queued = self.intake.push_batch(&batch);
+                let queued = self.may_propose(from, &batch) && self.intake.push_batch(&batch);
                 if !queued {
                     self.connections.expel(stream, net);
                 }

@@ -138,6 +138,7 @@ impl VoterCore {
             takes_new_runs: self.applier.state_machine.takes_new_runs(),
             in_minority: self.applier.state_machine.is_in_minority(),
             in_doubt: self.applier.state_machine.is_in_doubt(),
+            version: net.version,
         }
     }
 
