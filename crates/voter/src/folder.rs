@@ -4,12 +4,15 @@
 //! into the other, so renaming the marker installs it atomically.
 
 use std::io;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use chunkcast_consensus::{self as consensus, OpenError};
 use chunkcast_disk::{Access, Disk, Table};
 use chunkcast_placement::{RecordStore, StateMachine};
-use chunkcast_wire::{Addr, ClusterId, ClusterMap, Location, Record, SeatId, ServerId};
+use chunkcast_wire::{
+    Addr, ClusterId, ClusterMap, Digest, Location, Record, SeatId, ServerId, codec,
+};
 
 const TABLE_MEMORY_BYTES: u64 = 512 << 20;
 
@@ -53,6 +56,17 @@ pub fn join(
 /// Whether a voter has found rot in the folder's table.
 pub fn has_damaged_table(disk: &dyn Disk) -> io::Result<bool> {
     Slot::in_use(disk)?.map_or(Ok(false), |slot| slot.is_damaged(disk))
+}
+
+/// The index of the table's last checkpoint, and a digest of all its rows. Voters agree on that at any one index.
+pub fn table_digest(disk: &dyn Disk) -> io::Result<Option<(u64, Digest)>> {
+    let Some(slot) = Slot::in_use(disk)? else { return Ok(None) };
+    let (table, mut digest) = (slot.open(disk)?, Digest([0; 32]));
+    table.scan(&[], &mut |key, row| {
+        digest = Digest::of(&codec::encode(&(digest, key, row)));
+        ControlFlow::Continue(())
+    })?;
+    Ok(RecordStore::new(table).saved_state_machine()?.map(|it| (it.index(), digest)))
 }
 
 /// The log's own files come last, so a folder that a crash left half made holds no seat.

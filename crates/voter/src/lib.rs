@@ -49,7 +49,7 @@ pub use chunkcast_consensus::{
     BLANK_NOTE, BootNote, MemoryNote, NOTED_COUNTS_BYTES, NoteBytes, OpenError, SEAT_FILE, seat_on,
 };
 use chunkcast_wire::{ClusterId, ClusterMap, RetirementVerifier, ServerId, VoterCertificateSigner};
-pub use folder::{Genesis, found, has_damaged_table, inherit, join};
+pub use folder::{Genesis, found, has_damaged_table, inherit, join, table_digest};
 pub use node::VoterCore;
 pub use scrubber::is_damage;
 pub use succession::{settle_table, succeed};

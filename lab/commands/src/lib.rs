@@ -53,7 +53,7 @@ impl Command {
             Command::Check(it) => it.run(json),
             Command::Load(it) => it.run(connection),
             Command::ReadBack(it) => it.run(connection),
-            Command::Audit(it) => it.run(),
+            Command::Audit(it) => it.run(json),
             Command::Lab(it) => it.run(stop_on_signal),
         }
     }

@@ -167,7 +167,7 @@ pub struct Audit {
 }
 
 impl Audit {
-    pub fn run(self) -> Result<()> {
+    pub fn run(self, json: bool) -> Result<()> {
         let (file, record) = (ServerFile::load(self.config.path())?, self.recording.open()?);
         let mut copies = Vec::new();
         for folder in [&file.data].into_iter().chain(&file.more_data) {
@@ -175,6 +175,11 @@ impl Audit {
         }
         let damaged = copies.iter().filter(|copy| !copy.good).count();
         output::note(format_args!("{} has {} copies, {damaged} damaged", file.id, copies.len()));
+        if json {
+            let table = aftermath::table(&file.voter_folder())?;
+            let table = table.map(|(index, digest)| json!({ "index": index, "digest": digest }));
+            output::json(&json!({ "copies": copies.len(), "damaged": damaged, "table": table }))?;
+        }
         let audit =
             chunkcast_check::Audit { servers: vec![file.id.0], records: Vec::new(), copies };
         record(History { audit: Some(audit), ..History::default() })

@@ -232,3 +232,12 @@ pub fn copies(server: u16, data: &Path) -> Result<Vec<DiskCopy>> {
     });
     Ok(copies.collect())
 }
+
+/// The index and the digest of a stopped voter's table, if there is one in that folder.
+pub fn table(folder: &Path) -> Result<Option<(u64, String)>> {
+    if !folder.exists() {
+        return Ok(None);
+    }
+    let table = chunkcast_voter::table_digest(&RealDisk::open(folder)?)?;
+    Ok(table.map(|(index, digest)| (index, digest.to_string())))
+}
