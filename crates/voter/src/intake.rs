@@ -86,7 +86,12 @@ impl Intake {
         }
         let mut batch = std::mem::take(&mut self.scratch);
         command.append_to(&mut batch);
-        if !self.push_batch(&batch) {
+        // Every voter would stop at it. Claims are many, and have just been decoded.
+        if !matches!(command, Command::Claims(_))
+            && Command::read_batch(&batch).any(|it| it.is_err())
+        {
+            tracing::error!(?command, "dropped a command that cannot be decoded");
+        } else if !self.push_batch(&batch) {
             self.report_loss();
         }
         batch.clear();
