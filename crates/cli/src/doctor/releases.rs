@@ -25,7 +25,7 @@ pub(super) fn examine(client: &Client, silent: &mut BTreeSet<ServerId>) -> Vec<F
     let finding = |(release, servers)| {
         Some(Finding::failed(
             "releases",
-            format!("on {} runs {release}", some_of(&servers)?),
+            format!("{release}, runs on {}", some_of(&servers)?),
             remedy,
         ))
     };
