@@ -11,3 +11,4 @@ mod relay;
 mod relief;
 mod stream_lanes;
 mod streams;
+mod versions;

@@ -20,6 +20,7 @@ pub enum Heard {
     Control(Source, Control),
     Data { index: u32, stamp: Stamp, payload: Vec<u8> },
     Stream(StreamId, StreamEvent),
+    OtherRelease(OtherRelease),
 }
 
 pub struct Puppet(mpsc::Sender<Heard>);
@@ -34,6 +35,10 @@ impl Core for Puppet {
 
     fn on_stream(&mut self, _: Time, stream: StreamId, event: StreamEvent, _: &mut Outbox<()>) {
         let _ = self.0.send(Heard::Stream(stream, event));
+    }
+
+    fn on_other_release(&mut self, _: StreamId, release: OtherRelease) {
+        let _ = self.0.send(Heard::OtherRelease(release));
     }
 
     fn on_control(&mut self, _: Time, from: Source, control: Control, _: &mut NetOut) {
