@@ -121,7 +121,7 @@ pub struct Sealer {
 impl Sealer {
     pub fn new(keys: DatagramKeys) -> Sealer {
         let id = SealerId(crate::random::random());
-        let versions = DatagramVersions::new(Build::own(), matches!(keys, DatagramKeys::Master(_)));
+        let versions = DatagramVersions::new(Build::own(), keys.own.is_none());
         Sealer { id, keys, subkeys: HashMap::new(), counts: HashMap::new(), total: 0, versions }
     }
 
@@ -138,7 +138,7 @@ impl Sealer {
     /// counts. Returns the key for their seals.
     pub fn number(&mut self, header: &mut Header, datagrams: u64) -> &Subkey {
         if self.keys.take_renewal() || self.total + datagrams > BULK_COUNTS {
-            *self = Sealer::new(self.keys.clone());
+            self.versions = std::mem::replace(self, Sealer::new(self.keys.clone())).versions;
         }
         if self.counts.len() > FLOWS_MAX {
             self.counts.clear();
