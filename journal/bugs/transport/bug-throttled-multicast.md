@@ -75,4 +75,24 @@ Excusing a trial's lost window while unicast loses windows too showed no gain on
 ## With chains
 
 `scripts/repro/transport/multicast-throttled` failed once in three whole runs of CI since writers fall back to chains. At 1,250 kB/s, 3 of 16 frames were over 2 s late, on a machine with other loads beside CI.
-Twelve further loads at that limit had no late frame, with 192 to 352 MB sent for 64 MB. The cause was not traced, and the case is unchanged.
+Twelve further loads at that limit had no late frame. So 14 copies of the case ran at once on six cores, beside a compiler, with a trace of the writer. 12 runs of 42 failed, for two reasons.
+
+| What the trace showed | Cause | Fix |
+|---|---|---|
+| Four of the five worst writes left their group after 1.4 to 2.1 s, and not after 0.25 s. Sound members were called deaf one by one | The rule for a throttle waited for 200 times the delay of an answer, up to 2 s. That is meant for data in the queue of a very slow link. A busy host delays answers by 10 ms too | The rule waits 250 ms. Data that only waits in a queue draws no repairs |
+| The fifth went by a chain, and took 3 s | The loss had cut three servers' shares to between 84 and 770 kB/s. A server forgets loss by the count of packets, so they stayed there for 2 s. The other three had been called deaf | The first fix removes the wrong deafness. The slow return of a share is open |
+
+`slow_answers_do_not_hide_that_multicast_only_trickles` freezes the servers for half of every 20 ms. Its longest write took 0.9 to 1.3 s on twelve seeds before the fix, and 0.3 s after it.
+Random stalls and jitter, which were tried first, showed no difference. On quiet cores no write of 48 loads took over 0.34 s, and 0.39 s before.
+
+Ending a trial as soon as its repairs outnumber its pieces cut the bytes sent from 215 to 160 MB a load, and no wait. It was dropped, since a path with random loss would then never get back to groups.
+
+## Chance decided whether a write ended at 80% loss
+
+An unrelated change moved the seeds on which `a_large_write_ends_although_every_port_loses_most_data` fails. It had failed on 3 of 16 all along, and CI runs the first 8.
+
+| Rule | Seeds that fail | Longest write |
+|---|---|---|
+| A member by unicast is deaf after 3 s with no gain. It was dismissed by chance, with up to 400 of 450 pieces | 3 of 16 | over 60 s |
+| The pause may also last as long as its pieces took to come | 12 of 100. A chain passes 3% of the pieces at 70% loss, and only such a dismissal had made the write leave it | over 60 s |
+| And a member of a chain that has stalled for 1.5 s in all is deaf, although it gains | 0 of 100 | 23 s at 70%, 46 s at 80% |
