@@ -50,7 +50,7 @@ class Job:
     needs_root: bool = False
     # Its temporary folder must be on a disk, and not in memory.
     needs_disk: bool = False
-    # A real job that asserts a deadline, a rate or a share gets so many cores, which no other job uses.
+    # A real job that asserts a deadline, a rate or a share gets so many cores to itself.
     quiet_cores: int = 0
     # Only `scripts/test --all` runs it.
     is_slow: bool = False

@@ -185,7 +185,9 @@ def outside_check() -> Iterator[Job]:
     def check(name: str, *arguments: str) -> Job:
         command = f"""scripts/outside-check/run --records "$CHUNKCAST_KEPT_LOGS" \
             --scratch "$TMPDIR" {" ".join(arguments)}"""
-        return Job(f"outside/{name}", Kind.REAL, shell(command), PACKAGE, quiet_cores=SCENARIO_CORES)
+        return Job(
+            f"outside/{name}", Kind.REAL, shell(command), PACKAGE, quiet_cores=SCENARIO_CORES
+        )
 
     # An open bug breaks this rule when a cut overtakes the news of a commit. See
     # journal/bugs/consensus/bug-unacknowledged-chunk-in-a-minority.md.
@@ -202,7 +204,9 @@ def outside_check() -> Iterator[Job]:
 
 def other_tests() -> Iterator[Job]:
     def slow(name: str, command: str, *needs: str, kind: Kind = Kind.REAL) -> Job:
-        job = Job(f"slow/{name}", kind, shell(command), needs, quiet_cores=SCENARIO_CORES, is_slow=True)
+        job = Job(
+            f"slow/{name}", kind, shell(command), needs, quiet_cores=SCENARIO_CORES, is_slow=True
+        )
         return replace(job, environment={"CHUNKCAST": RELEASE, "CHUNKCAST_BIN": RELEASE})
 
     c_tools = "cmake", "pkg-config"

@@ -5,9 +5,10 @@ alone.
 """
 
 import contextlib
+import os
 import shutil
 
-from cluster import UNAVAILABLE, Bug, Setup, declaring, outcome, within
+from cluster import MIB, UNAVAILABLE, Bug, Setup, declaring, outcome, within
 from operating import recover, stop, wait_until_serving
 
 LOST, KEPT = (0, 1, 2), (3, 4, 5, 6)
@@ -35,6 +36,14 @@ def on_lost_servers(cluster):
 def on_kept_servers(cluster):
     """All that is written within lies on servers of both kinds, so either can read it alone."""
     return without(cluster, LOST[2:] + KEPT[2:])
+
+
+def part_only_on(cluster, servers, folder):
+    """Returns a part that only these servers hold. Files in `folder` that begin so share it."""
+    part = os.urandom(8 * MIB)
+    with without(cluster, [n for n in range(cluster.size) if n not in servers]):
+        cluster.must("put", f"{folder}/first", "-", input=part + bytes(57 * MIB))
+    return part
 
 
 def lose_every_log(cluster, then_start):
