@@ -11,6 +11,7 @@ use chunkcast_wire::timeouts::DOUBTED_FORWARDER;
 use chunkcast_wire::{ServerId, Time};
 
 use super::member::{Member, Step};
+use super::peers::Peers;
 
 /// A write up to this size goes by three unicasts. It is one burst, which further hops would only delay.
 pub const MAX_UNCHAINED_BYTES: usize = 64 << 10;
@@ -24,13 +25,13 @@ const FAILURES_OF_ALL: usize = 3;
 /// Why a server should feed no other, the lesser reason first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Doubt {
-    /// A whole window that it should have passed on is lost, but that was too small to prove anything. Proof would
-    /// take a timeout for every few pieces, while the end of a chain is as good a place as any.
+    /// It has lost much of what it should have passed on in one transfer. So it seems whenever the next port's
+    /// buffer overflows, and the end of a chain is as good a place as any.
     Unproven,
     /// It has lost much of what we sent it ourselves. So may all servers, behind one full uplink. Three copies
     /// would then only make things worse, so this cuts no chain.
     Hearing,
-    /// It has lost much of what it should have passed on.
+    /// It has done so again in the next transfer that it had to pass on.
     Forwarding,
 }
 
@@ -53,11 +54,29 @@ impl DoubtedForwarders {
             .is_some_and(|&at| now - at < DOUBTED_FORWARDER)
     }
 
-    fn add(&mut self, now: Time, server: ServerId, doubt: Doubt) {
-        self.doubts.insert((server, doubt), now);
-        if doubt == Doubt::Forwarding {
+    /// Whether a chain that got its order at that time is the server's second chance.
+    fn is_on_trial(&self, now: Time, server: ServerId, ordered_at: Time) -> bool {
+        self.has(now, server, Doubt::Unproven)
+            && self.doubts[&(server, Doubt::Unproven)] < ordered_at
+    }
+
+    /// A loss that is not `telling` is a whole window, but a small one. More would take a timeout for every few pieces.
+    fn on_failed(&mut self, now: Time, server: ServerId, ordered_at: Time, is_telling: bool) {
+        if is_telling {
             self.failed_in_a_row.0.insert(server);
             self.failed_in_a_row.1 = now;
+        }
+        if !self.has(now, server, Doubt::Unproven) {
+            self.doubts.insert((server, Doubt::Unproven), now);
+        } else if is_telling && self.is_on_trial(now, server, ordered_at) {
+            self.doubts.insert((server, Doubt::Forwarding), now);
+        }
+    }
+
+    fn on_worked(&mut self, now: Time, server: ServerId, ordered_at: Time) {
+        self.failed_in_a_row.0.clear();
+        if self.is_on_trial(now, server, ordered_at) {
+            self.doubts.remove(&(server, Doubt::Unproven));
         }
     }
 
@@ -73,8 +92,10 @@ impl DoubtedForwarders {
     }
 
     /// Orders `keepers` as a chain, and returns how many that reaches. The others need copies of their own.
-    pub fn arrange(&self, now: Time, keepers: &mut [ServerId]) -> usize {
-        keepers.sort_by_key(|&server| self.worst(now, server));
+    /// Keepers in one rack are neighbours, so that the data enters it once.
+    pub fn arrange(&self, now: Time, keepers: &mut [ServerId], peers: &Peers) -> usize {
+        let first_rack = peers[keepers[0]].rack;
+        keepers.sort_by_key(|&server| (self.worst(now, server), peers[server].rack != first_rack));
         self.reach(now, keepers.iter().copied())
     }
 }
@@ -82,7 +103,8 @@ impl DoubtedForwarders {
 pub struct Chain {
     /// One for each that was ever a member.
     links: Vec<Link>,
-    /// How many pieces had been sent when the order last changed.
+    /// When the order last changed, and how many pieces had been sent by then.
+    ordered_at: Time,
     sent_before: u32,
 }
 
@@ -94,9 +116,9 @@ struct Link {
 }
 
 impl Chain {
-    pub fn new(servers: &[ServerId]) -> Chain {
+    pub fn new(now: Time, servers: &[ServerId]) -> Chain {
         let links = servers.iter().map(|&server| Link { server, pieces: 0, nacks: 0 }).collect();
-        Chain { links, sent_before: 0 }
+        Chain { links, ordered_at: now, sent_before: 0 }
     }
 
     /// Those that hear the transfer's offers and its release. One that was dismissed learns so from them.
@@ -130,27 +152,31 @@ impl Chain {
             let link = link_to(member).expect("a chain gains no members");
             let lost =
                 link.pieces.saturating_sub(feeder.and_then(link_to).map_or(0, |it| it.pieces));
-            if feeder.is_some() && member.step > Step::Receiving && link.pieces < sent / 2 {
-                doubted.failed_in_a_row.0.clear();
-            }
-            let is_all = lost >= TELLING_LOSS.0.max(sent - self.sent_before);
-            let is_telling = is_all || link.nacks >= TELLING_LOSS.1 || is_stalled;
-            if lost <= (sent - self.sent_before) / TELLING_PART
-                || !(is_telling || (feeder.is_some() && member.flight.has_timed_out()))
-                || is_crowded(member.server)
-            {
+            let sent_since = sent - self.sent_before;
+            if lost <= sent_since / TELLING_PART {
+                let is_whole = member.step > Step::Receiving && link.pieces < sent / 2;
+                if let Some(feeder) = feeder.filter(|_| is_whole) {
+                    doubted.on_worked(now, feeder.server, self.ordered_at);
+                }
                 continue;
             }
-            let (blamed, doubt) = match feeder {
-                None => (member.server, Doubt::Hearing),
-                Some(_) if doubted.has(now, member.server, Doubt::Hearing) => continue,
-                Some(it) if it.step == Step::Receiving && it.have < self.sent_before + lost / 2 => {
-                    continue;
+            let is_all = lost >= TELLING_LOSS.0.max(sent_since);
+            let is_telling = is_all || link.nacks >= TELLING_LOSS.1 || is_stalled;
+            match feeder {
+                _ if is_crowded(member.server) => {}
+                None if is_telling => {
+                    _ = doubted.doubts.insert((member.server, Doubt::Hearing), now)
                 }
-                Some(it) if !is_telling => (it.server, Doubt::Unproven),
-                Some(it) => (it.server, Doubt::Forwarding),
-            };
-            doubted.add(now, blamed, doubt);
+                Some(feeder)
+                    if (is_telling || member.flight.has_timed_out())
+                        && !doubted.has(now, member.server, Doubt::Hearing)
+                        && (feeder.step > Step::Receiving
+                            || feeder.have >= self.sent_before + lost / 2) =>
+                {
+                    doubted.on_failed(now, feeder.server, self.ordered_at, is_telling);
+                }
+                _ => {}
+            }
         }
     }
 
@@ -169,7 +195,8 @@ impl Chain {
         if !was_sorted {
             members.sort_by_key(rank);
             members.iter_mut().for_each(|member| member.flight.on_new_path());
-            *self = Chain { sent_before: sent, ..Chain::new(&Vec::from_iter(self.listeners())) };
+            *self =
+                Chain { sent_before: sent, ..Chain::new(now, &Vec::from_iter(self.listeners())) };
         }
         members.truncate(doubted.reach(now, members.iter().map(|member| member.server)));
         !was_sorted || members.len() < count

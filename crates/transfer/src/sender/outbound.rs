@@ -89,7 +89,7 @@ impl Outbound {
             id,
             to,
             members: servers.iter().map(member).collect(),
-            chain: (servers.len() > 1 && !to.ip().is_multicast()).then(|| Chain::new(servers)),
+            chain: (servers.len() > 1 && !to.ip().is_multicast()).then(|| Chain::new(now, servers)),
             sent: 0,
             pieces,
             sent_all_at: (pieces == 0).then_some(now),

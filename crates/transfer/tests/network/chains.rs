@@ -133,3 +133,30 @@ fn a_writer_sends_three_copies_while_no_server_passes_anything_on_and_then_one_a
         assert!(world.finish().wait(1.0) < ms(500));
     });
 }
+
+/// So it seems whenever the buffer of the next port overflows.
+#[test]
+fn forwarders_that_each_fail_for_a_moment_draw_no_further_copies() {
+    for_each_seed(|| {
+        let mut world = World::new(without_multicast(steady(), Forward));
+        for server in 0..12 {
+            world.run(ms(100));
+            world.servers[server].forwarding_loss = 1.0;
+            world.run(ms(20));
+            world.servers[server].forwarding_loss = 0.0;
+        }
+        world.run(ms(2000));
+        assert!(world.finish().writer_bytes_per_byte() <= 1.1);
+    });
+}
+
+#[test]
+fn a_chain_enters_each_rack_once() {
+    for_each_seed(|| {
+        let fabric = FabricConfig { uplink_mbit: 1000, ..links(1000, 1000, 4096, 100) };
+        let (sizes, warmup) = (vec![1_000_000], ms(500));
+        let setup =
+            Setup { fabric, sizes, warmup, racks: 2, writers: 4, in_flight: 4, ..Setup::idle(12) };
+        assert!(without_multicast(setup, Forward).run(ms(2500)).goodput_mb_s() > 110.0);
+    });
+}
