@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use chunkcast_wire::timeouts::DOUBTED_FORWARDER;
-use chunkcast_wire::{ServerId, Time};
+use chunkcast_wire::{PieceSet, ServerId, Time};
 
 use super::member::{Member, Step};
 use super::peers::Peers;
@@ -57,19 +57,16 @@ impl DoubtedForwarders {
     /// Whether a chain that got its order at that time is the server's second chance.
     fn is_on_trial(&self, now: Time, server: ServerId, ordered_at: Time) -> bool {
         self.has(now, server, Doubt::Unproven)
-            && self.doubts[&(server, Doubt::Unproven)] < ordered_at
+            && self.doubts[&(server, Doubt::Unproven)] <= ordered_at
     }
 
-    /// A loss that is not `telling` is a whole window, but a small one. More would take a timeout for every few pieces.
-    fn on_failed(&mut self, now: Time, server: ServerId, ordered_at: Time, is_telling: bool) {
-        if is_telling {
-            self.failed_in_a_row.0.insert(server);
-            self.failed_in_a_row.1 = now;
-        }
-        if !self.has(now, server, Doubt::Unproven) {
-            self.doubts.insert((server, Doubt::Unproven), now);
-        } else if is_telling && self.is_on_trial(now, server, ordered_at) {
+    fn on_failed(&mut self, now: Time, server: ServerId, ordered_at: Time) {
+        self.failed_in_a_row.0.insert(server);
+        self.failed_in_a_row.1 = now;
+        if self.is_on_trial(now, server, ordered_at) {
             self.doubts.insert((server, Doubt::Forwarding), now);
+        } else if !self.has(now, server, Doubt::Unproven) {
+            self.doubts.insert((server, Doubt::Unproven), now);
         }
     }
 
@@ -80,9 +77,14 @@ impl DoubtedForwarders {
         }
     }
 
-    fn worst(&self, now: Time, server: ServerId) -> Option<Doubt> {
+    /// The greater this is, the later the server comes in a chain. Of the unproven, the oldest gets its second chance.
+    fn rank(&self, now: Time, server: ServerId) -> Option<(Doubt, Time)> {
         let worst_first = [Doubt::Forwarding, Doubt::Hearing, Doubt::Unproven];
-        worst_first.into_iter().find(|&doubt| self.has(now, server, doubt))
+        let doubt = worst_first.into_iter().find(|&doubt| self.has(now, server, doubt))?;
+        Some((
+            doubt,
+            if doubt == Doubt::Unproven { self.doubts[&(server, doubt)] } else { Time::ZERO },
+        ))
     }
 
     /// How many of these servers one chain reaches. It ends at the first that does not pass data on.
@@ -95,7 +97,7 @@ impl DoubtedForwarders {
     /// Keepers in one rack are neighbours, so that the data enters it once.
     pub fn arrange(&self, now: Time, keepers: &mut [ServerId], peers: &Peers) -> usize {
         let first_rack = peers[keepers[0]].rack;
-        keepers.sort_by_key(|&server| (self.worst(now, server), peers[server].rack != first_rack));
+        keepers.sort_by_key(|&server| (self.rank(now, server), peers[server].rack != first_rack));
         self.reach(now, keepers.iter().copied())
     }
 }
@@ -108,7 +110,7 @@ pub struct Chain {
     sent_before: u32,
 }
 
-/// A member, and what it has asked for again since the order last changed.
+/// A member, and what it has asked for again of the pieces since the order last changed.
 struct Link {
     server: ServerId,
     pieces: u32,
@@ -126,8 +128,10 @@ impl Chain {
         self.links.iter().map(|link| link.server)
     }
 
-    pub fn on_nack(&mut self, by: ServerId, pieces: u32) {
-        if let Some(link) = self.links.iter_mut().find(|link| link.server == by) {
+    /// Pieces that left under an earlier order were lost by other links.
+    pub fn on_nack(&mut self, by: ServerId, asked: &PieceSet) {
+        let pieces = asked.iter().filter(|&piece| piece >= self.sent_before).count() as u32;
+        if let Some(link) = self.links.iter_mut().find(|link| link.server == by && pieces > 0) {
             link.pieces = link.pieces.saturating_add(pieces);
             link.nacks = link.nacks.saturating_add(1);
         }
@@ -154,12 +158,15 @@ impl Chain {
                 link.pieces.saturating_sub(feeder.and_then(link_to).map_or(0, |it| it.pieces));
             let sent_since = sent - self.sent_before;
             if lost <= sent_since / TELLING_PART {
-                let is_whole = member.step > Step::Receiving && link.pieces < sent / 2;
-                if let Some(feeder) = feeder.filter(|_| is_whole) {
+                let has_worked = member.step > Step::Receiving
+                    && self.sent_before == 0
+                    && link.pieces < sent / 2;
+                if let Some(feeder) = feeder.filter(|_| has_worked) {
                     doubted.on_worked(now, feeder.server, self.ordered_at);
                 }
                 continue;
             }
+            // A small window that is lost whole counts too, since more would take a timeout for every few pieces.
             let is_all = lost >= TELLING_LOSS.0.max(sent_since);
             let is_telling = is_all || link.nacks >= TELLING_LOSS.1 || is_stalled;
             match feeder {
@@ -173,7 +180,7 @@ impl Chain {
                         && (feeder.step > Step::Receiving
                             || feeder.have >= self.sent_before + lost / 2) =>
                 {
-                    doubted.on_failed(now, feeder.server, self.ordered_at, is_telling);
+                    doubted.on_failed(now, feeder.server, self.ordered_at);
                 }
                 _ => {}
             }
@@ -190,7 +197,7 @@ impl Chain {
         doubted: &DoubtedForwarders,
     ) -> bool {
         // The doubts rank as in `arrange`, or a new chain would be cut at once, and begin afresh without end.
-        let rank = |it: &Member| (!it.is_paced(), !it.counts(), doubted.worst(now, it.server));
+        let rank = |it: &Member| (!it.is_paced(), !it.counts(), doubted.rank(now, it.server));
         let (was_sorted, count) = (members.is_sorted_by_key(rank), members.len());
         if !was_sorted {
             members.sort_by_key(rank);

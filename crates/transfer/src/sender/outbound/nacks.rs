@@ -30,7 +30,7 @@ impl Outbound {
                 return;
             };
             let servers = Vec::from_iter(self.members.iter().map(|member| member.server));
-            chain.on_nack(servers[asker], nack.pieces.iter().count() as u32);
+            chain.on_nack(servers[asker], &nack.pieces);
             let pieces = self.repairs.on_nack_in_chain(nack, self.sent, &servers, asker);
             return self.echo(now, pieces, Some(servers[asker]), shared, net);
         }
