@@ -9,6 +9,9 @@
 //! faster writer makes larger transfers and not more of them, whatever the size of its chunks, and on
 //! a slow or failing path transfers stay small. A writer that is behind has its chunks at hand, so larger
 //! batches delay nothing, and it gets cheaper just when it is short of time.
+//!
+//! Hundreds of slow writers can fill the servers' loops with transfers although none of them is busy. So in
+//! a *crowd*, any two chunks that fit share a batch, and only the first few batches go before they are full.
 
 use std::collections::BTreeMap;
 
@@ -50,6 +53,7 @@ pub struct BatchLimits {
     bytes: usize,
     /// Whatever this is, a batch may have as many as its offer can name.
     chunks: usize,
+    is_in_a_crowd: bool,
 }
 
 impl BatchLimits {
@@ -66,7 +70,14 @@ impl BatchLimits {
             chunk_bytes: chunk_bytes.max(large / 2).min(quick / 2),
             bytes: bytes.clamp(BASE_BATCH_BYTES, CHEAP_BATCH_BYTES).max(large).min(quick),
             chunks: throughput.chunks / BATCHES_PER_WINDOW,
+            is_in_a_crowd: false,
         }
+    }
+
+    /// The same limits for a writer whose servers each have many transfers at once.
+    pub fn in_a_crowd(self) -> BatchLimits {
+        let chunk_bytes = self.chunk_bytes.max(self.bytes.min(QUICK_BATCH.0) / 2);
+        BatchLimits { chunk_bytes, is_in_a_crowd: true, ..self }
     }
 
     pub fn accepts(&self, chunk: &Chunk) -> bool {
@@ -91,7 +102,7 @@ impl Batcher {
         let bytes = || self.waiting.values().map(|item| item.bytes.len()).sum::<usize>();
         if open_batches < MAX_OPEN_FOR_PARTIAL_BATCH
             || is_full()
-            || (open_batches < most_open && bytes() >= fair_bytes)
+            || (!limits.is_in_a_crowd && open_batches < most_open && bytes() >= fair_bytes)
         {
             return Time::ZERO;
         }
@@ -160,6 +171,19 @@ mod tests {
         assert_eq!(megabytes(20_000, 1e10, false), (16, 8));
         assert_eq!(megabytes(20_000, 1e9, true), (3, 1));
         assert_eq!(megabytes(20_000, 1e6, true), (1, 0));
+    }
+
+    #[test]
+    fn in_a_crowd_a_slow_writers_chunks_wait_for_each_other() {
+        let throughput = Throughput { bytes: 5_000_000, chunks: 25 };
+        let (alone, bytes) = (BatchLimits::new(throughput, 1e8, false), vec![0; 200_000]);
+        let chunk = Chunk::of(ChunkId::new("run/0").unwrap(), &bytes).unwrap();
+        let item = Item::new(Time::ZERO, 0, chunk.clone(), bytes.into(), Time::NEVER);
+        let batcher = Batcher { waiting: [(0, item)].into() };
+        let waits = |limits, open| batcher.due_at(open, limits) > Time::ZERO;
+        let seen = [alone, alone.in_a_crowd()]
+            .map(|limits| (limits.accepts(&chunk), waits(limits, 3), waits(limits, 4)));
+        assert_eq!(seen, [(false, false, false), (true, false, true)]);
     }
 
     #[test]
