@@ -19,26 +19,35 @@ use chunkcast_wire::{Coalescing, Crowd, GatherUntil, Time};
 const DECISION_RATES: Range<f64> = 1000.0..8000.0;
 /// So the longest gap is 4 ms.
 const GATHERINGS_PER_GAP: u32 = 4;
-/// A longer gap than this pays only for many servers, each of which costs a read and a write in each cycle.
-const GAP_FOR_ENTRIES: Duration = Duration::from_millis(2);
-const GAP_PER_SERVER: Duration = Duration::from_micros(50);
+/// The gap that bears the cost of an entry. It falls from the first to the second over these decisions a
+/// second, since a shorter one then gathers as many.
+const GAP_FOR_ENTRIES: (Duration, Duration) =
+    (Duration::from_millis(2), Duration::from_micros(500));
+const RATES_FOR_SHORT_GAPS: Range<f64> = 110_000.0..200_000.0;
+/// A longer gap pays only for many busy streams, each of which costs a read and a write.
+const GAP_PER_STREAM: Duration = Duration::from_micros(50);
 
 /// Decisions a second, over which the [scale](Cadence::scale) grows to its greatest. An entry then holds
 /// up to 10 ms of claims, so even a leader that is behind finds a chunk's three in one.
 const RATES_FOR_LARGE_ENTRIES: Range<f64> = 30_000.0..360_000.0;
 pub(crate) const MAX_ENTRY_SCALE: usize = 12;
+/// Small entries are dear, and hold the rate down that would earn larger ones. So the scale follows the
+/// commits of so short a time.
+const SCALE_PERIOD: Duration = Duration::from_millis(20);
 /// The scale outlasts an election, after which it is needed most.
 const SCALE_LIFE: Duration = Duration::from_secs(2);
 
 pub(crate) struct Cadence {
     decisions: Coalescing,
     flood: Coalescing,
+    /// The commits that have not counted for the scale yet, and since when they came.
+    latest: (u64, Time),
     /// With when it was last earned.
     scale: (usize, Time),
     /// The last index of the log, that of the proposals, and when either last changed.
     indexes: (u64, u64),
     grew_at: Time,
-    server_count: u32,
+    stream_count: u32,
     servers: Reading,
     clients: Reading,
 }
@@ -54,11 +63,12 @@ impl Default for Cadence {
     fn default() -> Cadence {
         Cadence {
             decisions: Coalescing::new(DECISION_RATES),
-            flood: Coalescing::new(RATES_FOR_LARGE_ENTRIES),
+            flood: Coalescing::new(RATES_FOR_SHORT_GAPS),
+            latest: (0, Time::ZERO),
             scale: (1, Time::ZERO),
             indexes: (0, 0),
             grew_at: Time::ZERO,
-            server_count: 0,
+            stream_count: 0,
             servers: Reading::default(),
             clients: Reading::default(),
         }
@@ -70,7 +80,15 @@ impl Cadence {
     pub fn on_committed(&mut self, now: Time, chunks: u64) {
         self.decisions.count(now, chunks);
         self.flood.count(now, chunks);
-        let scale = 1 + (self.flood.level() * (MAX_ENTRY_SCALE - 1) as f64).ceil() as usize;
+        self.latest.0 += chunks;
+        let span = now - self.latest.1;
+        if span < SCALE_PERIOD {
+            return;
+        }
+        let rate = std::mem::replace(&mut self.latest, (0, now)).0 as f64 / span.as_secs_f64();
+        let Range { start, end } = RATES_FOR_LARGE_ENTRIES;
+        let level = ((rate - start) / (end - start)).clamp(0.0, 1.0);
+        let scale = 1 + (level * (MAX_ENTRY_SCALE - 1) as f64).ceil() as usize;
         if scale >= self.scale.0 || now - self.scale.1 >= SCALE_LIFE {
             self.scale = (scale, now);
         }
@@ -89,9 +107,9 @@ impl Cadence {
         }
     }
 
-    /// How many use this voter.
-    pub fn set_servers(&mut self, count: usize) {
-        self.server_count = count as u32;
+    /// How many servers and busy writers use this voter.
+    pub fn set_streams(&mut self, count: usize) {
+        self.stream_count = count as u32;
     }
 
     pub fn on_heard(&mut self, crowd: Crowd) {
@@ -102,7 +120,9 @@ impl Cadence {
     }
 
     pub fn gap(&self) -> Duration {
-        let worthwhile = GAP_FOR_ENTRIES.max(GAP_PER_SERVER * self.server_count);
+        let (long, short) = GAP_FOR_ENTRIES;
+        let for_entries = long - (long - short).mul_f64(self.flood.level());
+        let worthwhile = for_entries.max(GAP_PER_STREAM * self.stream_count);
         worthwhile.min(GATHERINGS_PER_GAP * self.decisions.gathering())
     }
 
@@ -150,7 +170,7 @@ pub(crate) mod tests {
     pub fn after(chunks: u64) -> Cadence {
         let mut cadence = Cadence::default();
         cadence.on_committed(START, chunks);
-        cadence.set_servers(86);
+        cadence.set_streams(86);
         cadence
     }
 
@@ -158,10 +178,27 @@ pub(crate) mod tests {
     fn only_many_servers_earn_the_longest_gap() {
         let mut cadence = after(10_000);
         let gaps = [2, 60, 900].map(|servers| {
-            cadence.set_servers(servers);
+            cadence.set_streams(servers);
             cadence.gap().as_millis()
         });
         assert_eq!(gaps, [2, 3, 4]);
+    }
+
+    #[test]
+    fn a_flood_from_few_streams_has_short_cycles() {
+        let gaps = [(100_000, 6), (300_000, 6), (300_000, 60)].map(|(rate, streams)| {
+            let mut cadence = after(rate);
+            cadence.set_streams(streams);
+            cadence.gap().as_micros()
+        });
+        assert_eq!(gaps, [2000, 500, 3000]);
+    }
+
+    #[test]
+    fn entries_grow_soon_after_a_flood_begins() {
+        let mut cadence = after(0);
+        cadence.on_committed(START + Duration::from_millis(25), 10_000);
+        assert_eq!(cadence.scale(), MAX_ENTRY_SCALE);
     }
 
     #[test]

@@ -23,6 +23,7 @@ pub(crate) struct CheckPace {
     since: Time,
     checks: u32,
     askers: BTreeSet<StreamId>,
+    last_askers: usize,
     gap_ms: u32,
 }
 
@@ -30,6 +31,11 @@ impl CheckPace {
     pub fn on_check(&mut self, stream: StreamId) {
         self.checks += 1;
         self.askers.insert(stream);
+    }
+
+    /// How many writers asked in the last period.
+    pub fn askers(&self) -> usize {
+        self.last_askers
     }
 
     /// Call on every turn.
@@ -45,7 +51,8 @@ impl CheckPace {
                 RELAX_BELOW.. => self.gap_ms.min(enough),
                 _ => (self.gap_ms / 2).min(enough),
             };
-            *self = CheckPace { since: now, gap_ms, ..CheckPace::default() };
+            let last_askers = self.askers.len();
+            *self = CheckPace { since: now, last_askers, gap_ms, ..CheckPace::default() };
         }
         self.gap_ms as u8
     }
