@@ -9,7 +9,7 @@
 use arrayvec::ArrayVec;
 use bytes::Bytes;
 use chunkcast_wire::{
-    Chunk, ClaimKind, Claims, Digest, DiskNumber, Mark, REPLICAS, ServerId, Session, codec,
+    Chunk, ChunkId, ClaimKind, Claims, Digest, DiskNumber, Mark, REPLICAS, ServerId, Session, codec,
 };
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
@@ -35,7 +35,7 @@ impl Joined {
     #[inline]
     pub(crate) fn chunks(&self) -> impl Iterator<Item = (Chunk, JoinedClaims)> {
         let mut rest = &self.chunks[..];
-        std::iter::from_fn(move || take(&mut rest))
+        std::iter::from_fn(move || Some((take_chunk(&mut rest)?, take_claims(&mut rest)?)))
     }
 
     /// The IDs of those, and perhaps of some after a malformed one. They may not be valid.
@@ -44,16 +44,35 @@ impl Joined {
         let mut rest = &self.chunks[..];
         std::iter::from_fn(move || {
             let id = take_raw_chunk(&mut rest)?;
-            take::<JoinedClaims>(&mut rest).and(Some(id))
+            take_claims(&mut rest).and(Some(id))
         })
     }
 }
 
-#[inline]
+#[inline(always)]
 fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
     let value;
     (value, *bytes) = postcard::take_from_bytes(bytes).ok()?;
     Some(value)
+}
+
+/// These two decode what serde would, but in place. Its results pass through memory a few times, and the
+/// processor stalls on each copy.
+#[inline(always)]
+fn take_chunk(bytes: &mut &[u8]) -> Option<Chunk> {
+    let id = take::<&str>(bytes)?;
+    let digest;
+    (digest, *bytes) = bytes.split_first_chunk()?;
+    Some(Chunk { id: ChunkId::new(id).ok()?, digest: Digest(*digest), size: take(bytes)? })
+}
+
+#[inline(always)]
+fn take_claims(bytes: &mut &[u8]) -> Option<JoinedClaims> {
+    let mut claims = JoinedClaims::new();
+    for _ in 0..take::<usize>(bytes)? {
+        claims.try_push((take(bytes)?, take(bytes)?)).ok()?;
+    }
+    Some(claims)
 }
 
 /// Passes over an encoded [`Chunk`], and returns its ID.

@@ -15,8 +15,9 @@ use crate::fingerprint::fingerprint_of;
 #[derive(Default)]
 pub(crate) struct Memtable {
     rows: Rows,
-    /// The rows' numbers, by the fingerprints of their IDs.
-    index: HashTable<u32>,
+    /// The rows' numbers, by the fingerprints of their IDs. Each has a part of its fingerprint, so that the
+    /// search for a new ID never waits for a row to come from memory.
+    index: HashTable<(u32, u32)>,
     /// The numbers of the first so many rows, in order of ID.
     order: Mutex<Arc<Vec<u32>>>,
 }
@@ -43,6 +44,15 @@ impl Rows {
     }
 }
 
+fn part_of(print: u64) -> u32 {
+    print as u32
+}
+
+/// The table takes the place from the low bits, and a tag from the high ones.
+fn hash_of(part: u32) -> u64 {
+    u64::from(part) << 32 | u64::from(part)
+}
+
 impl Memtable {
     /// An empty one with room for a little more.
     pub fn successor(&self) -> Memtable {
@@ -60,17 +70,20 @@ impl Memtable {
     }
 
     /// `print` is the ID's fingerprint.
+    #[inline]
     pub fn get(&self, id: &str, print: u64) -> Option<Entry> {
-        let &number = self.index.find(print, |&number| self.rows.id(number) == id)?;
+        let is_it =
+            |&(number, part): &(u32, u32)| part == part_of(print) && self.rows.id(number) == id;
+        let &(number, _) = self.index.find(hash_of(part_of(print)), is_it)?;
         Some(self.rows.entries[number as usize].1)
     }
 
     pub fn put(&mut self, id: &str, entry: Entry) {
-        let print = |id: &str| fingerprint_of(id.as_bytes());
-        let rows = &mut self.rows;
-        match self.index.entry(print(id), |&it| rows.id(it) == id, |&it| print(rows.id(it))) {
-            hash_table::Entry::Occupied(old) => rows.entries[*old.get() as usize].1 = entry,
-            hash_table::Entry::Vacant(place) => _ = place.insert(rows.push(id, entry)),
+        let (rows, own) = (&mut self.rows, part_of(fingerprint_of(id.as_bytes())));
+        let is_it = |&(number, part): &(u32, u32)| part == own && rows.id(number) == id;
+        match self.index.entry(hash_of(own), is_it, |it| hash_of(it.1)) {
+            hash_table::Entry::Occupied(old) => rows.entries[old.get().0 as usize].1 = entry,
+            hash_table::Entry::Vacant(place) => _ = place.insert((rows.push(id, entry), own)),
         }
     }
 

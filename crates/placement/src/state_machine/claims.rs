@@ -77,6 +77,8 @@ impl StateMachine {
 
     /// The rule for one claim. `companions` are the next two on the same chunk, from two other servers.
     /// Returns whether the three have committed it together. If not, the companions have yet to be applied.
+    // Inlined, the rule for joined claims loses the branches for all other kinds.
+    #[inline(always)]
     pub(super) fn claim(
         &mut self,
         by: &Claimant,
@@ -265,7 +267,7 @@ impl StateMachine {
     }
 
     /// Makes the first placement of an ID from the claims that agree with `third`.
-    #[inline]
+    #[inline(always)]
     fn commit<'a>(
         &mut self,
         id: &ChunkId,

@@ -41,6 +41,7 @@ pub(super) enum Trace {
 }
 
 /// The claim's kind without the age of its mark, and for a report, what the copy shows.
+#[inline(always)]
 pub(super) fn split(kind: ClaimKind) -> (ClaimKind, Option<Trace>) {
     let inherited = |marked, damaged| ClaimKind::Inherited { marked, damaged };
     match kind {
