@@ -68,6 +68,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [The log with 600 servers, and with few large chunks](decisions/log-with-many-servers.md)
 - [A busy log works in cycles](decisions/log-in-cycles.md)
 - [One record's work for a chunk's three claims](decisions/joined-claims.md)
+- [Small chunks from many slow hosts](decisions/many-slow-hosts.md)
 - [No disk on the thread that commits](decisions/lookups-off-the-log.md)
 - [Surveys and snapshots that outlast a leader](decisions/walks-that-outlast-a-leader.md)
 - [A punctual leader is missed sooner](decisions/punctual-leaders.md)

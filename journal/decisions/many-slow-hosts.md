@@ -1,0 +1,91 @@
+# Small chunks from many slow hosts
+
+**Problem.** `workloads/small-chunks.toml` offers 400,000 chunks of 100 to 200 kB a second. The simulated cluster took them from 16 hosts. From 500 it took 133,000 a second at e084615c,
+and the servers' loops had worked for 0.23 to 1.40 s of the run: some were full while others idled.
+
+All simulated figures are one seed, and include a cold start, in which each voter spends 0.15 s of its first second on the writers' handshakes.
+
+## Three bounds, one behind the other
+
+| Each on top of the one before | Thousand a second | Bound |
+|---|---|---|
+| e084615c | 133 | The busiest servers |
+| Writers no longer shun ports that have measured their capacity | 239 | All servers, at one chunk a transfer |
+| Writers in a crowd fill their batches | 307 | The leader |
+| Entries grow within 20 ms, the gap counts writers, and a leader applies as fast as it proposes | 351 | The leader's stream thread, with the servers at 85% |
+
+The rows are the second halves of runs of 0.6, 0.4, 0.8 and 1 s, and longer runs do better, so the steps are rough. From 16 hosts, the last two rows took the same span of a cold start from 351,000 to 399,000.
+
+**The herd.** We suspected ties among trios, and added chance to their costs. That changed nothing. A server that had lately been full reported a capacity of 1 to 2 GB/s, and the others that of their links.
+The writers' idea of what a port usually carries came from those, so the former looked slow. The second row left that term out. The cause was found on real processes at the same time, and reports now say what a port carries.
+
+**One chunk a transfer.** A transfer costs a server about 90 µs besides its bytes, and each has 80 µs for a copy. Batches should have grown by themselves, but three rules kept them from it:
+
+- A chunk of 120 kB or more went at once while under 16 batches were open.
+- A chunk shared a transfer only if four of its size fitted.
+- A writer's demand counted only as far as one port's share, which the crowd had cut to 50 MB/s. So the slower it got, the smaller its batches were.
+
+While servers usually have over eight transfers, none of the three now applies. Making a batch wait 6 ms even when few were open gained nothing (328,000 against 351,000), and neither did doubling its size.
+
+**The leader.** It sends each entry to six followers. A chunk takes 65 bytes if its three claims [meet in one entry](joined-claims.md), and 180 if none do. It took 145, and still takes 133.
+A trace of the proposals showed three causes:
+
+- The bound on an entry followed the commits of the last 100 ms, so for 0.2 s the leader made dozens of small entries in which nothing met. Their cost kept the commits low. It now follows those of 20 ms.
+- The leader proposed several entries in a turn and applied one, so it fell 100,000 decisions behind its followers, and its own servers waited. With 8 kB chunks, mending that alone gave 348,000 against 303,000.
+- A full follower forwards in bursts of up to 45 ms of claims, and the leader cuts entries by size, in the middle of a round of those. **This one stays.**
+
+## The roofline
+
+By the fitted costs, a follower's core takes 1.24 µs to apply a decision, 0.73 for its share of the claims, outcomes and checks, and 0.15 for turns. That is full at 470,000 a second.
+The leader's streams take 1.5 µs at 133 bytes a chunk, and 0.75 if all claims met. So 400,000 a second needs 85% of each voter's core, and a backlog drains slowly.
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| The leader holds back a claim until its chunk's other two have come | The log drops a claim whose number is below one that it has seen, so this needs a new command and a new argument for safety. It is the best lead: it would halve the leader's bytes at any skew |
+| The leader gives its servers and writers to the followers | The followers' cores are as full as its streams |
+| Servers work out their receipts' leaves, and a check's answer is only a placement | Each would save a sixth of the 530 bytes that a chunk's messages take |
+
+## The gap of a flood
+
+`bench-log` keeps 4,096 chunks undecided, so its rate is that over the wait. At 225,000 a second an entry held 1,050 decisions, and each hop of the next commit waited for a voter to apply them.
+These are single runs of 3 s on 32 quiet cores, in one sitting.
+
+| | Thousand a second | Decisions an entry |
+|---|---|---|
+| A gap of 2 ms, and the leader waits half of it more | 225 | 1,050 |
+| 1 ms | 242 | 767 |
+| **0.5 ms** | 305 | 583 |
+| 2 ms, and the leader waits 0.3 ms | 226 | 935 |
+| 2 ms, and a worthwhile batch goes at once; the same with 1 ms | 257; 293 | 533; 497 |
+| The first row with 16,384 in flight, which shows the processors' bound | 345 | 1,777 |
+
+So the gap now falls to 0.5 ms between 110,000 and 200,000 decisions a second, where an entry is large anyway. It is never under 50 µs for each server and busy writer of a voter.
+
+## Where a real voter's and a small write's time goes
+
+`perf` on the same machine. Both profiles are flat.
+
+| A follower in `bench-log`, at 3.2 µs a decision | Share |
+|---|---|
+| The rule, its pending claims and its layers of records | 31% |
+| Decoding and encoding | 13% |
+| Copying and comparing | 11% |
+| Hashes for receipts | 4% |
+| The allocator | 4% |
+| TLS, the kernel and the rest | 37% |
+
+| A write of 4 kB, at 144 µs | µs |
+|---|---|
+| Servers' loops: 8 in the kernel, and 6 of copying | 40 |
+| Stores' writing: 4 of hashing, 9 in tmpfs and the kernel | 23 |
+| Stores' journals and indexes | 17 |
+| Voters' loops; their disks' threads | 24; 5 |
+| The writer: its core, and the threads that make and hash its bytes | 20 |
+| Compaction, lanes and the rest | 15 |
+
+No function of any thread has over 5% of a write. Four hashes, three copies into tmpfs and the datagrams need about 35 µs, and the rest is bookkeeping for each of three copies, on five threads.
+Half of 131 µs therefore needs one job, claim and record for a batch, which a [series](series.md) has.
+
+The hottest instructions of the rule were loads that waited for a value to be copied through the stack. So joined chunks are now decoded in place, the rule is inlined for them, and a layer's index keeps a part of each fingerprint.
