@@ -266,6 +266,7 @@ impl Process {
     pub fn on_receive_time(&mut self, now: Time, busy: Duration, host_load: f64) {
         let (now, busy) = (self.clock.read(now), std::mem::replace(&mut self.receive_time, busy));
         if !busy.is_zero() {
+            self.receiving_lanes.roster.on_receive_time(busy, host_load);
             with_core!(&mut self.program, core, _out => core.on_receive_time(now, busy, host_load));
         }
     }

@@ -39,7 +39,7 @@ pub struct Intake {
     pub has_input: bool,
     /// Whether lanes may have read more since.
     has_busy_lanes: bool,
-    roster: Roster,
+    pub roster: Roster,
     reader: Reader,
     lanes: ReceivingLanes,
     destinations: Destinations,

@@ -34,6 +34,13 @@ const READS_PER_FORWARDING: f64 = 2.0;
 /// A node that passes on so many bytes a second keeps one lane for that. The event loop would send a whole turn's
 /// data at once, and the next ports would take its wait in front of our link for a queue of their own.
 const FORWARDED_BYTES_PER_S: f64 = 0.35e9;
+/// Small packets, losses and short bursts can fill the event loop at any rate. So one lane stands by if receiving
+/// takes this part of the loop's time, on a machine with under the second part of its cores in use.
+const BUSY_LOOP: (f64, f64) = (0.3, 0.6);
+/// That part is a mean over this long, since a lane that stood by after every burst would cost more than it saves.
+const BUSY_MEMORY: Duration = Duration::from_millis(40);
+/// With that lane's help the loop is no longer busy. It tries without the lane after this long.
+const HELP_LASTS: Duration = Duration::from_millis(100);
 const RATE_PERIOD: Duration = Duration::from_millis(4);
 /// A lane takes in 3 to 5 GB/s, so these fill a link of 400 Gb/s.
 const MAX_LANES: usize = 16;
@@ -70,6 +77,11 @@ pub struct Roster {
     /// When the rate was last measured, and the data since.
     period: (Time, usize),
     forwarded_bytes: usize,
+    /// The event loop's time for receiving since then, while other cores were idle.
+    receive_time: Duration,
+    /// The part of its time that receiving takes while it has no such help.
+    busy_alone: f64,
+    needs_help_until: Time,
 }
 
 impl Roster {
@@ -84,6 +96,13 @@ impl Roster {
         self.forwarded_bytes += bytes;
     }
 
+    /// See [`Core::on_receive_time`](crate::Core::on_receive_time).
+    pub fn on_receive_time(&mut self, busy: Duration, host_load: f64) {
+        if host_load < BUSY_LOOP.1 {
+            self.receive_time += busy;
+        }
+    }
+
     /// Takes the data that a turn has handed to the core. Returns whether to call one more lane.
     pub fn on_turn(&mut self, now: Time, data_bytes: usize, has_left_data: bool) -> bool {
         self.period.1 += data_bytes;
@@ -92,7 +111,16 @@ impl Roster {
             let rate = |bytes: usize| bytes as f64 / (now - since).as_secs_f64();
             let forwarded = rate(std::mem::take(&mut self.forwarded_bytes));
             let beyond_loop = rate(bytes) + READS_PER_FORWARDING * forwarded - LOOP_BYTES_PER_S;
-            let least = usize::from(forwarded >= FORWARDED_BYTES_PER_S);
+            let busy = std::mem::take(&mut self.receive_time).div_duration_f64(now - since);
+            if now >= self.needs_help_until {
+                let weight = (now - since).div_duration_f64(BUSY_MEMORY).min(1.0);
+                self.busy_alone += weight * (busy - self.busy_alone);
+                if bytes > 0 && self.busy_alone > BUSY_LOOP.0 {
+                    self.needs_help_until = now + HELP_LASTS;
+                }
+            }
+            let needs_help = bytes > 0 && now < self.needs_help_until;
+            let least = usize::from(needs_help || forwarded >= FORWARDED_BYTES_PER_S);
             let wanted = least.max((beyond_loop / LANE_BYTES_PER_S) as usize);
             self.standing = wanted.max(self.standing.saturating_sub(1)).min(MAX_LANES);
         }
@@ -128,6 +156,22 @@ mod tests {
             roster.standing
         });
         assert_eq!(standing, [0, 3, 2, 1, 0, 0]);
+    }
+
+    #[test]
+    fn a_lane_helps_a_busy_loop_for_a_while_if_there_is_data_and_an_idle_core() {
+        let standing = |percent: u32, host_load: f64, bytes: usize| {
+            let mut roster = Roster::default();
+            roster.on_receive_time(BUSY_MEMORY * percent / 100, host_load);
+            [BUSY_MEMORY, HELP_LASTS, 2 * HELP_LASTS].map(|passed| {
+                roster.on_turn(Time::ZERO + passed, bytes, false);
+                roster.standing
+            })
+        };
+        assert_eq!(standing(50, 0.2, 1 << 20), [1, 1, 0]);
+        for (percent, host_load, bytes) in [(20, 0.2, 1 << 20), (50, 0.9, 1 << 20), (50, 0.2, 0)] {
+            assert_eq!(standing(percent, host_load, bytes), [0; 3]);
+        }
     }
 
     #[test]
