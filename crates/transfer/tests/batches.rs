@@ -42,6 +42,7 @@ fn write(mut passes: impl FnMut(u16, &mut Control) -> bool) -> Counts {
     }
     let (mut counts, net) = (Counts::default(), &mut NetOut::default());
     let mut claims = vec![Vec::new(); CHUNKS as usize];
+    let mut verdicts = vec![0; CHUNKS as usize];
     for now in (0..1000).map(|ms| Time::ZERO + Duration::from_millis(ms)) {
         sender.poll(now, net);
         for Transmit { to, body, .. } in net.transmits.drain(..) {
@@ -91,6 +92,13 @@ fn write(mut passes: impl FnMut(u16, &mut Control) -> bool) -> Counts {
         }
         while let Some(event) = sender.next_event() {
             counts.verdicts += u64::from(matches!(event, SenderEvent::Decided { .. }));
+            // A writer keeps fewer writes open than there are chunks here.
+            if let SenderEvent::Decided { token, .. } = event {
+                verdicts[token as usize] += 1;
+                if verdicts[token as usize] == REPLICAS {
+                    sender.finish(now, token, net);
+                }
+            }
             counts.refusals += u64::from(matches!(event, SenderEvent::Refused { .. }));
         }
     }
@@ -117,10 +125,8 @@ fn verdicts_that_were_lost_with_a_part_of_a_status_are_asked_for_again() {
 fn nothing_is_kept_of_a_transfer_whose_list_makes_no_sense() {
     for shift in [1, 2, 45, 1000] {
         let counts = write(|_, control| {
-            // The first batches are short. If they failed too, the servers would rest for longer than the test.
-            if let Control::Offer(Offer { chunk_list: Some(list), .. }) = control
-                && usize::from(list.bytes) > MAX_CONTROL_BYTES
-            {
+            if let Control::Offer(Offer { chunk_list: Some(list), .. }) = control {
+                let shift = shift.min(list.bytes - 1);
                 *list =
                     ChunkList { start: list.start + u32::from(shift), bytes: list.bytes - shift };
             }

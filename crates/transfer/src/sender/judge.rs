@@ -66,7 +66,8 @@ pub fn note_waits(now: Time, outbounds: &mut [Outbound], shared: &Shared) {
         it.flight.window.is_none()
             || ((it.step, it.have) > (Step::Receiving, 0) && !it.flight.has_timed_out())
     });
-    let best = reached.map(capacity).fold(0.0, f64::max);
+    let proven = |it: &Member| capacity(it).min(shared.peers[it.server].proven_capacity());
+    let best = reached.map(proven).fold(0.0, f64::max);
     for outbound in outbounds {
         outbound.note_waits(now);
         for member in &mut outbound.members {

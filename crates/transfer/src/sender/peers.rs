@@ -165,6 +165,13 @@ impl Peer {
         if self.is_fresh(now) { self.capacity } else { f64::INFINITY }
     }
 
+    /// The capacity by which other ports may be judged. A port that overflows before it queues never learns
+    /// its own, and one behind a full uplink keeps forgetting it. What a full port grants is a bound.
+    pub fn proven_capacity(&self) -> f64 {
+        let granted = self.share * f64::from(self.transfers.max(1));
+        if self.load >= CROWDED_LOAD { self.capacity.min(granted) } else { self.capacity }
+    }
+
     pub fn disk_seconds(&self, now: Time) -> f64 {
         // The cycle keeps ingest on flash, until that is as far behind.
         let queue = if self.is_fresh(now) { self.disk } else { Duration::ZERO };
@@ -258,6 +265,16 @@ impl Peer {
         (self.health, self.refused_at) = (Health::Refusing(refusal), Some(now));
         if now >= self.rests_until {
             self.begin_rest(now);
+        }
+    }
+
+    /// What it failed has failed elsewhere too, so the fault was probably the write's.
+    pub fn on_excused(&mut self) {
+        if self.health == Health::Refusing(Refusal::Unavailable) {
+            self.health = Health::Good;
+        }
+        if self.health == Health::Good {
+            (self.rests_until, self.rests) = (Time::ZERO, 0);
         }
     }
 
@@ -571,6 +588,13 @@ mod tests {
         assert!(is_slow(&peer, 200_000));
         peer.capacity = f64::INFINITY;
         assert!(!is_slow(&peer, 200_000) && !is_slow(&peer, 4_000_000));
+    }
+
+    #[test]
+    fn a_full_port_that_knows_no_capacity_is_no_quicker_than_what_it_grants() {
+        let peer = Peer { share: 4e6, transfers: 12, load: CROWDED_LOAD, ..Peer::unknown(1) };
+        assert_eq!(peer.proven_capacity(), 48e6);
+        assert_eq!(Peer { load: 0.3, ..peer }.proven_capacity(), f64::INFINITY);
     }
 
     #[test]
