@@ -351,8 +351,8 @@ class FacilityJudge:
             has_rivals = len({it.content for it in puts}) > 1
             if use.item.startswith("series.pack."):
                 # No client sees a pack's bytes, but the writers of a series race for its name.
-                writers = {it.client for it in self.by_op["put"] if it.run == use.run}
-                has_rivals = len(writers) > 1
+                earlier = [it for it in self.by_op["put"] if it.start < use.end]
+                has_rivals = len({it.client for it in earlier if it.run == use.run}) > 1
             has_cause = has_rivals or any(within(use.run, it) for it in quotas)
             fair = use.end < item.known and has_cause
             self.rule("D18", "withholds-only-unseen-with-cause", fair, use, item.proof)
