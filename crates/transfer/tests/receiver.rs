@@ -443,3 +443,54 @@ fn a_large_chunk_that_is_slow_on_the_disk_shuts_out_no_small_one() {
     receiver.on_data(later, source(2, true), piece(0));
     assert!(receiver.next_keep().is_some(), "a small chunk was refused");
 }
+
+#[test]
+fn a_crowd_that_starts_at_a_port_of_unknown_speed_is_not_left_to_pause() {
+    let (me, memory_bytes, socket_bytes) = (ServerId(0), 1 << 24, 1 << 24);
+    let config = ReceiverConfig { me, memory_bytes, socket_bytes, link_bits: None, seed: 1 };
+    let mut receiver = Receiver::new(config, Box::new(|size| Box::new(vec![0; size])));
+    let (writers, mut net) = (Vec::from_iter((0..40).map(|n| source(n, true))), NetOut::default());
+    for &writer in &writers {
+        receiver.on_control(Time::ZERO, writer, Control::Offer(offer(1, 200)));
+    }
+    // Each sends its prefix, and none of those meets a queue.
+    for (n, &writer) in (1..).zip(&writers) {
+        let now = Time::ZERO + n * ONE_WAY;
+        for index in 0..16 {
+            receiver.on_data(now, writer, Data { stamp: Stamp::of(now), ..piece(index) });
+        }
+        receiver.poll(now, &mut net);
+    }
+    for writer in writers {
+        let told = net.transmits.iter().rev().find_map(|sent| match &sent.body {
+            Body::Control(Control::Status(it)) if sent.to == writer.addr => Some(it.report),
+            _ => None,
+        });
+        let pause_ms = 16 * PIECE.len() as u32 / told.unwrap().share_kb_s;
+        assert!(pause_ms <= 12, "{pause_ms}");
+    }
+}
+
+#[test]
+fn a_modest_beamlines_chunk_passes_all_that_the_disk_has_not_begun() {
+    let (me, memory_bytes, socket_bytes) = (ServerId(0), 1 << 30, 1 << 20);
+    let config = ReceiverConfig { me, memory_bytes, socket_bytes, link_bits: None, seed: 1 };
+    let mut receiver = Receiver::new(config, Box::new(|size| Box::new(vec![0; size])));
+    let of = |beamline| Source { key: KeyId::limited(beamline, 1, true), ..source(1, true) };
+    let (mut transfers, mut at_disk) = (1.., Vec::new());
+    let mut send = |writer: Source, pieces: usize| {
+        let transfer = TransferId(transfers.next().unwrap());
+        let offer = Offer { transfer, oldest_open: u32::MAX, ..offer(1, pieces) };
+        receiver.on_control(Time::ZERO, writer, Control::Offer(offer));
+        for index in 0..pieces as u32 {
+            receiver.on_data(Time::ZERO, writer, Data { transfer, ..piece(index) });
+        }
+        at_disk.extend(std::iter::from_fn(|| receiver.next_keep()));
+    };
+    send(of("modest"), 1);
+    (0..8).for_each(|_| send(of("greedy"), 3000));
+    send(of("modest"), 1);
+    assert_eq!(at_disk.len(), 2);
+    receiver.report(Time(1000), at_disk[1].ticket, Stage::Stored);
+    assert_eq!(receiver.next_keep().unwrap().key, of("modest").key);
+}

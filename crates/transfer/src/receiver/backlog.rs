@@ -14,7 +14,7 @@ use super::crowd::{Tenant, tenant_of};
 use super::keep::Ticket;
 
 /// What a chunk costs the disk besides its bytes, chiefly in syncs, as a number of bytes.
-const CHUNK_OVERHEAD_BYTES: usize = 256 << 10;
+pub const CHUNK_OVERHEAD_BYTES: usize = 256 << 10;
 /// The weight of the newest step in the disk's usual step.
 const SMOOTHING: f64 = 0.25;
 
@@ -27,7 +27,7 @@ pub struct Backlog {
     bytes: usize,
     /// Has an entry for each writer with bytes waiting.
     bytes_by_writer: BTreeMap<Source, usize>,
-    /// For each beamline that writes: the cost of its waiting chunks, and the turn of its next one.
+    /// For each beamline that writes: the cost of its waiting chunks, and the turn of its last one.
     tenants: BTreeMap<Tenant, (usize, u64)>,
     /// The highest turn that has been served.
     served_turn: u64,
@@ -44,17 +44,18 @@ impl Backlog {
         self.bytes
     }
 
-    /// Returns the chunk's turn (Goyal, Vin and Cheng, "Start-time Fair Queueing", SIGCOMM 1996).
+    /// Returns the chunk's turn, which is where it would end under fair queueing. So of two beamlines that are
+    /// both under their shares, the one with the smaller chunks goes first.
     pub fn add(&mut self, now: Time, ticket: Ticket, writer: Source, bytes: usize) -> u64 {
         if self.waiting.is_empty() {
             self.step_seconds = self.step_after_idling(now);
             self.step_began_at = now;
         }
         let least = self.least_turn();
-        let (cost, next_turn) = self.tenants.entry(tenant_of(writer.key)).or_default();
-        let turn = least.max(*next_turn);
+        let (cost, last_turn) = self.tenants.entry(tenant_of(writer.key)).or_default();
         *cost += bytes + CHUNK_OVERHEAD_BYTES;
-        *next_turn = turn + bytes.max(crate::LEAST_BURST_BYTES as usize) as u64;
+        let turn = least.max(*last_turn) + bytes.max(crate::LEAST_BURST_BYTES as usize) as u64;
+        *last_turn = turn;
         self.waiting.insert(ticket.0, (now, writer, bytes, turn));
         *self.bytes_by_writer.entry(writer).or_default() += bytes;
         self.bytes += bytes;
@@ -67,7 +68,7 @@ impl Backlog {
             let (cost, _) = self.tenants.entry(tenant_of(writer.key)).or_default();
             *cost -= bytes + CHUNK_OVERHEAD_BYTES;
             let least = self.least_turn();
-            self.tenants.retain(|_, &mut (cost, next_turn)| cost > 0 || next_turn > least);
+            self.tenants.retain(|_, &mut (cost, last_turn)| cost > 0 || last_turn > least);
             let of_writer = self.bytes_by_writer.entry(writer).or_default();
             *of_writer -= bytes;
             if *of_writer == 0 {
@@ -119,6 +120,17 @@ impl Backlog {
         let step_seconds = self.step_seconds.max(self.step_if_finished_at(now));
         let steps = if self.step_cost > 0.0 { self.cost() as f64 / self.step_cost } else { 0.0 };
         Duration::from_secs_f64(step_seconds * (steps + 1.0)).max(self.longest_wait(now))
+    }
+
+    /// The same for a chunk of this writer, which passes the chunks of other beamlines that have later turns.
+    pub fn expected_wait_of(&self, now: Time, writer: Source) -> Duration {
+        let (all, own) = (self.expected_wait(now), self.tenants.get(&tenant_of(writer.key)));
+        let turn = self.least_turn().max(own.map_or(0, |&(_, last_turn)| last_turn));
+        let passed = self.tenants.values().map(|&(cost, last_turn)| {
+            cost.min(last_turn.saturating_sub(turn).try_into().unwrap_or(usize::MAX))
+        });
+        let passed = passed.sum::<usize>() as f64 / (self.cost() as f64 + self.step_cost).max(1.0);
+        all - all.mul_f64(passed.min(1.0))
     }
 
     fn step_if_finished_at(&self, now: Time) -> f64 {
@@ -177,6 +189,16 @@ mod tests {
             backlog.is_mostly_of_others(of("b", 1)) && !backlog.is_mostly_of_others(of("a", 99))
         );
         assert!(backlog.add(at(1), Ticket(40), of("b", 1), CHUNK_BYTES) < turns[20]);
+    }
+
+    #[test]
+    fn the_forecast_for_a_modest_beamline_leaves_out_what_it_passes() {
+        let (mut backlog, addr) = (after_a_long_queue(), "10.0.0.1:1".parse().unwrap());
+        let of = |beamline| Source { addr, key: KeyId::limited(beamline, 1, true) };
+        (20..29).for_each(|ticket| _ = backlog.add(at(800), Ticket(ticket), of("a"), CHUNK_BYTES));
+        let all = backlog.expected_wait(at(800));
+        assert_eq!(backlog.expected_wait_of(at(800), of("a")), all);
+        assert!(backlog.expected_wait_of(at(800), of("b")) < all / 4);
     }
 
     #[test]

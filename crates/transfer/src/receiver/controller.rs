@@ -113,6 +113,10 @@ pub struct Controller {
     /// Every packet so far was calm, so the writers simply divide what the port is taken to carry.
     is_starting: bool,
     price: f64,
+    /// The least rate since it last doubled, while it is starting.
+    least_rate: f64,
+    /// The bytes a second of the last few milliseconds, while it is starting.
+    first_arrivals: Fading,
     /// The logarithm of the share that our writers usually get, at all their ports.
     log_usual_share: Option<f64>,
 
@@ -162,6 +166,8 @@ impl Controller {
             gain: 1.0,
             is_starting: true,
             price: CALM_PRICE,
+            least_rate: f64::INFINITY,
+            first_arrivals: Fading::default(),
             log_usual_share: None,
             round_trip: FIRST_ROUND_TRIP.as_secs_f64(),
             queueing: 0.0,
@@ -294,6 +300,13 @@ impl Controller {
         let beyond = (queueing - self.jitter()).max(0.0);
         self.measure_port(now, bytes, queueing, self.price_of(beyond, f64::INFINITY, has_waited));
         self.is_starting &= price < CALM_PRICE;
+        if self.is_starting {
+            // What a crowd has sent unasked, and without a queue, shows a rate that no one writer's does.
+            let memory = 2.0 * FIRST_ROUND_TRIP.as_secs_f64();
+            self.first_arrivals.add(now, bytes, memory);
+            let carried = self.first_arrivals.at(now, memory).min(self.link);
+            self.rate = self.rate.max(carried / self.writers.max(1) as f64);
+        }
         self.gain = match price < CALM_PRICE {
             true => {
                 (self.gain * (pause + self.trips(packets) / GAIN_DOUBLING_TRIPS).exp2()).min(1.0)
@@ -322,6 +335,18 @@ impl Controller {
         }
         self.writers = writers;
         self.was_idle |= writers == 0;
+    }
+
+    /// Whether the port is starting, and its share has doubled since it made writers pause for over a round trip.
+    /// Later shares swing with the crowd, and telling each swing would send a crowd ahead of a modest beamline.
+    pub fn has_outgrown_pauses(&mut self) -> bool {
+        if !self.is_starting {
+            return false;
+        }
+        let has_doubled = self.rate > 2.0 * self.least_rate;
+        let had_pauses = self.least_rate * self.round_trip < 2.0 * PACKET_BYTES;
+        self.least_rate = if has_doubled { self.rate } else { self.least_rate.min(self.rate) };
+        has_doubled && had_pauses
     }
 
     /// The pace of a writer in the usual crowd: a window in each round trip, queue included.

@@ -160,6 +160,11 @@ impl Gaps {
         }
     }
 
+    /// Our last NACK asked for repairs to us alone, and so gets no echo.
+    pub fn expect_no_echo(&mut self) {
+        self.unechoed = None;
+    }
+
     /// How many tail pieces and repairs have been found lost since the last call.
     pub fn take_lost(&mut self) -> u32 {
         std::mem::take(&mut self.lost)

@@ -49,7 +49,10 @@ impl Outbound {
             && !share_a_rack
             && shared.token_bucket.load(now) < CROWDED_LOAD;
         let pieces = self.repairs.on_nack(nack, self.sent, only_to);
-        self.echo(now, pieces, only_to, shared, net);
+        // Nobody else need hear of a repair to the asker alone, and an echo costs both hosts as much as that does.
+        if only_to.is_none() {
+            self.echo(now, pieces, None, shared, net);
+        }
     }
 
     /// Says which `pieces` a NACK has added to the repairs.
