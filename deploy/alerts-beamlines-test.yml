@@ -82,3 +82,26 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples: [{ labels: '{alertname="ChunkcastReceiverSpoolStuck"}', value: 1 }]
+
+  - name: what stays slow is named, and a moment's delay is not
+    interval: 15s
+    input_series:
+      - { series: 'chunkcast_cluster_writer_behind{name=""}', values: 0x40 }
+      - { series: 'chunkcast_cluster_writer_behind{name="eiger pid 7 of mx"}', values: _x20 1x20 }
+      - { series: 'chunkcast_cluster_writer_behind{name="pilatus pid 9"}', values: _x39 1 }
+      - { series: 'chunkcast_cluster_slow_server{name="server:1"}', values: _x20 1x20 }
+      - { series: 'chunkcast_cluster_slow_disk{name="server:2 disk 3"}', values: _x20 1x20 }
+      - { series: 'chunkcast_cluster_slow_port{name="server:4"}', values: _x20 1x20 }
+      - { series: 'chunkcast_cluster_greedy_reader{name="key analysis"}', values: 1x40 }
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 4m
+        exp_samples: []
+      - expr: count by (alertname, name) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="ChunkcastWriterBehind",name="eiger pid 7 of mx"}', value: 1 }
+          - { labels: '{alertname="ChunkcastSlowServer",name="server:1"}', value: 1 }
+          - { labels: '{alertname="ChunkcastSlowDisk",name="server:2 disk 3"}', value: 1 }
+          - { labels: '{alertname="ChunkcastSlowPort",name="server:4"}', value: 1 }
+          - { labels: '{alertname="ChunkcastGreedyReader",name="key analysis"}', value: 1 }

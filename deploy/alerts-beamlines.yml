@@ -1,4 +1,4 @@
-# Alert rules for beamlines, their receivers and S3 gateways. Each `runbook` is a heading of
+# Alert rules for beamlines, what slows them, their receivers and S3 gateways. Each `runbook` is a heading of
 # docs/operate/runbooks.md.
 groups:
   - name: chunkcast-beamlines # from `chunkcast status --listen` and the servers
@@ -23,6 +23,44 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "One write in a hundred of {{ $labels.beamline }} waits over half a second."
+          runbook: Acknowledgements are slow
+
+  - name: chunkcast-pace # from `chunkcast status --listen`, which judges as `top` does
+    rules:
+      - alert: ChunkcastWriterBehind
+        expr: max by (name) (chunkcast_cluster_writer_behind) == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "The writer {{ $labels.name }} may lose frames. `chunkcast top` says why."
+          runbook: Acknowledgements are slow
+      - alert: ChunkcastSlowServer
+        expr: max by (name) (chunkcast_cluster_slow_server) == 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.name }} runs late, does not answer, or is avoided by writers."
+          runbook: Acknowledgements are slow
+      - alert: ChunkcastSlowDisk
+        expr: max by (name) (chunkcast_cluster_slow_disk) == 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.name }} is far slower than the other disks."
+          runbook: Acknowledgements are slow
+      - alert: ChunkcastSlowPort
+        expr: max by (name) (chunkcast_cluster_slow_port) == 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The port of {{ $labels.name }} is slow, or loses packets."
+          runbook: Acknowledgements are slow
+      - alert: ChunkcastGreedyReader
+        expr: max by (name) (chunkcast_cluster_greedy_reader) == 1 and on () max(chunkcast_cluster_writer_behind) == 1
+        for: 30s
+        labels: { severity: ticket }
+        annotations:
+          summary: "Reads with {{ $labels.name }} take much of the cluster, while a writer is behind."
           runbook: Acknowledgements are slow
 
   - name: chunkcast-receivers # from `chunkcast ingest --metrics`

@@ -2,6 +2,7 @@
 
 pub mod custody;
 pub mod draining;
+pub mod pace;
 mod probed;
 pub mod progress;
 mod report;

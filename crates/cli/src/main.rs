@@ -125,6 +125,8 @@ enum Command {
     Retire(deleting::Retire),
     /// Show the cluster's health, once or as a web page
     Status(status::Status),
+    /// Show writers' own waits, and the slowest servers, disks and ports
+    Top(status::Top),
     /// Test multicast, the MTU, buffers and disks, and say what to change
     Doctor(doctor::Doctor),
     /// Move a server's copies to the others, so that it can be taken away
@@ -216,6 +218,7 @@ fn run(Arguments { connection, json, command }: Arguments) -> Result<()> {
         Command::Archived(it) => it.run(json),
         Command::Retire(it) => it.run(&connection, json),
         Command::Status(it) => it.run(&connection, json),
+        Command::Top(it) => it.run(&connection, json),
         Command::Doctor(it) => it.run(&connection, json),
         Command::Drain(it) => it.run(&connection),
         Command::Scrub(it) => it.run(&connection),

@@ -13,9 +13,9 @@ use crate::connection::{Connection, seconds};
 use crate::deleting::confirm;
 use crate::output;
 
-const POLL_EVERY: Duration = Duration::from_millis(100);
+const POLL_EVERY: Duration = Duration::from_millis(25);
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);
-/// Whoever runs has answered by then, and may know that the log went back.
+/// Whoever runs has answered by then, and may know that the log went back. The voters count this time.
 const SILENT_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
@@ -35,7 +35,6 @@ pub struct Resume {
 }
 
 /// Whom the cluster waits for.
-#[derive(PartialEq)]
 enum Awaited {
     Voters(Vec<ServerId>),
     Servers { roll_call: u64, servers: Vec<ServerId> },
@@ -45,7 +44,6 @@ impl Resume {
     pub fn run(self, connection: &Connection) -> Result<()> {
         let client = connection.connect(ANSWER_WITHIN)?;
         let (mut stepped_at, mut excused) = (Instant::now(), Vec::new());
-        let (mut awaited, mut awaited_since) = (None, Instant::now());
         loop {
             let status = block_on(client.status());
             // A leader is named before it has begun the roll call, but lists nothing until then.
@@ -60,12 +58,9 @@ impl Resume {
             if !error.is_transient() || stepped_at.elapsed() > self.timeout + SILENT_AFTER {
                 return Err(error.into());
             }
-            let latest = status.as_ref().ok().and_then(Awaited::of);
-            if latest != awaited {
-                (awaited, awaited_since) = (latest, Instant::now());
-            }
-            if let (Ok(status), Some(awaited)) = (&status, &awaited)
-                && awaited_since.elapsed() >= SILENT_AFTER
+            if let Ok(status) = &status
+                && let Some(awaited) = &Awaited::of(status)
+                && status.awaited_for >= SILENT_AFTER
             {
                 let (Awaited::Voters(silent) | Awaited::Servers { servers: silent, .. }) = awaited;
                 let new = Vec::from_iter(silent.iter().copied().filter(|it| !excused.contains(it)));

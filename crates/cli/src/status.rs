@@ -1,8 +1,10 @@
 //! `status`, and the two commands that act on what it shows: `drain` and `scrub`.
 
 mod beamlines;
+mod pace_metrics;
 mod page;
 mod receipts;
+mod top;
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -19,6 +21,7 @@ use chunkcast_wire::Member;
 use indicatif::DecimalBytes;
 
 use self::receipts::Receipts;
+pub use self::top::Top;
 use crate::connection::{Connection, Patience, seconds};
 use crate::doctor::{ask_for_failed_disks, confirm_servers};
 use crate::examiner::Examiner;
@@ -102,10 +105,11 @@ fn probe(
     status: &mut ClusterStatus,
     deadline: Instant,
 ) -> Probed {
-    match health(status, &Probed::default()) {
+    let probed = match health(status, &Probed::default()) {
         "healthy" => confirm_servers((examiner, client), file, status, deadline),
         _ => ask_for_failed_disks(examiner, status),
-    }
+    };
+    Probed { pace: top::judge(client, file, status, &probed), ..probed }
 }
 
 fn server_table(status: &ClusterStatus, probed: &Probed, all: bool) -> String {

@@ -39,13 +39,15 @@ mod run_counts;
 mod run_life;
 mod scrubbing;
 mod versions;
+mod writers;
 
 pub use bytes::Bytes;
 pub use chunkcast_net::ClusterFile;
 pub use chunkcast_transfer::{Hold, SenderCounters, Transport};
 pub use chunkcast_wire::{
-    ArchiveAt, Archived, ChunkId, ClusterStatus, Commit, CommitTime, Cursor, Placement, QuotaUse,
-    Record, RetiredPage, Run, RunPage, RunStage, RunState, RunStep, RunSummary, ServerId, Wait,
+    Amount, ArchiveAt, Archived, ChunkId, ClusterStatus, Commit, CommitTime, Cursor, Placement,
+    Queued, QuotaUse, Record, RetiredPage, Run, RunPage, RunStage, RunState, RunStep, RunSummary,
+    ServerId, Wait,
 };
 
 pub use self::client::{Client, ConnectError, Options, Page, default_key};

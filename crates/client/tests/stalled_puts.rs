@@ -318,7 +318,11 @@ fn a_write_that_only_two_servers_answer_is_unavailable() {
 fn a_write_that_waits_for_memory_in_a_minority_says_no_majority() {
     let wait = |rig: &mut Rig, token| {
         let timeout = Duration::from_millis(TIMEOUT_MS);
-        rig.core.on_input(rig.now(), Command::Wait { token, timeout }, &mut rig.out);
+        rig.core.on_input(
+            rig.now(),
+            Command::Wait { token, write_bytes: Some(1), timeout },
+            &mut rig.out,
+        );
     };
     assert_eq!(errors_beside(0, wait), vec![Some(Error::NoMajority); 3]);
     assert_eq!(errors_beside(9, wait), vec![Some(Error::Busy); 3]);

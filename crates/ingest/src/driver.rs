@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use chunkcast_client::{Client, Error, Run, RunHold};
 use chunkcast_files::Files;
-use chunkcast_wire::Time;
+use chunkcast_wire::{REPORT_WRITES_EVERY, Time};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
@@ -85,6 +85,7 @@ impl Driver {
         });
         driver.spooler.spawn(driver.clone().keep_time());
         driver.spooler.spawn(driver.clone().keep_holds());
+        driver.spooler.spawn(driver.clone().keep_reporting());
         driver.spooler.spawn(driver.clone().keep_following_mount());
         driver.spooler.spawn(driver.clone().meet_cluster());
         driver.spooler.spawn(driver.clone().inherit_from_cluster());
@@ -380,6 +381,15 @@ impl Driver {
                 holds.entry(series).or_insert_with_key(hold);
             }
             sleep(UPDATE_HOLDS_EVERY).await;
+        }
+    }
+
+    /// Messages in the spool are late, however quickly each is written once its turn has come.
+    async fn keep_reporting(self: Arc<Self>) {
+        loop {
+            let queued = self.cores().queued();
+            self.client().report_queue(queued);
+            sleep(REPORT_WRITES_EVERY / 2).await;
         }
     }
 

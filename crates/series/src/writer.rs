@@ -8,7 +8,7 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use chunkcast_client::{Client, Error as ClusterError, ErrorKind, Options};
+use chunkcast_client::{Client, Error as ClusterError, ErrorKind, Options, Queued};
 use chunkcast_files::Files;
 use chunkcast_wire::timeouts::CALL_RETRY;
 use chunkcast_wire::{Backoff, Founding, Time};
@@ -193,7 +193,7 @@ impl Writer {
                 return Ok(());
             }
             // Room comes at the latest when the packs under way time out.
-            state = self.wait_until(Duration::MAX, |state| self.has_room(state));
+            state = self.wait_until(Duration::MAX, |state| self.takes_more(state));
         }
     }
 
@@ -223,7 +223,7 @@ impl Writer {
 
     /// Returns whether the writer had room for a frame within `patience`.
     pub fn wait_for_room(&self, patience: Duration) -> bool {
-        self.has_room(&self.wait_until(patience, |state| self.has_room(state)))
+        self.has_room(&self.wait_until(patience, |state| self.takes_more(state)))
     }
 
     /// Stops at once. Frames that have no answer get none, and may still take effect.
@@ -245,8 +245,18 @@ impl Writer {
             && state.undelivered.len() < MAX_UNDELIVERED
     }
 
+    /// For a frame that waits. The packs under way may be young while the caller's own buffer overflows,
+    /// so operators are told.
+    fn takes_more(&self, state: &State) -> bool {
+        let has_room = self.has_room(state);
+        if !has_room {
+            self.shared.client.report_queue(Queued { is_full: true, ..Queued::default() });
+        }
+        has_room
+    }
+
     fn admit(&self) -> Result<MutexGuard<'_, State>, Error> {
-        let state = self.wait_until(self.shared.client.timeout(), |state| self.has_room(state));
+        let state = self.wait_until(self.shared.client.timeout(), |state| self.takes_more(state));
         if self.has_room(&state) {
             return Ok(state);
         }

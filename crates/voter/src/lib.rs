@@ -33,6 +33,7 @@ mod races;
 mod receipts;
 mod run_notes;
 mod scrubber;
+mod silences;
 mod snapshot;
 mod spaces;
 mod succession;
@@ -41,6 +42,7 @@ mod voter_certificates;
 mod voter_message;
 mod work;
 mod workers;
+mod writer_reports;
 
 use std::sync::Arc;
 use std::time::Duration;

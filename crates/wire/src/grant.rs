@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{KeyId, Request, Retirable, Run, RunStage};
+use crate::{KeyFingerprint, KeyId, Request, Retirable, Run, RunStage};
 
 /// It is stored in certificates, so its encoding must not change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +36,11 @@ impl Grant {
     pub fn prefixes_within(&self, prefix: &str) -> Vec<&Run> {
         let is_within = |run: &&Run| run.prefix().starts_with(prefix) && run.prefix() != prefix;
         self.prefixes.iter().filter(is_within).collect()
+    }
+
+    /// Whether the key's holder may learn what is done with `other`.
+    pub fn may_know_of(&self, other: KeyFingerprint) -> bool {
+        self.prefixes.is_empty() || other == self.key.into()
     }
 
     /// `calendar` is the time since 1970.
@@ -81,6 +86,8 @@ impl Grant {
             | Request::Versions
             | Request::Vitals
             | Request::HasReceipts(_) => true,
+            // The voter confines its answer.
+            Request::Writers => true,
             Request::Retire(it) | Request::RetireEvenIfAbsent(it) => self.may_order(&it.target),
             Request::FindRetirable(target) => self.may_order(target),
             Request::Catalogue { .. }

@@ -171,6 +171,8 @@ pub enum Message {
     },
     /// Between a client and a server, on any stream. No core sees it.
     Rekeying(crate::Rekeying),
+    /// From a writer, to the voter that it uses.
+    WriterReport(Box<crate::WriterReport>),
 }
 
 /// How a voter sees the log.
@@ -428,6 +430,8 @@ pub enum Request {
     },
     /// To a voter, which needs no majority for it: its signed word that the chunk is committed.
     Receipt(Chunk),
+    /// To each voter: the last reports of the writers that use it, and that this key may know of.
+    Writers,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -505,6 +509,7 @@ pub enum Reply {
     Versions(crate::VersionStatus),
     /// `None` if the voter's own table lacks the chunk.
     Receipt(Option<Box<Receipt>>),
+    Writers(crate::ReportedWriters),
 }
 
 /// The cluster's health, as the leader sees it, or as one voter does when there is no leader.
@@ -524,6 +529,8 @@ pub struct ClusterStatus {
     /// A majority runs, but some of it may be on old disks. There is no leader until these servers'
     /// voters answer, or an operator vouches for the disks.
     pub awaited_voters: Vec<ServerId>,
+    /// For how long all of those have been silent, or all the servers that a roll call awaits.
+    pub awaited_for: std::time::Duration,
     /// Servers whose voters have nearly filled their disks.
     pub voters_short_of_space: Vec<ServerId>,
     /// So many have that new writes are refused.

@@ -40,6 +40,7 @@ pub struct Vitals {
     /// Chunk bytes handed to readers and to rebuilding servers, since the server started.
     pub served_bytes: u64,
     pub ingest: Ingest,
+    pub recent: crate::Recent,
 }
 
 /// What has become of the voter in a server's process.

@@ -116,7 +116,7 @@ impl World {
             key: Some(grant.as_ref().map_or(KeyId::new(number + 1, role.may_write()), |it| it.key)),
         };
         let certificate = grant.as_ref().map(|grant| codec::encode(grant).into());
-        let core = core.with_grant(grant.zip(certificate));
+        let core = core.with_grant(grant.zip(certificate)).with_name(&host.to_string(), 0);
         let pid = self.spawn(host, Program::Client(running(core)), clock, socket);
         self.client(host).pid = Some(pid);
     }

@@ -35,6 +35,7 @@ mod series;
 mod stream_lanes;
 mod trial;
 mod upgrade;
+mod watching;
 mod world;
 
 pub use chunkcast_transfer::Transport;
@@ -47,3 +48,4 @@ pub use layers::{Layers, Wrong, try_layers};
 pub use seeds::{Crash, for_each_seed, transport_of, try_seed, try_seeds};
 pub use trial::{CannotRun, count_work, run, run_at_costs, run_with};
 pub use upgrade::Upgrade;
+pub use watching::watch;

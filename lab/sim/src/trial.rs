@@ -56,7 +56,7 @@ pub fn run_at_costs(
     let _pose = hazards.upgrade.map(crate::Upgrade::pose);
     let mut world = World::new(workload, fabric, transport, hazards, costs, hollow);
     world.boot()?;
-    let measured = world.run_load();
+    let measured = world.run_load(|_| ());
     world.conclude();
     Ok((Report::new(workload, &world.history, &measured), world.history))
 }
@@ -68,7 +68,7 @@ pub fn count_work(workload: &Workload, costs: Costs) -> Result<Ledger, CannotRun
     let mut world = World::new(workload, fabric, Transport::Multicast, hazards, costs, true);
     world.boot()?;
     world.processors.ledger = Some(Ledger::new());
-    world.run_load();
+    world.run_load(|_| ());
     Ok(world.processors.ledger.unwrap_or_default())
 }
 
@@ -135,7 +135,7 @@ impl World {
     }
 
     /// Runs the load and its faults to the end of the drain, and undoes the faults that are left.
-    fn run_load(&mut self) -> Measured {
+    pub(crate) fn run_load(&mut self, mut watch: impl FnMut(&World)) -> Measured {
         self.origin = self.now;
         self.network.fabric.reset_counters(self.now);
         self.network.messages = 0;
@@ -156,6 +156,7 @@ impl World {
         while !self.loads_are_done() {
             most_used_bytes = self.used_bytes().max(most_used_bytes);
             self.record_room(&mut with_room);
+            watch(self);
             if tracing::enabled!(target: "bottlenecks", tracing::Level::DEBUG) {
                 self.log_bottlenecks();
             }

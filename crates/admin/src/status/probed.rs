@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use chunkcast_wire::{Advance, Release, ServerId, Vitals};
 
+use super::pace::Pace;
 use crate::words::some_of;
 
 /// What the servers themselves have shown.
@@ -14,6 +15,9 @@ pub struct Probed {
     pub failed_disks: FailedDisks,
     pub scrubs: BTreeMap<ServerId, Advance>,
     pub releases: BTreeMap<ServerId, Release>,
+    pub vitals: BTreeMap<ServerId, Vitals>,
+    /// Empty until the voters have been asked too.
+    pub pace: Pace,
     /// All findings, with their remedies.
     pub notes: Vec<String>,
 }
@@ -23,7 +27,7 @@ impl Probed {
         let scrubs = vitals.iter().filter_map(|(&server, it)| Some((server, it.scrub?))).collect();
         let releases = vitals.iter().map(|(&server, it)| (server, it.release)).collect();
         let failed_disks = FailedDisks::new(vitals.values());
-        Probed { failed_disks, scrubs, releases, ..Probed::default() }
+        Probed { failed_disks, scrubs, releases, vitals: vitals.clone(), ..Probed::default() }
     }
 }
 

@@ -52,8 +52,10 @@ pub fn summary(status: &ClusterStatus, probed: &Probed) -> String {
         format!("Archive  the one of {} at {} is damaged or unreadable\n", it.run, it.place)
     }));
     let releases = releases(probed);
+    let (caveat, slow) = (probed.pace.caveat(), probed.pace.lines());
     format!(
-        "Health   {}\n\
+        "Health   {}{caveat}\n\
+         {slow}\
          {waiting}\
          {lacking}\
          {network}\
@@ -116,6 +118,8 @@ pub fn to_json(status: &ClusterStatus, probed: &Probed) -> serde_json::Value {
     let archives = archives.map(|it| json!({ "run": it.run.to_string(), "place": it.place }));
     json!({
         "health": health(status, probed),
+        "pace": probed.pace.word(),
+        "slow": probed.pace.findings_json(),
         "version": Release::own().to_string(),
         "network_faults": probed.network_faults,
         "failed_disks": probed.failed_disks.total(),

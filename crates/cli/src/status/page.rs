@@ -19,6 +19,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::beamlines::{Beamlines, Observer};
+use super::pace_metrics::add_pace;
 use super::probe;
 use crate::connection::{Connection, listen};
 use crate::examiner::{Examiner, Persistence, Target};
@@ -52,6 +53,8 @@ struct Sample {
     chunks_s: Option<f64>,
     short_of_copies: Option<u64>,
     free_bytes: Option<u64>,
+    /// Of any writer, from when it was handed a frame.
+    longest_wait_ms: Option<f64>,
     #[serde(flatten)]
     rates: Rates,
 }
@@ -169,6 +172,7 @@ impl View {
             chunks_s: growth.map(|((_, chunks), now)| rate(chunks, now.chunks)),
             short_of_copies: self.current().map(|it| it.healing.short.iter().sum()),
             free_bytes: self.current().map(|it| ClusterSpace::of(it).total.free_bytes),
+            longest_wait_ms: self.probed.pace.longest_wait().map(|it| it.as_secs_f64() * 1e3),
             rates: Rates::of(vitals.keys().filter_map(change), seconds),
         };
         for (id, &own) in &vitals {
@@ -205,6 +209,7 @@ impl View {
         json!({
             "beamlines": beamlines,
             "quotas": quotas,
+            "pace": self.probed.pace.to_json(),
             "status": self.status.as_ref().map(|it| to_json(it, &self.probed)),
             "trouble": self.trouble,
             "vitals": self.servers.iter().map(describe).collect::<serde_json::Map<_, _>>(),
@@ -216,6 +221,7 @@ impl View {
     fn metrics(&self) -> Response {
         let mut sheet = Sheet::default();
         sheet.gauge("cluster_has_leader", "Whether a leader answers", self.current().is_some());
+        add_pace(&mut sheet, &self.probed.pace);
         let Some(status) = self.current() else { return sheet.finish() };
         let Healing { surveyed, short, to_move, rebuilt, balance, .. } = status.healing;
         let count = |name| {

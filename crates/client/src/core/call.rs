@@ -73,6 +73,8 @@ pub enum Command {
     /// A call is waiting for its turn. Unless this is cancelled first, it ends as busy after `timeout`.
     Wait {
         token: u64,
+        /// Its size, if it is a write.
+        write_bytes: Option<u32>,
         timeout: Duration,
     },
     /// The client holds this run until as many `Release` have come.
@@ -80,6 +82,8 @@ pub enum Command {
     Release(Run),
     /// A write of this ID has failed, and its caller may try again.
     Refused(ChunkId),
+    /// For the client's reports: what the program holds back.
+    Queued(chunkcast_wire::Queued),
 }
 
 #[derive(Debug)]

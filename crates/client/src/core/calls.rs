@@ -39,6 +39,14 @@ pub struct Open {
     latest_timer: Time,
 }
 
+impl Open {
+    /// When it was handed over and its size, if it is a write.
+    pub fn as_write(&self) -> Option<(Time, u32)> {
+        let Task::Put(put) = &*self.task else { return None };
+        Some((self.called_at, put.bytes_to_write()?))
+    }
+}
+
 impl Calls {
     pub fn start(&mut self, token: u64, task: Task, now: Time, called_at: Time, deadline: Time) {
         let open = Open {
@@ -73,6 +81,11 @@ impl Calls {
 
     pub fn get_mut(&mut self, token: u64) -> Option<&mut Open> {
         self.open.get_mut(token)
+    }
+
+    /// When each open write was handed over, and its size.
+    pub fn writes(&self) -> impl Iterator<Item = (Time, u32)> {
+        self.open.iter().filter_map(|(_, open)| open.as_write())
     }
 
     pub fn tasks(&mut self) -> impl Iterator<Item = (u64, &mut Task)> {

@@ -10,6 +10,7 @@ mod log_check;
 mod put;
 mod question;
 mod read;
+mod reporter;
 mod retired_runs;
 mod retry_line;
 mod roll_call;
@@ -40,6 +41,7 @@ use self::log_check::LogCheck;
 use self::put::Put;
 use self::question::QuestionTask;
 use self::read::Read;
+use self::reporter::Reporter;
 use self::retired_runs::RetiredRuns;
 use self::retry_line::RetryLine;
 use self::roll_call::Experience;
@@ -74,6 +76,7 @@ pub struct ClientCore {
     fullness: Fullness,
     retired_runs: RetiredRuns,
     holds: OwnHolds,
+    reporter: Reporter,
     /// The calls to which the voter owes a reply, and from when on.
     asked_of_voter: BTreeMap<u64, Time>,
     rng: SmallRng,
@@ -184,6 +187,7 @@ impl ClientCore {
             fullness: Fullness::default(),
             retired_runs: RetiredRuns::default(),
             holds: OwnHolds::default(),
+            reporter: Reporter::new(seed),
             asked_of_voter: BTreeMap::new(),
             rng: SmallRng::seed_from_u64(seed),
             calls: Calls::default(),
@@ -203,6 +207,12 @@ impl ClientCore {
     pub fn with_verifier(self, verifier: RetirementVerifier) -> ClientCore {
         let trust = Trust::new(verifier, self.attachment.map());
         ClientCore { attachment: self.attachment.with_trust(trust), ..self }
+    }
+
+    /// What operators see this client called, while it writes.
+    pub fn with_name(mut self, host: &str, pid: u32) -> ClientCore {
+        self.reporter.set_name(host, pid);
+        self
     }
 
     /// For a limited key: its limits, and the certificate that states them.
@@ -420,12 +430,36 @@ impl ClientCore {
                 if let (Task::Put(put), Ok(_)) = (&*open.task, &result) {
                     self.holds.on_stored(&put.chunk.id);
                 }
+                match (open.as_write(), &result) {
+                    // A series learns of other writers' packs by conflicts.
+                    (None, _) | (_, Err(Error::Conflict)) => {}
+                    (Some((at, bytes)), Ok(_)) => self.reporter.on_acknowledged(now - at, bytes),
+                    (Some((at, _)), Err(_)) => self.reporter.on_failed(now - at),
+                }
                 let result = result.map_err(|error| with_cause(error, now, &self.attachment));
                 self.end(now, token, &mut out.net);
                 let (counters, founding) = (self.counters(), self.attachment.map().founding);
                 out.effects.push(Finished { token, result, counters, founding });
             }
         }
+    }
+
+    fn cancel(&mut self, now: Time, token: u64, net: &mut NetOut) {
+        if let Some((called_at, _)) = self.calls.get_mut(token).and_then(|it| it.as_write()) {
+            self.reporter.on_failed(now - called_at);
+        }
+        self.end(now, token, net);
+    }
+
+    fn report_if_due(&mut self, now: Time, net: &mut NetOut) -> Time {
+        if now >= self.reporter.due_at() {
+            let (open, is_waiting) = (self.calls.writes(), |it| self.waiting.contains_key(&it));
+            let report = self.reporter.report(now, open, is_waiting, self.sender.counters());
+            if let Some(stream) = self.attachment.stream().filter(|_| self.may_write) {
+                net.send(stream, Message::WriterReport(Box::new(report)));
+            }
+        }
+        self.reporter.due_at()
     }
 
     fn end(&mut self, now: Time, token: u64, net: &mut NetOut) {
@@ -460,12 +494,14 @@ impl Core for ClientCore {
     fn on_input(&mut self, now: Time, command: Command, out: &mut Outbox<Finished>) {
         let (token, call, waited, timeout) = match command {
             Command::Start { token, call, waited, timeout } => (token, call, waited, timeout),
-            Command::Cancel { token } => return self.end(now, token, &mut out.net),
+            Command::Cancel { token } => return self.cancel(now, token, &mut out.net),
             Command::Hold(_) if !self.may_write => return,
             Command::Hold(run) => return self.holds.take(run),
             Command::Refused(id) => return self.holds.on_refused(now, &id),
             Command::Release(run) => return self.holds.release(&run),
-            Command::Wait { token, timeout } => {
+            Command::Queued(queued) => return self.reporter.on_queued(now, queued),
+            Command::Wait { token, write_bytes, timeout } => {
+                write_bytes.inspect(|&bytes| self.reporter.on_waiting(token, bytes));
                 self.waiting.insert(token, now + timeout);
                 self.waiting_until.insert((now + timeout, token));
                 return;
@@ -473,6 +509,7 @@ impl Core for ClientCore {
         };
         let task = match call {
             Call::Put { chunk, bytes } => {
+                self.reporter.on_begun(now, &chunk);
                 let mut put = Put::new(chunk, bytes);
                 if self.retired_runs.covers(&put.chunk.id) {
                     put.on_retired();
@@ -667,7 +704,7 @@ impl Core for ClientCore {
             attachment = self.attachment.poll(now, true, &mut out.net);
         }
         let holding = self.holds.poll(now, self.attachment.answering_streams(), &mut out.net);
-        attachment = attachment.min(holding);
+        attachment = attachment.min(holding).min(self.report_if_due(now, &mut out.net));
         let looking = self.fallback.poll(now, self.attachment.directory(), &mut out.net);
         let sending = self.sender.poll(now, &mut out.net);
         let fetching = self.fetcher.poll(now, self.attachment.directory(), &mut out.net);

@@ -94,6 +94,11 @@ impl Replica {
         }
     }
 
+    /// No voter is [awaited](Self::awaited) before it has been silent for this long.
+    pub fn least_awaited_silence(&self) -> std::time::Duration {
+        self.timing.grace
+    }
+
     /// `server` says that its folder holds no seat, or a damaged one.
     pub fn on_empty_folder(&mut self, server: ServerId) {
         if self.is_recovering() {

@@ -479,6 +479,14 @@ impl Cores {
         self.custody.files() + self.backlog.len() + self.out.counts.set_aside
     }
 
+    /// What waits in the spool for its turn, and whether the detector is made to wait.
+    pub fn queued(&self) -> chunkcast_wire::Queued {
+        let chunks = self.backlog.len();
+        let bytes = if chunks > 0 { self.custody.usage.bytes } else { 0 };
+        let amount = chunkcast_wire::Amount { chunks, bytes };
+        chunkcast_wire::Queued { amount, is_full: self.out.counts.is_stalled }
+    }
+
     pub fn is_resending(&self) -> bool {
         self.backlog.is_sending() || self.custody.files() > 0
     }

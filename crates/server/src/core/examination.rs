@@ -7,7 +7,11 @@ use super::ServerCore;
 
 impl ServerCore {
     pub(super) fn on_examine(&self, now: Time, from: Source, token: u64, net: &mut NetOut) {
-        let vitals = Box::new(self.vitals(now));
+        // A probe that another server has passed on may be of a key whose limits are not known here.
+        let mut vitals = self.vitals_for(now, self.rights.grant_of(from.key));
+        if from.key.is_limited() && self.rights.grant_of(from.key).is_none() {
+            vitals.recent.readers = Default::default();
+        }
         net.control(from.addr, from.key, Control::Examined { token, vitals });
     }
 

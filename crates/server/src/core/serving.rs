@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use chunkcast_store::{Done, Failure, Job};
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{
-    Chunk, ChunkId, Control, DiskNumber, Holder, Holding, KeyFingerprint, MAX_CHUNK_BYTES, Message,
-    NetOut, Receipt, Record, Refusal, Reply, Request, Requester, Role, Slice, Source, StreamEvent,
-    StreamId, Time, timeouts,
+    Chunk, ChunkId, Control, DiskNumber, Grant, Holder, Holding, KeyFingerprint, MAX_CHUNK_BYTES,
+    Message, NetOut, Receipt, Record, Refusal, Reply, Request, Requester, Role, Slice, Source,
+    StreamEvent, StreamId, Time, timeouts,
 };
 
 use super::ServerCore;
@@ -49,6 +49,7 @@ struct ScrubRequest {
 struct Connection {
     role: Role,
     key: KeyFingerprint,
+    grant: Option<Box<Grant>>,
     /// A map is large and a request for it is not, so each stream gets only one.
     has_map: bool,
     /// The chunk whose receipt came just before the next request.
@@ -65,10 +66,11 @@ impl ServerCore {
     ) {
         match event {
             StreamEvent::Up { peer, key, grant } => {
-                grant.inspect(|grant| self.data_path.on_grant(grant));
-                self.serving
-                    .connections
-                    .insert(stream, Connection { role: peer, key, has_map: false, proven: None });
+                grant.as_ref().inspect(|grant| self.data_path.on_grant(grant));
+                self.serving.connections.insert(
+                    stream,
+                    Connection { role: peer, key, grant, has_map: false, proven: None },
+                );
             }
             StreamEvent::Message(Message::Map(update)) => {
                 match self.serving.connections.get(&stream).map(|it| it.role) {
@@ -162,7 +164,10 @@ impl ServerCore {
             Request::Map if self.rights.is_usurped => Some(Reply::Refused(Refusal::Unavailable)),
             Request::Map if std::mem::replace(&mut connection.has_map, true) => Some(busy),
             Request::Map => Some(Reply::Map(self.attachment.map().whole())),
-            Request::Vitals => Some(Reply::Vitals(Box::new(self.vitals(now)))),
+            Request::Vitals => {
+                let grant = connection.grant.clone();
+                Some(Reply::Vitals(self.vitals_for(now, grant.as_deref())))
+            }
             Request::Beamlines => Some(Reply::Beamlines(self.beamlines())),
             Request::HasReceipts(founders) => {
                 Some(Reply::HasReceipts(self.has_receipts(&founders)))
@@ -256,6 +261,11 @@ impl ServerCore {
             }
             Reply::Refused(Refusal::Unavailable)
         });
+        // Servers read only to heal.
+        let role = self.serving.connections.get(&read.from.stream).map(|it| it.role);
+        if let (Reply::Bytes(bytes), false) = (&reply, matches!(role, Some(Role::Server(_)))) {
+            self.gauges.on_read(read.from.key, bytes.len());
+        }
         net.send(read.from.stream, Message::Reply { number: read.number, reply });
     }
 

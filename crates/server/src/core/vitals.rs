@@ -1,6 +1,6 @@
 //! What the server shows of its state, to operators and to voters.
 
-use chunkcast_wire::{BeamlineVitals, Release, Time, Vitals, VoterState};
+use chunkcast_wire::{BeamlineVitals, Grant, Release, Time, Vitals, VoterState};
 
 use super::ServerCore;
 
@@ -52,6 +52,14 @@ impl ServerCore {
             scrub: self.healing.scrubber.advance(),
             served_bytes: self.data_path.served_bytes(),
             ingest: self.data_path.ingest(),
+            recent: self.gauges.recent(now, self.ingest_class, |it| self.disks.is_working(it)),
         }
+    }
+
+    /// A limited key learns of no other.
+    pub(super) fn vitals_for(&self, now: Time, asker: Option<&Grant>) -> Box<Vitals> {
+        let mut vitals = Box::new(self.vitals(now));
+        vitals.recent.confine(asker);
+        vitals
     }
 }

@@ -102,8 +102,12 @@ impl VoterCore {
         net: &mut NetOut,
     ) {
         match event {
-            StreamEvent::Up { peer, key, .. } => {
+            StreamEvent::Up { peer, key, grant } => {
                 self.doubts.on_peer(peer);
+                self.writer_reports.on_up(stream, grant);
+                if let Role::Server(server) = peer {
+                    self.silences.on_stream_from(server);
+                }
                 self.connections.arrive(now, stream, peer, key, net)
             }
             StreamEvent::Closed { .. } => {
@@ -154,7 +158,13 @@ impl VoterCore {
             (Message::Holds(holds), Role::Writer | Role::Admin) if holds.is_valid() => {
                 self.run_notes.on_holds(stream, holds)
             }
-            (Message::Standby, _) => self.connections.set_active(stream, false),
+            (Message::WriterReport(report), Role::Writer | Role::Admin) if report.is_valid() => {
+                self.writer_reports.on_report(now, from, *report)
+            }
+            (Message::Standby, _) => {
+                self.writer_reports.forget(stream);
+                self.connections.set_active(stream, false)
+            }
             (Message::Activate, _) => {
                 self.connections.set_active(stream, true);
                 self.connections.ping(stream);
@@ -388,7 +398,7 @@ impl VoterCore {
                 return self.queries.await_majority(asker, request);
             }
             // These need no majority, but are large, so they too wait for their turn.
-            Request::Status | Request::Lookup(_) | Request::Receipt(_) => {
+            Request::Status | Request::Writers | Request::Lookup(_) | Request::Receipt(_) => {
                 return self.queries.skip_majority(asker, request);
             }
             Request::Suspect(..) => return self.queries.skip_majority(asker, request),

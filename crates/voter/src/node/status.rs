@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use chunkcast_wire::timeouts::{self, LIVENESS_REPORT_COVERS, VOTER_ABSENT};
 use chunkcast_wire::{
-    ClusterStatus, Healing, LeaderStatus, NetOut, Refusal, Reply, ServerId, ServerStatus, Time,
+    ClusterStatus, Healing, HistoryStatus, LeaderStatus, NetOut, Refusal, Reply, ReportedWriters,
+    ServerId, ServerStatus, Time,
 };
 
 use super::{TICK, VoterCore};
 use crate::channel::Channel;
 use crate::queries::Asker;
+use crate::silences::Phase;
 use crate::voter_message::VoterMessage;
 
 /// For how long a voter's word stands that it waits for others.
@@ -33,6 +35,45 @@ impl VoterCore {
         match self.queries.await_status(now, asker) {
             Some(token) => self.say(now, leader, &VoterMessage::AskStatus(token), net),
             None => asker.reply(Reply::Refused(Refusal::Busy), net),
+        }
+    }
+
+    /// The last reports of all the writers that use this voter.
+    pub fn writers(&self, now: Time) -> ReportedWriters {
+        self.writer_reports.list(now, None)
+    }
+
+    pub(super) fn list_writers(&mut self, now: Time, net: &mut NetOut) {
+        // The limits of a stream that has closed are forgotten.
+        let due = self.queries.writers_due.drain(..);
+        for asker in due.filter(|it| self.connections.is_open(it.from.stream)) {
+            let writers = self.writer_reports.list(now, Some(asker.from.stream));
+            asker.reply(Reply::Writers(writers), net);
+        }
+    }
+
+    /// Whom the log awaits after a power cut, and for what. Only the leader counts for a roll call.
+    fn awaited(&self, now: Time) -> Option<(Phase, Vec<ServerId>)> {
+        let state_machine = &self.applier.state_machine;
+        match self.awaited_voters(now) {
+            [] if self.leader_state.is_some() && state_machine.is_in_doubt() => {
+                let HistoryStatus { roll_call, awaited, .. } =
+                    state_machine.custody_status().history;
+                Some((Phase::RollCall(self.replica.term(), roll_call), awaited))
+            }
+            [] => None,
+            voters => Some((Phase::Voters, voters.to_vec())),
+        }
+    }
+
+    pub(super) fn count_silences(&mut self, now: Time) {
+        if let Some((phase, awaited)) = self.awaited(now) {
+            let at_least = if phase == Phase::Voters {
+                self.replica.least_awaited_silence()
+            } else {
+                Duration::ZERO
+            };
+            self.silences.observe(now, phase, &awaited, at_least);
         }
     }
 
@@ -87,6 +128,8 @@ impl VoterCore {
             unknown_servers: unknown_servers.collect(),
             absent_voters: absent.into_iter().collect(),
             awaited_voters: self.awaited_voters(now).to_vec(),
+            awaited_for: (self.awaited(now))
+                .map_or(Duration::ZERO, |(phase, all)| self.silences.shortest(now, phase, &all)),
             voters_short_of_space: self.headroom.short_voters(now, self.config.me),
             log_is_full: self.headroom.log_is_full,
             servers: servers.collect(),
