@@ -50,8 +50,9 @@ impl Outage<'_> {
             FaultKind::Partition => struck != self.blow.aims_at(peer),
             FaultKind::BitRot | FaultKind::AddServers => false,
             FaultKind::SlowDisk if self.blow.fault.hung.contains(&host) => true,
-            FaultKind::SlowDisk | FaultKind::SlowLink => struck && severity == Severity::DownOrSlow,
-            // That includes a lossy link, across which a stream can be silent for seconds.
+            FaultKind::SlowDisk | FaultKind::SlowLink | FaultKind::LossyLink => {
+                struck && severity == Severity::DownOrSlow
+            }
             _ => struck,
         }
     }

@@ -23,7 +23,7 @@ const RETRY: Duration = Duration::from_millis(1);
 /// On a lossy link: how soon Linux sends a lost segment again, and if that is lost too, its first timeout.
 const FAST_RETRANSMIT: Duration = Duration::from_millis(10);
 const FIRST_TIMEOUT: Duration = Duration::from_millis(200);
-const MAX_DOUBLINGS: u32 = 9;
+const MAX_TIMEOUTS: u32 = 6;
 
 /// Never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -41,8 +41,8 @@ pub(super) struct Pipe<S> {
     delivered: u64,
     /// When the last [`Arrival`] was, or the write that ended an idle spell, and `delivered` then.
     reported: (Time, u64),
-    /// How often in a row a lossy link has dropped the segment that it waits for.
-    losses: u32,
+    /// Until then it waits for a segment that a lossy link has dropped.
+    stalled_until: Time,
     /// With the offset at which each ends.
     writes: VecDeque<(u64, S)>,
     /// Set for a bulk pipe if the fabric has `greedy_streams`.
@@ -101,7 +101,7 @@ impl<P, S> Fabric<P, S> {
             received: 0,
             delivered: 0,
             reported: (self.now, 0),
-            losses: 0,
+            stalled_until: Time::ZERO,
             writes,
             reno,
         };
@@ -210,24 +210,20 @@ impl<P, S> Fabric<P, S> {
         }
     }
 
-    /// A stalled stream sends nothing, so the segments behind a lost one are not drawn. A segment of no
-    /// bytes stands for the repeat of the lost one.
+    /// A stalled stream sends nothing, so the segments behind a lost one are not drawn.
     fn stall_if_lost(&mut self, segment: Segment) {
         let loss = self.link_loss(segment.from, segment.to);
-        let (is_repeat, losses) = (segment.bytes == 0, self.pipes[&segment.pipe].losses);
-        if !is_repeat && (loss == 0.0 || losses > 0) {
+        let packets = segment.bytes.div_ceil(u64::from(self.config.mtu)) as i32;
+        if loss == 0.0
+            || self.now < self.pipes[&segment.pipe].stalled_until
+            || !self.chance(1.0 - (1.0 - loss).powi(packets))
+        {
             return;
         }
-        let packets = segment.bytes.div_ceil(u64::from(self.config.mtu)).max(1) as i32;
-        let is_lost = self.chance(1.0 - (1.0 - loss).powi(packets));
-        let pipe = self.pipes.get_mut(&segment.pipe).expect("it has just received");
-        pipe.losses = if is_lost { losses + 1 } else { 0 };
-        if is_lost {
-            let timeout = |doublings: u32| FIRST_TIMEOUT * (1 << doublings.min(MAX_DOUBLINGS));
-            let wait = losses.checked_sub(1).map_or(FAST_RETRANSMIT, timeout);
-            let repeat = Event::SegmentAtHost(Segment { bytes: 0, ..segment });
-            self.agenda.schedule(self.now + wait, repeat);
-        }
+        let timeouts = (0..MAX_TIMEOUTS).take_while(|_| self.chance(loss)).count();
+        let until = self.now + FAST_RETRANSMIT + FIRST_TIMEOUT * ((1 << timeouts) - 1);
+        self.pipes.entry(segment.pipe).and_modify(|pipe| pipe.stalled_until = until);
+        self.agenda.schedule(until, Event::SegmentAtHost(Segment { bytes: 0, ..segment }));
     }
 
     pub(super) fn resume_pipes(&mut self) {
@@ -238,7 +234,8 @@ impl<P, S> Fabric<P, S> {
     }
 
     fn deliver_received(&mut self, id: PipeId) {
-        let is_stopped = |it: &Pipe<S>| it.losses > 0 || self.blocker(it.from, it.to).is_some();
+        let is_stopped =
+            |it: &Pipe<S>| self.now < it.stalled_until || self.blocker(it.from, it.to).is_some();
         if self.pipes.get(&id).is_some_and(is_stopped) {
             return;
         }
