@@ -152,6 +152,11 @@ impl PeerMessage {
         PeerMessage { from, to, boot, term, body, commit: Mark::default() }
     }
 
+    /// The index of the sender's last commit.
+    pub fn commit_index(&self) -> u64 {
+        self.commit.id.index
+    }
+
     /// Whether only a leader or a candidate says this.
     pub fn claims_the_lead(&self) -> bool {
         matches!(

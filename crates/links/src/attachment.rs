@@ -408,8 +408,12 @@ impl Attachment {
         let may_return = may_return && now >= self.links[0].avoided_until;
         let is_better = match status.leader_term {
             _ if self.awaits_rest_of_message(now, index) => false,
+            Some(_) if status.is_left_behind && self.route().is_some() && !in_use_is_silent => {
+                false
+            }
             Some(_) if is_quicker || may_return => true,
             Some(_) if self.would_crowd(now, now - pinged_at) && !in_use_is_silent => false,
+            Some(_) if self.status().is_left_behind => true,
             Some(_) if self.has_overdue_request() && now >= self.links[index].avoided_until => true,
             Some(_) => now >= self.unfit_from() || self.route().is_none(),
             // It will at least say at once when there is a leader again.

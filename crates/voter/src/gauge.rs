@@ -1,8 +1,10 @@
 //! Judges whether the log is overloaded, and whether this voter keeps up with it.
 
+use std::ops::Range;
+
 use chunkcast_placement::MAX_PENDING_CHUNKS;
 use chunkcast_wire::Time;
-use chunkcast_wire::timeouts::{CLAIM_WINDOW_PERIOD, VOTER_LAG_MAX};
+use chunkcast_wire::timeouts::{CLAIM_WINDOW_PERIOD, VOTER_LAG_MAX, VOTER_LEFT_BEHIND};
 
 use crate::applier::{Applier, MAX_UNSAVED_RECORDS};
 use crate::intake::unbatched;
@@ -20,6 +22,8 @@ pub(crate) struct Gauge {
     /// An index that the leader had committed and this voter had not applied, and since when.
     chasing: Option<(u64, Time)>,
     leader_committed: u64,
+    /// This voter's last commit, and when the leader first and last told of later ones.
+    stuck: Option<(u64, Range<Time>)>,
 }
 
 impl Gauge {
@@ -47,6 +51,19 @@ impl Gauge {
 
     pub fn on_beacon(&mut self, committed: u64, overloaded: bool) {
         (self.leader_committed, self.leader_overloaded) = (committed, overloaded);
+    }
+
+    pub fn on_leader_heard(&mut self, now: Time, leaders_commit: u64, own_commit: u64) {
+        let earlier = self.stuck.take().filter(|(commit, _)| *commit == own_commit);
+        let since = earlier.map_or(now, |(_, told)| told.start);
+        self.stuck = (leaders_commit > own_commit).then_some((own_commit, since..now));
+    }
+
+    /// Whether heartbeats come and entries do not, as when their stream has stalled, or this voter's disk
+    /// keeps it from answering a new leader. A voter that is merely slow still advances.
+    pub fn is_left_behind(&self, own_commit: u64) -> bool {
+        let stuck = self.stuck.as_ref().filter(|(commit, _)| *commit == own_commit);
+        stuck.is_some_and(|(_, told)| told.end - told.start >= VOTER_LEFT_BEHIND)
     }
 
     pub fn is_overloaded(&self, leading: bool) -> bool {

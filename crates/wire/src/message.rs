@@ -206,6 +206,8 @@ pub struct LeaderStatus {
     pub foreign: [Option<ServerId>; 2],
     /// Writers leave so many milliseconds between their [`Request::Lookup`]s, unless one is full.
     pub check_gap_ms: u8,
+    /// The leader commits, and this voter gets none of that. Nodes use another if they can.
+    pub is_left_behind: bool,
     /// The cluster runs this version or a later one, and most servers have saved the order for it.
     pub version: crate::Version,
 }

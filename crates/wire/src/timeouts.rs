@@ -65,6 +65,9 @@ pub const HOLD_COMMANDS: Duration = ms(1000);
 /// `status` misses a voter after three heartbeats. Operators wait for it before they take the next
 /// disk, so it errs early.
 pub const VOTER_ABSENT: Duration = ms(150);
+/// A voter that has learnt of no commit for this long, while the leader tells of more, says so. It is under
+/// TCP's first timeout, so that nobody waits for a second.
+pub const VOTER_LEFT_BEHIND: Duration = ms(150);
 /// A voter that is this far behind the log sends its servers and clients elsewhere.
 pub const VOTER_LAG_MAX: Duration = ms(1000);
 /// Voters pass on changes in the servers' space at their next tick. They repeat everything this

@@ -74,3 +74,18 @@ fn a_write_waits_for_few_fsyncs_of_a_very_slow_disk() {
     let stall = longest_stall(5.0);
     assert!(stall <= 16.0, "a write waited for over three fsyncs: {stall:.0} s");
 }
+
+/// The former leader cannot answer the next one, so it gets no entries, although it still hears heartbeats.
+#[test]
+fn no_write_waits_a_second_when_the_leaders_disk_hangs() {
+    let text = r#"
+duration_s = 6
+cluster.servers = 8
+writers = { count = 6, chunks_per_s = 120, sizes = [[20000, 1]] }
+fault = [{ at_s = 2, for_s = 5, kind = "slow_disk", target = "leader", factor = 0.0001 }]"#;
+    for seed in 1..=4 {
+        let workload = Workload::parse(text, &[format!("seed={seed}")]).unwrap();
+        let (report, _) = run(&workload, Transport::Multicast).unwrap();
+        assert!(report.violations == 0 && report.ack_ms.unwrap().max < 1000.0, "{report}");
+    }
+}

@@ -24,7 +24,8 @@ pub(super) struct Search {
 impl Attachment {
     /// From when other voters should be asked, as things stand.
     pub(super) fn search_from(&self) -> Time {
-        if self.has_overdue_request() { Time::ZERO } else { self.unfit_from() }
+        let is_of_no_use = self.has_overdue_request() || self.status().is_left_behind;
+        if is_of_no_use { Time::ZERO } else { self.unfit_from() }
     }
 
     /// From when the voter in use is missing, silent, late or without a leader for too long.

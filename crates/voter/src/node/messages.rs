@@ -468,7 +468,11 @@ impl VoterCore {
             // The replica checks the seat itself, and tells a removed one that it was.
             VoterMessage::Raft(message) => {
                 self.unheard.remove(&from);
+                let committed = message.commit_index();
                 self.replica.on_message(now, from, message);
+                if self.replica.leader() == Some(from) {
+                    self.gauge.on_leader_heard(now, committed, self.replica.commit_index());
+                }
             }
             // Old disks can elect a second leader for a term, and Raft cannot tell the two apart.
             VoterMessage::RaftInDoubt(_, Some((at, closed)), _)

@@ -173,6 +173,7 @@ impl VoterCore {
             foreign: std::array::from_fn(|_| foreign.next()),
             losses: self.intake.losses(),
             check_gap_ms: self.check_pace.gap_ms(now),
+            is_left_behind: self.gauge.is_left_behind(self.replica.commit_index()),
             awaits_voters: !self.awaited_voters(now).is_empty(),
             leader_term: self.replica.leader_in_touch().filter(|_| useful),
             overloaded: self.gauge.is_overloaded(leading),
