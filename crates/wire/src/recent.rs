@@ -52,3 +52,26 @@ impl Recent {
         1e3 * count as f64 / f64::from(self.span_ms.max(1))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::KeyId;
+
+    #[test]
+    fn a_key_with_prefixes_learns_of_no_other_reader() {
+        let [own, other] = ["mx", "saxs"].map(|it| KeyId::limited(it, 1, false));
+        let seen_with = |prefixes| {
+            let readers = [Some((other.into(), 2)), Some((own.into(), 1)), None];
+            let mut recent = Recent { readers, ..Recent::default() };
+            recent.confine(Some(&Grant {
+                key: own,
+                beamline: "mx".into(),
+                prefixes,
+                expires: None,
+            }));
+            Vec::from_iter(recent.readers.into_iter().flatten().map(|it| it.1))
+        };
+        assert_eq!([vec![], vec!["mx".parse().unwrap()]].map(seen_with), [&[2, 1][..], &[1]]);
+    }
+}

@@ -98,9 +98,13 @@ impl Writer {
 
 impl Pace {
     pub fn judge(look: &Look) -> Pace {
-        let writers = judge_writers(look);
+        let mut writers = judge_writers(look);
+        let are_most_well = 2 * writers.iter().filter(|it| it.is_behind).count() < writers.len();
+        // A writer behind a slow link of its own hears late from the log too, and blames that.
+        for writer in writers.iter_mut().filter(|_| are_most_well) {
+            writer.reported.report.held_by.take_if(|it| it == "log");
+        }
         let behind = Vec::from_iter(writers.iter().filter(|it| it.is_behind));
-        let are_most_well = 2 * behind.len() < writers.len();
         let of_writer = |it: &&Writer| {
             let (name, why) = (it.name.clone(), it.why_behind(are_most_well));
             Finding { kind: Kind::Writer, name, server: None, why }

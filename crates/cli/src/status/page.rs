@@ -158,7 +158,7 @@ impl View {
             probed.notes.iter().for_each(output::note);
         }
         self.probed = probed;
-        let before = self.current().map(|it| (it.bytes, it.chunks));
+        let before = self.current().map(|it| (it.bytes, it.commits));
         self.trouble = status.as_ref().err().map(Error::to_string);
         self.status = status.ok().or(self.status.take());
         let old = std::mem::take(&mut self.servers);
@@ -169,7 +169,7 @@ impl View {
         let sample = Sample {
             unix_s: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64(),
             committed_bytes_s: growth.map(|((bytes, _), now)| rate(bytes, now.bytes)),
-            chunks_s: growth.map(|((_, chunks), now)| rate(chunks, now.chunks)),
+            chunks_s: growth.map(|((_, commits), now)| rate(commits, now.commits)),
             short_of_copies: self.current().map(|it| it.healing.short.iter().sum()),
             free_bytes: self.current().map(|it| ClusterSpace::of(it).total.free_bytes),
             longest_wait_ms: self.probed.pace.longest_wait().map(|it| it.as_secs_f64() * 1e3),

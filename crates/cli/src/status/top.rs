@@ -11,7 +11,7 @@ use chunkcast_admin::status::{Probed, health};
 use chunkcast_client::{Client, ClusterStatus, Error};
 use chunkcast_console::block_on;
 use chunkcast_net::{ClusterFile, keys};
-use chunkcast_wire::{Location, Run, Vitals, VoterState};
+use chunkcast_wire::{DiskClass, Location, Run, Vitals, VoterState};
 use futures_util::future::join_all;
 use indicatif::DecimalBytes;
 use serde_json::{Value, json};
@@ -153,7 +153,10 @@ fn writer_row(writer: &Writer) -> [String; 9] {
 }
 
 fn server_row(Vitals { server, recent, .. }: &Vitals) -> [String; 7] {
-    let disk = recent.slowest_disk.map(|it| format!("{}: {}", it.disk, millis(it.write_us.into())));
+    let disk = recent.slowest_disk.map(|it| {
+        let class = if it.class == DiskClass::Hard { " (hard)" } else { "" };
+        format!("{}{class}: {}", it.disk, millis(it.write_us.into()))
+    });
     [
         server.to_string(),
         speed(recent.rate(recent.kept_bytes)),
@@ -172,6 +175,7 @@ fn to_json(status: &ClusterStatus, probed: &Probed) -> Value {
             "kept_bytes_s": recent.rate(recent.kept_bytes).round(),
             "served_bytes_s": recent.rate(recent.served_bytes).round(),
             "slowest_disk": recent.slowest_disk.map(|it| it.disk),
+            "slowest_disk_is_hard": recent.slowest_disk.map(|it| it.class == DiskClass::Hard),
             "slowest_disk_ms": recent.slowest_disk.map(|it| f64::from(it.write_us) / 1e3),
             "port_bytes_s": recent.port_bytes_s,
             "nacks_s": recent.rate(recent.nacks),

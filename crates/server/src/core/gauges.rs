@@ -48,7 +48,7 @@ pub struct Gauges {
     /// The ticks of the window, and the one before.
     samples: VecDeque<Sample>,
     next: Sample,
-    port_kb_s: VecDeque<u32>,
+    port_kb_s: VecDeque<(Time, u32)>,
     /// By the disk's number.
     disks: Vec<DiskSamples>,
 }
@@ -120,7 +120,7 @@ impl Gauges {
     pub fn on_tick(&mut self, now: Time, due: Time, ingest: Ingest, served_bytes: u64) {
         let next = Sample { kept_chunks: self.next.kept_chunks, ..Sample::default() };
         let ended = std::mem::replace(&mut self.next, next);
-        self.port_kb_s.extend(ended.port_kb_s);
+        self.port_kb_s.extend(ended.port_kb_s.map(|it| (now, it)));
         if self.port_kb_s.len() > PORT_SAMPLES {
             self.port_kb_s.pop_front();
         }
@@ -128,6 +128,16 @@ impl Gauges {
         while self.samples.len() > FEWEST_SAMPLES + 1 && now - self.samples[1].at >= WINDOW {
             self.samples.pop_front();
         }
+    }
+
+    /// The second lowest of the last few, since one may be a hiccup. But writers may have turned away for one.
+    fn port_kb_s(&self, now: Time) -> Option<u32> {
+        let is_shunned = now - self.port_kb_s.back()?.0 >= STUCK_AFTER;
+        let mut capacities = Vec::from_iter(self.port_kb_s.iter().map(|it| it.1));
+        let last =
+            capacities.iter().rev().take(FEWEST_SAMPLES).copied().min().filter(|_| is_shunned);
+        capacities.sort_unstable();
+        capacities.get(1).copied().into_iter().chain(last).min()
     }
 
     pub fn recent(
@@ -149,9 +159,7 @@ impl Gauges {
         let working = (0..).zip(&self.disks).filter(|it| is_working(it.0));
         let times = working.filter_map(|(disk, it)| it.time(now, disk));
         let beyond_cycle = |it: &DiskTime| it.write_us.saturating_sub(micros(it.class.cycle()));
-        let mut capacities = Vec::from_iter(self.port_kb_s.iter().copied());
-        capacities.sort_unstable();
-        let port_kb_s = capacities.get(capacities.len() / PORT_SAMPLES).copied();
+        let port_kb_s = self.port_kb_s(now);
         Recent {
             span_ms: micros(last.at - first.at) / 1000,
             kept_chunks: last.kept_chunks - first.kept_chunks,

@@ -75,6 +75,17 @@ fn a_restored_log_stays_closed_however_slow_the_servers_that_know_are() {
 }
 
 #[test]
+fn the_status_says_for_how_long_the_awaited_servers_have_been_silent() {
+    let mut cluster = lose_a_commit(Cluster::start_with(9, 10, HOUR));
+    cut_power(&mut cluster);
+    cluster.until_status("a roll call", |it| it.custody.history.awaited == [6, 7, 8].map(ServerId));
+    let at_first = cluster.status().awaited_for;
+    cluster.run(SECOND * 4);
+    let later = cluster.status().awaited_for;
+    assert!(later >= SECOND * 3 && later < at_first + SECOND * 5, "{at_first:?}, then {later:?}");
+}
+
+#[test]
 fn a_doubt_outlasts_a_restart_of_every_process_before_the_roll_call() {
     let mut cluster = lose_a_commit(Cluster::start_with(9, 10, HOUR));
     cluster.leader();

@@ -15,7 +15,7 @@ const NOTABLE_DISK_US: f64 = 50e3;
 ///
 /// The NACKs that a lossy port sends for each packet.
 const NOTABLE_NACKS: (f64, f64) = (0.01, 0.05);
-/// A server with less than this part of the usual chunks is avoided.
+/// A server with less than this part of the usual chunks is avoided. With no other sign, the second holds.
 const AVOIDED_SHARE: (f64, f64) = (0.3, 0.08);
 const FEWEST_NACKS: u64 = 20;
 /// With fewer chunks for the usual server, or a shorter time, a small share of them may be chance.
@@ -125,7 +125,7 @@ impl Case<'_> {
         let own = self.own.port_bytes_s? as f64;
         let usual = self.usual(|it| Some(it.port_bytes_s.map_or(f64::INFINITY, |it| it as f64)))?;
         (MARGIN * own < usual && share < self.bar(AVOIDED_SHARE)).then(|| {
-            let why = format!("carries only {}, so writers avoid it", speed(own));
+            let why = format!("carries at most {}, so writers avoid it", speed(own));
             finding(self.server, Kind::Port, why)
         })
     }
@@ -143,7 +143,7 @@ impl Case<'_> {
     }
 
     fn avoided(&self, share: f64) -> Option<Finding> {
-        (share < self.bar(AVOIDED_SHARE)).then(|| {
+        (share < AVOIDED_SHARE.1).then(|| {
             let why = format!("is avoided by writers: it gets {:.0}% of the usual", 100.0 * share);
             finding(self.server, Kind::Server, why)
         })

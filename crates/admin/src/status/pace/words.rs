@@ -115,13 +115,10 @@ impl Writer {
         let backlog = DecimalBytes(self.backlog().bytes);
         let parts = [
             Some(format!("waits up to {wait}, with a backlog of {backlog}")),
-            // A writer behind a slow link of its own hears late from the log too, and blames that.
-            match are_most_well {
-                true => Some("most other writers are well".into()),
-                false => held_by.as_ref().map(|it| format!("held by {}", it.replace('_', " "))),
-            },
+            held_by.as_ref().map(|it| format!("held by {}", it.replace('_', " "))),
             (*failed > 0).then(|| format!("{} failed", HumanCount(*failed))),
             queued.is_full.then(|| "its buffer is full".into()),
+            are_most_well.then(|| "most other writers are well".into()),
         ];
         Vec::from_iter(parts.into_iter().flatten()).join("; ")
     }
