@@ -4,30 +4,13 @@
 use std::arch::x86_64::*;
 use std::{mem, ptr};
 
-use crate::{ChainingValues, GROUP_LEAVES, Group, KEY, LEAF_BYTES, LEAF_END, LEAF_START};
+use crate::schedule::{BLOCK_BYTES, ROUNDS, flags_of, quartet, scheduled, unrolled};
+use crate::{ChainingValues, GROUP_LEAVES, Group, KEY, LEAF_BYTES};
 
 type Vector = __m512i;
 
 const WIDTH: usize = 16;
 const SETS: usize = GROUP_LEAVES / WIDTH;
-const BLOCK_BYTES: usize = 64;
-const ROUNDS: usize = 7;
-const PERMUTATION: [usize; 16] = [2, 6, 3, 10, 7, 0, 4, 13, 1, 11, 12, 5, 9, 14, 15, 8];
-
-/// Which of the block's words a round takes in this place.
-const fn scheduled(round: usize, place: usize) -> usize {
-    if round == 0 { place } else { scheduled(round - 1, PERMUTATION[place]) }
-}
-
-/// A loop whose counter is a constant. Only then does the state stay in registers.
-macro_rules! unrolled {
-    ($counter:ident in [$($value:expr),*] $body:block) => {
-        $({
-            const $counter: usize = $value;
-            $body
-        })*
-    };
-}
 
 #[target_feature(enable = "avx512f")]
 pub fn hash_leaves(leaves: &Group, first: u32) -> ChainingValues {
@@ -41,8 +24,6 @@ pub fn hash_leaves(leaves: &Group, first: u32) -> ChainingValues {
     states.iter_mut().for_each(|state| state[..8].copy_from_slice(&key));
 
     for block in 0..LEAF_BYTES / BLOCK_BYTES {
-        let is_last = block + 1 == LEAF_BYTES / BLOCK_BYTES;
-        let flags = u8::from(block == 0) * LEAF_START + u8::from(is_last) * LEAF_END;
         let mut words = [[zero; 16]; SETS];
         for set in 0..SETS {
             words[set] = words_of(&leaves.as_chunks().0[set], block);
@@ -51,7 +32,7 @@ pub fn hash_leaves(leaves: &Group, first: u32) -> ChainingValues {
             states[set][12] = _mm512_add_epi32(first, places);
             states[set][13] = zero;
             states[set][14] = _mm512_set1_epi32(BLOCK_BYTES as i32);
-            states[set][15] = _mm512_set1_epi32(flags.into());
+            states[set][15] = _mm512_set1_epi32(flags_of(block));
         }
         // Each round mixes the columns, and then the diagonals.
         unrolled!(STEP in [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13] {
@@ -92,8 +73,7 @@ fn mix<const COLUMN: usize, const SLANT: usize, const HALF: usize>(
     state: &mut [Vector; 16],
     word: Vector,
 ) {
-    let place = |row| 4 * row + (COLUMN + row * SLANT) % 4;
-    let [a, b, c, d] = [place(0), place(1), place(2), place(3)];
+    let [a, b, c, d] = const { quartet(COLUMN, SLANT) };
     let [first, second] = [[16, 12], [8, 7]][HALF];
     state[a] = _mm512_add_epi32(_mm512_add_epi32(state[a], word), state[b]);
     state[d] = _mm512_rorv_epi32(_mm512_xor_si512(state[d], state[a]), _mm512_set1_epi32(first));

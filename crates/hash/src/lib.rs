@@ -2,14 +2,18 @@
 //!
 //! Every stored byte is hashed four times, which is the largest part of its cost. The `blake3` library
 //! reads sixteen places 1 KiB apart, a pattern that processors do not prefetch, and each of its steps
-//! waits for the one before. This code asks for the next bytes between its rounds, and runs two
-//! vectors side by side. The library still hashes parents, short inputs, and everything on processors
-//! without AVX-512. journal/decisions/cost-of-a-byte.md has the measurements.
+//! waits for the one before. This code asks for the next bytes between its rounds, and with AVX-512
+//! runs two vectors side by side. The library still hashes parents, short inputs, and everything on
+//! processors without AVX2. journal/decisions/cost-of-a-byte.md and a-full-machine.md have the measurements.
 
 #![allow(unsafe_code)]
 
 #[cfg(target_arch = "x86_64")]
+mod avx2;
+#[cfg(target_arch = "x86_64")]
 mod avx512;
+#[cfg(target_arch = "x86_64")]
+mod schedule;
 
 /// The key and the flags of plain hashing, from sections 2.2 and 2.3 of BLAKE3's specification.
 pub const KEY: [u32; 8] = [
@@ -32,6 +36,9 @@ pub fn hash_leaves(leaves: &Group, first: u64) -> Option<ChainingValues> {
     if is_x86_feature_detected!("avx512f") {
         // SAFETY: the processor has the instructions.
         return Some(unsafe { avx512::hash_leaves(leaves, first) });
+    } else if is_x86_feature_detected!("avx2") {
+        // SAFETY: as above.
+        return Some(unsafe { avx2::hash_leaves(leaves, first) });
     }
     let _ = (leaves, first);
     None
@@ -54,7 +61,10 @@ mod tests {
                 let offset = (first + at as u64) * LEAF_BYTES as u64;
                 Hasher::new().set_input_offset(offset).update(&leaves[at]).finalize_non_root()
             });
-            let expected = is_x86_feature_detected!("avx512f").then_some(expected);
+            let expected = is_x86_feature_detected!("avx2").then_some(expected);
+            // SAFETY: the processor has the instructions.
+            let narrow = expected.map(|_| unsafe { avx2::hash_leaves(&leaves, first as u32) });
+            assert_eq!(narrow, expected);
             assert_eq!(hash_leaves(&leaves, first), expected);
             assert_eq!(hash_leaves(&leaves, u64::from(u32::MAX) - 1), None);
         });
