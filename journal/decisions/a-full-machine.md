@@ -64,7 +64,7 @@ Ordinary stores in place of streaming ones gave 3.76. They add one pass over mem
 
 ## The decisions
 
-**The kernel for AVX2 stays out.** The commit "hash: use our own kernel with AVX2 too" has it. It [had been removed](what-bounds-a-shift.md#our-own-blake3-for-avx2-built-and-removed) on the evidence of a loop, which predicted 1.5%. In a loop it is still a tenth slower than the library for bytes in the cache.
+**The kernel for AVX2 stayed out,** until [more runs](every-second-of-a-gigabyte.md#each-change-alone) brought it back. The commit "hash: use our own kernel with AVX2 too" has it. It [had been removed](what-bounds-a-shift.md#our-own-blake3-for-avx2-built-and-removed) on the evidence of a loop, which predicted 1.5%. In a loop it is still a tenth slower than the library for bytes in the cache.
 No Intel processor was tried, and reads and small chunks were not measured with it.
 
 **So does a gap that follows the machine's load,** in "voter: keep a longer gap while large chunks crowd the machine". A gap helps where writes queue for processors, and harms a writer with few in flight. The number of runnable threads tells these apart: 4 for each core, against 1.2.
