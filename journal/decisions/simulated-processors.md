@@ -227,3 +227,39 @@ No load was held out. A second sitting was spoilt by the host, and gave 1.7 to 2
 
 **The second thread.** The model made the core wait in each turn for that turn's streams, so a second thread gained a leader nothing. A real one goes from 246,000 to 333,000 decisions a second with it.
 The streams' thread may now lag by 1 ms, and also decodes and encodes the messages, as the real one does. That corrects the model, and is no gain of the product.
+
+## After the transport's redesign
+
+`fit_costs` ran again at 0f003d09, with [switches](every-second-of-a-gigabyte.md) that were all off, and with no LTO. Each load ran twice, and the two agree within a tenth for nearly every thread.
+**The machine was a Zen 3, and the last fit's a Zen 5.** No Zen 5 was to be had, so the table mixes the code's changes with a slower processor. Three loads were lowered by a quarter, to what it carries.
+
+| ns | Before | Now | | Before | Now |
+|---|---|---|---|---|---|
+| A wake-up; a turn | 14,800; 13,600 | 19,600; 17,700 | A byte in; out | 0.095; 0.28 | 0.103; 0.38 |
+| A run in; out | 7,430; 8,540 | **13,700**; 10,700 | Making and hashing a byte | 0.25 | **0.44** |
+| A write to a stream | 34,700 | 26,100 | Hashing and writing one | 0.22 | **0.42** |
+| The same at a voter | 15,000 | **9,300** | A byte of a chunk on a stream | 0.63 | 0.84 |
+
+| Simulated over real processor time | Before | Now |
+|---|---|---|
+| The busy held-out load | 1.00; 0.77 to 1.42 by kind of thread | 1.00; 0.94 to 1.12 |
+| The light held-out load | 0.83 | 0.94 |
+| The other loads, each left out | 0.77 to 1.55, and 2.25 for `tiny` | 0.78 to 1.44, and 2.12 |
+| A writer's event loop in `busy-writer` | 1.62 | 1.02, with that load in the fit |
+
+**The voters' write** was measured in three loads: `perf` gave the time, and `/proc` the number of calls. The call took 6.9, 6.5 and 6.6 µs, and sealing and flushing 2.4, 2.9 and 2.2.
+Another 12 to 14 µs are the bridge and the receiver's interrupt, which the model leaves out, as for a status. As a check, the price that makes each of those loads' voters add up is 6.4, 9.1 and 11.8 µs.
+The fit and the ratios above still had 15 µs.
+
+**The serial parts of a run are now costs of their own.** They [were timed](fast-hosts.md#the-simulator) at 0.9 and 0.8 µs on a Zen 3, and then written as shares of the Zen 5's run. With the new table those shares charged 1.6 and 1.5.
+That filled the servers' loops: a quarter of the national laboratory fell from 109 to 90 GB/s, with a p99 of 413 ms. The fixed table has what the shares came to, so no seed changes.
+
+The cases of `scripts/repro` used the default table, so each fit changed their conditions. They now name the Zen 5's, `lab/sim/costs/zen5.toml`.
+
+**What it does to the simulated figures.** That quarter has 24 servers, is offered 100 GB/s for 0.6 s, and loses a rack. One binary ran it once with each table, and no frame was lost.
+
+| | Zen 5 | Now |
+|---|---|---|
+| With multicast: p99; longest wait, ms | 56; 108 | **110; 182** |
+| With none | 36; 97 | 44; 109 |
+| CPU s/GB, with multicast; with none | 3.2; 4.0 | 4.5; 5.6 |

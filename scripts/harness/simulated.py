@@ -9,13 +9,16 @@ from pathlib import Path
 import cluster
 from cluster import BINARY, Bug  # noqa: F401
 
+# A new fit must not change the conditions of a case.
+COSTS = Path(__file__).parents[2] / "lab/sim/costs/zen5.toml"
+
 
 def bench(name, *variants):
     """One report for each variant, which is a string of further arguments."""
 
     def report(variant):
         workload = next(Path(__file__).parents[1].glob(f"repro/*/{name}.toml"))
-        command = [BINARY, "bench", workload, "--fabric", "sim", "--json", *variant.split()]
+        command = [BINARY, "bench", workload, "--fabric", "sim", "--costs", COSTS, "--json", *variant.split()]
         done = subprocess.run(command, capture_output=True, text=True)
         if not done.stdout:
             raise RuntimeError(done.stderr.strip())

@@ -76,10 +76,14 @@ pub enum Cost {
     Decision,
     /// What a sending lane spends on a burst besides sending it, which is mostly sleeping and waking.
     LaneJob,
+    /// The parts of a [`Cost::DatagramIn`] that receiving lanes cannot take from the event loop: for each
+    /// run that was read, and for each that is left after joining.
+    SerialRun,
+    SerialJoinedRun,
 }
 
 impl Cost {
-    pub const ALL: [Cost; 32] = [
+    pub const ALL: [Cost; 34] = [
         Cost::WakeUp,
         Cost::Turn,
         Cost::DatagramIn,
@@ -112,6 +116,8 @@ impl Cost {
         Cost::VoterMessageByte,
         Cost::Decision,
         Cost::LaneJob,
+        Cost::SerialRun,
+        Cost::SerialJoinedRun,
     ];
 }
 
@@ -165,6 +171,8 @@ pub enum Node {
 /// An amount of work: how often each of [`Cost::ALL`] is paid.
 pub type Work = [f64; Cost::ALL.len()];
 
+pub const NO_WORK: Work = [0.0; Cost::ALL.len()];
+
 /// The work that all nodes of each kind did during the load.
 pub type Ledger = BTreeMap<Node, Work>;
 
@@ -178,7 +186,7 @@ pub struct Bill {
 
 impl Bill {
     pub fn new(costs: Rc<Costs>) -> Bill {
-        Bill { costs, work: Work::default(), nanoseconds: 0.0 }
+        Bill { costs, work: NO_WORK, nanoseconds: 0.0 }
     }
 
     /// Leaves an empty bill.
@@ -193,6 +201,13 @@ impl Bill {
     pub fn add_part(&mut self, cost: Cost, times: f64) {
         self.work[cost as usize] += times;
         self.nanoseconds += self.costs.0[cost as usize] * times;
+    }
+
+    /// What share of a [`Cost::DatagramIn`] each of its two serial parts is.
+    pub fn serial_shares(&self) -> [f64; 2] {
+        let of = |cost: Cost| self.costs.0[cost as usize];
+        let whole = of(Cost::DatagramIn).max(of(Cost::SerialRun) + of(Cost::SerialJoinedRun));
+        [Cost::SerialRun, Cost::SerialJoinedRun].map(|part| of(part) / whole.max(1.0))
     }
 
     pub fn add_transmit(&mut self, transmit: &Transmit) {

@@ -17,7 +17,7 @@ use chunkcast_workload::{self as lab, Host};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::costs::{Bill, Cost, Costs, Ledger, Node, bytes_for_stream_lane};
+use crate::costs::{Bill, Cost, Costs, Ledger, NO_WORK, Node, bytes_for_stream_lane};
 use crate::inbox::Batch;
 use crate::network::Incoming;
 use crate::process::{Due, Pid, ThreadState};
@@ -155,7 +155,7 @@ impl Processors {
             self.used += time;
         }
         if let Some(ledger) = &mut self.ledger {
-            bill.add_to(ledger.entry(node).or_default());
+            bill.add_to(ledger.entry(node).or_insert(NO_WORK));
         }
         time
     }

@@ -18,11 +18,6 @@ use crate::network::Sent;
 use crate::process::{Due, Pid, Process};
 use crate::world::World;
 
-/// The parts of a [`Cost::DatagramIn`] that lanes cannot take from the event loop: for each run that was read,
-/// and for each that is left after joining. journal/decisions/fast-hosts.md has the measurement.
-const SERIAL_PART_OF_RUN: f64 = 0.12;
-const SERIAL_PART_OF_JOINED_RUN: f64 = 0.11;
-
 pub struct ReceivingLanes {
     /// For each lane that is busy, the data that it has read since its last nap.
     lanes: Vec<Option<usize>>,
@@ -105,13 +100,14 @@ impl Process {
     /// part. The event loop pays the whole of each control datagram.
     pub fn on_batch(&mut self, now: Time, batch: &mut Batch) {
         let (mut serial, mut paid) = (0.0, self.bill.scaled(0.0));
+        let [of_run, of_joined_run] = self.bill.serial_shares();
         for (arrived, read_at, delivery) in batch.read_by_lanes.drain(..) {
             let is_joined = self.receiving_lanes.joins(&delivery);
             if let Body::Control(_) = delivery.payload().transmit.body {
                 self.on_datagrams(now, arrived..read_at, &delivery);
                 continue;
             }
-            serial += SERIAL_PART_OF_RUN + if is_joined { 0.0 } else { SERIAL_PART_OF_JOINED_RUN };
+            serial += of_run + if is_joined { 0.0 } else { of_joined_run };
             std::mem::swap(&mut self.bill, &mut paid);
             self.on_datagrams(now, arrived..read_at, &delivery);
             std::mem::swap(&mut self.bill, &mut paid);
@@ -146,7 +142,8 @@ impl World {
             let (now, in_socket) = (process.clock.read(self.now), self.now - *arrived);
             process.forwarding.on_read(now, in_socket, delivery, &mut bill);
         }
-        let own_part = 1.0 - SERIAL_PART_OF_RUN - SERIAL_PART_OF_JOINED_RUN;
+        let [of_run, of_joined_run] = bill.serial_shares();
+        let own_part = 1.0 - of_run - of_joined_run;
         bill.add_part(Cost::DatagramIn, own_part * f64::from(runs));
         if has_read {
             let read = Due::Read { lane: number, machine: process.machine };

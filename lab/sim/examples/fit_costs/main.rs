@@ -38,8 +38,8 @@ const TELLING_CORES: f64 = 0.1;
 /// These keep their built-in values. The loads' handshakes fall in the warm-up, so the example `costs`
 /// of chunkcast-net times one. Control messages come in proportion to data, so totals cannot tell their
 /// costs apart, and `journal/decisions/simulated-processors.md` fits them turn by turn. It also fits the
-/// voters' own, at rates that no load here reaches.
-const MEASURED: [Cost; 10] = [
+/// voters' own, at rates that no load here reaches. `fast-hosts.md` there times the serial parts of a run.
+const MEASURED: [Cost; 12] = [
     Cost::Handshake,
     Cost::ControlByte,
     Cost::ControlItem,
@@ -50,6 +50,8 @@ const MEASURED: [Cost; 10] = [
     Cost::VoterMessageByte,
     Cost::LogByteOut,
     Cost::Decision,
+    Cost::SerialRun,
+    Cost::SerialJoinedRun,
 ];
 const DESCENT: (usize, f64) = (50_000, 0.01);
 
