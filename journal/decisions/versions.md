@@ -2,8 +2,11 @@
 
 ## The problem
 
-An upgrade needs every node to stop at one moment. Nothing tells a voter that its peers apply commands which it does not know, and nothing records which release each server runs.
-The cure is one version for the whole cluster, which an admin raises when every server can follow, as CockroachDB and Kafka do.
+An upgrade needed every node to stop at one moment. Three numbers had to match exactly (the datagram's, the stream's and the voters'), two releases both called themselves 0.2.0, and peers that
+differed said `no-majority`. A voter skipped the rest of an entry that it could not decode, so mixed voters would have diverged with one line in their logs.
+The cure is one version for the whole cluster, which an admin raises when every server can follow, as CockroachDB and Kafka do. [docs/internals/versions.md](../../docs/internals/versions.md) has the result.
+
+The first release with this has only version 1. What matters most in it is therefore what the *older* side of an upgrade must do, since that cannot be mended later.
 
 ## Where the version lives
 
@@ -14,17 +17,56 @@ The cure is one version for the whole cluster, which an admin raises when every 
 | **An entry of the catalogue** | Chosen. It is on most servers before it is acknowledged or said, and `recover` inherits it with the orders. No format but the state machine's changes |
 
 A registration carries the server's build: its release, and the range of versions that it supports. The rule records the build only when it opens a session, since a late duplicate may come from the build before.
-Going back is a restart, which registers again, so the range of a server is always that of its running process. If a server goes back just as a version is activated, the rule refuses its registration, and its voter stops at the activation.
+Going back is a restart, which registers again, so the range of a server is always that of its running process. If a server goes back just as a version is activated, the rule refuses its registration, its voter stops at the activation, and the process ends.
 
-An activation is not signed. A stolen server's key could propose one, but only of a version that every server supports. `recover` leaves out an activation that only one of several servers has, if its own build lacks that version.
+The label then gets a copy, only so that an older release refuses the folder before it touches it. It rides on the job that saves the log's binding, which already reaches every disk and is retried.
+A refusal by the label exits 2, which systemd does not restart. A refusal by the log exits 4, which it does: that is one voter's word, and a stolen key must not stop servers for good.
 
-## What is not built yet
+An activation is not signed. A stolen voter's key could propose one, but only of a version that the leader's own build supports. `recover` leaves out an activation that only one of several servers has, if its own build lacks that version.
 
-- No format depends on the version, since there is only the first. The wire must settle before that is frozen.
-- Servers and clients are not told the active version. `CatalogueNews` and the leader's status are the places for it, and a server must save it before it writes in it.
-- A voter still skips the rest of an entry that it cannot decode. That is safe only while no later version's command can enter the log before its activation, so the leader must check forwarded batches.
-- Peers with different wires still refuse each other without naming their releases.
+## How a stream agrees
 
-## Tests
+| Option | Verdict |
+|---|---|
+| ALPN picks the newest common version, for the stream's life | Two new nodes would write version 2 before its activation. If it picks the active one instead, the voters' streams stay in version 1 until they break |
+| A greeting in each direction | The opener must wait a round trip for it. It cannot write its oldest meanwhile: in the second upgrade, servers have dropped the version that a new client would begin with |
+| **An ALPN name for each range of versions, widest first, and a version in each frame** | Chosen. The handshake gives the intersection at no cost, and a stream changes its version in mid-life |
 
-`crates/voter/src/tests/versions.rs`, `a_successor_keeps_the_active_version`, and `upgrade_status_names_each_servers_release_and_finish_has_nothing_to_do` on real processes.
+To name a release that shares no version, both ends fall back on one last name and exchange three numbers. Offering the old `chunkcast/12` as well would have needed code for old peers, and the old side would have
+seen a silent close in place of its warning. So the alert `no_application_protocol` stands for "0.2.0 or earlier". That alert is not authenticated, so it changes only the error's words and kind.
+
+## Datagrams
+
+A server answers in the version that it last heard from that address and key. My first plan was the lower of that and the active one. But a client that is one release *ahead* of an unfinished cluster writes its oldest,
+which is above the active one, and could not read the answer. A pure mirror serves both. Clients do not mirror, or two new nodes would hold each other in the old version for ever.
+
+## The log
+
+| Option | Verdict |
+|---|---|
+| New voters skip a later command before its activation, just as old ones do | Safe with no check, but a command that was added without a version would still make voters diverge silently |
+| The leader checks the entry after joining, which costs next to nothing | The batch of the bad peer is by then mixed with others', whose loss nobody would report |
+| **The leader decodes each forwarded batch as it arrives, with the applier's own decoder** | Chosen. It closes that peer's stream, which is how a sender learns of any loss |
+
+One bit of an entry's first byte says that its leader made this check. Only in such an entry does a voter stop, so old logs replay as they did.
+A batch that decodes can be poison too: forged registrations and then `Activate(99)` would have stopped every voter. The leader therefore also refuses an activation that its own build lacks.
+Commands that the leader proposes directly, such as fences, bypass the intake's check of `Command::since`. A later version that adds one must test the active version there.
+
+## The guard
+
+Samples of bytes show a change only where they reach, and the messages have several hundred variants. So the guard walks each type's `Deserialize`, taking random variants until it has seen all, and writes a line for each struct and variant.
+`serde-reflection` does the same, but needs every nested enum listed by hand, private ones too, and a new one would go unnoticed. It misses a change of the rule or of a field's meaning, and rows that are put together by hand unless they have a sample.
+
+## The second build
+
+A cargo feature would have put a pretend version into four crates of the product. A patch of 110 lines keeps it out, and is the worked example too. The simulator instead lets a thread pose as another build, since stores and appliers ask for the build far from any configuration.
+
+## Results
+
+RESULTS
+
+## Not done
+
+- Nothing lists the releases of connected clients, so an admin must know that none is two releases old before the next upgrade. One that is gets an error that names both releases.
+- A new log always begins in version 1. The release that drops version 1 must begin in its oldest, and say what it does with a log that never finished an upgrade.
+- Formats that clients exchange (manifests, packs, archives) are outside the active version and the guard.

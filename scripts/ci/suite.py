@@ -80,6 +80,7 @@ def builds() -> Iterator[Job]:
     old = f"""mkdir -p '{OLD}' && git archive {OLD_COMMIT} | tar x -C '{OLD}' && cd '{OLD}'
         cargo build --release --locked -p chunkcast --target-dir target"""
     yield replace(build("old-release", old), is_slow=True)
+    yield replace(build("next-version", "scripts/build-next-version"), is_slow=True)
 
 
 def lints() -> Iterator[Job]:
@@ -213,6 +214,9 @@ def other_tests() -> Iterator[Job]:
     yield Job("c/library", Kind.REAL, ["scripts/test-c", "--built"], COMMAND, c_tools)
     yield slow("fuzz", "scripts/fuzz", "build/release", kind=Kind.COMPUTE)
     yield slow("rolling-restart", "scripts/rolling-restart", "build/release")
+    for name, option in ("upgrade", ""), ("upgrade-by-multicast", "--relay"):
+        command = f"scripts/upgrade '{RELEASE}' '{TARGET}/next-version/release/chunkcast' {option}"
+        yield slow(name, command, "build/release", "build/next-version")
     where = '--binary "$CHUNKCAST" --dir "$TMPDIR"'
     yield slow("archive-soak", f"scripts/archive-soak {where}", "build/release", "build/wheel")
     yield replace(
