@@ -67,6 +67,6 @@ RESULTS
 
 ## Not done
 
-- Nothing lists the releases of connected clients, so an admin must know that none is two releases old before the next upgrade. One that is gets an error that names both releases.
+- Servers log the machines of old clients, but `upgrade status` does not list them.
 - A new log always begins in version 1. The release that drops version 1 must begin in its oldest, and say what it does with a log that never finished an upgrade.
 - Formats that clients exchange (manifests, packs, archives) are outside the active version and the guard.

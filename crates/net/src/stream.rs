@@ -6,6 +6,7 @@ mod framing;
 mod key_budgets;
 mod lane;
 mod lanes;
+mod old_clients;
 pub mod protocols;
 mod read_line;
 mod spares;
@@ -31,6 +32,7 @@ use self::crowds::Crowds;
 use self::key_budgets::{Charge, KeyBudgets};
 use self::lane::Report;
 use self::lanes::{Lanes, Loan, News};
+use self::old_clients::OldClients;
 use self::read_line::ReadLine;
 use self::spares::Spares;
 use self::tokens::{ACCEPTED, LISTENER, OPENED, kind_and_number, stream_of, token_of};
@@ -78,6 +80,7 @@ pub struct Streams {
     /// Whether the lanes' news comes before the next read. They take turns.
     lanes_turn: bool,
     budgets: KeyBudgets,
+    old_clients: OldClients,
     next_complaint: Time,
     /// For the core. The driver takes them after every step.
     events: VecDeque<(StreamId, StreamEvent)>,
@@ -174,6 +177,7 @@ impl Streams {
             lanes,
             lanes_turn: false,
             budgets: KeyBudgets::default(),
+            old_clients: OldClients::default(),
             next_complaint: Time::ZERO,
             events: VecDeque::new(),
             moving: None,
@@ -473,6 +477,7 @@ impl Streams {
             None | Some((Role::Server(_), _)) => return Ok(()),
             Some((_, key)) => key,
         };
+        self.old_clients.on_up(connection);
         if up <= self.streams_max - self.streams_max / RESERVE_SHARE {
             stream.charge = self.budgets.admit(key, self.streams_max);
         }
