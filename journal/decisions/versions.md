@@ -63,7 +63,23 @@ A cargo feature would have put a pretend version into four crates of the product
 
 ## Results
 
-RESULTS
+`scripts/upgrade`: 12 servers in 6 racks, frames of 250 kB, 96 s. That is 18 restarts of a rack, three of them with the leader killed as well, and a fourth kill after `finish`. Two of three writers stay on the old build.
+It ran on three to six cores of a crowded machine, so the rates say nothing of the product.
+
+| | Peak, MB/s | Offered | Frames | Lost | p99, longest, ms | Voters' tables |
+|---|---|---|---|---|---|---|
+| Unicast | 140 | 104 | 44,397 | 0 | 122, 481 | 5 equal at 49,192 |
+| Multicast through a relay | 103 | 76 | 32,598 | 0 | 189, 583 | 5 equal at 33,438 |
+
+It found nothing to mend. So I checked with `strace` that it is not vacuous: a new client's datagrams begin with 9 both ways before `finish` and with 10 after it, and an old client's still with 9.
+An old server that was fenced during the upgrade ends with `the cluster runs version 2`, and one on an upgraded folder with the release to start.
+
+Against the real 3e015efd, `put`, `get`, `status` and `doctor` name its release, and so does a new server's log. Its own clients still say `no-majority`, which cannot be changed now.
+
+The simulator's upgrade seeds pass, SEEDS. Three planted flaws are caught: writing the new version early, activating without every server, and answering old clients in the new version.
+
+**The cost.** The leader decodes each forwarded claim once more. By a rough profile of `bench-log` that is about 5% of its thread, which leaves it level with the busiest follower. If the leader becomes the limit, check the joined
+entry instead, and decode on arrival only after that has failed once.
 
 ## Not done
 
