@@ -50,7 +50,8 @@ class Job:
     needs_root: bool = False
     # Its temporary folder must be on a disk, and not in memory.
     needs_disk: bool = False
-    # A real job that asserts a deadline, a rate or a share gets so many cores to itself.
+    # A real job that asserts a deadline, a rate or a share has so many cores to itself,
+    # or more if its recorded use calls for that.
     quiet_cores: int = 0
     # Only `scripts/test --all` runs it.
     is_slow: bool = False

@@ -91,9 +91,13 @@ class Runner:
         # What only computes runs on every core, so no lane is quiet until all of that has ended.
         if builds or computing or any(it.kind is not Kind.REAL for it, _ in self.running.values()):
             real = [it for it in real if not it.quiet_cores]
-        shares = [(it, it.quiet_cores or min(LANE_CORES, self.time_of(it).share)) for it in real]
+        shares = [(it, self.share_of(it)) for it in real]
         unpinned = [(job, Booking({})) for job in builds + computing[:room]]
         return [*unpinned, *self.lanes.admit(shares)]
+
+    def share_of(self, job: Job) -> float:
+        share = self.time_of(job).share
+        return max(job.quiet_cores, share) if job.quiet_cores else min(LANE_CORES, share)
 
     def finish(self, result: Result) -> None:
         self.has_passed[result.job.name] = not result.count.failed
