@@ -21,6 +21,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [Resending against Reed-Solomon parity](decisions/parity.md)
 - [When a spare is promoted](decisions/hedging.md)
 - [Each byte once with no multicast: a chain against dealt bursts](decisions/each-byte-once.md)
+- [Chains at full size: lanes for forwarding, and when to doubt a forwarder](decisions/chains-at-full-size.md)
 - [Narrowing against always six wide](decisions/narrowing.md)
 - [Slow spares, crawling keepers, dead racks, and starting narrow](decisions/spares-and-dead-racks.md)
 - [Receivers nap while data is dense](decisions/napping-receivers.md)

@@ -29,16 +29,10 @@ Dealing was built for the simulator only, as [a patch](../patches/dealt-bursts.p
 | Its CPU s/GB | 4.0 | 4.0 | 3.2 |
 
 **They are level on goodput, and dealing had the better tail on the fastest case.** The chain stays because it is better under loss, leaves the receiver's order and windows alone, and can route round a bad forwarder, which the patch cannot.
-If the fast case's tail turns out to come from the second hop, dealing should be weighed again.
 
 The chain reached 96% of multicast's share or more on nine of congestion 3001 to 3010, and 80% on case 3004. Of facility 3001 to 3006, five lost no frame and one lost one.
 
-## Open
-
-- The whole national laboratory has not been run with no multicast. Its quarter lost 8 frames.
-- In that quarter both designs sent about 0.9 GB of repairs, against 1.5 MB with multicast, though only about 100 packets overflowed. We guess that members ask for data that is still on its way. It was not traced.
-- Case 3004 was not traced either.
-- Ceph was not run again beside the frozen server. In an earlier trial one frozen server held its writes for 26 s.
+The tail did not come from the second hop. [Chains at full size](chains-at-full-size.md) has its cause, and what is open.
 
 ## On real processes
 
@@ -56,6 +50,7 @@ The chain reached 96% of multicast's share or more on nine of congestion 3001 to
 
 At 3e015efd, three runs flat out gave 2,009 to 2,740 MB/s and 9.2 to 9.9 CPU s/GB with three copies, and 2,332 to 3,166 and 7.5 to 8.0 with multicast.
 So on one machine, where no link is a limit, a chain is 6% slower than three copies and costs as much: the same three sends have only moved. Its p99 beside a frozen server is twice the others'. We did not trace that.
+Ceph was not run again beside the frozen server. In an earlier trial one frozen server held its writes for 26 s.
 On a machine with ten runnable threads for each core, one rough run had a median wait of 157 ms against 42, since a chain meets its three servers' stalls one after another.
 
 ## What went wrong on the way
