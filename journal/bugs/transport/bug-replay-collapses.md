@@ -18,6 +18,12 @@ The oldest 256 retries ask, and the others wait in a line, with no timer (`crate
 The replay took 7.8 s in a debug build on a busy machine, where the new frames took 1.4 s, and a program that kept 256 open took 10.6 s. Eight sound holders were replaced in that run; we did not trace why.
 Each retry still costs three datagrams each way and three reads. One question for all of a batch's chunks would be quicker.
 
+Those holders were traced later. A holder's answer did not take its question out of the window, and only the answer to a probe did. So questions were held back while the holder's time ran.
+Each answer now makes room. On crowded cores, 146 and 136 sound holders were replaced before that, and 0 and 22 after.
+
+On three cores of its own the script passes, in 10.4 s against 1.9 for the new frames, and those cores are full. With half as much processor time, half of the frames run out of their time in the line, and are told so.
+A replayed frame costs about 600 µs, and a new one 110. A quarter of that is the voters', whose cycles follow the rate of commits, of which a replay has none.
+
 ## Test
 
 `a_retry_behind_many_others_asks_and_suspects_nobody_until_its_turn`, and `scripts/repro/transport/replay-collapses`.

@@ -289,6 +289,7 @@ impl ClientCore {
 
     fn on_answer(&mut self, now: Time, id: ChunkId, server: ServerId, holding: Holding) {
         self.attachment.note_in_reach(server);
+        self.sender.on_answered(server);
         for token in self.calls.about_ids(&id, |it| *it == id) {
             if let Some(Task::Put(put)) = self.calls.stir(token) {
                 put.on_answer(now, server, &holding);

@@ -23,8 +23,8 @@ const WINDOW_BYTES: usize = 4096;
 
 #[derive(Clone, Default)]
 pub struct QuestionWindow {
-    /// When each unanswered question left and its size on the wire, oldest first.
-    unanswered: VecDeque<(Time, usize)>,
+    /// When each unanswered question left, its size on the wire, and whether it has a stamp. Oldest first.
+    unanswered: VecDeque<(Time, usize, bool)>,
     bytes: usize,
     asked_at: Time,
     /// How long the latest answer took.
@@ -47,7 +47,7 @@ impl QuestionWindow {
 
     /// How long the oldest question has been unanswered.
     pub fn longest_wait(&self, now: Time) -> Duration {
-        self.unanswered.front().map_or(Duration::ZERO, |&(asked_at, _)| now - asked_at)
+        self.unanswered.front().map_or(Duration::ZERO, |&(asked_at, ..)| now - asked_at)
     }
 
     /// Whether a question that left at `at` or later is unanswered.
@@ -64,13 +64,23 @@ impl QuestionWindow {
 
     pub fn on_asked(&mut self, now: Time, wire_bytes: usize) {
         self.asked_at = now;
-        self.count(now, wire_bytes);
+        self.add(now, wire_bytes, true);
     }
 
-    /// For a question with no stamp. Only the answer to a later poll takes it out of the window.
+    /// For a question with no stamp. The answer to a later poll takes it out of the window too.
     pub fn count(&mut self, now: Time, wire_bytes: usize) {
+        self.add(now, wire_bytes, false);
+    }
+
+    /// The server has answered some question with no stamp.
+    pub fn on_unstamped_answer(&mut self) {
+        let oldest = self.unanswered.iter().position(|&(.., has_stamp)| !has_stamp);
+        self.bytes -= oldest.and_then(|it| self.unanswered.remove(it)).map_or(0, |it| it.1);
+    }
+
+    fn add(&mut self, now: Time, wire_bytes: usize, has_stamp: bool) {
         if !self.is_full() {
-            self.unanswered.push_back((now, wire_bytes));
+            self.unanswered.push_back((now, wire_bytes, has_stamp));
             self.bytes += wire_bytes;
         }
     }
@@ -78,8 +88,23 @@ impl QuestionWindow {
     /// The server has answered a question that left at `asked_at`. No earlier one is still on its way.
     pub fn on_answer(&mut self, now: Time, asked_at: Time) {
         self.took = now - asked_at;
-        while let Some((_, bytes)) = self.unanswered.pop_front_if(|(at, _)| *at <= asked_at) {
+        while let Some((_, bytes, _)) = self.unanswered.pop_front_if(|(at, ..)| *at <= asked_at) {
             self.bytes -= bytes;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_holders_answer_makes_room_for_the_next_question_and_passes_for_no_polls() {
+        let mut window = QuestionWindow::default();
+        window.on_asked(Time::ZERO, WINDOW_BYTES / 2);
+        window.count(Time(1), WINDOW_BYTES / 2);
+        assert!(window.is_full());
+        (0..2).for_each(|_| window.on_unstamped_answer());
+        assert!(!window.is_full() && window.is_open_since(Time::ZERO));
     }
 }
