@@ -277,6 +277,7 @@ impl World {
     }
 
     pub fn end_voter(&mut self, number: u16) {
+        self.note_activation();
         let machine = self.machine(number);
         machine.queues.work = Default::default();
         if let Some((pid, _)) = machine.voter.take() {
@@ -312,7 +313,7 @@ impl World {
             }
             ServerEffect::TakeSeat { .. } | ServerEffect::LeaveSeatBelow(_) => {}
             ServerEffect::Unsupported(_) => {
-                self.is_activated = true;
+                self.is_finished = true;
                 self.restart(number)
             }
             ServerEffect::NotMounted { .. } => unreachable!("no simulated store has a site"),

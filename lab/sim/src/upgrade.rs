@@ -82,13 +82,14 @@ impl World {
     /// Call before a server starts. An admin who knows that the upgrade is finished goes back no more.
     pub fn install_build(&mut self, number: u16) {
         let Some(Upgrade { back_from, back_until, .. }) = self.hazards.upgrade else { return };
-        let goes_back = (back_from..back_until).contains(&self.elapsed()) && !self.is_activated;
+        let goes_back = (back_from..back_until).contains(&self.elapsed()) && !self.is_finished;
         self.machine(number).has_new_build = self.origin.0 > 0 && !goes_back;
     }
 
     /// Whether the machine has good reason to stop. The admin then installs the new build.
     pub fn lacks_active_version(&mut self, number: u16) -> bool {
         self.note_activation();
+        self.is_finished = self.is_activated;
         self.is_activated && !self.machine(number).has_new_build
     }
 
@@ -98,7 +99,11 @@ impl World {
         self.start_processes(number);
     }
 
-    fn note_activation(&mut self) {
+    /// Call before a voter ends, too.
+    pub fn note_activation(&mut self) {
+        if self.hazards.upgrade.is_none() {
+            return;
+        }
         let status = self.voters().map(|(_, it)| it.state_machine().version_status());
         let Some(status) = status.into_iter().find(|it| it.active == NEW.newest) else { return };
         if !std::mem::replace(&mut self.is_activated, true) {
@@ -112,7 +117,8 @@ impl World {
     pub fn pursue_upgrade(&mut self) {
         let Some(Upgrade { finish_from, .. }) = self.hazards.upgrade else { return };
         self.note_activation();
-        if !self.is_activated && self.origin.0 > 0 && self.elapsed() >= finish_from {
+        self.is_finished = self.is_activated;
+        if !self.is_finished && self.origin.0 > 0 && self.elapsed() >= finish_from {
             let order = Call::AskVoter(Request::Activate(NEW.newest));
             self.start_inspection(Host::Conductor, order, ORDER_TIMEOUT);
         }

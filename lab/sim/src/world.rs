@@ -56,6 +56,8 @@ pub struct World {
     pub audit_ack_at: Time,
     /// Whether some voter has applied the activation of the new version.
     pub is_activated: bool,
+    /// Whether the admin has noticed that.
+    pub is_finished: bool,
     pub processors: Processors,
     /// Packets that found a socket's buffer full.
     pub socket_drops: u64,
@@ -100,6 +102,7 @@ impl World {
             seats: (0, Membership::default()),
             audit_ack_at: Time::ZERO,
             is_activated: false,
+            is_finished: false,
             processors: Processors::new(workload.processors.clone(), costs, workload.seed),
             socket_drops: 0,
             processes: Vec::new(),
