@@ -106,3 +106,33 @@ Clippy has its own profile at level 0, and so its own folder and lock. It starts
 | `starved-host-says-no-majority` | [A collapse that readers made worse](../bugs/consensus/bug-77-starved-host-says-no-majority.md). A few more bytes in a message had changed the seed's course. |
 | Eight in the first whole run, and `no_id_that_has_a_copy_becomes_unreadable` | Stand-ins and expectations that the new recovery had outdated, and one seed's rate. See [the tests that changed](../runs/tests-changed-since-3e015efd.md). |
 | `punched-copies-are-reported-as-rot` | [An open bug](../bugs/storage/bug-punched-copies-are-reported-as-rot.md#fix): a walk overtook the retirements after a restart. |
+
+## Later: quiet cores for timed tests
+
+A run that had passed failed from a fresh clone, in `server-with-two-cards`. That case shared its lane with three jobs, of which one uses all four cores in bursts. Simulations ran on those cores too.
+
+### The options
+
+The figures are by arithmetic from one run's jobs: 11,600 s of real jobs that use 7,000 core-seconds, beside 12,000 that only compute.
+
+| Option | Verdict |
+|---|---|
+| A lane for each real job | 24 minutes for those alone, and the simulations would still share their cores. |
+| Pin the simulations to other lanes | They take a seed for every four cores that they see, so fewer seeds would run. |
+| Book 2.5 times the recorded use, and at least 0.8 of a core | Chosen. The bookings come to 540 s of the machine, from 330. That is still less than the simulations need, which take what is left. A job that uses 1.3 cores now has its lane alone. |
+| Run the timed jobs last, each in a lane of its own | Chosen, for 27 cases, the outside check and `call_timeouts`. Nothing is left to build or compute by then. `multicast-lost-under-load` uses three cores, and gets two lanes. |
+
+### Looking for the next failure
+
+All real jobs under 60 core-seconds ran on six cores, booked at 0.7 times their use, so that the cores were full throughout. The cases and the command's and the network's tests under 22 core-seconds then ran once more.
+That is 2,251 jobs, of which three failed. The outside check's two scenarios passed seven times in all.
+
+| Test | Cause | What was done |
+|---|---|---|
+| `server-with-two-cards`, in CI | [A writer shunned sound servers](../bugs/transport/bug-sound-servers-are-shunned.md) | Mended. The server's least part of 39 runs on busy cores is now 74 MB, where 20 are demanded |
+| `multicast-throttled`, once in four whole runs | [Slow answers hid the throttle](../bugs/transport/bug-throttled-multicast.md#with-chains) for up to 2 s | Mended. The longest write of 20 loads took 0.31 s, where 2 s are allowed |
+| `servers-with-small-mtu`, twice of two on full cores | A write may meet the three deaf servers in turn. Each costs it 200 times the delay of an answer, since a very slow link looks the same | It has quiet cores. With four cases on six cores, the longest write of eight runs took 0.92 s |
+| `healthy-with-a-lost-part-of-an-archived-run`, once | Its staging hoped that a part would lie on five given servers of eight. On full cores a writer leans towards the three that do not vote | It and its two siblings now put a part there, while the other three servers are off |
+| `a_large_write_ends_although_every_port_loses_most_data` | It failed on [one seed in eight](../bugs/transport/bug-throttled-multicast.md#chance-decided-whether-a-write-ended-at-80-loss), and any change of the transport draws them anew | Mended |
+
+Twenty copies of one case on six cores showed nothing of use, since every process then stalled for half a second.

@@ -91,3 +91,9 @@
 | `no_writer_starves_behind_full_uplinks`, `no_write_starves_behind_tiny_buffers` | The quick suite runs 4 seeds of every case, and `--all` the former 48 | They took many core-minutes |
 | `interrupted-recover-forfeits-the-table` | It waits until the surviving voter's table has the chunk. It had assumed so. The old staging stays as the case of an open bug | It failed when [the table did not](breaking-the-election.md#the-end-of-the-log) |
 | `punched-copies-are-reported-as-rot` | Weaker: it may fail on a server that claims all copies anew at its start | That is [an open bug](../bugs/storage/bug-punched-copies-are-reported-as-rot.md#fix), which it meets now and then |
+
+## Staging that rested on chance
+
+| Test | Change | Why |
+|---|---|---|
+| `healthy-with-a-lost-part`, `healthy-with-a-lost-part-of-an-archived-run`, `recover-hides-files-with-lost-parts` | A further file is written first, while only the five servers that will be lost run. The others of its folder share its first part. No assertion has changed | [One said that no file had lost a part](../decisions/parallel-ci.md#looking-for-the-next-failure) |
