@@ -201,6 +201,10 @@ pub struct Fault {
     /// The targets of a `kill` or `power_loss` that ran on with failing disks until its end.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub failing: Vec<Host>,
+    /// The servers among the targets of a `lossy_link`, with each time from and to which it stopped one of
+    /// their streams for 0.6 s or more. Only the simulator knows these.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub silences: Vec<(u16, Nanos, Nanos)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

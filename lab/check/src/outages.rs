@@ -68,18 +68,25 @@ pub(crate) struct Outages<'a> {
     /// Faults after which the log had to ask the servers whether it had gone back, until enough
     /// had surely answered.
     roll_calls: Vec<Outage<'a>>,
+    /// A voter on a lossy link is only slow, except while one of its streams has stopped.
+    silences: Vec<Outage<'a>>,
 }
 
 impl<'a> Outages<'a> {
     pub fn new(blows: &'a [Blow<'a>], servers: u16, header: &Header) -> Outages<'a> {
-        let (faults, recovering, lost, roll_calls) = Default::default();
-        let mut outages = Outages { faults, recovering, lost, roll_calls };
+        let (faults, recovering, lost, roll_calls, silences) = Default::default();
+        let mut outages = Outages { faults, recovering, lost, roll_calls, silences };
         for blow in blows {
             let kind = blow.fault.kind;
             // A voter stops when its disk is full, and is started again.
             let restarts = kind.stops() || kind == FaultKind::DiskFull;
             let to = blow.active.to.saturating_add(if restarts { STARTUP } else { 0 });
             outages.faults.push(Outage { blow, only: None, span: Span { to, ..blow.active } });
+            outages.silences.extend(blow.fault.silences.iter().map(|&(server, from, to)| Outage {
+                blow,
+                only: Some(server),
+                span: Span { from, to },
+            }));
             let struck = blow.fault.voters.iter().filter(|&&it| blow.aims_at(Host::Server(it)));
             let span = Span { to: Nanos::MAX, ..blow.active };
             let absences = struck.map(|&voter| Outage { blow, only: Some(voter), span });
@@ -236,6 +243,9 @@ impl<'a> Outages<'a> {
     /// to vote, and in reach of `client`, throughout `span`.
     fn majority_outage(&self, client: Host, span: Span, severity: Severity) -> Option<Cause> {
         let all = self.faults.iter().chain(&self.recovering).chain(&self.lost);
+        // What outlasts the fault is no reason to stall, since a new stream would pass.
+        let in_fault = |it: &&Outage| it.blow.active.overlaps(span);
+        let all = all.chain(self.silences.iter().filter(in_fault));
         let during: Vec<&Outage> = all.filter(|it| it.span.overlaps(span)).collect();
         let (voters, seats) = self.voters_during(span);
         let blame = |voter: u16| {

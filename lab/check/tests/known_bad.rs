@@ -46,6 +46,7 @@ fn fault(kind: FaultKind, targets: &[Host]) -> Fault {
         learners: Vec::new(),
         drained: Vec::new(),
         hung: Vec::new(),
+        silences: Vec::new(),
         failing: Vec::new(),
     }
 }
@@ -558,6 +559,22 @@ fn during(seconds: (u64, u64), kind: FaultKind, servers: &[u16]) -> Fault {
 fn may_say_no_majority(faults: &[Fault], ms: u64) -> bool {
     !rules(&history(&[put(A, (ms - 400, ms), NoMajority)], faults))
         .contains(&Rule::NoMajorityHasCause)
+}
+
+#[test]
+fn a_lossy_link_excuses_no_majority_only_while_it_has_stopped_the_streams_that_a_majority_needs() {
+    let with = |silences: &[(u16, u64, u64)]| {
+        let silences = silences.iter().map(|it| (it.0, it.1 * SECOND, it.2 * SECOND)).collect();
+        let lossy = Fault { silences, ..during((10, 30), FaultKind::LossyLink, &[1, 2]) };
+        [during((10, 30), FaultKind::Kill, &[0]), lossy]
+    };
+    assert!(!may_say_no_majority(&with(&[]), 15_000));
+    assert!(!may_say_no_majority(&with(&[(1, 13, 15)]), 15_000));
+    let both = with(&[(1, 13, 15), (2, 14, 15), (1, 29, 40), (2, 29, 40)]);
+    assert_eq!(
+        [15_000, 20_000, 35_000].map(|ms| may_say_no_majority(&both, ms)),
+        [true, false, false]
+    );
 }
 
 #[test]

@@ -10,6 +10,7 @@ use std::time::Duration;
 use chunkcast_check::Fault;
 use chunkcast_client::core::Call;
 use chunkcast_voter::VoterCore;
+use chunkcast_wire::relay::Place;
 use chunkcast_wire::{Request, ServerId};
 use chunkcast_workload::{FaultKind, Host, Nanos, Step};
 use rand::Rng;
@@ -138,6 +139,7 @@ impl World {
     /// Tells the checker of drains and disk errors, as even short ones move copies, and of hung disks,
     /// with which a voter cannot vote.
     pub fn record_hazards(&mut self) {
+        self.record_silences();
         for (number, machine) in (0..).zip(&self.machines) {
             // A drain lasts until it is called off, and a cut may keep the admin from doing so.
             for (&fault, &until) in &machine.ailments.drained_until {
@@ -164,6 +166,24 @@ impl World {
                     && machine.ailments.hangs.iter().any(overlaps)
                 {
                     fault.hung.push(Host::Server(number));
+                }
+            }
+        }
+    }
+
+    fn record_silences(&mut self) {
+        let lossy = self.history.faults.iter_mut().filter(|it| it.kind == FaultKind::LossyLink);
+        for fault in lossy {
+            for silence in self.network.fabric.silences() {
+                let [from, to] = [silence.during.start, silence.during.end]
+                    .map(|it| it.0.saturating_sub(self.origin.0));
+                for end in silence.ends {
+                    if let Place::Server { server: ServerId(server), .. } = end
+                        && fault.targets.contains(&Host::Server(server))
+                        && (fault.start_ns..=fault.end_ns.unwrap_or(Nanos::MAX)).contains(&from)
+                    {
+                        fault.silences.push((server, from, to));
+                    }
                 }
             }
         }

@@ -147,6 +147,7 @@ impl Schedule {
             learners: membership.learners.clone(),
             drained: Vec::new(),
             hung: Vec::new(),
+            silences: Vec::new(),
             failing: Vec::new(),
         });
         let step = Step { number, apply: true, kind, targets, for_ns, factor, one_way };

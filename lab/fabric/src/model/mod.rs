@@ -72,6 +72,7 @@ pub struct Fabric<P, S = ()> {
     faults: BTreeMap<FaultId, ActiveFault>,
     pipes: BTreeMap<PipeId, Pipe<S>>,
     pipes_opened: u64,
+    silences: Vec<pipe::Silence>,
     meter: Meter,
 }
 
@@ -94,6 +95,7 @@ impl<P, S> Fabric<P, S> {
             faults: BTreeMap::new(),
             pipes: BTreeMap::new(),
             pipes_opened: 0,
+            silences: Vec::new(),
             meter: Meter::default(),
         }
     }

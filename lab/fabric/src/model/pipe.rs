@@ -24,6 +24,16 @@ const RETRY: Duration = Duration::from_millis(1);
 const FAST_RETRANSMIT: Duration = Duration::from_millis(10);
 const FIRST_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_TIMEOUTS: u32 = 6;
+/// A stall of so many timeouts is a [`Silence`]. Two of them in a row outlast a proof of a majority.
+const SILENT_TIMEOUTS: usize = 2;
+const MAX_SILENCES: usize = 1 << 16;
+
+/// A stream that a lossy link has stopped for 0.6 s or more. Its ends cannot tell that from a cut.
+#[derive(Clone, Debug)]
+pub struct Silence {
+    pub ends: [Place; 2],
+    pub during: std::ops::Range<Time>,
+}
 
 /// Never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -222,8 +232,16 @@ impl<P, S> Fabric<P, S> {
         }
         let timeouts = (0..MAX_TIMEOUTS).take_while(|_| self.chance(loss)).count();
         let until = self.now + FAST_RETRANSMIT + FIRST_TIMEOUT * ((1 << timeouts) - 1);
+        if timeouts >= SILENT_TIMEOUTS && self.silences.len() < MAX_SILENCES {
+            let ends = [segment.from, segment.to].map(|host| self.topology.hosts[host].place);
+            self.silences.push(Silence { ends, during: self.now..until });
+        }
         self.pipes.entry(segment.pipe).and_modify(|pipe| pipe.stalled_until = until);
         self.agenda.schedule(until, Event::SegmentAtHost(Segment { bytes: 0, ..segment }));
+    }
+
+    pub fn silences(&self) -> &[Silence] {
+        &self.silences
     }
 
     pub(super) fn resume_pipes(&mut self) {

@@ -178,6 +178,7 @@ fn catching_up_counts_from_the_last_fault_until_the_backlog_is_gone() {
             learners: Vec::new(),
             drained: Vec::new(),
             hung: Vec::new(),
+            silences: Vec::new(),
             failing: Vec::new(),
         };
         let history = History { faults: vec![fault], ..run(&workload, opens) };

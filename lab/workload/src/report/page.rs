@@ -79,6 +79,7 @@ mod tests {
             learners: Vec::new(),
             drained: Vec::new(),
             hung: Vec::new(),
+            silences: Vec::new(),
             failing: Vec::new(),
         };
         let history = History { faults: vec![fault], ..History::default() };
