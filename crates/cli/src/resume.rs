@@ -7,13 +7,17 @@ use chunkcast_admin::names;
 use chunkcast_admin::status::custody::unfinished_recovery;
 use chunkcast_client::{Client, ClusterStatus, Error, ServerId};
 use chunkcast_console::block_on;
-use chunkcast_wire::{MAX_STEP_SERVERS, RecoveryRequest, RecoveryStep, Wait};
+use chunkcast_wire::{
+    Location, MAX_STEP_SERVERS, RecoveryRequest, RecoveryStep, Reply, Request, Wait,
+};
+use futures_util::FutureExt;
+use futures_util::future::select_all;
 
 use crate::connection::{Connection, seconds};
 use crate::deleting::confirm;
 use crate::output;
 
-const POLL_EVERY: Duration = Duration::from_millis(25);
+const POLL_EVERY: Duration = Duration::from_millis(50);
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 /// Whoever runs has answered by then, and may know that the log went back. The voters count this time.
 const SILENT_AFTER: Duration = Duration::from_secs(3);
@@ -44,8 +48,10 @@ impl Resume {
     pub fn run(self, connection: &Connection) -> Result<()> {
         let client = connection.connect(ANSWER_WITHIN)?;
         let (mut stepped_at, mut excused) = (Instant::now(), Vec::new());
+        let seed = connection.file()?.seed_map();
+        let voters = Vec::from_iter(seed.seats.iter().filter_map(|it| seed.location(it.server)));
         loop {
-            let status = block_on(client.status());
+            let status = block_on(status(&client, if excused.is_empty() { &voters } else { &[] }));
             // A leader is named before it has begun the roll call, but lists nothing until then.
             let error = status.as_ref().map_or_else(|error| Some(error.clone()), obstacle);
             let error = match error.or_else(|| block_on(client.list_known("", None)).err()) {
@@ -88,6 +94,19 @@ impl Resume {
         );
         if self.yes { Ok(()) } else { confirm("resume", || Ok(question)) }
     }
+}
+
+/// A new client looks for a leader for 1.5 s, so these voters are asked too whether they wait for others.
+async fn status(client: &Client, voters: &[Location]) -> Result<ClusterStatus, Error> {
+    let if_waiting = async |at: &Location| match client
+        .ask_at(at.server, at.voter_addr(), Request::Status)
+        .await
+    {
+        Ok(Reply::Status(status)) if !status.awaited_voters.is_empty() => Ok(*status),
+        _ => std::future::pending().await,
+    };
+    let asks = voters.iter().map(|at| if_waiting(at).boxed_local());
+    select_all(asks.chain([client.status().boxed_local()])).await.0
 }
 
 /// Why the log takes no new IDs.

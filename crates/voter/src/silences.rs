@@ -21,13 +21,16 @@ pub(crate) enum Phase {
     RollCall(u64, u64),
 }
 
-/// The cluster's servers bound both collections.
+/// The cluster's servers bound each collection.
 #[derive(Default)]
 pub(crate) struct Silences {
     /// What was last awaited, and when.
     phase: Option<(Phase, Time)>,
     /// When each was first awaited, and since when it counts as silent.
     awaited: BTreeMap<ServerId, (Time, Time)>,
+    /// The same for those that were awaited as voters and have not answered since. Each voter's doubt may
+    /// begin the roll call anew, and a server that is off has no chance then that it did not have before.
+    absent_voters: BTreeMap<ServerId, (Time, Time)>,
     /// Those that have connected since this voter opened.
     met: BTreeSet<ServerId>,
 }
@@ -39,21 +42,23 @@ impl Silences {
 
     /// Call at each tick of a wait. The `awaited` have been silent for `at_least` so long.
     pub fn observe(&mut self, now: Time, phase: Phase, awaited: &[ServerId], at_least: Duration) {
-        match self.phase.replace((phase, now)) {
-            Some((last, at)) if now - at <= LONGEST_GAP && last == phase => {}
-            // A server whose process is off has had no chance to answer that it did not have before.
-            Some((Phase::Voters, at)) if now - at <= LONGEST_GAP => {
-                self.awaited.retain(|it, _| !self.met.contains(it) && awaited.contains(it))
-            }
-            _ => self.awaited.clear(),
+        let last = self.phase.replace((phase, now)).filter(|&(_, at)| now - at <= LONGEST_GAP);
+        match last {
+            Some((last, _)) if last == phase => {}
+            Some((Phase::Voters, _)) => self.absent_voters = std::mem::take(&mut self.awaited),
+            Some(_) if phase != Phase::Voters => self.awaited.clear(),
+            _ => (self.awaited, self.absent_voters) = Default::default(),
         }
-        let answered = self.awaited.extract_if(.., |server, _| !awaited.contains(server));
-        if answered.filter(|(_, (first_at, _))| now - *first_at > LATECOMER_AFTER).count() > 0 {
+        let answered = Vec::from_iter(self.awaited.extract_if(.., |it, _| !awaited.contains(it)));
+        answered.iter().for_each(|(server, _)| _ = self.absent_voters.remove(server));
+        if answered.iter().any(|(_, (first_at, _))| now - *first_at > LATECOMER_AFTER) {
             self.awaited.values_mut().for_each(|(_, since)| *since = now);
+            self.absent_voters.clear();
         }
         let since = Time(now.0.saturating_sub(at_least.as_nanos() as u64));
         for &server in awaited {
-            self.awaited.entry(server).or_insert((now, since));
+            let earlier = self.absent_voters.get(&server).filter(|_| !self.met.contains(&server));
+            self.awaited.entry(server).or_insert(earlier.copied().unwrap_or((now, since)));
         }
     }
 
@@ -88,6 +93,9 @@ mod tests {
         assert_eq!(wait(silences, (0, 4), Phase::Voters, &[3]), 4);
         assert_eq!(wait(silences, (5, 5), ROLL_CALL, &[3, 6, 7]), 0);
         assert_eq!(wait(silences, (6, 6), ROLL_CALL, &[3]), 6);
+        assert_eq!(wait(silences, (7, 7), Phase::RollCall(1, 2), &[3]), 7);
+        assert_eq!(wait(silences, (8, 8), Phase::RollCall(1, 2), &[]), 0);
+        assert_eq!(wait(silences, (9, 9), Phase::RollCall(1, 3), &[3]), 0, "it has answered once");
     }
 
     #[test]
