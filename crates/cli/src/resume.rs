@@ -50,11 +50,17 @@ impl Resume {
         let (mut stepped_at, mut excused) = (Instant::now(), Vec::new());
         let seed = connection.file()?.seed_map();
         let voters = Vec::from_iter(seed.seats.iter().filter_map(|it| seed.location(it.server)));
+        // A listing that overtakes the roll call waits for its whole timeout.
+        let mut patience = POLL_EVERY;
+        let mut list = || {
+            patience = ANSWER_WITHIN.min(2 * patience);
+            block_on(client.with_timeout(patience).list_known("", None)).err()
+        };
         loop {
             let status = block_on(status(&client, if excused.is_empty() { &voters } else { &[] }));
             // A leader is named before it has begun the roll call, but lists nothing until then.
             let error = status.as_ref().map_or_else(|error| Some(error.clone()), obstacle);
-            let error = match error.or_else(|| block_on(client.list_known("", None)).err()) {
+            let error = match error.or_else(&mut list) {
                 None => break,
                 Some(Error::Waiting(wait)) if wait != Wait::RollCall => {
                     return Err(Error::Waiting(wait)).context("`resume` cannot end this wait");
