@@ -2,7 +2,7 @@ cmake_minimum_required(VERSION 3.10)
 project(detector CXX)
 set(CMAKE_CXX_STANDARD 11)
 
-find_package(chunkcast 0.2 REQUIRED)
+find_package(chunkcast 0.3 REQUIRED)
 find_package(Threads REQUIRED)
 
 add_executable(detector detector.cpp)
