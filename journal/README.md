@@ -31,6 +31,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [Runs, statuses and windows: what the data path and the transport agree on](decisions/runs-statuses-and-windows.md)
 - [One clocked window in place of the rate controller](decisions/clocked-window.md)
 - [A port's budget, and the depth of its buffer](decisions/a-ports-budget.md)
+- [The worst drawn cases, by cause](decisions/worst-cases.md)
 - [One cost, one judge, and turns](decisions/one-judge.md)
 - [Lanes for every writer, and the other ways in](decisions/lanes-for-every-writer.md)
 - [Receiving lanes, and what a byte costs a server](decisions/receiving-lanes.md)
