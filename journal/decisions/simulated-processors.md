@@ -263,3 +263,9 @@ The cases of `scripts/repro` used the default table, so each fit changed their c
 | With multicast: p99; longest wait, ms | 56; 108 | **110; 182** |
 | With none | 36; 97 | 44; 109 |
 | CPU s/GB, with multicast; with none | 3.2; 4.0 | 4.5; 5.6 |
+
+**The whole of `national-lab.toml` now loses frames.** One run carried all that was offered, with no violation, but 26 of 163,500 frames waited over its 0.5 s. Its p99 was 349 ms, and its longest wait 586.
+With the Zen 5's table [it had lost none](control-traffic.md#the-whole-of-national-labtoml), at an earlier commit. In the quarter, the servers' event loops are now busy 85 to 90% of the time, and their sockets of 16 MiB drop 3,865 datagrams.
+Runs and control datagrams that come in are 37% of such a loop, and sending statuses 28%. The model charges a control datagram as much as a run, so that cost rose too, though nothing timed it apart.
+
+Facility cases 1001 to 1005 lose no frame, and congestion cases 1001 to 1005 reach 88 to 100% of their ceilings. The ceilings of `scripts/draw-cases` were left as they were.
