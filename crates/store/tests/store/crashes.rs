@@ -159,10 +159,14 @@ fn a_power_cut_at_any_operation_loses_nothing_that_was_answered() {
 }
 
 /// A hard disk writes to the segments of several directories before it syncs the first.
+fn frames_of_three_directories() -> Vec<Frame> {
+    let frame = |n: usize| Frame::named(&format!("{}/{n}", n % 3), [0, 3000, 70_000, 9000][n % 4]);
+    (0..40).map(frame).collect()
+}
+
 #[test]
 fn nor_does_a_power_cut_on_a_hard_disk() {
-    let frame = |n: usize| Frame::named(&format!("{}/{n}", n % 3), [0, 3000, 70_000, 9000][n % 4]);
-    let frames = Vec::from_iter((0..40).map(frame));
+    let frames = frames_of_three_directories();
     (0..4).for_each(|seed| cut_power_with(&frames, true, seed));
 }
 
@@ -173,13 +177,22 @@ fn a_claim_before_its_fsync_is_caught() {
     cut_power_at_every_operation(0);
 }
 
-/// Long enough to cross files of the journal.
 #[test]
 fn what_a_restart_shows_stays_through_errors_kills_and_full_disks() {
-    let frames = frames();
-    for seed in 0..4 {
+    mix_faults(&frames(), false, 0..4);
+}
+
+#[test]
+fn so_it_does_on_a_hard_disk() {
+    mix_faults(&frames_of_three_directories(), true, 0..24);
+}
+
+/// Long enough to cross files of the journal.
+fn mix_faults(frames: &[Frame], is_hard: bool, seeds: std::ops::Range<u64>) {
+    for seed in seeds {
         let disk = SimDisk::new(seed);
-        let mut model = Model::new(&frames, seed);
+        disk.set_hard(is_hard);
+        let mut model = Model::new(frames, seed);
         for round in 0..200 {
             let mut store = model.recover(&disk);
             if round % 3 == 0 {
