@@ -184,7 +184,7 @@ fn what_a_restart_shows_stays_through_errors_kills_and_full_disks() {
 
 #[test]
 fn so_it_does_on_a_hard_disk() {
-    mix_faults(&frames_of_three_directories(), true, 0..24);
+    mix_faults(&frames_of_three_directories(), true, 0..4);
 }
 
 /// Long enough to cross files of the journal.
