@@ -131,6 +131,9 @@ struct Copy {
     is_found: bool,
     /// An admin has retired it, so its mark no longer protects it.
     is_discarded: bool,
+    /// The only disk on which a release looks for a mark, and frees the copy. It is set for one of a retired run that a writer
+    /// has just sent. This disk may have had the retirement already, and another disk's marked copy goes with that.
+    released_on: Option<DiskNumber>,
     /// Came while a job was open. Each source of wants but the writers bounds its own.
     deferred: VecDeque<Want>,
 }
@@ -419,6 +422,7 @@ impl Copies {
             is_noted,
             is_found,
             is_discarded,
+            released_on: None,
             deferred: VecDeque::new(),
         }));
     }
@@ -453,7 +457,8 @@ impl Copies {
                     }
                     None
                 } else {
-                    jobs.submit(Job::Free(chunk.clone()), Purpose::Copy(chunk.clone()));
+                    let free = Job::Free(chunk.clone());
+                    jobs.submit_to(copy.released_on, free, Purpose::Copy(chunk.clone()));
                     Some(Phase::Freeing)
                 }
             }
@@ -604,9 +609,12 @@ impl Copies {
         };
         let retired = outcome == Outcome::Retired;
         copy.phase = Phase::Releasing { retired, held_in };
-        let mut tickets = std::mem::take(&mut copy.tickets);
+        let is_just_sent = retired && !copy.tickets.is_empty();
+        copy.released_on = is_just_sent.then_some(copy.disk);
+        let (disk, mut tickets) = (copy.released_on, std::mem::take(&mut copy.tickets));
         self.tell_last(&mut tickets, stage);
-        jobs.submit(Job::List { after: Some(just_before(&chunk)), limit: 1 }, Purpose::Copy(chunk));
+        let list = Job::List { after: Some(just_before(&chunk)), limit: 1 };
+        jobs.submit_to(disk, list, Purpose::Copy(chunk));
     }
 
     fn free(&mut self, chunk: Chunk, stage: Stage, jobs: &mut Jobs) {
@@ -643,7 +651,8 @@ impl Copies {
                 );
                 copy.phase = Phase::Noting { record: record.clone(), verdict: *verdict };
             } else if let Phase::Unfreed = copy.phase {
-                jobs.submit(Job::Free(chunk.clone()), Purpose::Copy(chunk.clone()));
+                let free = Job::Free(chunk.clone());
+                jobs.submit_to(copy.released_on, free, Purpose::Copy(chunk.clone()));
                 copy.phase = Phase::Freeing;
             }
         }

@@ -325,3 +325,18 @@ fn a_rebuilt_copy_is_marked_before_it_is_claimed_and_is_reported_as_marked() {
     bench.finish(Ok(Done::Listed(vec![copy])));
     assert_eq!(bench.finish(Ok(Done::Saved)), Job::Free(chunk(1)));
 }
+
+/// Another disk may have the marked copy, and may free it by a retirement that this disk has had already.
+#[test]
+fn a_retry_in_a_retired_run_is_released_on_its_own_disk_alone() {
+    let (Bench { mut copies, mut jobs }, ticket) = (Bench::default(), Some(Ticket(1)));
+    let want =
+        Want::Keep { bytes: Bytes::new(), ticket, suspects: None, partial: None, turn: None };
+    copies.want(chunk(1), want, &mut jobs);
+    copies.on_done(chunk(1), 3, Ok(Done::Saved), &mut jobs);
+    let number = copies.claims.take_batch(Time::ZERO).unwrap().1[0].number;
+    copies.on_outcome(Time::ZERO, number, Outcome::Retired, &mut jobs);
+    copies.on_done(chunk(1), 3, Ok(Done::Listed(Vec::new())), &mut jobs);
+    let asked = Vec::from_iter(jobs.drain_new().skip(1));
+    assert!(matches!(asked[..], [(_, Some(3), Job::List { .. }), (_, Some(3), Job::Free(_))]));
+}
