@@ -3,7 +3,8 @@
 //! A hard disk has one arm, and jobs that share it side by side spend most of its time on seeks. So it
 //! works in *cycles*: all the chunks that wait, one sync, and then one write of the journal for those
 //! and for every other change. What comes meanwhile makes the next cycle longer, and so more efficient.
-//! Between two cycles, reads have a turn of a fixed length. journal/decisions/hard-disks.md has the trials.
+//! Between two cycles, reads have a turn of a fixed length. They go in *sweeps*: all that wait, by their
+//! places on the disk. journal/decisions/hard-disks.md has the trials.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -29,15 +30,17 @@ pub struct Arm<W, C, R> {
     /// With the size and the turn of each.
     writes: VecDeque<(usize, Option<u64>, W)>,
     changes: VecDeque<C>,
-    reads: VecDeque<R>,
+    /// With the place of each. These wait for the next sweep, so a reader that keeps ahead of the arm delays no other.
+    reads: Vec<(u64, R)>,
+    sweep: VecDeque<(u64, R)>,
     /// How long reads have taken since the last cycle.
     read_for: Duration,
 }
 
 impl<W, C, R> Default for Arm<W, C, R> {
     fn default() -> Self {
-        let (writes, changes, reads, read_for) = Default::default();
-        Arm { writes, changes, reads, read_for }
+        let (writes, changes, reads, sweep, read_for) = Default::default();
+        Arm { writes, changes, reads, sweep, read_for }
     }
 }
 
@@ -52,14 +55,18 @@ impl<W, C, R> Arm<W, C, R> {
         self.changes.push_back(change);
     }
 
-    pub fn push_read(&mut self, read: R) {
-        self.reads.push_back(read);
+    pub fn push_read(&mut self, place: u64, read: R) {
+        self.reads.push((place, read));
     }
 
     pub fn next_stroke(&mut self) -> Option<Stroke<W, R>> {
         let has_cycle = !self.writes.is_empty() || !self.changes.is_empty();
-        if !has_cycle || self.read_for < READ_TURN && !self.reads.is_empty() {
-            return self.reads.pop_front().map(Stroke::Read);
+        if self.sweep.is_empty() {
+            self.reads.sort_by_key(|&(place, _)| place);
+            self.sweep.extend(self.reads.drain(..));
+        }
+        if !has_cycle || self.read_for < READ_TURN && !self.sweep.is_empty() {
+            return self.sweep.pop_front().map(|(_, read)| Stroke::Read(read));
         }
         self.read_for = Duration::ZERO;
         let (mut writes, mut cycle_bytes) = (Vec::new(), 0);
@@ -105,12 +112,26 @@ mod tests {
     fn reads_and_cycles_take_turns_and_either_has_the_whole_disk_when_it_is_alone() {
         let mut arm = Arm::default();
         (0..58).for_each(|_| arm.push_write(4 * MIB, None, ()));
-        (0..10).for_each(|_| arm.push_read(()));
+        (0..10).for_each(|_| arm.push_read(0, ()));
         assert_eq!(strokes(&mut arm), [0, 0, 0, 0, 28, 0, 0, 0, 0, 28, 0, 0, 2]);
-        (0..6).for_each(|_| arm.push_read(()));
+        (0..6).for_each(|_| arm.push_read(0, ()));
         assert_eq!(strokes(&mut arm), [0; 6]);
-        arm.push_read(());
+        arm.push_read(0, ());
         arm.push_change(());
         assert_eq!(strokes(&mut arm), [1, 0], "reads have just had more than their turn");
+    }
+
+    #[test]
+    fn reads_go_by_their_places_and_none_joins_a_sweep_that_has_begun() {
+        let mut arm = Arm::<(), (), u64>::default();
+        [30, 10, 20].into_iter().for_each(|place| arm.push_read(place, place));
+        let mut order = Vec::new();
+        while let Some(Stroke::Read(place)) = arm.next_stroke() {
+            order.push(place);
+            if place == 10 {
+                [11, 5].into_iter().for_each(|place| arm.push_read(place, place));
+            }
+        }
+        assert_eq!(order, [10, 20, 30, 5, 11]);
     }
 }

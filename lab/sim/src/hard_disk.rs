@@ -68,7 +68,8 @@ impl World {
             Job::Verify(chunk) | Job::Read(chunk) | Job::ReadSlice(chunk, _)
                 if folder.has_copy(chunk) =>
             {
-                self.hard_disk(number, disk).arm.push_read(task)
+                // The model knows no places, so its reads gain nothing from their order.
+                self.hard_disk(number, disk).arm.push_read(0, task)
             }
             _ if worker == CHANGES => self.hard_disk(number, disk).arm.push_change(task),
             _ => return Some(task),

@@ -19,7 +19,7 @@ use crate::record::{Content, Extent, Layout, Parts, directory_of, shared_directo
 /// this are written together instead, and give up being freed without compaction.
 const MAX_SMALL_STREAMS: usize = 8;
 /// A hard disk writes this much in the time of one seek, so a shorter stretch is small there.
-const SEEK_BYTES: usize = 2 << 20;
+pub(crate) const SEEK_BYTES: usize = 2 << 20;
 /// Each stretch that waits for its sync holds a segment, and its descriptor.
 const MAX_UNSYNCED_STRETCHES: usize = 32;
 

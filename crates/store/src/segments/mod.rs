@@ -26,7 +26,7 @@ use chunkcast_wire::{Chunk, DiskClass, Subtrees};
 
 pub(crate) use self::allocator::FileState;
 use self::allocator::{Allocator, Grant, OpenSegment};
-pub(crate) use self::appending::Appended;
+pub(crate) use self::appending::{Appended, SEEK_BYTES};
 pub(crate) use self::budget::Budget;
 use self::budget::Taken;
 pub(crate) use self::reservation::Reservation;

@@ -218,7 +218,13 @@ impl Store {
 
     /// Whether the index names a copy, so that a read of the chunk would go to the disk.
     pub fn has_copy(&self, chunk: &Chunk) -> bool {
-        matches!(self.slot(chunk), Ok(Some(_)))
+        self.place_of(chunk).is_some()
+    }
+
+    /// Copies whose places are close lie close together on the disk.
+    pub(crate) fn place_of(&self, chunk: &Chunk) -> Option<u64> {
+        let Extent { segment, start, .. } = self.slot(chunk).ok()??.extent;
+        Some((u64::from(segment.file) << 32) + start)
     }
 
     pub(crate) fn perform(&self, solo_job: SoloJob) -> Outcome {

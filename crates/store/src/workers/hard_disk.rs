@@ -100,9 +100,9 @@ impl HardDisk {
     pub fn perform(&self, tag: u64, job: SoloJob) {
         match &job {
             SoloJob::Verify(chunk) | SoloJob::Read(chunk) | SoloJob::ReadSlice(chunk, _)
-                if self.store.has_copy(chunk) =>
+                if let Some(place) = self.store.place_of(chunk) =>
             {
-                lock(&self.arm).push_read((tag, job));
+                lock(&self.arm).push_read(place, (tag, job));
                 self.wake();
             }
             _ => (self.report)(tag, self.store.perform(job)),
