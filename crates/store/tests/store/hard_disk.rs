@@ -79,3 +79,34 @@ fn a_batch_of_many_directories_fills_a_small_hard_disk_as_far_as_flash() {
     });
     assert!(kept[0] > 80 && kept[1] >= kept[0], "{kept:?}");
 }
+
+#[test]
+fn a_small_chunk_that_comes_again_costs_no_read_and_keeps_its_note_even_on_a_full_disk() {
+    let (disk, frame) = (hard_disk(), Frame::new(1, 16_000));
+    let (store, _) = open(&disk);
+    one(&store, frame.keep()).unwrap();
+    one(&store, frame.note(1)).unwrap();
+    let before = disk.counters().bytes_read;
+    assert!(matches!(one(&store, frame.keep()), Ok(Done::Kept { .. })));
+    assert_eq!(disk.counters().bytes_read, before);
+    disk.set_full(true);
+    assert!(matches!(one(&store, frame.keep()), Ok(Done::Kept { .. })));
+    assert!(disk.counters().bytes_read > before);
+    disk.drop_unsynced();
+    drop(store);
+    assert_eq!(frame.read(&open(&disk).0), Ok(true));
+}
+
+#[test]
+fn the_journal_does_not_grow_with_each_large_batch() {
+    let disk = hard_disk();
+    let config = StoreConfig { checkpoint_changes: 1 << 20, ..config() };
+    let (store, _) = Store::open(disk.shared(), config).unwrap();
+    let journal = disk.shared().open("journal-000000000000", chunkcast_disk::Access::Direct);
+    let size_after = |batch: usize| {
+        let keep = |n: usize| Frame::named(&format!("run/{batch}-{n:0240}"), 0).keep();
+        assert!(store.run((0..1000).map(keep).collect()).iter().all(Result::is_ok));
+        journal.as_ref().unwrap().size().unwrap()
+    };
+    assert_eq!([1, 2, 3].map(size_after), [size_after(4); 3]);
+}
