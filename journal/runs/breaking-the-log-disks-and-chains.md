@@ -7,7 +7,7 @@ An engineer who wrote none of it read what changed between 55e08827 and ca523581
 | Bug | Cause | State |
 |---|---|---|
 | A log that had lost commits could take new chunks from a server that had just told it so. The lost part may have given those IDs to other bytes. | A voter queues a server's `Shown` ahead of its claims, so that the log judges it first. Joining moved the claims to the front of the entry. | Mended: they stay behind their server's word on the history. `no_claim_counts_ahead_of_its_servers_word_that_the_log_has_lost_commits` saw 10 commits before, and 2 after. |
-| A copy of a retired run can stay on a disk. | [A retry lands on a second disk during the retirement.](../bugs/storage/bug-retry-outlives-its-retired-run.md) | Open |
+| A copy of a retired run can stay on a disk. | [A retry lands on a second disk during the retirement.](../bugs/storage/bug-retry-outlives-its-retired-run.md) | Mended |
 | Seed 20,000,005 stalls a writer for 10 s. | [Retries give every disk a job.](../bugs/storage/bug-jobs-go-to-every-disk.md) | Mended for retries, and open for releases. `a_retry_has_a_few_disks_free_its_earlier_copy_and_a_walk_has_them_all` saw 19 disks asked before, and 3 after. |
 
 The tests of joining could not see the first. They compare a joined entry with the same claims in their new order, and never with the order of arrival.

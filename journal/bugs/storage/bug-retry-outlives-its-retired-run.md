@@ -1,4 +1,4 @@
-# Open: a retry on a second disk outlives its retired run
+# A retry on a second disk outlived its retired run
 
 ## How it showed
 
@@ -15,7 +15,10 @@ The server has the chunk's noted copy on a hard disk. All of this happens within
 
 The new copy has no note, so the next start should claim and free it. That was not tested.
 
-## What should mend it
+## The mend
 
-If the log answers `Retired` for a copy that a writer has just sent, it should be listed and freed only on the disk that its claim named. A trial of that passed seeds 0 to 99, and is not yet merged.
-In it seed 20,000,013 ended a put with `Unavailable`, for no known cause. Later changes have moved seed 20,000,025, which now passes without any mend.
+If the log answers `Retired` for a copy that a writer has just sent, the server lists and frees it only on the disk that its claim named.
+`a_retry_in_a_retired_run_is_released_on_its_own_disk_alone` tests that in the core. Later changes had moved seed 20,000,025, so no seed shows it.
+
+The mend waited for a while, because with it seed 20,000,013 ended a put with `Unavailable`. That was another bug, into which the mend had moved the seed.
+The last of its twelve servers was full at 33.8 s. The writer shed the put at 35.7 s, and had no rule that named full servers as the cause. Commit 93c1c86b added that rule.
