@@ -476,6 +476,15 @@ mod tests {
     use chunkcast_disk::sim::SimDisk;
 
     use super::*;
+
+    #[test]
+    fn the_raft_logs_formats_are_frozen() {
+        chunkcast_wire::layout::Layout::default()
+            .of::<(Stored, Vec<u32>)>("a record")
+            .of::<crate::folder::SeatFile>("the seat")
+            .of::<crate::Position>("a checkpoint's position")
+            .check("raft.txt");
+    }
     use crate::MemoryNote;
 
     const FIRST: &str = "log-0000000000000000";

@@ -49,3 +49,6 @@ pub use state_machine::{
 pub use store::{Checkpoint, Fetch, Fetched, RecordStore, RecordView, Scope};
 pub use totals::Totals;
 pub use unsettled::Sieve;
+
+#[cfg(test)]
+mod formats;

@@ -60,3 +60,6 @@ fn cut_short(name: &str) -> io::Error {
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("another of the store's threads panicked")
 }
+
+#[cfg(test)]
+mod formats;

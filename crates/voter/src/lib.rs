@@ -129,3 +129,6 @@ trait Submit {
 
 #[cfg(test)]
 mod tests;
+
+#[cfg(test)]
+mod formats;

@@ -301,3 +301,35 @@ impl<'de> VariantAccess<'de> for Variant<'_> {
         self.0.named(&self.2, fields, |it| visitor.visit_seq(Items(it, fields.len())))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::frame::{Header, Kind, SealerId};
+    use crate::{ChunkList, Control, Grant, Hops, KeyId, Message, Stamp, TransferId, Voucher};
+
+    #[test]
+    fn the_wires_formats_are_frozen() {
+        let (to, from) = ("239.1.2.3:7000".parse().unwrap(), "10.0.0.9:41000".parse().unwrap());
+        let header = Header {
+            key: KeyId(1),
+            sealer: SealerId([2; 8]),
+            count: 3,
+            stamp: 4,
+            transfer: TransferId(5),
+            index: 6,
+            sent: Stamp(7),
+            late_us: 8,
+            hops: Hops::of(2),
+            ..Header::new(Kind::Repair, to, from)
+        };
+        let layout = Layout::default().sample("a datagram's header", &header.encode());
+        layout
+            .of::<Control>("a datagram")
+            .of::<ChunkList>("the end of an offer that names no chunk")
+            .of::<Message>("a frame")
+            .of::<Grant>("a limited key's grant")
+            .of::<Voucher>("a receipt's voucher")
+            .check("wire.txt");
+    }
+}
