@@ -76,7 +76,7 @@ An old server that was fenced during the upgrade ends with `the cluster runs ver
 
 Against the real 3e015efd, `put`, `get`, `status` and `doctor` name its release, and so does a new server's log. Its own clients still say `no-majority`, which cannot be changed now.
 
-The simulator's upgrade seeds pass, SEEDS. Three planted flaws are caught: writing the new version early, activating without every server, and answering old clients in the new version.
+Of the simulator's first 830 upgrade seeds, 827 passed. In the other three an old build refused its folder while no voter ran. The one that I traced had a real activation, which the simulated admin had missed, so it now looks when a voter ends too. Three planted flaws are caught: writing the new version early, activating without every server, and answering old clients in the new version.
 
 **The cost.** The leader decodes each forwarded claim once more. By a rough profile of `bench-log` that is about 5% of its thread, which leaves it level with the busiest follower. If the leader becomes the limit, check the joined
 entry instead, and decode on arrival only after that has failed once.
