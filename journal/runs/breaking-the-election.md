@@ -106,6 +106,12 @@ A table that is damaged founds no successor. Its promise still names the folders
 Disaster seed 302036 of 55e08827 denied a chunk. Our first guess was limit C2, since three cut-off servers had been named as lost. That was wrong. The surviving table had the retirement of an inner run, and nothing else of the run around it.
 Any order should make its root doubtful. But a successor looked only at the orders that it inherited, and it inherits none that its table has already. It now goes through the table's orders too. The test is `recover-ignores-a-tables-orders`.
 
+## A read that the judge gave to the wrong log
+
+Of seeds 600000 to 602999 on 4e704ac9, one failed: 602496, with two contents for one ID in one log. The operator had named three running voters as lost, so both logs took writes, which is limit C2.
+After the cut healed, a new client with the old log's map read the new log's bytes from their holders. That was the right answer by then, but the judge dated the read by the client's map.
+It now gives such a read to the first log that has shown a record of those bytes. That record is itself compared with every other answer, so no pair of contents is excused that was not before.
+
 ## Seeds that end without a working cluster
 
 None of these loses or denies a chunk. Seeds 410000 to 412999 ran on de449f91, with the four tighter rules of [the judge](last-check-since-3e015efd.md#the-judge-of-simulated-disasters), and 2,998 passed.

@@ -159,6 +159,7 @@ impl Story {
                 }
             }
             for (name, fact) in self.facts(asked, result) {
+                let log = self.record.log_of_answer(&name, fact, log);
                 self.record.told.push(Told { name, fact, log, invoked, returned });
             }
         }

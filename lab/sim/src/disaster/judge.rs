@@ -111,6 +111,17 @@ impl Record {
         *earliest = log.min(*earliest);
     }
 
+    /// A holder serves a client whose map is of an earlier log too. Such a read is an answer of the first
+    /// log that has shown a record of those bytes, and that record is judged as well.
+    pub fn log_of_answer(&self, id: &str, fact: Fact, clients_log: Log) -> Log {
+        let Fact::Read(digest) = fact else { return clients_log };
+        let is_its_record = |it: &&Told| {
+            it.name == id && it.fact.is_a_majoritys_record() && it.fact.content() == Some(digest)
+        };
+        let first = self.told.iter().filter(is_its_record).map(|it| it.log).min();
+        first.map_or(clients_log, |it| it.max(clients_log))
+    }
+
     pub fn last_shown(&self, id: &str) -> Option<Digest> {
         self.told.iter().rev().filter(|it| it.name == id).find_map(|it| it.fact.content())
     }
