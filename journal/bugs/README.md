@@ -612,6 +612,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [One full disk stopped retirements and writes on a server's other disks](storage/bug-56-one-full-disk-stops-the-others.md)
 - [One server's hung disk kept the other voters of its machine from starting](storage/bug-hung-disk-stops-its-neighbours.md)
 - [A retry on a second disk outlived its retired run](storage/bug-retry-outlives-its-retired-run.md)
+- [Open: a chunk that fits no disk is tried for ever](storage/bug-chunk-fits-no-disk.md)
 - [Open: releases and retries give a job to every disk of a server](storage/bug-jobs-go-to-every-disk.md)
 - [Open: on slow disks, small writes wait behind very large chunks](storage/bug-large-chunks-take-every-write-lane.md)
 - [Receipts for old copies used up the reserve of a full disk](storage/bug-receipts-use-a-full-disks-reserve.md)

@@ -7,8 +7,36 @@ Nearly all tuning was on tmpfs. On modelled hard disks beneath real ext4, commit
 
 **Method.** `scripts/hard-disks` gives six servers a disk each, which five share with a voter. Four writers keep about 2 s of chunks in flight, on new files, and every chunk is read back.
 The model (`lab/hard-disks`) has seeks of 8 ms, 250 MB/s and a write cache of 64 MiB. No real drive was used. Figures are MB/s of copies for each disk.
-**Each is a single run, and none was made in turn with 3e015efd**, whose figures are from an earlier survey on five cores. [This patch](hard-disks-on-3e015efd.patch) is meant to let the script run that commit, and is untried.
+[This patch](hard-disks-on-3e015efd.patch) lets the script run 3e015efd. **Only the next section has repeated runs.** All other figures are single runs.
 *Quiet* runs had 32 cores to themselves. *Busy* ones had three to six cores of a loaded machine, where the model itself is late at times, and mostly four servers.
+
+## Three runs in turn with 3e015efd, and Ceph
+
+The machine had 32 quiet cores, and its tmpfs had been filled and emptied. Neither build had LTO. The cases of one commit ran side by side, each on cores of its own.
+
+| MB/s for each disk | 4 MB | 166 kB | 16 kB |
+|---|---|---|---|
+| 3e015efd | 74, 76, 74 | 12, 12, 11 | 14, 13, 14 |
+| Ceph 16.2 | 79, 79, 78 | 54, 53, 53 | 14, 15, 14 |
+| **Now** | 205, 204, 214 | 186, 193, 200 | 121, 122, 118 |
+| The median's share of 240 MB/s, and the aim | 85%; 85 | 80%; 75 | **50%; 60** |
+| Times Ceph | 2.6 | 3.6 | 8.5 |
+| Median wait, and the worst run's p99, s | 2.3; 3.0 | 2.3; 4.9 | 3.4; 11.2 |
+
+- 3e015efd had 64, 800 and 8,000 chunks in flight, which made its writes wait 1.7 to 5.9 s. The script's usual load is 4 to 8 times that.
+- Ceph ran `rados bench` for 12 s through `--raw`, with 128, 2,048 and 4,096 writes in flight, which waited 2 to 2.9 s. It had the bare devices, its defaults for hard disks, and its monitor in memory. Its average includes its start and its end, while ours leaves out the first 4 s.
+- Acknowledgements come a cycle at a time, so 8 s of them are good to about 5%. The share at 4 MB is within that of its aim.
+
+| Other cases of those runs | 3e015efd | Now |
+|---|---|---|
+| A lone write of 8 kB, median ms | 119, 117, 105 | 59, 58, 67 |
+| 72 disks against 6 at 166 kB, with disks of **50 MB/s** | not run | 982, 940, 887 against 83, 80, 84 MB/s: 11.8, 11.8 and 10.6 times |
+| `shift.toml` on 18 disks at 150 chunks a second, or 502 MB/s: frames lost of 9,000 | not run | **1, 1, 0**, with a p99 of 0.8 to 0.9 s |
+
+72 disks of 250 MB/s would put over 13 GB/s through the model and into memory, so the ratio was measured with slower ones. Seeks took as long as ever.
+The shift's two lost frames were not traced, and no other rate was tried. In the simulator it loses none at 150 and 200 chunks a second, on one seed.
+
+`workloads/power-cuts-on-disks.toml` ran once, on six servers with three disks each. Four cuts dropped all unsynced writes, two of them on every server. The checker found nothing lost or wrong.
 
 ## The roofline
 
@@ -53,6 +81,37 @@ So 85% needs about 100 MB for each sync, which is a *cycle* of half a second. A 
 - **An ID ranks no disks**, so a writer's question searched all of them. With 21 disks on starved hosts (seed 20,000,005) writes stalled for 14 s. The server now remembers where its latest chunks went. [That was not enough](../bugs/storage/bug-jobs-go-to-every-disk.md).
 - **64 disks** keep the stored bytes of a server with 16 or fewer (`wire/src/by_disk.rs`).
 
+## Small chunks, a second time
+
+A trace of each cycle at 16 kB showed 4,400 chunks in 505 ms. Their bytes need 280 ms. The sync's seeks and the voter's took 140 more, and the journal 87, of which 30 were processor time with the arm idle.
+The disks still seek 50 times a second, against 25 at 4 MB. Most of the difference should be the voter's log and table, which grow with the number of chunks; that was not traced.
+
+| Change, each alone | Effect |
+|---|---|
+| **A small chunk that comes again is written again.** Checking the old copy was a seek outside the arm's turns | On a starved host, with reads in sweeps too: 28 became 39, and 78 seeks a second 56. That host's load varied |
+| **Reads go in sweeps**, by their places | Not measured alone |
+| **The journal grows by eight batches at once.** Each cycle had grown it, and so paid for ext4's commit | Its write took 63 ms in place of 88. The rates, 118 and 116, are within the noise, and the first run had other trials on |
+| The arm is held through the sync, and only those that wait may pass | No gain shown: 109 and 107 on colder memory, and 121 with longer windows against 128. Dropped |
+| Windows of 2.5 and 5.5 cycles, growing twice as fast, or with cycles of 144 MiB | 185 at 166 kB and 205 at 4 MB, which is no gain. Dropped |
+| No sync of the voter's `counts`, as a bound | Four seeks a second fewer, or 3%. Filing them less often would leave a resumed voter unnoticed for longer, so it stays |
+
+[The patch](../patches/hard-disk-trials.patch) has the trace and these switches. **A trap:** `fallocate` does not touch a tmpfs's pages. The same load gave 140 on fresh memory and about 205 after two more runs.
+
+## A disk that slows down
+
+In the simulator `shift.toml` lost frames at 100 chunks a second, a quarter of what its disks carry. They were committed with a holder whose disk had just slowed.
+The writer waited for its note for two *saturated* cycles besides the usual patience, and the second try ended after 2 s.
+
+| Simulated, each adding to the one above | Frames lost at 200 a second | Longest wait of six seeds with two disks that all but stop, s |
+|---|---|---|
+| Before | 9 | 1.7 to 4.1 |
+| The cycle is what the writer's own writes show, up to the saturated one | 2 | 1.1 to 2.5 |
+| Two late holders are replaced as soon as one is, on hard disks only | 0 | 1.1 to 1.3 |
+
+Here a measured time cannot feed on itself as a window would, since it only shortens a constant. With the first change, 300 a second lost 76 frames. A shorter form of the shift still loses one at 200.
+
+Where 4 of 12 servers have flash, the simulated p99 is 4.7 ms, against 266 with none. So the cost of 400 ms does keep ingest on flash.
+
 ## A lone write still has four syncs
 
 Three ways to drop the entry's sync were weighed, and none was built. Each would save about a tenth of a lone write on flash.
@@ -63,9 +122,14 @@ Three ways to drop the entry's sync were weighed, and none was built. Each would
 | The entry shares the note's sync, and a start finds the record by its header | The claim's mark no longer covers the copy, so an old disk would go unnoticed |
 | The claim leaves with the entry's mark before that is synced | A power cut in between looks like an old disk, and the whole disk is verified again |
 
+On a hard disk, a run with no sync of the bytes at all took 56 ms against 60. That bounds what any of these would gain there.
+The write takes half of its former time all the same, probably since journals and logs are filled with zeros ahead. On flash nothing has changed.
+
 ## What is left
 
-- 166 kB and 16 kB miss their aims, and 16 kB is near a collapse when hosts are starved. A `Keep` of a copy that is there already reads it outside the arm's turns, and so do compactions.
+- 16 kB misses its aim. The journal's processor time could overlap the sync, which by arithmetic gains 6%.
+- Compactions read outside the arm's turns.
 - A disk that hangs all at once still makes its server refuse writes, from 0.75 s until its writes are overtaken at 2 s.
-- Writers prefer servers with flash only by a cost of 400 ms, which no run has measured. `status` does not show a disk's class.
-- Three runs of each figure in turn with 3e015efd, flash and tmpfs among them, and Ceph on the same disks.
+- `top` marks a server's slowest disk as hard. `status` does not show classes.
+- One slow disk of 44, and reads beside ingest, have only the single runs above. Scrubs and healing beside ingest were not measured.
+- The simulator waits for a moment at which no server has a copy in progress. A routine scrub of many small chunks on hard disks may leave none, and the run then fails with "has not settled".
