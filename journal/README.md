@@ -76,6 +76,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [A punctual leader is missed sooner](decisions/punctual-leaders.md)
 - [Failing over in tens of milliseconds](decisions/quick-failover.md)
 - [One rule for slow leaders: a race](decisions/racing-the-leader.md)
+- [Followers that are left behind, and three tests that had been eased](decisions/followers-left-behind.md)
 - [Two empty or damaged voters need no operator](decisions/empty-and-damaged-voters.md)
 - [A roll call does without servers that include no copyset](decisions/copysets.md)
 - [Seven voters in a large cluster](decisions/seven-voters.md)
@@ -149,6 +150,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [The receiver's cores, and their simulation](decisions/receiver-cores.md)
 - [A witness carries a Stream V1 series to the next receiver](decisions/receiver-witness.md)
 - [Watching a cluster](decisions/watching-a-cluster.md)
+- [Naming what is slow](decisions/naming-what-is-slow.md)
 - [Series: frames in chains of packs](decisions/series.md)
 - [Verified ranges](decisions/verified-ranges.md)
 - [The C library](decisions/c-library.md)

@@ -66,4 +66,5 @@ The change removes two files and three kinds of message.
 - A leader behind a slow link can still keep the lead while its followers each stall for 110 ms in every 300, since they are then not six times as quick.
 - With the former writer of `second-choked-leader-stalls-ten-seconds`, one long-lived Python client, the second leader gave way only after 5.4 s in one run of six on a busy machine. That was not traced.
 - A lossy voter can stand and then fail to gather its votes. With the leader and one more voter losing half of their packets, one seed had no leader for 2.8 s.
-- Nodes stay with a follower whose stream from the leader has stalled, until it is a second behind.
+
+[Followers that get no entries](followers-left-behind.md) came later, and so did the first forms of three tests.
