@@ -4,7 +4,7 @@
 
 **Result.** One change gains 3%, and is kept. **Both aims are missed.** The first lies beyond this machine's roofline. Nothing was found for the second.
 
-**Method.** Three virtual machines with 32 Zen 3 threads and Linux 6.18, on warmed tmpfs. Builds had no LTO. [A patch](../patches/switches-and-huge-pages.patch) to 0f003d09 has the switches, the script and two C programs.
+**Method.** Virtual machines with 32 Zen 3 threads and Linux 6.18, on warmed tmpfs. Builds had no LTO. [A patch](../patches/switches-and-huge-pages.patch) to 0f003d09 has the switches, the script and two C programs.
 The script changes one switch about three times a second in a running cluster, in random order, and reads the rate from the writers' interfaces. So these rates include headers. A figure after ± is a standard error.
 Compare only within a row: another run of the same build differs by up to 4%.
 
@@ -58,13 +58,13 @@ Flat out, the bytes take 3.0 without the last copy, the kernel's network 0.7, an
 | Those last four together, with the kernel for AVX2 | 3.19 ± 0.01 | 3.15 ± 0.02 | |
 
 **The kernel for AVX2 is back.** It [had gained 3.6%](a-full-machine.md) by the same method, and was taken out because three whole shifts could not show that. They cannot show anything so small.
-It now has the same gain on two more loads, and one of them stores nothing on tmpfs. Its price is still a tenth more time for bytes that are in the cache. No Intel processor was tried.
+It now has that gain again flat out, and for one writer that stores nothing on tmpfs. Its price is still a tenth more time for bytes that are in the cache. No Intel processor was tried.
 
 **Wrong guess: that flat out is bound by a write's latency,** since 7 of 32 threads are idle. Every step of a write was shortened, alone and together, and 5.7 to 7.0 stayed idle while 8 threads waited for one.
 That is [the plateau of the ceilings](../runs/idle-cores-at-the-ceilings.md). With over 100 runnable threads, as in the shift, 2.4 are idle, and new pages then allow 3.85 GB/s.
 Linux stops searching for an idle core as a machine nears 85%, which would fit. That setting is the host's, so it is still not proven.
 
-**Six-wide reception costs nothing here.** A flat-out run on a few cores narrowed 99.3% of its transfers, from its start.
+**Narrowing acts soon enough.** A flat-out run of 4 s on a few cores narrowed 99.3% of its transfers, so six-wide reception is no part of this account.
 
 ## Huge pages, a third and a fourth time
 
@@ -85,6 +85,25 @@ Two [earlier](what-bounds-durable-ingest.md#huge-pages-on-tmpfs-built-and-remove
 
 **Wrong guess: that a loop would predict a cluster.** In a C program on three threads, a copy took 0.19 s/GB in line against 0.60 on small pages. But every collapse waits until each processor has listed its new pages, under one lock for the machine.
 Our threads slept there, and four more stood idle. Collapsing ahead hides that wait, and then saves next to nothing. On memory that the host had taken back, clearing took 3.4 s/GB for each copy.
+
+## In turn with 3e015efd
+
+64788ca3 has all other changes of that day too. The commits took three turns each on a fourth machine, whose host was quiet. The median is bold. No run lost a frame or broke a promise.
+The shift ran with `fault=[]`, `duration_s=13`, `warmup_s=6`, `cluster.disk_gb=5.5`, `writers.chunks_per_s=0` and `writers.in_flight=24`. **That is a closed loop, and no search for the highest lossless rate was made.**
+
+| | 3e015efd | 64788ca3 |
+|---|---|---|
+| Flat out, MB/s | 3,254 / 3,134 / **3,177** | 3,267 / 3,299 / **3,279** |
+| Its CPU s/GB | 7.48 / 7.77 / **7.69** | **7.45** / 7.43 / 7.50 |
+| The shift, MB/s | 4,408 / **4,373** / 3,953 | 4,571 / 4,190 / **4,493** |
+| Its CPU s/GB | 6.85 / **6.87** / 7.45 | 6.68 / 7.08 / **6.80** |
+| [One writer among cheap peers](../runs/one-part/README.md), GB/s, not durable | | **14.5** / 15.2 / 14.3 |
+| One server, the same, with no reads | | 13.1 / 13.3 / **13.2** |
+
+Flat out gains 3%, and its ranges just fail to overlap. The shift's do overlap. Ceph was not run again. Against its 1,189 MB/s and 10.3 s/GB, flat out is 2.8 times at 0.72.
+
+**One writer and one server still miss 20 and 15 GB/s.** They had [13.9 and 12.3](fast-hosts.md) on another machine. No thread of either is over 73% busy, and the machine is on its plateau, with 6 or 7 threads idle.
+The writer takes 15.4 threads and its peers 8, so 20 GB/s needs 32. The server takes 10.3 without its voter, and the rest 15, so 15 GB/s needs 29. Only more or faster cores can show whether they scale.
 
 ## Not built
 
