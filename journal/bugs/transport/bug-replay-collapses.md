@@ -20,6 +20,7 @@ Each retry still costs three datagrams each way and three reads. One question fo
 
 Those holders were traced later. A holder's answer did not take its question out of the window, and only the answer to a probe did. So questions were held back while the holder's time ran.
 Each answer now makes room. On crowded cores, 146 and 136 sound holders were replaced before that, and 0 and 22 after.
+A server whose latest poll took over 50 ms then got the old rule back, since no poll followed a freeze to measure it again. The figures are from before that.
 
 On three cores of its own the script passes, in 10.4 s against 1.9 for the new frames, and those cores are full. With half as much processor time, half of the frames run out of their time in the line, and are told so.
 A replayed frame costs about 600 µs, and a new one 110. A quarter of that is the voters', whose cycles follow the rate of commits, of which a replay has none.

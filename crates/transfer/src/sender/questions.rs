@@ -72,8 +72,12 @@ impl QuestionWindow {
         self.add(now, wire_bytes, false);
     }
 
-    /// The server has answered some question with no stamp.
+    /// The server has answered some question with no stamp. That says nothing of its time, so a slow
+    /// server's window stays full until a poll has shown whether it is still slow.
     pub fn on_unstamped_answer(&mut self) {
+        if self.is_slow() {
+            return;
+        }
         let oldest = self.unanswered.iter().position(|&(.., has_stamp)| !has_stamp);
         self.bytes -= oldest.and_then(|it| self.unanswered.remove(it)).map_or(0, |it| it.1);
     }
