@@ -122,6 +122,8 @@ The figures are by arithmetic from one run's jobs: 11,600 s of real jobs that us
 | Book 2.5 times the recorded use, and at least 0.8 of a core | Chosen. The bookings come to 540 s of the machine, from 330. That is still less than the simulations need, which take what is left. A job that uses 1.3 cores now has its lane alone. |
 | Run the timed jobs last, each in a lane of its own | Chosen, for 27 cases, the outside check and `call_timeouts`. Nothing is left to build or compute by then. `multicast-lost-under-load` uses three cores, and gets two lanes. |
 
+The first whole run took 882 s in a warm clone that rebuilt every crate, of which 182 s were the timed jobs. No test on real processes failed by chance in it.
+
 ### Looking for the next failure
 
 All real jobs under 60 core-seconds ran on six cores, booked at 0.7 times their use, so that the cores were full throughout. The cases and the command's and the network's tests under 22 core-seconds then ran once more.

@@ -22,6 +22,7 @@ NICENESS = {Kind.REAL: 0, Kind.BUILD: 8, Kind.COMPUTE: 19}
 # These limits only end a hang. On two cores, the longest simulations take over half an hour.
 LIMIT_S = {Kind.REAL: 1800, Kind.BUILD: 7200, Kind.COMPUTE: 7200}
 MAX_RUNNING = 1000
+MAX_QUIET_LANES = 2
 MEMORY = Path("/dev/shm")
 MIN_MEMORY_FREE = 8 << 30
 
@@ -96,8 +97,9 @@ class Runner:
         return [*unpinned, *self.lanes.admit(shares)]
 
     def share_of(self, job: Job) -> float:
-        share = self.time_of(job).share
-        return max(job.quiet_cores, share) if job.quiet_cores else min(LANE_CORES, share)
+        # Some loads fill whatever they get, so their recorded use would grow with every run.
+        most = (MAX_QUIET_LANES if job.quiet_cores else 1) * LANE_CORES
+        return max(job.quiet_cores, min(most, self.time_of(job).share))
 
     def finish(self, result: Result) -> None:
         self.has_passed[result.job.name] = not result.count.failed
