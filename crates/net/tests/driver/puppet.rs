@@ -34,7 +34,10 @@ impl Core for Puppet {
     }
 
     fn on_stream(&mut self, _: Time, stream: StreamId, event: StreamEvent, _: &mut Outbox<()>) {
-        let _ = self.0.send(Heard::Stream(stream, event));
+        // A server's guard keeps a client's claim from the core.
+        if !matches!(event, StreamEvent::Message(Message::Rekeying(Rekeying::Claim { .. }))) {
+            let _ = self.0.send(Heard::Stream(stream, event));
+        }
     }
 
     fn on_other_release(&mut self, _: StreamId, release: OtherRelease) {
