@@ -69,6 +69,16 @@ The mean failed because a small chunk that finds the disk empty often shares its
 When three keepers failed a batch, each was rested for twice as long as the last time, up to 640 ms. A writer with bad batches thus stopped all its other writes. Their chunks go alone anyway, and show whether the servers are at fault.
 So such keepers are now excused, and `nothing_is_kept_of_a_transfer_whose_list_makes_no_sense` spoils short lists again.
 
+## Three tests that these changes moved
+
+All three had little margin before. The tests are unchanged. The costs are the fixed ones, and the drawn cases below were run before these mends.
+
+| Test | What happened | The mend |
+|---|---|---|
+| `a_greedy_newcomer…` | A steady beamline waited 615 ms of the 600 allowed. The older code gave 513, 530 and 642 on seeds 1 to 3 | A calm port remembers 4 MB of each beamline, not 8, which shortens the newcomer's head start: 312 ms. Halving the memory of a contested port changed nothing |
+| `beamlines_share_slow_disks…` | One of a beamline's 24 writers had nothing settled for 4.05 s, as room in a long queue went to whoever asked first | A writer with nothing in the queue may join one that is twice as long. The longest such time fell from 3.8 to 2.9 s. Three times as long gave 3.4 |
+| `tiny_buffers_on_narrow_uplinks…` | Seed 2 got 0.898 of fanout's goodput, where 0.9 is demanded. The new start had moved fanout's figure, by chance | The new start applies only to ports of unknown speed, for which it was made. **The margin is still thin:** the eight seeds give 0.905 to 0.941. The echo would add about 0.005 there |
+
 ## What failed
 
 | Tried, on nine shallow cases at 81.4% | Result |

@@ -4,7 +4,7 @@
 
 **Cause.** A port remembered up to 128 MiB of each beamline's bytes, even those that it had had room for. So the newcomer passed for the modest one, and got eight times their weight for seconds.
 
-**Fix**, in `transfer/src/receiver/crowd.rs`. The memory is 8 MB unless several beamlines write and the port is full.
+**Fix**, in `transfer/src/receiver/crowd.rs`. The memory is 8 MB ([since halved](../../decisions/worst-cases.md#three-tests-that-these-changes-moved)) unless several beamlines write and the port is full.
 Figures are a steady beamline's lost frames and longest wait in ms, on one seed.
 
 | Steady beamlines | Before | Short while the load is under 75% | And while one is alone |

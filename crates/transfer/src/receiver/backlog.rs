@@ -85,6 +85,10 @@ impl Backlog {
         }
     }
 
+    pub fn has_chunks_of(&self, writer: Source) -> bool {
+        self.bytes_by_writer.contains_key(&writer)
+    }
+
     /// Whether `writer` has more waiting than it would if one more writer came and all had equal parts.
     pub fn is_over_share(&self, writer: Source) -> bool {
         let share = self.bytes / (self.bytes_by_writer.len() + 1);

@@ -300,11 +300,11 @@ impl Controller {
         let beyond = (queueing - self.jitter()).max(0.0);
         self.measure_port(now, bytes, queueing, self.price_of(beyond, f64::INFINITY, has_waited));
         self.is_starting &= price < CALM_PRICE;
-        if self.is_starting {
+        if self.is_guessing() {
             // What a crowd has sent unasked, and without a queue, shows a rate that no one writer's does.
             let memory = 2.0 * FIRST_ROUND_TRIP.as_secs_f64();
             self.first_arrivals.add(now, bytes, memory);
-            let carried = self.first_arrivals.at(now, memory).min(self.link);
+            let carried = self.first_arrivals.at(now, memory);
             self.rate = self.rate.max(carried / self.writers.max(1) as f64);
         }
         self.gain = match price < CALM_PRICE {
@@ -337,10 +337,15 @@ impl Controller {
         self.was_idle |= writers == 0;
     }
 
-    /// Whether the port is starting, and its share has doubled since it made writers pause for over a round trip.
+    /// Whether it is starting from a guess, as the port's rate is not configured.
+    fn is_guessing(&self) -> bool {
+        self.is_starting && self.link.is_infinite()
+    }
+
+    /// Whether it is, and its share has doubled since it made writers pause for over a round trip.
     /// Later shares swing with the crowd, and telling each swing would send a crowd ahead of a modest beamline.
     pub fn has_outgrown_pauses(&mut self) -> bool {
-        if !self.is_starting {
+        if !self.is_guessing() {
             return false;
         }
         let has_doubled = self.rate > 2.0 * self.least_rate;

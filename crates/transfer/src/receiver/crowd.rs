@@ -28,7 +28,7 @@ const MOST_FAVOUR: f64 = 8.0;
 const CONTESTED_MEMORY_BYTES: f64 = 2.0 * MAX_CHUNK_BYTES as f64;
 /// The same at other times. A newcomer is favoured until it has caught up, which must not take long
 /// beside a beamline that took nothing from anyone.
-const CALM_MEMORY_BYTES: f64 = 8e6;
+const CALM_MEMORY_BYTES: f64 = 4e6;
 /// A write that is older than this weighs more, by the cube of its age, up to the second number.
 const URGENCY: (Duration, f64) = (Duration::from_secs(1), 64.0);
 /// The oldest get at most this part. A larger one can overflow the port before the others have heard of theirs.
