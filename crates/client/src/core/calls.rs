@@ -79,6 +79,10 @@ impl Calls {
         self.open.is_empty()
     }
 
+    pub fn contains(&self, token: u64) -> bool {
+        self.open.get(token).is_some()
+    }
+
     pub fn get_mut(&mut self, token: u64) -> Option<&mut Open> {
         self.open.get_mut(token)
     }

@@ -238,7 +238,8 @@ impl ClientCore {
     }
 
     fn on_voters_reply(&mut self, now: Time, number: u64, reply: Reply) {
-        let Some(writes) = self.log_check.on_reply(number) else {
+        let is_open = |token| self.calls.contains(token);
+        let Some(writes) = self.log_check.on_reply(now, (number, &reply), is_open) else {
             return self.on_reply(now, number, reply);
         };
         let records = if let Reply::Unconfirmed(records) = reply { records } else { Vec::new() };
