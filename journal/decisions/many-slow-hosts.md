@@ -3,7 +3,7 @@
 **Problem.** `workloads/small-chunks.toml` offers 400,000 chunks of 100 to 200 kB a second. The simulated cluster took them from 16 hosts. From 500 it took 133,000 a second at e084615c,
 and the servers' loops had worked for 0.23 to 1.40 s of the run: some were full while others idled.
 
-All simulated figures are one seed, and include a cold start, in which each voter spends 0.15 s of its first second on the writers' handshakes.
+Simulated figures use the costs of `lab/sim/costs/zen5.toml` unless they say otherwise. All are one seed, and include a cold start, in which each voter spends 0.15 s of its first second on the writers' handshakes.
 
 ## Three bounds, one behind the other
 
@@ -31,18 +31,31 @@ While servers usually have over eight transfers, none of the three now applies. 
 A trace of the proposals showed three causes:
 
 - The bound on an entry followed the commits of the last 100 ms, so for 0.2 s the leader made dozens of small entries in which nothing met. Their cost kept the commits low. It now follows those of 20 ms.
-- The leader proposed several entries in a turn and applied one, so it fell 100,000 decisions behind its followers, and its own servers waited. With 8 kB chunks, mending that alone gave 348,000 against 303,000.
+- The leader proposed several entries in a turn and applied one, so it fell 20 MB of entries behind (6.6 MB now), and its own servers waited. With 8 kB chunks, mending that alone gave 348,000 against 303,000.
 - A full follower forwards in bursts of up to 45 ms of claims, and the leader cuts entries by size, in the middle of a round of those. **This one stays.**
+
+A run of 1.6 s held 349,000 a second in its second half, so **the target of 400,000 is missed**. With the costs that were fitted later, 16 hosts get 424,000 while they catch up,
+and 500 hosts get 392,000 in chunks of 8 kB. The runs of 500 hosts at 100 to 200 kB with those costs did not end in the time that they were given.
+
+Twelve drawn cases, six of each family from 1001, gave the same shares and losses with and without the rule for crowds, the short gap and the quicker growth of entries.
+
+## A voter that is behind
+
+A voter keeps about 16,000 IDs of one key's checks waiting, which is 0.3 s of them here. Beyond that it says `busy`, and the writer then asked about each chunk by itself. A refused check is now repeated whole, after 25 ms.
+Offered 700,000 chunks of 8 kB a second from 500 hosts, the cluster took 178,000 before and 216,000 after, with the later costs. Its worst 0.3 s rose from 48,000 to 109,000.
+**That is still little over half of what it takes when it is offered 400,000.** We did not trace the rest.
 
 ## The roofline
 
 By the fitted costs, a follower's core takes 1.24 µs to apply a decision, 0.73 for its share of the claims, outcomes and checks, and 0.15 for turns. That is full at 470,000 a second.
 The leader's streams take 1.5 µs at 133 bytes a chunk, and 0.75 if all claims met. So 400,000 a second needs 85% of each voter's core, and a backlog drains slowly.
 
-## Not built
+## Not kept
 
 | Option | Why not |
 |---|---|
+| Followers forward every millisecond, and the leader cuts an entry every 10 ms | Tried. With 8 kB chunks the leader sent a fifth less, and the rate rose from 393,000 to 400,000. At full size it collapsed after 1.3 s, with a flood of messages at the leader, which led us to the refused checks. It was not run to its end again |
+| Chance in the costs of trios | Tried, with no gain |
 | The leader holds back a claim until its chunk's other two have come | The log drops a claim whose number is below one that it has seen, so this needs a new command and a new argument for safety. It is the best lead: it would halve the leader's bytes at any skew |
 | The leader gives its servers and writers to the followers | The followers' cores are as full as its streams |
 | Servers work out their receipts' leaves, and a check's answer is only a placement | Each would save a sixth of the 530 bytes that a chunk's messages take |
@@ -89,3 +102,17 @@ No function of any thread has over 5% of a write. Four hashes, three copies into
 Half of 131 µs therefore needs one job, claim and record for a batch, which a [series](series.md) has.
 
 The hottest instructions of the rule were loads that waited for a value to be copied through the stack. So joined chunks are now decoded in place, the rule is inlined for them, and a layer's index keeps a part of each fingerprint.
+
+## Results on real processes
+
+32 quiet cores, tmpfs, thin LTO with 16 code units, three alternating runs of 3 s. Medians, with ranges. No run had a violation.
+
+| | 3e015efd | Now | Target |
+|---|---|---|---|
+| `bench-log`, thousand a second | 177 (171 to 183) | 267 (262 to 293) | 2.5 times: **missed**, at 1.51 |
+| The same with the gap of 2 ms | | 232 (232 to 233) | |
+| With 16,384 in flight | 229 (209 to 233) | 361 (348 to 391) | |
+| Writes of 4 kB, thousand a second | 74 (74 to 76) | 98 (97 to 98) | |
+| Their processor time, µs each | 142 (139 to 147) | 144 (140 to 146) | Half: **missed** |
+
+So the short gap gains 15%. With the old gap the ratio is 1.32, where an earlier sitting had 1.27, so the changes to the rule gained 4% at most, which is within the noise.
