@@ -54,4 +54,4 @@ We mended the second twice before we saw the third. It now takes 0.5 s, with the
 |---|---|
 | The simulator's lossy stream | As it first was: a stall is drawn whole, and may outlast its fault. That is harsher than TCP, but a new stream would pass, so it demands nothing impossible. Seed 4,000,000 passes, with the rest of the first 120. |
 | The checker, beside a lossy link | Such a voter is slow again, and not down. Then 2 of 520 grey seeds failed, 4,000,187 and 4,000,209, both by `no-majority`. Each has three voters, of which one is wiped or rolled back and the rest are lossy. A writer must report a cut within 2 s, and cannot tell it from streams that have stopped. So **one excuse remains**: the simulator records each stall of 0.6 s or more, and the voter counts as down for that time and the usual 2 s, while the fault lasts. Two such stalls in a row outlast a proof. Real runs have no such record, and so no excuse. Somebody else has yet to check this. |
-| `second-choked-leader-stalls-ten-seconds` | One long-lived client writes again. It stays out of CI. |
+| `second-choked-leader-stalls-ten-seconds` | One long-lived client writes again. It passed 18 runs of 18, with stalls of 0.4 to 3.2 s against a limit of 5. The former failure was never traced, so the rule above is only its likely cure. It stays out of CI. |

@@ -51,6 +51,16 @@ All of these showed in the simulator, except the last two.
 | A reader that reads flat out | 2.7 s |
 | A writer's link, 20 Mb/s | 1.9 s |
 
+That was one run, on a build from before the day's last changes to credit. **Five later runs all named something in the well phase**, with the machine's load at about 110 on 32 cores:
+
+| Named | Why |
+|---|---|
+| A disk at 92 ms; a writer at 523 ms | A debug build shared its cores with two other clusters. The delays were probably real. |
+| server:7, avoided, twice | It alone had an ext4 image, and the others tmpfs. The script now gives all the same. That this was the cause is not shown. |
+| A port that "carries at most 1.58 TB/s" | A bug. A capacity that is being forgotten is still less than the others' none. It must now be under four times the usual load too. |
+
+The script has not been run since that mend. That server had under 30% of the usual chunks for no known reason, so "avoided" may be named in a well cluster again.
+
 ## What is left
 
 - A writer that has never reached a voter is unknown, and so is one that falls silent within its first second. A silent one is forgotten with its stream, after 30 s.

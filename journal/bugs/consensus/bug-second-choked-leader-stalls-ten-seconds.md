@@ -14,4 +14,4 @@ Found by an independent test of the core. A leader's port drops large packets un
 
 ## Test
 
-`scripts/repro/consensus/second-choked-leader-stalls-ten-seconds` stalled for 11.0 to 12.6 s in three runs of 3e015efd, and now does for 0.9 to 2.8 s. Its bursts now come from `chunkcast put`, so that it runs on any build. With one long-lived client, one run of six still stalled for 5.4 s. CI leaves it out, since a busy machine stalls writes too.
+`scripts/repro/consensus/second-choked-leader-stalls-ten-seconds` stalled for 11.0 to 12.6 s in three runs of 3e015efd, and now does for 0.9 to 2.8 s. With its one long-lived client, one run of six still stalled for 5.4 s. Since nodes [leave a follower that gets no entries](../../decisions/followers-left-behind.md), 18 runs stalled for 0.4 to 3.2 s. CI leaves it out, since a busy machine stalls writes too.

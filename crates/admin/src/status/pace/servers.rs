@@ -124,7 +124,9 @@ impl Case<'_> {
     fn slow_port(&self, share: f64) -> Option<Finding> {
         let own = self.own.port_bytes_s? as f64;
         let usual = self.usual(|it| Some(it.port_bytes_s.map_or(f64::INFINITY, |it| it as f64)))?;
-        (MARGIN * own < usual && share < self.bar(AVOIDED_SHARE)).then(|| {
+        // An estimate that is being forgotten grows without bound, and is still less than none.
+        let is_a_limit = own < MARGIN * self.usual(|it| Some(it.rate(it.kept_bytes)))?;
+        (is_a_limit && MARGIN * own < usual && share < self.bar(AVOIDED_SHARE)).then(|| {
             let why = format!("carries at most {}, so writers avoid it", speed(own));
             finding(self.server, Kind::Port, why)
         })

@@ -131,6 +131,14 @@ fn one_slow_write_names_a_disk_only_while_the_others_are_busy() {
 }
 
 #[test]
+fn a_port_that_could_carry_far_more_than_the_load_is_not_slow() {
+    let named = named_after(|it| {
+        (it.recent.kept_chunks, it.recent.port_bytes_s) = (20, Some(1_580_000_000_000));
+    });
+    assert_eq!(named, [""; 0]);
+}
+
+#[test]
 fn what_slows_every_server_blames_none() {
     let mut look = well();
     for Vitals { recent, .. } in look.vitals.values_mut() {
