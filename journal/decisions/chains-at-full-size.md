@@ -6,7 +6,7 @@ With no multicast, `national-lab.toml` carried 240 of 400 GB/s and lost 34% of i
 [The first guess](each-byte-once.md) was that members asked for data that was still on its way, and that the chain's second hop made the tail. **Neither was the cause.** Only 14,000 pieces came twice in a run
 whose sockets dropped 40,000, and with enough lanes the second hop adds 0.1 ms.
 
-All figures are simulated with fitted costs, one run each. The small case is a quarter of the laboratory for 0.6 s, and takes 27 s:
+All figures are simulated, one run each, with the costs that are now in `lab/sim/costs/zen5.toml`. The small case is a quarter of the laboratory for 0.6 s, and takes 27 s:
 
 ```sh
 chunkcast bench national-lab.toml --fabric sim --set fabric.multicast=false --set cluster.servers=24 --set runs.count=22 --set fabric.uplink_mbit=600000 \
@@ -60,6 +60,7 @@ Now the first failure only moves a server to the end, which costs nothing. When 
 | | No multicast | Beside it |
 |---|---|---|
 | The whole laboratory, seed 2, with two elections | 399 GB/s, no frame lost, a p99 of 171 ms, 327 at most, 1.03 bytes a byte | |
+| The same with seed 1, at 17ff5dbb | 399 GB/s, no frame lost, a p99 of 117 ms, 307 at most, 1.02 bytes a byte | |
 | The quarter, with one server frozen and one link at 2% | 100 GB/s, no frame lost, a p99 of 47 ms, 167 at most | |
 | `writer-bound.toml`, 6 s | 244 MB/s, 1.015 bytes a byte | `fanout`: 80 MB/s |
 | Congestion 3101 to 3120, unseen before: mean share of the ceiling | 90.2% | Multicast: 91.0% |
