@@ -38,6 +38,7 @@ The rack's failure only pushed the servers into that state. At 240 GB/s the rule
 | | Congestion 1018. Multicast has 0.52 and 1.17 | 0.48, 1.39 | 0.47, 1.17 |
 | Keepers in one rack are neighbours | Congestion 1006 in two racks, in GB/s. Multicast has 0.96 | 0.72 | 0.96 |
 | A lost window moves its forwarder to the end, and the members forget their timeouts | A forwarder that loses everything, on 30 seeds: the longest wait | 78 ms, on 10 | 49 ms |
+| After a timeout, a member tells of the next packet at once | Facility 3101 for 0.9 s, on three seeds: the longest wait, and frames lost | 315, 441 and 697 ms; 2 | 180, 301 and 250 ms; 0 |
 
 **The first lane.** With free processors, a chain equalled multicast on case 1016 (2.40 and 2.41 GB/s), so the protocol was not at fault. An event loop that forwards sends a whole turn's data at once, at the link's rate.
 We take it that the next ports read its wait as their own queue, but only the cure was measured. The trial stood in for the threshold by a weight of eight.
@@ -71,6 +72,7 @@ Now the first failure only moves a server to the end, which costs nothing. When 
 
 - **Very shallow buffers.** Case 3118 has 36 kB for each port of 10 Gb/s. With free processors the chain equals multicast there too, so a lane's batch is still too long a burst. Forwarders do not pace.
 - **The peak.** Offered 160 GB/s, the quarter carries 130 by chains and 159 by multicast. All 16 lanes are wanted from 11 GB/s a server on, and sockets overflow again.
+- Only chains tell of a lone packet at once. Other transfers pay two timeouts for each lost window too, and were not tried. The table above is from before that change, and case 3111's one frame was not traced.
 - The event loop still forwards what came before its offer. That is 4% of its time in the laboratory, where it is 90% busy.
 - **IPv6 is not built.** An address has six bytes in each header, in the nonce and in the stored map. Aliases from the cluster file would leave those alone, but a client would not know a server that joined later.
   So the map must hold whole addresses, which changes a stored format. Headers can keep six bytes, by the aliases that NAT uses.

@@ -31,7 +31,7 @@ enum Doubt {
     /// It has lost much of what we sent it ourselves. So may all servers, behind one full uplink. Three copies
     /// would then only make things worse, so this cuts no chain.
     Hearing,
-    /// It has done so again in the next transfer that it had to pass on.
+    /// It was unproven, and has failed in the next transfer that it had to pass on.
     Forwarding,
 }
 
@@ -166,7 +166,6 @@ impl Chain {
                 }
                 continue;
             }
-            // A small window that is lost whole counts too, since more would take a timeout for every few pieces.
             let is_all = lost >= TELLING_LOSS.0.max(sent_since);
             let is_telling = is_all || link.nacks >= TELLING_LOSS.1 || is_stalled;
             match feeder {
@@ -174,6 +173,7 @@ impl Chain {
                 None if is_telling => {
                     _ = doubted.doubts.insert((member.server, Doubt::Hearing), now)
                 }
+                // A small window that is lost whole counts too, since more would take a timeout for every few pieces.
                 Some(feeder)
                     if (is_telling || member.flight.has_timed_out())
                         && !doubted.has(now, member.server, Doubt::Hearing)
