@@ -70,6 +70,7 @@ It ran on three to six cores of a crowded machine, so the rates say nothing of t
 |---|---|---|---|---|---|---|
 | Unicast | 140 | 104 | 44,397 | 0 | 122, 481 | 5 equal at 49,192 |
 | Multicast through a relay | 103 | 76 | 32,598 | 0 | 189, 583 | 5 equal at 33,438 |
+| Unicast for 60 s, after the formats were frozen; the old side is a debug build | | 113 | 30,027 | 0 | 104, 391 | 5 equal at 33,128 |
 
 It found nothing to mend. So I checked with `strace` that it is not vacuous: a new client's datagrams begin with 9 both ways before `finish` and with 10 after it, and an old client's still with 9.
 An old server that was fenced during the upgrade ends with `the cluster runs version 2`, and one on an upgraded folder with the release to start.
