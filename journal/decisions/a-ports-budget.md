@@ -97,3 +97,35 @@ A bound of two gave none of 180, and kept 6.6 to 6.8 MB/s for the 256 writers. W
 - With the bound on an old write's share, the whole of case 28 gets 96%, but four times a writer still has nothing settled for 4 s, and one write takes 9.8 s. Case 48 gets 99% and keeps every promise.
 - No full set has been run on fresh seeds yet.
 - The weights for beamlines are unchanged, so a newcomer still has its head start on a port that is always full.
+
+## The rules in detail, as of 0.3.0
+
+Servers clock their writers. It needs no priority, no configured rates and no ECN. The journal has the measurements for [the law](clocked-window.md) and for [the budget](a-ports-budget.md).
+
+- A **window**, per transfer. A status names the newest data that has come, and how many bytes may be under way beyond it, repairs included. Any window lets one packet go. A window of 0
+  says that older transfers go first, and a port with room lets more run, so waiting for several members cannot deadlock. If a whole window is lost, the writer asks, and sends single packets only as it is answered.
+- A **share**, per writer: the pace for all that it sends to this port, small chunks and prefixes included. It is a window in each round trip, so under one packet the window becomes a pause.
+
+A server keeps one **budget** (`receiver/controller.rs`), and divides it by weight among the writers that are sending. A crowd that lasts 50 ms moves the budget itself. Each packet has a **price**.
+For each unit by which that is off the accepted price, usually 1 to 1.3, the budget moves 2% a round trip for each writer.
+
+A gap that is too long for random loss is **overflow**, and the queueing behind it is the buffer's **depth** (`receiver/overflow.rs`). While that is under four round trips, overflow cuts the budget by 0.3 of the lost bytes,
+and the price moves it only 5% a round trip in all. Under two round trips, the port reports a load of at least 75%. The depth grows by a factor of e in each 0.2 s with no overflow.
+
+| A packet that | Costs |
+|---|---|
+| queued | 1 for about four round trips of queueing, or for half the depth. Large windows pay more, and 11% of loss doubles the price |
+| waited at all, while more data is lost than offers | up to 3.3. This keeps buffers of a few packets from overflowing |
+| was lost | 0.25 more than is accepted, so random loss cuts next to nothing |
+
+Queueing is how much later a packet came, by its stamp, than its writer's quickest, less the time that its burst takes to cross the links (`receiver/path.rs`). A difference in the clocks' speeds is learnt from offers and polls.
+So a rack's uplink is found just as a port is. Data that another writer's has overtaken by 16 round trips was in a queue of its own, and narrows only its own writer's window.
+
+- The shares together stay within twice the port. Each stays within 1.5 times what the fastest writer uses, or three times at the start and on a calm path of over 600 MB/s.
+- The budget grows ever faster while nothing queues. A port starts at its configured rate, or 12.5 MB/s, and does so again after half a second with no writer. While it starts from that guess, it grants at least what has lately come with no queue, and tells writers that pause between bursts whenever the share has doubled.
+- A port accepts a higher price if it sets its writers' pace, if its window is very small, and if it grants less than their other ports do, which their offers say. That levels the ports behind one uplink.
+- A transfer is granted two windows and a packet, within its part of three quarters of the socket's buffer. A fast server whose socket stays far from full shares out 12 ms of its data instead. If that would leave each under 300 kB, only the oldest run, 32 at least. While the path is calm, it also gets 20 ms at its pace, so statuses are few. Otherwise it gets as long as the hosts have lately stalled.
+
+All that a writer emits passes one token bucket: 98.5% of its bound, at most 192 KiB deep, with 16 KiB
+of debt for control packets. While even the newest data that any server has came late, the writer takes its own link for the bottleneck,
+and neither gives up nor repairs what may still be waiting there.

@@ -39,3 +39,41 @@ A reader's key can grow the catalogue by founding and forgetting groups, by abou
 
 **Tests.** `the_best_catalogue_of_any_majority_has_every_firm_entry` and its neighbours, `voter/src/tests/catalogue.rs`, `store/src/catalogue/tests.rs`, and in `scripts/repro`:
 `recover-undoes-an-unheard-retirement`, `recover-forgets-unlisted-servers`, `returning-servers-eviction-is-void` and `half-the-disks-stop-all-orders`.
+
+## The rules in detail, as of 0.3.0
+
+### Firm entries
+
+An *elector* is a server whose listing has a working disk. An entry is *firm* once most electors have synced it on all their working disks, counted before and after each change of members.
+
+1. The log commits the entry, and each voter tells its servers the new length.
+2. A server saves the log's position, then fetches and syncs the entry, and says `Synced`.
+3. The log counts those words (`placement/src/catalogue.rs`), and the voters tell the servers the new firm length.
+
+| Until the entry is firm | |
+|---|---|
+| An order, a drain, or a group's founding | is not acknowledged. After 2 s the voter says `busy` or `unavailable`, and the client asks again. |
+| A reply that an order changes | waits, and then says `unavailable`. A seal changes no read of chunks. |
+| A claim beneath an order | stays pending and uncounted, so no copy is released. |
+| A server | deletes nothing for an order. |
+| A server with a new disk | takes no copy, claims none, and reports nothing to a successor. |
+
+An order that was refused may still become firm later. The log takes no further order while 4,096 names wait, or during a roll call.
+
+### Disks
+
+A disk draws a *name* when it first saves a catalogue, and keeps it until it is wiped. A wiped server may have forgotten a promise to a successor, so it has no vote until its new listing is firm.
+The log counts a server that has any of its listed disks, and an election only one that has them all. So the two always share a disk.
+
+A disk that fails, is wiped or goes back stays listed as *missing*, since it may have had a chunk's last copy. So does one that is declared lost while a server recalls a mount which it may lack. The leader *strikes off* missing disks once no chunk is short of copies and nothing is doubtful.
+It then also strikes off servers that are fenced and either drained or declared lost. A server that is only fenced keeps its vote, so drain those that are gone for good.
+
+If half the electors lose their disks, no entry can become firm. Writes go on, and `status` says what waits. `recover --lost` then shrinks the electorate of the live log, and *bars* the lost disks: their servers are admitted only with empty ones.
+A registration shows no names, so a barred disk with an unknown incarnation has a session until its first `Synced`. It takes and reports no copy meanwhile.
+
+### A successor
+
+`recover` sends the successor the best catalogue, page by page, and the successor numbers the entries anew. A table that was kept has the first ones already, and can pass on to the next successor until this one has acted. The successor then writes its own first entry,
+and answers nothing until that is firm, counted in every electorate since the last firm entry that it inherited.
+
+A server keeps its old catalogue until it has the new one as far as that entry. It then replaces the old one in one step, and never merges the two.

@@ -33,7 +33,7 @@ Reading the library (lsm-tree 3.1.10) showed that these figures are not a matter
 the space still comes back only by compaction. RocksDB has range tombstones and can compact a range on request, but is a large C++ build for every
 user, and its readers also pay for range tombstones until they are compacted away.
 
-**Choice.** A table of our own, of about 1,600 lines ([docs/internals/table.md](../../docs/internals/table.md)). It can be so small because its users already have a log and
+**Choice.** A table of our own, of about 1,600 lines ([its format](../../docs/internals/storage.md#tables)). It can be so small because its users already have a log and
 gather their changes in memory, so it needs no journal, memtable or sequence numbers. Its manifest lists *slices* of immutable files, as Pebble's
 virtual SSTables do, and clearing a range edits that list. It reaches its files through our `Disk` trait, so its tests cut the power at every step,
 which we could not do to the library. The price is that we maintain it, and that old tables must be copied once.
@@ -54,3 +54,9 @@ showed no fall up to 40 million on the busy machine. On the quiet one they fell 
 
 Hashing the pending claims instead of keeping them in a B-tree, and asking once instead of three times whether a chunk's run is retired, then took `bench-log` from 126,456 decisions a
 second to 142,819 (medians of three alternating runs on a busy machine). The figures for a whole shift are in [journal/runs/log.md](../runs/log.md).
+
+## The rules in detail, as of 0.3.0
+
+- **Compaction** runs on the table's own thread, in steps that write one file of 32 MiB. Tiers are merged whenever the newer
+
+- **A full disk.** The table leaves the last 16 MiB to the log or journal beside it, and goes on when there is room again.

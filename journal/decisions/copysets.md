@@ -68,3 +68,44 @@ Later, three servers are awaited if they share a group, as many do among twelve.
 
 Three servers of one group, or two voters of seven, must still be awaited. `resume` tells each running voter which others to do without. It still needs a majority and takes its floor from all who answer, which `--trust-disk` does not.
 Then it excuses the silent servers in the one roll call that `status` named, so a late copy of the command does nothing. They keep their say, and close the log if they return with a lost commit.
+
+## The rules in detail, as of 0.3.0
+
+### A log that went back
+
+Each leader's first command begins an *epoch* with a random name, and a *position* is an epoch and an index. A voter tells its servers the position before each outcome and retirement. They save it
+with the note, or before they carry out the retirement, move it only along one history, and show it when they attach. The log itself judges a position that a voter lacks, so a voter that lags raises no alarm.
+
+| When | The log |
+|---|---|
+| A voter has taken part on trust: by `--trust-disk`, or because a majority of the disks could be old | Holds a roll call, and is in doubt until every server has answered or an admin excuses it with `resume`. A fenced one must answer too, unless it was drained or declared lost. So must each that a voter's cluster file lists, or that has connected to a voter. |
+| The same, by `--trust-disk` on a folder that is no copy, or with `copysets = true` and at most two folders that are empty or [copies](../../docs/internals/consensus.md#copied-folders) | Calls only the servers that are not fenced. It is in doubt until at most two have not answered, or those include no [copyset](../../docs/internals/placement.md#copysets), or an admin excuses them with `resume`. |
+| The voters went on [beside two empty folders](../../docs/internals/consensus.md#empty-and-damaged-disks) | Waits for `resume`. With `copysets = true` it waits only for every server, unless a third folder is a copy. |
+| A server's answer, however late, is a position that the log lacks, or a successor's founding; or at any time three servers show such a position. Fenced servers and those that the log has never registered may answer too | Is in doubt for good. `recover` replaces it. |
+| One or two servers show such a position outside a roll call | Gives no `not-found`, no listing and no feed, and leaves their claims pending. Writes go on. |
+
+In doubt, it gives no `not-found`, no listing and no feed, takes no new ID and no retirement, heals nothing and releases no copy. Its voters then add their position to their Raft messages, and one with another history drops those.
+
+Former voters that are restored together would revive the log as it was. So the leader sends its map to each silent former voter once a second, and such a server gives up its old seat.
+
+### Copysets
+
+A *copyset* is three servers that may hold a chunk together. Each holder of an acknowledged chunk knows of its commit, so a roll call can do without servers that include no copyset. It does so only with `copysets = true` in the cluster file.
+From 12 servers on, the log keeps a copy of the racks, groups and voters, and two conditions on holders: whether they share a group, and how many racks they span.
+
+| Holders have lately | As after | A roll call does without |
+|---|---|---|
+| shared a group, in three racks | ordinary writes | any two racks, or any servers of which no three share a group |
+| spanned three racks | healing, unicast, a replaced holder | any two racks |
+| spanned two racks | the same, with few racks or little room | any one rack |
+| shared a rack | | any two servers |
+
+- A claim that would make another set of holders is called pending and not counted, and the log *proposes* looser conditions. Every voter asks its servers to save that position.
+- A proposal takes effect once the servers that have saved it include a present copyset, or three voters' servers. A roll call does without neither, so a log that loses the proposal hears of it. Servers then repeat their pending claims.
+  Three or more servers that are at least half of a rack stand for its voters' servers.
+- A retirement proposes the present copysets again, and is acknowledged when that takes effect.
+- A roll call goes by the present and the proposed copysets, and by those that an entry has replaced which may not be committed. It counts fenced servers among the silent, and those that register with an empty or old store. An answer counts only from a server that has registered.
+- The leader renews the copy when the map changes, in the same way, and tightens what no placement has needed for 5 to 10 s.
+
+This protects any number of restored voters' folders while servers keep their stores. A store that is put back together with them answers without knowing, and [that can hide a commit](three-bad-disks.md#what-no-rule-can-close).
+`state_machine/copysets/model.rs` searches the code itself exhaustively.

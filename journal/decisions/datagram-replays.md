@@ -41,3 +41,26 @@ because the log already settles late duplicates, so the gap costs at most that m
 
 **A wrong guess.** We meant to use the header's stamp for the transfer protocol's queueing delay too. But that must be the writer core's own
 `now`, which starts at zero and is virtual in the simulator, while this must be near the calendar. Each got its own field, for 4 more bytes.
+
+## The rules in detail, as of 0.3.0
+
+| A recorded datagram is sent | What stops it |
+|---|---|
+| Again | A window of counts for each sender, destination and class: 2,048 for control, and 16,384 for data. A fast flow's grows to cover 0.1 s, up to a million counts, within 8 MiB for all flows. Older ones count as lost. |
+| To another node, or back to its sender | The sealed destination is not that node, nor a group of it. |
+| After the receiver restarted, or forgot the sender | Each datagram is stamped with its sender's clock. A new window takes only stamps from after the restart or the forgetting. |
+
+Clocks need not agree. If a stamp looks too old, or more than a second ahead, the receiver drops the datagram and asks the sender
+for its clock, in an exchange that names both processes. A wrong clock thus costs a retransmission at first contact.
+
+That query, of 124 bytes, is the only answer that a stale replay draws. A receiver sends each sender about ten at first and then
+one a second, and at most 2,000 a second in all.
+
+**What remains.**
+
+- If a sender's clock is *d* ahead of a receiver's, what it sent in the last *d* before that receiver restarted or forgot it can be accepted
+  once more. A receiver forgets after five idle minutes or more, or when it tracks 12,288 senders and flows.
+- A datagram that a node never received can be delivered late, once, as the network itself might.
+- A forgotten sender's clock query is answered once more.
+
+No promise rests on any of this. To the protocol each is a late duplicate, and the log settles those.

@@ -40,3 +40,36 @@ None of these was timed. They were judged by the histories that they get wrong, 
 ## What is left
 
 A run whose every copy and record lay on disks that were declared lost looks new. No answering disk differs from one in a cluster that never had that run.
+
+## The rules in detail, as of 0.3.0
+
+### After a recovery
+
+A successor frees no name unasked (`state_machine/doubts.rs`). The *root* of an ID is its first folder, or as many as `recover --run-depth` says. An ID with fewer folders shares a root with those directly beside it.
+A root is *doubtful* if a reported copy, a kept record or an inherited order belongs to it, however late that turns up. Its known chunks are read and healed. Its other IDs answer `unavailable` and take no write.
+Listings, counts and feeds that touch it are refused, and nothing in it is sealed, archived or evicted. It can be retired.
+
+| The doubt about an ID ends when | Because |
+|---|---|
+| Every disk of the catalogue has reported. One that is wiped, unmounted or declared lost has not | No disk can hide a chunk |
+| A sealed run around it has as many chunks as its seal counts, or is evicted or retired | The run has no other chunk. One that is short stays doubtful even when every disk has reported |
+| An operator's *decision* on it is firm. The log takes one only after the running servers have reported | What is missing is given up. `--adopt` closes each doubtful root to new IDs, and `--reopen` leaves a prefix writable. The newest decision counts, and none undoes a seal |
+
+A decision ends the doubt in its own log alone. An archived run that has lost chunks is then read and listed with its archive, and followers get those chunks when it is evicted. Beyond 131,072 doubtful roots, roots get one folder wider.
+
+| A reported copy whose ID has no record | Outcome (`state_machine/reports.rs`) |
+|---|---|
+| Marked by an earlier log than a decision on it, or than the upgrade that wrote the first catalogue | It loses its mark, and stays as unexplained |
+| Marked by an earlier log than a seal around it | It stays as unexplained. So a sealed run never grows, and its archive lacks nothing |
+| Marked by an earlier log than the one whose catalogue was inherited | It waits until all servers that may have newer marks have reported, or are declared lost |
+| Marked otherwise | It makes the record. A rebuilt copy is marked before it is claimed |
+| Unmarked | It *withholds* the ID, which is then doubtful by itself. It makes the record if every disk has reported, all copies agree, and the run is open, or is sealed and lacks as many chunks as it has such IDs. Under a quota, an open run takes a writer's retry. A marked copy, a seal's count or a decision frees it |
+
+With more than 65,536 withheld IDs or 131,072 short runs, reports end no doubt. The rules of the successors that earlier releases founded only replay old logs (`state_machine/legacy`).
+
+### New runs during a recovery
+
+Until all servers have reported or are declared lost, a successor is *shut*. It refuses a claim on an unknown ID, and starts to ask about that ID's root, up to 1,024 at a time. A lookup or listing with a key that may write does so too.
+Each server that owes its report seeks the root in the index of each disk, and says if it has no copy there from before the recovery. It is believed only when its report would be.
+
+The root *opens* when the log itself would, if those servers had reported. It then takes new IDs and gives listings and `not-found`, unless it turns out to be doubtful. Up to 16,384 roots can be open, and only writes open the second half of those.

@@ -7,7 +7,7 @@ The aim was at most 1.1 bytes a byte from 256 kB on, with no server that a write
 
 ## The choice
 
-The writer sends to the first of three keepers, and each passes the sealed datagrams on to the next. [The transport's page](../../docs/internals/transport.md#with-no-multicast) has the rules.
+The writer sends to the first of three keepers, and each passes the sealed datagrams on to the next. [The transport's page](../../docs/internals/transfer.md#with-no-multicast) has the rules.
 
 | Option | For it | Against it |
 |---|---|---|
@@ -85,3 +85,17 @@ Lanes forward before the gate has looked for replays. A bitmap of each transfer'
 | Host names | They are looked up when the cluster file is loaded, and one that does not resolve is an error. The log keeps addresses, so no stored format changed |
 | Two cards | They are the kernel's job, under one address. `scripts/repro/network/server-with-two-cards` shows it with equal-cost routes. A bond was not tried. A second address in the map was not built |
 | IPv6 | Not built. An address has six bytes in each header, in the nonce and in the stored map |
+
+## The rules in detail, as of 0.3.0
+
+| | |
+|---|---|
+| Who forwards | The thread that read the datagram, once its seal is checked. It stays under the writer's seal. Data that is ahead of its offer waits for 200 ms, within 8 MiB |
+| Bounds | Only for a transfer that the server has accepted, only to the next member's address in the map, each piece once, and two hops at most |
+| Credit | Each port sees only its own link. A forwarder adds the delay so far to the header, and marks a piece that follows a gap of its own |
+| Repairs | They go to the member that asks, and on down the chain. A member that has had to report no new data tells of the next packet at once |
+| A silent or slow member | It moves to the end, and is replaced as usual. A write that a slow port holds up starts afresh |
+| A member that gets no data | If the write starts afresh, it sends three copies |
+| A forwarder that loses over a quarter of what it gets | It comes last in every chain for 4 s. If it has to forward meanwhile and fails again, chains end at it, and other keepers get copies of their own. If three fail in a row, the writer sends three copies for that long |
+
+Data that servers [pass on](../../docs/internals/transfer.md#with-no-multicast) keeps its writer's seal. That seal leaves out what changes on the way: the next stop, the delay so far and two hints. So a recorded

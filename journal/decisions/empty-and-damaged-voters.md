@@ -54,3 +54,34 @@ The model leaves out the servers and the random skip of terms. The voter's tests
 The simulator no longer has an operator who vouches for disks, since no draw needs one.
 
 `two_empty_voters_and_an_old_one_deny_no_chunk_while_one_server_knows_of_it`, `beside_two_empty_voters_the_log_opens_once_every_server_has_confirmed_it`, and on real processes the `after_a_power_cut_` tests of `old_disks.rs`.
+
+## The rules in detail, as of 0.3.0
+
+### Empty and damaged disks
+
+A *damaged* folder has a log, seat or table that is corrupt, missing or gives `EIO`, `EUCLEAN` or `EBADMSG`, so that its voter cannot open or has stopped. Its server reports it as empty. A folder that is only full, locked or forbidden leaves its voter silent.
+A running voter looks for missing files twice a second, and reads its log every hour and for `scrub`. If it could not start again, the leader replaces its seat.
+
+With two empty folders of five, the other three go on once all of them have answered and promised a higher term. In general: no voter is silent, and those with logs are a majority.
+Unless one of their disks is old, that majority has every commit. They cannot know that, so the log's [roll call](../../docs/internals/placement.md#a-log-that-went-back) then waits for `resume`, or with `copysets = true` for every server.
+They first listen for 2 s, and ask any voter that speaks to them, since voters that joined after their disks' time may be starting too.
+
+After a power cut of five voters:
+
+| Empty or damaged | Old | Goes on by itself | Commits |
+|---|---|---|---|
+| 0 | 0 to 2 | yes, after the usual roll call | all kept |
+| 1 | 0 or 1 | yes, after the usual roll call | all kept |
+| 2 | 0 | only with `copysets`; else `resume` | all kept |
+| 0; or 1 | 3 or more; or 2 or more | the same as above | May be lost. The log closes, unless only servers that the roll call did without know of them; then when one returns |
+| 2 | 1 or more | only with `copysets`; else `resume` | May be lost. The log never opens if a server knows of them that it has registered, or that a voter knows of |
+| 3 or more | any | no: `recover` | |
+
+A closed log denies no chunk and takes no write, until `recover`. Each holder of an acknowledged chunk knows of its commit, and so does every other running server within a second.
+Three voters go on beside one empty folder in the same way as five beside two.
+
+### Copied folders
+
+The folder's empty file `stamp` has a time of modification that is made from its own inode and birth. A folder that was put back by `cp`, `tar` or `rsync` has another, or a log whose
+time of modification was set back. Its voter tells the others that it is a copy, until the log has begun a roll call. With a third disk known to be empty or a copy, the voters first listen for 2 s, and that roll call excuses nobody.
+A copy beside two empty folders of five also needs `resume`. An image of a whole disk leaves no such trace.

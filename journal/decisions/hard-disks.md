@@ -133,3 +133,16 @@ The write takes half of its former time all the same, probably since journals an
 - `top` marks a server's slowest disk as hard. `status` does not show classes.
 - One slow disk of 44, and reads beside ingest, have only the single runs above. Scrubs and healing beside ingest were not measured.
 - The simulator waits for a moment at which no server has a copy in progress. A routine scrub of many small chunks on hard disks may leave none, and the run then fails with "has not settled".
+
+## The rules in detail, as of 0.3.0
+
+A disk's *class* is hard if the kernel does not know it as flash, and 32 syncs in a row at the start each take over 3.5 ms. So a hard disk behind a controller's cache counts as flash.
+[The journal](hard-disks.md) has the trials. A hard disk differs in these ways:
+
+- One thread works it in *cycles*. It writes all chunks that wait, up to 112 MiB, as one stretch for each directory. It syncs them, and then writes the journal once, for them and for all notes. Nothing is written ahead.
+- Between two cycles, reads and scrubs have 100 ms, and go by their places on the disk. With no writes they have the whole disk.
+- A chunk under 2 MiB that comes again is written again, since reading the old copy would cost a seek. A disk that is nearly full reads it.
+- While a cycle writes, other syncs of the process on that disk wait, a voter's too, for 500 ms at most.
+- Journals and logs are filled with zeros ahead, and checkpoints are six times as rare.
+- Writers' windows, the server's claims and its limits on waits grow by some cycles of 400 ms. So on saturated hard disks a write takes 2 to 4 s.
+  A writer's patience with slow holders follows the cycle that its writes show.

@@ -30,3 +30,36 @@ thread that sends heartbeats. And a learner that answers but never catches up, a
 every later change of seats.
 
 600 seeds of the voters' own fault test (eight cuts, pauses, power cuts, rollbacks or hand-overs each) then found nothing.
+
+## The rules in detail, as of 0.3.0
+
+### Seats
+
+The leader takes one step at a time: **learner** (a new seat, on a healthy server in the rack with the fewest voters) →
+snapshot → **voter** → the old seat is removed, [or before the promotion](driving-raft.md#reads-seats-and-snapshots) if the log would need the learner. It first signs a [voter certificate](../../docs/internals/security.md#voter-certificates) for the learner, and goes by the racks in its cluster file. It adds seats until there are five, or [seven](../../docs/internals/consensus.md#seven-voters), and replaces a seat that is:
+
+| | |
+|---|---|
+| silent | for `repair_after`; for 10 s while its server is up; for a second if its server is wiped or fenced |
+| unable to catch up | for `repair_after`, 30 s, and the time for a slow snapshot |
+| a slow learner, while a successor lacks four voters | for 3 s and the time for a slow snapshot, if an untried server has room; the 3 s double each time |
+| damaged | as soon as its voter says that it has found rot in its table |
+| draining | at once |
+| short of space | for 5 s, if some server has room for a voter |
+| one of several in a rack | if a server of the cluster file in an emptier rack has been up for 30 s, and every voter has caught up |
+
+With no server to spare, a wiped or damaged voter gives up its seat first and is then given a new one. One that is only silent does so after its server has been up for 2 s of that silence,
+and has told of no shortage of descriptors or memory. A removed voter that returns is told
+so by any voter that it reaches, or by the map.
+
+Each voter reads 16,384 rows of its own table every second, which covers a shift's records in five hours, and goes on after a restart
+from where it was. One that finds rot, this way or in ordinary use, keeps voting until it is replaced, and `status` lists it as absent.
+An I/O error counts as rot if a second follows before a whole pass has been read.
+It leads only if every other voter is damaged too. A leader whose log write has waited 2 s, while a majority of the others have stored more, hands over.
+
+### Healing
+
+After a fence, a return, a new incarnation or a drain, every voter surveys all its records, on six threads of low priority. So an election
+needs no survey, and neither does a damage report. A voter that restarts makes a new one. The leader advises servers to fetch the chunks with one sound copy first, then two, then those
+to be moved, and last those with none or with three failed tries. It prefers a rack that has no copy. The fetched copy
+is claimed like any other. Healing has ended when `status` says `surveyed` and nothing is short.

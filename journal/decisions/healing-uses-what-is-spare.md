@@ -14,7 +14,7 @@ After a few seconds of load, `series.toml` and `heal-small.toml` spent 45 to 77 
 | Pace healing by its own delays, as LEDBAT does | Not built. It needs the delay of an idle path, and has none while writers run |
 | **Watch how the writes fare** | Chosen. Whichever resource is short, writes queue at it |
 
-The old rates and rests stay as a floor, so a cluster that is always overloaded heals as before. A *boost* multiplies them while writes take under 30 ms from offer to decision. [The protocol](../../docs/internals/protocol.md#background-work) has the rule.
+The old rates and rests stay as a floor, so a cluster that is always overloaded heals as before. A *boost* multiplies them while writes take under 30 ms from offer to decision. [The protocol](../../docs/internals/placement.md#background-work) has the rule.
 Only that threshold was tried. Draining and levelling fetch in the same way, and were not measured.
 
 ## Measured
@@ -49,3 +49,22 @@ On the 32 cores, 3b06448a rebuilt **120,000 copies a second**, in one run. That 
 - Rebuilding stops at a fifth of the link, even in a cluster with one switch. A server that no writer uses just then cannot see that it fills an uplink.
 - Where an idle write takes over 30 ms, as on slow disks, there is no boost while writers run.
 - Only writes are watched. Readers share the disks with a boosted scrub, which keeps up to 16 MiB in their queues.
+
+## The rules in detail, as of 0.3.0
+
+| Work | Guaranteed rate for each server | Starts |
+|---|---|---|
+| Rebuilding copies | 8% of its link, and 100 MB/s at least | on the leader's advice |
+| Claiming again | the same | after a session expiry |
+| Urgent scrub | the same | when one damaged copy is found, or on `chunkcast scrub` |
+| Routine scrub | all that it holds in a week, and 8 MB/s at least | a minute after the start, and after each pass |
+
+A scrub, and claiming again, go round the IDs in a circle from a cursor that is saved every 10 s, so restarts cannot keep them from the last IDs.
+Each covers only the copies that were there when it began, so it ends however fast chunks arrive.
+
+Each runs at a quarter of its rate while ingest is busy. While any writes come, rebuilding also goes in turns. A turn
+takes what the last one would have finished in 20 ms, from 2 to 64 MiB and up to 512 chunks. It then rests three times as long as that took, or
+just as long if the next chunk has only one copy left.
+
+The *boost* uses what is spare (`server/src/core/boost.rs`). It grows by a fifth every 50 ms, up to 128, while the server's writes take under 30 ms on average from offer to decision.
+When they take longer, or ingest is busy or the log behind, it falls to a quarter. It multiplies the length of a turn, and all rates but the routine scrub's. Rebuilding stops at a fifth of the link.

@@ -65,3 +65,55 @@ There is no figure from 32 idle cores. That run failed, because `bench` begins b
 
 **Left open.** A server's key cannot be revoked, since it holds the master secret of the datagrams. A limited admin cannot archive, because readers
 would go to the place that it names with their own rights.
+
+## Bounds and certificates, as of 0.3.0
+
+### Streams
+
+TLS 1.3 (rustls; X25519, Ed25519, AES-128-GCM) with certificates on both sides, and ALPN to agree on [versions](../../docs/internals/versions.md).
+The role is a name in the certificate, and cores check it for each request. Only a server's certificate is accepted from
+the listening side.
+
+| Bound | |
+|---|---|
+| A message from a client; from a server | 64 KiB; 16 MiB |
+| A chunk, only from a server to whoever opened the stream | 64 MiB |
+| Unsent on one stream, before it is closed | 64 MiB of messages, 1 GiB of chunks |
+| Unfinished handshakes, of which the oldest makes way | 2,048, for 10 s each |
+| Streams; those of strangers in their handshakes | 16,384; 2,048. Both bounds, and that for one key, fall with a low limit on open files. |
+| For one client's key: streams; bytes in their buffers, beyond which its fullest stream is closed | 8,192; 64 MiB |
+| A peer that takes no bytes and answers no keepalive | about 30 s |
+
+A client gets a share of a node, by key and then by stream. Programs that must not affect each other should have keys of their own.
+
+| | One key | One stream |
+|---|---|---|
+| Requests that wait at a voter (32,768), reads that wait at a server (12,288) | no more than are still free, so at most half | at most a third |
+| A voter's time for requests, a server's disk for reads | in turn with the other keys; at a voter, by the reads that its requests take | in turn within its key |
+| A server's memory for reads | three quarters, and a reserve that one key cannot use up | a quarter, or one read |
+| A reader that takes nothing | | closed after 20 s, or after 2 s if it shuts another stream out |
+
+A read of a chunk that a server lacks adds nothing to the log, unless the log names that server as a holder.
+
+### Voter certificates
+
+A node takes a server for a voter only if its own map or cluster file says so, or if it is shown a chain of signed *voter certificates* that starts at one of those. A voter certificate names
+the cluster, one log and one server. The leader signs one before it gives a server a seat, and `recover` signs one with the admin's key for the first voter of a successor.
+They travel in the map, and first on each stream between voters. So dead voters are replaced with no operator, and a node with an old disk, or with only the cluster file, can
+still tell the present voters from a thief.
+
+| What arrives | What counts |
+|---|---|
+| A message between voters | It is heard only from a voter. Any other server's stream is closed. |
+| A map, whether sought, pushed or sent by the voter in use | Only a voter's is followed. Another server's says where to look, for voters whose voter certificates it shows and for chunks in a minority, and is dropped once there is a leader. |
+| A map of a successor log | Only with an admin's voter certificate for that very log, or with voter certificates that most of the cluster file's `voters` have signed in it. New keys leave only the latter, until `recover` signs again. |
+
+A voter certificate lasts as long as its log, so `recover --force` is the way to withdraw them all, except as proof in a receipt. `voters` in `cluster.toml` is where a new node's chain starts. **Set it to the present voters**
+when you hand out new keys, which void all voter certificates, and when you upgrade from a release without voter certificates. Otherwise, unless a founding voter still has its seat, new clients find the log
+only while one of the founders' servers runs.
+
+### Retirements
+
+An admin signs `chunkcast 1 retirement`, the cluster's ID and the name, with the Ed25519 key of the admin's certificate. The certificate goes with the signature.
+A verifier checks that the cluster's authority issued it, and for the admin's role. After [new keys](../../docs/operate/security.md#threat-model) are made, a server that had not yet carried out an
+older retirement cannot verify it: it keeps the copies and reports them, and retiring the run again frees them.

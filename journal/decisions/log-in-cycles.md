@@ -110,3 +110,17 @@ or moved it every 100 ms. No bug was found. The machine was heavily loaded, so t
 
 `the_backlog_of_an_outage_keeps_away_from_the_voters_machine` does not pass by luck. At 4b736d4b its workload clears in 4.2 to 5.4 s on seeds 1 to 24, within the limit of 5.5 s.
 At bdf74079, seeds 1 to 12 took 4.3 to 5.0 s, but for seed 11 with 7.2 s.
+
+## The rules in detail, as of 0.3.0
+
+An entry costs the voters two dozen messages, an fsync each and a signature each, whatever it holds. A lone write gets an entry at once. With more load the voters change how they work:
+
+| From | What changes |
+|---|---|
+| Any load | The leader *joins* an entry's plain claims, if that makes it shorter: it names each chunk once. A chunk whose three claims are in one entry is committed in one step. Each claim keeps its number and its outcome. |
+| 1,000 decisions a second | The log works in cycles. After an entry, every voter leaves its servers' claims in their sockets for a gap, and then all forward together. The gap reaches 2 ms at 4,500 decisions a second, and falls to 0.5 ms from 110,000 to 200,000. It is at least 50 µs for each server and busy writer of the voter, up to 4 ms. Messages between voters never wait for it. |
+| 30,000 decisions a second | An entry may take a whole cycle's claims. Its bound and that of the backlog grow with the rate of the last 20 ms, up to twelvefold, and stay so for 2 s. |
+| 5,000 checks a second at one voter | The voter tells its writers how long to leave between checks, so that each names more chunks. A check that finds the voter behind waits until it has caught up, or is repeated whole if too many wait. |
+| 16 KiB of entries to apply | Every other turn only passes messages on. A server's outcomes wait up to one gap, to share a message and a signature. |
+| Six servers to read or write at once | The rest wait for the next turn, so that messages between voters pass them. |
+| 85% of a core | The voter's core moves to a thread of its own, and the event loop keeps the sockets and TLS. It returns when both take under 80%. |

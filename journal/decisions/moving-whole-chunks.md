@@ -58,3 +58,16 @@ Seats already moved to emptier racks after 30 s (`seats_spread_over_racks_again_
 - A server gives up about 160 copies a second (arithmetic), because it confirms 64 freed copies a heartbeat. Levelling small chunks is therefore slow.
 - A retry may be acknowledged with a holder whose copy has just moved. The checker's *synced-when-acked* does not excuse that, though no seed has shown it.
 - Counts beyond the queues' 49,152 chunks are estimates until the next pass.
+
+## The rules in detail, as of 0.3.0
+
+When nothing waits to be rebuilt or drained, the leader moves sound copies, in this order:
+
+| Need | A copy moves | Until |
+|---|---|---|
+| A second rack, then a third | from the fuller of the holders that share a rack, to a server in another with over 2% free | the chunk is in three racks, or in all that have a server which is neither fenced nor draining |
+| Room | from a server that has for 30 s had under 20% free, under half the cluster's mean, and 20 points less than some other; never into fewer racks | that server has the mean free |
+
+It logs a `Move` and advises the new server, which fetches and claims as in healing, and gives way to ingest in the same way. The old copy is freed only
+after that claim has replaced it. A chunk stays put for 5 s after its record changes, and while any holder is silent.
+Each leader counts the chunks' racks in one pass over the table, and again when a server changes its rack or the number of wanted racks changes.

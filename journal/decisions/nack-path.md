@@ -54,3 +54,17 @@ server keeps replay windows for its neighbours as well as for writers. We did no
 
 Our first reason for the echo was wrong. We held the second copy against multicast, but the echo is a second
 packet too. The two cost the same.
+
+## The rules in detail, as of 0.3.0
+
+A keeper that sees a gap waits half a round trip for reordering, then a random time (RFC 5401) of up
+to 24 round trips, or 6 once all data is sent. It asks for what no `Repairing` has covered. The writer
+queues each piece once, and ignores a request for one that it resent after the asker's stamp.
+
+Under lasting loss each member lacks other pieces. So a keeper that has a gap in every 256 packets, or 20 times a second, skips the random wait, and its repairs go to it alone.
+Writes that lack only repairs go first. A repair goes to all if the NACK names half of what was sent and eight pieces in a row, or if a second member asks before it has left, unless those are a trio in three racks, which lacks few pieces, and the writer is far from its bound.
+
+When the writer runs out of things to send, it says so in an offer. While under 0.1% of its bytes are repairs, it does so only after a repair, or when a keeper is overdue. That offer overtakes the data, so a
+member believes it only when later data comes, or none for twice the round trip and recent queueing.
+It also waits while the writer's older data still trickles in late, as its own is in the same queue.
+Receivers have no retry timer: they ask again only after a new offer.

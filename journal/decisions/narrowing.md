@@ -100,3 +100,18 @@ with four writers, 0.5 gave 180 and 170 where 0.25 gave 185 and 183, and at 1 on
 
 The price is 1.4 to 1.6 writer bytes per byte while the fault lasts, and less even waits: with four writers the median fell from 1,079 ms
 to about 650, but the longest rose from 1,081 to 1,190 to 1,430, and one seed of three lost 3 frames where it had lost none. After later changes to rate control, another lost 1.
+
+## The rules in detail, as of 0.3.0
+
+A data packet carries how late its writer let it go, and the kernel says how long it lay in the socket.
+Both are taken off its delay, which leaves the network's queues.
+
+Writers narrow for a shortage of processor time as they do for a full port:
+
+| Who is short | Narrowing begins when |
+|---|---|
+| A server's socket | data waits there for over 500 µs, half of the time |
+| A server's event loop | receiving takes 60% of it |
+| A server's machine | 60% of its cores are busy, and receiving takes a fifth of a thread |
+| A server's credit | 12 ms of its data no longer fit in three quarters of its socket, and receiving takes a fifth of a thread |
+| The writer's event loop | statuses take 60% of it, or a fifth if its lanes or its machine's cores are busy 60% of the time |

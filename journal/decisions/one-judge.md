@@ -7,7 +7,7 @@ three units. Waits reached 3.7 s on [the matrix](../runs/congestion-matrix.md), 
 
 ## The decision
 
-[transport.md](../../docs/internals/transport.md) has the rules. These mechanisms went in f42c31fd:
+[transfer.md](../../docs/internals/transfer.md) has the rules. These mechanisms went in f42c31fd:
 
 | Gone | What does its work |
 |---|---|
@@ -66,3 +66,28 @@ Pricing a writer's own queue against that writer alone mended seed 12000580, whe
 - The longest waits are 4.1 s in case 03, where they were 3.1, and 3.0 s in case 14. The aim is 2.5. Neither was traced.
 - The failed variants were settings of a working copy, and have no commits.
 - Hosts whose stalls no stamp shows still look like full ports, and make a writer narrow.
+
+## The rules in detail, as of 0.3.0
+
+The writer keeps three keepers that count. It promotes a spare, or else adds a unicast, for one that
+
+- refuses, fails, or has lost the majority;
+- is **silent**: asked three times (up to twelve, on a lossy path), for its patience and two of its own answer times, while some other server was heard;
+- is **deaf**: it has answered, yet got none of the data, for 250 ms and 40% of the transfer's time, on a port with no crowd. That span grows up to 2 s if its answers are slower than they once were.
+  A keeper is also deaf if it still lacks data after that span, although repairs to the group have come to three times the pieces sent. Storm control that lets a trickle through does that.
+  For 2 s, growing to 8 s, its server is left out of groups and is the last choice for unicast;
+- is **slow**: before the last piece, three other members report that they would be done in a quarter of its time, or allow a pace of which its full port carries under three quarters. Or its port has had under a quarter of another's capacity for as long as a stand-in would take, with more than that left. A full port's capacity counts there only up to the sum of its shares;
+- is **late**: its full window has held back three members that are ahead, for its patience and two of its round trips (100 ms more, if others have filled its port). Or another keeper has finished this step, and this one has taken twice as long as that one
+  and as writes usually do (four times, while receiving). Past one such hedge in ten writes, the allowance is eight times longer. It never has over 1.5 s without progress after the others.
+  If all keepers wait for the log, they are late after 1.5 s and four times what writes usually take, provided that a hedge is left or a younger write has been decided.
+
+While a whole write usually takes under 250 ms and a hedge is left, a keeper is also slow if it has a slow port that is full or would double the write's time. And it is late
+once it alone has held the data back for twice a write's time. One that is alone in waiting for the log has 250 ms, and four times the usual wait, after the others.
+
+A spare leaves the pace set if it is silent or late, or if its whole port is under three quarters of the keepers' pace. Where the keepers' trio has an address, a spare is late after one retry.
+
+If a member is deaf and most of its group has stalled too, the write starts afresh by unicast. So do the other writes under way that have lost a window. A trial of a group fails in the same way.
+A transfer that has sent under a quarter in a second starts afresh once, if three other servers report far quicker ports than any of its own.
+
+After `Short`, it adds one keeper at a time from outside the placement. A write that makes no progress
+for 5 s (30 s while a disk has it, doubled each time up to 240 s) starts afresh.

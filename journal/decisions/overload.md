@@ -112,3 +112,66 @@ writes show a standing queue wherever it is. They are compared with the quickest
   their memory, so it now does this only when it is waiting for its disk.
 - **Statuses were a third of a fast writer's work.** With simulated processors, `larkspur-outage.toml` at an eighth of its size took 10.7 s to catch up. Renewing
   credit when a half is left instead of two thirds gave 8.1 s, a third gave 7.0, and telling of a rising share only after a quarter gave 6.2.
+
+## The rules in detail, as of 0.3.0
+
+### The window of writes, and batches
+
+A chunk that has been started waits in the writer's queue, oldest first, and sends nothing. The writer keeps as many transfers open as were
+decided in the last 50 ms, plus eight; one over 256 KiB counts for less in proportion, and makes room for one more while it waits only for the log. When even the quickest small writes take over 150 ms, and over twice as long
+as the quickest ever, each counts for up to four. A chunk that has waited until it has less time left than
+a write takes is refused as `busy` without being sent.
+
+The window also has a *ceiling*, since any number of writers may share the voters' links and processors. A proof of a majority that comes 150 ms older than usual halves it, and prompt ones raise it again.
+Under one write, it spaces the writes out. While a proof is overdue the writer pauses, and sends for only 100 ms in every 1.1 s. Neither rule acts if its last write or most of its open ones were over 256 KiB, or counts the writer's own latest stall.
+
+Writes over 256 KiB also have a *disk window*, which they leave when three keepers have stored them. It holds four, plus as many as are stored in 150 ms, plus a quarter
+of the writer's queue, up to as many again. So the disks' queues stay short, they keep working through an election, and a writer that is behind gets a larger part.
+
+A batch is full at 6 ms of the writer's recent rate, between 240 KiB and 4 MiB, and between the chunks that one offer can name and 128.
+It grows to 16 MiB only to keep a writer under 640 batches a second, or while that is 25 ms behind, when its rate is also what it is offered. Above 1 MiB, it must cross a port in 3 ms.
+Zeros align each chunk of 256 KiB or more to 4 KiB, so that its keepers write it with no copy.
+If a batch is over 240 KiB or has over five chunks, or an offer cannot name them, their list follows their bytes. Many different verdicts take several statuses, and the writer polls until it has all.
+A chunk shares a transfer if it is at most a quarter of those 6 ms, between 64 KiB and 2 MiB, or half of a batch that has grown.
+While fewer than four batches are open, whatever is waiting goes at once, and so do 120 KiB while fewer than sixteen are. Otherwise it goes when a batch is decided, when a batch is full, or after 50 ms. It goes to the groups
+of its first ID. The receiver splits it, and each chunk has its own digest, claim, record and verdict. A chunk that is committed but short of copies
+leaves its batch for a write of its own, at the end of the queue. So do all the undecided chunks of a write that three keepers had in full and failed for another reason than space,
+since one chunk may be the cause.
+
+Eight large writes may wait for credit, or as many as were decided in 12 ms. Each busy lane allows one more, and so does each write that a stalled server holds up.
+One batch at a time may pass the large writes that wait for the network or the disks, and gets every second burst. So does the shortest write while none has been decided for 1.5 s.
+
+Once its keepers have all the data, a transfer sends no packets of its own. When it is overdue at a server, one `Poll` asks that server about all of the
+writer's transfers. Each server may have only 4 KiB of polls and repeated offers to answer
+([why](questions-per-server.md)). Beyond that it gets only a small poll, at most 100 ms after the last. The questions that a client puts to a chunk's holders count too.
+A server whose latest answer took over 50 ms gets one question at a time, no more often than it answers ([why](../bugs/transport/bug-questions-crowd-out-writes.md)). It is not silent while it answers any, and offers are not repeated to its groups.
+
+[overload.md](../runs/overload.md) has the figures, and [the journal](overload.md) the reasons.
+
+### A member's states
+
+```
+offer ─► Receiving ─(whole, and a keeper)─► Writing ─► Stored ─► Counted ─► Decided
+  └──────────────────────────────► Failed(refusal) ◄─────┴──────────┘
+```
+
+On a clean path with room, a keeper sends three statuses: the grant, `Stored` and `Decided` ([why](control-traffic.md)). It tells of `Counted` only when asked.
+It holds `Writing` back if its disk should be done within three round trips, and for 10 ms more if no offer has marked the end of the data. A new share is told only if the port is full, or if it moves the transfer's end by a round trip.
+The writer asks a keeper that has stored the chunk only once the verdict is half as late again as usual.
+
+A transfer ends at a member when it is released, when an offer no longer lists the member, or after
+3 s without a packet. What has gone to the disk belongs to the server and the log, and is not touched.
+A server that restarted answers the next poll with `Receiving`, and gets the chunk again.
+
+An offer is refused with `Busy` if the chunk does not fit in memory (half of it, for a spare), if the
+disk is 750 ms behind, or at 32,768 transfers.
+When memory is short, a writer that holds more than an equal share, by beamline or unlimited key and then by address, loses its newest
+transfers, unless they are still arriving and will be whole within a second. A transfer gets that second once.
+
+For 750 ms after a chunk has found no room, and while the disk's queue fills over half of the memory, a server is also
+busy to any writer that has more than an equal part of that queue. If several beamlines write, it is then busy to all of them.
+While several beamlines write, a disk may be twice as far behind for a writer that has nothing in its queue.
+None of the disk's limits applies to a beamline that has less than an equal part of the queue.
+
+While several beamlines write to flash, whole chunks wait in the receiver, in the order of fair queueing (`receiver/disk_gate.rs`). The store gets only as many as take
+twice their time on an empty disk, plus 1 ms, and nothing is written ahead while it is busy. Each writer's forecast leaves out the chunks that its own would pass.

@@ -40,3 +40,40 @@ across a registration or a fence.
 depth first and went on after a failure. It now searches breadth first and stops at the first.
 
 **Not covered.** The model's server is a sketch of the real one, and drains are tested by example only.
+
+## The rules in detail, as of 0.3.0
+
+| Command | From | Does |
+|---|---|---|
+| `Register` | a server | Opens its next session if it names the newest; a repeat opens none. Voids its pending claims and lifts a fence. A disk that lacks the server's incarnation, or anything that it has claimed, starts a new incarnation. An unknown server joins the map. |
+| `RegisterAt` | a server | `Register`, and remembers where each store lies among its machine's mounts. It is refused if a store [lacks the mount that its folder last had](../bugs/recovery/bug-04-late-mount.md). In a shut successor, a disk that was mounted late makes a new report due. |
+| `Claims` | a server | See below. A claim counts only in the open session, with a number above all before it. |
+| `Fence` | the leader | Ends a silent server's session and voids its pending claims. Touches no record. |
+| `Silent` | the leader | Records for how long a server has been silent, so that the next leader goes on counting. |
+| `Expire` | the leader | Releases the pending claims that entered the log up to an index. |
+| `Move` | the leader | Lets one server's next claim for a chunk replace one sound holder, in one generation. It expires like a pending claim. |
+| `Spread` | the leader | Records that no chunk is in one rack. That stands until one is, or a server changes its rack, so a new leader can say `healthy` before it has read a large table. |
+| `Drain` | an admin | Takes a server out of the groups, or puts it back. |
+| `Catalogue` | a server, or the leader | Counts how much of [the catalogue](../../docs/internals/catalogue.md) a server has, lists its disks, or strikes off missing ones. |
+| `Quota` | any voter whose server has the admin's order | Bounds a run's bytes. A third claim that would exceed that releases all three as `Barred`. |
+| `Withdraw`, `Readmit` | any voter, for a writer | Before a writer is told `over-quota`, bars every later claim for those bytes. A writer that offers them again and finds room has that undone. |
+
+A holder is **lost** (its copy damaged, or its incarnation over), **fenced**, **draining** or **settled**. The last two
+are *sound*, and a chunk with three sound holders is *whole*.
+
+| Claim | The ID is | Outcome |
+|---|---|---|
+| holds | not committed | `Pending`. The third server with the same bytes makes generation 1: `Holder` to those three, `Conflict` to rivals. |
+| any | committed with other bytes | `Conflict` |
+| holds | committed, and names this server | `Holder`. Clears its damage; a new incarnation raises the generation. |
+| holds | committed, with a holder in worse standing | Replaces the worst and raises the generation: `Holder`. |
+| holds | whole, and a `Move` names this server | Replaces the holder that the move names, and raises the generation: `Holder`. |
+| holds | committed otherwise | `Surplus` |
+| damaged | committed | Flags the copy. `Pending`, and `Surplus` once the chunk is whole without it. |
+| damaged | not committed | Withdraws the server's pending claim: `Expired`. |
+| absent | any | As for damaged, but a server that is not a holder is always released. It confirms that a replaced copy is freed. |
+
+`Conflict`, `Surplus` and `Expired` release the one claim that they name. After a *session expiry* (a fence, a new incarnation,
+a drain called off, a restart after it reported damage, or more than 4,096 copies replaced by retries and not yet freed) a server claims all that it has again, which frees what
+was rebuilt elsewhere. When a copy is replaced, its server is told at once, claims it again and frees it.
+That word can be lost, so the log remembers the copies that retries and moves replaced and reminds the server until it claims that each is absent, a server repeats its claims on damaged copies, and a draining server's routine scrub claims every copy.

@@ -85,3 +85,20 @@ a quarter the two copies. Neither can go while each keeper verifies what it stor
 
 On a quiet Zen 5 with 32 hardware threads, one run each, ceiling-server.toml gave 7.79 GB/s at 7cf10217, with 2.69 s/GB for all three servers and four writers. At 65557e75, with the window, it gave 7.02, and 7.50 at MTU 1500.
 The aim of 10 GB/s is missed. Those runs were not profiled.
+
+## The rules in detail, as of 0.3.0
+
+A server has up to three receiving *lanes*, or one for every four cores, and at most 16. One stands by for each 1.5 GB/s beyond the first 2, where a byte that is passed on along a chain counts three times,
+and the event loop calls one more each time that it has been behind with data for 500 µs. At any rate, one stands by while receiving would take 30% of the loop and under 60% of the cores are in use, or while it passes on 350 MB/s. All of them read the same sockets,
+check seals, and copy pieces into their chunks. Only the event loop filters replays and runs the core, which hears of whole runs of pieces.
+
+| Rule | Why |
+|---|---|
+| Runs reach the core in the order in which their socket got them. | A gap is still a loss. A lane that stalls delays its socket. |
+| A striped run waits for the gap before it, until an unmarked packet of its transfer or 2 MiB of data have followed. | Only then is the gap a loss. |
+| While lanes keep up, the loop reads nothing itself. It joins a turn's runs of each transfer, up to 64 pieces. | Its time goes to what no other thread can do. |
+| Each byte of a chunk's memory is written once. | A repair or a replay cannot change what is being hashed or stored. |
+| What a lane has read when it dies counts as lost. | It is repaired. `chunkcast server` ends on any panic, though, and is restarted. |
+| While data is dense, the loop naps for 100 µs between turns, and for up to 300 from 0.8 GB/s on. | Waking for each packet costs more than its bytes. |
+
+The journal has [the measurements](receiving-lanes.md), also [at 10 GB/s and more](fast-hosts.md).

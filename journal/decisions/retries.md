@@ -62,3 +62,27 @@ keeps a damaged copy of a chunk that has no good one, rightly, and the simulator
 
 The checker also had to learn two new ways in which a holder rightly loses its copy: a retry replaced it during a fault, or it is draining, and
 now frees each copy as soon as it has moved. With the flaw planted, 7 of the first 600 seeds lose a chunk, and 61 break some promise.
+
+## The rules in detail, as of 0.3.0
+
+The commit alone is not enough: its claims may be old, and the record may name dead servers or rotten copies. So every write, be it a first
+attempt (`Placed`) or a retry (`Found`, `Short`), ends with a *roll call*. That begins when the placement is known, and each of its three holders must say
+during it that it has the verified chunk and has durably noted the commit. A keeper's verdict says so, and the transfer's own polls fetch that.
+Any other holder is asked, every 15 ms at first and less often as the wait grows: with `Verify`, which reads the copy from disk, or with `Ask`, which reads
+only the index, if it has verified its copy for this write already, and has neither restarted nor found damage since. A holder that confirmed over 500 ms ago (or two round trips) is asked again, with its time counted from that question,
+and so are all three if the writer has stood still for a second.
+
+| Answer | The writer |
+|---|---|
+| `Verified`, or `Noted` to an `Ask` | counts this holder |
+| `Expecting` | keeps waiting, for 2 s, and twice as long each time that this write has failed to replace the holder. To that it adds eight times the middle one of the holders' latest answer times, 5.1 s at most. One that alone is late gets only as long as the writer's last holders have lately needed, 400 ms at least, and 64 times that answer time |
+| `Undecided` (cut off from the log, or a failed disk), `Nothing`, or none to 8 questions; to one, if the transfers have found it or its rack silent | gives this holder up |
+
+Any server's key could forge those datagrams. So meanwhile the writer asks its voter with `Lookup`, up to 128 IDs at a time, and acknowledges only a placement that the voter has too.
+If the voter's table lacks it, `Locate` settles the matter. It does so too after a verdict of `Conflict` or `Retired`.
+
+A holder that is given up becomes a *suspect*. The writer tells its voter with `Suspect`, and again every 2 s, since the log forgets after 10 s and
+replaces no other healthy holder. Once the log has that, the writer sends the chunk again, with
+the suspects named in its offers. Keepers name them in their claims, and the log lets each fresh copy take one suspect's
+place in a new generation. A suspect that turns out to be alive claims its copies again, and the log then releases the replaced one.
+A new roll call follows. With no third server the write fails, and the caller keeps its bytes.

@@ -21,3 +21,17 @@ Seats move once a voter has been short for 5 s. If all five become short togethe
 **`disk_gb`.** At first the voter ignored it: its space was taken from the chunks' share, but a table that more than doubled on a full server exceeded the setting.
 Now the store tells the voter what the chunks have left of it, and a voter within 64 MiB of that is short of space. Stopping such a voter at the limit itself
 would make the setting exact, but would turn a number in a file into a lost vote, so one that is in a minority and has nowhere to move to goes on.
+
+## The rules in detail, as of 0.3.0
+
+- A voter that shares a disk with chunks has them leave a reserve free: 192 MiB, plus as much as its table takes. With `disk_gb`,
+  the reserve and the voter's folder count against it. Below 0.8 GB the reserve counts only with a quarter of `disk_gb`, plus as much as the folder takes.
+- The table grows with every commit in the cluster, so a reserve can run out. A voter with under 128 MiB free is *short of space*
+  until it has 160 MiB again, and `status` names it. So is one that has under 64 MiB of its server's `disk_gb` left (or under an eighth, if that is less), until it has 32 MiB more.
+  Its seat moves to a server with room. If there is none and the other voters can go on without it, it keeps voting and may pass
+  `disk_gb`, because a vote is worth more than that setting.
+- When the voters that answer and have room are no majority, servers refuse new writes with `busy` and say that the disks are
+  full. `status` says `voters-full`. Reads, healing and `retire` go on.
+- If something else fills the disks, the log lives on the 4 MiB that it allocates ahead, also across restarts. Claims may use a quarter of that.
+  Retirements are refused only when an eighth is left, which is for elections and roll calls. Meanwhile healing pauses, and groups, quotas and drains wait.
+- `voter_data` gives the voter a disk of its own.

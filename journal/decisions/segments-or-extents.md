@@ -70,3 +70,43 @@ catches up, and writes each byte one and a half times.
 - *"Small chunks are written 2.8 times in a fill because compaction moves them again and again."* Keeping its output apart changed nothing. They are
   moved once, near the end, to squeeze out the padding of small writes. It buys about five points of space, at a third of the rate while it lasts.
 - The benchmark sleeps after a refusal, so its longest waits in a full store, always about 165 ms, are its own.
+
+## The rules in detail, as of 0.3.0
+
+### Space
+
+A *segment* is one filling of a file. A chunk's *directory* is its ID up to the last slash, and each
+directory is written to segments of its own, so that retiring a run empties whole segments.
+[journal/decisions/segments-or-extents.md](segments-or-extents.md) has the reasons and the figures.
+
+- **Retiring** is one journal entry. In the background, one more entry for each of the run's segments
+  raises its file's *generation*. That hides every index row that names the old one, and the file is
+  then overwritten in place: nothing is allocated, zeroed or punched. A later checkpoint clears the
+  run's range of rows.
+- **Mixed segments.** Open segments may take half of the capacity, and are 256 at most. Beyond that,
+  or when one batch has small chunks of more than eight directories, directories share segments. A
+  retired run's copies there are freed singly, in the background.
+- **Compaction** moves the survivors out of a segment that is half dead. Without `disk_gb`, the file system is shared, so the store
+  also compacts the deadest segments for as long as over a fifth of all that it holds is dead. When under an eighth of the
+  capacity is spare, it takes any segment that is a sixteenth dead. This frees mixed segments, and
+  the single copies that spares, healing and drains release. If a chunk is refused while open segments are mostly empty, it merges those.
+- **Capacity** is `disk_gb`, or what the file system has beyond a reserve of 128 MiB. The index, the
+  journal and a voter on the same disk come first. Segments are 1/128 of it, between 16 and 256 MiB.
+  One is kept back for compaction, and less than one more counts as full. So does a store that has refused a
+  chunk, until one piece of its space would take that chunk.
+- **Unfilled ends.** A recycled file is as long as the largest segment that it ever held. Without `disk_gb`, while such ends take over an eighth of
+  what is filled, the store cuts them off files that have had no write for 2 s. A file's descriptor is closed after 2 s without use.
+- **Free files** are kept if `disk_gb` is set. Otherwise the store keeps as many as the last retirement left it, for the next
+  run, and one for compaction. That is never more than it has in use, so `df` shows the space coming back once most is retired. Either way it deletes them when the file
+  system or the voter runs short.
+
+A read that races the overwriting of its segment fails its digest, looks in the index again, and
+finds the copy moved or gone. It reports damage only if the index still names the same place.
+
+### Limits
+
+- A record never spans segments, so each loses half a record on average. A segment that is less than a
+  sixteenth dead is never compacted, nor is one with a damaged copy until that is rebuilt.
+- A rebuilt index has no notes until the log has answered each claim. Until then a minority cannot read those copies, and a log with no record of them frees them.
+- An index in memory has about four million copies at most. Further ones are served after a restart with room.
+- A folder whose label was destroyed while its server was stopped does not open.

@@ -123,3 +123,23 @@ moving the bytes to their caches probably cost what they saved. It was not kept.
 - Several bursts for each wake-up at paces below one thread's speed. With four writers on six servers, sleeping and waking between bursts took about a sixth of
   the network thread. Longer bursts need deeper buffers in the switches, which one machine cannot judge.
 - `MSG_ZEROCOPY`, which would spare the kernel's pages and copy on a real network card. Linux copies all the same when it delivers locally.
+
+## The rules in detail, as of 0.3.0
+
+One thread runs a writer's core. When a turn brings 256 KiB of one transfer, the transfers move to *lanes*: threads that seal their datagrams and
+make their system calls. Lanes start as they are needed, up to one less than the cores and 12, or on a larger machine half the cores and 32.
+
+| Rule | Why |
+|---|---|
+| A transfer gets at most 1 MiB a turn, and nothing while its lane holds as much. Under a rate bound, the lanes get equal parts of what may wait in them. | Several transfers then keep several lanes busy. |
+| Eight transfers may send at once, and one more for each busy lane. | A transfer uses one lane at a time. |
+| While lanes are busy, one may send for every eight that wait: up to 64 with 12 lanes or more, and 16 with three. | When processors are short, all writers then wait equally long. More would slow a small machine. |
+| A transfer's data and offers leave in order, from one of 16 source ports. | A gap is still a loss, and bonds and a card's queues share the load. Behind a relay there is one port. |
+| While at most half of the lanes are busy, each *stripes* its new data over up to three threads. It does so if under a quarter of the cores are in use, or nine tenths once 8 MB are sent, and never within a second of a repair. | One thread sends only 1 to 2 GB/s, which would be most of a large chunk's wait. |
+| With five lanes busy, a burst may be *long*: several runs of 64 KiB, up to half of a turn's grant and an eighth of its window. It is not striped. | The event loop's work for each burst would be the writer's limit. |
+| A striped burst overtakes at most 15 others, and its headers say that it may. | The server can restore the order. |
+| The core waits for a lane that is 4 ms behind. A lane that dies is replaced. | No server is taken for silent because a question to it has not left. |
+| Bytes in lanes take up room in the token bucket. | The rate bound holds when a stalled lane sends its backlog. |
+
+A writer with a rate bound under about 3 Gb/s needs no lanes, and its bucket is too small to start one.
+The journal has [the alternatives](sending-lanes.md).

@@ -141,3 +141,30 @@ The row for `put` flatters it, since that Rust client is likely held back by its
 On a machine whose cores waited 450 s for their host, a build without the 5 ms carried 336,000 frames a second and lost four in five. It also gave `put` 62% of Rust, and the group 145,000.
 
 The commands are `scripts/series-speed`, and `scripts/interfaces --no-discard --large 0 --small 20000 --kinds put dask xarray series`.
+
+## The rules in detail, as of 0.3.0
+
+### Writing
+
+A pack is sealed when its writer has put the whole block, at 6 MB, or after 10 ms. It gets 5 ms more if, at its pace, that completes the block. Then it walks the chain from link 0 (`core/chain.rs`):
+
+| The link | The pack |
+|---|---|
+| may be free | is put there, joined with those that have waited for this link, up to 16 MiB. On `conflict`, the writer lists the chain |
+| is being put by the same writer | waits |
+| has none of its frames | goes on |
+| may have some | reads that link. Frames with other bytes get `conflict`. Those with the same are acknowledged once that link has been put again, which takes three live holders. The rest go on in a pack of their own |
+
+If that read is slow or fails, the writer joins the frames that wait for the link. Should they have the digest in its record, they stand in for the read, and putting them mends a rotten pack (`core/chain/rebuilding.rs`).
+
+Nothing is put beyond a name that may be free, so a refusal is final. Writers of 0.2.0 could leave packs beyond a gap. No reader sees those, and they take effect if a later writer fills the gap.
+
+### After `recover`
+
+A pack that loses its copies and its record would leave such a gap too. While its run is [doubtful](../../docs/internals/placement.md#after-a-recovery), its name is not free, so the frames behind it are `unavailable` and no writer passes it.
+Before `recover --adopt` or `--reopen` gives the pack up, it makes each free name before a known pack an empty chunk, which is a link with no frames (`admin/src/deciding.rs`). It does so unasked in a run that is not doubtful, and never in one that is archived.
+From then on, `get` of a frame that this chain lacks says `unavailable`, never `not-found`, until the frame is put again.
+
+A pack that returns with a server before that takes its place, and one that returns later does not. An eviction to an older archive can still bring a link back, so a reader lists such a chain anew before it calls a frame missing.
+
+The last links of a chain can be given up without trace. So readers and writers forget what they know of chains when their client turns to another log.

@@ -23,3 +23,12 @@ kept right across crashes; asking every disk would make each read wait for the s
 - A new or replaced disk counts as a lapse, so the server verifies its other disks again, in the background.
 - Writes do not steer away from a slow disk, only from a full one. The writer's hedging covers that.
 - A retry after a disk was added can leave a second copy on the same server, until the chunk is released.
+
+## The rules in detail, as of 0.3.0
+
+A server has up to 64 disks. Each is a store with an incarnation and a mark of its own. A chunk ranks them, for writing and for searching: flash before
+[hard disks](../../docs/internals/storage.md#hard-disks), and then by its digest. Small chunks whose names differ a little in their longest number favour the same two disks, up to 8 MiB of them, so a batch shares a sync.
+A write goes to the second disk if the first is expected to take 1.5 times as long. A server reports the class that it writes to, and writers count a hard disk as 400 ms slower than flash.
+
+When a disk fails or hangs, the server registers again without it, and only that disk's copies are rebuilt.
+When the last one does, the server falls silent and is fenced.

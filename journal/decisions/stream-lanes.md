@@ -10,7 +10,7 @@
 | Every stream on a thread of its own, or always on a lane | Two more wake-ups for each small message, and threads in an idle server. |
 | **The event loop lends a stream to a lane while it carries bulk** | A connection changes threads, so what was sent meanwhile must travel with it. |
 
-One stream is still one thread's work, so a reader opens more streams to a holder as its rate grows. [protocol.md](../../docs/internals/protocol.md#a-read) has the rules.
+One stream is still one thread's work, so a reader opens more streams to a holder as its rate grows. [Reads without a leader](reads-without-a-leader.md#the-rules-in-detail-as-of-030) has the rules.
 
 ## What each change gained
 

@@ -45,3 +45,7 @@ the workloads run.
 | `ceiling-reader` | 860 | | 2.8 | 1.0 |
 | `ceiling-server-reads` | 997 | | 2.9 | 1.3 |
 | `ceiling-server`, with the bytes kept on tmpfs and read back | 698 | 5.5 | 3.6 | 1.0 |
+
+## Using `disk.discard`
+
+`disk.discard` is refused with readers, faults, retiring or repeated writes, in the simulator, and for over 45 s with the drain. A run in

@@ -45,3 +45,7 @@ The archive is damaged only while no eviction can be under way. Damage between `
 - A hold is judged only until the first fault of its writer, or the first cut of `tier`.
 - A simulated client has no key file, so it cannot restrict keys or use a limited one.
 - The receiver's cores still run only against their model of a cluster.
+
+## What the seeds leave out
+
+These seeds leave out lost disks, hazards, `recover`, retirement, nested runs, buckets, the scrub, the receiver, and the threads and blocking calls of a series' writer. Commits have no dates, so `tier` counts a run's age from its first survey of it or from its last hold.

@@ -87,3 +87,11 @@ entry instead, and decode on arrival only after that has failed once.
 - Servers log the machines of old clients, but `upgrade status` does not list them.
 - A new log always begins in version 1. The release that drops version 1 must begin in its oldest, and say what it does with a log that never finished an upgrade.
 - Formats that clients exchange (manifests, packs, archives) are outside the active version and the guard.
+
+## The tests
+
+| | |
+|---|---|
+| `scripts/upgrade BINARY "$(scripts/build-next-version)"` | Two real builds at three quarters of the peak: upgrade, go back, upgrade and finish, while leaders are killed. It compares the voters' tables. |
+| `scripts/repro/run older-release-is-blamed-on-the-network` | A real build of 0.2.0 is named in errors, `status` and `doctor`. |
+| `chunkcast sim --from 9000000` | The same restarts among the usual faults, with an admin who may finish too early. Only the versions' numbers differ there. |

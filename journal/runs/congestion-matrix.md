@@ -1,7 +1,7 @@
 # The congestion matrix
 
 `cargo run --release -p chunkcast-sim --example matrix` runs `workloads/congestion` in the simulator.
-[fabric.md](../../docs/internals/fabric.md#the-congestion-matrix) explains the columns. Figures are means of seeds 1 to 3, but the
+[The matrix](../../docs/internals/simulator.md#the-congestion-matrix) prints goodput as a share of the optimum and of `--transport fanout`, the longest wait, and the bytes sent for each byte stored. The optimum is one copy on the writers' links and three on the servers', less headers and random loss. Figures are means of seeds 1 to 3, but the
 longest wait is the worst seed's and includes the cold start, and violations are summed. A plus sign means that some writes never settled.
 The 16 cases take ten CPU minutes with `fanout`, and the stress cases three without.
 

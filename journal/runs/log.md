@@ -58,7 +58,7 @@ chunks, then 200 records. A wait ends when all three holders have heard.
 | 15 s, `--records 30000000` | 149,973 | 26, 47 ms | 1.0, 129 MiB |
 | 30 s, `--random-ids` | 93,161 | 43, 75 ms | 1.0, 130 MiB |
 
-These and the quiet runs below are from after [the table](../../docs/internals/table.md) was replaced. None had a violation or an election. The bound is the voter's one thread.
+These and the quiet runs below are from after [the table](../../docs/internals/storage.md#tables) was replaced. None had a violation or an election. The bound is the voter's one thread.
 With the old table, 60 s on a disk gave 130,996 a second, and 8 s of random IDs on a busy machine gave 78,061.
 
 IDs in no order get slower as the table grows. The rule alone makes 89,000 a second at 12 million records

@@ -70,3 +70,16 @@ it was retired. The 1,801 chunks that remained at the end were all read back, an
 - **Copies were spread evenly.** In the median 10 s the three busiest servers took 35% of them, and at most 40%. An even spread is 25%, and the earlier run had 78%.
 
 The network was tunnelled through the machines' own cores, and their processors may differ by a factor of two, so the waits say little about real hardware.
+
+## Hints for large runs
+
+With much data, run `read-back` with no parts on the conductor. Once that has ended, run `read-back cN.part --only-read` on each client machine: `check` counts no earlier read.
+
+A copy that moves between `read-back` and `audit` looks missing. So if a disk is over 80% full, first wait a minute: after 30 s it begins to hand copies to emptier ones.
+
+For more relays, repeat `--relay`, and set `relays` in each `relay.toml`. A machine may run several servers; `configure` puts them in one rack.
+
+Everything crosses a relay, so machines that are cut off from it also lose each other. Record one partition for each.
+
+To see that your power cuts can catch a missing fsync, build with `--features chunkcast-wire/plant`, start the servers with
+`CHUNKCAST_PLANT=claim-before-fsync` and `--no-direct-io`, and cut the power of all at once. `check` must then fail.
