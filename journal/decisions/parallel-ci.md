@@ -120,7 +120,7 @@ The figures are by arithmetic from one run's jobs: 11,600 s of real jobs that us
 | A lane for each real job | 24 minutes for those alone, and the simulations would still share their cores. |
 | Pin the simulations to other lanes | They take a seed for every four cores that they see, so fewer seeds would run. |
 | Book 2.5 times the recorded use, and at least 0.8 of a core | Chosen. The bookings come to 540 s of the machine, from 330. That is still less than the simulations need, which take what is left. A job that uses 1.3 cores now has its lane alone. |
-| Run the timed jobs last, each in a lane of its own | Chosen, for 27 cases, the outside check and `call_timeouts`. Nothing is left to build or compute by then. `multicast-lost-under-load` uses three cores, and gets two lanes. |
+| Run the timed jobs last, each in a lane of its own | Chosen, for 27 cases, the outside check, `call_timeouts` and the end-to-end benchmarks. Nothing is left to build or compute by then. `multicast-lost-under-load` uses three cores, and gets two lanes. |
 
 The first whole run took 882 s in a warm clone that rebuilt every crate, of which 182 s were the timed jobs. No test on real processes failed by chance in it.
 
@@ -128,6 +128,7 @@ The first whole run took 882 s in a warm clone that rebuilt every crate, of whic
 
 All real jobs under 60 core-seconds ran on six cores, booked at 0.7 times their use, so that the cores were full throughout. The cases and the command's and the network's tests under 22 core-seconds then ran once more.
 That is 2,251 jobs, of which three failed. The outside check's two scenarios passed seven times in all.
+A third pass, after the day's other changes, had 713 jobs. The 53 fuzz tests draw new inputs in every run, and each passed 15 times its usual second.
 
 | Test | Cause | What was done |
 |---|---|---|
@@ -135,6 +136,7 @@ That is 2,251 jobs, of which three failed. The outside check's two scenarios pas
 | `multicast-throttled`, once in four whole runs | [Slow answers hid the throttle](../bugs/transport/bug-throttled-multicast.md#with-chains) for up to 2 s | Mended. The longest write of 20 loads took 0.31 s, where 2 s are allowed |
 | `servers-with-small-mtu`, twice of two on full cores | A write may meet the three deaf servers in turn. Each costs it 200 times the delay of an answer, since a very slow link looks the same | It has quiet cores. With four cases on six cores, the longest write of eight runs took 0.92 s |
 | `healthy-with-a-lost-part-of-an-archived-run`, once | Its staging hoped that a part would lie on five given servers of eight. On full cores a writer leans towards the three that do not vote | It and its two siblings now put a part there, while the other three servers are off |
+| `the_demo_tells_its_story`, once on full cores | Its twelve servers got 0.4 of a core, so reads were refused as `busy`. Linux shares time among sessions, and a Rust test has one where a case has one for each server | The benchmarks judge a fixed load, and now have quiet cores |
 | `a_large_write_ends_although_every_port_loses_most_data` | It failed on [one seed in eight](../bugs/transport/bug-throttled-multicast.md#chance-decided-whether-a-write-ended-at-80-loss), and any change of the transport draws them anew | Mended |
 
 Twenty copies of one case on six cores showed nothing of use, since every process then stalled for half a second.

@@ -39,7 +39,7 @@ ON_DISK = re.compile(
     r"^rust/(disk|store|sys)/|^rust/cli/end_to_end/(faults|old_disks|real_machines|space|upgrade)::"
 )
 # The Rust and Python tests that assert a deadline, a rate or a share on real processes.
-TIMED = re.compile(r"^rust/cli/call_timeouts/")
+TIMED = re.compile(r"^rust/cli/(call_timeouts/|end_to_end/benchmarks::)")
 # A longer file of Python tests is run in parts, each with a cluster of its own.
 PYTHON_PART_S = 45
 QUICK_SCENARIOS = "crashes", "one-old-voter"
