@@ -76,18 +76,17 @@ impl Recover {
         let Recover { lost, adopt, reopen, run_depth, force, yes, timeout, .. } = self;
         let (file, client) = (connection.file()?, connection.connect(timeout)?);
         let seed = file.seed_map();
-        let means = Means {
+        let means = || Means {
             trust: client.trust(&seed),
-            seed,
+            seed: seed.clone(),
             signer: Rc::new(client.credential().clone()),
             authority: authority_in(&file.keys),
             // An admin with a key of their own may not be allowed in there.
             keyed: BTreeSet::from_iter(keys::issued_servers(&file.keys).into_iter().flatten()),
             random: rand::random(),
         };
-        let recovery =
-            Recovery::new(Plan { lost, force, adopt, reopen, run_depth, timeout }, means);
-        match run_tasks(drive(recovery, &client, yes))? {
+        let plan = Plan { lost, force, adopt, reopen, run_depth, timeout };
+        match run_tasks(drive(|| Recovery::new(plan.clone(), means()), &client, yes))? {
             // This client has never had the map of an older log.
             Ok(recovered) => report::print(&connection.connect(timeout)?, &recovered, json),
             Err(failure) => {
@@ -106,12 +105,18 @@ fn authority_in(folder: &Path) -> Option<AuthorityKey> {
 }
 
 async fn drive(
-    mut recovery: Recovery,
+    begin: impl Fn() -> Recovery,
     client: &Client,
     yes: bool,
 ) -> Result<Result<Box<Recovered>, Failure>> {
     let (mut effects, mut open) = (Vec::new(), JoinSet::new());
+    let (mut recovery, mut revoked) = (begin(), client.credential().shunned());
     loop {
+        // Each server names the revoked keys before its first answer. One of those may have answered sooner.
+        let known = client.credential().shunned();
+        if known != revoked {
+            (recovery, revoked, open) = (begin(), known, JoinSet::new());
+        }
         let progress = recovery.poll(chunkcast_net::now(), &mut effects);
         for effect in effects.drain(..) {
             match effect {

@@ -151,11 +151,11 @@ impl Up {
         let was_up = cluster.is_up();
         cluster.start_fabric()?;
         cluster.heal()?;
-        cluster.up().inspect_err(|_| drop((!was_up).then(|| cluster.down())))?;
+        let servers = cluster.up().inspect_err(|_| drop((!was_up).then(|| cluster.down())))?;
         if cluster.plan.discard {
             output::note("NOT DURABLE (--discard): this cluster keeps no chunk's bytes.");
         }
-        let (servers, dir) = (cluster.servers().len(), cluster.dir.display());
+        let dir = cluster.dir.display();
         output::note(format_args!(
             "{servers} servers take writes. `chunkcast dev down {dir}` stops them."
         ));

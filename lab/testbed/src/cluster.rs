@@ -206,8 +206,9 @@ impl Cluster {
         Addr::new(*at.addr.ip(), FIRST_METRICS_PORT + number)
     }
 
-    /// Starts whatever is not running, and returns when every server takes writes.
-    pub fn up(&self) -> Result<()> {
+    /// Starts whatever is not running, and returns when every server whose key is valid takes writes.
+    /// It returns how many those are.
+    pub fn up(&self) -> Result<usize> {
         self.start_fabric()?;
         self.start_servers(&self.servers())?;
         let issued = keys::issued(&self.file.keys)?
@@ -221,15 +222,26 @@ impl Cluster {
                 let status = crate::block_on(client.status());
                 is_denied.set(matches!(status, Err(chunkcast_client::Error::Denied)));
                 is_denied.get()
-                    || status.is_ok_and(|it| takes_writes(&it, &self.servers()) && lists_all(&it))
+                    || status.is_ok_and(|it| {
+                        takes_writes(&it, &self.unrevoked_servers(&client)) && lists_all(&it)
+                    })
             })?;
             if !is_denied.get() {
-                return Ok(());
+                return Ok(self.unrevoked_servers(&client).len());
             }
         }
         bail!(
             "the servers run, but every key is revoked or has expired; see `chunkcast keys issue`"
         )
+    }
+
+    fn unrevoked_servers(&self, client: &Client) -> Vec<u16> {
+        let revoked = client.credential().shunned();
+        let is_revoked = |server| {
+            let path = keys::path(&self.file.keys, Role::Server(ServerId(server)));
+            keys::IssuedKey::load(&path).is_ok_and(|it| revoked.contains(&it.fingerprint))
+        };
+        self.servers().into_iter().filter(|&it| revoked.is_empty() || !is_revoked(it)).collect()
     }
 
     pub fn start_fabric(&self) -> Result<()> {

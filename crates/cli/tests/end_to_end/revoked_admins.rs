@@ -88,6 +88,15 @@ fn the_log_that_an_admin_founded_outlasts_that_key() {
 }
 
 #[test]
+fn dev_up_does_not_wait_for_a_revoked_server() {
+    let lab = Lab::up("--servers 6");
+    eventually("the key was revoked", || lab.run("keys revoke server:5").code == 0);
+    lab.run("dev down .").ok();
+    let ran = lab.run("dev up .");
+    assert!(ran.code == 0 && ran.stderr.contains("5 servers take writes"), "{}", ran.stderr);
+}
+
+#[test]
 fn a_revocation_that_most_voters_lack_is_no_success() {
     let lab = Lab::up("--servers 6 --repair-after 600");
     lab.run("dev fault . partition server:3,server:4,server:5,writer:1").ok();

@@ -97,3 +97,25 @@ fn a_revoked_servers_key_opens_no_stream_and_seals_no_datagram_even_after_a_rest
     let listed = String::from_utf8(outcome(cluster.run("keys list --servers")).unwrap()).unwrap();
     assert_eq!(listed.matches("revoked").count(), 1, "{listed}");
 }
+
+#[test]
+fn recover_does_not_count_a_revoked_server_that_still_runs() {
+    let mut cluster = Cluster::with_chunks(LAST + 1, &["run/0"]);
+    // One that will be left then has the catalogue.
+    cluster.chunk_held_by("held", &[LAST]);
+    let says = |cluster: &Cluster, line, words| {
+        String::from_utf8_lossy(&cluster.run(line).stderr).contains(words)
+    };
+    assert!(within(60, || says(&cluster, "keys revoke server:0", "No answer from server:0. ")));
+    // With no other voter, the command hears of the revocation only when it asks the servers.
+    cluster.stop(1);
+    for at in [5, 6].map(|it| cluster.file.servers[it]) {
+        assert!(within(60, || std::net::TcpListener::bind(at.addr).is_ok()));
+        cluster.start_one(at.server.0);
+    }
+    // The revoked server's answer races with theirs.
+    assert!(within(60, || says(&cluster, "recover --yes", "2 of 7 servers answer")));
+    for _ in 0..5 {
+        assert!(!says(&cluster, "recover --yes --timeout 60", "3 of 7 servers answer"));
+    }
+}

@@ -93,6 +93,11 @@ impl Credential {
         self.withdrawals.changes.fetch_add(1, SeqCst);
     }
 
+    /// The servers' keys that this process knows to be withdrawn.
+    pub fn shunned(&self) -> BTreeSet<KeyFingerprint> {
+        self.withdrawals.lock().iter().flat_map(|it| &it.keys).copied().collect()
+    }
+
     /// It looks only if something was withdrawn since the last call with `seen`, which starts at 0.
     pub(crate) fn has_come_to_shun(&self, key: KeyFingerprint, seen: &mut u64) -> bool {
         self.withdrawals.has_changed(seen) && withdraws(&self.withdrawals.lock(), key)
