@@ -173,6 +173,7 @@ Measurements and checks of past commits.
 - [Breaking the catalogue and the election](runs/breaking-the-election.md)
 - [Breaking failover, the shorter control traffic and the end of the log](runs/breaking-failover-and-control.md)
 - [Breaking joined claims, many disks and chains](runs/breaking-the-log-disks-and-chains.md)
+- [Breaking the mends of the worst cases](runs/breaking-the-worst-cases.md)
 - [Breaking versions, the store's second write and revoked servers](runs/breaking-versions-and-the-store.md)
 - [The last check of the new recovery](runs/last-check-since-3e015efd.md)
 - [The check after the changes to the transport](runs/check-after-the-transport.md)

@@ -694,6 +694,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [Too many clients of one key were told `no-majority`](transport/bug-many-clients-are-told-no-majority.md)
 - [Under storm control, a writer flooded its link with repairs](transport/bug-throttled-multicast.md)
 - [A writer shunned sound servers, since the others seemed to carry tens of gigabytes a second](transport/bug-sound-servers-are-shunned.md)
+- [Overflows cut a port's share to nothing, and a writer then stalls for seconds](transport/bug-overflow-closes-a-port.md)
 - [With dozens of writers, an overload fed itself for half a minute](transport/bug-questions-crowd-out-writes.md)
 - [With multicast lost, writers did not stay with unicast](transport/bug-74-multicast-lost.md)
 - [With one server dead, a writer with no rate bound lost half of its goodput](transport/bug-unbounded-writer-floods-its-link.md)
