@@ -1,6 +1,6 @@
 # Bugs
 
-One file for each: how it showed, its cause, and its fix. Those found before commit fcecef5 [share one](bugs-found.md).
+One file for each: how it showed, its cause, and its fix. Those found before commit fcecef5 [share one](bugs-found.md). The open ones are listed in [the known issues](../../docs/reference/known-issues.md), or [here](rare.md) if they are rare.
 
 ## Archive
 

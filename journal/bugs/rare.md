@@ -1,0 +1,55 @@
+# Open bugs that few users can meet
+
+None of these loses data or gives wrong bytes. [The known issues](../../docs/reference/known-issues.md) have the others. A row marked † has no test that is expected to fail.
+
+## Stops, hangs and crashes
+
+| What happens | What to do |
+|---|---|
+| Two voters lose their folders while [only four vote](consensus/bug-reseating-leaves-two-a-majority.md), or one of three does while the fourth is given a new seat. No majority is left. Nothing was built against it: two voters that change the seats alone would commit on two disks, which is what `recover` does with every server's word. | Run `recover`. Keep two servers more than voters. |
+| With `copysets` on, a rack is off, no copyset is left, three voters run, and [one has no working store](consensus/bug-copysets-need-every-voters-store.md). Writes and healing wait. Letting any three servers vouch was built for the default, but would void what this setting promises. | Start the rack, or mend that disk. |
+| Something else has filled a disk, and a retired run [shares its segments with chunks that stay](storage/bug-full-disk-keeps-shared-segments.md). That disk frees nothing if the run's chunks are under 8 kB, or its file system punches no holes. Holes are the only remedy that was built, since moving the other chunks takes room. | Free a few megabytes on it. |
+| After `recover`, `follow --count N --cursor LAST` [never gets past](archive/bug-batches-never-pass-an-evicted-run.md) more than N chunks that a later eviction brings back, or that a kept table lacks. It warns of repeats. Cursors that hash the IDs mended the other evicted runs, but have no room for a commit's number too. | Leave out `--count` until the follower has passed them. |
+| A run is evicted to its own archive, and that is lost. After a `recover`, [the run around it cannot be evicted](archive/bug-dead-inner-archive-wedges-its-outer-run.md) to an archive that has its chunks. That was mended only for a log that was never recovered. | Read it with `archived get`. Restore the lost archive from a backup. |
+| Fewer than three servers have [room for a series' pack](interfaces/bug-pack-waits-for-room-that-frames-have.md), though single frames would fit. Its frames, and those behind it in the block, end as `busy`. Halving the pack was written and dropped, since the lack of room shows only at the deadline. † | Free some space. |
+| Putting frames again [mends a pack](interfaces/bug-frame-does-not-mend-a-rotten-pack.md) whose three copies have rotted only if all its frames come in their first order. Otherwise they are `unavailable`. That order is written only in the pack, and sorting packs has not been tried. † | Put the frames into a new series. |
+| Putting the same bytes [does not mend a file whose manifest is lost](interfaces/bug-put-cannot-mend-what-came-through-s3.md), if it came through S3 with `If-None-Match`, or in parts of several sizes whose bytes repeat. `put` searches for the parts' bounds, and gives up after 16 passes. | Put it under a new ID. |
+
+## Untrue errors and reports
+
+| What happens | What to do |
+|---|---|
+| A server is [resumed from a snapshot](placement/bug-resumed-server.md) with no `/dev/vmclock0`, and restarts before it reaches a voter. If it has written more than it lost, the log still counts its lost copies one time in 65,536, or whenever a checkpoint has trimmed the page that the log knows. Disowning every such disk would rebuild sound ones. † | Do not resume servers from snapshots. After one, empty that server's folder. |
+| Data folders on datasets that share a pool [each count all its free space](storage/bug-folders-on-one-disk-count-its-space-twice.md). Folders on one device share theirs, but each dataset is a device of its own. † | Use one folder in each pool. |
+| A whole series has [inner files with sparse numbers](interfaces/bug-missing-fails-a-series-with-sparse-files.md), such as previews. `ls --missing` calls those gaps, and exits 3. Names cannot tell them from a run that lost files. | Use `series missing`. |
+| A chunk was committed but [never acknowledged](consensus/bug-unacknowledged-chunk-in-a-minority.md), and its holder in a minority has not heard of that. It is `unavailable` there, even if it was read elsewhere. Hiding each chunk until all its holders know has not been tried. | Wait for the cut to heal. |
+| The writes of a cut's first 1.7 s [can say `busy`](consensus/bug-busy-in-a-slow-minority.md) in place of `no-majority`, if the voters were slow before it, or servers on the writer's side restart just then. Demanding a newer sign of life was tried, and blamed slow majorities for cuts. | Retry them. |
+| An S3 upload races for a quota's last room, or its list of parts does not fit. It is refused, but [can leave its metadata](interfaces/bug-s3-refused-uploads-use-up-the-quota.md), which counts against the quota. The gateway asks for room first, but the log reserves none. | Raise the quota. |
+| On overlayfs, a finished file has [the same inode number](interfaces/bug-paused-writer.md) as a deleted one that is mapped for writing. `put` says that it is open for writing, unless it runs as root. No fix has been tried. † | Pipe it in: `cat FILE \| chunkcast put ID -`. |
+
+## Slow writes
+
+| What happens | What to do |
+|---|---|
+| The ports of two leaders in turn, and of a follower, [drop large packets](consensus/bug-second-choked-leader-stalls-ten-seconds.md), as in a change of MTU. Writes stall for 1 to 3 s, and now and then for over 5. | Change one voter's port at a time, 15 s apart. |
+| On hosts with full cores, for 5 to 10 s after a power cut, [writes of 4 MB take 2 to 5 s](../runs/outside-check-runs.md#after-the-senders-one-judge-on-4b736d4b), and some end as `busy`. † | Give writers buffers that last that long. |
+| On such hosts, a new client's call [can end up to 3.5 s after its timeout](../runs/outside-check-runs.md). A read can say `unavailable` in place of `busy`. Of two writers that put the same bytes under one ID at once, one can end as `busy`. † | Retry it. |
+| A chunk is [larger than each disk's part of `disk_gb`](storage/bug-chunk-fits-no-disk.md). It is sent again until its timeout, and not refused for want of space. † | Raise `disk_gb`. |
+| A leader on a host with full cores [can acknowledge nothing for a second](bugs-found.md). With 160 servers, goodput is 52 to 87% for 2 s after an outage. Neither has been measured on this release. † | Give writers a buffer of 2 s. |
+
+## Waits for an operator
+
+| What happens | What to do |
+|---|---|
+| With `copysets` on, three stopped voters' folders had a [`chown` or `chmod`](consensus/bug-chown-passes-for-a-copy.md), their machines restart, and any server stays off. † | Start it, or run `chunkcast resume`. |
+| Three voters were resumed from snapshots and made other commits, and [all five lose power](consensus/bug-two-histories-elect-nobody.md) before the other two are replaced. No leader is elected. Writes say `no-majority`, and `status` says `log-went-back`. | Run `recover`. |
+| During `recover`, [fewer than three servers have room](recovery/bug-full-disks-leave-too-few-voters.md) for a voter. | Free some space on the full ones. Do not declare them lost. |
+
+## Tests
+
+| What happens | What to do |
+|---|---|
+| With two of six servers paused, or [beside a full rack](placement/bug-writes-wait-beside-a-full-rack.md), `chunkcast sim` [reports a stall](laboratory/bug-checker-demands-impossible-writes.md) on about one seed in 10,000. Its stores of 3 MB can say `full` at 70%. | Check whether three servers had room. |
+| On full cores, three scenarios of the outside check [refused writes late, or for another reason than the judge allows](../runs/independent-tests-since-1249453d.md#the-outside-check). The records were not kept. In `fullness`, `tier` passed over two older runs, as it does with one that it cannot yet evict. † | Run them on free cores, and read the record if one fails. |
+| A few seeds of `chunkcast sim` report a stall or a wrong refusal, and lose nothing: 4200195, 20000091, and 347 as a series. About one `--disasters` seed in 1,500 [ends without a working cluster](../runs/breaking-the-election.md#seeds-that-end-without-a-working-cluster). † | Read the seed's report. |
+| Some simulated tests [pass only by their seeds](laboratory/bug-tests-that-fail-now-and-then.md). † | Read the record of the failed run. |
