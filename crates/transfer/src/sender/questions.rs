@@ -72,10 +72,10 @@ impl QuestionWindow {
         self.add(now, wire_bytes, false);
     }
 
-    /// The server has answered some question with no stamp. That says nothing of its time, so a slow
-    /// server's window stays full until a poll has shown whether it is still slow.
+    /// The server has answered some question with no stamp. That says nothing of its time, so after a
+    /// freeze the window stays full until a poll has shown how quick the server is now.
     pub fn on_unstamped_answer(&mut self) {
-        if self.is_slow() {
+        if self.took > SERVER_PROBE.longest {
             return;
         }
         let oldest = self.unanswered.iter().position(|&(.., has_stamp)| !has_stamp);
