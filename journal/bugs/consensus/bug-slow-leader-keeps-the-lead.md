@@ -42,4 +42,4 @@ On real processes behind plain queues of 2 Mb/s, with no priority for heartbeats
 **Tests.** `three_sound_voters_lose_few_frames_although_the_leader_is_one_of_two_slow_ones` in lab/sim/tests/slow_voters.rs fails without the fix.
 `the_lead_passes_over_a_second_slow_voter` fails without the second.
 `a_voter_that_grows_slow_is_left_only_for_a_far_quicker_one` (crates/links) covers leaving a slow voter, and `a_leader_keeps_the_lead_if_all_voters_are_as_slow` guards the other side.
-`no_frame_is_lost_although_the_leader_is_one_of_two_slow_ones` shows what is left, and is expected to fail.
+`no_frame_is_lost_although_the_leader_is_one_of_two_slow_ones` was expected to fail, and now passes on its 24 seeds. We did not trace which change of the transport did that, so the known issue stays.

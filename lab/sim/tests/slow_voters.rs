@@ -69,10 +69,7 @@ fn the_lead_passes_over_a_second_slow_voter() {
     }
 }
 
-// Known issue: a few writes wait for seconds behind a slow port, also once the leader has given way.
-// See journal/bugs/consensus/bug-slow-leader-keeps-the-lead.md.
 #[test]
-#[should_panic(expected = "frames were lost")]
 fn no_frame_is_lost_although_the_leader_is_one_of_two_slow_ones() {
     for seed in 1..=24 {
         let target = r#"fault.0.target="leader,non_leaders:1""#;
