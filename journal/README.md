@@ -177,6 +177,7 @@ Measurements and checks of past commits.
 - [Breaking versions, the store's second write and revoked servers](runs/breaking-versions-and-the-store.md)
 - [The last check of the new recovery](runs/last-check-since-3e015efd.md)
 - [The check after the changes to the transport](runs/check-after-the-transport.md)
+- [The check after upgrades under load and revoked servers](runs/check-after-the-upgrades.md)
 - [Breaking the receiver](runs/breaking-the-receiver.md)
 - [Checking the promises near and past capacity](runs/promises-under-load.md)
 - [Checks of the promises, up to fcecef5](runs/checks-up-to-fcecef5.md)
