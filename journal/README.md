@@ -43,6 +43,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [One way to become a holder, and one way to lose a copy](decisions/one-path-to-the-log.md)
 - [The placement rule, and what the model says of it](decisions/placement-rule.md)
 - [The holders tell the writer, by datagram](decisions/who-tells-the-writer.md)
+- [A shorter manual](decisions/the-manual.md)
 - [Waits and costs that safety brings](decisions/waits-and-costs.md)
 - [A retry must hear from its holders](decisions/retries.md)
 - [Batching claims without a timer](decisions/claim-batching.md)
