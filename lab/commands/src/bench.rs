@@ -69,6 +69,10 @@ pub struct Bench {
     /// its log if that exists. Faults that act on a folder take the first
     #[arg(long, value_name = "DIR", conflicts_with_all = ["search", "records"])]
     drives: Option<PathBuf>,
+    /// Start servers from this chunkcast binary. If it is replaced meanwhile, each server that a
+    /// fault restarts is upgraded [default: this program]
+    #[arg(long, value_name = "FILE")]
+    server_binary: Option<PathBuf>,
     /// Record every call and fault here, for `chunkcast check`
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
@@ -134,6 +138,9 @@ impl Bench {
                 "the simulator has no folder; leave out --dir, --drives and --keep".into()
             ))
         }
+        if matches!(fabric, Fabric::Sim) && self.server_binary.is_some() {
+            bail!(BadInput("the simulator starts no program; leave out --server-binary".into()))
+        }
         if matches!(fabric, Fabric::Sim) && records > 0 {
             bail!(BadInput("the simulator starts with an empty log; leave out --records".into()))
         }
@@ -152,6 +159,7 @@ impl Bench {
             transport,
             parent,
             drives: self.drives,
+            server_binary: self.server_binary,
             keep,
             history: history.clone(),
             records,
@@ -226,6 +234,7 @@ impl Demo {
             transport: TransportKind::Multicast,
             parent: self.dir.unwrap_or_else(std::env::temp_dir),
             drives: None,
+            server_binary: None,
             keep: false,
             history: None,
             records: 0,

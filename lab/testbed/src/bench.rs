@@ -38,6 +38,8 @@ pub struct Settings {
     pub parent: PathBuf,
     /// See [`Plan::drives`].
     pub drives: Option<PathBuf>,
+    /// See [`Plan::server_binary`].
+    pub server_binary: Option<PathBuf>,
     /// Leaves that folder, with its logs and data.
     pub keep: bool,
     pub history: Option<PathBuf>,
@@ -113,7 +115,8 @@ pub fn run(
 ) -> Result<Outcome> {
     let drives = settings.drives.as_deref().map(std::fs::canonicalize).transpose();
     let drives = drives.context("cannot find the folder of the drives")?;
-    let plan = Plan { drives, ..Plan::bench(workload, settings.fabric)? };
+    let server_binary = settings.server_binary.as_deref().map(std::path::absolute).transpose()?;
+    let plan = Plan { drives, server_binary, ..Plan::bench(workload, settings.fabric)? };
     let create = |path: &PathBuf| {
         File::create(path).with_context(|| format!("cannot write {}", path.display()))
     };

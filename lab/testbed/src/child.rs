@@ -3,7 +3,7 @@
 //! All are the `chunkcast` binary under its hidden `lab` command, which keeps everything that
 //! exists only for tests out of `chunkcast server`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::mpsc;
 
@@ -45,10 +45,14 @@ pub enum Child {
 }
 
 impl Child {
-    pub(crate) fn command(&self, dir: &std::path::Path, lifetime: Lifetime) -> Result<Command> {
+    pub(crate) fn command(&self, dir: &Path, lifetime: Lifetime) -> Result<Command> {
         // A build may replace the binary in the middle of a run. The kernel still has ours.
         let binary = Some(std::env::current_exe()?).filter(|path| path.exists());
-        let mut command = Command::new(binary.unwrap_or_else(|| "/proc/self/exe".into()));
+        Ok(self.command_of(&binary.unwrap_or_else(|| "/proc/self/exe".into()), dir, lifetime))
+    }
+
+    pub(crate) fn command_of(&self, binary: &Path, dir: &Path, lifetime: Lifetime) -> Command {
+        let mut command = Command::new(binary);
         command.arg("lab").arg(dir).current_dir("/");
         if lifetime == Lifetime::Tied {
             command.arg(format!("--tied-to={}", std::process::id()));
@@ -63,7 +67,7 @@ impl Child {
             Child::Client { name } => command.args(["client", &name.to_string()]),
             Child::Janitor => command.arg("janitor"),
         };
-        Ok(command)
+        command
     }
 }
 

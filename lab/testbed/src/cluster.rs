@@ -299,7 +299,12 @@ impl Cluster {
     }
 
     pub(crate) fn launch(&self, slot: &Slot, child: &Child) -> Result<Process> {
-        slot.start(child.command(&self.dir, self.plan.lifetime)?, self.plan.lifetime)
+        let lifetime = self.plan.lifetime;
+        let command = match (child, &self.plan.server_binary) {
+            (Child::Server { .. }, Some(binary)) => child.command_of(binary, &self.dir, lifetime),
+            _ => child.command(&self.dir, lifetime)?,
+        };
+        slot.start(command, lifetime)
     }
 
     /// Starts `count` new servers, which join by registering.

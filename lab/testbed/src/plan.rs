@@ -78,6 +78,9 @@ pub struct Plan {
     /// Server N's disks are the folders `N/0`, `N/1` and so on in this one. Its voter's is `N/voter`, if that exists.
     #[serde(default)]
     pub drives: Option<PathBuf>,
+    /// Servers start from this file, and not from the running program.
+    #[serde(default)]
+    pub server_binary: Option<PathBuf>,
     pub lifetime: Lifetime,
 }
 
@@ -101,6 +104,7 @@ impl Plan {
             volatile_disks: true,
             discard: false,
             drives: None,
+            server_binary: None,
             lifetime: Lifetime::Detached,
         }
     }
@@ -137,6 +141,7 @@ impl Plan {
             volatile_disks: workload.faults.iter().any(|fault| fault.kind == FaultKind::PowerLoss),
             discard: workload.disk.discard,
             drives: None,
+            server_binary: None,
             lifetime: Lifetime::Tied,
         })
     }
