@@ -219,7 +219,9 @@ def other_tests() -> Iterator[Job]:
         yield slow(name, command, "build/release", "build/next-version")
     where = '--binary "$CHUNKCAST" --dir "$TMPDIR"'
     yield slow("archive-soak", f"scripts/archive-soak {where}", "build/release", "build/wheel")
-    soak = f"scripts/soak --minutes 20 {where} --upgrade-to '{TARGET}/next-version/release/chunkcast'"
+    soak = (
+        f"scripts/soak --minutes 20 {where} --upgrade-to '{TARGET}/next-version/release/chunkcast'"
+    )
     yield replace(slow("soak", soak, "build/release", "build/next-version"), needs_root=True)
     # It installs from the registries, so it cannot have a network of its own.
     yield slow("installs", "scripts/check-release --git", "build/tools", kind=Kind.BUILD)

@@ -304,6 +304,18 @@ fn a_cluster_that_3e015efd_recovered_without_a_server_opens_whole() {
     assert_opens_with_every_order("3e015efd-recovered");
 }
 
+#[test]
+fn a_cluster_of_0_3_0_opens_whole() {
+    assert_opens_with_every_order("0.3.0");
+}
+
+/// That `recover` was told the same, and then to reopen `scan`. `kept` and `mx` are doubtful until
+/// server 5 is back.
+#[test]
+fn a_cluster_that_0_3_0_recovered_without_a_server_opens_whole() {
+    assert_opens_with_every_order("0.3.0-recovered");
+}
+
 /// That release opened a second first log while server 5 was off. Its two disks hold the first log's
 /// chunks that `held.txt` names.
 #[test]
