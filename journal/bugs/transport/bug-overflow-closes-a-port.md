@@ -1,6 +1,6 @@
 # Overflows cut a port's share to nothing, and a writer then stalls for seconds
 
-**Open.** No acknowledged chunk is lost. It is older than the disk gate, and needs no fault and no beamlines.
+**Fixed.** No acknowledged chunk was lost. It was older than the disk gate, and needed no fault and no beamlines.
 
 ## How it shows
 
@@ -27,17 +27,21 @@ With buffers of 4 MiB, two of its bad seeds dropped none. With disks of 1,500 MB
 
 ## Cause
 
-One run with beamlines was traced. A port's share fell from 189 MB/s to 9 kB/s within 45 ms, by about a quarter with each status, while data kept coming at full speed.
-It stayed under 3 kB/s for over two seconds, although the port said that its capacity was 10 Gb/s. The writer sent next to nothing from 1.1 to 4.7 s, and the disks were idle. Its reports said `held_by: disks`, so `top` would blame the wrong part.
+We printed one port's state at each run of seed 6.
 
-The rest comes from reading `crates/transfer/src/receiver/controller.rs`, and no trial has confirmed it:
+1. The six ports share one buffer, and six copies of a burst of 63 kB overflow it. Some ports get only the first packet or two of each burst.
+2. A member whose disk is slow is left out of the pace, but the group's data still reaches it, at the keepers' pace. That is why slow disks were needed.
+3. Each gap cut that port's budget by up to a quarter. Nobody obeyed, so the gaps went on, and the share fell from 170 MB/s to its floor of 9 kB/s within 7 ms. The law's other steps stay near what the fastest writer uses, and this cut did not.
+4. The writer's last burst to that server had 63 kB, which a share of 9 kB/s pays off in 7 s. The next write that named the server sent nothing for that long, and only packets can raise a share.
 
-- A quarter is `OVERFLOW_CUT`. `pay` keeps the rate within `HEADROOM` of what the fastest writer uses, since a window that a writer ignores says nothing. The cut for an overflow has no such bound, and stops only at one packet a second.
-- The rate grows with the packets that arrive. At that share hardly any do.
-- The port does not start afresh meanwhile, though other writers' small chunks and the stalled transfers show no queue.
+## Fix
 
-We do not know why the buffer overflows under one large writer, or why slow disks are needed.
+The cut stops at two thirds of what the fastest writer uses, as the law's other steps do. On seeds 1 to 12 no frame is dropped, and the longest stall is 0.21 s. Before, two of the first ten dropped frames, and two more stalled for 0.4 and 0.6 s.
+`controller/tests.rs` and `lab/sim/tests/shallow_buffers.rs` each have a test that failed before.
 
-## What to try
+## What was not needed
 
-Bound the cut in `on_run` as `pay` bounds its step, or at a hundredth of `fastest_writer`. That can move the seeded tests of shallow buffers, so it needs the transport's whole suite and the congestion matrix.
+We meant to let a share grow with time too, and not only with packets. But no other way to close a port was found.
+
+- After 2 s in which all links ran at 0.02% or 0.2%, or lost 80% or all of their packets, a simulated backlog was gone within 0.7 s. Each case had three seeds.
+- Real processes on the relay were stopped for 0.1 to 0.2 s about once a second, all together or some of them. The p99 was back to normal within 0.2 s of each stall.

@@ -289,7 +289,8 @@ impl Controller {
             // An outage says no more than its first burst does.
             let lost = (f64::from(losses.skipped) * bytes / count).min(MAX_IP_BYTES.into())
                 / self.stretch(now);
-            self.rate *= (-OVERFLOW_CUT * self.trips(lost / PACKET_BYTES) / self.running).exp();
+            let cut = (-OVERFLOW_CUT * self.trips(lost / PACKET_BYTES) / self.running).exp();
+            self.rate = (self.rate * cut).max(self.rate.min(self.used(now) / HEADROOM));
         }
 
         let step = (queueing - std::mem::replace(&mut self.steps.0, queueing)).abs();
@@ -491,6 +492,11 @@ impl Controller {
         1.0 + queueing.max(0.0) / self.round_trip.max(0.5 * PACKET_BYTES / self.rate)
     }
 
+    /// The rate of the fastest writer. See [`HEADROOM`].
+    fn used(&self, now: Time) -> f64 {
+        self.fastest_writer.at(now, self.use_memory(now))
+    }
+
     /// A writer's rate is averaged over a few round trips, or a few packets if those take longer.
     fn use_memory(&self, now: Time) -> f64 {
         let round_trip = if self.has_no_limit_in_sight() { NOISE / 2.0 } else { self.round_trip };
@@ -564,7 +570,7 @@ impl Controller {
     /// The law.
     fn pay(&mut self, now: Time, price: f64, packets: f64) {
         blend(&mut self.price, price, packets / MEMORY_PACKETS);
-        let used = self.fastest_writer.at(now, self.use_memory(now));
+        let used = self.used(now);
         let headroom = if self.has_no_limit_in_sight() { 2.0 * HEADROOM } else { HEADROOM };
         let (least, most) = (used / HEADROOM, headroom * used * self.stretch(now));
         let is_lossless = self.loss == 0.0 && self.offers.0 == 0.0;

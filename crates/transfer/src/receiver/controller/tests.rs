@@ -172,3 +172,16 @@ fn of_two_ports_that_see_the_same_prices_the_starved_one_gains() {
     }
     assert!(other.rate / starved.rate < 9.0, "{} against {}", starved.rate, other.rate);
 }
+
+/// A writer that has left a spare out goes on at the keepers' pace, and overflows that spare's buffer.
+#[test]
+fn overflow_by_a_writer_that_ignores_its_share_does_not_close_the_port() {
+    let mut link = Link::new(500e6, 1);
+    link.run(0.2);
+    for burst in 0..100 {
+        let now = link.now + 150e-6 * f64::from(burst);
+        deliver(&mut link.port, 0, (now, now + 30e-6), 6);
+    }
+    let share = link.port.share(at(link.now + 0.015));
+    assert!(share > 30e6, "it grants {share} bytes a second, and has just carried 60 MB/s");
+}
