@@ -1,4 +1,4 @@
-# A revoked server that still runs misleads commands (open for `status`)
+# A revoked server that still runs misleads commands
 
 ## How it showed
 
@@ -6,7 +6,7 @@ A server's key is revoked, and nobody stops the server.
 
 - `recover` said that all servers answer, and then that this one had not promised. With `--lost` it said that the server "answers, so it is not lost". Only stopping the server helped, which the victim of a theft may not be able to do.
 - `dev up` waited for the server until it gave up.
-- `status` says that large packets do not reach the server, and advises raising the MTU.
+- `status` said that large packets do not reach the server, and advised raising the MTU.
 
 ## Cause
 
@@ -16,8 +16,8 @@ A new client hears of the revocation from the first other server that answers. T
 
 `recover` begins again when it hears of a revoked key. Each server names those before its first answer, so that happens in the census, which changes nothing. `dev up` leaves revoked servers out.
 
-`status` has no fix yet. Its probe could begin again in the same way.
+`status` and `doctor` blame the MTU only for a server that still answers a small probe after the large ones. That also covers a server that dies between the two.
 
 ## Test
 
-`recover_does_not_count_a_revoked_server_that_still_runs` and `dev_up_does_not_wait_for_a_revoked_server`. The open part has none.
+`recover_does_not_count_a_revoked_server_that_still_runs`, `dev_up_does_not_wait_for_a_revoked_server` and `status_blames_no_mtu_for_a_revoked_server_that_still_runs`.

@@ -185,10 +185,12 @@ fn multicast(map: &ClusterMap, heard: &Answers) -> Finding {
 fn mtu(examiner: &mut Examiner, file: &ClusterFile, full: &Answers, how: Persistence) -> Finding {
     let mtu = usize::from(file.mtu);
     let (raise, lower) = ("Raise the MTU of every port on the way", "in cluster.toml everywhere");
-    if let Some(names) = some_of(full.silent_servers()) {
+    // A server may have died since it answered, or this client may have heard of its revocation.
+    let mut narrow = full.silent.clone();
+    leave_out(&mut narrow, &examiner.ask(&full.silent, SMALL, how));
+    if let Some(names) = some_of(BTreeSet::from_iter(narrow.iter().flat_map(|it| &it.members))) {
         let mut smaller = USUAL_MTUS.into_iter().filter(|&usual| usual < mtu);
-        let remedy = match smaller.find(|&it| examiner.ask(&full.silent, it, how).silent.is_empty())
-        {
+        let remedy = match smaller.find(|&it| examiner.ask(&narrow, it, how).silent.is_empty()) {
             Some(passes) => format!("{raise}, or set mtu = {passes} {lower}."),
             None => format!("{raise}."),
         };

@@ -97,6 +97,17 @@ fn dev_up_does_not_wait_for_a_revoked_server() {
 }
 
 #[test]
+fn status_blames_no_mtu_for_a_revoked_server_that_still_runs() {
+    let lab = Lab::up("--servers 7");
+    eventually("the key was revoked", || lab.run("keys revoke server:6").code == 0);
+    // The revoked server's answer races with the news of its revocation.
+    for _ in 0..5 {
+        let said = lab.run("status").text();
+        assert!(said.contains("Health") && !said.contains("MTU"), "{said}");
+    }
+}
+
+#[test]
 fn a_revocation_that_most_voters_lack_is_no_success() {
     let lab = Lab::up("--servers 6 --repair-after 600");
     lab.run("dev fault . partition server:3,server:4,server:5,writer:1").ok();
