@@ -552,7 +552,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A revoked admin's void orders still had effects](security/bug-void-orders-still-acted.md)
 - [A revoked key reads from a server that missed the revocation (open)](security/bug-revoked-key-reads-in-a-minority.md)
 - [A revoked key's uploads take all of a gateway's memory](security/bug-s3-revoked-key-shuts-out-other-beamlines.md)
-- [A revoked server that still runs misleads commands (open for `status`)](security/bug-revoked-server-that-still-runs.md)
+- [A revoked server that still runs misleads commands](security/bug-revoked-server-that-still-runs.md)
 - [A stolen server's key can destroy chunks, and cannot be revoked (open)](security/bug-stolen-server-key.md)
 - [After `recover`, readers put one receipt into the log many times](security/bug-repeated-proofs.md)
 - [An expired key was told `no-majority`](security/bug-expired-key-is-told-no-majority.md)

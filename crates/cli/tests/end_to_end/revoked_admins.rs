@@ -102,8 +102,8 @@ fn status_blames_no_mtu_for_a_revoked_server_that_still_runs() {
     eventually("the key was revoked", || lab.run("keys revoke server:6").code == 0);
     // The revoked server's answer races with the news of its revocation.
     for _ in 0..5 {
-        let said = lab.run("status").text();
-        assert!(said.contains("Health") && !said.contains("MTU"), "{said}");
+        let ran = lab.run("status");
+        assert!(ran.text().contains("Health") && !ran.stderr.contains("MTU"), "{}", ran.stderr);
     }
 }
 
