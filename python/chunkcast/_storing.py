@@ -7,7 +7,7 @@ import json
 import threading
 import warnings
 from collections.abc import Callable, Collection, Iterable, Iterator
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
@@ -102,15 +102,19 @@ def store_together(
     _transfer(LocalFile.compare, files)
     in_threads(lambda name: _check_empty(*name), empty)
     in_threads(lambda metadata: _check_has_no_other(metadata, arrays[metadata]), arrays)
-    # In one order, so that of two rivals one gets all its claims.
-    for folder in sorted(claims):
-        claim, own = claims[folder]
-        claim.take([it.id for it in own if not it.is_stored])
     turns: dict[float, list[LocalFile]] = {}
     for file in files:
         turns.setdefault(turn_of(file.id), []).append(file)
-    for turn in sorted(turns):
-        _transfer(LocalFile.store, turns[turn])
+    with ExitStack() as holding:
+        # In one order, so that of two rivals one gets all its claims.
+        for folder in sorted(claims):
+            claim, own = claims[folder]
+            # The claim begins the folder's run, whose files may follow hours later.
+            if hold := own[0].client._open().hold_around(f"{folder}_"):
+                holding.callback(hold.release)
+            claim.take([it.id for it in own if not it.is_stored])
+        for turn in sorted(turns):
+            _transfer(LocalFile.store, turns[turn])
 
 
 def turn_of(id: str) -> float:
