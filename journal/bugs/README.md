@@ -548,6 +548,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A mistake in the gateway's file of access keys kept removed keys alive](security/bug-removed-access-key-lives-on.md)
 - [A reader with a made-up record got uncommitted bytes](security/bug-reader-gets-uncommitted-bytes.md)
 - [A receipt counted for more than a majority, or than three true copies](security/bug-receipt-overrules-the-living.md)
+- [A revocation that was lost shut running writers out for ever](security/bug-lost-revocation-shuts-out-a-writer.md)
 - [A revoked admin could give orders through a server that missed the revocation](security/bug-revoked-admin-at-a-cut-off-server.md)
 - [A revoked admin's void orders still had effects](security/bug-void-orders-still-acted.md)
 - [A revoked key reads from a server that missed the revocation (open)](security/bug-revoked-key-reads-in-a-minority.md)

@@ -36,13 +36,15 @@ pub(crate) struct DatagramKeys {
     pub own: Option<KeyId>,
     issued: Secret,
     present: Arc<Shared<Secret>>,
+    /// The withdrawals that came with a client's present key.
+    renewed_under: Arc<Mutex<BTreeSet<Withdrawal>>>,
     seen: u64,
 }
 
 impl DatagramKeys {
     pub fn master(secret: Secret) -> DatagramKeys {
         let present = Arc::new(Shared { changes: 0.into(), value: secret.clone().into() });
-        DatagramKeys { own: None, issued: secret, present, seen: 0 }
+        DatagramKeys { own: None, issued: secret, present, renewed_under: Arc::default(), seen: 0 }
     }
 
     pub fn client(id: KeyId, secret: Secret) -> DatagramKeys {
@@ -135,8 +137,10 @@ impl Credential {
         Some(Rekeying::Renewed(withdrawals.keys().cloned().collect(), KeySecret(renewed.0)))
     }
 
-    /// A client takes a key only from a server that knows of every withdrawal that it knows of, and is
-    /// named in none. So a thief cannot turn it back.
+    /// A client takes a key only if it shuts out every key that the client knows to be withdrawn, is no
+    /// older than its present one, and comes from none of those. So a thief cannot turn it back.
+    ///
+    /// The withdrawals themselves may differ, since one can be lost with the few servers that had it.
     pub(crate) fn take_key(&self, from: KeyFingerprint, told: Vec<Withdrawal>, key: KeySecret) {
         let (told, mut known) = (BTreeSet::from_iter(told), self.withdrawals.lock());
         let verifier = self.verifier();
@@ -148,8 +152,12 @@ impl Credential {
         }
         known.extend(told.iter().cloned());
         self.withdrawals.changes.fetch_add(1, SeqCst);
-        if *known == told && !withdraws(&known, from) {
+        let mut last = self.datagrams.renewed_under.lock().unwrap_or_else(PoisonError::into_inner);
+        let shuts_out_all = known.iter().flat_map(|it| &it.keys).all(|&it| withdraws(&told, it));
+        let is_older = told != *last && told.is_subset(&last);
+        if shuts_out_all && !is_older && !withdraws(&known, from) {
             self.datagrams.renew(Secret(key.0));
+            *last = told;
         }
     }
 }
@@ -221,6 +229,19 @@ mod tests {
         assert!(agree(honest, &writer) && !agree(first, &writer) && !agree(second, &writer));
         let shuns = |it: &Credential| writer.has_come_to_shun(it.fingerprint, &mut 0);
         assert_eq!(keys.servers.each_ref().map(shuns), [false, true, true]);
+    }
+
+    #[test]
+    fn a_repeated_withdrawal_replaces_a_lost_one_and_no_lagging_server_undoes_it() {
+        let keys = Keys::new();
+        let ([lagging, honest, _], writer) = (&keys.servers, keys.client(Role::Writer));
+        let [lost, repeated, last] = [2; 3].map(|server| keys.withdraw(server));
+        meet(lagging, &set_of([&lost]), &writer);
+        meet(honest, &set_of([&repeated]), &writer);
+        assert!(agree(honest, &writer));
+        meet(honest, &set_of([&repeated, &last]), &writer);
+        meet(lagging, &set_of([&repeated]), &writer);
+        assert!(agree(honest, &writer) && !agree(lagging, &writer));
     }
 
     #[test]
