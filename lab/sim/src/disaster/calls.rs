@@ -12,7 +12,7 @@ use chunkcast_wire::{
 use chunkcast_workload::{Host, Payload, mix};
 use rand::Rng;
 
-use super::judge::{Fact, Order, Told};
+use super::judge::{Fact, Log, Order, Told};
 use super::{FAR, NEAR, Story, one_of};
 use crate::machine::CLUSTER;
 
@@ -152,7 +152,7 @@ impl Story {
             let (asked, invoked) = self.calls.open.remove(&(host, token)).expect("it is open");
             self.say(format_args!("{host} in log {log}: {asked:?} gives {}", brief(&result)));
             if let Asked::Put(id, _) = &asked {
-                self.record.note_write(id, log);
+                self.record.note_write(id, self.first_log_with(id).map_or(log, |it| it.min(log)));
                 if let (Ok(Answer::Placed(it)), Some((run, _))) = (&result, id.split_once('/')) {
                     let holders = it.servers().into_iter().map(|server| server.0).collect();
                     self.calls.last_stored = Some((format!("{run}/"), holders));
@@ -163,6 +163,14 @@ impl Story {
                 self.record.told.push(Told { name, fact, log, invoked, returned });
             }
         }
+    }
+
+    /// A log behind a cut may commit a put whose client then learns of a later log, and hears nothing.
+    fn first_log_with(&self, id: &str) -> Option<Log> {
+        let id = ChunkId::new(id).expect("a short, plain ID");
+        let voters = self.world.voters().map(|(_, it)| it);
+        let knowing = voters.filter(|it| it.placement_of(&id).is_ok_and(|it| it.is_some()));
+        knowing.map(|it| self.log_of(it.state_machine().founding())).min()
     }
 
     fn facts(&self, asked: Asked, result: Result<Answer, Error>) -> Vec<(String, Fact)> {
