@@ -350,12 +350,22 @@ class FacilityJudge:
             puts = [it for it in item.calls + plain if it.op == "put" and it.start < use.end]
             has_rivals = len({it.content for it in puts}) > 1
             if use.item.startswith("series.pack."):
-                # No client sees a pack's bytes, but the writers of a series race for its name.
-                earlier = [it for it in self.by_op["put"] if it.start < use.end]
-                has_rivals = len({it.client for it in earlier if it.run == use.run}) > 1
+                has_rivals = len(self.offers_for_pack(use)) > 1
             has_cause = has_rivals or any(within(use.run, it) for it in quotas)
             fair = use.end < item.known and has_cause
             self.rule("D18", "withholds-only-unseen-with-cause", fair, use, item.proof)
+
+    def offers_for_pack(self, use: Use) -> list[Use]:
+        """No client sees a pack, but one that is withheld has only unseen frames of its block."""
+        first, module = map(int, use.item.split(".")[2:4])
+        series = {"hosts": 1, "turn_frames": 1, "block_frames": 1024, **self.series[use.run]}
+        hosts, turn = series["hosts"], series["turn_frames"]
+        host, start = first // turn % hosts, first // turn // hosts * turn + first % turn
+        positions = range(start, start + series["block_frames"])
+        numbers = ((it // turn * hosts + host) * turn + it % turn for it in positions)
+        items = (self.runs[use.run].get(f"{it}.{module}") for it in numbers)
+        unseen = (it for it in items if it and use.end < it.known)
+        return [offer for it in unseen for offer in it.offers if offer.start < use.end]
 
     def listings(self) -> None:
         for use in self.answers("list"):
