@@ -112,8 +112,8 @@ Of seeds 600000 to 602999 on 4e704ac9, one failed: 602496, with two contents for
 After the cut healed, a new client with the old log's map read the new log's bytes from their holders. That was the right answer by then, but the judge dated the read by the client's map.
 It now gives such a read to the first log that has shown a record of those bytes. That record is itself compared with every other answer, so no pair of contents is excused that was not before.
 
-Seed 612734 of 7e4fdd75 fails in a like way, and still does. Three running voters were named as lost. Their log committed a put that was never acknowledged, and a reader in a minority later got those bytes from its holders.
-That is C2 and a known issue. The judge would excuse it if it knew that the old log had the write, but it dates a put by the client's map at its end. We left the judge as it is.
+Seed 612734 of 7e4fdd75 failed in a like way. Three running voters were named as lost. Their log committed a put that was never acknowledged, and a reader in a minority later got those bytes from its holders.
+That is C2 and a known issue. The judge would excuse it if it knew that the old log had the write, but it dated a put by the client's map at its end. [A later review](review-since-3e015efd.md#seed-612734-of-the-disasters) mended that.
 
 ## Seeds that end without a working cluster
 
