@@ -109,6 +109,9 @@ impl Outbound {
             blocked_since: None,
         };
         shared.peers.on_chosen(keepers);
+        if pieces > 1 {
+            keepers.iter().for_each(|&keeper| shared.peers.on_tried(now, keeper));
+        }
         let asked =
             outbound.members.iter().map(|m| !small || !shared.peers[m.server].is_fresh(now));
         let offer = outbound.next_offer(now, asked.collect(), payload, shared);

@@ -1,5 +1,6 @@
 //! What a writer remembers of each server between transfers.
 
+mod deafness;
 mod racks;
 
 use std::collections::BTreeSet;
@@ -7,9 +8,8 @@ use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use chunkcast_wire::timeouts::{
-    BLOCKED_PROBE_REPEAT, BUSY_SERVER_PROBE, DEAF_SERVER_AVOIDED, FULL_SERVER_PROBE,
-    LATE_KEEPER_AVOIDED, MEMBER_DEAF, MEMBER_SILENCE_MIN, REPORT_LIFE, SERVER_PROBE, SLOW_ANSWER,
-    SLOW_MEMBER_DEAF,
+    BLOCKED_PROBE_REPEAT, BUSY_SERVER_PROBE, FULL_SERVER_PROBE, LATE_KEEPER_AVOIDED, MEMBER_DEAF,
+    MEMBER_SILENCE_MIN, REPORT_LIFE, SERVER_PROBE, SLOW_ANSWER, SLOW_MEMBER_DEAF,
 };
 use chunkcast_wire::{
     Addr, CANDIDATES, ClusterMap, DiskClass, Refusal, Report, ServerId, Stamp, Time,
@@ -17,6 +17,7 @@ use chunkcast_wire::{
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
+use self::deafness::Deafness;
 use super::batcher::BASE_BATCH_BYTES;
 use super::log_relief::LogRelief;
 use super::questions::QuestionWindow;
@@ -68,10 +69,7 @@ pub struct Peer {
     late_at: Option<Time>,
     /// When a transfer last went on faster than its port, which closes its window for the others.
     pub overrun_at: Option<Time>,
-    /// It got offers but no data, and is avoided until then. Its answers to probes do not end that.
-    deaf_until: Time,
-    /// How often in a row it has been found so.
-    times_deaf: u32,
+    deafness: Deafness,
     /// How many copies we have lately asked it to keep.
     copies: f64,
     heard_at: Option<Time>,
@@ -109,8 +107,7 @@ impl Peer {
             refused_at: None,
             late_at: None,
             overrun_at: None,
-            deaf_until: Time::ZERO,
-            times_deaf: 0,
+            deafness: Deafness::default(),
             copies: 0.0,
             heard_at: None,
             back_at: None,
@@ -225,24 +222,11 @@ impl Peer {
         self.late_at = Some(now);
     }
 
-    pub fn is_deaf(&self, now: Time) -> bool {
-        now < self.deaf_until
-    }
-
     /// How long data may take to reach it. A very slow link and a host that is overloaded both slow
     /// its answers too, and deafness to data does not.
     pub fn longest_wait_for_data(&self) -> Duration {
         let question_wait = self.round_trip.saturating_sub(self.least_round_trip);
         (DATA_WAIT_PER_QUESTION_WAIT * question_wait).clamp(MEMBER_DEAF, SLOW_MEMBER_DEAF)
-    }
-
-    pub fn on_deaf(&mut self, now: Time) {
-        if !self.is_deaf(now) {
-            let is_again = now - self.deaf_until < DEAF_SERVER_AVOIDED.longest;
-            let earlier = if is_again { self.times_deaf } else { 0 };
-            self.deaf_until = now + DEAF_SERVER_AVOIDED.pause(earlier, &mut self.jitter);
-            self.times_deaf = earlier.saturating_add(1);
-        }
     }
 
     pub fn is_only_busy(&self) -> bool {
@@ -367,6 +351,8 @@ pub struct Peers {
     /// The newest of our data that any server has had, when we heard so, and how long it had taken.
     arrived: Option<(Stamp, Time, Duration)>,
     pub log_relief: LogRelief,
+    /// When the next of the servers that were deaf may be tried.
+    next_deaf_trial: Time,
     /// How many servers take writes.
     writable: usize,
     /// The sum of every [`Peer::copies`].

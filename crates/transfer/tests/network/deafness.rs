@@ -1,9 +1,13 @@
 //! Multicast that does not arrive, and servers that hear offers but no data.
 
+use std::time::Duration;
+
 use chunkcast_fabric::FabricConfig;
 use chunkcast_transfer::Transport::{Fanout, Multicast};
 use chunkcast_transfer::{SenderCounters, Transport};
 use chunkcast_wire::ServerId;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use crate::seeds::for_each_seed;
 use crate::setup::{Setup, links, ms};
@@ -192,6 +196,29 @@ fn servers_that_hear_offers_but_no_data_are_routed_around_until_they_are_mended(
 #[test]
 fn fanout_routes_around_servers_that_hear_offers_but_no_data() {
     for_each_seed(|| route_around_deaf_servers(Fanout));
+}
+
+/// The wait of the slowest tenth, with three deaf servers among eight, while most hosts stall twice a second.
+fn wait_among_deaf_servers_and_stalls(seed: u64) -> Duration {
+    let (fabric, rate_limit_mbit) = (links(10_000, 10_000, 4096, 100), 400);
+    let setup = Setup { seed, fabric, rate_limit_mbit, chunks_per_s: 5.0, ..Setup::idle(8) };
+    let (mut rng, mut world) = (SmallRng::seed_from_u64(seed), World::new(setup));
+    for server in &mut world.servers[5..] {
+        server.largest_piece = (SMALL_PIECE, SMALL_PIECE);
+    }
+    for _ in 0..40 {
+        world.run(ms(rng.random_range(200..800)));
+        let stall = ms(rng.random_range(100..200));
+        (0..9).filter(|_| rng.random_bool(0.6)).for_each(|node| world.freeze(node, stall));
+    }
+    world.finish().wait(0.9)
+}
+
+/// Stalls slow the answers, so each meeting with a deaf server costs more.
+#[test]
+fn few_writes_meet_deaf_servers_while_the_hosts_stall() {
+    let mean = (1..=12).map(wait_among_deaf_servers_and_stalls).sum::<Duration>() / 12;
+    assert!(mean < ms(750), "the slowest tenth waited {mean:?}");
 }
 
 #[test]

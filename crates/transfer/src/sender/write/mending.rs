@@ -70,10 +70,14 @@ impl Write {
                 Fault::Deaf => {
                     self.has_deaf_chain |= outbound.is_chain();
                     outbound.dismiss(server);
-                    shared.peers[server].on_deaf(now);
+                    shared.peers.on_deaf(now, server);
                 }
                 Fault::Slow | Fault::Late => {
                     member.slow_at = Some(now);
+                    let has_nothing = (member.step, member.have) == (Step::Receiving, 0);
+                    if has_nothing && member.flight.has_timed_out() {
+                        shared.peers.doubt_hearing(now, server);
+                    }
                     // Until the last piece, a spare takes a keeper's place at no cost.
                     if member.keep && is_sent {
                         shared.class_mut(&self.payload).on_hedge();
