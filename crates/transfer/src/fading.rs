@@ -22,6 +22,10 @@ impl Fading {
         *self = Fading { value: self.at(now, memory) + amount / memory, changed_at: now };
     }
 
+    pub fn scale(&mut self, factor: f64) {
+        self.value *= factor;
+    }
+
     /// Takes `value` if it is higher, which makes this the recent peak.
     pub fn raise(&mut self, now: Time, value: f64, memory: f64) {
         *self = Fading { value: self.at(now, memory).max(value), changed_at: now };

@@ -18,6 +18,7 @@ use chunkcast_wire::{DATA_OVERHEAD_BYTES, Pieces, Source, Stamp, Time};
 
 use super::overflow::{Losses, Overflow};
 use super::path::{Crossing, Path, in_hosts_us};
+use super::slowdown::Slowdown;
 use crate::fading::{Fading, MEMORY, blend};
 // The law counts in packets of this size, so that it does not depend on the MTU.
 use crate::{CROWDED_LOAD, FIRST_ROUND_TRIP, LEAST_BURST_BYTES as PACKET_BYTES, MAX_IP_BYTES};
@@ -132,6 +133,7 @@ pub struct Controller {
     /// The part of the packets that are lost.
     loss: f64,
     overflow: Overflow,
+    slowdown: Slowdown,
     /// Of the recent offers, how many were lost and how many were sent.
     offers: (f64, f64),
     most_in_hosts: Fading,
@@ -176,6 +178,7 @@ impl Controller {
             controls: 1.0,
             loss: 0.0,
             overflow: Overflow::default(),
+            slowdown: Slowdown::default(),
             crossing: Crossing::default(),
             offers: (0.0, QUEUE_PACKETS),
             most_in_hosts: Fading::default(),
@@ -291,6 +294,12 @@ impl Controller {
                 / self.stretch(now);
             let cut = (-OVERFLOW_CUT * self.trips(lost / PACKET_BYTES) / self.running).exp();
             self.rate = (self.rate * cut).max(self.rate.min(self.used(now) / HEADROOM));
+        }
+
+        let is_queued = queueing > TARGET_ROUND_TRIPS * self.round_trip;
+        if let Some(part) = self.slowdown.on_run(now, bytes, is_queued, self.carried(now)) {
+            self.arrivals.scale(part);
+            self.rate = (self.rate * part).max(PACKET_BYTES);
         }
 
         let step = (queueing - std::mem::replace(&mut self.steps.0, queueing)).abs();

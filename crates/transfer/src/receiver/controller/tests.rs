@@ -143,6 +143,16 @@ fn the_window_follows_a_link_that_slows_down_and_is_mended() {
 }
 
 #[test]
+fn a_link_that_slows_down_is_reported_within_a_twentieth_of_a_second() {
+    let mut link = Link::new(500e6, 8);
+    link.run(0.5);
+    link.rate /= 10.0;
+    link.run(0.05);
+    let capacity = link.port.capacity(at(link.now));
+    assert!((40e6..100e6).contains(&capacity), "{capacity}");
+}
+
+#[test]
 fn a_queue_that_only_one_writer_meets_narrows_only_its_window() {
     let mut link = Link::new(12.5e6, 1);
     offer(&mut link.port, 9, 0.0);
