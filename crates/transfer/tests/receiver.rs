@@ -87,6 +87,31 @@ fn two_hundred_receivers_that_lose_the_same_packets_send_few_nacks() {
 }
 
 #[test]
+fn a_repair_that_overtakes_a_chain_does_not_make_the_data_in_the_chain_seem_lost() {
+    let (writer, mut receiver, mut net) = (source(1, true), receiver(1, 1), NetOut::default());
+    let (first, at) = (Offer { chained: true, ..offer(2, 10) }, |us: u64| Time(us * 1000));
+    let held = Held { forwarders: 1, ..Held::default() };
+    receiver.on_control(at(0), writer, Control::Offer(first.clone()));
+    receiver.on_data(at(0), writer, Data { held, ..piece(1) });
+    receiver.poll(at(50), &mut net);
+    receiver.on_control(at(50), writer, Control::Offer(Offer { serial: 2, sent: 10, ..first }));
+    receiver.on_data(at(150), writer, Data { repair: true, stamp: Stamp(100), ..piece(0) });
+    let mut asked_by = |us| {
+        receiver.poll(at(us), &mut net);
+        let nacks = net.transmits.iter().filter_map(|sent| match &sent.body {
+            Body::Control(Control::Nack(nack)) => Some(nack.pieces.iter().count()),
+            _ => None,
+        });
+        nacks.sum::<usize>()
+    };
+    assert_eq!(
+        [250, 1000, 2000].map(&mut asked_by),
+        [1, 1, 9],
+        "the rest is asked for once it is overdue"
+    );
+}
+
+#[test]
 fn data_may_overtake_its_offer_and_replays_change_nothing() {
     let (writer, mut receiver, mut net) = (source(1, true), receiver(0, 1), NetOut::default());
     receiver.on_data(Time::ZERO, writer, piece(0));

@@ -131,19 +131,28 @@ impl Gaps {
         self.have.contains(index)
     }
 
-    /// Takes one or more pieces within the chunk. Returns whether any is new.
-    pub fn on_run(&mut self, now: Time, run: Range<u32>, stamp: Stamp, rng: &mut SmallRng) -> bool {
+    /// Takes one or more pieces within the chunk, with their `stamp` unless they may have overtaken older ones.
+    /// Returns whether any is new.
+    pub fn on_run(
+        &mut self,
+        now: Time,
+        run: Range<u32>,
+        stamp: Option<Stamp>,
+        rng: &mut SmallRng,
+    ) -> bool {
         let new = run.clone().fold(false, |new, index| self.have.insert(index) | new);
         while self.have.contains(self.first_missing) {
             self.first_missing += 1;
         }
 
         // Other pieces with this very stamp may still follow.
-        self.settle(Stamp(stamp.0.wrapping_sub(1)));
+        stamp.inspect(|stamp| self.settle(Stamp(stamp.0.wrapping_sub(1))));
         let skipped = run.start > self.frontier;
         self.frontier = self.frontier.max(run.end);
         match &mut self.marker {
-            Some(marker) if stamp.since(marker.stamp) > 0 => self.believe_marker(now, rng),
+            Some(marker) if stamp.is_some_and(|it| it.since(marker.stamp) > 0) => {
+                self.believe_marker(now, rng)
+            }
             Some(marker) => marker.believed_at = now + marker.quiet,
             None => {}
         }
@@ -295,7 +304,7 @@ mod tests {
     fn a_wait_that_began_under_a_stretched_round_trip_shrinks_with_it() {
         let (mut gaps, rng) = (Gaps::new(4, Stamp(0)), &mut SmallRng::seed_from_u64(1));
         gaps.on_offer(at(0), &marker(500_000), 3, Duration::ZERO);
-        gaps.on_run(at(0), 2..3, Stamp(1), rng);
+        gaps.on_run(at(0), 2..3, Some(Stamp(1)), rng);
         assert_eq!(gaps.poll(at(100), 8, rng), None);
         gaps.on_offer(at(100), &marker(1000), 3, Duration::ZERO);
         assert!(gaps.poll(at(102), 8, rng).is_some());

@@ -32,7 +32,10 @@ impl Outbound {
             let servers = Vec::from_iter(self.members.iter().map(|member| member.server));
             chain.on_nack(servers[asker], &nack.pieces);
             let pieces = self.repairs.on_nack_in_chain(nack, self.sent, &servers, asker);
-            return self.echo(now, pieces, Some(servers[asker]), shared, net);
+            if !nack.alone {
+                self.echo(now, pieces, Some(servers[asker]), shared, net);
+            }
+            return;
         }
         // Unicast repairs must not hide a group that gets next to nothing.
         let lacks_few = nack.pieces.iter().count() * 2 < self.sent as usize;
