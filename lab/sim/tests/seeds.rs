@@ -6,8 +6,8 @@ use std::sync::{Mutex, OnceLock};
 
 use chunkcast_check::{Call, Outcome, Rule, SECOND, check};
 use chunkcast_sim::{
-    FIRST_HEAVY_SEED, GREY_SEEDS, Hazards, Transport, draw, draw_hazards, run, run_with,
-    transport_of, try_seed, try_seeds,
+    FIRST_HARD_SEED, FIRST_HEAVY_SEED, GREY_SEEDS, Hazards, Transport, draw, draw_hazards, run,
+    run_with, transport_of, try_seed, try_seeds,
 };
 use chunkcast_wire::plant::{Flaw, plant};
 use chunkcast_workload::Workload;
@@ -37,6 +37,11 @@ fn drawn_seeds_keep_every_promise() {
 #[test]
 fn heavy_seeds_keep_every_promise() {
     assert_seeds_pass(FIRST_HEAVY_SEED..FIRST_HEAVY_SEED + 40);
+}
+
+#[test]
+fn seeds_with_hard_disks_keep_every_promise() {
+    assert_seeds_pass(FIRST_HARD_SEED..FIRST_HARD_SEED + 12);
 }
 
 #[test]

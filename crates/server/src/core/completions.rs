@@ -5,7 +5,7 @@ use chunkcast_wire::{DiskNumber, NetOut, Time};
 
 use super::ServerCore;
 use super::copies::Want;
-use super::jobs::Purpose;
+use super::jobs::{Disks, Purpose};
 use super::scrubber::ScrubReason;
 
 impl ServerCore {
@@ -30,8 +30,8 @@ impl ServerCore {
         }
         finished.append(&mut self.disks.finished);
         self.disks.finished = finished;
-        for chunk in self.disks.late_copies.drain(..) {
-            self.copies.want(chunk, Want::Reclaim, &mut self.jobs);
+        for (disk, chunk) in self.disks.late_copies.drain(..) {
+            self.copies.want(chunk, Want::Reclaim(Disks::one(disk)), &mut self.jobs);
         }
         for disk in self.disks.lacks_catalogue.drain(..) {
             self.custody.log_bindings.on_catalogue_damaged(disk);
@@ -96,7 +96,11 @@ impl ServerCore {
                         .iter()
                         .filter(|it| it.noted.is_some() && self.disks.may_have_twice(&it.chunk))
                     {
-                        self.copies.want(copy.chunk.clone(), Want::Reclaim, &mut self.jobs);
+                        self.copies.want(
+                            copy.chunk.clone(),
+                            Want::Reclaim(Disks::ALL),
+                            &mut self.jobs,
+                        );
                     }
                 }
                 self.healing.scrubber.on_listed(Some(copies))
@@ -109,7 +113,7 @@ impl ServerCore {
                 self.session_manager.on_saved(now, disk, result.is_ok());
                 if let Ok(Done::Salvaged(chunks)) = result {
                     for chunk in chunks {
-                        self.copies.want(chunk, Want::Reclaim, &mut self.jobs);
+                        self.copies.want(chunk, Want::Reclaim(Disks::ALL), &mut self.jobs);
                     }
                 }
             }

@@ -12,6 +12,7 @@
 
 mod damage;
 mod inherited;
+mod release;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -34,7 +35,7 @@ use self::inherited::Inherited;
 use self::table::Table;
 use self::vouched::Vouched;
 use super::claims::OpenClaims;
-use super::jobs::{Jobs, Purpose};
+use super::jobs::{Disks, Jobs, Purpose};
 use super::served::Served;
 
 /// With this many copies waiting for the disk or the log, new writes are refused as busy.
@@ -42,9 +43,6 @@ pub const MAX_COPIES_IN_PROGRESS: usize = 16_384;
 /// Beyond this a damaged copy is forgotten once the log has flagged it, so that a ruined disk takes
 /// bounded memory. The log has it rebuilt all the same, and a later walk frees it.
 const MAX_DAMAGED_REMEMBERED: usize = 2048;
-/// News of a replaced copy is ignored while this many copies are in progress, so that it never
-/// crowds out writes. A later walk over the disk frees that copy.
-const MAX_COPIES_TO_RELEASE: usize = 4096;
 /// Beyond this a reported copy is forgotten if the disk refuses its new note or its release. Its old
 /// note still says that it is committed, so a later walk finds it.
 const MAX_REFUSALS: usize = 2048;
@@ -64,8 +62,8 @@ pub enum Want {
         partial: Option<PartialRecord>,
         turn: Option<u64>,
     },
-    /// Verify the copy on the disk and claim it.
-    Reclaim,
+    /// Verify the copy on the disk and claim it. If it is released, these disks free theirs too.
+    Reclaim(Disks),
     /// The same for a copy from before a recovery, which is marked committed with this placement.
     Report {
         placement: Placement,
@@ -131,9 +129,10 @@ struct Copy {
     is_found: bool,
     /// An admin has retired it, so its mark no longer protects it.
     is_discarded: bool,
-    /// The only disk on which a release looks for a mark, and frees the copy. It is set for one of a retired run that a writer
-    /// has just sent. This disk may have had the retirement already, and another disk's marked copy goes with that.
-    released_on: Option<DiskNumber>,
+    /// Those that may have a copy which nothing but this one's [`release`] would free.
+    disks: Disks,
+    /// Where the release that is under way looks for a mark, and frees the copy.
+    released_on: Disks,
     /// Came while a job was open. Each source of wants but the writers bounds its own.
     deferred: VecDeque<Want>,
 }
@@ -274,6 +273,7 @@ impl Copies {
     pub fn want(&mut self, chunk: Chunk, want: Want, jobs: &mut Jobs) {
         let Some(copy) = self.table.get_mut(&chunk) else { return self.check(chunk, want, jobs) };
         copy.is_discarded |= matches!(want, Want::Discard);
+        copy.disks.add(want.disks());
         match (&copy.phase, want) {
             (_, Want::Keep { ticket: Some(ticket), .. })
                 if copy.deferred.len() >= MAX_DEFERRED_WRITES
@@ -301,9 +301,15 @@ impl Copies {
             }
             (
                 Phase::Unnoted { .. },
-                want @ (Want::Keep { .. } | Want::Reclaim | Want::Report { .. }),
+                want @ (Want::Keep { .. } | Want::Reclaim(_) | Want::Report { .. }),
             )
             | (Phase::Unfreed, want @ (Want::Keep { .. } | Want::Report { .. })) => {
+                self.check_again(chunk, want, jobs);
+            }
+            // It may be meant for other disks than those that have yet to free their copies.
+            (Phase::Unfreed, want @ (Want::Reclaim(_) | Want::Discard))
+                if !copy.released_on.covers(want.disks()) =>
+            {
                 self.check_again(chunk, want, jobs);
             }
             (
@@ -344,7 +350,7 @@ impl Copies {
         jobs: &mut Jobs,
     ) {
         for chunk in chunks.by_ref().take(MAX_COPIES_IN_PROGRESS) {
-            self.want(chunk.clone(), Want::Reclaim, jobs);
+            self.want(chunk.clone(), Want::Reclaim(Disks::ALL), jobs);
         }
         self.has_forgotten |= chunks.next().is_some();
     }
@@ -364,16 +370,6 @@ impl Copies {
         }
     }
 
-    /// The log has given this copy's place to another. Claiming it again gets it released. The log
-    /// repeats this word until a claim says that the copy is absent.
-    pub fn on_replaced(&mut self, chunk: Chunk, jobs: &mut Jobs) {
-        if let Some(copy @ Copy { phase: Phase::Damaged { .. }, .. }) = self.table.get_mut(&chunk) {
-            copy.claim_again(&mut self.claims);
-        } else if self.table.len() < MAX_COPIES_TO_RELEASE {
-            self.want(chunk, Want::Reclaim, jobs);
-        }
-    }
-
     fn check_again(&mut self, chunk: Chunk, want: Want, jobs: &mut Jobs) {
         self.check(chunk.clone(), want, jobs);
         if let Some(Copy { phase: Phase::Checking { job: job @ Check::Keep }, .. }) =
@@ -388,7 +384,8 @@ impl Copies {
         let suspects = if let Want::Keep { suspects, .. } = want { suspects } else { None };
         let inherited = self.inheritance(&chunk, &want);
         let is_noted = matches!(want, Want::Report { is_noted: true, .. });
-        let is_found = matches!(want, Want::Reclaim);
+        let is_found = matches!(want, Want::Reclaim(_));
+        let disks = if self.table.get(&chunk).is_some() { Disks::ALL } else { want.disks() };
         let is_discarded = match want {
             Want::Report { .. } => self.table.get(&chunk).is_some_and(|copy| copy.is_discarded),
             _ => matches!(want, Want::Discard),
@@ -399,7 +396,7 @@ impl Copies {
                 Job::Keep { chunk: chunk.clone(), bytes, partial, turn },
                 ticket,
             ),
-            Want::Reclaim | Want::Report { .. } => {
+            Want::Reclaim(_) | Want::Report { .. } => {
                 (checking(Check::Reclaim), Job::Verify(chunk.clone()), None)
             }
             Want::Inspect => (checking(Check::Inspect), Job::Verify(chunk.clone()), None),
@@ -422,7 +419,8 @@ impl Copies {
             is_noted,
             is_found,
             is_discarded,
-            released_on: None,
+            disks,
+            released_on: Disks::ALL,
             deferred: VecDeque::new(),
         }));
     }
@@ -439,6 +437,7 @@ impl Copies {
         if result.is_ok() && matches!(copy.phase, Phase::Noting { .. } | Phase::Freeing) {
             self.served.forget(&chunk);
         }
+        copy.disks.add(if result == Err(Failure::Damaged) { Disks::ALL } else { Disks::one(disk) });
         let next = match (&copy.phase, result) {
             (&Phase::Releasing { retired, held_in }, Ok(Done::Listed(listed))) => {
                 // The mark names this server, and a generation has one set of holders.
@@ -481,7 +480,7 @@ impl Copies {
             }
             (&Phase::Checking { job: job @ (Check::Keep | Check::Replace) }, Err(failure)) => {
                 let has_old_copy = job == Check::Replace || copy.is_doubted;
-                deferred.extend(has_old_copy.then_some(Want::Reclaim));
+                deferred.extend(has_old_copy.then_some(Want::Reclaim(Disks::ALL)));
                 let wrong = failure == Failure::WrongBytes;
                 let refusal = if wrong { Refusal::Unavailable } else { Refusal::NoSpace };
                 self.tell_last(&mut copy.tickets, Stage::Failed(refusal));
@@ -600,29 +599,7 @@ impl Copies {
             Outcome::Barred(_) => Stage::Decided(Verdict::Barred),
             Outcome::Expired => Stage::Failed(Refusal::Unavailable),
         };
-        if self.may_discard {
-            return self.free(chunk, stage, jobs);
-        }
-        let held_in = match outcome {
-            Outcome::Surplus { placement } => Some(placement.generation),
-            _ => None,
-        };
-        let retired = outcome == Outcome::Retired;
-        copy.phase = Phase::Releasing { retired, held_in };
-        let is_just_sent = retired && !copy.tickets.is_empty();
-        copy.released_on = is_just_sent.then_some(copy.disk);
-        let (disk, mut tickets) = (copy.released_on, std::mem::take(&mut copy.tickets));
-        self.tell_last(&mut tickets, stage);
-        let list = Job::List { after: Some(just_before(&chunk)), limit: 1 };
-        jobs.submit_to(disk, list, Purpose::Copy(chunk));
-    }
-
-    fn free(&mut self, chunk: Chunk, stage: Stage, jobs: &mut Jobs) {
-        let Some(copy) = self.table.get_mut(&chunk) else { return };
-        copy.phase = Phase::Freeing;
-        let mut tickets = std::mem::take(&mut copy.tickets);
-        self.tell_last(&mut tickets, stage);
-        jobs.submit(Job::Free(chunk.clone()), Purpose::Copy(chunk));
+        self.release(chunk, outcome, stage, jobs);
     }
 
     /// Forgets the claims for copies on a disk that is no longer used. They die with the session.
@@ -681,16 +658,4 @@ impl Copies {
         self.writers_waiting -= tickets.len();
         self.reports.extend(tickets.drain(..).map(|ticket| (ticket, stage)));
     }
-}
-
-/// No copy sorts between this and `chunk`, since one digest has one size.
-fn just_before(chunk: &Chunk) -> Chunk {
-    let mut digest = chunk.digest;
-    for byte in digest.0.iter_mut().rev() {
-        *byte = byte.wrapping_sub(1);
-        if *byte != u8::MAX {
-            break;
-        }
-    }
-    Chunk { id: chunk.id.clone(), digest, size: u32::MAX }
 }

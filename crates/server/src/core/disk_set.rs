@@ -15,6 +15,7 @@ use smallvec::SmallVec;
 use self::forecast::Forecast;
 use self::ranking::Ranking;
 use super::health::DiskHealth;
+use super::jobs::Disks;
 
 type Outcome = Result<Done, Failure>;
 
@@ -54,9 +55,9 @@ pub struct DiskSet {
     /// next tick, so to the server the disk is only slow.
     postponed: Vec<(DiskNumber, u64)>,
     complain_at: Time,
-    /// Chunks that were written again, or that the walk has met on several disks. Once the log has
-    /// named one disk as a holder, and that disk has noted it, the others free theirs.
-    duplicates: BTreeMap<Chunk, Duplicate>,
+    /// Chunks that were written again, or that the walk has met on several disks, with the disks that are known
+    /// to need a look. Once the log has named one disk as a holder, and that disk has noted it, the others free theirs.
+    duplicates: BTreeMap<Chunk, Disks>,
     /// The writes that a stalled disk still has although another took them over, by their own tags.
     /// It gets no more until it answers.
     overtaken: BTreeMap<u64, Chunk>,
@@ -70,7 +71,7 @@ pub struct DiskSet {
     pub finished: Vec<(u64, DiskNumber, Outcome)>,
     pub dropped: Vec<DiskNumber>,
     /// What such a disk has stored after all. A claim gets the copy noted or freed.
-    pub late_copies: Vec<Chunk>,
+    pub late_copies: Vec<(DiskNumber, Chunk)>,
     pub lacks_catalogue: Vec<DiskNumber>,
     /// The copies that a disk has found damaged, if no finished job says so.
     pub damaged: Vec<Chunk>,
@@ -78,14 +79,6 @@ pub struct DiskSet {
     pub damaged_on_the_way: Vec<Chunk>,
     /// The marks that disks have reached by freeing copies.
     pub freed_marks: Vec<(DiskNumber, Mark)>,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Duplicate {
-    /// A retry may have made one. Retries come in floods, so only [`LIKELY_DISKS`] get a job for each.
-    /// A walk finds any that lies elsewhere.
-    Possible,
-    Known,
 }
 
 struct PendingJob {
@@ -192,7 +185,7 @@ impl DiskSet {
     /// A write goes where there is room now, and an earlier one may have gone elsewhere.
     pub fn on_written_again(&mut self, chunk: &Chunk) {
         if self.disks.len() > 1 && self.duplicates.len() < MAX_DUPLICATES {
-            self.duplicates.entry(chunk.clone()).or_insert(Duplicate::Possible);
+            self.duplicates.entry(chunk.clone()).or_default();
         }
     }
 
@@ -207,11 +200,14 @@ impl DiskSet {
         self.duplicates.contains_key(chunk)
     }
 
-    /// Runs the job on the disk named, or else wherever it belongs.
-    pub fn submit(&mut self, tag: u64, only: Option<DiskNumber>, job: Job) {
+    /// Runs the job on the one disk named, or else wherever it belongs. Only a job that all disks
+    /// would get can be confined to several.
+    pub fn submit(&mut self, tag: u64, disks: impl Into<Disks>, job: Job) {
+        let disks = disks.into();
+        let only = disks.only();
         let mut untried: SmallVec<_> = match only {
             Some(disk) => smallvec::smallvec![disk],
-            None => self.disks.keys().copied().collect(),
+            None => self.disks.keys().copied().filter(|&it| disks.contains(it)).collect(),
         };
         let answers = |disk| !self.disks.get(&disk).is_some_and(DiskHealth::is_stalled);
         match &job {
@@ -289,8 +285,8 @@ impl DiskSet {
         self.abandoned.remove(&own_tag);
         if let Some(chunk) = self.overtaken.remove(&own_tag).filter(|_| outcome.is_ok()) {
             self.on_written_again(&chunk);
-            self.duplicates.entry(chunk.clone()).and_modify(|it| *it = Duplicate::Known);
-            self.late_copies.push(chunk);
+            self.duplicates.entry(chunk.clone()).and_modify(|it| it.add(Disks::one(disk)));
+            self.late_copies.push((disk, chunk));
         }
         match (self.disks.get_mut(&disk), &outcome) {
             (Some(health), Err(Failure::Shortage)) if tag == NO_SERVER_JOB => {
@@ -420,7 +416,7 @@ impl DiskSet {
                 self.duplicates.clear();
             }
             let twice = later.iter().map(|it| &it.chunk).filter(is_twice);
-            self.duplicates.extend(twice.map(|it| (it.clone(), Duplicate::Known)));
+            self.duplicates.extend(twice.map(|it| (it.clone(), Disks::ALL)));
         }
         if let Job::Verify(chunk) | Job::Read(chunk) | Job::ReadSlice(chunk, _) = &pending_job.job
             && outcome == Err(Failure::Damaged)
@@ -429,14 +425,14 @@ impl DiskSet {
             self.damaged_on_the_way.push(chunk.clone());
         }
         if let (Job::Note(record), Ok(_)) = (&pending_job.job, &outcome)
-            && let Some((chunk, duplicate)) = self.duplicates.remove_entry(&record.chunk)
+            && let Some((chunk, known)) = self.duplicates.remove_entry(&record.chunk)
         {
-            let untried = self.disks_to_free(&chunk, duplicate, disk);
-            let (job, best) = (Job::Free(chunk), Some((disk, outcome)));
+            let untried = self.disks_to_free(&chunk, known, disk);
+            let (job, best, count) = (Job::Free(chunk), Some((disk, outcome)), untried.len());
             // A note goes to one disk, so no other answer is awaited.
             self.pending_jobs
                 .insert(tag, PendingJob { job, untried, awaited: 0, best, is_decided: true });
-            return self.go_on(tag, 1);
+            return self.go_on(tag, count);
         } else if !pending_job.is_decided
             && (self.disks.contains_key(&disk) || is_read(&pending_job.job))
         {
@@ -451,18 +447,22 @@ impl DiskSet {
         }
     }
 
-    /// What a stalled disk has is left to a later walk.
+    /// Retries come in floods, so only [`LIKELY_DISKS`] get a job for each, and no note on flash waits for a hard disk
+    /// on a mere suspicion. A later walk finds what lies elsewhere, or on a stalled disk.
     fn disks_to_free(
         &self,
         chunk: &Chunk,
-        duplicate: Duplicate,
+        known: Disks,
         noted_on: DiskNumber,
     ) -> SmallVec<[DiskNumber; 8]> {
         let mut disks = self.order_for(chunk, false);
         disks.retain(|disk| *disk != noted_on && !self.disks[disk].is_stalled());
-        if duplicate == Duplicate::Possible {
-            disks.drain(..disks.len().saturating_sub(LIKELY_DISKS));
+        if known == Disks::NONE {
+            disks.retain(|&mut disk| self.class_of(disk) <= self.class_of(noted_on));
         }
+        let mut wanted = known;
+        disks.iter().rev().take(LIKELY_DISKS).for_each(|&disk| wanted.add(Disks::one(disk)));
+        disks.retain(|&mut disk| wanted.contains(disk));
         disks.sort_unstable();
         disks
     }

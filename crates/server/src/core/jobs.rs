@@ -3,7 +3,8 @@
 use chunkcast_store::Job;
 use chunkcast_transfer::ArrivalId;
 use chunkcast_wire::{
-    Chunk, ChunkId, DiskNumber, Holding, Requester, Run, SerialMap, Slice, Source, StreamId,
+    Chunk, ChunkId, DiskNumber, Holding, MAX_DISKS, Requester, Run, SerialMap, Slice, Source,
+    StreamId,
 };
 
 /// A reader's request for a chunk's bytes.
@@ -61,13 +62,51 @@ pub enum Purpose {
     Position,
 }
 
+/// Some of a server's disks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Disks(u64);
+
+const _: () = assert!(MAX_DISKS <= u64::BITS as usize);
+
+impl Disks {
+    pub const NONE: Disks = Disks(0);
+    pub const ALL: Disks = Disks(u64::MAX);
+
+    pub fn one(disk: DiskNumber) -> Disks {
+        Disks(1 << disk)
+    }
+
+    pub fn add(&mut self, more: Disks) {
+        self.0 |= more.0;
+    }
+
+    pub fn contains(self, disk: DiskNumber) -> bool {
+        self.covers(Disks::one(disk))
+    }
+
+    pub fn covers(self, others: Disks) -> bool {
+        self.0 & others.0 == others.0
+    }
+
+    /// The disk, if there is just one.
+    pub fn only(self) -> Option<DiskNumber> {
+        self.0.is_power_of_two().then(|| self.0.ilog2() as DiskNumber)
+    }
+}
+
+impl From<Option<DiskNumber>> for Disks {
+    fn from(only: Option<DiskNumber>) -> Disks {
+        only.map_or(Disks::ALL, Disks::one)
+    }
+}
+
 /// Each purpose bounds its own jobs.
 #[derive(Default)]
 pub struct Jobs {
     /// With the bytes that each has to write.
     open: SerialMap<(Purpose, usize)>,
     unwritten_bytes: usize,
-    new: Vec<(u64, Option<DiskNumber>, Job)>,
+    new: Vec<(u64, Disks, Job)>,
     last_tag: u64,
 }
 
@@ -77,14 +116,14 @@ impl Jobs {
         self.submit_to(None, job, purpose);
     }
 
-    pub fn submit_to(&mut self, disk: Option<DiskNumber>, job: Job, purpose: Purpose) {
+    pub fn submit_to(&mut self, disks: impl Into<Disks>, job: Job, purpose: Purpose) {
         self.last_tag += 1;
         self.unwritten_bytes += job.new_bytes();
         self.open.insert(self.last_tag, (purpose, job.new_bytes()));
-        self.new.push((self.last_tag, disk, job));
+        self.new.push((self.last_tag, disks.into(), job));
     }
 
-    pub fn drain_new(&mut self) -> impl Iterator<Item = (u64, Option<DiskNumber>, Job)> {
+    pub fn drain_new(&mut self) -> impl Iterator<Item = (u64, Disks, Job)> {
         self.new.drain(..)
     }
 

@@ -71,7 +71,11 @@ impl ServerCore {
             }
             Message::Reply { reply: Reply::Located(Some(record)), .. } => self.on_located(record),
             Message::Replaced(chunks) => {
-                chunks.into_iter().for_each(|chunk| self.copies.on_replaced(chunk, &mut self.jobs));
+                let me = self.attachment.map().members.get(&self.config.location.server);
+                let is_draining = me.is_some_and(|member| member.draining);
+                for chunk in chunks {
+                    self.copies.on_replaced(chunk, is_draining, &mut self.jobs);
+                }
             }
             Message::Positions(positions) => {
                 self.custody

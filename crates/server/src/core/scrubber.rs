@@ -15,7 +15,7 @@ use chunkcast_store::{Copy, Job};
 use chunkcast_wire::{Advance, AdvanceMeter, Chunk, Space, Time};
 
 use super::copies::{Copies, Want};
-use super::jobs::{Jobs, Purpose};
+use super::jobs::{Disks, Jobs, Purpose};
 use super::pace::Pace;
 
 const PAGE_COPIES: usize = 256;
@@ -250,7 +250,7 @@ impl Scrubber {
                 let charge = chunk.size.max(MIN_RENEWAL_CHARGE_BYTES);
                 self.pace.charge(now, charge, rates.receipts_bytes_per_s);
                 walk.open.push(chunk.clone());
-                copies.want(chunk, Want::Reclaim, jobs);
+                copies.want(chunk, Want::Reclaim(Disks::ALL), jobs);
                 continue;
             }
             let Some(Copy { chunk, noted }) = walk.page.pop_front() else { break };
@@ -264,7 +264,7 @@ impl Scrubber {
                 }
                 ScrubReason::Urgent => (Want::Inspect, rates.urgent_bytes_per_s),
                 ScrubReason::Release | ScrubReason::Reclaim { .. } | ScrubReason::Discard => {
-                    (Want::Reclaim, rates.urgent_bytes_per_s)
+                    (Want::Reclaim(Disks::ALL), rates.urgent_bytes_per_s)
                 }
                 ScrubReason::Report { .. } => {
                     let Some(placement) = noted else {

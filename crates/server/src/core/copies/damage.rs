@@ -8,7 +8,7 @@ use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{Chunk, Refusal, Stage};
 
 use super::{Check, Copies, Copy, MAX_COPIES_IN_PROGRESS, Phase, Want};
-use crate::core::jobs::{Jobs, Purpose};
+use crate::core::jobs::{Disks, Jobs, Purpose};
 
 /// Beyond this many copies in progress, failed reads add none. A ruined disk fails every read,
 /// and that must not crowd out the writes.
@@ -59,7 +59,7 @@ impl Copies {
 
     /// Reads a doubted copy that has no job open, and returns its next phase.
     pub(super) fn check_doubted(&mut self, copy: &mut Copy, jobs: &mut Jobs) -> Phase {
-        copy.is_doubted = false;
+        (copy.is_doubted, copy.disks) = (false, Disks::ALL);
         jobs.submit(Job::Verify(copy.chunk.clone()), Purpose::Copy(copy.chunk.clone()));
         match copy.phase {
             Phase::Checking { job: Check::Inspect | Check::Doubt } | Phase::Noting { .. } => {

@@ -3,7 +3,7 @@
 use chunkcast_wire::{Chunk, Placement};
 
 use super::{Copies, Phase, Want};
-use crate::core::jobs::Jobs;
+use crate::core::jobs::{Disks, Jobs};
 
 #[derive(Clone, Copy)]
 pub(super) enum Inherited {
@@ -48,7 +48,7 @@ impl Copies {
     /// For one that the walk has found. Unless an earlier log has withheld it, it is claimed already.
     pub fn report_unmarked(&mut self, chunk: Chunk, jobs: &mut Jobs) {
         if self.table.get(&chunk).is_none() {
-            self.want(chunk, Want::Reclaim, jobs);
+            self.want(chunk, Want::Reclaim(Disks::ALL), jobs);
         }
     }
 
@@ -87,7 +87,7 @@ impl Copies {
         match want {
             Want::Report { placement, .. } => Some(Inherited::with(*placement)),
             _ if let Some(copy) = self.table.get(chunk) => copy.inherited,
-            Want::Reclaim if self.is_reporting => Some(Inherited::Unmarked),
+            Want::Reclaim(_) if self.is_reporting => Some(Inherited::Unmarked),
             _ => None,
         }
     }

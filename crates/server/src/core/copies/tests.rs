@@ -98,7 +98,7 @@ fn a_committed_copy_outlives_a_log_that_has_no_record_of_it_until_an_admin_says_
     for outcome in [Outcome::Expired, Outcome::Conflict, Outcome::Retired] {
         let mut bench = Bench::default();
         let release = |bench: &mut Bench| {
-            bench.copies.want(chunk(1), Want::Reclaim, &mut bench.jobs);
+            bench.copies.want(chunk(1), Want::Reclaim(Disks::ALL), &mut bench.jobs);
             bench.finish(Ok(Done::Saved));
             let (number, _) = bench.claim().unwrap();
             bench.outcome(number, outcome);
@@ -119,7 +119,7 @@ fn a_committed_copy_outlives_a_log_that_has_no_record_of_it_until_an_admin_says_
 #[test]
 fn a_release_that_a_full_disk_refused_is_tried_again_unless_the_copy_is_kept_anew() {
     let mut bench = Bench::default();
-    bench.copies.want(chunk(1), Want::Reclaim, &mut bench.jobs);
+    bench.copies.want(chunk(1), Want::Reclaim(Disks::ALL), &mut bench.jobs);
     bench.finish(Ok(Done::Saved));
     let (number, _) = bench.claim().unwrap();
     bench.outcome(number, Outcome::Surplus { placement: placement() });
@@ -137,7 +137,7 @@ fn a_release_that_a_full_disk_refused_is_tried_again_unless_the_copy_is_kept_ane
 #[test]
 fn a_damaged_copy_that_could_not_be_replaced_is_not_forgotten() {
     let mut bench = Bench::default();
-    bench.copies.want(chunk(1), Want::Reclaim, &mut bench.jobs);
+    bench.copies.want(chunk(1), Want::Reclaim(Disks::ALL), &mut bench.jobs);
     bench.finish(Err(Failure::Damaged));
     bench.keep();
     bench.finish(Err(Failure::Full));
@@ -165,7 +165,7 @@ fn a_damaged_copy_is_freed_as_soon_as_it_is_replaced_with_no_timer() {
     let (number, _) = bench.claim().unwrap();
     bench.outcome(number, Outcome::Pending);
     assert_eq!(bench.claim(), None);
-    bench.copies.on_replaced(chunk(1), &mut bench.jobs);
+    bench.copies.on_replaced(chunk(1), false, &mut bench.jobs);
     assert_eq!(bench.jobs.drain_new().count(), 0, "the hint alone frees nothing");
     let (number, _) = bench.claim().unwrap();
     bench.outcome(number, Outcome::Surplus { placement: placement() });
@@ -192,7 +192,7 @@ fn a_copy_is_not_freed_on_older_evidence_than_its_own_note() {
     let holders = placement().holders.map(|it| Holder { server: ServerId(it.server.0 + 5), ..it });
     for (generation, freed) in [(3, false), (4, false), (5, true)] {
         let mut bench = Bench::default();
-        bench.copies.want(chunk(1), Want::Reclaim, &mut bench.jobs);
+        bench.copies.want(chunk(1), Want::Reclaim(Disks::ALL), &mut bench.jobs);
         bench.finish(Ok(Done::Saved));
         let (number, _) = bench.claim().unwrap();
         bench.outcome(number, Outcome::Surplus { placement: Placement { generation, holders } });
@@ -338,5 +338,61 @@ fn a_retry_in_a_retired_run_is_released_on_its_own_disk_alone() {
     copies.on_outcome(Time::ZERO, number, Outcome::Retired, &mut jobs);
     copies.on_done(chunk(1), 3, Ok(Done::Listed(Vec::new())), &mut jobs);
     let asked = Vec::from_iter(jobs.drain_new().skip(1));
-    assert!(matches!(asked[..], [(_, Some(3), Job::List { .. }), (_, Some(3), Job::Free(_))]));
+    assert!(matches!(asked[..], [(.., Job::List { .. }), (.., Job::Free(_))]));
+    assert!(asked.iter().all(|it| it.1 == Disks::one(3)));
+}
+
+/// The disks that list and free a copy which disk 3 has, when the log releases it. `wants` come before and after its claim.
+fn released_on(wants: [&dyn Fn(&mut Bench); 2]) -> Disks {
+    let mut bench = Bench::default();
+    wants[0](&mut bench);
+    bench.copies.on_done(chunk(1), 3, Ok(Done::Saved), &mut bench.jobs);
+    wants[1](&mut bench);
+    let (number, _) = bench.claim().unwrap();
+    bench.jobs.drain_new().for_each(drop);
+    bench.outcome(number, Outcome::Surplus { placement: placement() });
+    bench.copies.on_done(chunk(1), 3, Ok(Done::Listed(Vec::new())), &mut bench.jobs);
+    match Vec::from_iter(bench.jobs.drain_new())[..] {
+        [(_, listed, Job::List { .. }), (_, freed, Job::Free(_))] if listed == freed => freed,
+        ref jobs => panic!("{jobs:?}"),
+    }
+}
+
+fn reclaim(disks: Disks) -> impl Fn(&mut Bench) {
+    move |bench| bench.copies.want(chunk(1), Want::Reclaim(disks), &mut bench.jobs)
+}
+
+#[test]
+fn a_release_spares_the_disks_that_nothing_points_to() {
+    let replaced = |is_draining| {
+        move |bench: &mut Bench| bench.copies.on_replaced(chunk(1), is_draining, &mut bench.jobs)
+    };
+    let ends_on_5 = |bench: &mut Bench| {
+        let (bytes, ticket) = (Bytes::new(), Some(Ticket(1)));
+        let want = Want::Keep { bytes, ticket, suspects: None, partial: None, turn: None };
+        bench.copies.want(chunk(1), want, &mut bench.jobs);
+        bench.copies.on_done(chunk(1), 5, Ok(Done::Saved), &mut bench.jobs);
+    };
+    let mut both = Disks::one(3);
+    both.add(Disks::one(5));
+    assert_eq!(released_on([&Bench::keep, &|_| ()]), Disks::one(3));
+    assert_eq!(released_on([&replaced(false), &replaced(false)]), Disks::one(3));
+    assert_eq!(released_on([&Bench::keep, &ends_on_5]), both);
+    assert_eq!(released_on([&Bench::keep, &reclaim(Disks::one(5))]), both);
+    assert_eq!(released_on([&Bench::keep, &reclaim(Disks::ALL)]), Disks::ALL);
+    assert_eq!(released_on([&reclaim(Disks::ALL), &|_| ()]), Disks::ALL);
+    assert_eq!(released_on([&Bench::keep, &replaced(true)]), Disks::ALL);
+}
+
+#[test]
+fn a_walk_that_meets_a_copy_which_a_full_disk_has_yet_to_free_still_reaches_the_other_disks() {
+    let mut bench = Bench::default();
+    bench.keep();
+    bench.finish(Ok(Done::Saved));
+    let (number, _) = bench.claim().unwrap();
+    bench.outcome(number, Outcome::Expired);
+    bench.finish(Ok(Done::Listed(Vec::new())));
+    bench.finish(Err(Failure::Full));
+    reclaim(Disks::ALL)(&mut bench);
+    assert_eq!(bench.finish(Ok(Done::Saved)), Job::Verify(chunk(1)));
 }

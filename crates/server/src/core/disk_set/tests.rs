@@ -140,7 +140,7 @@ fn a_stalled_disks_writes_go_to_another_and_what_it_stores_late_is_claimed() {
     }
     disk_set.on_done(Time(3_000_000_000), stuck, Ok(Done::Saved));
     assert!(disk_set.finished.is_empty() && disk_set.may_have_twice(&chunk(1)));
-    assert_eq!(disk_set.late_copies, [chunk(1)]);
+    assert_eq!(disk_set.late_copies, [(home, chunk(1))]);
 }
 
 #[test]
@@ -191,6 +191,34 @@ fn a_retry_has_a_few_disks_free_its_earlier_copy_and_a_walk_has_them_all() {
     run(&mut disk_set, Job::Walk { after: None, limit: 9, begins: true }, listed).1.unwrap();
     disk_set.on_written_again(&chunk(1));
     assert_eq!(told_to_free(&mut disk_set).len(), 19);
+}
+
+#[test]
+fn a_retry_on_flash_waits_for_no_hard_disk_and_a_late_copy_concerns_a_few() {
+    let mut disk_set = DiskSet::new(0..45);
+    (1..45).for_each(|disk| disk_set.set_class(disk, DiskClass::Hard));
+    let told_to_free = |disk_set: &mut DiskSet| {
+        let record = chunkcast_wire::Record::new(chunk(1), crate::core::tests::placement());
+        disk_set.submit(2, Some(0), Job::Note(record));
+        let (note, ..) = disk_set.to_run.pop().unwrap();
+        disk_set.on_done(Time::ZERO, note, Ok(Done::Saved));
+        Vec::from_iter(disk_set.to_run.drain(..).map(|(_, disk, _)| disk))
+    };
+    disk_set.on_written_again(&chunk(1));
+    assert_eq!(told_to_free(&mut disk_set), []);
+
+    disk_set.submit(1, None, keep());
+    let (stuck, ..) = disk_set.to_run.pop().unwrap();
+    for now in (0..4).map(|second| Time(second * 1_000_000_000)) {
+        disk_set.on_tick(now);
+        for (tag, ..) in std::mem::take(&mut disk_set.to_run) {
+            disk_set.on_done(now, tag, Ok(Done::Saved));
+        }
+    }
+    let (_, overtaker, _) = disk_set.finished.pop().unwrap();
+    disk_set.on_done(Time::ZERO, stuck, Ok(Done::Saved));
+    let told = told_to_free(&mut disk_set);
+    assert!(told.len() == LIKELY_DISKS && told.contains(&overtaker), "{told:?}");
 }
 
 #[test]

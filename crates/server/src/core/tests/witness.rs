@@ -41,7 +41,7 @@ fn a_holder_does_not_confirm_a_copy_that_a_reader_has_found_damaged() {
         };
         let mut rig = Rig::registered();
         for n in 1..=others_in_progress {
-            rig.core.copies.want(chunk(n), Want::Reclaim, &mut rig.core.jobs);
+            rig.core.copies.want(chunk(n), Want::Reclaim(jobs::Disks::ALL), &mut rig.core.jobs);
         }
         rig.read(0);
         rig.run(1, disk);
