@@ -615,7 +615,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [One server's hung disk kept the other voters of its machine from starting](storage/bug-hung-disk-stops-its-neighbours.md)
 - [A retry on a second disk outlived its retired run](storage/bug-retry-outlives-its-retired-run.md)
 - [Open: a chunk that fits no disk is tried for ever](storage/bug-chunk-fits-no-disk.md)
-- [Open: releases and retries give a job to every disk of a server](storage/bug-jobs-go-to-every-disk.md)
+- [Releases and retries gave a job to every disk of a server](storage/bug-jobs-go-to-every-disk.md)
 - [Open: on slow disks, small writes wait behind very large chunks](storage/bug-large-chunks-take-every-write-lane.md)
 - [Receipts for old copies used up the reserve of a full disk](storage/bug-receipts-use-a-full-disks-reserve.md)
 - [Retired copies on a full disk were reported as rot](storage/bug-punched-copies-are-reported-as-rot.md)

@@ -78,7 +78,7 @@ So 85% needs about 100 MB for each sync, which is a *cycle* of half a second. A 
 - **A write window of 6 cycles** gave 165 at 166 kB, and *collapsed* at 16 kB to 36, with reads on the disks and waits of 7 s. So it is 4.5. With 3, 166 kB got 155 on the quiet machine.
 - **Free placement by load** would balance best, but a read would then ask every disk's index, which costs a seek each once the filters outgrow memory. So a chunk still ranks the disks by itself, and a write may only take the second.
 - **Neighbours grow with the number.** Fixed groups of 256 would put a whole short run on one disk. Small chunks of earlier releases are found at the third try at most, unless they had spilled.
-- **An ID ranks no disks**, so a writer's question searched all of them. With 21 disks on starved hosts (seed 20,000,005) writes stalled for 14 s. The server now remembers where its latest chunks went. [That was not enough](../bugs/storage/bug-jobs-go-to-every-disk.md).
+- **An ID ranks no disks**, so a writer's question searched all of them. With 21 disks on starved hosts (seed 20,000,005) writes stalled for 14 s. The server now remembers where its latest chunks went. [Releases had to spare most disks too](../bugs/storage/bug-jobs-go-to-every-disk.md).
 - **64 disks** keep the stored bytes of a server with 16 or fewer (`wire/src/by_disk.rs`).
 
 ## Small chunks, a second time
