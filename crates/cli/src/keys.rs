@@ -156,11 +156,9 @@ fn revoke(
     name: &str,
     timeout: Duration,
 ) -> Result<()> {
-    let is_meant =
-        |key: &IssuedKey| key.name == name || name.parse().map(Role::Server).ok() == Some(key.role);
     let named = match name.contains(['/', '.']) {
         true => vec![IssuedKey::load(Path::new(name))?],
-        false => keys::issued(&file.keys)?.into_iter().filter(is_meant).collect(),
+        false => keys_named(keys::issued(&file.keys)?, name)?,
     };
     if named.is_empty() {
         return Err(bad_input(format_args!(
@@ -206,6 +204,21 @@ fn revoke(
     }
     output::note(format_args!("{name} is revoked."));
     Ok(())
+}
+
+/// A revocation is for ever, so a key that was renamed to succeed another does not go with it unasked.
+fn keys_named(issued: Vec<IssuedKey>, name: &str) -> Result<Vec<IssuedKey>> {
+    let server = name.parse().map(Role::Server).ok();
+    let (named, others): (Vec<_>, Vec<_>) =
+        issued.into_iter().partition(|key| key.name == name || Some(key.role) == server);
+    let is_named = |other: &&IssuedKey| named.iter().any(|it| it.fingerprint == other.fingerprint);
+    match others.iter().find(is_named) {
+        Some(IssuedKey { name: other, .. }) if named.len() > 1 => Err(bad_input(format_args!(
+            "nothing is revoked: {name} stands for several keys, and one of them is also named {other}. \
+             Leave that key in the keys folder only as {other}.key, and revoke each by its own name"
+        ))),
+        _ => Ok(named),
+    }
 }
 
 fn role(name: &str) -> Result<Role, &'static str> {

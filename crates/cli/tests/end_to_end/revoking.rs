@@ -48,6 +48,18 @@ fn a_revocation_that_every_server_has_needs_no_log() {
 }
 
 #[test]
+fn a_key_that_has_taken_anothers_file_is_not_revoked_with_it() {
+    let lab = Lab::up("--servers 3");
+    let key = |name: &str| lab.dir().join(format!("keys/{name}.key"));
+    lab.run("keys issue writer --name successor").ok();
+    fs::rename(key("successor"), key("writer")).unwrap();
+    lab.run("keys revoke writer").fails(2, "successor");
+    fs::rename(key("writer"), key("successor")).unwrap();
+    lab.run("keys revoke writer").ok();
+    lab.run("ls run --key keys/successor.key").ok();
+}
+
+#[test]
 fn another_clusters_key_is_not_called_revoked() {
     let lab = Lab::up("--servers 3");
     lab.run("configure other 127.0.0.1:27000 127.0.0.2:27000 127.0.0.3:27000 --unicast").ok();
