@@ -32,6 +32,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [One clocked window in place of the rate controller](decisions/clocked-window.md)
 - [A port's budget, and the depth of its buffer](decisions/a-ports-budget.md)
 - [The worst drawn cases, by cause](decisions/worst-cases.md)
+- [Links that slow down, chains that lose packets, and servers that were deaf](decisions/slow-links-and-lossy-chains.md)
 - [One cost, one judge, and turns](decisions/one-judge.md)
 - [Lanes for every writer, and the other ways in](decisions/lanes-for-every-writer.md)
 - [Receiving lanes, and what a byte costs a server](decisions/receiving-lanes.md)
