@@ -79,7 +79,7 @@ Now [one such server is tried at a time](../../crates/transfer/src/sender/peers/
 | And the members of a group that faltered | 2 | 0.56 s |
 
 On real processes that stalled for 40% of the time, six runs had 53 late frames before, and 23 with the first rule alone. So the case can still fail on a machine that bad.
-We did not find why `one-old-voter` once acknowledged little for 6 s after a heal.
+`one-old-voter` had acknowledged little for 6 s after a heal on the same machine. We could not repeat that: in two runs with such stalls, its writers were back at their full rate within 0.5 s.
 
 ## What is left
 
