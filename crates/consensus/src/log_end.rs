@@ -26,12 +26,10 @@ impl LogEnd {
             file => (file, false),
         };
         let (salt, origin, is_seated) = match file {
-            Ok(file) => (file.salt(), file.origin, !is_abandoned),
+            Ok(file) => (Some(file.salt()), file.origin, !is_abandoned),
             Err(OpenError::Io(error)) if !is_unreadable(&error) => return Err(error),
-            Err(_) => match segments::find_salt(disk)? {
-                Some(salt) => (salt, Position::default(), false),
-                None => return Ok(LogEnd::default()),
-            },
+            // Nothing then counts as committed, so a false record could only add a doubt.
+            Err(_) => (None, Position::default(), false),
         };
         let (state, log, beyond_damage) = segments::read_intact(disk, salt)?;
         let mut end = LogEnd { position: checkpoint.unwrap_or(origin), ..LogEnd::default() };

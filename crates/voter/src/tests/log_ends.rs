@@ -148,6 +148,24 @@ fn a_lost_seat_costs_neither_the_table_nor_the_end_of_the_log() {
 }
 
 #[test]
+fn a_lost_seat_and_a_rotten_first_header_do_not_hide_the_end_of_the_log() {
+    const HEADER_BYTES: u64 = 24;
+    let survivor = Survivor::new();
+    let (name, _) = &survivor.log;
+    // With no offset, the header's sector cannot be read.
+    for offset in (0..HEADER_BYTES).map(Some).chain([None]) {
+        survivor.disk.restore(&survivor.stopped);
+        survivor.disk.shared().remove(SEAT_FILE).unwrap();
+        match offset {
+            Some(offset) => assert!(survivor.disk.flip_bit(name, offset, 0)),
+            None => survivor.disk.set_bad_sector(name, 0),
+        }
+        assert!(survivor.found(&survivor.promise().unwrap()));
+        survivor.assert_doubts_every_run(&format!("with rot at {offset:?}"));
+    }
+}
+
+#[test]
 fn a_damaged_table_and_its_log_each_still_name_their_runs() {
     let survivor = Survivor::new();
     let disk = survivor.disk.shared();
