@@ -182,7 +182,13 @@ impl Reconfiguration {
                 return Some(remove(learner));
             }
             if peer(learner).is_some_and(|peer| peer.caught_up) {
-                return step_towards_promotion(learner, &seats, peers);
+                let is_lost = |&&(fitness, seat): &&(Fitness, Seat)| {
+                    let is_silent = peer(seat).is_some_and(|it| it.silent_for >= SEAT_MISSED_ALONE);
+                    let is_stuck = |it: &Watch| now - it.last_caught_up >= SEAT_CATCH_UP;
+                    let is_useless = is_silent || self.known.get(&seat.id).is_some_and(is_stuck);
+                    fitness <= Fitness::Away || (fitness < Fitness::Fit && is_useless)
+                };
+                return step_towards_promotion(learner, &seats, peers, is_lost);
             }
             let writes_wait = seats.len() <= VOTERS_TO_OPEN
                 && state_machine.recovery_stage() != RecoveryStage::Complete;
@@ -378,6 +384,7 @@ fn step_towards_promotion(
     learner: Seat,
     seats: &[(Fitness, Seat)],
     peers: &[PeerStatus],
+    is_lost: impl Fn(&&(Fitness, Seat)) -> bool,
 ) -> Option<Move> {
     let voters = seats.iter().filter(|(_, seat)| seat.joining.is_none());
     let count = voters.clone().count();
@@ -388,8 +395,8 @@ fn step_towards_promotion(
     if count < VOTERS_TO_OPEN || !would_be_needed {
         return Some(Move::Change(SeatChange::Promote(learner.id), None));
     }
-    // Seats that are still fit will either catch up or be judged lost.
-    let (_, lost) = lagging.filter(|it| it.0 < Fitness::Fit).min_by_key(|it| it.0)?;
+    // One that only lags could stand in for a voter that dies now. It will either catch up or be lost.
+    let (_, lost) = lagging.filter(is_lost).min_by_key(|it| it.0)?;
     Some(Move::Change(SeatChange::Remove(lost.id), None))
 }
 

@@ -81,3 +81,47 @@ fn a_newcomer_that_dies_beside_lost_voters_never_stops_the_log() {
         }
     }
 }
+
+/// Four of the five voters live, so one more may fail at any step of the drain.
+#[test]
+fn a_draining_voter_that_lags_still_stands_in_for_one_that_dies() {
+    for has_hung_disk in [false, true] {
+        let mut cluster = Cluster::start_with(6, 1, HOUR);
+        let leader = cluster.leader();
+        let others = Vec::from_iter((0..5).filter(|&it| it != leader));
+        let [dead, lagging, dying, sound] = others[..] else { unreachable!() };
+        cluster.kill(dead);
+        if has_hung_disk {
+            cluster.hung_disks.insert(lagging);
+            cluster.write(0..1, &[leader, sound, 5]);
+            cluster.run(SECOND * 11);
+        } else {
+            cluster.paused.insert(lagging);
+            cluster.run(SECOND / 2);
+        }
+        cluster.drain(leader, lagging, true);
+        let (began, seats) =
+            (cluster.now, |c: &Cluster| c.voters[&leader].core.state_machine().map().seats.clone());
+        cluster.until("its removal, or a second", |c| {
+            c.now - began >= SECOND || seats(c).iter().all(|it| it.server.0 != lagging)
+        });
+        assert!(cluster.voters[&5].core.state_machine().index() > 0, "the newcomer has a table");
+        cluster.kill(dying);
+        cluster.hung_disks.clear();
+        cluster.paused.clear();
+        cluster.write(1..2, &[leader, sound, 5]);
+    }
+}
+
+#[test]
+fn a_drain_replaces_a_dead_voter_beside_another_without_waiting_for_its_fence() {
+    let mut cluster = Cluster::start_with(6, 1, HOUR);
+    let leader = cluster.leader();
+    let dead = Vec::from_iter((0..5).filter(|&it| it != leader).take(2));
+    dead.iter().for_each(|&voter| drop(cluster.kill(voter)));
+    cluster.drain(leader, dead[0], true);
+    let took = cluster.until_status("the newcomer votes", |it| {
+        it.seats.iter().any(|seat| seat.server.0 == 5 && seat.joining.is_none())
+    });
+    assert!(took < SECOND * 4, "{took:?}");
+}
