@@ -1,9 +1,10 @@
 //! The format of the log's entries.
 
 use bytes::Bytes;
+use chunkcast_consensus::{Refused, Replica};
 use chunkcast_placement::Command;
 use chunkcast_wire::codec::DecodeError;
-use chunkcast_wire::{CommitTime, Incarnation, codec};
+use chunkcast_wire::{CommitTime, Incarnation, Version, codec};
 
 /// The first byte of each log entry. It covers the rule too: voters that would apply an entry
 /// differently must stop rather than disagree.
@@ -26,7 +27,24 @@ pub(crate) fn batch_entry(batch: &[u8]) -> Bytes {
     [&[PLAIN_ENTRY | CHECKED], batch].concat().into()
 }
 
-/// Likewise, for a batch that may commit chunks. Their records get this time.
+/// Proposes the leader's own commands, past the intake. Like that, it drops those whose version is not
+/// `active` yet. Returns whether it proposed any.
+pub(crate) fn propose_own(
+    replica: &mut Replica,
+    active: Version,
+    commands: impl IntoIterator<Item = Command>,
+) -> Result<bool, Refused> {
+    let batch = batch_for(active, commands);
+    if batch.is_empty() { Ok(false) } else { replica.propose(batch_entry(&batch)).map(|_| true) }
+}
+
+fn batch_for(active: Version, commands: impl IntoIterator<Item = Command>) -> Vec<u8> {
+    let mut batch = Vec::new();
+    commands.into_iter().filter(|it| it.since() <= active).for_each(|it| it.append_to(&mut batch));
+    batch
+}
+
+/// Like [`batch_entry`], for a batch that may commit chunks. Their records get this time.
 pub(crate) fn dated_entry(batch: &[u8], time: Option<CommitTime>) -> Bytes {
     let millis = time.map_or(0, CommitTime::millis).to_le_bytes();
     [&[DATED_ENTRY | CHECKED], &millis[..], batch].concat().into()
@@ -67,4 +85,16 @@ pub(crate) fn open_entry(entry: &[u8]) -> Option<(u8, Option<CommitTime>, &[u8])
 /// What these are means nothing for an entry that changes the seats. An error is the last item.
 pub(crate) fn commands_of(entry: &[u8]) -> Vec<Result<Command, DecodeError>> {
     open_entry(entry).map_or(Vec::new(), |(.., body)| Command::read_batch(body).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_leaders_own_command_waits_for_its_version() {
+        let command = Command::Expire { through: 1 };
+        let count = |active| Command::read_batch(&batch_for(active, [command.clone()])).count();
+        assert_eq!([Version(command.since().0 - 1), command.since()].map(count), [0, 1]);
+    }
 }

@@ -20,7 +20,7 @@ use self::liveness::Liveness;
 use self::progress::{LagCause, LagCauses};
 use self::reconfiguration::{Move, Reconfiguration, Servers};
 use crate::applier::Applier;
-use crate::entries::{batch_entry, reconfiguration_entry};
+use crate::entries::{propose_own, reconfiguration_entry};
 use crate::survey::Survey;
 use crate::voter_certificates::VoterCertificates;
 use crate::{Out, VoterConfig};
@@ -97,15 +97,14 @@ impl Leader {
         }
         self.liveness.inherit(state_machine);
         // These bypass the intake, which would hand them to the next leader when they are stale.
-        let mut batch = Vec::new();
+        let active = state_machine.active_version();
         let [renewal, forget] = self.copysets.due(now, state_machine, !self.is_rationed);
         let waiver = self.copysets.waiver(now, state_machine);
         let upkeep =
             [expiry, waiver, renewal, forget, state_machine.excuse_beside_drained_servers()];
         let commands =
             self.fences_and_silences(now, state_machine).chain(upkeep.into_iter().flatten());
-        commands.for_each(|command| command.append_to(&mut batch));
-        if !batch.is_empty() && replica.propose(batch_entry(&batch)).is_err() {
+        if propose_own(replica, active, commands).is_err() {
             self.copysets.on_refused();
         }
         // A change is committed before it is applied. In between, a removed seat would have no peer
@@ -132,12 +131,10 @@ impl Leader {
                 if let SeatChange::AddLearner(_, server) = change
                     && let Some(voter_certificate) =
                         voter_certificates.owed(state_machine.map(), server)
+                    && let command = Command::VoterCertificate(voter_certificate)
+                    && propose_own(replica, active, [command]).is_err()
                 {
-                    let mut batch = Vec::new();
-                    Command::VoterCertificate(voter_certificate).append_to(&mut batch);
-                    if replica.propose(batch_entry(&batch)).is_err() {
-                        return;
-                    }
+                    return;
                 }
                 match replica.change_seats(change, reconfiguration_entry(joining)) {
                     Ok(index) => tracing::info!(?change, index, "changing the seats"),
@@ -172,10 +169,9 @@ impl Leader {
         {
             return false;
         }
-        let mut batch = Vec::new();
-        let commands = self.copysets.due(now, state_machine, true);
-        commands.iter().flatten().for_each(|command| command.append_to(&mut batch));
-        replica.propose(batch_entry(&batch)).inspect_err(|_| self.copysets.on_refused()).is_ok()
+        let commands = self.copysets.due(now, state_machine, true).into_iter().flatten();
+        let proposed = propose_own(replica, state_machine.active_version(), commands);
+        proposed.inspect_err(|_| self.copysets.on_refused()).unwrap_or(false)
     }
 
     /// Call for each notice of each entry that is applied.

@@ -4,7 +4,6 @@ use chunkcast_placement::{CatalogueCommand, Command};
 use chunkcast_wire::{CatalogueSynced, Message, NetOut, ServerId};
 
 use super::VoterCore;
-use crate::entries::batch_entry;
 
 impl VoterCore {
     /// No majority is asked. The catalogue only grows, so a voter that lags is late and never wrong.
@@ -47,9 +46,7 @@ impl VoterCore {
         if self.has_begun_epoch()
             && let Some(command) = self.applier.state_machine.catalogue_upkeep(is_whole)
         {
-            let mut batch = Vec::new();
-            Command::Catalogue(command).append_to(&mut batch);
-            _ = self.replica.propose(batch_entry(&batch));
+            self.propose_own([Command::Catalogue(command)]);
         }
     }
 }

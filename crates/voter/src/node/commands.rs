@@ -8,7 +8,7 @@ use chunkcast_wire::{CommitTime, Founding, NetOut, Restrictions, ServerId, Time,
 
 use super::VoterCore;
 use crate::channel::Channel;
-use crate::entries::{batch_entry, dated_entry, verified_entry};
+use crate::entries::{batch_entry, dated_entry, propose_own, verified_entry};
 use crate::headroom::RoomFor;
 use crate::intake::Ration;
 use crate::voter_message::VoterMessage;
@@ -71,6 +71,12 @@ impl VoterCore {
         proposed
     }
 
+    /// Returns whether it proposed any.
+    pub(super) fn propose_own(&mut self, commands: impl IntoIterator<Item = Command>) -> bool {
+        let active = self.applier.state_machine.active_version();
+        propose_own(&mut self.replica, active, commands).unwrap_or(false)
+    }
+
     /// A tick's proposals while the log lives on its reserve.
     pub(super) fn propose_rationed(&mut self) {
         // A retirement is acknowledged once enough servers have saved it. For that, and to
@@ -114,12 +120,10 @@ impl VoterCore {
 
     /// Returns whether it proposed anything. The seed is random, and only the first proposal counts.
     pub(super) fn propose_founding(&mut self) -> bool {
-        let (term, mut batch) = (Some(self.replica.term()), Vec::new());
+        let term = Some(self.replica.term());
         let commands =
             self.applier.state_machine.commands_to_found(Founding::first(self.config.seed));
-        commands.iter().for_each(|command| command.append_to(&mut batch));
-        let proposed = self.proposer.founding_proposed_in != term
-            && self.replica.propose(batch_entry(&batch)).is_ok();
+        let proposed = self.proposer.founding_proposed_in != term && self.propose_own(commands);
         if proposed {
             self.proposer.founding_proposed_in = term;
         }

@@ -18,7 +18,6 @@ use chunkcast_wire::{
 };
 
 use super::{TICK, VoterCore};
-use crate::entries::batch_entry;
 use crate::voter_message::VoterMessage;
 
 /// More than all the seats have at once. One is enough to keep the log in doubt.
@@ -173,16 +172,13 @@ impl VoterCore {
         if self.has_begun_epoch() {
             return self.close_if_a_commit_is_lost();
         }
-        let (term, doubts, mut batch) = (self.replica.term(), &mut self.doubts, Vec::new());
+        let term = self.replica.term();
         let epoch = random_name(self.config.seed, term, self.replica.last_proposed());
-        let (names, summons) = doubts.list(&self.applier.state_machine);
-        Command::Begin { epoch, doubts: names }.append_to(&mut batch);
-        if let Some(summons) = summons {
-            Command::CallEveryServer(summons).append_to(&mut batch);
-        }
-        let proposed = self.replica.propose(batch_entry(&batch)).is_ok();
+        let (names, summons) = self.doubts.list(&self.applier.state_machine);
+        let begin = std::iter::once(Command::Begin { epoch, doubts: names });
+        let proposed = self.propose_own(begin.chain(summons.map(Command::CallEveryServer)));
         if proposed {
-            doubts.begun = Some((term, doubts.open.clone()));
+            self.doubts.begun = Some((term, self.doubts.open.clone()));
         }
         proposed
     }
@@ -190,12 +186,11 @@ impl VoterCore {
     /// This bypasses the intake. If only this leader has gone back, no later one may commit it.
     fn close_if_a_commit_is_lost(&mut self) -> bool {
         let Some(witness) = self.replica.witness_of_lost_commit() else { return false };
-        let (term, mut batch) = (Some(self.replica.term()), Vec::new());
+        let term = Some(self.replica.term());
         if self.doubts.closed_in == term || self.applier.state_machine.went_back() {
             return false;
         }
-        Command::WentBack.append_to(&mut batch);
-        let proposed = self.replica.propose(batch_entry(&batch)).is_ok();
+        let proposed = self.propose_own([Command::WentBack]);
         if proposed {
             tracing::error!(%witness, "that voter has a commit which this log lacks; run `chunkcast recover`");
             self.doubts.closed_in = term;

@@ -4,7 +4,7 @@ use chunkcast_wire::{Message, NetOut, Time};
 
 use super::VoterCore;
 use crate::Out;
-use crate::entries::batch_entry;
+use crate::entries::propose_own;
 use crate::leader::Leader;
 use crate::voter_message::VoterMessage;
 
@@ -90,10 +90,9 @@ impl VoterCore {
             return Time::NEVER;
         };
         // A move that is refused or lost leaves a surplus copy, which is freed.
-        let mut batch = Vec::new();
-        advice.commands.iter().for_each(|command| command.append_to(&mut batch));
+        let active = self.applier.state_machine.active_version();
         let proposed =
-            may_propose && !batch.is_empty() && self.replica.propose(batch_entry(&batch)).is_ok();
+            may_propose && propose_own(&mut self.replica, active, advice.commands).unwrap_or(false);
         let other_voter =
             |server| leader.liveness.route(now, server).filter(|&it| it != self.config.me);
         let (map, net) = (self.applier.state_machine.map(), &mut out.net);
