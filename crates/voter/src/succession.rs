@@ -58,8 +58,10 @@ pub fn succeed(
 /// What a successor could start from, in the folder of a voter that does not run. The table first
 /// takes in all that the voter knew to be committed.
 pub fn settle_table(disk: &dyn Disk) -> io::Result<StoppedVoter> {
-    let Some(slot) = Slot::in_use(disk)? else { return Ok(StoppedVoter::default()) };
-    if !slot.is_damaged(disk)? {
+    let slot = Slot::in_use(disk)?;
+    if let Some(slot) = slot
+        && !slot.is_damaged(disk)?
+    {
         match replay_into_table(disk, slot) {
             Err(error) if is_damage(&error) => {
                 tracing::warn!(%error, "the voter's table is damaged")
@@ -67,10 +69,11 @@ pub fn settle_table(disk: &dyn Disk) -> io::Result<StoppedVoter> {
             result => return result,
         }
     }
-    // No successor starts from such a table, but whatever can be read of it or its log is still a record.
+    // No successor starts from a damaged or missing table, but whatever can be read of it or its log is still a record.
     let LogEnd { committed, mut unsettled, .. } = LogEnd::read(disk, None)?;
     unsettled.extend(committed.into_iter().map(|it| it.command));
-    let roots = slot.open(disk).map_or(Vec::new(), |table| readable_roots(&*table));
+    let table = slot.and_then(|it| it.open(disk).ok());
+    let roots = table.map_or(Vec::new(), |table| readable_roots(&*table));
     Ok(StoppedVoter { table: None, unsettled: scopes_of(&unsettled, &roots) })
 }
 

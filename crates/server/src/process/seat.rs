@@ -182,7 +182,9 @@ _ => VoterState::Failed,
     pub fn stop_below(&mut self, seat: SeatId) {
         self.lowest_seat = self.lowest_seat.max(seat);
         let mut left = StoppedVoter::default();
-        if self.may_hold_seat_below(seat) || self.is_unread {
+        // A folder that has lost its seat may still have the only record of a run.
+        let lacks_seat = self.seat.is_none() && exists(&self.folder).unwrap_or(false);
+        if self.may_hold_seat_below(seat) || self.is_unread || lacks_seat {
             self.halt();
             self.unfounded = None;
             let read = self.open().and_then(|disk| {

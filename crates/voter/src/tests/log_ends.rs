@@ -181,3 +181,15 @@ fn a_damaged_table_and_its_log_each_still_name_their_runs() {
     }
     assert!(names("run/new") && !names(LATE_IDS[0]) && !names("new/0"));
 }
+
+#[test]
+fn a_log_whose_table_is_missing_still_names_its_runs() {
+    let survivor = Survivor::new();
+    let disk = survivor.disk.shared();
+    for name in disk.list().unwrap().iter().filter(|it| it.starts_with("use-placements-")) {
+        disk.remove(name).unwrap();
+    }
+    let StoppedVoter { table, unsettled } = settle_table(&*disk).unwrap();
+    let names = |id| unsettled.iter().any(|it| it.borrowed().contains(Scope::one(id)));
+    assert!(table.is_none() && LATE_IDS.into_iter().all(names) && !names("new/0"));
+}
