@@ -126,6 +126,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [Two old voter disks made the log forget chunks](consensus/bug-02-two-old-voter-disks.md)
 - [Two voters were a majority while the fourth was given a new seat](consensus/bug-reseating-leaves-two-a-majority.md)
 - [A newcomer's death stopped a log that had three of its five voters](consensus/bug-promotion-beside-lost-voters.md)
+- [`recover` passed over a voter's folder that lacked one file](consensus/bug-lost-seat-hides-the-log.md)
 - [Voters of two histories passed for a majority, and `status` said `busy` for good](consensus/bug-diverged-voters-pass-for-a-majority.md)
 - [Voters that all missed a file were never replaced](consensus/bug-damaged-voters-are-never-replaced-if-all-are.md)
 - [Voters that returned to three resumed ones denied chunks](consensus/bug-return-to-three-resumed-voters.md)

@@ -50,7 +50,7 @@ which is above the active one, and could not read the answer. A pure mirror serv
 
 One bit of an entry's first byte says that its leader made this check. Only in such an entry does a voter stop, so old logs replay as they did.
 A batch that decodes can be poison too: forged registrations and then `Activate(99)` would have stopped every voter. The leader therefore also refuses an activation that its own build lacks.
-Commands that the leader proposes directly, such as fences, bypass the intake's check of `Command::since`. A later version that adds one must test the active version there.
+Commands that the leader proposes directly, such as fences, used to bypass the intake's check of `Command::since`. That did no harm, as every command is of version 1. They now pass the same check in `propose_own`, all but a retirement, which is one fixed command.
 
 ## The guard
 

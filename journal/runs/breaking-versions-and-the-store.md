@@ -10,7 +10,7 @@ No acknowledged chunk was lost, and no voter stopped.
 | [`recover` counted a revoked server that still ran](../bugs/security/bug-revoked-server-that-still-runs.md), and then neither finished nor took it as `--lost` | Nine servers. One voter was revoked, and the other four lost their folders | Fixed |
 | `dev up` waited in vain for a revoked server | `keys revoke`, `dev down`, `dev up` | Fixed |
 | `status` blames the MTU for a revoked server that still runs | Five of six calls | Open, in the same bug file |
-| The salt of a log with no seat comes from one header, whose checksum then proves nothing. If the number or the checksum in the newest segment's first header has rotted too, the salt is wrong, and the log reads as empty, as every such log did before | Reading only | Left. It takes two faults in one folder, and that voter must be the last to know the run. Two headers that agree would settle it |
+| The salt of a log with no seat comes from one header, whose checksum then proves nothing. If the number or the checksum in the newest segment's first header has rotted too, the salt is wrong, and the log reads as empty, as every such log did before | Reading only | [Mended later](../bugs/consensus/bug-lost-seat-hides-the-log.md) |
 
 ## Tried on real processes, with no fault found
 
@@ -30,6 +30,6 @@ No acknowledged chunk was lost, and no voter stopped.
 | The faster decoding of joined claims ends elsewhere than serde's | It has the same checks of the ID and of the count |
 | A second write on a hard disk loses the note, or outlives a retirement | The new slot keeps the note, and a late copy restarts the run's sweep |
 | The page of a second write is lost after the old segment was reused | Salvage takes the record as it takes one that compaction moved |
-| Removing a lost seat first leaves fewer than four voters | It happens only with five or seven. A draining voter that lags can be the one removed, so a second failure before the promotion, which is the next step, stops the log until a voter returns |
+| Removing a lost seat first leaves fewer than four voters | It happens only with five or seven. A draining voter that lags can be the one removed, so a second failure before the promotion, which is the next step, stops the log until a voter returns. That was [mended later](../bugs/consensus/bug-promotion-beside-lost-voters.md#a-voter-that-only-lagged-was-removed-too) |
 
 Hard disks were not run under faults here, and neither was an activation.

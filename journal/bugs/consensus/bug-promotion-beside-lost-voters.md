@@ -23,6 +23,14 @@ No majority was lost: the three voters that had run the log were sound throughou
 
 If the missing voters are not yet judged lost, the promotion waits until they are, or until one is back. So a drain of a voter waits while two others are down.
 
+## A voter that only lagged was removed too
+
+That rule took any lagging voter for lost if it was draining, damaged or short of space. With one voter dead, the drain of a second that had paused for half a second left four voters, of which three lived.
+One more death before the promotion then stopped the log, although the removed voter could have caught up.
+
+Such a seat now goes first only once it has been silent for 2 s, or behind for 30 s. Waiting for its fence was the simpler rule, but an operator who drains a dead voter would then wait `repair_after` with no voter to spare.
+`a_draining_voter_that_lags_still_stands_in_for_one_that_dies` failed before.
+
 ## What stays
 
 A log of one or three voters needs its newcomer from the promotion on. It must grow all the same, since it does not survive two old disks.
