@@ -6,6 +6,8 @@
 //!
 //! A joined batch does what its commands would have done in some order in which they could have arrived.
 
+mod pool;
+
 use arrayvec::ArrayVec;
 use bytes::Bytes;
 use chunkcast_wire::{
@@ -14,6 +16,7 @@ use chunkcast_wire::{
 use hashbrown::HashTable;
 use serde::{Deserialize, Serialize};
 
+pub use self::pool::Pool;
 use crate::Command;
 use crate::fingerprint::fingerprint_of;
 
@@ -116,12 +119,15 @@ impl Header {
 /// another kind on, since the log takes no claim whose number is lower than one before it. So are those
 /// that follow its word on the log's history, which decides whether they count.
 pub fn join(batch: &[u8]) -> Option<Vec<u8>> {
-    let mut joiner = Joiner::new(batch.len() / USUAL_CLAIM_BYTES);
+    let (mut reader, mut joiner) =
+        (ClaimReader::new(), Joiner::new(batch.len() / USUAL_CLAIM_BYTES));
     let (mut rest, mut others, mut delayed_servers) = (batch, Vec::new(), Vec::new());
     while !rest.is_empty() {
         let whole = rest;
-        match joiner.take_plain_claims(&mut rest) {
-            Some(header) if !delayed_servers.contains(&header.server) => joiner.add(header)?,
+        match reader.take_plain_claims(&mut rest) {
+            Some(header) if !delayed_servers.contains(&header.server) => {
+                joiner.add(header, &reader.claims)?
+            }
             _ => {
                 rest = whole;
                 match take(&mut rest)? {
@@ -143,16 +149,12 @@ pub fn join(batch: &[u8]) -> Option<Vec<u8>> {
     (joined.len() < batch.len()).then_some(joined)
 }
 
-/// It works on the encoded chunks as they are, since decoding them would cost more than joining saves.
-struct Joiner<'a> {
+/// It leaves the chunks encoded, since decoding them would cost more than joining saves.
+struct ClaimReader<'a> {
     claims_tag: u8,
     holds_tag: u8,
     /// Those of the command that was read last: each number and chunk.
     claims: Vec<(u64, &'a [u8])>,
-    sources: Vec<Source>,
-    chunks: Vec<(&'a [u8], JoinedClaims)>,
-    /// The last place of each chunk among those.
-    places: HashTable<u32>,
 }
 
 /// The byte with which the encoding of this variant begins.
@@ -160,22 +162,14 @@ fn tag_of(variant: &impl Serialize) -> u8 {
     codec::encode(variant)[0]
 }
 
-impl<'a> Joiner<'a> {
-    fn new(most_chunks: usize) -> Joiner<'a> {
+impl<'a> ClaimReader<'a> {
+    fn new() -> ClaimReader<'a> {
         let (server, mark, claims) = (ServerId(0), Mark::default(), Vec::new());
-        Joiner {
-            claims_tag: tag_of(&Command::Claims(Claims {
-                server,
-                session: 0,
-                disk: 0,
-                mark,
-                claims,
-            })),
+        let command = Command::Claims(Claims { server, session: 0, disk: 0, mark, claims });
+        ClaimReader {
+            claims_tag: tag_of(&command),
             holds_tag: tag_of(&ClaimKind::Holds),
             claims: Vec::new(),
-            sources: Vec::new(),
-            chunks: Vec::with_capacity(most_chunks),
-            places: HashTable::with_capacity(most_chunks),
         }
     }
 
@@ -194,13 +188,29 @@ impl<'a> Joiner<'a> {
         }
         (count > 0).then_some(header)
     }
+}
 
-    /// Adds the claims that were read last.
-    fn add(&mut self, header: Header) -> Option<()> {
-        let Joiner { claims, sources, chunks, places, .. } = self;
+struct Joiner<'a> {
+    sources: Vec<Source>,
+    chunks: Vec<(&'a [u8], JoinedClaims)>,
+    /// The last place of each chunk among those.
+    places: HashTable<u32>,
+}
+
+impl<'a> Joiner<'a> {
+    fn new(most_chunks: usize) -> Joiner<'a> {
+        Joiner {
+            sources: Vec::new(),
+            chunks: Vec::with_capacity(most_chunks),
+            places: HashTable::with_capacity(most_chunks),
+        }
+    }
+
+    fn add(&mut self, header: Header, claims: &[(u64, &'a [u8])]) -> Option<()> {
+        let Joiner { sources, chunks, places } = self;
         let (source, first_number) = (u16::try_from(sources.len()).ok()?, claims.first()?.0);
         sources.push(Source { header, first_number, span: claims.last()?.0 - first_number });
-        for (number, chunk) in claims.drain(..) {
+        for &(number, chunk) in claims {
             let end = chunks.len() as u32;
             let at = |place: &u32| chunks[*place as usize].0;
             let entry = places.entry(

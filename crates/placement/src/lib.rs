@@ -34,7 +34,7 @@ pub use catalogue::{Catalogue, Subject};
 pub use command::{Command, Notice, Summons};
 pub use entry::{Condition, CopyHealth, Entry, count_distinct};
 pub use follower_groups::{FollowerGroups, LogMoment};
-pub use joined::{Joined, join};
+pub use joined::{Joined, Pool, join};
 pub use knowledge::Knowledge;
 pub use map_history::MapHistory;
 pub use pending::MAX_PENDING_CHUNKS;

@@ -2,12 +2,13 @@
 //!
 //! A follower forwards what one turn gathered. The leader proposes at once unless several entries are
 //! already on their way, the batch can decide nothing (see [`Deferral`]), or the log works in
-//! cycles (see [`Cadence`]). So entries are as large as the log is busy.
+//! cycles (see [`Cadence`]). So entries are as large as the log is busy. A fast log's backlog waits in a [`Pool`].
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use chunkcast_placement::Command;
+use chunkcast_placement::{Command, Pool, join};
 use chunkcast_wire::plant::{Flaw, planted};
 use chunkcast_wire::{Claims, Time, Version};
 
@@ -25,6 +26,9 @@ const MAX_CLAIMS_PER_COMMAND: usize = 128;
 const MAX_BATCH_BYTES: usize = 64 << 10;
 /// Enough to keep the leader's disk, the network and the followers' disks all busy.
 const MAX_SMALL_ENTRIES_IN_FLIGHT: u64 = 4;
+/// The same for a fast log. More would only wait in the streams, where no claims meet, and the turn that
+/// sent them all would outlast the followers' patience.
+const MAX_FULL_ENTRIES_IN_FLIGHT: u64 = 6;
 /// About 40 decisions, which bear the cost of an entry as well as a cycle's do at ordinary rates.
 const WORTHWHILE_BATCH_BYTES: usize = 8 << 10;
 
@@ -36,14 +40,28 @@ pub(crate) enum Ration {
     Drop,
 }
 
+/// What the leader has proposed, and is not done with.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct InFlight {
+    /// Those that are not committed.
+    pub entries: u64,
+    /// Of those, and of the ones that it has yet to apply.
+    pub bytes: u64,
+}
+
 /// First in, first out, which keeps each server's claims in order.
 #[derive(Default)]
 pub(crate) struct Intake {
+    /// At the leader of a fast log these precede the batches: an entry's commands that have yet to be
+    /// proposed, and those from which the next are chosen.
+    chosen: Vec<u8>,
+    pool: Pool,
     batches: VecDeque<Vec<u8>>,
     /// These follow the batches.
     last_claims: Option<Claims>,
     /// Empty, with room to encode a command.
     scratch: Vec<u8>,
+    /// Of the batches.
     bytes: usize,
     losses: u32,
     deferral: Deferral,
@@ -58,7 +76,7 @@ pub(crate) struct Intake {
 
 impl Intake {
     pub fn bytes(&self) -> usize {
-        self.bytes
+        self.chosen.len() + self.pool.bytes() + self.bytes
     }
 
     /// Counts the times that commands were lost. Servers hear of each, and send theirs again.
@@ -72,8 +90,7 @@ impl Intake {
     }
 
     pub fn drop_all(&mut self) {
-        self.encode_last_claims();
-        if !self.batches.is_empty() {
+        if self.pop().is_some() {
             while self.pop().is_some() {}
             self.report_loss();
         }
@@ -135,10 +152,15 @@ impl Intake {
     pub fn push_batch(&mut self, batch: &[u8]) -> bool {
         self.encode_last_claims();
         if batch.len() > MAX_BATCH_BYTES * MAX_ENTRY_SCALE
-            || (self.bytes >= MAX_QUEUED_BYTES && !unbatched())
+            || (self.bytes() >= MAX_QUEUED_BYTES && !unbatched())
         {
             return false;
         }
+        self.append(batch);
+        true
+    }
+
+    fn append(&mut self, batch: &[u8]) {
         self.bytes += batch.len();
         self.peak_bytes = self.peak_bytes.max(self.bytes);
         let most = MAX_BATCH_BYTES * self.scale.max(1);
@@ -148,20 +170,53 @@ impl Intake {
             }
             _ => self.batches.push_back(batch.to_vec()),
         }
-        true
     }
 
-    /// The next batch, if it should be proposed with so many entries not yet committed.
-    pub fn due(&mut self, now: Time, in_flight: u64, cadence: &Cadence) -> Option<&[u8]> {
+    /// The next entry's commands, joined, if they should be proposed now. They stay until [`Self::on_proposed`].
+    pub fn due(
+        &mut self,
+        now: Time,
+        in_flight: InFlight,
+        cadence: &Cadence,
+    ) -> Option<Cow<'_, [u8]>> {
         self.encode_last_claims();
-        let window = if unbatched() { 1 } else { MAX_SMALL_ENTRIES_IN_FLIGHT };
-        let full = self.bytes >= FULL_BATCH_BYTES * cadence.scale() && !unbatched();
-        let batch = self.batches.front()?;
+        if self.bytes() == 0 {
+            return None;
+        }
         self.waits_since.get_or_insert(now);
-        let has_turn = full || (in_flight < window && self.turn_at(cadence) <= Some(now));
-        let is_due =
-            has_turn && (self.deferral.propose_at(now, batch) <= now || self.batches.len() > 1);
-        is_due.then_some(batch)
+        let (most, full_bytes) =
+            (MAX_BATCH_BYTES * cadence.scale(), FULL_BATCH_BYTES * cadence.scale());
+        let window = if unbatched() { 1 } else { MAX_SMALL_ENTRIES_IN_FLIGHT };
+        let full = self.bytes() >= full_bytes && !unbatched();
+        let has_turn = full || (in_flight.entries < window && self.turn_at(cadence) <= Some(now));
+        let is_fast = cadence.scale() > 1;
+        if !has_turn || (is_fast && in_flight.bytes >= most as u64 * MAX_FULL_ENTRIES_IN_FLIGHT) {
+            return None;
+        }
+        if self.chosen.is_empty() {
+            // Choosing costs the leader about as much as joining, so a short queue is left alone.
+            let is_behind = is_fast && self.bytes() >= 2 * most;
+            while (is_behind || self.pool.bytes() > 0)
+                && let Some(batch) = self.batches.pop_front_if(|it| self.pool.add(now, it))
+            {
+                self.on_batch_left(&batch);
+            }
+            if self.pool.bytes() > 0 {
+                self.chosen = self.pool.next_batch(most, self.pool.bytes() >= full_bytes);
+            }
+        }
+        if !self.chosen.is_empty() {
+            return Some(Cow::from(&self.chosen));
+        }
+        let batch = self.batches.front()?;
+        let is_due = self.deferral.propose_at(now, batch) <= now || self.batches.len() > 1;
+        is_due.then(|| join(batch).map_or(Cow::from(batch), Cow::from))
+    }
+
+    pub fn on_proposed(&mut self) {
+        if std::mem::take(&mut self.chosen).is_empty() {
+            self.pop_batch();
+        }
     }
 
     fn turn_at(&self, cadence: &Cadence) -> Option<Time> {
@@ -192,15 +247,30 @@ impl Intake {
         taken
     }
 
+    /// For a voter that does not propose them as usual.
     pub fn pop(&mut self) -> Option<Bytes> {
         self.encode_last_claims();
+        if self.pool.bytes() > 0 {
+            let newer = std::mem::take(&mut self.batches);
+            std::mem::take(&mut self.pool).into_commands().for_each(|it| self.append(&it));
+            self.batches.extend(newer);
+        }
+        let chosen = std::mem::take(&mut self.chosen);
+        if chosen.is_empty() { self.pop_batch() } else { Some(chosen.into()) }
+    }
+
+    fn pop_batch(&mut self) -> Option<Bytes> {
         let batch = self.batches.pop_front()?;
+        self.on_batch_left(&batch);
+        Some(batch.into())
+    }
+
+    fn on_batch_left(&mut self, batch: &[u8]) {
         self.bytes -= batch.len();
         if self.batches.is_empty() {
             (self.waits_since, self.peak_bytes) = (None, 0);
         }
         self.deferral.start_next_batch();
-        Some(batch.into())
     }
 }
 
@@ -221,15 +291,19 @@ mod tests {
         Claims { server: ServerId(0), session: 1, disk: 0, mark: Mark::default(), claims }
     }
 
+    fn entries(entries: u64) -> InFlight {
+        InFlight { entries, bytes: 0 }
+    }
+
     #[test]
     fn a_small_batch_waits_only_for_a_busy_log() {
         let (mut intake, calm) = (Intake::default(), &Cadence::default());
         // The third claim on a chunk may decide it, so it is not deferred.
         intake.push_claims(claims(3));
-        assert!(intake.due(Time::ZERO, 0, calm).is_some());
-        assert!(intake.due(Time::ZERO, MAX_SMALL_ENTRIES_IN_FLIGHT, calm).is_none());
+        assert!(intake.due(Time::ZERO, entries(0), calm).is_some());
+        assert!(intake.due(Time::ZERO, entries(MAX_SMALL_ENTRIES_IN_FLIGHT), calm).is_none());
         intake.push_claims(claims(1000));
-        assert!(intake.due(Time::ZERO, MAX_SMALL_ENTRIES_IN_FLIGHT, calm).is_some());
+        assert!(intake.due(Time::ZERO, entries(MAX_SMALL_ENTRIES_IN_FLIGHT), calm).is_some());
     }
 
     #[test]
@@ -239,12 +313,44 @@ mod tests {
             let cadence = &mut crate::cadence::tests::after(decisions_per_s);
             cadence.follow_log(now, 1, 1);
             intake.push_claims(claims(3));
-            let is_due = intake.due(now, 0, cadence).is_some();
+            let is_due = intake.due(now, entries(0), cadence).is_some();
             let due_at = if is_due { now } else { intake.wake_at(now, cadence) };
-            assert!(due_at.0 == now.0 + wait_ns && intake.due(due_at, 0, cadence).is_some());
+            assert!(
+                due_at.0 == now.0 + wait_ns && intake.due(due_at, entries(0), cadence).is_some()
+            );
             intake.push_claims(claims(1000));
-            assert!(intake.due(now, 0, cadence).is_some());
+            assert!(intake.due(now, entries(0), cadence).is_some());
         }
+    }
+
+    /// As after an election, when every server repeats its claims.
+    #[test]
+    fn a_fast_log_proposes_little_of_a_backlog_at_once_and_loses_none_with_the_lead() {
+        let (mut intake, cadence) = (Intake::default(), &crate::cadence::tests::after(100_000));
+        (0..8).for_each(|server| {
+            let mut all = Claims { server: ServerId(server), ..claims(10_000) };
+            all.claims
+                .iter_mut()
+                .for_each(|it| it.chunk.size = it.number as u32 * 8 + u32::from(server));
+            intake.push_claims(all);
+            intake.push(&Command::Suspect(ChunkId::new("a").unwrap(), ServerId(server)));
+        });
+        intake.push(&Command::Expire { through: 1 });
+        let (mut in_flight, mut commands) = (InFlight::default(), Vec::new());
+        while let Some(batch) = intake.due(Time::ZERO, in_flight, cadence) {
+            in_flight.bytes += batch.len() as u64;
+            commands.extend(Command::read_batch(&batch).map(Result::unwrap));
+            intake.on_proposed();
+        }
+        assert!((1 << 20..2 << 20).contains(&in_flight.bytes), "{}", in_flight.bytes);
+        while let Some(batch) = intake.pop() {
+            assert!(batch.len() <= MAX_BATCH_BYTES);
+            commands.extend(Command::read_batch(&batch).map(Result::unwrap));
+        }
+        let mut ids = 0;
+        commands.iter().for_each(|command| command.for_each_id(|_| ids += 1));
+        assert_eq!(ids, 80_000);
+        assert_eq!((commands.last(), intake.bytes()), (Some(&Command::Expire { through: 1 }), 0));
     }
 
     #[test]

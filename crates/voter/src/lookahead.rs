@@ -15,6 +15,8 @@ use crate::entries::commands_of;
 
 /// About 4,000 IDs, which keep all the workers busy.
 const MAX_BYTES: usize = 256 << 10;
+/// A fast log's entries are larger than that, and several are applied in the time of one read.
+const MIN_ENTRIES: usize = 4;
 const MAX_ENTRIES: usize = 1024;
 
 pub(crate) type Commands = Vec<Result<Command, DecodeError>>;
@@ -61,7 +63,7 @@ impl Lookahead {
                 entry.fetch(records);
             }
         }
-        while (self.bytes < MAX_BYTES || self.entries.len() < 2)
+        while (self.bytes < MAX_BYTES || self.entries.len() < MIN_ENTRIES)
             && self.entries.len() < MAX_ENTRIES
             && records.has_room_to_fetch()
             && let Some(entry) = self.decode_another(replica)

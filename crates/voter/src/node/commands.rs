@@ -10,7 +10,7 @@ use super::VoterCore;
 use crate::channel::Channel;
 use crate::entries::{batch_entry, dated_entry, propose_own, verified_entry};
 use crate::headroom::RoomFor;
-use crate::intake::Ration;
+use crate::intake::{InFlight, Ration};
 use crate::voter_message::VoterMessage;
 
 const MAX_QUOTAS_PER_TICK: usize = 256;
@@ -44,14 +44,12 @@ impl VoterCore {
             let since_1970 =
                 self.proposer.calendar.map(|(read_at, reading)| reading + (now - read_at));
             let time = since_1970.and_then(|it| CommitTime::from_millis(it.as_millis() as u64));
-            while let in_flight = self.replica.last_proposed() - self.replica.commit_index()
+            while let in_flight = self.in_flight()
                 && let Some(batch) = self.intake.due(now, in_flight, &self.cadence)
-                && let joined = chunkcast_placement::join(batch)
-                && let batch = joined.as_deref().unwrap_or(batch)
                 && self.headroom.spend(now, batch.len() as u64)
-                && self.replica.propose(dated_entry(batch, time)).is_ok()
+                && self.replica.propose(dated_entry(&batch, time)).is_ok()
             {
-                self.intake.pop();
+                self.intake.on_proposed();
                 proposed = true;
             }
         } else if let Some(leader) =
@@ -69,6 +67,14 @@ impl VoterCore {
         self.proposer.last_reached_leader = now;
         self.cadence.follow_log(now, self.replica.last_index(), self.replica.last_proposed());
         proposed
+    }
+
+    fn in_flight(&self) -> InFlight {
+        let replica = &self.replica;
+        InFlight {
+            entries: replica.last_proposed() - replica.commit_index(),
+            bytes: replica.uncommitted_bytes() + replica.untaken_bytes(),
+        }
     }
 
     /// Returns whether it proposed any.
