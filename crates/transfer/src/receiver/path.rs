@@ -13,6 +13,9 @@ use crate::fading::{Fading, blend};
 
 /// Two clocks may differ in speed by this part beyond the skew that has shown.
 const MOST_DRIFT: f64 = 100e-6;
+/// Control packets that keep coming late show a clock that has moved, once this is how late they are and how
+/// long that has lasted together. Until then they may be in a queue, which its writers will soon have drained.
+const LONGEST_QUEUE: Duration = Duration::from_secs(1);
 /// It takes about so many packets to find the floor of a busy path.
 const FLOOR_PACKETS: f64 = 16.0;
 /// Queueing counts as standing once it has lasted for about so many bursts.
@@ -46,6 +49,8 @@ pub struct Path {
     clock: WriterClock,
     control: Floor,
     latest_control: Option<Mark>,
+    /// Since when control packets have been later than the writer's round trip explains.
+    overdue_since: Option<Time>,
     /// By the number of servers that have passed the data on, as each adds a link to its way. With how many
     /// packets each floor is the least of.
     data: [(Floor, usize); REPLICAS],
@@ -136,10 +141,12 @@ impl Path {
         self.clock.note(mark);
         self.round_trip_us = round_trip_us.and_then(|it| it.try_into().ok()).or(self.round_trip_us);
         let late_us = self.control.measure(mark, self.skew());
-        // The round trip takes only one clock to measure, and no control packet should queue for
-        // longer. So one that seems to have shows a clock that has jumped or drifted.
+        // The round trip takes only one clock to measure, so it bounds how long a control packet can have queued.
+        // But it is the writer's usual one, and knows nothing of a queue that has just grown at this port alone.
         let most_us = self.round_trip_us.unwrap_or(i32::MAX);
-        if late_us > most_us {
+        self.overdue_since = (late_us > most_us).then(|| self.overdue_since.unwrap_or(now));
+        let late = Duration::from_micros(late_us as u64);
+        if self.overdue_since.take_if(|since| now - *since + late > LONGEST_QUEUE).is_some() {
             self.control = Floor(Some(mark.earlier_by(most_us)));
         }
         let early_us = self.latest_control.replace(mark)?.later_than(mark, self.skew());
@@ -158,7 +165,9 @@ impl Path {
         let (mut floor, packets) = self.data[way];
         let mut late_us = floor.measure(mark, skew);
         // The same bound holds for the data, beyond what it is later than a control packet.
-        if let (Some(latest), Some(round_trip_us)) = (self.latest_control, self.round_trip_us) {
+        if let (Some(latest), Some(round_trip_us)) = (self.latest_control, self.round_trip_us)
+            && self.overdue_since.is_none()
+        {
             let most_us = mark.later_than(latest, skew).max(0).saturating_add(round_trip_us);
             if late_us > most_us {
                 (late_us, floor) = (most_us, Floor(Some(mark.earlier_by(most_us))));
@@ -188,5 +197,33 @@ impl Path {
             behind_control: seconds(behind_us),
             round_trip: self.round_trip_us.map(|it| seconds(it) + crossing),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chunkcast_wire::{Data, Held, TransferId};
+
+    use super::*;
+
+    /// The milliseconds of queueing that data shows, after it and the offers have come `late_ms` late for so long.
+    fn shown(late_ms: u64, for_ms: u64) -> u64 {
+        let (mut path, at) = (Path::default(), |ms| Time::ZERO + Duration::from_millis(ms));
+        let mut deliver = |sent_ms: u64, late_ms: u64| {
+            let (now, stamp) = (at(sent_ms + late_ms), Stamp::of(at(sent_ms)));
+            path.on_control(now, stamp, Some(1000));
+            let (transfer, held, payload) = (TransferId(1), Held::default(), &[0; 1000][..]);
+            let data = Data { transfer, index: 0, repair: false, stamp, held, payload };
+            (path.on_data(now, &data.into()).queueing * 1e3).round() as u64
+        };
+        (0..100).for_each(|ms| _ = deliver(ms, 0));
+        (100..100 + for_ms).for_each(|ms| _ = deliver(ms, late_ms));
+        deliver(100 + for_ms, late_ms)
+    }
+
+    #[test]
+    fn a_queue_in_which_offers_wait_too_is_seen_and_a_clock_that_has_moved_is_followed() {
+        assert_eq!([shown(80, 0), shown(80, 300)], [80, 80]);
+        assert!(shown(80, 1000) <= 1 && shown(5000, 0) <= 1);
     }
 }
