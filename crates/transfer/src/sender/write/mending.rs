@@ -196,7 +196,7 @@ impl Write {
             member.is_paced()
                 && member.heard_at.is_some()
                 && f64::from(peer.transfers) > 1.0
-                && shared.should_narrow(now, peer.load, peer.share)
+                && shared.should_narrow(now, peer.load, peer.transfers.into(), peer.share)
         };
         let members = || outbound.members.iter();
         let has_slow_spare = members().any(|it| !it.keep && it.slow_at.is_some())
