@@ -519,3 +519,23 @@ fn a_modest_beamlines_chunk_passes_all_that_the_disk_has_not_begun() {
     receiver.report(Time(1000), at_disk[1].ticket, Stage::Stored);
     assert_eq!(receiver.next_keep().unwrap().key, of("modest").key);
 }
+
+#[test]
+fn a_transfer_that_goes_far_slower_than_its_share_is_not_told_of_each_new_one() {
+    let is_told = |age_ms: u64| {
+        let (me, memory_bytes, socket_bytes) = (ServerId(0), 1 << 20, 1 << 20);
+        let config =
+            ReceiverConfig { me, memory_bytes, socket_bytes, link_bits: Some(1 << 30), seed: 1 };
+        let mut receiver = Receiver::new(config, Box::new(|size| Box::new(vec![0; size])));
+        let (writer, now, mut net) = (source(1, true), Time(age_ms * 1_000_000), NetOut::default());
+        receiver.on_control(Time::ZERO, writer, Control::Offer(offer(1, 400)));
+        receiver.poll(Time::ZERO, &mut NetOut::default());
+        // A second writer halves the share, which moves the end by 3 ms.
+        let stamp = Stamp::of(now);
+        receiver.on_control(now, source(2, true), Control::Offer(Offer { stamp, ..offer(1, 400) }));
+        receiver.on_data(now, writer, Data { stamp, ..piece(0) });
+        receiver.poll(now, &mut net);
+        net.transmits.iter().any(|sent| sent.to == writer.addr)
+    };
+    assert_eq!([1, 40].map(is_told), [true, false]);
+}

@@ -79,7 +79,7 @@ impl Host {
         let is_full = || self.port.load(now) >= CROWDED_LOAD;
         if asked
             || inbound.tell_at <= now
-            || inbound.owes_status(self.share_for(now, key.0), is_full)
+            || inbound.owes_status(now, self.share_for(now, key.0), is_full)
         {
             self.queue_status(now, key, inbound);
         }
