@@ -52,7 +52,13 @@ impl Attachment {
             let index = self.search.steps % self.links.len();
             self.search.steps += 1;
             if self.ask_in_search(now, index, net) {
-                asked = self.links[index].connection.as_ref().map(Connection::timeout);
+                // A spare stream has few answers to go by, and its first may have waited behind a crowd's handshakes.
+                let of_own = self.in_use().map_or(Duration::MAX, Connection::timeout);
+                let timeout = |it: &Connection| match it.status {
+                    Some(_) => it.timeout().min(of_own),
+                    None => it.timeout(),
+                };
+                asked = self.links[index].connection.as_ref().map(timeout);
                 break;
             }
         }

@@ -144,6 +144,17 @@ fn two_frozen_voters_in_a_row_are_passed_in_under_100_ms_with_no_handshake() {
 }
 
 #[test]
+fn a_frozen_voter_whose_only_answer_was_slow_is_passed_as_quickly() {
+    let mut rig = Rig::new(6, None, 0);
+    rig.voters[1].delay = 100;
+    rig.run(3000);
+    rig.waiting = true;
+    rig.voters[..2].iter_mut().for_each(|voter| voter.frozen = true);
+    let took = rig.until(|rig| rig.voter_in_use() == Some(2));
+    assert!(took < 100, "{took}");
+}
+
+#[test]
 fn a_server_of_a_large_cluster_leaves_a_silent_voter_at_once_unless_a_pong_was_lately_slow() {
     let took = [1, 50].map(|slowest| {
         let mut rig = Rig::new(600, Some(ServerId(500)), 0);
