@@ -85,7 +85,6 @@ pub struct SenderCounters {
     /// Writes that were told `busy`, and waited or went elsewhere.
     pub told_busy: u64,
     pub repair_bytes: u64,
-    pub nacks_heard: u64,
     pub(super) held: [Duration; Hold::Batch as usize + 1],
 }
 
