@@ -86,7 +86,9 @@ impl Sender {
                     (Hold::Disks, window.disks_have_room(now, bytes, self.queue.len()))
                 }
             };
-            if has_room { Ok(()) } else { Err((hold, Time::NEVER)) }
+            let freed_at = self.shared.window.disks_freed_at();
+            let retry_at = if hold == Hold::Disks { freed_at } else { Time::NEVER };
+            if has_room { Ok(()) } else { Err((hold, retry_at)) }
         }
     }
 
