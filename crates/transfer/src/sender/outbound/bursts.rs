@@ -117,9 +117,11 @@ impl Outbound {
             let is_fed = reach.as_ref().is_some_and(|reach| reach.contains(at));
             it.is_paced() && (is_fed || only_to.is_none_or(|only| only == it.server))
         };
-        for (_, member) in self.members.iter_mut().enumerate().filter(hears) {
+        for (at, member) in self.members.iter_mut().enumerate().filter(hears) {
             shared.peers[member.server].on_burst(shared.due, wire_bytes);
-            if member.step == Step::Receiving && (member.keep || !repair) {
+            // A forwarder passes each piece on only once, so those behind it may never see a repair.
+            let is_behind = reach.as_ref().is_some_and(|reach| at > *reach.start());
+            if member.step == Step::Receiving && (!repair || (member.keep && !is_behind)) {
                 if repair {
                     // Only the first copy of a small transfer goes unasked.
                     member
@@ -145,5 +147,41 @@ impl Outbound {
             self.members.iter().position(|it| only_to.is_none_or(|only| only == it.server))?;
         let last = self.members.iter().rposition(|it| it.is_paced() && it.step == Step::Receiving);
         Some(first..=last.unwrap_or(0).max(first))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use chunkcast_wire::{
+        Addr, Chunk, ChunkId, ClusterMap, Location, Nack, PieceSet, Suspects, TransferId,
+    };
+
+    use super::*;
+    use crate::sender::item::Item;
+    use crate::{SenderConfig, Transport};
+
+    #[test]
+    fn a_repair_takes_no_room_in_the_windows_of_those_further_down_a_chain() {
+        let (now, net, bytes) = (Time::ZERO, &mut NetOut::default(), vec![0; 1 << 20]);
+        let (transport, mtu, rate_limit_bits) = (Transport::Forward, 1500, None);
+        let config =
+            SenderConfig { transport, mtu, rate_limit_bits, share_transfers: true, seed: 1 };
+        let addr = |port| Addr::new([10, 0, 0, 1].into(), port);
+        let at = [0, 1, 2].map(|n| Location { server: ServerId(n), rack: n, addr: addr(n) });
+        let (shared, servers) = (&mut Shared::new(config), at.map(|it| it.server));
+        shared.peers.set_map(&ClusterMap::seed(addr(9), &at, &[]));
+        let chunk = Chunk::of(ChunkId::new("run/0").unwrap(), &bytes).unwrap();
+        let item = Item::new(now, 0, chunk, bytes.into(), Time::NEVER);
+        let (payload, transfer) = (&Payload::of(&[item], Suspects::default()), TransferId(1));
+        let mut chain =
+            Outbound::open(now, (transfer, addr(0)), (&servers, &servers), payload, shared, net);
+        chain.members.iter_mut().for_each(|it| it.flight.window = Some(1 << 20));
+        chain.send_burst(now, payload, shared, net);
+        let before = chain.members[0].room();
+        let nack =
+            Nack { transfer, settled: Stamp::of(now), pieces: PieceSet::of(0..1), alone: true };
+        chain.on_nack(now, addr(0), &nack, shared, net);
+        chain.send_burst(now, payload, shared, net);
+        assert!(chain.members.iter().map(|it| it.room() < before).eq([true, false, false]));
     }
 }
