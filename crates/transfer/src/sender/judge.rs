@@ -97,7 +97,8 @@ impl<'a> Judge<'a> {
         } else if self.is_slow(outbound, member) {
             Some(Fault::Slow)
         } else {
-            let deadline = self.credit_due_at(outbound, member).min(self.step_due_at(member));
+            let deadline =
+                self.credit_due_at(outbound, member).min(self.step_due_at(outbound, member));
             let deadline = deadline.min(self.data_due_at(outbound, member));
             if deadline > self.now {
                 self.next_at = self.next_at.min(deadline);
@@ -361,7 +362,7 @@ impl<'a> Judge<'a> {
     }
 
     /// When a keeper is late with its present step.
-    fn step_due_at(&self, member: &Member) -> Time {
+    fn step_due_at(&self, outbound: &Outbound, member: &Member) -> Time {
         let is_queued =
             member.step == Step::Receiving && !self.shared.peers.own_queue(self.now).is_zero();
         if !member.counts() || (is_queued && self.write.outbounds.len() > 1) {
@@ -411,6 +412,9 @@ impl<'a> Judge<'a> {
         };
         match ahead().map(|it| it.step_since).max() {
             Some(at) if had_chance || member.step > Step::Receiving => {
+                // Its data may have left long before another keeper was heard to have it all.
+                let left_at = outbound.sent_all_at.filter(|_| member.step == Step::Receiving);
+                let at = at.min(left_at.unwrap_or(at));
                 deadline.min(at.max(member.step_since).max(member.gained_at) + most)
             }
             _ => deadline,
