@@ -27,6 +27,8 @@ const MAX_SENDING_SMALL: (usize, usize) = (32, 256 << 10);
 /// A machine with fewer lanes gets its part of that: four cores lost 40% of their rate with so many.
 const QUEUED_PER_SENDING: usize = 8;
 const MAX_SENDING_BEHIND: usize = 64;
+/// On a full machine the event loop waits for its lanes, and so finds them idle in most turns.
+const BUSY_LANES_MEMORY: Duration = Duration::from_millis(250);
 /// A writer is behind while its writes wait this long to be opened.
 const BEHIND_AFTER: Duration = Duration::from_millis(25);
 /// While ports usually have more than this many transfers, a writer sends as many writes at once as its
@@ -68,7 +70,7 @@ impl Sender {
 
     /// The one rule for whether a write may be opened.
     fn admit(&mut self, now: Time, turn: Turn, net: &NetOut) -> Result<(), Wait> {
-        let window = &mut self.shared.window;
+        let (backlog, window) = (self.backlog(), &mut self.shared.window);
         let spaced_until = window.writer_backoff.next_opening();
         if self.writes.len() - self.queue.len() >= MAX_OPEN || !window.has_room(now) {
             Err((Hold::Log, Time::NEVER))
@@ -83,13 +85,18 @@ impl Sender {
                     (Hold::Network, !self.sending.iter().any(|number| self.writes[number].is_batch))
                 }
                 Turn::Formed { bytes } => {
-                    (Hold::Disks, window.disks_have_room(now, bytes, self.queue.len()))
+                    (Hold::Disks, window.disks_have_room(now, bytes, backlog))
                 }
             };
             let freed_at = self.shared.window.disks_freed_at();
             let retry_at = if hold == Hold::Disks { freed_at } else { Time::NEVER };
             if has_room { Ok(()) } else { Err((hold, retry_at)) }
         }
+    }
+
+    /// How many writes wait. A writer that is behind may have nearly all of its chunks in the batcher.
+    fn backlog(&self) -> usize {
+        self.queue.len() + self.batcher.large_writes()
     }
 
     fn open_oldest(&mut self, now: Time, net: &mut NetOut) -> Result<(), Wait> {
@@ -148,11 +155,15 @@ impl Sender {
     /// alike, so the busiest writer would bear the whole of a shortfall. With transfers in proportion
     /// to their queues, all writers wait equally long.
     fn may_send_another(&mut self, now: Time, net: &NetOut) -> bool {
-        let sending = || self.sending.iter().map(|number| &self.writes[number]);
         let lanes = net.backlog.busy_lanes;
+        if lanes > 0 {
+            self.lacks_processors_until = now + BUSY_LANES_MEMORY;
+        }
+        let sending = || self.sending.iter().map(|number| &self.writes[number]);
         let most =
             (MAX_SENDING + lanes).min(self.shared.chunks_sent + 1).min(self.most_in_a_crowd());
-        let for_queue = if lanes > 0 { self.queue.len() / QUEUED_PER_SENDING } else { 0 };
+        let lacks_processors = now < self.lacks_processors_until;
+        let for_queue = if lacks_processors { self.backlog() / QUEUED_PER_SENDING } else { 0 };
         let held_up = sending().filter(|write| write.is_held_up(now)).count().min(2 * most);
         let held_up = if self.shared.peers.own_queue(now).is_zero() { held_up } else { 0 };
         let (count, bytes) =
@@ -187,10 +198,10 @@ impl Sender {
         {
             self.queue.pop_first();
             let write = self.writes.remove(&number).expect("a queued write exists");
-            self.batcher.waiting.extend(write.items.into_iter().map(|item| (number, item)));
+            write.items.into_iter().for_each(|item| self.batcher.insert(number, item));
         }
         let due_at = self.batcher.due_at(self.shared.window.open_shared(), limits);
-        if let Some((&number, _)) = self.batcher.waiting.first_key_value()
+        if let Some(number) = self.batcher.first_number()
             && due_at <= now
             && self.queue.first().is_none_or(|&first| number < first)
         {
@@ -200,7 +211,7 @@ impl Sender {
     }
 
     fn queue_batch(&mut self, now: Time) -> Option<u64> {
-        let (&number, _) = self.batcher.waiting.first_key_value()?;
+        let number = self.batcher.first_number()?;
         let items = self.batcher.take_batch(self.shared.batch_limits(now));
         items.iter().for_each(|item| self.numbers.insert(item.token, number));
         self.writes.insert(number, Box::new(Write::batch(number, items)));
@@ -240,7 +251,7 @@ impl Sender {
         for number in self.queue.range(from..) {
             self.writes.get_mut(number).expect("a queued write exists").on_refusal(refusal, shared);
         }
-        for (_, item) in self.batcher.waiting.range_mut(from..) {
+        for item in self.batcher.items_from(from) {
             item.on_refusal(refusal, &mut shared.notices);
         }
         self.told = Some((refusal, self.started));
@@ -255,30 +266,57 @@ mod tests {
     use super::*;
     use crate::{SenderConfig, Transport};
 
-    /// How many of `queued` large writes a writer opens that has lately stored many.
-    fn opened(queued: u64, busy_lanes: usize, lanes: usize) -> usize {
-        let (now, bytes) = (Time::ZERO, Bytes::from(vec![0; 1 << 20]));
+    /// A writer that has lately stored many large writes, and has `queued` more.
+    fn behind(queued: u64, chunk_bytes: usize, share_transfers: bool) -> Sender {
+        let (now, bytes) = (Time::ZERO, Bytes::from(vec![0; chunk_bytes]));
         let addr = |port| Addr::new([10, 0, 0, 1].into(), port);
         let servers = [0, 1, 2].map(|n| Location { server: ServerId(n), rack: n, addr: addr(n) });
         let mut sender = Sender::new(SenderConfig {
             transport: Transport::Fanout,
             mtu: 1500,
             rate_limit_bits: None,
-            share_transfers: false,
+            share_transfers,
             seed: 1,
         });
         sender.set_map(&ClusterMap::seed(addr(9), &servers, &[]));
+        let counted_bytes = if share_transfers { chunk_bytes } else { 0 };
         for _ in 0..200 {
             let mut slot = sender.shared.window.open(now, bytes.len(), false);
-            sender.shared.window.on_stored(now, &mut slot, 0);
+            sender.shared.window.on_stored(now, &mut slot, counted_bytes);
             sender.shared.window.on_decided(now, slot, Default::default());
             sender.shared.chunks_sent += 1;
         }
         let chunk = Chunk::of(ChunkId::new("run/0").unwrap(), &bytes).unwrap();
         (0..queued).for_each(|token| sender.start(now, token, chunk.clone(), bytes.clone()));
+        sender
+    }
+
+    fn open_all(sender: &mut Sender, now: Time, busy_lanes: usize, lanes: usize) -> usize {
         let mut net = NetOut::default();
         (net.backlog.busy_lanes, net.backlog.lanes) = (busy_lanes, lanes);
         std::iter::from_fn(|| sender.open_next(now, &mut net).ok()).count()
+    }
+
+    fn opened(queued: u64, busy_lanes: usize, lanes: usize) -> usize {
+        open_all(&mut behind(queued, 1 << 20, false), Time::ZERO, busy_lanes, lanes)
+    }
+
+    #[test]
+    fn large_chunks_that_wait_in_the_batcher_count_as_a_queue_too() {
+        let mut sender = behind(600, 4 << 20, true);
+        assert!(sender.queue.is_empty());
+        assert!(open_all(&mut sender, Time::ZERO, 1, USUAL_LANES) > 40);
+    }
+
+    #[test]
+    fn a_writer_whose_lanes_were_busy_a_moment_ago_still_sends_in_proportion_to_its_queue() {
+        let opened_after = |pause: Duration| {
+            let (mut sender, mut net) = (behind(270, 1 << 20, false), NetOut::default());
+            net.backlog.busy_lanes = 1;
+            sender.may_send_another(Time::ZERO, &net);
+            open_all(&mut sender, Time::ZERO + pause, 0, USUAL_LANES)
+        };
+        assert_eq!([BUSY_LANES_MEMORY / 10, BUSY_LANES_MEMORY].map(opened_after), [30, 8]);
     }
 
     #[test]

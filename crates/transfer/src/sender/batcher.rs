@@ -89,20 +89,42 @@ impl BatchLimits {
 #[derive(Default)]
 pub struct Batcher {
     /// Bounded by the caller, who holds these chunks' bytes too.
-    pub waiting: BTreeMap<u64, Item>,
+    waiting: BTreeMap<u64, Item>,
+    bytes: usize,
 }
 
 impl Batcher {
+    pub fn insert(&mut self, number: u64, item: Item) {
+        self.bytes += item.bytes.len();
+        self.waiting.insert(number, item);
+    }
+
+    pub fn remove(&mut self, number: u64) {
+        self.bytes -= self.waiting.remove(&number).map_or(0, |item| item.bytes.len());
+    }
+
+    pub fn first_number(&self) -> Option<u64> {
+        self.waiting.keys().next().copied()
+    }
+
+    pub fn items_from(&mut self, number: u64) -> impl Iterator<Item = &mut Item> {
+        self.waiting.range_mut(number..).map(|(_, item)| item)
+    }
+
+    /// As how many large writes its chunks count.
+    pub fn large_writes(&self) -> usize {
+        self.bytes / CHEAP_BATCH_BYTES
+    }
+
     /// When the next batch should go, given how many are open now.
     pub fn due_at(&self, open_batches: usize, limits: BatchLimits) -> Time {
         let Some((_, oldest)) = self.waiting.first_key_value() else { return Time::NEVER };
         let is_full =
             || self.waiting.len() > MAX_BATCH_CHUNKS || self.waiting.len() > self.fitting(limits);
         let (most_open, fair_bytes) = MAX_OPEN_FOR_FAIR_BATCH;
-        let bytes = || self.waiting.values().map(|item| item.bytes.len()).sum::<usize>();
         if open_batches < MAX_OPEN_FOR_PARTIAL_BATCH
             || is_full()
-            || (!limits.is_in_a_crowd && open_batches < most_open && bytes() >= fair_bytes)
+            || (!limits.is_in_a_crowd && open_batches < most_open && self.bytes >= fair_bytes)
         {
             return Time::ZERO;
         }
@@ -117,7 +139,9 @@ impl Batcher {
         // Popping them one by one would shift the others of their node each time.
         let first_left = self.waiting.keys().nth(count).copied();
         let left = first_left.map(|number| self.waiting.split_off(&number)).unwrap_or_default();
-        std::mem::replace(&mut self.waiting, left).into_values().collect()
+        let batch = Vec::from_iter(std::mem::replace(&mut self.waiting, left).into_values());
+        self.bytes -= batch.iter().map(|item| item.bytes.len()).sum::<usize>();
+        batch
     }
 
     fn fitting(&self, limits: BatchLimits) -> usize {
@@ -147,7 +171,7 @@ mod tests {
             let id = ChunkId::new(&format!("run/{number:08}")).unwrap();
             let chunk = Chunk { id, digest: Digest([0; 32]), size: size as u32 };
             let item = Item::new(Time::ZERO, number, chunk, bytes.clone(), Time::NEVER);
-            batcher.waiting.insert(number, item);
+            batcher.insert(number, item);
         }
         let throughput = Throughput { bytes: mb_s * 50_000, chunks: mb_s * 50_000 / size };
         batcher.take_batch(BatchLimits::new(throughput, f64::INFINITY, false)).len()
@@ -179,7 +203,8 @@ mod tests {
         let (alone, bytes) = (BatchLimits::new(throughput, 1e8, false), vec![0; 200_000]);
         let chunk = Chunk::of(ChunkId::new("run/0").unwrap(), &bytes).unwrap();
         let item = Item::new(Time::ZERO, 0, chunk.clone(), bytes.into(), Time::NEVER);
-        let batcher = Batcher { waiting: [(0, item)].into() };
+        let mut batcher = Batcher::default();
+        batcher.insert(0, item);
         let waits = |limits, open| batcher.due_at(open, limits) > Time::ZERO;
         let seen = [alone, alone.in_a_crowd()]
             .map(|limits| (limits.accepts(&chunk), waits(limits, 3), waits(limits, 4)));
