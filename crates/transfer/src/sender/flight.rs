@@ -66,10 +66,10 @@ impl Flight {
         }
         let is_newer = self.seen.is_some_and(|known| seen.is_after(known));
         self.seen = self.seen.filter(|_| !is_newer).or(Some(seen));
-        // Data that was given up has come after all, so it was in a queue.
+        // Data that was given up has come after all, so it was in a queue. A lone packet would draw no status.
         let was_only_late = is_newer && !has_news && self.timeouts > 0;
         if was_only_late {
-            (self.stalled, self.timeouts, self.round_trip) = (Duration::ZERO, 1, None);
+            (self.stalled, self.timeouts, self.round_trip) = (Duration::ZERO, 0, None);
         }
         if let Some(asked) = echo.filter(|_| !was_only_late) {
             let too_old =
@@ -137,5 +137,22 @@ impl Flight {
             return Some(self.told_at + 2 * FULL_WINDOW_POLL_MAX);
         }
         (self.room() == 0).then(|| self.sent_at + self.timeout())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn data_that_was_only_late_opens_the_window_again_and_lengthens_the_timeout() {
+        let at = |ms| Time::ZERO + Duration::from_millis(ms);
+        let seen = |ms, piece| Seen { stamp: Stamp::of(at(ms)), piece };
+        let mut flight = Flight::new(Some(63_000));
+        flight.on_burst(at(1), seen(1, 0), 63_000);
+        flight.on_status(at(40), seen(0, 0), 1 << 20, Some(Stamp::of(at(39))), Duration::ZERO);
+        assert_eq!(flight.room(), 1);
+        flight.on_status(at(61), seen(1, 6), 1 << 20, None, Duration::ZERO);
+        assert_eq!((flight.room(), flight.timeout().as_millis()), (1 << 20, 120));
     }
 }
