@@ -73,18 +73,24 @@ impl MappedFile {
         }
         let solid = self.solid;
         if (self.len + 1..=solid).contains(&end) {
-            *self = MappedFile::map(file, size);
+            self.grow(file, size);
         }
         (self.solid, self.blocks) = (solid, blocks);
         end <= solid.min(self.len)
     }
 
-    fn map(file: &File, len: usize) -> MappedFile {
+    /// The pages that are mapped already stay so. A failure changes nothing.
+    fn grow(&mut self, file: &File, len: usize) {
         let (access, file) = (libc::PROT_READ | libc::PROT_WRITE, file.as_raw_fd());
-        // SAFETY: the kernel chooses a free address.
-        match unsafe { libc::mmap(ptr::null_mut(), len, access, libc::MAP_SHARED, file, 0) } {
-            libc::MAP_FAILED => MappedFile::default(),
-            start => MappedFile { start: start.cast(), len, solid: 0, touched: 0, blocks: 0 },
+        // SAFETY: the kernel chooses a free address, and nothing refers to the old mapping.
+        let start = unsafe {
+            match self.len {
+                0 => libc::mmap(ptr::null_mut(), len, access, libc::MAP_SHARED, file, 0),
+                old => libc::mremap(self.start.cast(), old, len, libc::MREMAP_MAYMOVE),
+            }
+        };
+        if start != libc::MAP_FAILED {
+            (self.start, self.len) = (start.cast(), len);
         }
     }
 }
@@ -92,7 +98,7 @@ impl MappedFile {
 impl Drop for MappedFile {
     fn drop(&mut self) {
         if self.len > 0 {
-            // SAFETY: it was made by `map`, and nothing refers to it.
+            // SAFETY: it was made by `grow`, and nothing refers to it.
             unsafe { libc::munmap(self.start.cast(), self.len) };
         }
     }
