@@ -27,8 +27,9 @@ const MAX_SENDING_SMALL: (usize, usize) = (32, 256 << 10);
 /// A machine with fewer lanes gets its part of that: four cores lost 40% of their rate with so many.
 const QUEUED_PER_SENDING: usize = 8;
 const MAX_SENDING_BEHIND: usize = 64;
-/// On a full machine the event loop waits for its lanes, and so finds them idle in most turns.
-const BUSY_LANES_MEMORY: Duration = Duration::from_millis(250);
+/// This replaces [`MAX_SENDING`] on an overloaded host, where more would only take processors from the writers
+/// that are further behind.
+const MAX_SENDING_ON_OVERLOADED_HOST: usize = 4;
 /// A writer is behind while its writes wait this long to be opened.
 const BEHIND_AFTER: Duration = Duration::from_millis(25);
 /// While ports usually have more than this many transfers, a writer sends as many writes at once as its
@@ -85,7 +86,10 @@ impl Sender {
                     (Hold::Network, !self.sending.iter().any(|number| self.writes[number].is_batch))
                 }
                 Turn::Formed { bytes } => {
-                    (Hold::Disks, window.disks_have_room(now, bytes, backlog))
+                    // Time spent waiting for processors would fill the disk window, which then gives all writers one rate.
+                    let is_overloaded = now < self.shared.host_is_overloaded_until;
+                    let exempt = if is_overloaded { self.sending.len() } else { 0 };
+                    (Hold::Disks, window.disks_have_room(now, bytes, backlog, exempt))
                 }
             };
             let freed_at = self.shared.window.disks_freed_at();
@@ -155,15 +159,13 @@ impl Sender {
     /// alike, so the busiest writer would bear the whole of a shortfall. With transfers in proportion
     /// to their queues, all writers wait equally long.
     fn may_send_another(&mut self, now: Time, net: &NetOut) -> bool {
-        let lanes = net.backlog.busy_lanes;
-        if lanes > 0 {
-            self.lacks_processors_until = now + BUSY_LANES_MEMORY;
-        }
         let sending = || self.sending.iter().map(|number| &self.writes[number]);
-        let most =
-            (MAX_SENDING + lanes).min(self.shared.chunks_sent + 1).min(self.most_in_a_crowd());
-        let lacks_processors = now < self.lacks_processors_until;
-        let for_queue = if lacks_processors { self.backlog() / QUEUED_PER_SENDING } else { 0 };
+        let (lanes, is_overloaded) =
+            (net.backlog.busy_lanes, now < self.shared.host_is_overloaded_until);
+        let usual = if is_overloaded { MAX_SENDING_ON_OVERLOADED_HOST } else { MAX_SENDING };
+        let most = (usual + lanes).min(self.shared.chunks_sent + 1).min(self.most_in_a_crowd());
+        let for_queue =
+            if lanes > 0 || is_overloaded { self.backlog() / QUEUED_PER_SENDING } else { 0 };
         let held_up = sending().filter(|write| write.is_held_up(now)).count().min(2 * most);
         let held_up = if self.shared.peers.own_queue(now).is_zero() { held_up } else { 0 };
         let (count, bytes) =
@@ -308,15 +310,33 @@ mod tests {
         assert!(open_all(&mut sender, Time::ZERO, 1, USUAL_LANES) > 40);
     }
 
+    /// How many writes it opens with idle lanes, so long after they were busy on a host with this load.
+    fn opened_after(mut sender: Sender, host_load: f64, pause_ms: u64) -> usize {
+        sender.has_busy_lanes = true;
+        sender.on_receive_time(Time::ZERO, Duration::ZERO, host_load);
+        open_all(&mut sender, Time::ZERO + Duration::from_millis(pause_ms), 0, USUAL_LANES)
+    }
+
     #[test]
-    fn a_writer_whose_lanes_were_busy_a_moment_ago_still_sends_in_proportion_to_its_queue() {
-        let opened_after = |pause: Duration| {
-            let (mut sender, mut net) = (behind(270, 1 << 20, false), NetOut::default());
-            net.backlog.busy_lanes = 1;
-            sender.may_send_another(Time::ZERO, &net);
-            open_all(&mut sender, Time::ZERO + pause, 0, USUAL_LANES)
-        };
-        assert_eq!([BUSY_LANES_MEMORY / 10, BUSY_LANES_MEMORY].map(opened_after), [30, 8]);
+    fn on_an_overloaded_host_writers_send_in_proportion_to_their_queues_while_lanes_are_idle_too() {
+        let cases =
+            [(20, 4.0, 20), (270, 4.0, 20), (900, 4.0, 20), (270, 1.0, 20), (270, 4.0, 300)];
+        let opened = cases.map(|(queued, host_load, pause_ms)| {
+            opened_after(behind(queued, 1 << 20, false), host_load, pause_ms)
+        });
+        assert_eq!(opened, [4, 30, 64, 8, 8]);
+    }
+
+    #[test]
+    fn on_an_overloaded_host_writes_that_are_still_sending_leave_the_disk_window_open() {
+        // By then it has forgotten what it stored, so its disk window is the smallest.
+        let opened = [1.0, 4.0].map(|host_load| {
+            let (mut sender, now) = (behind(270, 1 << 20, false), Time(1_000_000_000));
+            sender.has_busy_lanes = true;
+            sender.on_receive_time(now, Duration::ZERO, host_load);
+            open_all(&mut sender, now, 1, USUAL_LANES)
+        });
+        assert_eq!(opened, [4, 30]);
     }
 
     #[test]
