@@ -156,6 +156,7 @@ impl Path {
 
     pub fn on_data(&mut self, now: Time, run: &Pieces<'_>) -> Delays {
         let mark = Mark::new(now, run.stamp).earlier_by(in_hosts_us(run) as i32);
+        self.clock.note_wait(now, in_hosts_us(run));
         let (piece_bytes, skew) = (run.piece_bytes.min(run.bytes()), self.skew());
         let (longest, longest_at) = self.longest_piece;
         if piece_bytes > longest || (piece_bytes < longest && now - longest_at > PACKET_SIZE_LIFE) {

@@ -11,6 +11,8 @@ use std::time::Duration;
 
 use chunkcast_wire::{Stamp, Time};
 
+use crate::fading::Fading;
+
 /// Enough for a few late packets to leave a majority on the line.
 const MAX_MARKS: usize = 8;
 /// Any two marks lie on a line, so it takes one more to show a skew.
@@ -22,6 +24,10 @@ pub const MARK_GAP: (Duration, Duration) = (Duration::from_millis(10), Duration:
 const TOLERANCE: f64 = 0.1;
 /// A steeper line is a queue, or a writer that has restarted.
 const MOST_SKEW: f64 = 0.025;
+/// Waits in the hosts are remembered for as many seconds as the marks span.
+const WAIT_MEMORY: f64 = 4.0;
+/// A falling line counts only if it falls by this multiple of the longest such wait.
+const WAITS_IN_A_FALL: f64 = 4.0;
 
 /// The difference between our clock and a packet's stamp.
 #[derive(Clone, Copy)]
@@ -57,9 +63,16 @@ pub struct WriterClock {
     period_ends: Time,
     /// The part by which our clock is the faster. It is 0 until a skew has shown clearly.
     pub skew: f64,
+    longest_wait_us: Fading,
 }
 
 impl WriterClock {
+    /// Takes the time that data has spent in the two hosts. Offers wait as long, and do not say so.
+    pub fn note_wait(&mut self, now: Time, micros: u32) {
+        self.longest_wait_us.raise(now, micros.into(), WAIT_MEMORY);
+        self.doubt_a_fall(now);
+    }
+
     pub fn note(&mut self, mark: Mark) {
         if let (Some(first), Some(last)) = (self.marks.front().copied(), self.marks.back_mut()) {
             let gap = ((last.at - first.at) / 4).clamp(MARK_GAP.0, MARK_GAP.1);
@@ -76,6 +89,18 @@ impl WriterClock {
         }
         self.marks.push_back(mark);
         self.skew = slope_under(self.marks.make_contiguous()).unwrap_or(0.0);
+        self.doubt_a_fall(mark.at);
+    }
+
+    /// Waits may fall along a line by chance, and the floors would follow that down for good.
+    fn doubt_a_fall(&mut self, now: Time) {
+        if let (Some(&first), Some(last), true) =
+            (self.marks.front(), self.marks.back(), self.skew < 0.0)
+            && -self.skew * last.micros_after(first)
+                < WAITS_IN_A_FALL * self.longest_wait_us.at(now, WAIT_MEMORY)
+        {
+            self.skew = 0.0;
+        }
     }
 }
 
@@ -135,6 +160,20 @@ mod tests {
         for (number, shape) in shapes.into_iter().enumerate() {
             assert!(skews(200, shape).iter().all(|&skew| skew == 0.0), "shape {number}");
         }
+    }
+
+    #[test]
+    fn a_fall_that_the_waits_in_the_hosts_can_explain_is_no_skew() {
+        let skew_with = |wait_us| {
+            let mut clock = WriterClock::default();
+            for ms in (0..1000).step_by(50) {
+                let at = Time::ZERO + Duration::from_millis(ms);
+                clock.note_wait(at, wait_us);
+                clock.note(Mark { at, offset_us: 5000 - 5 * ms as i32 });
+            }
+            clock.skew
+        };
+        assert_eq!([100, 10_000].map(skew_with), [-0.005, 0.0]);
     }
 
     #[test]
