@@ -81,6 +81,20 @@ Now [one such server is tried at a time](../../crates/transfer/src/sender/peers/
 On real processes that stalled for 40% of the time, six runs had 53 late frames before, and 23 with the first rule alone. So the case can still fail on a machine that bad.
 `one-old-voter` had acknowledged little for 6 s after a heal on the same machine. We could not repeat that: in two runs with such stalls, its writers were back at their full rate within 0.5 s.
 
+## On seeds that nobody had run
+
+These are the whole of congestion 6101 to 6130, with the four changes above and [the bound on the cut for overflow](../bugs/transport/bug-overflow-closes-a-port.md). No run broke a promise.
+
+| Mean, tenth percentile, worst | c3218d3d | With the changes |
+|---|---|---|
+| Multicast | 94.9, 91.4, 90.2 | 94.8, 91.8, 90.2 |
+| None | 93.3, 89.3, 70.1 | 93.3, 88.9, 69.3 |
+
+**So this range shows no gain.** It has no case like the four above, and a case's share leaves out its warm-up, in which its link slows.
+
+The worst, 6117u, has one link at 30%. Writes that did not touch that server waited 20 ms for the log, and a priority class gave 100%. We take it that the server's streams queued behind the data that it passed on.
+**A keeper with a slower link now comes last in its chain.** That took 6117u from 69 to 85%, and moved three other cases with slow links by a point at most. No fresh range was run after that.
+
 ## What is left
 
 - **A writer's sending lanes start only if one transfer brings 256 kB in a turn.** One with many paced transfers never gets there, and its loop is full at 0.8 GB/s beside fifteen idle cores.

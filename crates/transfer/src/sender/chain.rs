@@ -21,6 +21,9 @@ const TELLING_LOSS: (u32, u32) = (16, 3);
 const TELLING_PART: u32 = 4;
 /// When so many forwarders fail and none works in between, datagrams do not pass between servers at all.
 const FAILURES_OF_ALL: usize = 3;
+/// A keeper whose link is slower than another's by this factor comes last. Its link is as slow outwards, where its
+/// statuses and its streams to the log would queue behind what it passed on.
+const SLOWER_LINK: f64 = 1.8;
 
 /// Why a server should feed no other, the lesser reason first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -97,7 +100,12 @@ impl DoubtedForwarders {
     /// Keepers in one rack are neighbours, so that the data enters it once.
     pub fn arrange(&self, now: Time, keepers: &mut [ServerId], peers: &Peers) -> usize {
         let first_rack = peers[keepers[0]].rack;
-        keepers.sort_by_key(|&server| (self.rank(now, server), peers[server].rack != first_rack));
+        let known = keepers.iter().map(|&it| peers[it].capacity).filter(|it| it.is_finite());
+        let least = known.fold(0.0, f64::max) / SLOWER_LINK;
+        keepers.sort_by_key(|&server| {
+            let peer = &peers[server];
+            (self.rank(now, server), peer.capacity < least, peer.rack != first_rack)
+        });
         self.reach(now, keepers.iter().copied())
     }
 }
@@ -207,5 +215,24 @@ impl Chain {
         }
         members.truncate(doubted.reach(now, members.iter().map(|member| member.server)));
         !was_sorted || members.len() < count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_keeper_with_a_slower_link_feeds_nobody() {
+        let (mut peers, servers) = (Peers::default(), [0, 1, 2].map(ServerId));
+        peers.set_full(Time::ZERO, &servers);
+        let mut order_for = |capacities: [f64; 3]| {
+            servers.into_iter().zip(capacities).for_each(|(it, rate)| peers[it].capacity = rate);
+            let mut keepers = servers;
+            assert_eq!(DoubtedForwarders::default().arrange(Time::ZERO, &mut keepers, &peers), 3);
+            keepers.map(|it| it.0)
+        };
+        assert_eq!(order_for([375e6, 1250e6, f64::INFINITY]), [1, 2, 0]);
+        assert_eq!(order_for([900e6, 1250e6, f64::INFINITY]), [0, 1, 2]);
     }
 }
