@@ -179,8 +179,8 @@ impl<'a> Judge<'a> {
         let pause = 2 * KEEPER_STARVED + (member.gained_at - outbound.began_at);
         let gains = member.have > 0 && self.now - member.gained_at < pause;
         // But loss multiplies along a chain, where a copy of its own is a better way.
-        let has_better_way =
-            outbound.is_multicast() || (outbound.is_chain() && stalled > KEEPER_STARVED);
+        let is_lossy = stalled > KEEPER_STARVED || self.is_throttled(outbound, member);
+        let has_better_way = outbound.is_multicast() || (outbound.is_chain() && is_lossy);
         if member.step > Step::Receiving || (gains && !has_better_way) {
             return false;
         }

@@ -35,7 +35,7 @@ pub struct Outbound {
     /// When the last new piece left.
     pub sent_all_at: Option<Time>,
     repairs: Repairs,
-    /// How many repairs have gone by multicast.
+    /// How many repairs have gone by multicast, or into a chain.
     pub group_repairs: u32,
     /// All of it goes unasked, and members stay quiet unless something goes wrong.
     small: bool,

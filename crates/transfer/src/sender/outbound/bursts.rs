@@ -99,7 +99,7 @@ impl Outbound {
         let payload = payload.bytes.slice(offset(run.start)..offset(run.end));
         if repair {
             shared.notices.counters.repair_bytes += payload.len() as u64;
-            if self.is_multicast() && only_to.is_none() {
+            if self.is_chain() || (self.is_multicast() && only_to.is_none()) {
                 self.group_repairs = self.group_repairs.saturating_add(run.end - run.start);
             }
         } else {
