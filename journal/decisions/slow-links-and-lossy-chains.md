@@ -61,6 +61,9 @@ Each NACK in a chain also drew an echo, which a group's repairs to one member ha
 
 The last two halve the NACKs or more on paper, and lost. These cases are closed loops, so a later repair costs more than a fuller loop.
 
+Once repairs no longer counted against the windows of the keepers further down, those did not stall under heavy loss, and nothing gave such a chain up. At 80% loss, 10 of 40 seeds of `a_large_write_ends_although…` then failed.
+Exempting only a keeper whose window had timed out left 11. A chain whose repairs cost more than three copies is now given up, as a throttled group is, and none fails.
+
 ## 4. Servers that were deaf came back together
 
 `servers-with-small-mtu` once failed on a machine that stalled for 0.1 to 0.2 s, with 43 of 100 frames late. Its logs are gone. We stopped the case's processes for such spans, and it failed in the same way:
