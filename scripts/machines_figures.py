@@ -31,7 +31,12 @@ class Meter:
 
     def run(self):
         while not self.stopped.wait(max(0, self.start + len(self.samples) - time.time())):
-            self.samples.append(machine_counters(self.interface) | self.thread_seconds())
+            self.sample()
+        # The rest of the last second, so that the totals are whole.
+        self.sample()
+
+    def sample(self):
+        self.samples.append(machine_counters(self.interface) | self.thread_seconds())
 
     def thread_seconds(self):
         seconds = {}
@@ -133,6 +138,17 @@ def describe_usage(run, begin, end):
             print(f"Machines of {role}, the median and the most: {'; '.join(used)}")
 
 
+def describe_traffic(run):
+    """Prints the bytes that the interfaces counted for each acknowledged byte, headers and repairs included."""
+    stored_mb = sum(series(run, "acked_bytes")) / 1e6
+
+    def per_byte(role, counter):
+        return sum(sum(it["usage"][counter]) for it in run["machines"] if it["role"] == role) / stored_mb
+
+    print(f"For each byte, writers sent {per_byte('writers', 'MB out'):.3f}.", end=" ")
+    print(f"Servers received {per_byte('servers', 'MB in'):.3f} and sent {per_byte('servers', 'MB out'):.3f}.")
+
+
 def describe_soundness(run):
     """Prints the checker's verdict, and returns whether the run was sound."""
     writers = writers_of(run)
@@ -204,5 +220,6 @@ def describe_flat_out(run):
     p99 = statistics.median(it for machine in writers_of(run) for it in machine["writes"]["p99_ms"][begin:end])
     print(f"{len(run['machines'])} machines: {statistics.mean(megabytes[begin:end]):.0f} MB/s. In each second: {megabytes}")
     print(f"A machine's p99 in the median second: {p99:.0f} ms. Busiest server: {busiest_against_mean(run, 0, end):.2f}")
+    describe_traffic(run)
     describe_usage(run, begin, end)
     return describe_soundness(run)
