@@ -45,6 +45,8 @@ const DEAR_LOSS: (f64, f64) = (0.11, 0.5);
 const WAITING_PRICE: (f64, f64) = (3.3, 0.0025);
 /// A packet has waited if it queued for this multiple of the control packets' mean. Jitter does not.
 const BEYOND_JITTER: f64 = 1.75;
+/// Under this much loss, spikes of delay cost nothing.
+const SLIGHT_LOSS: f64 = 0.01;
 /// A lost packet costs this much more than is accepted. So loss alone shrinks the window only if it takes most packets.
 const LOST_PRICE: f64 = 0.25;
 /// One late stamp must do little.
@@ -279,6 +281,11 @@ impl Controller {
             let hidden = delays.doubt * (round_trip - self.round_trip).max(0.0);
             queueing += hidden;
             self.follow_round_trip(round_trip - hidden, packets);
+        }
+        // Where packets are lost, a short queue may be all that the buffer holds.
+        if !has_overflowed && !self.is_shallow(now) && self.loss < SLIGHT_LOSS {
+            let jitter = self.control_queueing;
+            queueing = self.path(from).spikes.take_off(now, queueing, jitter);
         }
         blend(
             &mut self.queueing,

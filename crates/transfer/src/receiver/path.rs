@@ -9,6 +9,7 @@ use std::time::Duration;
 use chunkcast_wire::{Pieces, REPLICAS, Stamp, Time};
 
 use super::skew::{MARK_GAP, Mark, WriterClock};
+use super::spikes::Spikes;
 use crate::fading::{Fading, blend};
 
 /// Two clocks may differ in speed by this part beyond the skew that has shown.
@@ -66,6 +67,7 @@ pub struct Path {
     round_trip_us: Option<i32>,
     /// The wire bytes a second that come from this writer.
     pub rate: Fading,
+    pub spikes: Spikes,
 }
 
 /// What one run shows of its path, in seconds.

@@ -160,3 +160,15 @@ fn a_chain_enters_each_rack_once() {
         assert!(without_multicast(setup, Forward).run(ms(2500)).goodput_mb_s() > 110.0);
     });
 }
+
+/// As between virtual machines. When this jitter was priced as a queue, the goodput was 100 MB/s, and now it is 150.
+#[test]
+fn spikes_of_delay_do_not_pass_for_a_queue() {
+    for_each_seed(|| {
+        let clean = links(3000, 2500, 32_768, 1000);
+        let fabric = FabricConfig { jitter_us: 15_000, priority: false, ..clean };
+        let setup = Setup { fabric, warmup: ms(3000), writers: 2, in_flight: 8, ..Setup::idle(6) };
+        let goodput = without_multicast(setup, Forward).run(ms(6000)).goodput_mb_s();
+        assert!(goodput > 120.0, "{goodput:.0} MB/s");
+    });
+}
