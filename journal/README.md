@@ -32,6 +32,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [One clocked window in place of the rate controller](decisions/clocked-window.md)
 - [A port's budget, and the depth of its buffer](decisions/a-ports-budget.md)
 - [The worst drawn cases, by cause](decisions/worst-cases.md)
+- [Spikes of delay are no queue](decisions/spikes-of-delay.md)
 - [Links that slow down, chains that lose packets, and servers that were deaf](decisions/slow-links-and-lossy-chains.md)
 - [One cost, one judge, and turns](decisions/one-judge.md)
 - [Lanes for every writer, and the other ways in](decisions/lanes-for-every-writer.md)
@@ -185,6 +186,7 @@ Measurements and checks of past commits.
 - [Checking the promises near and past capacity](runs/promises-under-load.md)
 - [Checks of the promises, up to fcecef5](runs/checks-up-to-fcecef5.md)
 - [Following the disaster page under load](runs/following-the-disaster-page.md)
+- [Forwarding, upgrades and lost racks on up to 96 separate servers](runs/forwarding-on-separate-machines.md)
 - [Idle cores at the ceilings](runs/idle-cores-at-the-ceilings.md)
 - [Overload, as measured up to fcecef5](runs/overload.md)
 - [Performance](runs/performance.md)
