@@ -27,6 +27,7 @@ VENV = TARGET / "python/venv/bin"
 ARTIFACTS = TARGET / "test-artifacts.json"
 DEBUG = str(TARGET / "debug/chunkcast")
 RELEASE = str(TARGET / "release/chunkcast")
+NEXT = str(TARGET / "next-version/release/chunkcast")
 # The release that the slow tests upgrade from.
 OLD_COMMIT = "4a446ef2"
 OLD = TARGET / f"release-{OLD_COMMIT}"
@@ -195,11 +196,11 @@ def outside_check() -> Iterator[Job]:
     known = "--known-issue 'B10 holder-serves-committed'"
     listing = subprocess.check_output([sys.executable, "scripts/outside-check/run", "--list"])
     for name in listing.decode().split():
-        yield (
-            check(name, known, name)
-            if name in QUICK_SCENARIOS
-            else on_releases(check(name, known, name))
-        )
+        job = check(name, known, name)
+        if name == "mixed-versions":
+            binary = {"CHUNKCAST_NEXT_BINARY": NEXT}
+            job = replace(job, needs=(*job.needs, "build/next-version"), environment=binary)
+        yield job if name in QUICK_SCENARIOS else on_releases(job)
     yield on_releases(check("spoil", "--spoil"))
 
 
@@ -215,7 +216,7 @@ def other_tests() -> Iterator[Job]:
     yield slow("fuzz", "scripts/fuzz", "build/release", kind=Kind.COMPUTE)
     yield slow("rolling-restart", "scripts/rolling-restart", "build/release")
     for name, option in ("upgrade", ""), ("upgrade-by-multicast", "--relay"):
-        command = f"scripts/upgrade '{RELEASE}' '{TARGET}/next-version/release/chunkcast' {option}"
+        command = f"scripts/upgrade '{RELEASE}' '{NEXT}' {option}"
         yield slow(name, command, "build/release", "build/next-version")
     where = '--binary "$CHUNKCAST" --dir "$TMPDIR"'
     yield slow("archive-soak", f"scripts/archive-soak {where}", "build/release", "build/wheel")

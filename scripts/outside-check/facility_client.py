@@ -4,6 +4,7 @@ Which item is due when is a function of the clock, so processes race without tal
 A process ends on SIGTERM, once its calls have.
 """
 
+import errno
 import itertools
 import json
 import os
@@ -49,7 +50,10 @@ class User(Notebook):
 
     @cached_property
     def client(self) -> chunkcast.Client:
-        return chunkcast.Client(host=self.spec.host, key=self.spec.key, timeout=self.spec.timeout)
+        it = self.spec
+        return chunkcast.Client(
+            host=it.host, key=it.key, timeout=it.timeout, transport=it.transport
+        )
 
     def watch_for_stalls(self) -> None:
         while True:
@@ -347,11 +351,65 @@ class Worker(User):
         self.look("flush", run, self.worker.close)
 
 
+class Visitor(Chunks):
+    """Reads a load by path, through the mount at `spec.mount`, one call at a time."""
+
+    def by_path(self, op: str, run: str, item: str, function: Callable[[], Any]) -> tuple[Use, Any]:
+        start = now()
+        try:
+            value = function()
+        except OSError as error:
+            answer = {errno.ENOENT: "NotFound", errno.EIO: "Unavailable"}.get(error.errno or 0)
+            return Use(op, run, item, start, now(), answer or repr(error), detail=str(error)), None
+        return Use(op, run, item, start, now()), value
+
+    def read_file(self) -> None:
+        run, item = self.place(self.past())
+        path, draw = Path(self.spec.mount, run, item), self.random.random()
+        span = self.random.randrange(self.spec.sizes[0] + 1), self.random.choice((4096, 300_000))
+
+        def read_range() -> bytes:
+            with open(path, "rb") as file:
+                file.seek(span[0])
+                return file.read(span[1])
+
+        if draw < 0.1:
+            use, names = self.by_path("list", run, "", lambda: os.listdir(path.parent))
+            is_absent = use.answer == "NotFound"
+            self.note(use._replace(answer="ok" if is_absent else use.answer, detail=names or []))
+            return
+        op, read = ("range", read_range) if draw < 0.4 else ("get", path.read_bytes)
+        use, data = self.by_path(op, run, item, read)
+        self.note(use if data is None else use._replace(content=fingerprint(data), detail=span))
+
+    def read_frames(self) -> None:
+        import h5py  # Only this role needs it, and it is slow to load.
+
+        run, path = self.spec.run, f"{self.spec.mount}/{self.spec.run}.h5"
+        use, file = self.by_path("shape", run, "", lambda: h5py.File(path))
+        if file is None:
+            return self.note(use)
+        with file:
+            frames = file["entry/data/data"]
+            self.note(use._replace(detail=len(frames)))
+            for number in {min(self.past(), len(frames) - 1) for _ in range(3)} - {-1}:
+                use, data = self.by_path(
+                    "get", run, f"{number}.0", partial(frames.__getitem__, number)
+                )
+                self.note(
+                    use if data is None else use._replace(content=fingerprint(data.tobytes()))
+                )
+
+    def load(self) -> None:
+        while not stopping.wait(0.1):
+            self.read_frames() if self.spec.series else self.read_file()
+
+
 def main() -> int:
     # The handler may interrupt this thread while it holds the event's lock.
     signal.signal(signal.SIGTERM, lambda *_: threading.Thread(target=stopping.set).start())
     spec = SimpleNamespace(**json.loads(sys.argv[2]))
-    kind = Worker if spec.group else Frames if spec.series else Chunks
+    kind = Visitor if spec.mount else Worker if spec.group else Frames if spec.series else Chunks
     try:
         getattr(kind(Path(sys.argv[1]), spec), spec.role)()
     except Exception:

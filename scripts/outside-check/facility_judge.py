@@ -19,6 +19,11 @@ ANSWERS = TRANSIENT | {"ok", "Denied"}
 REFUSALS = {"Conflict", "Sealed", "OverQuota"}
 STAGES = "open", "sealed", "archived", "evicted"
 REVOCATION_S = 5
+FRAME_S = 2
+AS_FOR_ANY_READER = {
+    *("documented-answer", "minority-decides-nothing", "is-answered", "never-denied"),
+    *("only-offered-bytes", "same-bytes", "range-is-a-slice", "listing-is-true"),
+}
 
 
 def within(run: str, outer: str) -> bool:
@@ -83,8 +88,14 @@ class FacilityJudge:
         self.withholdings()
         self.listings()
         self.archives()
+        self.chains()
+        self.revoked_servers()
+        self.doubts()
+        self.mounts()
 
     def rule(self, promise: str, name: str, holds: object, subject: Use, *more: object) -> None:
+        if self.is_mounted(subject) and name in AS_FOR_ANY_READER:
+            promise = "D135" if subject.run in self.series else "D134"
         self.tried[promise, name] += 1
         if holds:
             self.held[promise, name].append(subject)
@@ -107,6 +118,9 @@ class FacilityJudge:
 
     def group(self, use: Use) -> str:
         return self.record.clients[use.client]["group"]
+
+    def is_mounted(self, use: Use) -> bool:
+        return bool(self.record.clients.get(use.client, {}).get("mount"))
 
     def promise_for(self, run: str) -> str:
         """The promise that gives the items of a run one content for ever."""
@@ -168,7 +182,10 @@ class FacilityJudge:
             busy = (use.op, use.answer) == ("put", "Busy")
             excused = busy and record.short_of_cores(use.start, use.end)
             excused = excused or (use.answer == "Busy" and view.strained) or self.has_lapsed(use)
-            self.rule(promise, "is-answered", use.answer not in TRANSIENT or excused, use)
+            # Inside an HDF5 file's shape, a frame that was never written gives EIO.
+            is_in_shape = self.is_mounted(use) and use.run in self.series
+            if not is_in_shape or self.runs[use.run][use.item].known < use.start:
+                self.rule(promise, "is-answered", use.answer not in TRANSIENT or excused, use)
 
     def has_lapsed(self, use: Use) -> bool:
         """A write in flight when its key lapses may be stored, so it ends as `unavailable`."""
@@ -396,3 +413,54 @@ class FacilityJudge:
             stored = {id: it.winner.content for id, it in self.runs[use.run].items() if it.winner}
             wrong = stored.items() ^ use.detail.items()
             self.rule("D37", "archive-is-the-run", use.answer == "ok" and not wrong, use, wrong)
+
+    def during(self, span: Use, op: str) -> list[Use]:
+        """The calls in a span's run that overlap it."""
+        calls = (it for it in self.by_op[op] if within(it.run, span.run))
+        return [it for it in calls if it.start < span.end and span.start < it.end]
+
+    def chains(self) -> None:
+        for span in self.by_op["sent"]:
+            written = sum(size(it.content) for it in self.during(span, "put"))
+            is_once = 0 < span.detail <= 1.1 * written
+            self.rule("D130", "each-byte-once", is_once, span, f"{written} bytes were written")
+        for span in self.by_op["unnoticed"]:
+            # A writer's run may have been sealed beneath it.
+            for put in (it for it in self.during(span, "put") if it.answer != "Sealed"):
+                in_time = put.answer == "ok" and put.end - put.start < FRAME_S
+                self.rule(span.detail, "costs-no-frame", in_time, put)
+
+    def revoked_servers(self) -> None:
+        for span in self.by_op["revoked"]:
+            puts = (it for it in self.record.calls if it.op == "put" and it.note == "new")
+            later = [it for it in puts if span.start + 0.25 < it.start and it.end < span.end]
+            named = [self.record.show(it) for it in later if span.detail in it.holders]
+            goes_on = any(it.answer == "ok" for it in later)
+            self.rule("D133", "revoked-holds-nothing-new", goes_on and not named, span, *named[:1])
+
+    def doubts(self) -> None:
+        """The spans last from the loss of the log for as long as three servers are missing."""
+        for span in self.by_op["log-is-lost"]:
+            for use in (it for op in ("put", *READS) for it in self.during(span, op)):
+                if span.start < use.start and use.end < span.end:
+                    is_new = self.runs[use.run][use.item].born > span.start
+                    guessed = use.answer == "NotFound" or (is_new and use.answer == "ok")
+                    # An evicted run's IDs are all in its archive.
+                    is_whole = first_success(self.orders(use.run, "evict")) < span.start
+                    self.rule("D127", "doubt-frees-no-name", not guessed or is_whole, use)
+
+    def mounts(self) -> None:
+        for use in (it for op in ("shape", "list", *READS) for it in self.by_op[op]):
+            if self.is_mounted(use):
+                # Two folders and a file are looked up, and the kernel tries a read twice.
+                limit = 5 * self.record.clients[use.client]["timeout"] + 1
+                self.rule("D137", "mount-ends-in-time", use.end - use.start < limit, use)
+        frames = {run: self.frames(run) for run in {it.run for it in self.by_op["shape"]}}
+        for use in self.by_op["shape"]:
+            known = [n for n, (_, time) in frames[use.run].items() if time < use.start - 0.5]
+            # HDF5 reports a failed `fstat` with no error number.
+            if known and use.answer in ("ok", "NotFound"):
+                reaches = use.answer == "ok" and use.detail > max(known)
+                self.rule("D135", "shape-has-every-frame", reaches, use, max(known))
+        for use in self.by_op["retired-path"]:
+            self.rule("D136", "retired-is-eio", use.answer == "EIO", use)

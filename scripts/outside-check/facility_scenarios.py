@@ -23,6 +23,7 @@ from scenarios import outage
 
 Spec = dict[str, Any]
 USER: Spec = dict(key=None, timeout=5, peer=None, series=None, group=None, patience=10, run_s=3600)
+USER.update(transport=None, mount=None)
 CUT_OFF = ["writer:0", "reader:0"]
 EXIT_CODES = {0: "ok", 4: "Unavailable", 5: "NoMajority", 6: "Busy"}
 
@@ -47,7 +48,8 @@ class Facility(Notebook):
 
     def __init__(self, c: Cluster, **cluster: float) -> None:
         super().__init__(c.folder, "operator")
-        c.up(**{"servers": 8, "repair_after": 3, **cluster})
+        if not c.servers:
+            c.up(**{"servers": 8, "repair_after": 3, **cluster})
         c.load("s", 200, [0, 1])
         self.c, self.random = c, random.Random(f"{c.seed}-operator")
         self.users: dict[str, Spec] = {}
@@ -63,7 +65,8 @@ class Facility(Notebook):
         with open(self.c.folder / "clients.jsonl", "a") as clients:
             clients.write(text + "\n")
         program = Path(__file__).with_name("facility_client.py")
-        self.c.processes[name] = self.spawn(sys.executable, program, self.c.folder, text)
+        command = *self.c.at(host), sys.executable, program, self.c.folder, text
+        self.c.processes[name] = self.spawn(*command)
         while not (self.c.folder / f"uses-{name}.jsonl").exists():
             if self.c.processes[name].poll():
                 raise Setup(f"{name} did not start; see clients.log")
@@ -141,8 +144,11 @@ class Facility(Notebook):
         self.c.healthy(promise="D18")
 
     def recover_and_reopen(self) -> None:
-        """Gives up the IDs that are withheld, as under a quota. The judge checks each of them."""
         self.lose_the_log()
+        self.reopen_the_withheld()
+
+    def reopen_the_withheld(self) -> None:
+        """Gives up the IDs that are withheld, as under a quota. The judge checks each of them."""
         c, begin = self.c, now()
         done = c.cli("recover", "--yes", "--json", "--host", OPERATOR, must=False)
         report = json.loads(done.stdout or "{}")

@@ -56,13 +56,26 @@ def smaller_quota(cases: list[Use], uses: list[Use]) -> list[Use]:
     return changed(detail=1000)(cases[:1], uses)
 
 
+def decided(cases: list[Use], uses: list[Use]) -> list[Use]:
+    puts = [it for it in cases if it.op == "put"]
+    return changed(answer="ok" if puts else "NotFound")(puts or cases, uses)
+
+
+def sent_more(cases: list[Use], uses: list[Use]) -> list[Use]:
+    return changed(detail=cases[-1].detail * 1.5)(cases, uses)
+
+
+def another_is_revoked(cases: list[Use], uses: list[Use]) -> list[Use]:
+    return [*uses, *(cases[0]._replace(detail=f"server:{n}") for n in range(3))]
+
+
 def is_steady(use: Use) -> bool:
     return "steady" in use.client
 
 
 LIES: dict[str, Lie] = {
     "documented-answer": changed(answer="handed back wrongly"),
-    "minority-decides-nothing": changed(lambda it: it.op == "put", answer="ok"),
+    "minority-decides-nothing": decided,
     "minority-says-so": changed(answer="Busy"),
     "is-answered": changed(answer="Unavailable"),
     "never-denied": changed(answer="NotFound"),
@@ -102,6 +115,13 @@ LIES: dict[str, Lie] = {
     "damage-is-unavailable": changed(answer="NotFound"),
     "damage-frees-nothing": changed(answer="ok", detail="evicted"),
     "archive-is-the-run": changed(detail={}),
+    "each-byte-once": sent_more,
+    "costs-no-frame": changed(answer="Busy"),
+    "revoked-holds-nothing-new": another_is_revoked,
+    "doubt-frees-no-name": changed(lambda it: it.run == "scan", answer="NotFound"),
+    "mount-ends-in-time": changed(start=0),
+    "shape-has-every-frame": changed(detail=1),
+    "retired-is-eio": changed(answer="ENOENT"),
 }
 
 
