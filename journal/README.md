@@ -32,6 +32,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [One clocked window in place of the rate controller](decisions/clocked-window.md)
 - [A port's budget, and the depth of its buffer](decisions/a-ports-budget.md)
 - [The worst drawn cases, by cause](decisions/worst-cases.md)
+- [The national laboratory's slow start, and a slow port that nobody saw](decisions/a-fast-start.md)
 - [Spikes of delay are no queue](decisions/spikes-of-delay.md)
 - [Links that slow down, chains that lose packets, and servers that were deaf](decisions/slow-links-and-lossy-chains.md)
 - [One cost, one judge, and turns](decisions/one-judge.md)

@@ -44,7 +44,7 @@ One suspicion is unproven. If a voter's folder cannot be read for want of memory
 A search of all 1,366 files for runs of six equal lines found eight pairs that the round had added. Seven are in tests or the laboratory. The other is in the rule for old logs, which must not share code that may change.
 Every public function and constant has a caller, though a dozen have only tests and examples. No crate depends on one above it.
 
-What is left of the old recovery replays old logs, or accepts the options of old scripts. One counter, the sender's `nacks_heard`, is never read.
+What is left of the old recovery replays old logs, or accepts the options of old scripts. One counter, the sender's `nacks_heard`, was never read, and has been removed.
 
 ## Seed 612734 of the disasters
 
