@@ -127,6 +127,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 - [What a byte costs on its way in](decisions/cost-of-a-byte.md)
 - [What bounds a shift](decisions/what-bounds-a-shift.md)
 - [Ingest on a full machine](decisions/a-full-machine.md)
+- [Who bears a shortfall](decisions/who-bears-a-shortfall.md)
 - [Every processor second of a gigabyte](decisions/every-second-of-a-gigabyte.md)
 - [What bounds durable ingest](decisions/what-bounds-durable-ingest.md)
 - [Where a large write's time goes](decisions/one-writes-timeline.md)
