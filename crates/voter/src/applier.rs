@@ -1,6 +1,7 @@
 //! The state machine under the log: applies entries, and saves the result now and then.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,7 +24,10 @@ const CHECKPOINT_EVERY: Duration = Duration::from_secs(2);
 /// last checkpoint took, within a bound.
 const PAUSE_PER_CHECKPOINT: u32 = 10;
 const LONGEST_CHECKPOINT_PAUSE: Duration = Duration::from_secs(10);
-const CHECKPOINT_RECORDS: usize = 1 << 15;
+/// A claim that comes more than a checkpoint after its run's later ones needs the disk. So a checkpoint takes
+/// more records for each pending chunk. Larger ones always would cost a fast log its processor's cache.
+const CHECKPOINT_RECORDS: RangeInclusive<usize> = 1 << 15..=1 << 17;
+const RECORDS_PER_PENDING_CHUNK: usize = 16;
 /// With this many records waiting for a slow disk, no more entries are applied.
 pub(crate) const MAX_UNSAVED_RECORDS: usize = 1 << 20;
 
@@ -206,8 +210,10 @@ impl Applier {
         {
             Save { checkpoint, position, forward }.submit(out);
         }
+        let enough = (RECORDS_PER_PENDING_CHUNK * self.state_machine.pending_chunks())
+            .clamp(*CHECKPOINT_RECORDS.start(), *CHECKPOINT_RECORDS.end());
         let due = self.wanted > self.saved
-            || self.records.unsaved() >= CHECKPOINT_RECORDS
+            || self.records.unsaved() >= enough
             || now >= self.next_checkpoint;
         if due
             && self.state_machine.index() > self.saved
