@@ -24,7 +24,7 @@ The earlier figure compared runs at different rates, and a byte is cheaper on a 
 ## The backlog was in the batcher
 
 A shift carries 3.0 GB/s in its first second and 3.9 in the next four, on new pages. At 1,320 chunks a second that leaves a backlog of 4 GB, or 0.9 s if all writers share it.
-Two rules give a writer a rate in proportion to its queue. But [batches that grow for a writer that is behind](worst-cases.md) take chunks of 4 MB, and one such moment moves the whole queue into the batcher, where neither rule looked.
+Two rules give a writer a rate in proportion to its queue. But [batches that grow for a writer that is behind](control-traffic.md#a-writer-that-is-behind) take chunks of 4 MB, and one such moment moves the whole queue into the batcher, where neither rule looked.
 The busiest writer had 600 chunks there and 20 in its queue. So every writer got the same rate.
 
 | At 1,320 chunks a second | Longest wait of the busiest writer; of the others, s |
