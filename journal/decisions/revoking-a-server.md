@@ -16,7 +16,7 @@ The only remedy was new keys for everybody, and a stop of the whole facility.
 | Where a key is refused | The server's guard; or the connection | The connection. A core queues messages before the handshake ends, so the guard would have let the order itself, with its secret, reach a thief at the server's address. Clients are covered too |
 | A client's new key | A new file; or over a stream | A stream. An unlimited key's certificate does not name its datagram key, so the client proves that by an HMAC in its first message |
 
-A thief must not turn a client back to the old key, or give it a false one for good. So the key comes with the authority's signed list of withdrawn keys. A client takes it only if that list has all the keys that it knows of, and does not name the sender. At first it demanded the same withdrawals, and [a lost one shut it out](../bugs/security/bug-lost-revocation-shuts-out-a-writer.md).
+A thief must not turn a client back to the old key, or give it a false one for good. So the key comes with the authority's signed list of withdrawn keys. A client takes it only if that list has all the withdrawals that it knows of, and does not name the sender. It also gives up a key that lacks one. So [a lost withdrawal would shut it out](../bugs/security/bug-lost-revocation-shuts-out-a-writer.md), and the command keeps each one until most servers have it.
 
 Signatures that the key has made stay valid. Voiding them would break the chain of voter certificates, and the receipts of true copies. A false one needs a stream to be shown on.
 

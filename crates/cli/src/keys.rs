@@ -1,12 +1,14 @@
 //! `keys`: making, listing and revoking a cluster's keys.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
-use chunkcast_net::keys::{self, Authority, IssuedKey, Limits};
+use chunkcast_client::Client;
+use chunkcast_net::keys::{self, Authority, IssuedKey, Limits, Unconfirmed};
 use chunkcast_net::{ClusterFile, Credential};
-use chunkcast_wire::{Role, Run};
+use chunkcast_wire::{KeyFingerprint, Role, Run, SignedRestriction};
 use serde_json::json;
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
@@ -188,8 +190,7 @@ fn revoke(
     let (of_servers, named): (Vec<_>, Vec<_>) =
         named.into_iter().partition(|key| matches!(key.role, Role::Server(_)));
     if !of_servers.is_empty() {
-        let keys = of_servers.iter().map(|key| key.fingerprint).collect();
-        restrictions::pass_on(&client, file, &Authority::load(&file.keys)?.withdraw(keys)?)?;
+        withdraw(&client, file, of_servers.iter().map(|key| key.fingerprint).collect())?;
     }
     for key in &named {
         restrictions::impose(&client, file, &key.revocation())?;
@@ -204,6 +205,22 @@ fn revoke(
     }
     output::note(format_args!("{name} is revoked."));
     Ok(())
+}
+
+/// First passes on what earlier attempts left, since clients that heard of that take no key without it.
+fn withdraw(client: &Client, file: &ClusterFile, keys: BTreeSet<KeyFingerprint>) -> Result<()> {
+    let (authority, unconfirmed) = (Authority::load(&file.keys)?, Unconfirmed(&file.keys));
+    let confirm = |order: &SignedRestriction| {
+        restrictions::pass_on(client, file, order).map(|()| unconfirmed.remove(order))
+    };
+    unconfirmed.among(&keys).iter().try_for_each(confirm)?;
+    let order = authority.withdraw(keys)?;
+    if let Err(error) = unconfirmed.add(&order) {
+        output::note(format_args!(
+            "If this fails, restart the clients that cannot write once it is repeated: {error}"
+        ));
+    }
+    confirm(&order)
 }
 
 /// A revocation is for ever, so a key that was renamed to succeed another does not go with it unasked.

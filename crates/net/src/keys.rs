@@ -7,6 +7,7 @@ mod credential;
 mod issued;
 mod renewal;
 mod signing;
+mod unconfirmed;
 
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
@@ -23,6 +24,7 @@ pub use authority::{Authority, Limits};
 pub use credential::Credential;
 pub use issued::{IssuedKey, issued, issued_servers};
 pub(crate) use renewal::DatagramKeys;
+pub use unconfirmed::Unconfirmed;
 
 use crate::ClusterFile;
 

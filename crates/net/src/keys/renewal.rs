@@ -9,6 +9,7 @@ use aws_lc_rs::constant_time::verify_slices_are_equal;
 use chunkcast_wire::{KeyFingerprint, KeyId, KeySecret, Rekeying, Restrictions, Role, Withdrawal};
 
 use super::{Credential, Secret};
+use crate::random::random;
 
 /// A value that all threads of a process share, and that seldom changes.
 #[derive(Debug, Default)]
@@ -36,7 +37,7 @@ pub(crate) struct DatagramKeys {
     pub own: Option<KeyId>,
     issued: Secret,
     present: Arc<Shared<Secret>>,
-    /// The withdrawals that came with a client's present key.
+    /// The withdrawals that a client knew of when its key last changed.
     renewed_under: Arc<Mutex<BTreeSet<Withdrawal>>>,
     seen: u64,
 }
@@ -137,10 +138,11 @@ impl Credential {
         Some(Rekeying::Renewed(withdrawals.keys().cloned().collect(), KeySecret(renewed.0)))
     }
 
-    /// A client takes a key only if it shuts out every key that the client knows to be withdrawn, is no
-    /// older than its present one, and comes from none of those. So a thief cannot turn it back.
+    /// A client takes a key only from a server that knows of every withdrawal that it knows of, and is
+    /// named in none. So a thief cannot turn it back.
     ///
-    /// The withdrawals themselves may differ, since one can be lost with the few servers that had it.
+    /// A key that lacks one may be known to a thief, even if the same servers' keys were withdrawn again. So if
+    /// both its own and the server's do, it takes one that nobody knows, and its datagrams wait for a better.
     pub(crate) fn take_key(&self, from: KeyFingerprint, told: Vec<Withdrawal>, key: KeySecret) {
         let (told, mut known) = (BTreeSet::from_iter(told), self.withdrawals.lock());
         let verifier = self.verifier();
@@ -152,12 +154,13 @@ impl Credential {
         }
         known.extend(told.iter().cloned());
         self.withdrawals.changes.fetch_add(1, SeqCst);
+        if withdraws(&known, from) {
+            return;
+        }
         let mut last = self.datagrams.renewed_under.lock().unwrap_or_else(PoisonError::into_inner);
-        let shuts_out_all = known.iter().flat_map(|it| &it.keys).all(|&it| withdraws(&told, it));
-        let is_older = told != *last && told.is_subset(&last);
-        if shuts_out_all && !is_older && !withdraws(&known, from) {
-            self.datagrams.renew(Secret(key.0));
-            *last = told;
+        if told == *known || *last != *known {
+            self.datagrams.renew(Secret(if told == *known { key.0 } else { random() }));
+            last.clone_from(&known);
         }
     }
 }
@@ -232,16 +235,33 @@ mod tests {
     }
 
     #[test]
-    fn a_repeated_withdrawal_replaces_a_lost_one_and_no_lagging_server_undoes_it() {
+    fn a_lost_withdrawal_that_is_sent_again_renews_the_key_and_no_lagging_server_undoes_it() {
         let keys = Keys::new();
         let ([lagging, honest, _], writer) = (&keys.servers, keys.client(Role::Writer));
-        let [lost, repeated, last] = [2; 3].map(|server| keys.withdraw(server));
+        let [lost, repeated] = [2; 2].map(|server| keys.withdraw(server));
         meet(lagging, &set_of([&lost]), &writer);
-        meet(honest, &set_of([&repeated]), &writer);
-        assert!(agree(honest, &writer));
-        meet(honest, &set_of([&repeated, &last]), &writer);
-        meet(lagging, &set_of([&repeated]), &writer);
-        assert!(agree(honest, &writer) && !agree(lagging, &writer));
+        meet(honest, &set_of([&lost, &repeated]), &writer);
+        for part in [&lost, &repeated] {
+            meet(lagging, &set_of([part]), &writer);
+            assert!(agree(honest, &writer) && !agree(lagging, &writer));
+        }
+    }
+
+    /// A thief of two keys learns the secret of each first withdrawal through the other key.
+    #[test]
+    fn a_client_neither_takes_nor_keeps_a_key_that_lacks_a_withdrawal_which_it_knows() {
+        let keys = Keys::new();
+        let (server, [lost, second, repeated]) =
+            (&keys.servers[0], [1, 2, 1].map(|server| keys.withdraw(server)));
+        let (known_to_thief, safe) = (set_of([&lost, &second]), set_of([&second, &repeated]));
+        for meetings in [[&safe, &known_to_thief], [&known_to_thief, &safe]] {
+            let writer = keys.client(Role::Writer);
+            meetings.into_iter().for_each(|set| meet(server, set, &writer));
+            server.heed(&known_to_thief);
+            assert!(!agree(server, &writer));
+            meet(server, &set_of([&lost, &second, &repeated]), &writer);
+            assert!(agree(server, &writer));
+        }
     }
 
     #[test]
