@@ -53,7 +53,9 @@ impl Attachment {
             self.search.steps += 1;
             if self.ask_in_search(now, index, net) {
                 // A spare stream has few answers to go by, and its first may have waited behind a crowd's handshakes.
-                let of_own = self.in_use().map_or(Duration::MAX, Connection::timeout);
+                // But while there is no leader, haste finds none, and only loads the voters that are left.
+                let own = self.in_use().filter(|it| it.has_leader());
+                let of_own = own.map_or(Duration::MAX, Connection::timeout);
                 let timeout = |it: &Connection| match it.status {
                     Some(_) => it.timeout().min(of_own),
                     None => it.timeout(),
