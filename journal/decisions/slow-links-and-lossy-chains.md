@@ -105,3 +105,5 @@ The worst, 6117u, has one link at 30%. Writes that did not touch that server wai
   [That rule failed on starved machines](lanes-for-every-writer.md#what-failed), so it must go by the loop's time and the idle cores, as the receiving lanes do. It needs a measurement on real processes, and was not built.
 - The loop of 5069's busiest writer reads 24,000 NACKs and statuses a second.
 - With three writers, as in 5070, a port has one writer at times and three at others, and is in turn idle and overflowing.
+- `the_backlog_of_an_outage_keeps_away…` has next to no margin. A shorter wait for spare voters had moved it from 5.2 to 6.2 s, where 5.5 are allowed. That wait now applies only while there is a leader, which gives 5.4 s.
+  Over 16 seeds the mean fell from 5.3 to 4.9 s, and those over the limit from seven to two. Without the shorter wait at all, they were 5.1 s and five. A seed moves by 0.7 s by chance, so the gain is not certain.
