@@ -135,7 +135,7 @@ pub fn bars_to_writes(status: &ClusterStatus) -> [(&'static str, bool); 7] {
 
 #[cfg(test)]
 mod tests {
-    use chunkcast_wire::{Balance, ClusterMap, Incarnations, Location, Member};
+    use chunkcast_wire::{Balance, ClusterMap, DiskClass, Incarnations, Location, Member};
 
     use super::draining::is_needed_for_writes;
     use super::*;
@@ -169,6 +169,20 @@ mod tests {
             [5, 7].map(|it| health(&status(it), &Probed::default())),
             ["healthy", "degraded"]
         );
+    }
+
+    #[test]
+    fn servers_that_write_to_hard_disks_are_named() {
+        let mut vitals = [0, 1].map(|server| (ServerId(server), pace::tests::blank()));
+        assert!(!summary(&status(5), &Probed::of(&vitals.into())).contains("hard"));
+        vitals[1].1.recent.disk_class = DiskClass::Hard;
+        let probed = Probed::of(&vitals.into());
+        assert!(
+            summary(&status(5), &probed).contains("\nIngest   goes to hard disks on server:1\n")
+        );
+        let servers = &to_json(&status(5), &probed)["servers"];
+        let is_hard = [0, 1, 2].map(|at| servers[at]["writes_to_hard_disks"].as_bool());
+        assert_eq!(is_hard, [Some(false), Some(true), None]);
     }
 
     #[test]

@@ -174,4 +174,4 @@ fn is_behind(writer: &ReportedWriter, by_design: Duration) -> bool {
 }
 
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;

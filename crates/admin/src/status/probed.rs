@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use chunkcast_wire::{Advance, Release, ServerId, Vitals};
+use chunkcast_wire::{Advance, DiskClass, Release, ServerId, Vitals};
 
 use super::pace::Pace;
 use crate::words::some_of;
@@ -28,6 +28,11 @@ impl Probed {
         let releases = vitals.iter().map(|(&server, it)| (server, it.release)).collect();
         let failed_disks = FailedDisks::new(vitals.values());
         Probed { failed_disks, scrubs, releases, vitals: vitals.clone(), ..Probed::default() }
+    }
+
+    /// The class of the disks that take the server's new chunks, if it has answered.
+    pub fn writes_to(&self, server: ServerId) -> Option<DiskClass> {
+        Some(self.vitals.get(&server)?.recent.disk_class)
     }
 }
 

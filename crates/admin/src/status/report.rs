@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use chunkcast_wire::{ClusterStatus, Healing, Release};
+use chunkcast_wire::{ClusterStatus, DiskClass, Healing, Release};
 use indicatif::{DecimalBytes, HumanCount};
 use serde_json::json;
 
 use super::space::{ClusterSpace, space_json};
 use super::{Probed, custody, health, lack_of_servers, progress, state, waiting};
-use crate::words::list;
+use crate::words::{list, some_of};
 
 pub fn summary(status: &ClusterStatus, probed: &Probed) -> String {
     let ClusterStatus { leader, term, servers, groups, chunks, bytes, .. } = status;
@@ -46,6 +46,10 @@ pub fn summary(status: &ClusterStatus, probed: &Probed) -> String {
     let lacking = lack_of_servers(status).map_or(String::new(), |it| format!("Lacking  {it}\n"));
     let disks =
         probed.failed_disks.describe().map_or(String::new(), |it| format!("Disks    {it}\n"));
+    let on_hard_disks =
+        probed.vitals.keys().filter(|&&it| probed.writes_to(it) == Some(DiskClass::Hard));
+    let ingest = some_of(on_hard_disks)
+        .map_or(String::new(), |it| format!("Ingest   goes to hard disks on {it}\n"));
     let network =
         String::from_iter(probed.network_faults.iter().map(|it| format!("Network  {it}\n")));
     let archives = String::from_iter(status.damaged_archives.iter().map(|it| {
@@ -66,6 +70,7 @@ pub fn summary(status: &ClusterStatus, probed: &Probed) -> String {
          Voters   {voters}; {leader} in term {term}{cramped}\n\
          Chunks   {}, {}; {} claims pending\n\
          Space    {}\n\
+         {ingest}\
          Copies   {short}\n\
          Racks    {racks}\n\
          Healing  {} copies rebuilt so far; {} chunks to move off draining servers{}",
@@ -109,6 +114,7 @@ pub fn to_json(status: &ClusterStatus, probed: &Probed) -> serde_json::Value {
             "draining": server.member.draining,
             "disks": server.member.incarnations.0.iter().filter(|&&it| it != 0).count(),
             "failed_disks": probed.failed_disks.of(at.server),
+            "writes_to_hard_disks": probed.writes_to(at.server).map(|it| it == DiskClass::Hard),
             "scrub": progress::scrub_json(probed.scrubs.get(&at.server).copied()),
             "voter": voters.clone().any(|seat| seat.server == at.server),
             "leader": status.leader == Some(at.server),

@@ -8,7 +8,7 @@ use super::*;
 const READER: KeyFingerprint = KeyFingerprint(0xabc);
 
 /// Zeros decode to the vitals of a server that refuses nothing and has done nothing.
-fn blank() -> Vitals {
+pub(in crate::status) fn blank() -> Vitals {
     (1..1000).find_map(|length| codec::decode(&vec![0; length]).ok()).unwrap()
 }
 
