@@ -14,6 +14,7 @@ impl ServerCore {
         self.ingest_class = self.disks.class_for_ingest();
         self.data_path.set_disk_class(self.ingest_class);
         self.copies.claims.window.follow_disks(self.ingest_class);
+        self.copies.vouched.class = self.ingest_class;
     }
 
     fn has_too_many_copies(&self) -> bool {
