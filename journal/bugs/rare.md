@@ -14,6 +14,7 @@ None of these loses data or gives wrong bytes. [The known issues](../../docs/ref
 | Fewer than three servers have [room for a series' pack](interfaces/bug-pack-waits-for-room-that-frames-have.md), though single frames would fit. Its frames, and those behind it in the block, end as `busy`. Halving the pack was written and dropped, since the lack of room shows only at the deadline. † | Free some space. |
 | Putting frames again [mends a pack](interfaces/bug-frame-does-not-mend-a-rotten-pack.md) whose three copies have rotted only if all its frames come in their first order. Otherwise they are `unavailable`. That order is written only in the pack, and sorting packs has not been tried. † | Put the frames into a new series. |
 | Putting the same bytes [does not mend a file whose manifest is lost](interfaces/bug-put-cannot-mend-what-came-through-s3.md), if it came through S3 with `If-None-Match`, or in parts of several sizes whose bytes repeat. `put` searches for the parts' bounds, and gives up after 16 passes. | Put it under a new ID. |
+| Small chunks saturate the hard disks of three servers on busy cores. In one run of eight, all writes [stopped for 15 s](../decisions/hard-disks.md#small-chunks-a-third-time) beside idle disks. The cause is not traced. † | Give writers a rate bound. |
 
 ## Untrue errors and reports
 

@@ -34,7 +34,7 @@ The machine had 32 quiet cores, and its tmpfs had been filled and emptied. Neith
 | `shift.toml` on 18 disks at 150 chunks a second, or 502 MB/s: frames lost of 9,000 | not run | **1, 1, 0**, with a p99 of 0.8 to 0.9 s |
 
 72 disks of 250 MB/s would put over 13 GB/s through the model and into memory, so the ratio was measured with slower ones. Seeks took as long as ever.
-The shift's two lost frames were not traced, and no other rate was tried. In the simulator it loses none at 150 and 200 chunks a second, on one seed.
+The shift's lost frames are [traced below](#the-shifts-stragglers). In the simulator it loses none at 150 and 200 chunks a second, on one seed.
 
 `workloads/power-cuts-on-disks.toml` ran once, on six servers with three disks each. Four cuts dropped all unsynced writes, two of them on every server. The checker found nothing lost or wrong.
 
@@ -112,6 +112,49 @@ Here a measured time cannot feed on itself as a window would, since it only shor
 
 Where 4 of 12 servers have flash, the simulated p99 is 4.7 ms, against 266 with none. So the cost of 400 ms does keep ingest on flash.
 
+## The shift's stragglers
+
+[A trace](../patches/hard-disk-stragglers.patch) of slow writes ran on real processes, on three cores, with chunks and disks at a tenth of their size and speed, and 140 chunks a second.
+It lost no frame. Its twelve slowest writes took 1.65 to 1.96 s, and all had been **committed with a holder that then noted late**, nine of them during a fault that slowed disks.
+The writer waits about a second for that note, and the second try takes 0.25 to 0.7 s more. So the margin is nearly nothing, and any further delay loses a frame.
+
+Of that second, up to 800 ms are two cycles on top of the last holder's usual lateness, which seemed to count the cycles twice. [The trial](../patches/less-patience-on-hard-disks.patch) gave them only near saturation. **It was worse, and was dropped.**
+Probably it replaces sound holders, whose retries lengthen the cycles. That was not traced.
+
+| `shift.toml` on 18 disks: frames lost, and p99 in s | 150 a second, 500 MB/s | 190 a second, 637 MB/s |
+|---|---|---|
+| c35eabe8 | 0 of 9,000; 0.9 | 1 of 11,400; 1.0 |
+| With less patience | 9 and 3; 1.4 and 1.2 | 926 and 98; 3.2 and 2.0 |
+| c35eabe8, while the host starved the machine | 3,170 and 3,017 | 5,846 and 6,308 |
+| With less patience, likewise | 2,246 | 5,302 |
+
+The commits ran in turn, three times each, with both rates and a third load side by side on 32 cores. In the first three runs the cores waited for their host for over 400 s in all, and the model's arms were late too.
+So c35eabe8 has only one quiet run, and **no rate is shown to be lossless**. With the earlier three, 500 MB/s lost 1, 1, 0 and 0 frames. That 637 MB/s lost as few suggests that these losses do not come from the load.
+A second try that keeps the late holder's place open, or that starts sooner only when its server reports a slow disk, was not tried.
+
+The trace also showed that each retirement costs every disk three syncs outside the arm's turns, for `catalogue`, `standing` and their folder. They take 170 ms together, beside a cycle.
+At 200 a second on stores of 350 MB, where runs came to share segments, compaction set in and the cluster fell to three quarters of its load for good.
+
+## Small chunks, a third time
+
+The waits of 9 to 14 s at 16 kB are not spent in any queue. Those writes have all three notes after 2.6 s. But the notes come more than 500 ms apart, so a confirmation ages and its holder is asked again, some 60,000 times in a run.
+A server answers from the note only while it remembers having vouched for the copy, which was for 28,000 to 56,000 chunks, or 3.5 s at the least. After that it **reads the copy**, with a seek for each, and that makes further writes late enough to ask.
+It now remembers eight times as many beside hard disks, in 5 MB at most.
+
+| Four servers on three busy cores, three runs in turn | MB/s for each disk | p99, s | The arms' seconds on such reads |
+|---|---|---|---|
+| 28,000 | 86, 75, 70 | 14.3, 14.9, 13.3 | 13.4, 14.7, 16.1 |
+| **224,000** | 89, 97, 104 | 12.7, 12.2, 7.3 | 4.6, 8.3, 6.9 |
+
+A build shared those cores, and both rows had the trial of less patience. On quiet cores the disks read next to nothing, so little gain is expected there, and none was measured. Six such runs before this change gave 106 to 127, three of them on the starved host.
+The remaining reads are for writers that ask a holder whose verdict they have yet to hear.
+
+Single runs with three servers were too noisy to judge: 54 and 118 unchanged, 88 with confirmations that last 1.7 s, 103 with servers that take a queue of two more cycles, and 135 with both, the larger memory, and windows of 2.5 and 5.5 cycles.
+Confirmations cannot last that long in any case, since no write may be acknowledged with a copy that has been known to be bad for a second.
+
+**One run stalled for 15 s.** It had the first three of those settings, none of which seems to bear on it. The disks were idle and no server refused an offer for its queue or memory.
+Every write had one keeper counted, and added the other two anew about four times a second. They never got a piece. The cause was not found.
+
 ## A lone write still has four syncs
 
 Three ways to drop the entry's sync were weighed, and none was built. Each would save about a tenth of a lone write on flash.
@@ -127,10 +170,11 @@ The write takes half of its former time all the same, probably since journals an
 
 ## What is left
 
+- No rate of the shift is shown to be lossless on hard disks.
 - 16 kB misses its aim. The journal's processor time could overlap the sync, which by arithmetic gains 6%.
 - Compactions read outside the arm's turns.
 - A disk that hangs all at once still makes its server refuse writes, from 0.75 s until its writes are overtaken at 2 s.
-- `top` marks a server's slowest disk as hard. `status` does not show classes.
+- `status` names the servers whose new chunks go to hard disks, and `top` marks a slowest disk as hard. Neither lists each disk's class.
 - One slow disk of 44, and reads beside ingest, have only the single runs above. Scrubs and healing beside ingest were not measured.
 - The simulator waits for a moment at which no server has a copy in progress. A routine scrub of many small chunks on hard disks may leave none, and the run then fails with "has not settled".
 
