@@ -53,6 +53,20 @@ Congestion cases 5041 to 5080 get 93.4% on average and 86.3% at the tenth percen
 | `late_frames_of_a_retired_run…` fell to 39.4 MB/s of the 40 demanded | When a run was retired, writers opened a new window on top of the one that the disks still had | Such writes keep their places. Four seeds give 40.1 to 41.5, and two gave 40.4 and 40.9 before any change |
 | `no_frame_is_lost_although_the_leader…` failed on seed 3 | Two keepers got nothing, and their 1.5 s began only when the third had finished | They begin when the data has left |
 
+## With every change
+
+This build also has the changes to chains, backlogs and spikes of delay that were made beside these. It lacks two later ones: giving up a chain with many repairs, and the search's wait with no leader.
+
+| The whole laboratory | Frames lost | GB/s | Median; p99; longest wait, ms |
+|---|---|---|---|
+| Seed 5041, before | 7 | 428, catching up | 34; 256; 505 |
+| Seed 5041 | 0 | 400 | 32; 130; 236 |
+| Seed 5081, new | 0 | 399 | 28; 108; 241 |
+| Seed 5082, new, with no multicast | 0 | 397 | 30; 113; 229 |
+
+Of the new facility cases 5101 to 5120, **19 lose no frame.** Their p99 is 1.8 floors at the median and 7.7 at the ninetieth percentile.
+Case 5120 loses 62 frames, and lost 65 before. All fall in its first 0.2 s, when 132 writers start on ports of unknown speed with a buffer of 0.12 s. It was not traced.
+
 ## What failed
 
 Neighbours 1005, with its modest beamline as one host at 10 GB/s, ran for 1 s. **It still falls behind.** Its loop is full, and with 1.17 bytes sent a byte its link would be at 95%.
@@ -67,6 +81,9 @@ Neighbours 1005, with its modest beamline as one host at 10 GB/s, ran for 1 s. *
 
 The third row cost the cluster 1%, and was not run on the congestion cases, so it stays out.
 
+After an outage, one or two writers stay at one open write for 4 s, since `writer_backoff.rs` raises a ceiling in proportion to itself. That is the tail of `the_backlog_of_an_outage…`.
+Raising it as if it were eight writes gave 3.8 to 5.8 s on five slow seeds, against 5.2 to 6.4. So few chaotic runs prove nothing, and it stays out.
+
 ## Wrong guesses
 
 - That statuses were the laboratory's limit. Its fastest writer keeps up once it starts level.
@@ -74,7 +91,8 @@ The third row cost the cluster 1%, and was not run on the congestion cases, so i
 
 ## What is left
 
-- The facility cases over four floors have p99s of 19 to 43 ms. In those that we traced, a median write takes 10 to 13 ms, of which the log takes 5 to 8, and the floor is 3 to 6.
+- **Section 2 has a price.** If a writer's clock pauses for 80 to 300 ms, as when a virtual machine moves, every port takes that for a queue for a second. In four drawn cases the longest wait rose from 14 to 105 ms to 730 to 1,090.
+- Of 5041 to 5080, the facility cases over four floors have p99s of 19 to 43 ms. In those that we traced, a median write takes 10 to 13 ms, of which the log takes 5 to 8, and the floor is 3 to 6.
 - Behind two slow voters' links, 3 or 4 seeds in 100 lose a few frames, before these changes and after most of them. In one, two keepers had nothing for a second while three spares had every piece. A whole spare should be promoted sooner.
 - One slow server's answers raise a writer's patience with all servers, to 850 ms in case 5069 before the mend.
 - None of this was timed on real processes by itself.
