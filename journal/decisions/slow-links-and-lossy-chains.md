@@ -96,7 +96,14 @@ These are the whole of congestion 6101 to 6130, with the four changes above and 
 **So this range shows no gain.** It has no case like the four above, and a case's share leaves out its warm-up, in which its link slows.
 
 The worst, 6117u, has one link at 30%. Writes that did not touch that server waited 20 ms for the log, and a priority class gave 100%. We take it that the server's streams queued behind the data that it passed on.
-**A keeper with a slower link now comes last in its chain.** That took 6117u from 69 to 85%, and moved three other cases with slow links by a point at most. No fresh range was run after that.
+**A keeper with a slower link now comes last in its chain.** That took 6117u from 69 to 85%, and moved three other cases with slow links by a point at most.
+
+These are whole cases at 85385704, which has other changes to the transport too. Seeds 6201 to 6230 were new, and the older code did not run them. No run broke a promise.
+
+| | 6201 to 6230: mean, tenth percentile, worst | 5048 | 5065 | 5069 | 5070 |
+|---|---|---|---|---|---|
+| Multicast | 94.7, 89, 82 | 77 to 99 | 78 to 78 | 67 to 67 | 76 to 77 |
+| None | 94.2, 89, 85 | 61 to 97 | 71 to 73 | 46 to 55 | 62 to 68 |
 
 ## What is left
 
