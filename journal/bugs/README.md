@@ -656,6 +656,7 @@ One file for each: how it showed, its cause, and its fix. Those found before com
 - [A small read waited 5 s behind large ones, and ended as `busy`](transport/bug-small-reads-wait-behind-large-ones.md)
 - [A writer that was paused in a transfer then trickled for seconds](transport/bug-unconfirmed-repairs-after-a-pause.md)
 - [A writer took its own stalls for a queue at the voters, and lost frames](transport/bug-writer-holds-back-for-its-own-stalls.md)
+- [A writer's clock that pauses passes for a queue for a second (open)](transport/bug-paused-clock-passes-for-a-queue.md)
 - [An old stamp passed for a queue](transport/bug-old-stamp-passes-for-a-queue.md)
 - [An overloaded reader got nothing](transport/bug-overloaded-reader-gets-nothing.md)
 - [An overloaded reader was told `unavailable`](transport/bug-overloaded-reader-is-told-unavailable.md)

@@ -75,3 +75,4 @@ Timers and tuning constants stay in the code. What was said twice came to about 
 | 7cd61292, the disasters' judge | It excuses more only where a voter of an earlier log has the ID's record, and only for the causes that it excused before. That is the stated limit, so it is as strict |
 | 21e2c8d2, withheld packs | Stricter. The old rule asked for two writers of the series, which every scenario has. The new one still takes any two unanswered frames of a block for rivals, although one pack may have held both |
 | c1bba5b2, a client's datagram key | What a client shuns only grows, and it takes no key from a revoked server or under a list that lacks a revoked key. One case is weaker, by reading. A thief of two keys learns the secret of the first revocation through the second key. If that revocation is then lost to all but a cut-off server, which also has the second, a client that meets this server takes a key that the thief may know. It needs two stolen keys, a failed command and a cut, and security.md now says to repeat the last command with every server in touch |
+| 01ff49ef | [It closes that case](../bugs/security/bug-lost-revocation-shuts-out-a-writer.md#both-earlier-rules-leaked) |
