@@ -269,3 +269,25 @@ With the Zen 5's table [it had lost none](control-traffic.md#the-whole-of-nation
 Runs and control datagrams that come in are 37% of such a loop, and sending statuses 28%. The model charges a control datagram as much as a run, so that cost rose too, though nothing timed it apart.
 
 Facility cases 1001 to 1005 lose no frame, and congestion cases 1001 to 1005 reach 88 to 100% of their ceilings. The ceilings of `scripts/draw-cases` were left as they were.
+
+## Before the release of 0.3.0
+
+`fit_costs --repeats 2` ran at 15d0c09e on 32 Zen 3 cores, with no LTO. The loads were unchanged, and the costs that are measured apart were held. In its five minutes the cores waited 13 s in all for their host.
+
+| ns | Before | Now |
+|---|---|---|
+| A wake-up; a turn | 19,600; 17,700 | 15,700; **23,400** |
+| A run in; out | 13,700; 10,700 | **10,400**; 11,100 |
+| A byte in; out | 0.103; 0.384 | 0.091; 0.413 |
+| A read of a stream; a message | 7,750; 2,660 | 9,300; 3,080 |
+
+No other cost moved by a tenth.
+
+| Simulated over real processor time | Before | Now |
+|---|---|---|
+| The busy held-out load | 1.00; 0.94 to 1.12 by kind of thread | **1.27**; 0.97 to **1.77** |
+| The light held-out load | 0.94 | 0.95 |
+| The other loads, each left out | 0.78 to 1.44, and 2.12 for `tiny` | 0.71 to 1.34, and 2.12 |
+
+**This fit predicts busy loads worse than the last.** The servers' event loops are charged 1.77 times their real time in the busy held-out load, and 1.99 times in `busy-writer`, but 0.96 in `busy-servers`.
+So on those loads the simulated servers do work that the real ones do not. We did not trace which. The table was taken as it came, and no simulated figure was looked at before that.
