@@ -116,3 +116,52 @@ The hottest instructions of the rule were loads that waited for a value to be co
 | Their processor time, µs each | 142 (139 to 147) | 144 (140 to 146) | Half: **missed** |
 
 So the short gap gains 15%. With the old gap the ratio is 1.32, where an earlier sitting had 1.27, so the changes to the rule gained 4% at most, which is within the noise.
+
+## The leader's backlog waits in lines
+
+With the costs of a Zen 3 (those of c3218d3d), seed 1 of the load from 500 hosts collapsed to 163,000 a second. A count of each voter's messages and queues for each 100 ms showed a loop:
+
+1. A leader that is behind proposed all that it had, in entries cut by size. A chunk's claims were then in different entries, which kept over nine tenths of their raw size.
+2. Sending those made its turns last 50 ms, and it was voted out. Its successor proposed 30 MB of repeated claims in 100 ms, and committed next to nothing.
+3. The last claims of parted chunks came after their run's later IDs had left memory. Voters then waited for up to 14,000 reads of the table in 100 ms.
+
+Under overload the three claims come hundreds of milliseconds apart, since each server has a backlog of its own.
+
+Each row is one simulated run of seed 1 with a cold start, and the trials stopped at different times.
+
+| Option | Thousand commits, offered 700,000 chunks of 8 kB a second | Verdict |
+|---|---|---|
+| c3218d3d | 332 in 1.26 s | |
+| 1.5 entries in flight, and [each server's last claims kept back](../patches/cutting-one-queue.patch) from the front of one queue | about 200 a second | Worse. The pipeline ran dry, and the other claims lay far behind that front |
+| The same with 4 entries in flight, and a longer lookahead | 467 in 2.06 s | Dropped |
+| A line for each server (`placement/src/joined/pool.rs`), and that lookahead, with 4; 6 entries in flight | 632; 634 in 2.06 s | Pending chunks fall from 30,000 to 1,500, and entries to 45% of their raw size |
+| As it was kept, but with the old lookahead of two entries | 538 in 2.06 s | The lookahead is now four entries |
+| With [checkpoints that grow with the rate](../patches/larger-checkpoints.patch), and lines for any full batch | 363 in 1.26 s | Dropped: `bench-log` fell from 290,000 to 270,000, and from 386,000 to 332,000 with 16,384 in flight |
+| Lines only for a queue of two entries or more, and checkpoints as before | 276 in 1.26 s; 309 for seed 2 | |
+| **The same, with checkpoints that grow with the pending chunks** | 366 in 1.26 s; 361 for seed 2 | Kept |
+
+Only claims and four commands of clients enter the lines. A first draft sorted every command by its server, and would have let a `Report` pass the `Distrust` that must precede it. Any other command now waits until the lines are empty.
+The rule and the stored formats are unchanged.
+
+| 400,000 chunks of 100 to 200 kB a second from 500 hosts: thousand acknowledged a second, from 0.4 to 0.8 s | Seed 1 | Seed 2, which was not tuned on |
+|---|---|---|
+| c3218d3d | 163, with an election | 320 |
+| With the lines, and without the last row above | 402 | 345 |
+
+These spans include catching up with the cold start, and the standby streams' handshakes, which take 15% of each voter. A run of 1.5 s of an earlier draft held about 390,000 commits a second.
+**The target of 400,000 is still missed.** Under overload, writers had 224,000 a second acknowledged both before and with the lines alone, and 305,000 with the dropped checkpoints. The kept ones commit as many as those, but their acknowledgements were not counted.
+
+### On real processes
+
+32 Zen 3 cores, tmpfs, no LTO, three alternating runs of 3 s, with no violation. The second column also has changes to the transport, which `bench-log` does not use.
+
+| `bench-log`, thousand a second | Before the lines | 15d0c09e |
+|---|---|---|
+| 4,096 in flight | 275 (250 to 291) | 269 (252 to 284) |
+| 16,384 | 343 (333 to 355) | 356 (327 to 374) |
+| 65,536 | 169 (146 to 258) | 212 (178 to 216) |
+| Offered 900,000 a second | 199 (192 to 214), and no election | **167 (128 to 230), and one election in each run** |
+
+So **real processes gain nothing that stands out of the noise, and far past the limit the leader is now voted out**. The draft with the dropped checkpoints took 260,000 there against 240,000, with no election, and had one election at 65,536.
+We suspect the leader's turn: it may choose six entries in one, each in up to four tries, and the simulator charges nothing for that. One choice a turn is the next thing to try.
+A profile of that draft at 65,536 still had most of the rule's time in parted claims, perhaps because the backlog then waits in the followers' logs, which the leader does not count.

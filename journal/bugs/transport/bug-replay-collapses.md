@@ -23,6 +23,7 @@ Each answer now makes room. On crowded cores, 146 and 136 sound holders were rep
 A server whose latest poll took over 50 ms then got the old rule back, since no poll followed a freeze to measure it again. The figures are from before that.
 
 On three cores of its own the script passes, in 10.4 s against 1.9 for the new frames, and those cores are full. With half as much processor time, half of the frames run out of their time in the line, and are told so.
+At the release of 0.3.0 it passed three runs of three there, in 8.8 to 9.3 s, with 0, 64 and 0 sound holders replaced. With those cores shared with a build, it failed all three in that way.
 A replayed frame costs about 600 µs, and a new one 110. A quarter of that is the voters', whose cycles follow the rate of commits, of which a replay has none.
 
 ## Test
