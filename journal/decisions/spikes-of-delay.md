@@ -32,6 +32,7 @@ Figures are MB/s on virtual machines, and slashes separate runs. The machines' n
 | The least of 8 times the jitter beyond 1 ms | | | 2,334 / 2,256 | |
 | **The least of 24 times that** | | | **2,532 / 2,606** | Chosen. Longer spans were not tried. |
 
+With the chosen rule and the other changes up to 9f74d042, twelve servers took 424 / 429 / 428, in turn with 358 / 362 / 365 at c3218d3d.
 With four writers, twelve servers gained only 4% from the least of two round trips (362 / 367 against 373 / 385), as their machines were nearly out of processor time.
 
 **On every path,** that span cost little, but it did cost. Congestion cases 1001 to 1024 fell from 95.4% to 95.2%, and facility case 5008 lost 0.1% of its frames where it had lost 0.0%.
@@ -47,6 +48,7 @@ With the chosen rule, congestion cases 1025 to 1044 each keep their share to the
 ## What it costs
 
 A true queue is seen later. With no priority class and a round trip of 2 ms, offers wait in the queue too, which counts as jitter: p99 rose from 644 to 714 ms in the first column.
+Offers' waits in a starved host's socket count as jitter too, so the rule also acts on a full machine. In one such simulated outage, the backlog cleared in a mean of 4.8 s on seven seeds, and in 4.7 s with the rule. It was not timed alone on real processes there.
 Under 15 ms of jitter, writers sent 1.07 bytes for each byte, against 1.03.
 Where the machines' processors were the limit, at an MTU of 1500 and with no caps, it gained nothing (380 / 361 against 377 / 351 MB/s), and writers sent 1.10 to 1.13 bytes a byte against 1.08. Other changes lie between those two builds.
 
