@@ -172,6 +172,7 @@ Measurements and checks of past commits.
 - [Tests changed since 3e015efd](runs/tests-changed-since-3e015efd.md)
 - [Breaking the fixes to acknowledgements, orders, cookies and marks](runs/breaking-the-core-fixes.md)
 - [A review of the code from 3e015efd to c3218d3d](runs/review-since-3e015efd.md)
+- [Why the last new seeds and cases of 0.3.0 failed](runs/last-seeds.md)
 - [Breaking the changes from c3218d3d to dc79c858](runs/breaking-the-last-changes.md)
 - [A review of the product's source at 18e66cc1](runs/code-review.md)
 - [A table of 100 million records, and the rate of healing](runs/hundred-million-records.md)

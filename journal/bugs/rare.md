@@ -25,6 +25,7 @@ None of these loses data or gives wrong bytes. [The known issues](../../docs/ref
 | A whole series has [inner files with sparse numbers](interfaces/bug-missing-fails-a-series-with-sparse-files.md), such as previews. `ls --missing` calls those gaps, and exits 3. Names cannot tell them from a run that lost files. | Use `series missing`. |
 | A chunk was committed but [never acknowledged](consensus/bug-unacknowledged-chunk-in-a-minority.md), and its holder in a minority has not heard of that. It is `unavailable` there, even if it was read elsewhere. Hiding each chunk until all its holders know has not been tried. | Wait for the cut to heal. |
 | The writes of a cut's first 1.7 s [can say `busy`](consensus/bug-busy-in-a-slow-minority.md) in place of `no-majority`, if the voters were slow before it, or servers on the writer's side restart just then. Demanding a newer sign of life was tried, and blamed slow majorities for cuts. | Retry them. |
+| A holder returns from a pause or a cut of about 5 s, and answers an old request. A reader that was nearly idle and then starts several reads [can say `busy` at once](../runs/last-seeds.md#a-stale-reply-sheds-a-read). † | Retry it. |
 | An S3 upload races for a quota's last room, or its list of parts does not fit. It is refused, but [can leave its metadata](interfaces/bug-s3-refused-uploads-use-up-the-quota.md), which counts against the quota. The gateway asks for room first, but the log reserves none. | Raise the quota. |
 | On overlayfs, a finished file has [the same inode number](interfaces/bug-paused-writer.md) as a deleted one that is mapped for writing. `put` says that it is open for writing, unless it runs as root. No fix has been tried. † | Pipe it in: `cat FILE \| chunkcast put ID -`. |
 
@@ -53,4 +54,5 @@ None of these loses data or gives wrong bytes. [The known issues](../../docs/ref
 | With two of six servers paused, or [beside a full rack](placement/bug-writes-wait-beside-a-full-rack.md), `chunkcast sim` [reports a stall](laboratory/bug-checker-demands-impossible-writes.md) on about one seed in 10,000. Its stores of 3 MB can say `full` at 70%. | Check whether three servers had room. |
 | On full cores, three scenarios of the outside check [refused writes late, or for another reason than the judge allows](../runs/independent-tests-since-1249453d.md#the-outside-check). The records were not kept. In `fullness`, `tier` passed over two older runs, as it does with one that it cannot yet evict. † | Run them on free cores, and read the record if one fails. |
 | A few seeds of `chunkcast sim` report a stall or a wrong refusal, and lose nothing: 4200195, 20000091, and 347 as a series. About one `--disasters` seed in 1,500 [ends without a working cluster](../runs/breaking-the-election.md#seeds-that-end-without-a-working-cluster). † | Read the seed's report. |
+| The checker demands answers about [a run whose retirement is not firm](../runs/last-seeds.md#a-retirement-is-not-firm), as in seed 903735, and from [a holder whose copy moved with no fault](../runs/last-seeds.md#a-copy-moved-with-no-fault), as in 908136. † | Read the seed's history. |
 | Some simulated tests [pass only by their seeds](laboratory/bug-tests-that-fail-now-and-then.md). † | Read the record of the failed run. |
