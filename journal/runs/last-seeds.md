@@ -44,6 +44,35 @@ That is the documented rule. The checker knows nothing of firm entries, and dema
 In 908136 a chunk is acknowledged on servers 4, 0 and 1, of which two share a rack. At 5.38 s, before any fault, the copy on server 4 moves to the third rack. A later cut leaves the reader with server 4 alone, so `unavailable` is true.
 The checker lets a holder off for a move only if a fault can explain it, or if every copy is lost. It should also accept a placement that a call has shown by then, as this reader's `locate` did.
 
+## Disasters
+
+These are among the `--disasters` seeds from 700,000. The first two end without a working cluster, and the third denies an acknowledged chunk.
+
+| Seed | At fault | Cause |
+|---|---|---|
+| 702644 | the simulator | Every disk has been wiped, and the simulated operator gives up no last disk, [as in 410926](breaking-the-election.md#seeds-that-end-without-a-working-cluster) |
+| 703042 | the product | [Giving up one disk bars its neighbour](#giving-up-one-disk-bars-its-neighbour). It fails at c3218d3d too |
+| 705505 | the judge, and a gap in the product | [A decision takes effect two recoveries later](#a-decision-takes-effect-two-recoveries-later) |
+
+### Giving up one disk bars its neighbour
+
+A disk is first listed with no name, which is written as 0, and is listed again once it has saved a catalogue. In 703042 the majority is lost 3 ms after server 3 has joined with two empty disks, so both stay listed as 0. Its disk 1 is then wiped.
+`recover --lost server:3/disk:1` runs with the authority's key. The signed order names disks by server and name (`giving_up` in `admin/src/recovery/election.rs`), and `listings_without` bars every disk that matches. So it bars disk 0 too, which works and which the warning did not list.
+
+Server 3 is refused and logs that disk 0 is lost for ever. The new log waits for it, and stays shut. A real operator would salvage and empty that disk, but the simulated one empties only what it has named.
+
+No write could be acknowledged after that disk had joined. By our reading, a disk with copies can be unnamed too, if its server has been off since the upgrade that made the first catalogue. Its copies would stay on it for `salvage`. That was not run.
+The order should name an unnamed disk by its incarnation. That changes a signed and stored format, and was not tried.
+
+### A decision takes effect two recoveries later
+
+In 705505 a chunk is acknowledged on servers 1, 3 and 5, which then lose power. `recover --lost` names them, and starts from a table that has the record. While they are still away, `--adopt ''` closes the run.
+That log and the next keep the record, and `locate` shows it. Then all voters are lost, and a third `recover` starts with no table, with all twelve servers back.
+The three holders report their copies, but the marks are older than the decision, so `refuse_mark` answers `Superseded`. The ID is `not-found`. The copies stay on the disks, logged as given up.
+
+The disaster page says that a chunk which returns after a decision comes back only by `salvage`, and the judge means to excuse this. It does not, since `give_up_records` looks only at the `--lost` of the deciding command, which named nobody, and covers only the next log.
+But the operator had no sign that this chunk was among those given up, since its record stayed. A decision should either drop the records that have no copy in reach, or name them so that their marks still count. Neither was tried.
+
 ## Congestion 1010: small chunks pass each other
 
 It gets 100% of its ceiling and breaks `no-write-starves` 55 times. The busiest writer is offered about 68 MB/s of a cluster's 174, in chunks of 160 kB and 7.6 MB.
