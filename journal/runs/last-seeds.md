@@ -46,12 +46,12 @@ The checker lets a holder off for a move only if a fault can explain it, or if e
 
 ## Disasters
 
-These are among the `--disasters` seeds from 700,000. The first two end without a working cluster, and the third denies an acknowledged chunk.
+Of the 10,000 `--disasters` seeds from 700,000, 9,996 passed. Three end without a working cluster, and 705505 denies an acknowledged chunk.
 
 | Seed | At fault | Cause |
 |---|---|---|
 | 702644 | the simulator | Every disk has been wiped, and the simulated operator gives up no last disk, [as in 410926](breaking-the-election.md#seeds-that-end-without-a-working-cluster) |
-| 703042 | the product | [Giving up one disk bars its neighbour](#giving-up-one-disk-bars-its-neighbour). It fails at c3218d3d too |
+| 703042, 706544 | the product | [Giving up one disk bars its neighbour](#giving-up-one-disk-bars-its-neighbour). Both fail at c3218d3d too |
 | 705505 | the judge, and a gap in the product | [A decision takes effect two recoveries later](#a-decision-takes-effect-two-recoveries-later) |
 
 ### Giving up one disk bars its neighbour
@@ -59,9 +59,9 @@ These are among the `--disasters` seeds from 700,000. The first two end without 
 A disk is first listed with no name, which is written as 0, and is listed again once it has saved a catalogue. In 703042 the majority is lost 3 ms after server 3 has joined with two empty disks, so both stay listed as 0. Its disk 1 is then wiped.
 `recover --lost server:3/disk:1` runs with the authority's key. The signed order names disks by server and name (`giving_up` in `admin/src/recovery/election.rs`), and `listings_without` bars every disk that matches. So it bars disk 0 too, which works and which the warning did not list.
 
-Server 3 is refused and logs that disk 0 is lost for ever. The new log waits for it, and stays shut. A real operator would salvage and empty that disk, but the simulated one empties only what it has named.
+Server 3 is refused and logs that disk 0 is lost for ever. The new log waits for it, and stays shut. A real operator would salvage and empty that disk, but the simulated one empties only what it has named. In 706544 the same befalls disk 1 of server 0, which had been emptied just before the majority was lost.
 
-No write could be acknowledged after that disk had joined. By our reading, a disk with copies can be unnamed too, if its server has been off since the upgrade that made the first catalogue. Its copies would stay on it for `salvage`. That was not run.
+No write could be acknowledged after server 3 had joined. By our reading, a disk with copies can be unnamed too, if its server has been off since the upgrade that made the first catalogue. Its copies would stay on it for `salvage`. That was not run.
 The order should name an unnamed disk by its incarnation. That changes a signed and stored format, and was not tried.
 
 ### A decision takes effect two recoveries later
