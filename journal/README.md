@@ -169,6 +169,7 @@ Measurements and checks of past commits.
 
 - [Where the time goes, at 3e015efd](runs/where-the-time-goes.md)
 - [The slow jobs of `scripts/test --all`, at c3218d3d](runs/every-slow-job.md)
+- [The outside check after the last fixes, at 2fc36d84](runs/last-outside-check.md)
 - [Tests changed since 3e015efd](runs/tests-changed-since-3e015efd.md)
 - [Breaking the fixes to acknowledgements, orders, cookies and marks](runs/breaking-the-core-fixes.md)
 - [A review of the code from 3e015efd to c3218d3d](runs/review-since-3e015efd.md)
