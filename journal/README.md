@@ -225,6 +225,7 @@ Measurements and checks of past commits.
 - [What the fixes since 3e015efd cost](runs/cost-of-the-fixes-since-3e015efd.md)
 - [The transport and the log, measured against 3e015efd](runs/after-the-transport.md)
 - [The shift, the national laboratory and unseen seeds, after the worst cases](runs/after-the-worst-cases.md)
+- [The figures of 0.3.0](runs/figures-of-0.3.0.md)
 - [What the placement log can take](runs/log.md)
 - [When a server fails](runs/tails.md)
 - [Why goodput sank under overload on 40 machines](runs/overload-on-many-machines.md)

@@ -2,7 +2,7 @@
 
 **Problem.** `shift.toml` held [5% less than at 3e015efd](../runs/after-the-worst-cases.md#the-shift-on-tmpfs), and failed by a few writes that waited 2 s while the median was 0.3 s.
 
-**Result.** A byte had not become dearer. The busiest writer bore the whole backlog of a shift's start, and two faults of the transport held single writes for a further 0.3 to 0.7 s. All three are mended.
+**Result.** A byte had not become dearer. The busiest writer bore the whole backlog of a shift's start, and two faults of the transport held single writes for a further 0.3 to 0.7 s. All three are mended, and the shift [now holds 10% more than 3e015efd](../runs/figures-of-0.3.0.md#the-shift-on-tmpfs).
 
 **Method.** Five virtual machines with 32 Zen 3 threads and Linux 6.18, on warmed tmpfs, with no LTO. They differed by 12%, and the last was starved by its host, so compare only within a table.
 [A patch](../patches/shift-switches.patch) to c3218d3d has the switches, the traces and the script. Rates are read from the writers' interfaces, and so include headers. Each open-loop row is one run of 9 or 11 s with no faults.

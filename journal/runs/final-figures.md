@@ -1,6 +1,6 @@
 # The figures of 33c2cdb5
 
-These are the runs behind [the benchmarks page](../../docs/reference/benchmarks.md). Release builds of f7c1d65 and 33c2cdb5 took three turns each, with f7c1d65 first.
+[Later figures](figures-of-0.3.0.md) have replaced most of these. Release builds of f7c1d65 and 33c2cdb5 took three turns each, with f7c1d65 first.
 Each section had a fresh virtual machine that did nothing else: 32 EPYC cores, 128 GiB and one virtual disk. Its host had other tenants.
 Before each turn, tmpfs was filled and emptied. Both builds ran the scripts and workloads of 33c2cdb5. Slashes separate turns, and ratios are of medians.
 
