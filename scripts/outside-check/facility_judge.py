@@ -444,10 +444,15 @@ class FacilityJudge:
             for use in (it for op in ("put", *READS) for it in self.during(span, op)):
                 if span.start < use.start and use.end < span.end:
                     is_new = self.runs[use.run][use.item].born > span.start
-                    guessed = use.answer == "NotFound" or (is_new and use.answer == "ok")
                     # An evicted run's IDs are all in its archive.
                     is_whole = first_success(self.orders(use.run, "evict")) < span.start
-                    self.rule("D127", "doubt-frees-no-name", not guessed or is_whole, use)
+                    denied = use.answer == "NotFound" and not is_whole
+                    guessed = denied or (is_new and use.answer == "ok")
+                    self.rule("D127", "doubt-frees-no-name", not guessed, use)
+
+    def is_in_reach(self, use: Use) -> bool:
+        view = self.record.view(use.client, use.start - GRACE_S, use.end)
+        return view.majority and len(view.troubled) <= 2
 
     def mounts(self) -> None:
         for use in (it for op in ("shape", "list", *READS) for it in self.by_op[op]):
@@ -459,8 +464,15 @@ class FacilityJudge:
         for use in self.by_op["shape"]:
             known = [n for n, (_, time) in frames[use.run].items() if time < use.start - 0.5]
             # HDF5 reports a failed `fstat` with no error number.
-            if known and use.answer in ("ok", "NotFound"):
+            failed = use.answer == "Unavailable" or "can't retrieve stat info" in use.answer
+            if known and not failed:
                 reaches = use.answer == "ok" and use.detail > max(known)
                 self.rule("D135", "shape-has-every-frame", reaches, use, max(known))
+            if known and self.is_in_reach(use):
+                self.rule("D135", "is-answered", not failed, use)
+        for use in filter(self.is_mounted, self.by_op["list"]):
+            self.rule("D134", "documented-answer", use.answer in ANSWERS, use)
+            if self.is_in_reach(use):
+                self.rule("D134", "is-answered", use.answer == "ok", use)
         for use in self.by_op["retired-path"]:
             self.rule("D136", "retired-is-eio", use.answer == "EIO", use)
