@@ -167,6 +167,7 @@ and what failed on the way. Figures are as they were on the day; [docs/](../docs
 
 Measurements and checks of past commits.
 
+- [Release 0.3.0: each target, and what is open](runs/release-0.3.0.md)
 - [Where the time goes, at 3e015efd](runs/where-the-time-goes.md)
 - [The slow jobs of `scripts/test --all`, at c3218d3d](runs/every-slow-job.md)
 - [The outside check after the last fixes, at 2fc36d84](runs/last-outside-check.md)

@@ -44,16 +44,16 @@ The rule stays as it is, so `mixed` and `mixed-versions` can fail on it. It has 
 No older rule became weaker. D119 was narrowed to what the manual says, and the list says so.
 
 **The rule on HDF5 shapes was loosened too far.** Its failure was the judge's own: that `open` had no majority in reach, and HDF5 gives no error number for a failed `fstat`. But the rule now passes every failed `open` other than `ENOENT`.
-We put four lies into a record, and [a stricter judge](../patches/stricter-mount-rules.patch) catches them all:
+We put four lies into a record, and a stricter judge catches them all:
 
-| Lie | Today's judge |
+| Lie | The judge of 3506bd6c |
 |---|---|
 | `RUN.h5` gives `EIO` on a calm cluster | passes it |
 | HDF5 calls `RUN.h5` corrupt | passes it |
 | A mount's listing gives `EIO` on a calm cluster | passes it |
 | An evicted run takes a new ID during `recover` | catches it under D37, but not under D127 |
 
-The stricter judge finds nothing new in the four mixed records here, or in the first pass's last record of `mixed`. It stays a patch until somebody else has read it.
+The stricter judge finds nothing new in the four mixed records here, or in the first pass's last record of `mixed`. It was applied once somebody else had read it.
 
 - D131 and D132 judge only the paced writer, which sends four chunks a second. In their spans all writers of chunks and frames made about 13,700 writes. None got a transient error, and the longest took 0.41 s.
 - D137 allows a call 26 s, which is five timeouts and a second. The longest in the first pass took 6.3 s.
