@@ -39,6 +39,26 @@ c3218d3d, with the same costs, is within three points on each of the six worst c
 
 Of 40 facilities, 39 lose no frame, and one loses 0.3%. Their p99 is 1.7 floors at the median, and 8.2 at the ninetieth percentile.
 
+## An hour's soak
+
+`scripts/soak --upgrade-to NEXT` ran 2fc36d84 on three cores of a busy Xeon, with 12 servers and 95 MB/s. It had a fault every half minute, retired 341 GB, and upgraded the servers from 2,700 s on. It has no erasure coding.
+
+| From, s | Servers' memory; the largest; the mount's, MiB | Servers' descriptors; the mount's | Space, GB | Waits, ms |
+|---|---|---|---|---|
+| 0 | 931; 115; 618 | 875; 36 | 5.5 | p50 5, p99 68, longest 372 |
+| 360 | 1048; 135; 641 | 884; 36 | 5.8 | p50 4, p99 46, longest 285 |
+| 720 | 1156; 163; 670 | 881; 36 | 6.1 | p50 5, p99 58, longest 219 |
+| 1080 | 1197; 165; 665 | 883; 36 | 6.3 | p50 5, p99 52, longest 231 |
+| 1440 | 1201; 171; 672 | 882; 36 | 6.4 | p50 5, p99 54, longest 228 |
+| 1800 | 1221; 176; 664 | 883; 36 | 6.5 | p50 6, p99 61, longest 181 |
+| 2160 | 1186; 165; 681 | 878; 36 | 6.5 | p50 4, p99 37, longest 167 |
+| 2520 | 1150; 164; 696 | 880; 36 | 6.5 | p50 4, p99 33, longest 121 |
+| 2880 | 1186; 171; 687 | 883; 36 | 6.5 | p50 5, p99 52, longest 214 |
+| 3240 | 1198; 167; 697 | 878; 36 | 6.6 | p50 5, p99 52, longest 169 |
+
+None of 648,000 frames was lost, and no promise broke. The mount gave 49,000 files, and all 4,915 that were compared equal what `get` gave. It refused 89 calls with `EIO`.
+Descriptors and waits are level, and the servers' memory is from 18 minutes on. Space and the mount's memory still creep up, by 5% in the last 40 minutes. The mount's cache is 512 MiB of that.
+
 ## The targets
 
 | Target | Figure | |
@@ -63,6 +83,7 @@ Of 40 facilities, 39 lose no frame, and one loses 0.3%. Their p99 is 1.7 floors 
 | 20 GB/s from a writer, and 15 into a server | 14.5 and 13.2, *earlier* and not durable | missed |
 | Two million frames of 1 kB a second, through faults | No frame lost in three runs | met |
 | An upgrade under load loses no frame | None on one machine. On separate machines none, but for 126 from one starved writer in the first run | met but for that |
+| An hour's soak stays level | No frame lost; space and the mount's memory creep by 5% | nearly met |
 | No wait over 1 s with a lossy leader | 1.34 s, *earlier* | missed |
 | [The mount](../decisions/mount.md): small files, `find` and random frames within three times | 3 to 48 times, *earlier* | missed |
 | Erasure coding, `restore`, and a tier that shares its work | Not built | missed |
