@@ -51,9 +51,16 @@ fn filled() -> (TempDir, Store, Vec<Frame>) {
     let folder = tempfile::tempdir().unwrap();
     let (store, _) = open_real(&folder).unwrap();
     one(&store, Job::SaveIdentity(identity(1))).unwrap();
+    let manifest = || fs::read(folder.path().join("index.table/tables/manifest")).unwrap();
+    let (empty, start) = (manifest(), std::time::Instant::now());
     let frames = Vec::from_iter((0..50).map(|n| Frame::new(n, 1000)));
     for some in frames.chunks(49) {
         store.run(some.iter().map(Frame::keep).collect());
+        // Another thread saves the checkpoint.
+        while manifest() == empty {
+            assert!(start.elapsed().as_secs() < 120, "no checkpoint was saved");
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
     }
     (folder, store, frames)
 }
