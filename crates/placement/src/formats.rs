@@ -14,6 +14,7 @@ fn the_logs_formats_are_frozen() {
     commands.of::<JoinedClaims>("a joined chunk's claims").check("commands.txt");
     Layout::default()
         .of::<StateMachine>("the state machine's row")
+        .of::<crate::state_machine::Version2>("the rest of that row in version 2")
         .of::<Entry>("a record's row")
         .of::<Totals>("a run's totals")
         .of::<Seal>("a seal")

@@ -19,6 +19,7 @@ mod reports;
 mod retiring;
 mod sites;
 mod suspected;
+mod version2;
 mod versions;
 mod withdrawals;
 mod witnesses;
@@ -47,6 +48,7 @@ pub use self::recovery::VOTERS_TO_OPEN;
 pub(crate) use self::reports::Reports;
 pub use self::retiring::{is_pinned, is_superseded, outgrew_archive};
 use self::suspected::Suspected;
+pub(crate) use self::version2::Version2;
 pub(crate) use self::versions::Versions;
 pub(crate) use self::withdrawals::Withdrawals;
 use crate::account::Account;
@@ -118,6 +120,9 @@ pub struct StateMachine {
     doubts: Doubts,
     reports: Reports,
     versions: Versions,
+    /// Format 16 ends before this field, and is written until version 2 is active.
+    #[serde(skip)]
+    pub(crate) version2: Version2,
 }
 
 impl StateMachine {
@@ -158,6 +163,7 @@ impl StateMachine {
             doubts: Doubts::default(),
             reports: Reports::default(),
             versions: Versions::default(),
+            version2: Version2::default(),
         }
     }
 

@@ -41,8 +41,8 @@ use crate::follower_groups::{FollowerGroups, GroupChanges};
 use crate::retirements::{RetirementChanges, RetirementRows, has_saved_retired_within};
 use crate::rows::{FIRST_RECORD_KEY, TableEdit, damaged, record_row, saved_entry, scan_records};
 use crate::state_machine::{
-    Adoptions, Copysets, Doubts, NewRuns, Reports, UnmarkedBytes, Versions, Withdrawals, format3,
-    format4, format14,
+    Adoptions, Copysets, Doubts, NewRuns, Reports, UnmarkedBytes, Version2, Versions, Withdrawals,
+    format3, format4, format14,
 };
 use crate::totals::{self, Totals};
 use crate::vacancies::{Gap, Vacancies};
@@ -51,6 +51,8 @@ use crate::{Catalogue, Confirmed, Entry, Milestone, Quotas, Records, StateMachin
 const STATE_MACHINE_KEY: &[u8] = &[0];
 /// Of the state machine and of every entry in its table.
 const FORMAT_VERSION: u8 = 16;
+/// That format, followed by the state machine's part for version 2.
+const FORMAT_OF_VERSION_2: u8 = 17;
 /// Its state machine ends before the catalogue.
 const FORMAT_15: u8 = 15;
 /// Its state machine ends before the withdrawals.
@@ -166,6 +168,12 @@ impl RecordStore {
                 };
                 whole.extend(added.into_iter().filter(|it| format <= it.0).flat_map(|it| it.1));
                 codec::decode(&whole).map(Some).map_err(damaged)
+            }
+            Some((&FORMAT_OF_VERSION_2, both)) => {
+                let (mut state_machine, version2): (StateMachine, _) =
+                    codec::decode(both).map_err(damaged)?;
+                state_machine.version2 = version2;
+                Ok(Some(state_machine))
             }
             Some((&FORMAT_VERSION, state_machine)) => {
                 codec::decode(state_machine).map(Some).map_err(damaged)
@@ -666,8 +674,12 @@ impl Checkpoint {
 }
 
 fn state_machine_row(state_machine: &StateMachine) -> (Vec<u8>, Option<Vec<u8>>) {
-    let mut value = vec![FORMAT_VERSION];
-    codec::encode_into(state_machine, &mut value);
+    let value = if state_machine.runs_version_2() {
+        codec::encode(&(FORMAT_OF_VERSION_2, state_machine, &state_machine.version2))
+    } else {
+        debug_assert_eq!(state_machine.version2, Version2::default(), "it would not be saved");
+        codec::encode(&(FORMAT_VERSION, state_machine))
+    };
     (STATE_MACHINE_KEY.to_vec(), Some(value))
 }
 

@@ -168,7 +168,9 @@ impl Applier {
                     self.state_machine.apply(command, &mut self.records, notices)?;
                     self.state_machine.jump_at_roll_call(epoch, &mut self.records);
                 }
-                Ok(command @ (Command::Activate(_) | Command::Recover(_))) => {
+                Ok(
+                    command @ (Command::Activate(_) | Command::Recover(_) | Command::Catalogue(_)),
+                ) => {
                     self.state_machine.apply(command, &mut self.records, notices)?;
                     check_version(&self.state_machine)?;
                 }

@@ -62,10 +62,15 @@ impl Layout {
         self
     }
 
-    /// Panics unless the newest version's file of this name says the same.
+    /// Panics unless the newest version's file of this name says the same, and the oldest's says nothing else.
     pub fn check(self, name: &str) {
+        let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+        let oldest = format!("formats/version-{}/{name}", Build::own().oldest);
+        for line in std::fs::read_to_string(root.join(&oldest)).unwrap().lines() {
+            assert!(self.lines.contains(line), "{oldest} is frozen, so append in place of\n{line}");
+        }
         let folder = format!("formats/version-{}", Build::own().newest);
-        let full = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(&folder);
+        let full = root.join(&folder);
         let (path, is_released) = (full.join(name), full.join("RELEASED").exists());
         if std::env::var_os(REWRITE).is_some() && !is_released {
             let text = String::from_iter(self.lines.iter().map(|line| format!("{line}\n")));

@@ -18,7 +18,7 @@ use crate::plant::{Flaw, planted};
 
 /// A release supports the newest version of the release before it, and no older one.
 const OLDEST: Version = Version(1);
-const NEWEST: Version = Version(1);
+const NEWEST: Version = Version(2);
 const RELEASE: Release = Release([
     number(env!("CARGO_PKG_VERSION_MAJOR")),
     number(env!("CARGO_PKG_VERSION_MINOR")),
@@ -37,6 +37,8 @@ pub struct Version(pub u16);
 impl Version {
     /// That of every log which has activated no other.
     pub const FIRST: Version = Version(1);
+    /// That of release 0.4.0.
+    pub const SECOND: Version = Version(2);
 }
 
 impl Default for Version {

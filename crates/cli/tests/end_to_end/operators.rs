@@ -348,6 +348,7 @@ fn upgrade_status_names_each_servers_release_and_finish_has_nothing_to_do() {
     let status = || lab.run("upgrade status --json").ok().json();
     eventually("the log had it", || status()["nodes"][5]["release"] == env!("CARGO_PKG_VERSION"));
     assert_eq!(status()["nodes"][5]["name"], "server:5");
-    assert_eq!(status()["nodes"][5]["supports"][0], status()["active"]);
-    assert_eq!(lab.run("upgrade finish --yes --json").ok().json()["active"], 1);
+    eventually("a new cluster ran the newest version", || status()["active"] == 2);
+    assert_eq!(status()["nodes"][5]["supports"], serde_json::json!([1, 2]));
+    assert_eq!(lab.run("upgrade finish --yes --json").ok().json()["active"], 2);
 }

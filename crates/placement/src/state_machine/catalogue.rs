@@ -6,7 +6,7 @@ use std::io;
 use chunkcast_wire::{
     CatalogueEntry, CatalogueNews, CataloguePosition, CatalogueStatus, CatalogueSynced, DiskName,
     DiskNumber, DiskState, Fact, GroupFounding, InheritedPage, ListedDisk, Listing, Member,
-    RecoveryStage, RecoveryStep, Registration, ServerId,
+    RecoveryStage, RecoveryStep, Registration, ServerId, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,8 @@ pub enum CatalogueCommand {
     },
     /// A server recalls a mount that this lost disk may lack, so an old store may have its name.
     Distrust(ServerId, DiskNumber),
+    /// `Begin` for a new log, which thereby starts in this version if every server supports it.
+    BeginIn(Version),
 }
 
 /// A missing disk that cannot return, since it is the earlier state of one that went back.
@@ -113,7 +115,8 @@ impl StateMachine {
     ) {
         match command {
             CatalogueCommand::Begin if self.is_due_to_begin() => self.begin_catalogue(records),
-            CatalogueCommand::Begin => {}
+            CatalogueCommand::BeginIn(it) if self.is_due_to_begin() => self.begin_in(it, records),
+            CatalogueCommand::Begin | CatalogueCommand::BeginIn(_) => {}
             CatalogueCommand::Synced(server, synced) => {
                 if let Some(listing) = self.listing_that_bars(server, &synced) {
                     if listing.disks.is_empty() {
@@ -147,7 +150,7 @@ impl StateMachine {
     /// What the leader should propose. `is_whole` says that no chunk is short of copies.
     pub fn catalogue_upkeep(&self, is_whole: bool) -> Option<CatalogueCommand> {
         if self.is_due_to_begin() {
-            return Some(CatalogueCommand::Begin);
+            return Some(self.command_to_begin());
         }
         let (upheavals, length) = (self.upheavals, self.catalogue.length());
         (is_whole && self.listings_after_striking_off().next().is_some())

@@ -104,6 +104,7 @@ impl StateMachine {
             catalogue,
             doubts,
             versions,
+            version2,
             // The seed has the servers and their drains.
             map_history: _,
             // Every server registers anew, and reports each copy and what it cannot explain.
@@ -149,6 +150,7 @@ impl StateMachine {
             sites,
             quotas,
             versions: versions.for_successor(),
+            version2: version2.for_successor(),
             catalogue: catalogue.into_inherited(epoch),
             ..StateMachine::found(seed)
         };

@@ -10,7 +10,7 @@ use chunkcast_wire::{
 use serde::{Deserialize, Serialize};
 
 use super::StateMachine;
-use crate::{Command, Records};
+use crate::{CatalogueCommand, Command, Records};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Versions {
@@ -47,7 +47,9 @@ impl Command {
     pub fn suits(&self, build: Build, active: Version) -> bool {
         let is_too_new = |fact: &Fact| matches!(fact, Fact::Activated(it) if *it > build.newest);
         match self {
-            Command::Activate(version) => *version <= build.newest,
+            Command::Activate(version) | Command::Catalogue(CatalogueCommand::BeginIn(version)) => {
+                *version <= build.newest
+            }
             Command::Recover(RecoveryStep::Inherit(page)) => {
                 !page.entries.iter().any(|(_, entry)| is_too_new(&entry.fact))
             }
@@ -101,12 +103,34 @@ impl StateMachine {
         admission
     }
 
-    pub(super) fn activate(&mut self, version: Version, records: &mut impl Records) {
-        if version > self.versions.active
-            && self.takes_entries()
+    /// A cluster that has stored nothing has no release to go back to, so it needs no `upgrade finish`.
+    pub(super) fn command_to_begin(&self) -> CatalogueCommand {
+        let newest = Build::own().newest;
+        let is_new = self.counters.chunks == 0 && self.custody.recovery.is_none();
+        match is_new && self.may_activate(newest) {
+            true => CatalogueCommand::BeginIn(newest),
+            false => CatalogueCommand::Begin,
+        }
+    }
+
+    /// The first listings are already made by the version's rules.
+    pub(super) fn begin_in(&mut self, version: Version, records: &mut impl Records) {
+        if !self.may_activate(version) {
+            return self.begin_catalogue(records);
+        }
+        self.versions.raise_to(version);
+        self.begin_catalogue(records);
+        self.versions.activated_in = self.append(Fact::Activated(version), records) + 1;
+    }
+
+    fn may_activate(&self, version: Version) -> bool {
+        version > self.versions.active
             && (self.version_status().lacking(version).next().is_none()
                 || planted(Flaw::ActivationAwaitsNobody))
-        {
+    }
+
+    pub(super) fn activate(&mut self, version: Version, records: &mut impl Records) {
+        if self.takes_entries() && self.may_activate(version) {
             self.versions.activated_in = self.append(Fact::Activated(version), records) + 1;
             self.versions.raise_to(version);
         }

@@ -7,7 +7,8 @@ use crate::applier::Applier;
 use crate::entries::{PLAIN_ENTRY, batch_entry, commands_of};
 use crate::folder::Slot;
 
-const NEXT: Version = Version(2);
+const ACTIVE: Version = Version::SECOND;
+const NEXT: Version = Version(3);
 
 fn restart_as(cluster: &mut Cluster, server: u16, oldest: Version, newest: Version) {
     let connection = cluster.connection(server);
@@ -17,19 +18,19 @@ fn restart_as(cluster: &mut Cluster, server: u16, oldest: Version, newest: Versi
 
 fn lacking(cluster: &mut Cluster) -> Vec<ServerId> {
     let Reply::Versions(status) = cluster.ask(0, Request::Activate(NEXT)) else { panic!() };
-    assert_eq!((status.active, status.newest()), (Version::FIRST, NEXT));
+    assert_eq!((status.active, status.newest()), (ACTIVE, NEXT));
     status.lacking(NEXT).collect()
 }
 
 #[test]
 fn a_server_that_has_gone_back_holds_the_next_version_up() {
     let mut cluster = Cluster::start(6, 1);
-    (0..5).for_each(|server| restart_as(&mut cluster, server, Version::FIRST, NEXT));
+    (0..5).for_each(|server| restart_as(&mut cluster, server, ACTIVE, NEXT));
     assert_eq!(lacking(&mut cluster), [ServerId(5)]);
-    restart_as(&mut cluster, 5, Version::FIRST, NEXT);
-    restart_as(&mut cluster, 2, Version::FIRST, Version::FIRST);
+    restart_as(&mut cluster, 5, ACTIVE, NEXT);
+    restart_as(&mut cluster, 2, ACTIVE, ACTIVE);
     assert_eq!(lacking(&mut cluster), [ServerId(2)]);
-    assert_eq!(cluster.ask(0, Request::Activate(Version::FIRST)), Reply::Done);
+    assert_eq!(cluster.ask(0, Request::Activate(ACTIVE)), Reply::Done);
 }
 
 #[test]
@@ -37,15 +38,15 @@ fn a_build_that_lacks_the_active_version_gets_no_session() {
     let mut cluster = Cluster::start(6, 1);
     restart_as(&mut cluster, 5, NEXT, NEXT);
     assert_eq!(cluster.connection(5).session, None);
-    restart_as(&mut cluster, 5, Version::FIRST, NEXT);
+    restart_as(&mut cluster, 5, ACTIVE, NEXT);
     assert!(cluster.connection(5).session.is_some());
 }
 
 #[test]
-#[should_panic(expected = "the cluster runs version 2, and release")]
+#[should_panic(expected = "the cluster runs version 3, and release")]
 fn a_voter_stops_at_a_version_that_it_lacks() {
     let mut cluster = Cluster::start(6, 1);
-    (0..6).for_each(|server| restart_as(&mut cluster, server, Version::FIRST, NEXT));
+    (0..6).for_each(|server| restart_as(&mut cluster, server, ACTIVE, NEXT));
     let leader = cluster.leader();
     cluster.ask(leader, Request::Activate(NEXT));
 }
@@ -70,7 +71,7 @@ fn a_voter_stops_at_an_unknown_command_unless_an_earlier_release_proposed_it() {
 #[test]
 fn a_forwarded_command_that_no_voter_could_apply_stays_out_of_the_log() {
     let mut cluster = Cluster::start(6, 1);
-    (0..6).for_each(|server| restart_as(&mut cluster, server, Version::FIRST, NEXT));
+    (0..6).for_each(|server| restart_as(&mut cluster, server, ACTIVE, NEXT));
     let activation = codec::encode(&chunkcast_placement::Command::Activate(NEXT));
     for (number, batch) in [vec![0x7f], activation].into_iter().enumerate() {
         let leader = cluster.leader();
