@@ -153,8 +153,8 @@ pub struct UnsupportedVersion {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VersionStatus {
     pub active: Version,
-    /// The servers that have a seat or are not fenced, each with the build of its last registration.
-    /// One that has yet to register has none.
+    /// The servers with the builds of their last registrations, but for those with no seat that are fenced, or
+    /// drained and silent. One that has yet to register has none.
     pub servers: Vec<(ServerId, Option<Build>)>,
 }
 

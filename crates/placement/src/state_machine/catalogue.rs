@@ -29,7 +29,7 @@ pub enum CatalogueCommand {
     },
     /// A server recalls a mount that this lost disk may lack, so an old store may have its name.
     Distrust(ServerId, DiskNumber),
-    /// `Begin` for a new log, which thereby starts in this version if every server supports it.
+    /// `Begin` for the first catalogue, which starts in this version unless a server is known to lack it.
     BeginIn(Version),
 }
 

@@ -76,7 +76,9 @@ impl StateMachine {
     pub fn version_status(&self) -> VersionStatus {
         let map = self.map();
         let counts = |(server, member): &(&ServerId, &Member)| {
-            !member.fenced || map.seats.iter().any(|seat| seat.server == **server)
+            let is_silent = self.silences.contains_key(server) || !self.session(**server).1;
+            let is_gone = member.fenced || member.draining && is_silent;
+            !is_gone || map.seats.iter().any(|seat| seat.server == **server)
         };
         let servers = map.members.iter().filter(counts);
         let servers = servers.map(|(&it, _)| (it, self.versions.builds.get(&it).copied()));
@@ -103,19 +105,25 @@ impl StateMachine {
         admission
     }
 
-    /// A cluster that has stored nothing has no release to go back to, so it needs no `upgrade finish`.
     pub(super) fn command_to_begin(&self) -> CatalogueCommand {
         let newest = Build::own().newest;
-        let is_new = self.counters.chunks == 0 && self.custody.recovery.is_none();
-        match is_new && self.may_activate(newest) {
+        match self.may_begin_in(newest) {
             true => CatalogueCommand::BeginIn(newest),
             false => CatalogueCommand::Begin,
         }
     }
 
+    /// A cluster with no catalogue is new, or comes from a release that shares no version with this one. So it
+    /// cannot go back, and needs no `upgrade finish`.
+    fn may_begin_in(&self, version: Version) -> bool {
+        self.catalogue.is_first()
+            && version > self.versions.active
+            && self.versions.builds.values().all(|it| it.supports(version))
+    }
+
     /// The first listings are already made by the version's rules.
     pub(super) fn begin_in(&mut self, version: Version, records: &mut impl Records) {
-        if !self.may_activate(version) {
+        if !self.may_begin_in(version) {
             return self.begin_catalogue(records);
         }
         self.versions.raise_to(version);
@@ -123,14 +131,12 @@ impl StateMachine {
         self.versions.activated_in = self.append(Fact::Activated(version), records) + 1;
     }
 
-    fn may_activate(&self, version: Version) -> bool {
-        version > self.versions.active
+    pub(super) fn activate(&mut self, version: Version, records: &mut impl Records) {
+        if version > self.versions.active
+            && self.takes_entries()
             && (self.version_status().lacking(version).next().is_none()
                 || planted(Flaw::ActivationAwaitsNobody))
-    }
-
-    pub(super) fn activate(&mut self, version: Version, records: &mut impl Records) {
-        if self.takes_entries() && self.may_activate(version) {
+        {
             self.versions.activated_in = self.append(Fact::Activated(version), records) + 1;
             self.versions.raise_to(version);
         }

@@ -34,6 +34,17 @@ fn a_server_that_has_gone_back_holds_the_next_version_up() {
 }
 
 #[test]
+fn a_server_that_is_gone_holds_no_version_up_once_it_is_drained() {
+    let mut cluster = Cluster::start(7, 1);
+    (0..5).for_each(|server| restart_as(&mut cluster, server, ACTIVE, NEXT));
+    cluster.kill(6);
+    cluster.run(5 * SECOND);
+    assert_eq!(lacking(&mut cluster), [5, 6].map(ServerId));
+    cluster.drain(0, 6, true);
+    assert_eq!(lacking(&mut cluster), [ServerId(5)]);
+}
+
+#[test]
 fn a_build_that_lacks_the_active_version_gets_no_session() {
     let mut cluster = Cluster::start(6, 1);
     restart_as(&mut cluster, 5, NEXT, NEXT);
