@@ -90,6 +90,7 @@ impl Doctor {
         }
         let map = from_voter.clone().unwrap_or_else(|| file.seed_map());
         let (mut findings, vitals) = network::examine((&mut examiner, &client), &file, &map);
+        findings.extend(setup::host_names(&file));
         if from_voter.is_none() {
             let found = "no voter sent the cluster's map, so only the servers in the cluster file \
                          were tried, and multicast was not";

@@ -58,10 +58,10 @@ fn code(error: &anyhow::Error) -> ErrorKind {
 /// A service manager restarts a server after 1 or 4, but not after 2, which only a person can put right.
 fn of_server(error: &ServerError) -> ErrorKind {
     match error {
-        // After a power cut, a machine may boot before it has its address, its device or its disks.
-        ServerError::Net(NetError::Interface(_)) | ServerError::NotMounted { .. } => {
-            ErrorKind::Unavailable
-        }
+        // After a power cut, a machine may boot before it has its address, its name, its device or its disks.
+        ServerError::Net(NetError::Interface(_))
+        | ServerError::NotMounted { .. }
+        | ServerError::UnknownHost(_) => ErrorKind::Unavailable,
         // This is one voter's word, which must not stop a server for good.
         ServerError::Unsupported(_) => ErrorKind::Unavailable,
         ServerError::Net(NetError::Bind { error, .. }) | ServerError::Metrics(_, error)

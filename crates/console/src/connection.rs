@@ -109,7 +109,14 @@ impl Connection {
 
     pub fn connect(&self, timeout: Duration) -> Result<Client> {
         let file = self.file()?;
-        self.connect_with(&file, Options { timeout, ..self.options(&file, None)? })
+        let client = self.connect_with(&file, Options { timeout, ..self.options(&file, None)? })?;
+        let unknown = Vec::from_iter(file.unknown_hosts());
+        match unknown.first() {
+            Some(why) if unknown.len() == file.servers.len() => {
+                Err(anyhow::Error::new(Error::Unavailable).context(why.to_string()))
+            }
+            _ => Ok(client),
+        }
     }
 
     pub fn connect_with(&self, file: &ClusterFile, options: Options) -> Result<Client> {

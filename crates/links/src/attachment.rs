@@ -25,8 +25,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use chunkcast_wire::{
-    Addr, ClusterMap, FailureDetector, LeaderStatus, Message, NetOut, Role, ServerId, StreamEvent,
-    StreamId, Time, Trust, timeouts,
+    Addr, ClusterMap, FailureDetector, LeaderStatus, Location, Message, NetOut, Role, ServerId,
+    StreamEvent, StreamId, Time, Trust, timeouts,
 };
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -52,8 +52,8 @@ pub struct Attachment {
     gossip: Option<ClusterMap>,
     /// The voters that such maps have named and shown voter certificates for, and where they are said to be.
     rumoured: BTreeMap<ServerId, Addr>,
-    /// Where the cluster file puts the voters. The map cannot change while they have no leader.
-    configured: BTreeMap<ServerId, Addr>,
+    /// Where the cluster file puts the servers. The map cannot change while the voters have no leader.
+    configured: BTreeMap<ServerId, Location>,
     own_server: Option<ServerId>,
     spread: usize,
     /// One for each voter, of the map or rumoured, the most preferred first.
@@ -94,8 +94,8 @@ pub enum Heard {
     Other(StreamEvent),
 }
 
-fn voter_addresses(map: &ClusterMap) -> BTreeMap<ServerId, Addr> {
-    map.members.values().map(|it| (it.location.server, it.location.voter_addr())).collect()
+fn locations(map: &ClusterMap) -> BTreeMap<ServerId, Location> {
+    map.members.values().map(|it| (it.location.server, it.location)).collect()
 }
 
 impl Attachment {
@@ -103,7 +103,7 @@ impl Attachment {
     /// server that votes prefers itself, because the two then fail together.
     pub fn new(map: ClusterMap, own_server: Option<ServerId>, spread: usize, now: Time) -> Self {
         let mut attachment = Attachment {
-            configured: voter_addresses(&map),
+            configured: locations(&map),
             map,
             map_changed: true,
             trust: None,
@@ -134,9 +134,9 @@ impl Attachment {
         attachment
     }
 
-    /// For a node that begins with a later map than that of its cluster file.
+    /// For a node that begins with another map than that of its cluster file.
     pub fn with_configured(self, configured: &ClusterMap) -> Attachment {
-        Attachment { configured: voter_addresses(configured), ..self }
+        Attachment { configured: locations(configured), ..self }
     }
 
     /// The stream to the voter in use, which may have no leader.
@@ -530,7 +530,8 @@ impl Attachment {
         // Voters that show a majority have not been replaced, and handshakes would only slow them.
         let has_voters = self.majority.is_fresh(now) || self.majority.is_slow(now);
         if self.leaderless_for(now) >= doubt_after * self.crowd_factor() && !has_voters {
-            wake = wake.min(self.seeker.poll(now, &self.map, self.own_server, net));
+            let known = (&self.map, &self.configured);
+            wake = wake.min(self.seeker.poll(now, known, self.own_server, net));
         } else {
             self.seeker.stop(net);
         }

@@ -1,11 +1,11 @@
 //! Getting a newer map when no voter in the present one has a leader.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use chunkcast_wire::{
-    ClusterMap, MapUpdate, Message, NetOut, Reply, Request, Role, ServerId, StreamEvent, StreamId,
-    Time, timeouts,
+    ClusterMap, Location, MapUpdate, Message, NetOut, Reply, Request, Role, ServerId, StreamEvent,
+    StreamId, Time, timeouts,
 };
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -72,7 +72,7 @@ impl MapSeeker {
     pub fn poll(
         &mut self,
         now: Time,
-        map: &ClusterMap,
+        (map, configured): (&ClusterMap, &BTreeMap<ServerId, Location>),
         me: Option<ServerId>,
         net: &mut NetOut,
     ) -> Time {
@@ -93,8 +93,11 @@ impl MapSeeker {
         self.turn = self.turn.wrapping_add(1);
         let in_turn = || map.members.keys().nth(self.turn % map.members.len().max(1)).copied();
         let server = self.preferred.take().or_else(in_turn).filter(|&server| Some(server) != me);
-        if let Some(location) = server.and_then(|server| map.location(server)) {
-            let stream = net.open(location.addr);
+        // It may have moved, and then only its host name or the cluster file leads to it.
+        let listed = server.and_then(|server| configured.get(&server).copied());
+        let locations = server.and_then(|server| map.location(server)).into_iter().chain(listed);
+        for addr in BTreeSet::from_iter(locations.map(|it| it.addr)) {
+            let stream = net.open(addr);
             net.send(stream, Message::Request { number: 0, request: Request::Map });
             self.streams.insert(stream, None);
         }

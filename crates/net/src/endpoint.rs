@@ -4,7 +4,7 @@ use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use chunkcast_wire::relay::Place;
-use chunkcast_wire::{Addr, KeyId, Location, Role, Version};
+use chunkcast_wire::{Addr, KeyId, Role, Version};
 use mio::{Poll, Token, Waker};
 
 use crate::datagram::Datagrams;
@@ -77,11 +77,15 @@ impl Endpoint {
         let poll = Poll::new()?;
         let urgent = match config {
             EndpointConfig { listen: Some(_), datagrams: false, .. } => Urgent::All,
-            _ => Urgent::To(cluster.servers.iter().map(Location::voter_addr).collect()),
+            _ => {
+                let both = cluster.named_servers().chain(cluster.servers.iter().copied());
+                Urgent::To(both.map(|it| it.voter_addr()).collect())
+            }
         };
         let relays = relays.map(|relays| (relays, place));
         let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
         let mut streams = Streams::new(credential.clone(), relays, urgent, waker.clone());
+        streams.host_names = cluster.lookups.clone();
         let mut local = config.listen.unwrap_or(Addr::new(ip, 0));
         if config.listen.is_some() {
             let port = streams.listen(local, poll.registry()).map_err(NetError::binding(local))?;

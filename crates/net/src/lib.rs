@@ -19,12 +19,12 @@ mod stream;
 
 use chunkcast_sys as sys;
 pub use clock::now;
-pub use cluster::{ClusterFile, ClusterFileError, Fabric};
+pub use cluster::{ClusterFile, ClusterFileError, Fabric, UnknownHost};
 pub use counters::NetCounters;
 pub use driver::{Driver, Handle, Relieved};
 pub use endpoint::{AMPLE_SOCKET_BYTES, Endpoint, EndpointConfig};
 pub use error::NetError;
-pub use host_names::resolve;
+pub use host_names::{HostNames, resolve, stood_in_for};
 pub use keys::Credential;
 pub use random::random;
 pub use stream::STREAMS_MAX;

@@ -7,17 +7,22 @@ use std::net::{IpAddr, Ipv4Addr, UdpSocket};
 use chunkcast_wire::Addr;
 
 use crate::random::random;
-use crate::{ClusterFile, Fabric, NetError};
+use crate::{ClusterFile, Fabric, HostNames, NetError};
 
 /// The servers or relays to which a node sends. There is at least one.
-pub(crate) struct Hops(Vec<Addr>);
+pub(crate) struct Hops(Vec<Addr>, HostNames);
 
 impl Hops {
     pub fn of(cluster: &ClusterFile) -> Hops {
-        Hops(match &cluster.fabric {
+        let addresses = match &cluster.fabric {
             Fabric::Relay { addresses } => addresses.clone(),
-            _ => cluster.servers.iter().map(|server| server.addr).collect(),
-        })
+            _ => cluster.named_servers().map(|it| it.addr).collect(),
+        };
+        Hops(addresses, cluster.lookups.clone())
+    }
+
+    fn source_toward(&self, to: Addr) -> io::Result<Ipv4Addr> {
+        source_toward(self.1.known(to).map_err(io::Error::other)?)
     }
 
     /// This machine's address on its routes to most of them. A tie goes to `current`, or else to the
@@ -25,7 +30,7 @@ impl Hops {
     pub fn source(&self, current: Option<Ipv4Addr>) -> Result<Ipv4Addr, NetError> {
         let (mut votes, mut failure) = (BTreeMap::new(), None);
         for (rank, &addr) in self.0.iter().enumerate() {
-            match source_toward(addr) {
+            match self.source_toward(addr) {
                 Ok(ip) => votes.entry(ip).or_insert((0, rank)).0 += 1,
                 Err(error) => _ = failure.get_or_insert(NetError::NoRoute { addr, error }),
             }
@@ -39,7 +44,7 @@ impl Hops {
     /// so all routes are looked up only if one, drawn at random, disagrees with `current`.
     pub fn better_source(&self, current: Ipv4Addr) -> Option<Ipv4Addr> {
         let sample = self.0[u32::from_le_bytes(random()) as usize % self.0.len()];
-        if source_toward(sample).is_ok_and(|ip| ip == current) {
+        if self.source_toward(sample).is_ok_and(|ip| ip == current) {
             return None;
         }
         self.source(Some(current)).ok().filter(|&ip| ip != current)
@@ -51,7 +56,8 @@ impl ClusterFile {
     /// cluster's MTU. Small writes then work and large ones stall: the kernel cuts a lone datagram
     /// into fragments that arrive, but refuses a writer's batches. This sends nothing.
     pub fn narrow_route(&self) -> Option<(Addr, u32)> {
-        let routes = Hops::of(self).0.into_iter().filter_map(|to| Some((to, route_mtu(to)?)));
+        let known = Hops::of(self).0.into_iter().filter_map(|to| self.lookups.known(to).ok());
+        let routes = known.filter_map(|to| Some((to, route_mtu(to)?)));
         routes.min_by_key(|&(_, mtu)| mtu).filter(|&(_, mtu)| mtu < self.mtu.into())
     }
 }

@@ -37,7 +37,7 @@ use self::read_line::ReadLine;
 use self::spares::Spares;
 use self::tokens::{ACCEPTED, LISTENER, OPENED, kind_and_number, stream_of, token_of};
 use crate::datagram::CONTROL_TOS;
-use crate::{Credential, clock, sys};
+use crate::{Credential, HostNames, clock, sys};
 
 /// With this many streams, a node turns new ones away, or with fewer if it is short of descriptors.
 pub const STREAMS_MAX: usize = 16_384;
@@ -60,6 +60,7 @@ pub struct Streams {
     /// The cluster's relays, if it has any, and where this node sits among them.
     relays: Option<(Vec<Addr>, Place)>,
     urgent: Urgent,
+    pub host_names: HostNames,
     listener: Option<TcpListener>,
     /// When to look for new connections.
     accept_at: Time,
@@ -162,6 +163,7 @@ impl Streams {
             credential,
             relays,
             urgent,
+            host_names: HostNames::default(),
             listener: None,
             accept_at: Time::NEVER,
             accepted: 0,
@@ -223,6 +225,12 @@ impl Streams {
     pub fn apply(&mut self, id: StreamId, op: StreamOp, registry: &Registry) {
         match op {
             StreamOp::Open(to) => {
+                let is_urgent =
+                    !matches!(&self.urgent, Urgent::To(voters) if !voters.contains(&to));
+                let to = match self.host_names.to_dial(to) {
+                    Ok(to) => to,
+                    Err(why) => return self.fail(id, io::Error::other(why).into()),
+                };
                 // Each stream draws anew, so that readers who drew the same relay do not share it.
                 let lot = u16::from_le_bytes(crate::random::random());
                 let relays = self.relays.as_ref();
@@ -230,7 +238,7 @@ impl Streams {
                     relays.map_or(to, |(relays, place)| relays[place.home(relays.len(), lot)]);
                 let preamble = relays.map(|&(_, from)| Preamble { from, to });
                 let opened = Connection::open(&self.credential, hop, preamble).and_then(|opened| {
-                    if !matches!(&self.urgent, Urgent::To(voters) if !voters.contains(&to)) {
+                    if is_urgent {
                         SockRef::from(&opened.socket).set_tos_v4(CONTROL_TOS.into())?;
                     }
                     Ok(opened)

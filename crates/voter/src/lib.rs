@@ -62,6 +62,8 @@ pub use workers::{WORKERS, YIELDING_WORKERS, holds_up_commits};
 pub struct VoterConfig {
     pub cluster: ClusterId,
     pub me: ServerId,
+    /// Where the others reach it, which the map may not know yet.
+    pub listen: chunkcast_wire::Addr,
     pub verifier: RetirementVerifier,
     /// The server's own key.
     pub signer: Arc<dyn VoterCertificateSigner>,

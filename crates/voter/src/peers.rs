@@ -60,7 +60,7 @@ impl Stream {
 }
 
 pub(crate) struct Peers {
-    me: ServerId,
+    listen: Addr,
     pub counts: OwnCounts,
     /// It precedes all else that is said, so a resumed peer hears of that before it votes or follows.
     pub gossip: Vec<Boot>,
@@ -68,6 +68,8 @@ pub(crate) struct Peers {
     links: BTreeMap<(ServerId, Channel), Link>,
     /// Addresses from `Hello`, which are newer than the map's.
     addresses: BTreeMap<ServerId, Addr>,
+    /// Those that other voters have been greeted from. Two voters that have both moved know no other way.
+    rumoured: BTreeMap<ServerId, Addr>,
     /// Those of the cluster file. The map cannot change until the voters have found each other.
     configured: BTreeMap<ServerId, Addr>,
     /// When the newest probe left that each peer has answered while it was able to vote.
@@ -76,14 +78,15 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
-    pub fn new(me: ServerId, seed: u64) -> Peers {
+    pub fn new(listen: Addr, seed: u64) -> Peers {
         Peers {
-            me,
+            listen,
             counts: OwnCounts::new(seed),
             gossip: Vec::new(),
             log_identity: None,
             links: BTreeMap::new(),
             addresses: BTreeMap::new(),
+            rumoured: BTreeMap::new(),
             configured: BTreeMap::new(),
             able_to_vote_at: BTreeMap::new(),
             rng: SmallRng::seed_from_u64(seed),
@@ -146,9 +149,12 @@ impl Peers {
         link.used_at = now;
         if link.stream.is_none() && now >= link.redial_at {
             let listed = map.location(to).map(|location| location.voter_addr());
-            let configured = self.configured.get(&to).copied();
-            let other = configured.filter(|_| configured != listed && link.failed_dials % 2 == 1);
-            let id = net.open(other.or(self.addresses.get(&to).copied()).or(listed)?);
+            let [greeted, configured, rumoured] =
+                [&self.addresses, &self.configured, &self.rumoured].map(|it| it.get(&to).copied());
+            let mut known =
+                Vec::from_iter([greeted, listed, configured, rumoured].into_iter().flatten());
+            known.dedup();
+            let id = net.open(known[(link.failed_dials as usize).checked_rem(known.len())?]);
             link.failed_dials = link.failed_dials.wrapping_add(1);
             if channel == Channel::Control {
                 net.prioritize(id);
@@ -160,9 +166,7 @@ impl Peers {
                         .message(),
                 );
             }
-            if let Some(mine) = map.location(self.me) {
-                net.send(id, VoterMessage::Hello(mine.voter_addr(), channel).message());
-            }
+            net.send(id, VoterMessage::Hello(self.listen, channel).message());
             link.stream = Some(Stream {
                 id,
                 opened_at: now,
@@ -186,6 +190,19 @@ impl Peers {
 
     pub fn on_hello(&mut self, from: ServerId, addr: Addr) {
         self.addresses.insert(from, addr);
+    }
+
+    /// The peers in reach whose addresses the map has yet to learn.
+    pub fn moved(&self, map: &ClusterMap) -> Vec<(ServerId, Addr)> {
+        let has_moved = |&(server, addr): &(ServerId, Addr)| {
+            map.location(server).is_some_and(|it| it.voter_addr() != addr)
+                && self.is_up(server, Channel::Control)
+        };
+        self.addresses.iter().map(|(&server, &addr)| (server, addr)).filter(has_moved).collect()
+    }
+
+    pub fn on_moved(&mut self, moved: Vec<(ServerId, Addr)>, map: &ClusterMap) {
+        self.rumoured.extend(moved.into_iter().filter(|it| map.location(it.0).is_some()));
     }
 
     /// Whom the stream was opened to, if it is still in use.
@@ -226,11 +243,7 @@ impl Peers {
     pub fn on_closed(&mut self, now: Time, server: ServerId, channel: Channel) -> bool {
         let Some(link) = self.links.get_mut(&(server, channel)) else { return false };
         link.redial_at = now + link.redial.next_pause(&mut self.rng);
-        let was_up = link.stream.take().is_some_and(|stream| stream.up);
-        if !was_up {
-            self.addresses.remove(&server);
-        }
-        was_up
+        link.stream.take().is_some_and(|stream| stream.up)
     }
 
     /// Probes every stream, and keeps both channels open to each of `seats`, so that an election waits
@@ -276,6 +289,7 @@ mod tests {
     use super::*;
 
     const PEER: ServerId = ServerId(1);
+    const OWN: Addr = Addr::new(std::net::Ipv4Addr::new(10, 8, 0, 1), 7001);
 
     fn at(millis: u64) -> Time {
         Time::ZERO + Duration::from_millis(millis)
@@ -284,7 +298,7 @@ mod tests {
     fn connected(net: &mut NetOut) -> (Peers, ClusterMap) {
         let addr = "10.0.0.1:7000".parse().unwrap();
         let map = ClusterMap::seed(addr, &[Location { server: PEER, rack: 0, addr }], &[PEER]);
-        let mut peers = Peers::new(ServerId(0), 1);
+        let mut peers = Peers::new(OWN, 1);
         peers.tick(at(0), &[PEER], &map, net);
         for channel in [Channel::Control, Channel::Bulk] {
             peers.on_up(at(0), PEER, channel);
@@ -298,12 +312,38 @@ mod tests {
         let (_, map) = connected(net);
         let moved = Location { server: PEER, rack: 0, addr: "10.9.0.1:7000".parse().unwrap() };
         let file = ClusterMap::seed(moved.addr, &[moved], &[PEER]);
-        let mut peers = Peers::new(ServerId(0), 1).with_configured(&file);
+        let mut peers = Peers::new(OWN, 1).with_configured(&file);
         (0..20).for_each(|second| drop(peers.tick(at(second * 1000), &[PEER], &map, net)));
         let mut ops = net.stream_ops.iter();
         assert!(
             ops.any(|(_, op)| matches!(op, StreamOp::Open(addr) if *addr == moved.voter_addr()))
         );
+    }
+
+    #[test]
+    fn a_voter_greets_with_its_own_address_and_dials_every_one_that_it_has_heard_of() {
+        let net = &mut NetOut::default();
+        let (mut peers, map) = connected(net);
+        let hello = VoterMessage::Hello(OWN, Channel::Control).message();
+        assert!(
+            net.stream_ops.iter().any(|(_, op)| matches!(op, StreamOp::Send(it) if *it == hello))
+        );
+        let [greeted, rumoured] = ["10.9.0.1:7001", "10.9.0.2:7001"].map(|it| it.parse().unwrap());
+        peers.on_hello(PEER, greeted);
+        assert_eq!(peers.moved(&map), [(PEER, greeted)]);
+        peers.on_moved(vec![(PEER, rumoured)], &map);
+        for second in 0..20 {
+            net.stream_ops.retain(|_| second > 10);
+            peers.on_closed(at(second * 1000), PEER, Channel::Control);
+            peers.tick(at(second * 1000 + 500), &[PEER], &map, net);
+        }
+        for addr in [greeted, rumoured, map.location(PEER).unwrap().voter_addr()] {
+            assert!(
+                net.stream_ops
+                    .iter()
+                    .any(|(_, op)| matches!(op, StreamOp::Open(it) if *it == addr))
+            );
+        }
     }
 
     #[test]

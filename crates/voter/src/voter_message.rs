@@ -112,6 +112,8 @@ pub(crate) enum VoterMessage {
     Gossip(Vec<Boot>),
     /// To the leader, on each tick: the servers that have said [`Message::VoterInShortage`].
     Shortages(Vec<ServerId>),
+    /// From version 2 on, on each tick: the voters that have greeted the sender from other addresses than the map's.
+    Moved(Vec<(ServerId, Addr)>),
 }
 
 /// The log that a voter belongs to. Every log that `init` makes has the same seats, so the seats do

@@ -239,6 +239,7 @@ impl World {
             seats: self.workload.seats(),
             cluster: CLUSTER,
             me: ServerId(number),
+            listen: location(&self.workload, number).voter_addr(),
             verifier: SimulatedAdmin.verifier(CLUSTER),
             signer: Arc::new(SimulatedKey(CLUSTER, Role::Server(ServerId(number)))),
             configured: seed_map(&self.workload),

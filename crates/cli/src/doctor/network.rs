@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use chunkcast_client::{Client, ServerId};
-use chunkcast_net::{AMPLE_SOCKET_BYTES, ClusterFile, Fabric};
+use chunkcast_net::{AMPLE_SOCKET_BYTES, ClusterFile, Fabric, stood_in_for};
 use chunkcast_wire::{ClusterMap, Refusal, Subgroup, Vitals};
 
 use super::{Finding, data_path, releases, setup, some_of};
@@ -91,7 +91,7 @@ pub fn examine_briskly(
 /// A fenced server is left out: it is known to be gone, and its copies have been rebuilt.
 fn servers_of(map: &ClusterMap) -> Vec<Target> {
     let members = map.members.values().filter(|it| !it.fenced).map(|it| it.location);
-    members.map(Target::server).collect()
+    members.filter(|it| stood_in_for(it.addr).is_none()).map(Target::server).collect()
 }
 
 fn groups(map: &ClusterMap) -> Vec<Target> {

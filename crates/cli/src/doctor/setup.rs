@@ -5,6 +5,12 @@ use chunkcast_wire::{Vitals, VoterState};
 
 use super::{Finding, some_of};
 
+/// Other commands go on without a name that does not resolve, so a mistyped one shows only here.
+pub fn host_names(file: &ClusterFile) -> Option<Finding> {
+    let remedy = "Until it resolves, that server is found only at the address that the log has.";
+    file.resolved().err().map(|why| Finding::failed("names", why.to_string(), remedy))
+}
+
 /// Nothing, unless a server says that its voter cannot run.
 pub fn examine(file: &ClusterFile, vitals: &[Vitals]) -> Vec<Finding> {
     let with = |state| some_of(vitals.iter().filter(|it| it.voter == state).map(|it| it.server));

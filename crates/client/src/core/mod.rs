@@ -209,6 +209,11 @@ impl ClientCore {
         ClientCore { attachment: self.attachment.with_trust(trust), ..self }
     }
 
+    /// Where to look for servers that are not where the map says.
+    pub fn with_configured(self, configured: &ClusterMap) -> ClientCore {
+        ClientCore { attachment: self.attachment.with_configured(configured), ..self }
+    }
+
     /// What operators see this client called, while it writes.
     pub fn with_name(mut self, host: &str, pid: u32) -> ClientCore {
         self.reporter.set_name(host, pid);

@@ -141,7 +141,7 @@ impl Attachment {
         let mapped = self.map.location(voter).map(|location| location.voter_addr());
         let rumoured = self.rumoured.get(&voter).copied();
         // The map and the cluster file may be old, and the rumour false.
-        let configured = self.configured.get(&voter).copied();
+        let configured = self.configured.get(&voter).map(|location| location.voter_addr());
         let mut addresses = Vec::from_iter([rumoured, mapped, configured].into_iter().flatten());
         addresses.dedup();
         let Some(turn) = (failed_dials as usize).checked_rem(addresses.len()) else { return false };

@@ -181,7 +181,11 @@ impl ServerCore {
         let foundings = update.founding.zip(map.founding);
         let [announced_seat, own_seat] =
             [&update.seats, &map.seats].map(|seats| seats.iter().map(|seat| seat.id).max());
-        if foundings.is_some_and(|(announced, own)| announced == own) && announced_seat > own_seat {
+        // With the same seats, the voters may have moved.
+        let has_lost_them = announced_seat == own_seat && self.attachment.route().is_none();
+        if foundings.is_some_and(|(announced, own)| announced == own)
+            && (announced_seat > own_seat || has_lost_them)
+        {
             self.attachment.on_announced(now, from, update, net);
         } else if foundings.is_some_and(|(announced, own)| announced.succeeds(own)) {
             let announced = update.founding;

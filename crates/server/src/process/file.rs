@@ -143,8 +143,9 @@ impl ServerFile {
     }
 
     pub(super) fn location(&self, cluster: &ClusterFile) -> Result<Location, ServerError> {
-        let listed = cluster.servers.iter().find(|at| at.server == self.id);
-        let addr = self.listen.or(listed.map(|at| at.addr));
+        let listed = cluster.location(self.id);
+        let addr =
+            self.listen.map(Ok).or_else(|| listed.map(|at| cluster.address_of(at))).transpose()?;
         let rack = self.rack.or(listed.map(|at| at.rack));
         let (addr, rack) = addr.zip(rack).ok_or(ServerError::Unlisted(self.id))?;
         if addr.ip().is_unspecified()

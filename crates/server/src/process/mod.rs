@@ -101,6 +101,8 @@ pub enum ServerError {
     #[error(transparent)]
     Cluster(#[from] ClusterFileError),
     #[error(transparent)]
+    UnknownHost(#[from] chunkcast_net::UnknownHost),
+    #[error(transparent)]
     Key(#[from] keys::KeyError),
     #[error(transparent)]
     Net(#[from] NetError),
@@ -189,7 +191,9 @@ impl Running {
 /// This is a step of its own because an empty folder may also be a lost disk, and a server that
 /// took that for a founding would vote as if it had promised nothing.
 pub fn init(file: &ServerFile) -> Result<(), ServerError> {
-    let cluster = ClusterFile::load(&file.cluster)?;
+    let cluster = ClusterFile::load(&file.cluster)?.resolved()?;
+    let wrong = |problem| ClusterFileError::Wrong { path: file.cluster.clone(), problem };
+    cluster.check().map_err(wrong)?;
     let mounts = Mounts::of(file, cluster.id).with_system_disk(file.may_use_system_disk(&cluster));
     if let Some(bare) = file.data_folders().find(|it| mounts.needs_a_disk(&it.join(CHUNKS_FOLDER)))
     {
@@ -302,7 +306,7 @@ fn start(
     let config = file.config(location, credential.verifier(), endpoint.socket_bytes(), hard_disks);
     let config = ServerConfig { sites, ..config };
     let (assembler, now) = (chunkcast_store::assembler(), chunkcast_net::now());
-    let core = ServerCore::new(config, cluster.seed_map(), recovered, assembler, now);
+    let core = ServerCore::new(config, cluster.named_map(), recovered, assembler, now);
     let driver = Driver::new(endpoint);
     let handle = driver.handle();
     let metrics = file.metrics.map(monitor::bind).transpose()?;
@@ -612,6 +616,12 @@ fn warn_of_slips(file: &ServerFile, cluster: &ClusterFile, is_blank: bool) {
              cluster is new and has never stored anything, stop the server, move {} aside, run \
              `chunkcast init`, and start it again",
             file.data.display()
+        );
+    }
+    if let Some(why) = cluster.unknown_hosts().next() {
+        tracing::warn!(
+            count = cluster.unknown_hosts().count(),
+            "some host names are not known: {why}"
         );
     }
     if let Some((to, mtu)) = cluster.narrow_route() {

@@ -460,6 +460,9 @@ impl VoterCore {
                     net.prioritize(stream);
                 }
             }
+            VoterMessage::Moved(moved) if seated => {
+                self.peers.on_moved(moved, self.applier.state_machine.map())
+            }
             VoterMessage::Probe(_) => {
                 self.boots.counts_are_saved = false;
                 let floor = self.replica.floor().filter(|_| !self.unheard.contains(&from));

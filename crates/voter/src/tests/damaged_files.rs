@@ -72,6 +72,7 @@ impl LoneVoter {
             seats: None,
             cluster: CLUSTER,
             me: ME,
+            listen: location(0).voter_addr(),
             verifier: SimulatedAdmin.verifier(CLUSTER),
             signer: Arc::new(SimulatedKey(CLUSTER, Role::Server(ME))),
             configured: ClusterMap::seed(location(0).addr, &[location(0)], &[ME]),
