@@ -213,8 +213,10 @@ fn withdraw(client: &Client, file: &ClusterFile, keys: BTreeSet<KeyFingerprint>)
     let confirm = |order: &SignedRestriction| {
         restrictions::pass_on(client, file, order).map(|()| unconfirmed.remove(order))
     };
-    unconfirmed.among(&keys).iter().try_for_each(confirm)?;
-    let order = authority.withdraw(keys)?;
+    let (earlier, order) = (unconfirmed.among(&keys), authority.withdraw(keys)?);
+    client.shun([&order.restriction]);
+    restrictions::learn_who_is_revoked(client, file)?;
+    earlier.iter().try_for_each(confirm)?;
     if let Err(error) = unconfirmed.add(&order) {
         output::note(format_args!(
             "If this fails, restart the clients that cannot write once it is repeated: {error}"

@@ -50,6 +50,7 @@ fn ask_all<T, F: Future<Output = Result<T, Error>>>(
 /// Seats move and servers join, so neither the cluster file nor a lone voter knows who counts. Without a
 /// majority's word, any server may.
 fn check_majority(client: &Client, file: &ClusterFile, servers: &[ServerId]) -> Result<()> {
+    let servers = &without_revoked(client, servers.into());
     let status = match confirmed_status(client) {
         Err(Error::NoMajority) if are_all(client, file, servers) => return Ok(()),
         status => status?,
@@ -67,6 +68,32 @@ fn check_majority(client: &Client, file: &ClusterFile, servers: &[ServerId]) -> 
         }
     }
     Ok(())
+}
+
+/// Those that still answer once the client shuns every server that any of them knows to be revoked.
+fn without_revoked(client: &Client, mut servers: Vec<ServerId>) -> Vec<ServerId> {
+    let client = client.with_timeout(client.timeout().min(PATIENCE_WITH_ONE));
+    loop {
+        let answers = block_on(join_all(servers.iter().map(|&it| client.restrictions(it))));
+        let answered = servers.iter().zip(&answers).filter(|(_, answer)| answer.is_ok());
+        servers = answered.map(|(&server, _)| server).collect();
+        if !client.shun(answers.iter().flatten().flatten()) {
+            return servers;
+        }
+    }
+}
+
+/// Call before a secret is sent. Each revocation that has succeeded is with most servers, so the client then
+/// shuns its keys.
+pub fn learn_who_is_revoked(client: &Client, file: &ClusterFile) -> Result<()> {
+    let ask = async |client: Client, server| client.restrictions(server).await;
+    let answers = ask_all(client, file, ask);
+    let heard = Vec::from_iter(answers.iter().filter(|it| it.1.is_ok()).map(|it| it.0));
+    if heard.is_empty() && answers.iter().any(|it| it.1 == Err(Error::Denied)) {
+        return Err(Error::Denied.into());
+    }
+    check_majority(client, file, &heard)
+        .context("nothing was sent, since the new secret could reach a server that is revoked")
 }
 
 /// The catalogue's electors, of which `recover` needs most too. A log that has none yet counts all its servers.

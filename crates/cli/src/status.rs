@@ -38,6 +38,9 @@ pub struct Status {
     /// Keep running, and serve a read-only page and /metrics to all who can reach this address
     #[arg(long, value_name = "IP:PORT", num_args = 0..=1, default_missing_value = "127.0.0.1:7390")]
     listen: Option<SocketAddr>,
+    /// Let the page name writers' hosts and runs, keys, and damaged archives
+    #[arg(long, requires = "listen")]
+    names: bool,
     #[command(flatten)]
     patience: Patience,
 }
@@ -45,7 +48,7 @@ pub struct Status {
 impl Status {
     pub fn run(self, connection: &Connection, json: bool) -> Result<()> {
         if let Some(addr) = self.listen {
-            return page::serve(connection, addr);
+            return page::serve(connection, addr, self.names);
         }
         let client = connection.connect(self.patience.timeout)?;
         let deadline = Instant::now() + self.patience.timeout;
@@ -53,7 +56,7 @@ impl Status {
         if let Ok(status) = &mut status {
             let file = connection.file()?;
             let tools = (&mut Examiner::connect(connection, &file)?, &client);
-            probed = probe(tools, &file, status, deadline);
+            probed = probe(tools, &file, status, deadline, true);
             probed.notes.iter().for_each(output::note);
         }
         // Scripts ask for JSON many times a second, so they pay for this only when nothing works.
@@ -104,12 +107,19 @@ fn probe(
     file: &ClusterFile,
     status: &mut ClusterStatus,
     deadline: Instant,
+    shows_names: bool,
 ) -> Probed {
     let probed = match health(status, &Probed::default()) {
         "healthy" => confirm_servers((examiner, client), file, status, deadline),
         _ => ask_for_failed_disks(examiner, status),
     };
-    Probed { pace: top::judge(client, file, status, &probed), ..probed }
+    let mut look = top::look_at(client, file, status, &probed);
+    if !shows_names {
+        look = look.without_names();
+        let run = "hidden".parse().expect("it is a run's name");
+        status.damaged_archives.fill(chunkcast_wire::ArchiveAt { run, place: "hidden".into() });
+    }
+    Probed { pace: chunkcast_admin::status::pace::Pace::judge(&look), ..probed }
 }
 
 fn server_table(status: &ClusterStatus, probed: &Probed, all: bool) -> String {

@@ -1,6 +1,6 @@
 //! An admin's standing orders, which every server keeps.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use chunkcast_wire::{QuotaUse, Reply, Request, Restriction, ServerId, SignedRestriction};
 
@@ -36,11 +36,24 @@ impl Client {
     /// The same for one that the authority has signed.
     pub async fn pass_on(&self, server: ServerId, signed: SignedRestriction) -> Result<(), Error> {
         // Its secret must not reach the key that it withdraws, at whatever address that answers.
-        if let Restriction::Withdrawal(withdrawal, _) = &signed.restriction {
-            self.credential().shun([withdrawal.clone()]);
-        }
+        self.shun([&signed.restriction]);
         let request = Request::Restrict(Box::new(signed));
         self.reply_to(Call::AskServer(server, request)).await.map(drop)
+    }
+
+    /// From now on this client speaks to no server whose key the authority has withdrawn in one of these.
+    /// Returns whether any such key was news.
+    pub fn shun<'a>(&self, restrictions: impl IntoIterator<Item = &'a Restriction>) -> bool {
+        let own = self.credential();
+        let (known, verifier) = (own.shunned(), own.verifier());
+        let mut withdrawals =
+            BTreeSet::from_iter(restrictions.into_iter().filter_map(|it| match it {
+                Restriction::Withdrawal(withdrawal, _) => Some(withdrawal.clone()),
+                _ => None,
+            }));
+        withdrawals.retain(|it| it.is_by_the_authority(&verifier));
+        own.shun(withdrawals);
+        own.shunned() != known
     }
 
     /// The restrictions that one server has. Needs an admin's key.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{KeyFingerprint, KeyId, Request, Retirable, Run, RunStage};
+use crate::{ClusterStatus, KeyFingerprint, KeyId, Request, Retirable, Run, RunStage};
 
 /// It is stored in certificates, so its encoding must not change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,13 +81,9 @@ impl Grant {
                 within.as_ref().is_some_and(|run| self.covers(run.prefix()))
             }
             // These tell of machines and of the whole cluster's counts, and name no run.
-            Request::Status
-            | Request::Map
-            | Request::Versions
-            | Request::Vitals
-            | Request::HasReceipts(_) => true,
-            // The voter confines its answer.
-            Request::Writers => true,
+            Request::Map | Request::Versions | Request::Vitals | Request::HasReceipts(_) => true,
+            // Their answers are confined.
+            Request::Status | Request::Writers => true,
             Request::Retire(it) | Request::RetireEvenIfAbsent(it) => self.may_order(&it.target),
             Request::FindRetirable(target) => self.may_order(target),
             Request::Catalogue { .. }
@@ -103,6 +99,23 @@ impl Grant {
             | Request::StandingOrders
             | Request::Restrictions => false,
         }
+    }
+
+    /// Leaves out what the key may not learn. Every field is named, so that a new one must be judged here.
+    pub fn confine_status(&self, status: &mut ClusterStatus) {
+        #[rustfmt::skip]
+        let ClusterStatus {
+            damaged_archives,
+            // These tell of machines.
+            leader: _, term: _, seats: _, wanted_seats: _, needs_every_voter: _,
+            unknown_servers: _, absent_voters: _, awaited_voters: _, awaited_for: _,
+            voters_short_of_space: _, log_is_full: _, servers: _, groups: _,
+            // These count over the whole cluster, and name no run.
+            chunks: _, bytes: _, commits: _, pending_claims: _, batches: _, leaders: _,
+            healing: _, custody: _,
+        } = status;
+        let is_own = |run: &str| self.covers(run) || !self.prefixes_within(run).is_empty();
+        damaged_archives.retain(|it| is_own(it.run.prefix()));
     }
 
     /// Whether an admin with these limits may sign this. Others follow the place of an archive with
@@ -137,6 +150,15 @@ mod tests {
         let grant = grant(&["mx1", "saxs/p7/"]);
         assert!(["mx1/", "mx1/0", "saxs/p7/a/0"].iter().all(|id| grant.covers(id)));
         assert!(!["", "mx1", "mx10/0", "saxs/0", "saxs/p70/0"].iter().any(|id| grant.covers(id)));
+    }
+
+    #[test]
+    fn a_status_names_only_archives_that_hold_the_keys_runs() {
+        let at = |run: &str| crate::ArchiveAt { run: run.parse().unwrap(), place: "/tape".into() };
+        let damaged_archives = ["mx1", "mx1/p7/a", "mx1/p70", "saxs"].map(at).into();
+        let mut status = ClusterStatus { damaged_archives, ..ClusterStatus::default() };
+        grant(&["mx1/p7"]).confine_status(&mut status);
+        assert_eq!(status.damaged_archives, ["mx1", "mx1/p7/a"].map(at));
     }
 
     #[test]

@@ -75,6 +75,16 @@ pub struct Pace {
 }
 
 impl Look {
+    /// For a page with no login. Writers and keys keep numbers that tell them apart.
+    pub fn without_names(mut self) -> Look {
+        self.key_names.clear();
+        for writer in self.writers.values_mut().flatten().flat_map(|it| &mut it.listed) {
+            let report = &mut writer.report;
+            (report.host, report.run) = (format!("#{:04x}", report.id as u16), None);
+        }
+        self
+    }
+
     fn key_name(&self, key: KeyFingerprint) -> String {
         self.key_names.get(&key).cloned().unwrap_or_else(|| format!("{:016x}", key.0))
     }

@@ -69,7 +69,7 @@ struct Rates {
     decided_p99_ms: Option<f64>,
 }
 
-pub fn serve(connection: &Connection, addr: SocketAddr) -> Result<()> {
+pub fn serve(connection: &Connection, addr: SocketAddr, shows_names: bool) -> Result<()> {
     // Before connecting, which may move this thread into a local cluster's network.
     let listener = listen(addr)?;
     let client = connection.connect(STATUS_PATIENCE)?;
@@ -95,7 +95,8 @@ pub fn serve(connection: &Connection, addr: SocketAddr) -> Result<()> {
         let now = Instant::now();
         let mut probed = Probed::default();
         if let Ok(status) = &mut status {
-            probed = probe((&mut examiner, &client), &file, status, now + STATUS_PATIENCE);
+            probed =
+                probe((&mut examiner, &client), &file, status, now + STATUS_PATIENCE, shows_names);
             let all = status.servers.iter().map(|server| server.member.location);
             targets = all.map(Target::server).collect();
         }

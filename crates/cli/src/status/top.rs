@@ -46,7 +46,7 @@ impl Top {
         let mut look = || -> Result<_, Error> {
             let status = block_on(client.status())?;
             let mut probed = ask_for_failed_disks(&mut examiner, &status);
-            probed.pace = judge(&client, &file, &status, &probed);
+            probed.pace = Pace::judge(&look_at(&client, &file, &status, &probed));
             Ok((status, probed))
         };
         if json || !std::io::stdout().is_terminal() {
@@ -96,13 +96,13 @@ impl Top {
     }
 }
 
-/// Asks the voters how their writers fare, and judges that together with what the servers have said.
-pub(super) fn judge(
+/// Asks the voters how their writers fare, and puts that beside what the servers have said.
+pub(super) fn look_at(
     client: &Client,
     file: &ClusterFile,
     status: &ClusterStatus,
     probed: &Probed,
-) -> Pace {
+) -> Look {
     let runs_a_voter = |at: &Location| {
         probed
             .vitals
@@ -114,12 +114,12 @@ pub(super) fn judge(
     let ask = async |at: Location| (at.server, client.writers(at).await.ok());
     // Only the machine that has issued a key knows its name.
     let issued = keys::issued(&file.keys).unwrap_or_default();
-    Pace::judge(&Look {
+    Look {
         writers: block_on(join_all(voters.map(ask))).into_iter().collect(),
         servers: status.servers.clone(),
         vitals: probed.vitals.clone(),
         key_names: issued.into_iter().map(|it| (it.fingerprint, it.name)).collect(),
-    })
+    }
 }
 
 fn down(status: &ClusterStatus) -> impl Iterator<Item = String> {

@@ -163,9 +163,14 @@ impl<C: Guarded> Guard<C> {
     ) -> T {
         let earlier = out.net.stream_ops.len();
         let result = call(&mut self.core, out);
-        for (stream, op) in out.net.stream_ops.iter().skip(earlier) {
-            if matches!(op, StreamOp::Close) {
-                self.peers.remove(stream);
+        for (stream, op) in out.net.stream_ops.iter_mut().skip(earlier) {
+            match op {
+                StreamOp::Close => drop(self.peers.remove(stream)),
+                StreamOp::Send(Message::Reply { reply: Reply::Status(status), .. }) => {
+                    let grant = self.peers.get(stream).and_then(|it| it.grant.as_ref());
+                    grant.inspect(|it| it.confine_status(status));
+                }
+                _ => {}
             }
         }
         result

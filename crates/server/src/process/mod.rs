@@ -48,7 +48,7 @@ use self::guard::{Guard, Port};
 use self::monitor::Monitored;
 use self::mounts::Mounts;
 use self::note::NotePlace;
-use self::restrictions::SharedRestrictions;
+use self::restrictions::{Format, SharedRestrictions};
 use self::seat::{SeatHost, SharedVoterState};
 use crate::core::{HUNG_AFTER, founding_of};
 use crate::{JobDone, ServerConfig, ServerCore, ServerEffect};
@@ -261,8 +261,13 @@ fn start(
     let (open_files, streams_max) = share_descriptors(file);
     let voter_space = VoterSpace::default();
     let stores = open_stores(file, &cluster, &voter_space, open_files, &open_disk)?;
-    let opened = (0..).zip(file.data_folders()).zip(&stores).filter(|(_, store)| store.is_some());
-    let opened = opened.map(|((disk, folder), _)| (disk, folder.clone())).collect();
+    let opened =
+        (0..).zip(file.data_folders()).zip(&stores).filter_map(|((disk, folder), store)| {
+            let ((_, found), _) = store.as_ref()?;
+            let is_old = founding_of(found).is_some() && found.catalogue.position.is_none();
+            Some((disk, folder.clone(), if is_old { Format::First } else { Format::Present }))
+        });
+    let opened = opened.collect();
     let own = credential.clone();
     let restrictions = SharedRestrictions::open(opened, own.verifier(), move |it| own.heed(it))?;
     let sites = stores.iter().map(|it| it.as_ref()?.1).collect();

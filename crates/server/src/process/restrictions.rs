@@ -15,6 +15,7 @@ use chunkcast_wire::{
     DiskNumber, Quota, Restriction, Restrictions, RetirementVerifier, Run, SignedRestriction,
 };
 
+pub use self::file::Format;
 use super::{ServerError, spawn};
 
 const RETRY_SAVING_EVERY: Duration = Duration::from_secs(5);
@@ -40,12 +41,12 @@ impl SharedRestrictions {
     /// Reads the folders' copies, and keeps them up to date. Each has a thread for that, so that one
     /// disk that hangs holds up no other.
     pub fn open(
-        folders: Vec<(DiskNumber, PathBuf)>,
+        folders: Vec<(DiskNumber, PathBuf, Format)>,
         verifier: RetirementVerifier,
         on_withdrawal: impl Fn(&Restrictions) + Send + Sync + 'static,
     ) -> Result<SharedRestrictions, ServerError> {
         let mut copies = Vec::new();
-        for (_, folder) in &folders {
+        for (_, folder, _) in &folders {
             match file::read(folder) {
                 Ok(copy) => copies.push(copy),
                 Err(error) if chunkcast_disk::is_shortage(&error) => {
@@ -64,16 +65,16 @@ impl SharedRestrictions {
         let mut former = Restrictions::default();
         others.into_iter().flatten().for_each(|signed| former.add(signed));
         let (current, changed, version) = Default::default();
-        let saved = folders.iter().map(|&(disk, _)| (disk, AtomicU64::new(0))).collect();
+        let saved = folders.iter().map(|&(disk, ..)| (disk, AtomicU64::new(0))).collect();
         let former_quotas = former.quotas().clone();
         let on_withdrawal = Box::new(on_withdrawal);
         let shared =
             Shared { verifier, on_withdrawal, current, former_quotas, changed, version, saved };
         let shared = SharedRestrictions(Arc::new(shared));
         genuine.into_iter().for_each(|copy| shared.add_genuine(copy));
-        for (disk, folder) in folders {
+        for (disk, folder, format) in folders {
             let shared = shared.clone();
-            spawn("restrictions", move || shared.keep_saving(disk, &folder))?;
+            spawn("restrictions", move || shared.keep_saving(disk, &folder, format))?;
         }
         Ok(shared)
     }
@@ -131,7 +132,7 @@ impl SharedRestrictions {
         self.0.current.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn keep_saving(&self, disk: DiskNumber, folder: &Path) {
+    fn keep_saving(&self, disk: DiskNumber, folder: &Path, format: Format) {
         file::reserve_room(folder);
         let mut saved = 0;
         loop {
@@ -146,7 +147,7 @@ impl SharedRestrictions {
                     signature,
                 }
             });
-            match file::write(folder, current.iter().cloned().chain(unsigned)) {
+            match file::write(folder, format, current.iter().cloned().chain(unsigned)) {
                 Ok(()) => {
                     saved = version;
                     self.0.saved[&disk].store(version, SeqCst);
@@ -170,10 +171,27 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_disk_with_no_catalogue_keeps_the_format_that_its_earlier_release_reads() {
+        let folder = tempfile::tempdir().unwrap();
+        let (folders, verifier) =
+            (vec![(0, folder.path().into(), Format::First)], SimulatedAdmin.verifier(ClusterId(1)));
+        let shared = SharedRestrictions::open(folders, verifier, |_| ()).unwrap();
+        let revocation = Restriction::Revocation(KeyId(1), KeyFingerprint(2));
+        let all = vec![revocation.signed_by(&SimulatedKey(ClusterId(1), Role::Admin))];
+        assert!(shared.add(all.clone()));
+        while !shared.is_saved(shared.version(), |_| true) {
+            thread::sleep(Duration::from_millis(1));
+        }
+        let saved = fs::read(file::path(folder.path())).unwrap();
+        assert_eq!(saved, chunkcast_wire::codec::encode(&(1_u8, all)));
+    }
+
+    #[test]
     fn an_order_is_saved_only_when_every_working_disk_has_it() {
         let (good, bad) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
         fs::create_dir(bad.path().join("restrictions.new")).unwrap();
-        let folders = vec![(0, good.path().into()), (2, bad.path().into())];
+        let folders =
+            vec![(0, good.path().into(), Format::Present), (2, bad.path().into(), Format::Present)];
         let shared =
             SharedRestrictions::open(folders, SimulatedAdmin.verifier(ClusterId(1)), |_| ())
                 .unwrap();

@@ -55,6 +55,19 @@ fn report(look: &mut Look, voter: u16, writer: ReportedWriter) {
     look.writers.entry(ServerId(voter)).or_default().get_or_insert_default().listed.push(writer);
 }
 
+#[test]
+fn without_names_no_host_key_or_run_is_shown() {
+    let mut look = well();
+    look.key_names.extend([(KeyFingerprint(1), "secret-w".into()), (READER, "secret-r".into())]);
+    let in_trouble = |it: &mut WriterReport| {
+        (it.host, it.run, it.failed) = ("secret-host".into(), "secret/run".parse().ok(), 1)
+    };
+    report(&mut look, 1, writer(1, 0, in_trouble));
+    assert!(Pace::judge(&look).to_json().to_string().contains("secret"));
+    let pace = Pace::judge(&look.without_names());
+    assert!(pace.writers_behind() == 1 && !pace.to_json().to_string().contains("secret"));
+}
+
 fn named(look: &Look) -> Vec<String> {
     let findings = Pace::judge(look).findings.into_iter();
     findings.map(|it| format!("{}: {}", it.kind.word(), it.name)).collect()

@@ -23,6 +23,13 @@ const SPARE_BYTES: u64 = 16 << 10;
 /// The certificates, and each restriction with the number of its certificate and its signature.
 type Body = (Vec<Bytes>, Vec<(Restriction, usize, Bytes)>);
 
+/// Releases before 0.3.0 read only the first. They may still have to recover a disk that has no catalogue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Format {
+    First,
+    Present,
+}
+
 #[derive(Default, PartialEq)]
 pub struct Saved {
     all: Vec<SignedRestriction>,
@@ -75,7 +82,10 @@ fn decode(bytes: &[u8]) -> Option<Saved> {
     Some(Saved { all: all.collect::<Option<_>>()?, has_checksum: true })
 }
 
-fn encode(all: impl Iterator<Item = SignedRestriction>) -> Vec<u8> {
+fn encode(format: Format, all: impl Iterator<Item = SignedRestriction>) -> Vec<u8> {
+    if format == Format::First {
+        return codec::encode(&(1_u8, Vec::from_iter(all)));
+    }
     let (mut body, mut signers) = (Body::default(), BTreeMap::new());
     for SignedRestriction { restriction, certificate, signature } in all {
         let signer = *signers.entry(certificate).or_insert_with_key(|certificate| {
@@ -89,8 +99,12 @@ fn encode(all: impl Iterator<Item = SignedRestriction>) -> Vec<u8> {
     bytes
 }
 
-pub fn write(folder: &Path, all: impl Iterator<Item = SignedRestriction>) -> io::Result<()> {
-    let (bytes, mut draft) = (encode(all), open_draft(folder)?);
+pub fn write(
+    folder: &Path,
+    format: Format,
+    all: impl Iterator<Item = SignedRestriction>,
+) -> io::Result<()> {
+    let (bytes, mut draft) = (encode(format, all), open_draft(folder)?);
     draft.write_all(&bytes)?;
     draft.set_len(bytes.len() as u64)?;
     draft.sync_all()?;
@@ -127,7 +141,7 @@ mod tests {
         };
         let all = [("a", Role::Admin), ("b", Role::Admin), ("c", Role::Writer)].map(quota).to_vec();
         let verifier = SimulatedAdmin.verifier(ClusterId(1));
-        for bytes in [codec::encode(&(1_u8, &all)), encode(all.iter().cloned())] {
+        for bytes in [Format::First, Format::Present].map(|it| encode(it, all.iter().cloned())) {
             let (genuine, others) = decode(&bytes).unwrap().sort_out(&verifier);
             assert_eq!((&genuine[..], &others[..]), all.split_at(2));
             for at in 0..bytes.len() {
