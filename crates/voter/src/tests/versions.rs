@@ -35,7 +35,7 @@ fn a_server_that_has_gone_back_holds_the_next_version_up() {
 
 #[test]
 fn a_server_that_is_gone_holds_no_version_up_once_it_is_drained() {
-    let mut cluster = Cluster::start(7, 1);
+    let mut cluster = Cluster::start_with(7, 1, history::HOUR);
     (0..5).for_each(|server| restart_as(&mut cluster, server, ACTIVE, NEXT));
     cluster.kill(6);
     cluster.run(5 * SECOND);
