@@ -27,6 +27,7 @@ The series goes on only if the first message is the image after the last, or the
 
 ## Limits
 
+- *Wrong guess:* that no ZeroMQ deals messages to an unfinished handshake. Up to 4.3.2 all do, so those [get no witness](receiver-keeps-its-connections.md).
 - A kill leaves no witness, and neither does a receiver with `--shared`. Their series are stored in parts.
 - The witness shows that the socket stood. A detector that counts from 1 again without closing it, and then drops the header and exactly the images that the old series has, all within those 5 minutes, gets two series joined.
   A receiver that never stopped would join them too, if the detector dropped the same messages.

@@ -104,11 +104,31 @@ def test_a_cut_link_is_reported_and_its_connection_is_kept(link):
     assert link.receiver.metric("connected")
 
 
-def test_an_address_that_has_yet_to_come_is_no_bad_input(cluster, run, tmp_path):
-    words = [cluster.binary, "ingest", "dectris", "tcp://127.0.0.1:1", "--run", run]
-    words += ["--spool", tmp_path, "--metrics", "192.0.2.1:7392"]
-    with own_network():
-        assert subprocess.run(words, env=cluster.env).returncode == 4
+@pytest.mark.parametrize("is_taken", [False, True])
+def test_no_image_waits_for_the_metrics_address(cluster, run, tmp_path, is_taken):
+    address = ("127.0.0.1" if is_taken else "192.0.2.1", 7392)
+    words = [cluster.binary, "ingest", "dectris", "tcp://127.0.0.1:31001", "--run", run]
+    words += ["--spool", tmp_path, "--metrics", f"{address[0]}:{address[1]}"]
+
+    def is_served():
+        with socket.socket() as probe:
+            return probe.connect_ex(address) == 0
+
+    with (
+        own_network(),
+        socket.create_server(("127.0.0.1", 31001)) as listener,
+        socket.create_server(("127.0.0.1", 7392 if is_taken else 0)) as other,
+        subprocess.Popen(words, env=cluster.env) as receiver,
+    ):
+        try:
+            listener.settimeout(60)
+            with listener.accept()[0] as peer:
+                greet(peer)
+            other.close()
+            system("ip", "address", "add", "192.0.2.1/32", "dev", "lo")
+            await_true(is_served)
+        finally:
+            receiver.kill()
 
 
 # Each look at the wall clock finds it a minute earlier.

@@ -122,6 +122,8 @@ def test_a_detectors_heartbeats_are_answered(cluster, run, tmp_path):
     ):
         greet(peer)
         peer.recv(peer.recv(2, socket.MSG_WAITALL)[1], socket.MSG_WAITALL)
+        # A peer that greets as ZMTP 3.0 is asked once whether it knows commands.
+        assert peer.recv(17, socket.MSG_WAITALL).startswith(b"\x04\x0f\x04PING")
         peer.sendall(b"\x04\x09\x04PING\0\0hi")
         assert peer.recv(9, socket.MSG_WAITALL) == b"\x04\x07\x04PONGhi"
 

@@ -3,6 +3,7 @@
 Every pixel follows from its image's `seed` and index, so a reader can tell series apart.
 """
 
+import itertools
 import json
 import os
 import random
@@ -147,14 +148,14 @@ class Detector:
 class Receiver:
     """Returns once it is connected to the detector, unless it is told not to wait."""
 
-    started = 0
+    numbers = itertools.count(1)
 
     def __init__(
         self, cluster, detector, run, *options, key=None, spool="spool", before=(), wait=True
     ):
-        Receiver.started += 1
+        number = next(Receiver.numbers)
         self.out, self.err = (
-            cluster.dir / f"receiver-{Receiver.started}-{it}.log" for it in ("verdicts", "notes")
+            cluster.dir / f"receiver-{number}-{it}.log" for it in ("verdicts", "notes")
         )
         line = [
             *before,

@@ -14,12 +14,13 @@ use chunkcast_client::{Client, Error, Options, Run, RunStage};
 use chunkcast_console::node::stop_on_signals;
 use chunkcast_console::{TransportKind, block_on};
 use chunkcast_ingest::{
-    CLIENT_MEMORY_BYTES, Config, JoinError, Progress, Receiver, Stream, Verdict,
+    CLIENT_MEMORY_BYTES, Config, JoinError, MetricsPort, Progress, Receiver, Sender, Stream,
+    Verdict,
 };
 use chunkcast_net::{ClusterFile, Credential};
 use indicatif::DecimalBytes;
 
-use crate::connection::{Connection, Patience, listen};
+use crate::connection::{Connection, Patience};
 use crate::exit::bad_input;
 use crate::{log, output, quota};
 
@@ -94,6 +95,14 @@ pub struct Dectris {
     /// through the cluster. Stream V2 does not need this
     #[arg(long)]
     shared: bool,
+    /// With --shared, a name that all receivers of this detector have, and no other. It is needed if
+    /// they reach it at different addresses, or if two detectors have one [default: its address]
+    #[arg(long, value_name = "NAME", requires = "shared")]
+    detector: Option<String>,
+    /// The sender has no ZeroMQ heartbeats, so a receiver that is behind sends it nothing. Use it for
+    /// a program that replays a series and ends
+    #[arg(long)]
+    no_heartbeats: bool,
     /// Where messages wait while the cluster cannot take them [default:
     /// ~/.local/state/chunkcast/spool]
     #[arg(long, value_name = "DIR")]
@@ -220,11 +229,17 @@ impl Dectris {
         }
         let file = connection.file()?;
         // Both come before connecting, which may move this thread into a local cluster's network.
+        let listen = |it| {
+            MetricsPort::open(it).map_err(|error| {
+                bad_input(format_args!("cannot listen on {it}: {error}; choose another address"))
+            })
+        };
         let metrics = self.metrics.map(listen).transpose()?;
         // An upgrade may have replaced the program's file by the time of the stop.
         let mut witness = Command::new("/proc/self/exe");
         witness.arg0("chunkcast").args(["ingest", "witness", "--"]);
-        let mut stream = Stream::new(&self.address, witness).map_err(bad_input)?;
+        let sender = Sender { name: self.detector.clone(), has_no_heartbeats: self.no_heartbeats };
+        let mut stream = Stream::new(&self.address, sender, witness).map_err(bad_input)?;
         // A thread that waits for a hung disk outlasts SIGKILL. If it kept the connection open,
         // the detector would go on giving this receiver its share. So all such threads start later.
         stream.shares_descriptors = chunkcast_sys::copy_descriptor_table().is_err();
@@ -240,8 +255,12 @@ impl Dectris {
         let spool = self.spool_folder(&file)?;
         let address = &self.address;
         output::note(format_args!("Waiting for {address}. The spool is {}", spool.display()));
-        if let Some(metrics) = &metrics {
-            output::note(format_args!("Metrics are at http://{}/metrics", metrics.local_addr()?));
+        match metrics.as_ref().map(|it| &it.first_try).zip(self.metrics) {
+            Some((Ok(at), _)) => output::note(format_args!("Metrics are at http://{at}/metrics")),
+            Some((Err(error), at)) => {
+                output::note(format_args!("Metrics wait until they can listen on {at}: {error}"));
+            }
+            None => {}
         }
         let spool_bytes = (self.spool_gb * 1e9) as u64;
         // systemd gives a service a folder for its state, and may hide its home.

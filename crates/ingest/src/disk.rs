@@ -19,16 +19,17 @@ pub enum Lane {
     Sync,
     /// A sync that no new message may have to wait for.
     Probe,
+    Sweep,
 }
 
 /// How many threads each [`Lane`] may hold.
-const MAX_THREADS: [usize; 5] = [16, 4, 1, 1, 2];
+const MAX_THREADS: [usize; 6] = [16, 4, 1, 1, 2, 1];
 
 pub struct Disk {
     pub place: Place,
     /// Empty until the disk has let the spool be opened.
     pub spool: OnceLock<Arc<Spool>>,
-    turns: [Arc<Semaphore>; 5],
+    turns: [Arc<Semaphore>; 6],
 }
 
 impl Disk {

@@ -18,6 +18,7 @@ use crate::cluster::is_closed;
 use crate::cores::{Cores, Done, FAILED_POLL, File, Job, RETRY, ReadError, Write};
 use crate::disk::{Disk, Lane};
 use crate::folder::Left;
+use crate::foreign::Foreign;
 use crate::judging::Round;
 use crate::seating::{self, Seating};
 use crate::socket::Wishes;
@@ -27,6 +28,8 @@ use crate::verdict::Verdict;
 use crate::{lock, note, now, unix_seconds};
 
 const UPDATE_HOLDS_EVERY: Duration = Duration::from_millis(100);
+const LOOK_FOR_PEERS_EVERY: Duration = Duration::from_secs(1);
+const SWEEP_EVERY: Duration = Duration::from_secs(2);
 /// Waking a thread costs more than removing a small file, so a further one starts only for a long queue.
 const MAX_REMOVERS: usize = 4;
 const REMOVALS_PER_REMOVER: usize = 64;
@@ -56,8 +59,7 @@ pub struct Driver {
     pub progress_made: Notify,
     /// The cluster has answered since the start.
     has_met_cluster: AtomicBool,
-    /// How many tasks are sending the messages of other runs.
-    forwarders: AtomicU64,
+    pub foreign: Mutex<Foreign>,
 }
 
 impl Driver {
@@ -81,12 +83,14 @@ impl Driver {
             alarm: Notify::new(),
             progress_made: Notify::new(),
             has_met_cluster: AtomicBool::new(false),
-            forwarders: AtomicU64::new(0),
+            foreign: Mutex::default(),
         });
         driver.spooler.spawn(driver.clone().keep_time());
         driver.spooler.spawn(driver.clone().keep_holds());
         driver.spooler.spawn(driver.clone().keep_reporting());
         driver.spooler.spawn(driver.clone().keep_following_mount());
+        driver.spooler.spawn(driver.clone().keep_sweeping());
+        driver.writers.spawn(driver.clone().keep_sending_foreign());
         driver.spooler.spawn(driver.clone().meet_cluster());
         driver.spooler.spawn(driver.clone().inherit_from_cluster());
         driver
@@ -187,22 +191,30 @@ impl Driver {
         self.disk.spool.get().is_some() || self.has_met_cluster.load(Relaxed)
     }
 
-    pub fn is_forwarding(&self) -> bool {
-        self.forwarders.load(Relaxed) > 0
-    }
-
     pub async fn seat(&self, series: &str) -> Result<String, Error> {
         self.seating.seat(&self.keeper.cluster, &*self.wishes, series).await
     }
 
     pub async fn announce(self: Arc<Self>, token: String) {
-        let is_current = || self.wishes.proofs.borrow().as_ref().is_some_and(|it| it.0 == token);
         for failures in 0.. {
             match seating::announce(&self.keeper.cluster, self.run().stem(), &token).await {
-                Err(error) if !is_closed(&error) && is_current() => pause(failures).await,
+                Err(error) if !is_closed(&error) && self.stands(&token) => pause(failures).await,
                 _ => return,
             }
         }
+    }
+
+    /// A receiver that is behind gets no proof, so it asks for one as soon as another has connected.
+    pub async fn keep_proving(self: Arc<Self>, token: String) {
+        while self.stands(&token) {
+            let (cluster, run) = (&self.keeper.cluster, self.run().stem());
+            drop(self.seating.prove(cluster, &*self.wishes, run, &token).await);
+            sleep(LOOK_FOR_PEERS_EVERY).await;
+        }
+    }
+
+    fn stands(&self, token: &str) -> bool {
+        self.wishes.proofs.borrow().contains_key(token)
     }
 
     /// Looks at the series that are due, and reports the verdicts that are new.
@@ -249,6 +261,19 @@ impl Driver {
         self.disk.run(Lane::Note, follow).await
     }
 
+    /// Takes over what the receivers of this spool have left that ended after this one began.
+    pub async fn sweep(self: &Arc<Self>) -> io::Result<()> {
+        let driver = self.clone();
+        let sweep = move |spool: &Spool| {
+            match spool.sweep()? {
+                left if left.own.is_empty() => lock(&driver.foreign).add(left.foreign),
+                left => driver.inherit(driver.disk.spool.get().expect("it is open"), left),
+            }
+            Ok(())
+        };
+        self.disk.run(Lane::Sweep, sweep).await
+    }
+
     fn run(&self) -> &Run {
         &self.disk.place.run
     }
@@ -257,18 +282,13 @@ impl Driver {
     fn inherit(self: &Arc<Self>, spool: &Arc<Spool>, left: Left) {
         let inheritance = spool.adopt(&left);
         let count = inheritance.files.len();
-        self.forwarders.fetch_add(1, Relaxed);
+        lock(&self.foreign).add(left.foreign);
         // Both happen at once, so that the spool never looks open and empty.
         self.change(|cores, now| {
             self.disk.spool.get_or_init(|| spool.clone());
             cores.inherit_spool(now, inheritance);
         });
         self.progress_made.notify_one();
-        let driver = self.clone();
-        self.writers.spawn(async move {
-            driver.clone().send_foreign(left.foreign).await;
-            driver.forwarders.fetch_sub(1, Relaxed);
-        });
         if count > 0 {
             tracing::info!("sending {count} messages that were left in the spool");
             let driver = self.clone();
@@ -400,6 +420,17 @@ impl Driver {
                 && let Err(error) = self.follow_mount().await
             {
                 self.report_spool_error("move the spool to where its path leads", &error);
+            }
+        }
+    }
+
+    async fn keep_sweeping(self: Arc<Self>) {
+        loop {
+            sleep(SWEEP_EVERY).await;
+            if self.disk.spool.get().is_some()
+                && let Err(error) = self.sweep().await
+            {
+                self.report_spool_error("look for other receivers' messages", &error);
             }
         }
     }

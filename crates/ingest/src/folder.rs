@@ -1,7 +1,8 @@
 //! The folder of a spool that one receiver has to itself.
 //!
 //! Receivers may share a spool's root. Each locks a numbered folder in it, and labels that with its
-//! run. When it starts, it takes over the files of its own run from every folder that is not locked.
+//! run. When it starts and every few seconds, it takes over the files of its own run from every folder
+//! that is not locked.
 
 use std::fs::{self, File, OpenOptions, Permissions, TryLockError};
 use std::io::{self, BufRead, BufReader, Read, Write};
@@ -43,18 +44,7 @@ pub struct Left {
 impl Folder {
     pub fn claim(root: &Path, run: &Run) -> io::Result<(Folder, Left)> {
         create_folder(root, FOLDER_MODE)?;
-        // Two that start at once would each take the other's look at a folder for a live receiver.
-        let turn = File::open(root)?;
-        turn.lock()?;
-        let mut free = Vec::new();
-        for entry in fs::read_dir(root)? {
-            let path = entry?.path();
-            if path.is_dir()
-                && let Some(folder) = Folder::lock(path)?
-            {
-                free.push((folder.sort_files(run)?, folder));
-            }
-        }
+        let (_turn, mut free) = Folder::lock_free(root, run)?;
         free.sort_by_key(|(left, it)| (std::cmp::Reverse(left.own.len()), it.path.clone()));
         // The lock would keep another run's files from their receiver.
         let (mut all, folder) = match free.iter().position(|(left, _)| left.foreign.is_empty()) {
@@ -73,6 +63,38 @@ impl Folder {
         all.own.sort_by(|one, other| one.as_os_str().cmp(other.as_os_str()));
         all.own.dedup();
         Ok((folder, all))
+    }
+
+    /// Takes over from the receivers that have ended since [`Folder::claim`], but for the files that
+    /// it `has` already.
+    pub fn sweep(&self, root: &Path, run: &Run, has: impl Fn(&Path) -> bool) -> io::Result<Left> {
+        let (_turn, free) = Folder::lock_free(root, run)?;
+        let mut all = Left::default();
+        for (left, other) in free {
+            all.foreign.extend(left.foreign);
+            let new = left.own.into_iter().filter(|name| !has(&other.path.join(name)));
+            all.own.extend(new.map(|name| self.take(&other, name)));
+        }
+        all.own.sort_by(|one, other| one.as_os_str().cmp(other.as_os_str()));
+        all.own.dedup();
+        Ok(all)
+    }
+
+    /// The first file must outlast the folders' locks. Two receivers that look at once would each take
+    /// the other's look at a folder for a live receiver.
+    fn lock_free(root: &Path, run: &Run) -> io::Result<(File, Vec<(Left, Folder)>)> {
+        let turn = File::open(root)?;
+        turn.lock()?;
+        let mut free = Vec::new();
+        for entry in fs::read_dir(root)? {
+            let path = entry?.path();
+            if path.is_dir()
+                && let Some(folder) = Folder::lock(path)?
+            {
+                free.push((folder.sort_files(run)?, folder));
+            }
+        }
+        Ok((turn, free))
     }
 
     /// False if a mount has covered it, or it was moved or removed.

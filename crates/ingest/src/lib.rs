@@ -5,10 +5,11 @@
 //!
 //! `cores` makes the decisions, with no I/O and no clock. `storing`, `seating`, `note`,
 //! `judging` and `verdict` are the steps that need the cluster, written against `cluster`. `simulation` runs all of those.
-//! `driver`, `stream`, `witness` and `spool` are the shell.
+//! `driver`, `dialling`, `stream`, `witness` and `spool` are the shell.
 
 mod cluster;
 mod cores;
+mod dialling;
 mod disk;
 mod driver;
 mod folder;
@@ -34,7 +35,6 @@ mod verdict;
 mod witness;
 mod zmtp;
 
-use std::net::TcpListener;
 use std::ops::Deref;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
@@ -55,10 +55,10 @@ use self::driver::Driver;
 pub use self::header::{Header, Kind};
 pub use self::join::{JoinError, join};
 use self::message::MAX_SERIES_NAME_BYTES;
-pub use self::metrics::Progress;
+pub use self::metrics::{MetricsPort, Progress};
 pub use self::names::{CONFLICT_MARK, RESUMED_MARK};
 use self::spool::Place;
-pub use self::stream::Stream;
+pub use self::stream::{Sender, Stream};
 pub use self::verdict::Verdict;
 pub use self::witness::serve as serve_as_witness;
 
@@ -102,7 +102,7 @@ pub struct Config {
     pub spool_bytes: u64,
     /// A folder on the system's disk, in which the spool's mount point is recorded.
     pub state: Option<PathBuf>,
-    pub metrics: Option<TcpListener>,
+    pub metrics: Option<MetricsPort>,
 }
 
 /// Reads one detector's stream on a thread of its own, until it is stopped.
@@ -159,11 +159,7 @@ impl Receiver {
         let driver = Driver::start(cores, Files::new(client), disk, stream.wishes.clone(), handles);
         let opening = runtime.spawn(driver.clone().open_spool(true));
         runtime.block_on(await_spool(opening, driver.clone())).map_err(unusable)?;
-        if let Some(listener) = metrics {
-            let driver = driver.clone();
-            let serve = move || chunkcast_watch::serve(listener, |path| driver.respond(path));
-            thread::Builder::new().name("metrics".into()).spawn(serve)?;
-        }
+        metrics.into_iter().for_each(|it| drop(it.driver.send(driver.clone())));
         let reader = thread::Builder::new().name("detector".into()).spawn({
             let (handle, driver) = (runtime.handle().clone(), driver.clone());
             move || handle.block_on(taking::take_all(stream, is_shared, &driver))
@@ -198,7 +194,7 @@ impl Receiver {
         let is_opening = self.driver.disk.spool.get().is_none();
         (is_opening && self.started_at.elapsed() < TIDY_PATIENCE)
             || self.driver.cores().is_resending()
-            || self.driver.is_forwarding()
+            || lock(&self.driver.foreign).is_sending()
     }
 
     /// Reports the verdicts that are new. A series that was incomplete gets another when it has
@@ -249,6 +245,12 @@ impl Receiver {
             if explain_after.take_if(|it| left_at.elapsed() > *it).is_some() {
                 tracing::error!("waiting for the cluster or the spool to take what is in memory");
             }
+            thread::sleep(POLL_EVERY);
+        }
+        // Another receiver of the spool may have ended just now. A disk that hangs shows elsewhere.
+        drop(self.runtime.block_on(async { timeout(OPEN_PATIENCE, driver.sweep()).await }));
+        let swept_at = Instant::now();
+        while lock(&driver.foreign).is_sending() && swept_at.elapsed() < OPEN_PATIENCE {
             thread::sleep(POLL_EVERY);
         }
     }

@@ -1,10 +1,54 @@
 //! A receiver's state, for people and for Prometheus.
 
+use std::io::{self, ErrorKind};
+use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::thread;
+use std::time::Duration;
+
 use chunkcast_client::Hold;
 use chunkcast_watch::{Response, Sheet};
 
 use crate::driver::Driver;
-use crate::now;
+use crate::{lock, now};
+
+const LISTEN_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+/// The thread that serves the metrics. No image waits for its port.
+pub struct MetricsPort {
+    /// Where it listens, or why it does not yet.
+    pub first_try: io::Result<SocketAddr>,
+    pub(crate) driver: SyncSender<Arc<Driver>>,
+}
+
+impl MetricsPort {
+    /// Starts the thread in the network of the calling one. It fails only if waiting cannot help.
+    pub fn open(address: SocketAddr) -> io::Result<MetricsPort> {
+        let ((tried, first_try), (driver, drivers)) = (sync_channel(1), sync_channel(1));
+        thread::Builder::new().name("metrics".into()).spawn(move || {
+            // A thread that waits for a hung disk outlasts the process, and must not keep the port.
+            drop(chunkcast_sys::copy_descriptor_table());
+            let mut listener = TcpListener::bind(address);
+            let copy = |it: &io::Error| io::Error::new(it.kind(), it.to_string());
+            drop(tried.send(listener.as_ref().map_err(copy).and_then(TcpListener::local_addr)));
+            let Ok::<Arc<Driver>, _>(driver) = drivers.recv() else { return };
+            loop {
+                if let Ok(listener) = listener {
+                    chunkcast_watch::serve(listener, |path| driver.respond(path));
+                }
+                thread::sleep(LISTEN_AGAIN_AFTER);
+                listener = TcpListener::bind(address);
+            }
+        })?;
+        match first_try.recv().expect("the thread answers") {
+            Err(it) if !matches!(it.kind(), ErrorKind::AddrInUse | ErrorKind::AddrNotAvailable) => {
+                Err(it)
+            }
+            first_try => Ok(MetricsPort { first_try, driver }),
+        }
+    }
+}
 
 /// A receiver's state at one moment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -13,6 +57,7 @@ pub struct Progress {
     /// By the cluster. A message in the spool is not among them.
     pub acknowledged: u64,
     pub acknowledged_bytes: u64,
+    /// Those of other runs are among them.
     pub in_spool: u64,
     pub malformed: u64,
     /// Writes that were refused because their runs were retired.
@@ -25,8 +70,9 @@ pub struct Progress {
 
 impl Driver {
     pub fn progress(&self) -> Progress {
+        let foreign = lock(&self.foreign).messages();
         let mut cores = self.cores();
-        let (in_spool, counts) = (cores.only_in_spool(), cores.counts());
+        let (in_spool, counts) = (cores.only_in_spool() + foreign, cores.counts());
         Progress {
             received: counts.received,
             acknowledged: counts.acknowledged,

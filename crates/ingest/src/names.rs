@@ -37,6 +37,16 @@ pub fn unique_id(unix_seconds: u64, random: u32) -> String {
     format!("{:08x}{random:08x}", unix_seconds as u32)
 }
 
+/// Stands for one connection among all of all receivers, and says which detector it leads to.
+pub fn token(unix_seconds: u64, random: u32, detector: &str) -> String {
+    unique_id(unix_seconds, random) + &short_hash(detector.as_bytes())[..16]
+}
+
+/// `None` for a token of release 0.3.0, which names no detector.
+pub fn detector_of(token: &str) -> Option<&str> {
+    token.get(16..).filter(|it| !it.is_empty())
+}
+
 /// The detector's number for a series.
 pub fn number_of(series: &str) -> Option<u64> {
     last_part(series).split('-').next()?.parse().ok()

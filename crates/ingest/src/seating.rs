@@ -4,7 +4,8 @@
 //! connections mean one series by one number if both stood at some one moment. No clock shows that.
 //! Each connection is announced in the cluster. One that lists the announcements, and then gets an
 //! answer from the detector, has *outlived the beginning* of all that it listed. Two connections
-//! that have each outlived the other's beginning stood at one moment.
+//! that have each outlived the other's beginning stood at one moment. A connection lists only those
+//! that lead to the same detector.
 //!
 //! The first connection that has a message of series 7 claims the name `7-v1`, and says in the claim
 //! which beginnings it has outlived. Another connection shares the name if both halves of the proof
@@ -20,7 +21,9 @@ use chunkcast_wire::plant::{Flaw, planted};
 
 use crate::cluster::{Cluster, unless_closed};
 use crate::lock;
-use crate::names::{hidden, last_part, parent, split_unseated, split_use, unseated, with_use};
+use crate::names::{
+    detector_of, hidden, last_part, parent, split_unseated, split_use, unseated, with_use,
+};
 use crate::note::is_a_series;
 
 /// A claim names the latest connections only. An older one that still stands is seated apart.
@@ -111,8 +114,8 @@ impl Seating {
             {
                 if turn > taken + 1 {
                     tracing::warn!(
-                        "{stated} may be from before a restart of the detector, so this series is \
-                         stored as {name}; see `chunkcast ingest join`"
+                        "{stated} may be another detector's, or from before this one's restart, so \
+                         this series is stored as {name}; see `chunkcast ingest join` and --detector"
                     );
                 }
                 return Ok(name);
@@ -122,7 +125,7 @@ impl Seating {
     }
 
     /// The connections whose beginning `token` has outlived, as far as that can be shown now.
-    async fn prove(
+    pub async fn prove(
         &self,
         cluster: &impl Cluster,
         detector: &impl Detector,
@@ -132,6 +135,10 @@ impl Seating {
         let prefix = hidden(run, "connection");
         let ids = cluster.list(&prefix).await?;
         let tokens = ids.iter().rev().filter_map(|it| it.as_str().strip_prefix(&prefix));
+        let may_be_peer = |it: &&str| {
+            detector_of(it).zip(detector_of(token)).is_none_or(|(theirs, own)| theirs == own)
+        };
+        let tokens = tokens.filter(may_be_peer);
         let mut listed = BTreeSet::from_iter(tokens.take(MAX_PEERS).map(String::from));
         listed.remove(token);
         let known = lock(&self.outlived).get(token).cloned().unwrap_or_default();

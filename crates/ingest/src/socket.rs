@@ -1,7 +1,8 @@
 //! One TCP connection to a detector, which does what its [`Link`] decides.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
-use std::net::{Shutdown, SocketAddr, TcpStream, ToSocketAddrs};
+use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::TrySendError;
@@ -11,20 +12,27 @@ use std::time::{Duration, Instant};
 use chunkcast_sys::HangupGuard;
 use chunkcast_wire::Time;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use socket2::{Domain, SockRef, TcpKeepalive, Type};
+use socket2::{SockRef, TcpKeepalive};
 use tokio::sync::watch;
 
+use crate::cores::lines::Line;
 use crate::cores::link::{
-    Action, Failure, Input, Link, Moment, POLL_EVERY, PROBE_EVERY, QUEUE_SHOWS_WITHIN,
+    Action, Failure, Input, Link, Moment, POLL_EVERY, PROBE_EVERY, QUEUE_SHOWS_WITHIN, Reach,
 };
 use crate::seating::Detector;
 use crate::stream::{Arrival, Event, Reader};
 use crate::witness::{RENEW_EVERY, Tether};
 use crate::{lock, now, zmtp};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long the kernel goes on probing. This is the most that it takes, 24 days.
 const PROBE_FOR: Duration = Duration::from_millis(i32::MAX as u64);
+/// The same once another connection answers. A sender's TCP gives up after about 15 minutes.
+const PROBE_REPLACED_FOR: Duration = Duration::from_secs(20 * 60);
+/// Before it writes, a receiver that is behind reads this much ahead, which is three times what both
+/// kernels usually hold. So a sender that has closed by then loses nothing.
+const MAX_AHEAD_BYTES: usize = 32 << 20;
+const AHEAD_PIECE_BYTES: usize = 256 << 10;
 /// After this long with no answer from the detector, a shared series is seated apart.
 pub const PROOF_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -37,9 +45,11 @@ pub struct Wishes {
     pub has_enough: AtomicBool,
     /// A series is under way that a witness could hand to the next receiver.
     pub needs_witness: AtomicBool,
+    /// A second connection would cut each series in two.
+    pub needs_one_line: AtomicBool,
     proofs_asked: AtomicU64,
-    /// The token of the connection that stands, and how many proofs it has given.
-    pub proofs: watch::Sender<Option<(String, u64)>>,
+    /// The token of each connection that stands, and how many proofs it has given.
+    pub proofs: watch::Sender<BTreeMap<String, u64>>,
 }
 
 impl Wishes {
@@ -56,12 +66,10 @@ impl Wishes {
 impl Detector for Wishes {
     async fn answers_on(&self, token: &str) -> bool {
         let asked = self.proofs_asked.fetch_add(1, Relaxed) + 1;
-        let given =
-            |it: &Option<(String, u64)>| it.as_ref().filter(|it| it.0 == token).map(|it| it.1);
         let mut proofs = self.proofs.subscribe();
-        let settled = proofs.wait_for(|it| given(it).is_none_or(|given| given >= asked));
+        let settled = proofs.wait_for(|it| it.get(token).is_none_or(|given| *given >= asked));
         let settled = tokio::time::timeout(PROOF_PATIENCE, settled).await;
-        matches!(settled, Ok(Ok(proofs)) if given(&proofs).is_some())
+        matches!(settled, Ok(Ok(proofs)) if proofs.contains_key(token))
     }
 }
 
@@ -69,52 +77,107 @@ pub struct Socket<'a> {
     _guard: Option<HangupGuard>,
     stream: TcpStream,
     reader: &'a Reader,
+    line: Line,
+    pub peer: SocketAddr,
     pub link: Link,
+    /// It is empty until the detector has greeted.
+    pub token: String,
+    /// The detector deals no message to a connection that has not finished its handshake.
+    pub bears_tethers: bool,
+    /// What the answer to the last heartbeat must repeat.
+    pub context: Vec<u8>,
+    /// News for which the queue has had no room. No message is read past it.
+    outbox: VecDeque<Arrival>,
+    /// What has been read ahead, and how the connection ends after that.
+    ahead: VecDeque<u8>,
+    end: Option<io::Result<()>>,
+    is_replaced: bool,
     /// A connection for the witness, and the proof that shows that this one has outlived its beginning.
     tether: Option<(Tether, u64)>,
     tether_at: Time,
 }
 
 impl<'a> Socket<'a> {
-    pub fn connect(reader: &'a Reader, needs_guard: bool) -> io::Result<Socket<'a>> {
-        let stream =
-            try_each(&reader.address, |it| TcpStream::connect_timeout(&it, CONNECT_TIMEOUT))?;
+    pub fn new(reader: &'a Reader, line: Line, stream: TcpStream) -> io::Result<Socket<'a>> {
         stream.set_nodelay(true)?;
         stream.set_read_timeout(Some(POLL_EVERY))?;
-        stream.set_write_timeout(Some(CONNECT_TIMEOUT))?;
+        stream.set_write_timeout(Some(WRITE_TIMEOUT))?;
         let probes = TcpKeepalive::new().with_time(PROBE_EVERY).with_interval(PROBE_EVERY);
         SockRef::from(&stream).set_tcp_keepalive(&probes)?;
         SockRef::from(&stream).set_tcp_user_timeout(Some(PROBE_FOR))?;
         let warn = |error| tracing::warn!("if a disk hangs, end this with SIGTERM only: {error}");
-        let guard = needs_guard.then(|| HangupGuard::start(&stream).map_err(warn).ok()).flatten();
-        let link = Link::new(now());
-        Ok(Socket { _guard: guard, stream, reader, link, tether: None, tether_at: Time::ZERO })
+        let guard = reader.needs_guard.then(|| HangupGuard::start(&stream).map_err(warn).ok());
+        let mut link = Link::new(now());
+        link.has_no_heartbeats = reader.sender.has_no_heartbeats;
+        Ok(Socket {
+            _guard: guard.flatten(),
+            peer: stream.peer_addr()?,
+            stream,
+            reader,
+            line,
+            link,
+            token: String::new(),
+            bears_tethers: false,
+            context: Vec::new(),
+            outbox: VecDeque::new(),
+            ahead: VecDeque::new(),
+            end: None,
+            is_replaced: false,
+            tether: None,
+            tether_at: Time::ZERO,
+        })
     }
 
-    /// Another connection that is known to have stood at the same time as this one.
-    pub fn into_tether(self) -> Option<Tether> {
-        self.tether.filter(|(_, proof)| self.link.proofs_given() >= *proof).map(|it| it.0)
+    /// It gives no more proofs.
+    fn withdraw(&self) {
+        self.reader.wishes.proofs.send_modify(|it| _ = it.remove(&self.token));
+    }
+
+    /// Returns the news that is left, and another connection that is known to have stood at the same
+    /// time as this one.
+    pub fn close(self) -> (VecDeque<Arrival>, Option<Tether>) {
+        self.withdraw();
+        let tether = self.tether.filter(|(_, proof)| self.link.proofs_given() >= *proof);
+        (self.outbox, tether.map(|it| it.0))
     }
 
     fn renew_tether(&mut self) {
-        let Reader { wishes, address, .. } = self.reader;
-        if wishes.needs_witness.load(Relaxed) && !self.link.has_left() && now() >= self.tether_at {
+        let wishes = &self.reader.wishes;
+        let is_needed = wishes.needs_witness.load(Relaxed) && !self.link.has_left();
+        if is_needed && self.bears_tethers && now() >= self.tether_at {
             let with_proof = |it| (it, wishes.proofs_asked.fetch_add(1, Relaxed) + 1);
-            self.tether = Tether::open(address).ok().map(with_proof);
+            self.tether = Tether::open(self.peer).ok().map(with_proof);
             self.tether_at = now() + RENEW_EVERY;
         }
     }
 
-    /// Waits for room in the queue, and meanwhile shows the detector that this receiver lives.
-    pub fn hand_on(&mut self, mut arrival: Arrival) {
-        loop {
-            arrival = match self.reader.queue.try_send(arrival) {
-                Ok(()) => return,
-                Err(TrySendError::Full(arrival)) => arrival,
-                Err(TrySendError::Disconnected(_)) => {
-                    return self.reader.wishes.leave_within(Duration::ZERO);
+    /// This does not wait, since a detector drops a connection whose handshake takes long.
+    pub fn post(&mut self, event: Event) {
+        self.outbox.push_back(Arrival::Event(event));
+        self.flush_outbox();
+    }
+
+    /// Returns whether all has found room.
+    fn flush_outbox(&mut self) -> bool {
+        while let Some(arrival) = self.outbox.pop_front() {
+            match self.reader.queue.try_send((self.line, arrival, thread::current())) {
+                Ok(()) => {}
+                Err(TrySendError::Full((_, arrival, _))) => {
+                    self.outbox.push_front(arrival);
+                    return false;
                 }
-            };
+                Err(TrySendError::Disconnected(_)) => {
+                    self.reader.wishes.leave_within(Duration::ZERO);
+                }
+            }
+        }
+        true
+    }
+
+    /// Waits for room in the queue, and meanwhile shows the detector that this receiver lives.
+    pub fn hand_on(&mut self, arrival: Arrival) {
+        self.outbox.push_back(arrival);
+        while !self.flush_outbox() {
             // The thread that takes an arrival wakes this one.
             thread::park_timeout(POLL_EVERY);
             // This fails only if the connection is broken, which the next read shows.
@@ -134,11 +197,20 @@ impl<'a> Socket<'a> {
         if leave_by.is_some_and(|it| it > Instant::now()) {
             self.renew_tether();
         }
+        let lines = lock(&self.reader.lines);
+        let is_spare = lines.is_spare(self.line) && wishes.needs_one_line.load(Relaxed);
+        let is_replaced = lines.is_replaced(self.line);
+        drop(lines);
+        if std::mem::replace(&mut self.is_replaced, is_replaced) != is_replaced {
+            let time = if is_replaced { PROBE_REPLACED_FOR } else { PROBE_FOR };
+            SockRef::from(&self.stream).set_tcp_user_timeout(Some(time))?;
+        }
+        self.flush_outbox();
         let moment = Moment {
             proofs_asked: wishes.proofs_asked.load(Relaxed),
             now,
             unheard: chunkcast_sys::tcp_silence(&self.stream)?,
-            is_to_leave: leave_by.is_some(),
+            is_to_leave: leave_by.is_some() || is_spare,
             is_overdue: leave_by.is_some_and(|it| it <= Instant::now()),
             has_enough: wishes.has_enough.load(Relaxed),
         };
@@ -149,38 +221,64 @@ impl<'a> Socket<'a> {
     fn act(&mut self, action: Action) -> io::Result<()> {
         match action {
             Action::Ping(number) => drop(zmtp::ping(&mut self.stream, number)),
-            Action::ShowLife => drop(zmtp::show_life(&mut self.stream)),
+            Action::ShowLife { is_behind } => {
+                if is_behind {
+                    self.read_ahead();
+                }
+                if self.end.is_none() {
+                    drop(zmtp::pong(&mut self.stream, &std::mem::take(&mut self.context)));
+                }
+            }
             Action::Listen if self.stays_silent(QUEUE_SHOWS_WITHIN) => self.tell(Input::Quiet)?,
             Action::Listen => {}
             Action::Leave { is_mid_stream } => {
                 drop(self.stream.shutdown(Shutdown::Write));
-                self.reader.wishes.proofs.send_replace(None);
+                self.withdraw();
                 if is_mid_stream {
-                    self.hand_on(Arrival::Event(Event::LeftInMidStream));
+                    self.post(Event::LeftInMidStream);
                 }
             }
-            Action::Knock { needs_greeting } => {
-                let is_answered = match needs_greeting {
-                    true => Tether::open(&self.reader.address).is_ok(),
-                    false => try_each(&self.reader.address, knock).is_ok(),
-                };
-                self.tell(Input::Knocked { is_answered })?;
-            }
-            Action::InReach(is_in_reach) => {
-                self.hand_on(Arrival::Event(Event::InReach(is_in_reach)))
+            Action::Reach(reach) => {
+                lock(&self.reader.lines).set(self.line, reach);
+                self.post(Event::InReach(reach == Reach::Answers));
             }
             Action::Proved(count) => {
                 let proofs = &self.reader.wishes.proofs;
-                proofs.send_modify(|it| it.iter_mut().for_each(|it| it.1 = count));
+                proofs.send_modify(|it| {
+                    it.get_mut(&self.token).into_iter().for_each(|it| *it = count)
+                });
             }
             Action::Fail(failure) => return Err(error_of(failure)),
         }
         Ok(())
     }
 
-    fn stays_silent(&self, patience: Duration) -> bool {
+    /// Reads until the sender has no more, or for as long as a stream may keep the messages waiting.
+    fn read_ahead(&mut self) {
+        let (began, mut piece) = (Instant::now(), Vec::new());
+        while self.end.is_none() && self.ahead.len() < MAX_AHEAD_BYTES {
+            let may_wait = began.elapsed() < POLL_EVERY;
+            if !self.has_bytes_within(if may_wait { QUEUE_SHOWS_WITHIN } else { Duration::ZERO }) {
+                return;
+            }
+            piece.resize(AHEAD_PIECE_BYTES, 0);
+            let room = AHEAD_PIECE_BYTES.min(MAX_AHEAD_BYTES - self.ahead.len());
+            match self.stream.read(&mut piece[..room]) {
+                Ok(0) => self.end = Some(Ok(())),
+                Ok(count) => self.ahead.extend(&piece[..count]),
+                Err(it) if matches!(it.kind(), ErrorKind::Interrupted | ErrorKind::WouldBlock) => {}
+                Err(error) => self.end = Some(Err(error)),
+            }
+        }
+    }
+
+    pub fn stays_silent(&self, patience: Duration) -> bool {
+        self.ahead.is_empty() && self.end.is_none() && !self.has_bytes_within(patience)
+    }
+
+    fn has_bytes_within(&self, patience: Duration) -> bool {
         let patience = Timespec::try_from(patience).expect("it is short");
-        poll(&mut [PollFd::new(&self.stream, PollFlags::IN)], Some(&patience)) == Ok(0)
+        poll(&mut [PollFd::new(&self.stream, PollFlags::IN)], Some(&patience)) != Ok(0)
     }
 }
 
@@ -201,7 +299,13 @@ impl Read for Socket<'_> {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         loop {
             let began = now();
-            let outcome = self.stream.read(into);
+            let outcome = if !self.ahead.is_empty() {
+                self.ahead.read(into)
+            } else if let Some(end) = &mut self.end {
+                std::mem::replace(end, Ok(())).map(|()| 0)
+            } else {
+                self.stream.read(into)
+            };
             let waited = now() - began;
             match outcome {
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
@@ -225,27 +329,12 @@ impl Write for Socket<'_> {
     }
 }
 
-/// Asks whether the detector listens. The last step of TCP's handshake is held back and then replaced
-/// by a reset, so the detector's program sees no connection, and deals it no message.
-fn knock(address: SocketAddr) -> io::Result<()> {
-    let socket = socket2::Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-    socket.set_tcp_quickack(false)?;
-    socket.set_linger(Some(Duration::ZERO))?;
-    socket.connect_timeout(&address.into(), PROBE_EVERY)
-}
-
 fn error_of(failure: Failure) -> io::Error {
     match failure {
         Failure::NoGreeting => zmtp::violation("it does not greet"),
         Failure::OversizedMessageStops => {
             zmtp::violation("it announced over 1 GiB, and does not send it")
         }
-        Failure::OnlyNewConnectionsWork => io::Error::other("it answers only on new connections"),
         Failure::NoCloseAfterLeaving => ErrorKind::TimedOut.into(),
     }
-}
-
-pub fn try_each<T>(address: &str, connect: impl Fn(SocketAddr) -> io::Result<T>) -> io::Result<T> {
-    let nowhere = Err(ErrorKind::AddrNotAvailable.into());
-    address.to_socket_addrs()?.fold(nowhere, |outcome, it| outcome.or_else(|_| connect(it)))
 }

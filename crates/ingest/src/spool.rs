@@ -6,6 +6,7 @@
 //! Beside the messages is a note for each series that has had no last verdict: a line with its name.
 //! Earlier releases wrote a second line, which is not read. The root has a file for each run, which names the series that ended last.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
@@ -55,6 +56,8 @@ struct State {
     folder: Arc<Folder>,
     /// Earlier folders, one for each mount that has come since the start. Files only move onwards.
     covered: Vec<Arc<Folder>>,
+    /// The files that have been adopted where they lie, since they cannot be moved.
+    unmoved: BTreeSet<PathBuf>,
 }
 
 /// A message in the spool. It stays there until it is given to [`Spool::remove`].
@@ -63,7 +66,8 @@ type Entry = cores::File;
 impl Spool {
     pub fn open(place: &Place) -> io::Result<(Spool, Left)> {
         let (folder, left) = place.claim()?;
-        let state = Mutex::new(State { folder: Arc::new(folder), covered: Vec::new() });
+        let (covered, unmoved) = Default::default();
+        let state = Mutex::new(State { folder: Arc::new(folder), covered, unmoved });
         Ok((Spool { place: place.clone(), state }, left))
     }
 
@@ -81,6 +85,15 @@ impl Spool {
         Ok(Some(left))
     }
 
+    /// What has been left since the spool was opened, and all that other runs have left.
+    pub fn sweep(&self) -> io::Result<Left> {
+        let (folder, Place { root, run, .. }) = (self.folder(), &self.place);
+        match folder.is_at_its_path() {
+            true => folder.sweep(root, run, |it| self.state().unmoved.contains(it)),
+            false => Ok(Left::default()),
+        }
+    }
+
     /// Moves what a mount has covered to where the next receiver will look.
     pub fn uncover(&self) -> io::Result<()> {
         let covered = self.state().covered.clone();
@@ -89,6 +102,7 @@ impl Spool {
 
     /// Reads the notes that were left, and finds the messages.
     pub fn adopt(&self, left: &Left) -> Inheritance {
+        self.state().unmoved.extend(left.own.iter().filter(|it| it.is_absolute()).cloned());
         let names = left.own.iter().filter(|it| !has_extension(it, NOTE));
         let adopt = |name: PathBuf| {
             // If this fails, so does reading it, and that is reported.

@@ -1,9 +1,10 @@
-//! The thread on which a detector's messages arrive, in order with the news of its connection.
+//! A detector's messages as they arrive, in order with the news of their connections.
 
 use std::io::{self, BufReader, ErrorKind, Read};
+use std::net::{SocketAddr, TcpStream};
 use std::process::Command;
-use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::{Arc, Mutex};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
@@ -11,12 +12,13 @@ use chunkcast_client::Bytes;
 use chunkcast_wire::Time;
 
 use crate::cores::Handover;
+use crate::cores::lines::{Line, Lines};
 use crate::cores::link::{Awaited, Input};
 use crate::header::{Header, Kind};
-use crate::names::unique_id;
+use crate::names::token;
 use crate::socket::{Socket, Wishes, await_byte, is_drained};
 use crate::zmtp::{self, Frame};
-use crate::{IngestError, message, now, unix_seconds, witness};
+use crate::{IngestError, lock, message, now, unix_seconds, witness};
 
 /// Messages that wait between the two threads. They are lost if this process is killed, so they are few.
 const MAX_QUEUED_MESSAGES: usize = 16;
@@ -27,22 +29,31 @@ const PIECE_BYTES: u64 = 16 << 20;
 /// A longer message is not looked at on this thread.
 const MAX_END_BYTES: usize = 512;
 const READ_BUFFER_BYTES: usize = 64 << 10;
-const RECONNECT_AFTER: Duration = Duration::from_millis(100);
-/// This is for a peer that breaks the protocol, and for a name or a route that is missing.
-const RECONNECT_SLOWLY_AFTER: Duration = Duration::from_secs(1);
+/// ZeroMQ says at once that it is ready, and takes a ping before that for an error.
+const READY_PATIENCE: Duration = Duration::from_secs(1);
+
+/// What the user knows of the detector.
+#[derive(Default)]
+pub struct Sender {
+    /// The same for all receivers of one detector, and for no other.
+    pub name: Option<String>,
+    pub has_no_heartbeats: bool,
+}
 
 /// A connection to a detector, which is made again whenever it breaks.
 ///
-/// Only the thread that [`Stream::new`] starts has sockets, so it may have a table of descriptors to
-/// itself.
+/// Only the thread that [`Stream::new`] starts and its children have sockets, so they may have a table
+/// of descriptors to themselves.
 pub struct Stream {
-    /// Set this if it has no such table. A child process then ends each connection after a kill.
+    /// Set this if they have no such table. A child process then ends each connection after a kill.
     pub shares_descriptors: bool,
     go: SyncSender<bool>,
-    arrivals: Receiver<Arrival>,
-    thread: Thread,
+    arrivals: Receiver<Queued>,
     pub(crate) wishes: Arc<Wishes>,
 }
+
+/// The thread is woken when its arrival is taken. Line 0 is a connection that could not be made.
+type Queued = (Line, Arrival, Thread);
 
 pub(crate) enum Arrival {
     /// The parts of one ZeroMQ message, which reached this host after `came_after`.
@@ -60,7 +71,7 @@ pub(crate) enum Arrival {
 }
 
 pub(crate) enum Event {
-    /// The detector has greeted on a new connection, and deals it no message until `go` is dropped.
+    /// The detector has greeted on a new connection, and sends no message on it until `go` is dropped.
     Greeted {
         token: String,
         /// What the witness of an earlier receiver vouches for.
@@ -74,6 +85,8 @@ pub(crate) enum Event {
     InReach(bool),
     /// The connection broke or could not be made.
     Broken(io::Error),
+    /// The connection has ended after the receiver left it.
+    Closed,
     /// The connection ended in the middle of a message.
     CutShort,
     LeftInMidStream,
@@ -83,22 +96,36 @@ impl Stream {
     /// Starts the thread, in the network of the calling thread, but takes no message yet.
     ///
     /// The `witness` is a program that gives two further arguments to [`crate::serve_as_witness`].
-    pub fn new(address: &str, witness: Command) -> Result<Stream, IngestError> {
+    pub fn new(address: &str, sender: Sender, witness: Command) -> Result<Stream, IngestError> {
         let address = host_and_port(address).ok_or_else(|| IngestError::Address(address.into()))?;
         let (go, may_go) = sync_channel(1);
         let (queue, arrivals) = sync_channel(MAX_QUEUED_MESSAGES);
         let wishes = Arc::new(Wishes::default());
-        let reader = Reader { address: address.into(), wishes: wishes.clone(), queue };
-        let run = move || may_go.recv().map(|needs_guard| reader.run(needs_guard, witness));
-        let thread = thread::Builder::new().name("socket".into()).spawn(run)?.thread().clone();
-        Ok(Stream { shares_descriptors: false, go, arrivals, thread, wishes })
+        let mut reader = Reader {
+            address: address.into(),
+            sender,
+            wishes: wishes.clone(),
+            queue,
+            lines: Mutex::default(),
+            needs_guard: false,
+            witness: Mutex::new(Some(witness)),
+        };
+        thread::Builder::new().name("dial".into()).spawn(move || {
+            let Ok(needs_guard) = may_go.recv() else { return };
+            reader.needs_guard = needs_guard;
+            reader.keep_connected();
+        })?;
+        Ok(Stream { shares_descriptors: false, go, arrivals, wishes })
     }
 
     /// From now on the detector gives this receiver its share of the messages. They end after the
     /// departure, with the last that the detector has sent.
-    pub(crate) fn connect(self) -> impl Iterator<Item = Arrival> {
+    pub(crate) fn connect(self) -> impl Iterator<Item = (Line, Arrival)> {
         self.go.send(self.shares_descriptors).expect("the thread waits for this");
-        self.arrivals.into_iter().inspect(move |_| self.thread.unpark())
+        self.arrivals.into_iter().map(|(line, arrival, thread)| {
+            thread.unpark();
+            (line, arrival)
+        })
     }
 }
 
@@ -116,41 +143,48 @@ enum Taken {
 
 pub(crate) struct Reader {
     pub address: String,
+    pub sender: Sender,
     pub wishes: Arc<Wishes>,
-    pub queue: SyncSender<Arrival>,
+    pub queue: SyncSender<Queued>,
+    pub lines: Mutex<Lines>,
+    pub needs_guard: bool,
+    witness: Mutex<Option<Command>>,
 }
 
 impl Reader {
-    fn run(&self, needs_guard: bool, witness: Command) {
-        while !self.wishes.is_to_leave() {
-            let (error, is_reached) = match Socket::connect(self, needs_guard) {
-                Ok(socket) => {
-                    let mut socket = BufReader::with_capacity(READ_BUFFER_BYTES, socket);
-                    let Err(error) = self.read_all(&mut socket);
-                    self.wishes.proofs.send_replace(None);
-                    if socket.get_ref().link.has_left() {
-                        return self.leave_witness(socket.into_inner(), witness);
-                    }
-                    (error, true)
-                }
-                Err(error) => (error, false),
-            };
-            let is_soon = match error.kind() {
-                ErrorKind::ConnectionRefused | ErrorKind::TimedOut => true,
-                kind => is_reached && kind != ErrorKind::InvalidData,
-            };
-            if self.queue.send(Arrival::Event(Event::Broken(error))).is_err() {
-                return;
+    /// Returns why the connection has ended.
+    pub fn read_connection(&self, line: Line, stream: TcpStream) -> ErrorKind {
+        let mut socket = match Socket::new(self, line, stream) {
+            Ok(socket) => BufReader::with_capacity(READ_BUFFER_BYTES, socket),
+            Err(error) => {
+                let kind = error.kind();
+                self.send(line, Event::Broken(error));
+                return kind;
             }
-            thread::sleep(if is_soon { RECONNECT_AFTER } else { RECONNECT_SLOWLY_AFTER });
+        };
+        let Err(error) = self.read_all(&mut socket);
+        let (kind, has_left) = (error.kind(), socket.get_ref().link.has_left());
+        let (news, tether) = socket.into_inner().close();
+        news.into_iter().for_each(|it| drop(self.queue.send((line, it, thread::current()))));
+        if let Some(tether) = tether.filter(|_| has_left) {
+            self.leave_witness(line, tether);
+        }
+        self.send(line, if has_left { Event::Closed } else { Event::Broken(error) });
+        kind
+    }
+
+    pub fn send(&self, line: Line, event: Event) {
+        if self.queue.send((line, Arrival::Event(event), thread::current())).is_err() {
+            self.wishes.leave_within(Duration::ZERO);
         }
     }
 
-    fn leave_witness(&self, socket: Socket, witness: Command) {
-        let Some(tether) = socket.into_tether() else { return };
+    fn leave_witness(&self, line: Line, tether: witness::Tether) {
         let (answer, answered) = sync_channel(1);
-        drop(self.queue.send(Arrival::Event(Event::Left(answer))));
-        if let Ok(Some(handover)) = answered.recv() {
+        self.send(line, Event::Left(answer));
+        if let Ok(Some(handover)) = answered.recv()
+            && let Some(witness) = lock(&self.witness).take()
+        {
             let series = &handover.series;
             match tether.leave(witness, &self.address, &handover) {
                 Ok(()) => tracing::info!("a witness keeps {series} for the next receiver"),
@@ -182,16 +216,30 @@ impl Reader {
     }
 
     fn shake_hands(&self, socket: &mut Socket) -> io::Result<()> {
-        socket.link.answers_pings = zmtp::greet(socket)?;
-        let (token, (go, may_go)) = (unique_id(unix_seconds(), rand::random()), sync_channel(0));
-        self.wishes.proofs.send_replace(Some((token.clone(), 0)));
+        let is_recent = zmtp::greet(socket)?;
+        (socket.link.answers_pings, socket.bears_tethers) = (is_recent, is_recent);
+        let token = token(unix_seconds(), rand::random(), &self.detectors_name(socket.peer));
+        self.wishes.proofs.send_modify(|it| _ = it.insert(token.clone(), 0));
+        socket.token = token.clone();
+        let (go, may_go) = sync_channel(0);
         let handover = witness::ask(&self.address).ok();
-        socket.hand_on(Arrival::Event(Event::Greeted { token, handover, go }));
+        socket.post(Event::Greeted { token, handover, go });
         // A receiver that is stalled would keep the detector's handshake waiting for too long.
         let _ = may_go.recv_timeout(2 * crate::taking::ANNOUNCE_PATIENCE);
-        zmtp::say_ready(socket)?;
-        socket.hand_on(Arrival::Event(Event::Connected));
+        if !is_recent {
+            socket.stays_silent(READY_PATIENCE);
+        }
+        zmtp::say_ready(socket, !is_recent)?;
+        socket.post(Event::Connected);
         Ok(())
+    }
+
+    /// A loopback address means another program on each host.
+    fn detectors_name(&self, peer: SocketAddr) -> String {
+        self.sender.name.clone().unwrap_or_else(|| match peer.ip().is_loopback() {
+            true => format!("{peer} on {}", rustix::system::uname().nodename().to_string_lossy()),
+            false => peer.to_string(),
+        })
     }
 }
 
@@ -203,8 +251,9 @@ fn read_message(socket: &mut BufReader<Socket>) -> io::Result<Taken> {
         let (bytes, is_last) = match zmtp::read_frame(socket)? {
             Frame::Part { bytes, is_last } => (bytes, is_last),
             Frame::Command(command) => {
-                // Messages may still wait to be read on a connection that takes no answer.
-                drop(zmtp::answer(&command, socket.get_mut()));
+                if let Some(context) = zmtp::context_of(&command) {
+                    socket.get_mut().context = context.into();
+                }
                 if count == 0 {
                     return Ok(Taken::Command(command));
                 }

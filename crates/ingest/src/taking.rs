@@ -1,5 +1,6 @@
 //! The thread that hands the stream's messages and the news of its connection to the cores.
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -8,6 +9,7 @@ use std::time::Duration;
 use chunkcast_wire::Time;
 use tokio::time::{sleep, timeout};
 
+use crate::cores::lines::Line;
 use crate::cores::{Cores, Write};
 use crate::driver::Driver;
 use crate::stream::{Arrival, Event, Stream};
@@ -27,14 +29,18 @@ pub async fn take_all(stream: Stream, is_shared: bool, driver: &Arc<Driver>) {
         }
         driver.cores().counts().set_stalled(false);
     }
-    let mut news = News::default();
-    for arrival in stream.connect() {
+    let (mut news, mut last_line) = (News::default(), 0);
+    for (line, arrival) in stream.connect() {
+        if std::mem::replace(&mut last_line, line) != line {
+            driver.cores().turn_to(line);
+        }
         match arrival {
             Arrival::Parts { parts, came_after } => {
                 for message in message::split(&parts) {
                     let refused = driver.change(|cores, now| {
                         let write = cores.name(now, unix_seconds(), message);
                         driver.wishes.needs_witness.store(cores.handover().is_some(), Relaxed);
+                        driver.wishes.needs_one_line.store(cores.needs_one_line(), Relaxed);
                         (!offer(cores, now, &write, came_after)).then_some(write)
                     });
                     if let Some(write) = refused {
@@ -51,18 +57,17 @@ pub async fn take_all(stream: Stream, is_shared: bool, driver: &Arc<Driver>) {
                 driver.wishes.needs_witness.store(handover.is_some(), Relaxed);
                 driver.cores().connect(token.clone(), handover);
                 if is_shared {
+                    tokio::spawn(driver.clone().keep_proving(token.clone()));
                     let announced = tokio::spawn(driver.clone().announce(token));
                     drop(timeout(ANNOUNCE_PATIENCE, announced).await);
                 }
                 drop(go);
             }
-            Arrival::Event(event) => driver.change(|cores, now| news.take_note(cores, now, event)),
+            Arrival::Event(event) => {
+                driver.change(|cores, now| news.take_note(cores, now, line, event))
+            }
         }
     }
-    driver.change(|cores, now| {
-        cores.counts().is_connected = false;
-        cores.disconnect(now);
-    });
 }
 
 fn offer(cores: &mut Cores, now: Time, write: &Write, came_after: Time) -> bool {
@@ -89,31 +94,42 @@ async fn accept(driver: &Arc<Driver>, write: Write, came_after: Time) {
 #[derive(Default)]
 struct News {
     violations: u64,
+    /// The connections on which the detector answers.
+    in_reach: BTreeSet<Line>,
+    /// Those that have finished their handshakes.
+    ready: BTreeSet<Line>,
     /// The causes of failed attempts that have been logged since the last connection.
     causes: Vec<String>,
 }
 
 impl News {
-    fn take_note(&mut self, cores: &mut Cores, now: Time, event: Event) {
+    fn take_note(&mut self, cores: &mut Cores, now: Time, line: Line, event: Event) {
         match event {
             Event::Greeted { .. } => unreachable!("the caller deals with it"),
             Event::Left(answer) => drop(answer.send(cores.handover().cloned())),
             Event::Connected => {
-                cores.counts().is_connected = true;
+                self.ready.insert(line);
+                self.in_reach.insert(line);
                 self.causes.clear();
                 tracing::info!("connected to the detector");
             }
             Event::InReach(true) => {
-                cores.counts().is_connected = true;
-                tracing::info!("the detector answers again");
+                if self.ready.contains(&line) && self.in_reach.insert(line) {
+                    tracing::info!("the detector answers again");
+                }
             }
             Event::InReach(false) => {
-                cores.counts().is_connected = false;
-                tracing::warn!("lost the detector: it is off, or the network is cut");
+                if self.in_reach.remove(&line) {
+                    tracing::warn!("lost the detector: it is off, or the network is cut");
+                }
             }
-            Event::Broken(why) => {
+            Event::Closed | Event::Broken(_) => {
                 cores.disconnect(now);
-                self.explain(std::mem::take(&mut cores.counts().is_connected), &why);
+                self.ready.remove(&line);
+                let was_connected = self.in_reach.remove(&line);
+                if let (Event::Broken(why), true) = (event, self.in_reach.is_empty()) {
+                    self.explain(was_connected, &why);
+                }
             }
             Event::CutShort => {
                 cores.counts().dropped += 1;
@@ -124,6 +140,7 @@ impl News {
                 "left in mid-stream, so the detector drops what it had queued for this receiver"
             ),
         }
+        cores.counts().is_connected = !self.in_reach.is_empty();
     }
 
     fn explain(&mut self, was_connected: bool, why: &io::Error) {

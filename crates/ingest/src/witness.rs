@@ -4,11 +4,11 @@
 //! go on over a new connection only if some connection stood at every moment in between. A receiver
 //! that stops in mid-series leaves a process behind, the *witness*, which keeps one.
 //!
-//! The witness's connection is a [`Tether`], which is dealt no message. The detector drops such a
-//! connection after 30 s, so the witness opens a new one before that, and then tests the old one.
+//! The witness's connection is a [`Tether`], which ZeroMQ deals no message since 4.3.3. An earlier one
+//! would, and so gets no witness. The detector drops a tether after 30 s, so the witness opens a new one before that, and then tests the old one.
 
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::TcpStream;
+use std::net::{TcpStream, ToSocketAddrs};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
@@ -19,8 +19,8 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::geteuid;
 
 use crate::cores::Handover;
+use crate::dialling::try_each;
 use crate::message::short_hash;
-use crate::socket::try_each;
 use crate::zmtp;
 
 /// How long a witness waits for the next receiver.
@@ -34,7 +34,7 @@ const MAX_HANDOVER_BYTES: u64 = 4096;
 pub struct Tether(TcpStream);
 
 impl Tether {
-    pub fn open(address: &str) -> io::Result<Tether> {
+    pub fn open(address: impl ToSocketAddrs) -> io::Result<Tether> {
         let mut stream = try_each(address, |it| TcpStream::connect_timeout(&it, PATIENCE))?;
         stream.set_read_timeout(Some(PATIENCE))?;
         zmtp::await_signature(&mut stream).map(|()| Tether(stream))

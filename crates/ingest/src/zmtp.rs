@@ -31,8 +31,9 @@ pub enum Frame {
     Command(Vec<u8>),
 }
 
-/// Returns whether the peer answers a [`ping`], which came with version 3.1. The peer deals this
-/// connection no message until [`say_ready`].
+/// Returns whether the peer speaks version 3.1, as ZeroMQ does since 4.3.3. Such a peer answers a
+/// [`ping`], and deals no message to a connection before [`say_ready`]. An earlier one deals messages
+/// from the moment that it accepts a connection.
 pub fn greet(peer: &mut (impl Read + Write)) -> io::Result<bool> {
     let mut greeting = [0; GREETING_BYTES];
     greeting[..=VERSION_END].copy_from_slice(&[&SIGNATURE[..], &[3, 1]].concat());
@@ -49,7 +50,7 @@ pub fn greet(peer: &mut (impl Read + Write)) -> io::Result<bool> {
     Ok((greeting[10], greeting[11]) >= (3, 1))
 }
 
-/// ZeroMQ begins its greeting at once, and deals no message to a connection that does not greet in return.
+/// ZeroMQ begins its greeting at once.
 pub fn await_signature(peer: &mut impl Read) -> io::Result<()> {
     peer.read_exact(&mut [0; SIGNATURE.len()])
 }
@@ -61,8 +62,15 @@ pub fn draw_version(peer: &mut (impl Read + Write)) -> io::Result<()> {
     peer.read_exact(&mut [0])
 }
 
-pub fn say_ready(peer: &mut (impl Read + Write)) -> io::Result<()> {
-    write_command(peer, READY, b"\x0bSocket-Type\0\0\0\x04PULL")?;
+/// ZeroMQ 4.2 to 4.3.2 have heartbeats and greet as 3.0, so only the answer to a ping tells them from
+/// 4.1. That ping goes in the same write, since no sender can have finished before it.
+pub fn say_ready(peer: &mut (impl Read + Write), with_ping: bool) -> io::Result<()> {
+    let mut commands = Vec::new();
+    write_command(&mut commands, READY, b"\x0bSocket-Type\0\0\0\x04PULL")?;
+    if with_ping {
+        ping(&mut commands, 0)?;
+    }
+    peer.write_all(&commands)?;
     match read_frame(peer)? {
         Frame::Command(ready) if socket_type(&ready) == Some(b"PUSH") => Ok(()),
         _ => Err(violation("it is no PUSH socket")),
@@ -88,14 +96,10 @@ pub fn read_frame(peer: &mut impl Read) -> io::Result<Frame> {
     peer.read_exact(&mut command).map(|()| Frame::Command(command))
 }
 
-/// A peer that sends heartbeats closes a connection on which they get no answer.
-pub fn answer(command: &[u8], peer: &mut impl Write) -> io::Result<()> {
-    match command.strip_prefix(PING).and_then(|it| it.get(PING_TTL_BYTES..)) {
-        Some(context) if context.len() <= MAX_PING_CONTEXT_BYTES => {
-            write_command(peer, PONG, context)
-        }
-        _ => Ok(()),
-    }
+/// What the answer to a heartbeat must repeat.
+pub fn context_of(command: &[u8]) -> Option<&[u8]> {
+    let context = command.strip_prefix(PING)?.get(PING_TTL_BYTES..)?;
+    context.get(..context.len().min(MAX_PING_CONTEXT_BYTES))
 }
 
 /// The ping's time to live is 0, so the peer expects no further one. Its answer repeats the number.
@@ -104,14 +108,15 @@ pub fn ping(peer: &mut impl Write, number: u64) -> io::Result<()> {
 }
 
 /// A peer with heartbeats takes any traffic for a sign of life, and does not answer a pong.
-pub fn show_life(peer: &mut impl Write) -> io::Result<()> {
-    write_command(peer, PONG, &[])
+pub fn pong(peer: &mut impl Write, context: &[u8]) -> io::Result<()> {
+    write_command(peer, PONG, context)
 }
 
 pub fn kind_of(command: &[u8]) -> Command {
     match command.strip_prefix(PONG).and_then(|it| it.try_into().ok()) {
         Some(number) => Command::Pong(u64::from_be_bytes(number)),
         None if command.starts_with(PING) => Command::Ping,
+        None if command == PONG => Command::BarePong,
         None => Command::Other,
     }
 }
@@ -147,7 +152,8 @@ mod tests {
         bolero::check!().for_each(|bytes: &[u8]| {
             drop(read_frame(&mut &*bytes));
             socket_type(&[READY, bytes].concat());
-            answer(&[PING, bytes].concat(), &mut Vec::new()).unwrap();
+            let heartbeat = [PING, bytes].concat();
+            pong(&mut Vec::new(), context_of(&heartbeat).unwrap_or_default()).unwrap();
         });
     }
 }

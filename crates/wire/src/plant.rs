@@ -26,7 +26,7 @@ pub enum Flaw {
     SeatNeedsNoProof,
     StalledReceiverIsSilent,
     ReceiverTrustsTcpProbes,
-    ReceiverForgetsRetransmissions,
+    ReceiverHangsUp,
     ReceiverLeavesAtOnce,
     /// Every receiver NACKs every gap at once, and the writer answers each NACK.
     NoNackSuppression,

@@ -14,4 +14,4 @@ A detector before ZMTP 3.1 answers no ping, and the guide rules a forwarder out 
 
 The receiver also dropped every error of a connect but a refusal, so a mistyped name was never reported. It now logs each cause once.
 
-**Test.** `scripts/repro/interfaces/receiver-is-deaf-behind-a-port-forwarder` and `receiver-hides-why-it-cannot-connect`, and the planted flaws `ReceiverTrustsTcpProbes` and `ReceiverForgetsRetransmissions`.
+**Test.** `scripts/repro/interfaces/receiver-is-deaf-behind-a-port-forwarder` and `receiver-hides-why-it-cannot-connect`, and the planted flaws `ReceiverTrustsTcpProbes` and `ReceiverHangsUp`.

@@ -1,8 +1,11 @@
-//! One connection to a detector: when it is dead, and when it can be left.
+//! One connection to a detector: what may be sent on it, and when it can be left.
 //!
-//! A detector drops what it has queued for a connection that ends. So silence alone never ends one,
-//! since the network may only be cut, and a receiver leaves at a moment when nothing is queued.
-//! The receiver knows that from the answer to a ping, which comes behind all that was sent.
+//! A detector drops what it has queued for a connection that ends. So silence never ends one, since
+//! the network may only be cut, and a receiver leaves at a moment when nothing is queued. It knows
+//! that from the answer to a ping, if nothing comes behind that.
+//!
+//! A sender that has closed its socket answers any byte with a reset, and drops what it has not sent.
+//! So a receiver that is behind sends only signs of life, and only if the sender may have heartbeats.
 
 use std::time::Duration;
 
@@ -18,16 +21,22 @@ const PROBE_IS_LOST_AFTER: Duration = Duration::from_millis(1500);
 const PING_AFTER: Duration = Duration::from_secs(2);
 /// A detector's heartbeats wait behind its messages, so a receiver that is behind answers unasked.
 const SHOW_LIFE_EVERY: Duration = Duration::from_millis(200);
-/// A sender that has closed its socket answers any byte with a reset, and drops what it has not sent.
-/// So one that has shown no heartbeat gets no sign of life, unless its first may be stuck behind its
+/// How long the answer to a heartbeat waits for the receiver to catch up.
+const ANSWER_WITHIN: Duration = POLL_EVERY;
+/// A sender that has shown no heartbeat gets no sign of life, unless its first may be stuck behind its
 /// messages: the receiver has read nothing for a while, and was last caught up early in the connection.
 const STUCK_AFTER: Duration = Duration::from_secs(1);
 const FIRST_HEARTBEAT_WITHIN: Duration = Duration::from_secs(60);
+/// ZeroMQ 4.0 and 4.1 keep commands as messages, and send nothing more once they have 1,000. Later
+/// ones answer the handshake's ping within this many messages.
+const DOUBTFUL_FOR: u64 = 500;
+/// The socket may be empty by chance while the sender has more, but not after so many messages in a row.
+const KEEPS_UP_AFTER: u32 = 4;
 /// TCP doubles its wait each time that it sends in vain, up to this.
 const LONGEST_RETRANSMISSION_WAIT: Duration = Duration::from_secs(120);
 const OUT_OF_REACH_AFTER: Duration = Duration::from_secs(5);
-/// A connection is dead if it stays silent while the detector answers so many knocks in a row.
-const KNOCKS: u64 = 5;
+/// Pings that get no answer for this long are not merely behind bytes that TCP has yet to repeat.
+const MUTE_IS_LOST_AFTER: Duration = Duration::from_secs(300);
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(30);
 /// The bounds of the silence that counts as a pause of the stream. Neither is a usual frame time.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(350);
@@ -81,47 +90,53 @@ pub enum Input {
     },
     /// Nothing came during an [`Action::Listen`].
     Quiet,
-    Knocked {
-        is_answered: bool,
-    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Command {
-    /// A heartbeat of the detector, which the shell has answered.
+    /// A heartbeat of the detector.
     Ping,
     /// The answer to the ping of this number.
     Pong(u64),
+    /// An answer of ZeroMQ 4.2, which does not say to which ping.
+    BarePong,
     Other,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
     Ping(u64),
-    /// Send a pong that answers nothing, and so draws no answer.
-    ShowLife,
+    /// Send a pong, which answers the last heartbeat if that has had none. If the receiver
+    /// `is_behind`, first read ahead, and send nothing if that shows the sender's close.
+    ShowLife {
+        is_behind: bool,
+    },
     /// Wait [`QUEUE_SHOWS_WITHIN`] for a byte.
     Listen,
     /// Close the sending half. What the detector has sent already still comes.
     Leave {
         is_mid_stream: bool,
     },
-    /// Ask on a new connection, which is dealt no message, whether the detector is there. A
-    /// forwarder accepts any connection, so behind one only the detector's greeting is an answer.
-    Knock {
-        needs_greeting: bool,
-    },
-    InReach(bool),
+    Reach(Reach),
     /// The detector had this connection at some time after so many proofs were asked for.
     Proved(u64),
     Fail(Failure),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Reach {
+    #[default]
+    Answers,
+    /// TCP answers, and the detector does not. Its bytes may be stuck, or a forwarder may have lost it.
+    Mute,
+    /// The network is cut, or the connection is dead and no reset says so.
+    Lost,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Failure {
     NoGreeting,
     OversizedMessageStops,
-    OnlyNewConnectionsWork,
     NoCloseAfterLeaving,
 }
 
@@ -139,9 +154,21 @@ pub enum Awaited {
 #[derive(Default)]
 pub struct Link {
     pub awaited: Awaited,
-    /// The detector speaks ZMTP 3.1.
+    /// The detector speaks ZMTP 3.1, or has answered a ping by its number.
     pub answers_pings: bool,
+    /// The user has said so.
+    pub has_no_heartbeats: bool,
+    /// It has ZeroMQ 4.2 or later.
+    knows_commands: bool,
+    /// The messages that have come and the commands that have gone, for [`DOUBTFUL_FOR`].
+    exchanges: u64,
     has_pinged: bool,
+    /// When the heartbeat was read that has had no answer.
+    owes_answer_since: Option<Time>,
+    /// After how many messages in a row the socket was empty.
+    drained_in_a_row: u32,
+    reach: Reach,
+    handled_at: Time,
     has_left: bool,
     /// How long no byte has come. It counts timeouts, so time in which this process did not run is
     /// no part of it.
@@ -149,16 +176,12 @@ pub struct Link {
     began_at: Time,
     heard_at: Time,
     sent_at: Time,
-    /// When the first command was sent that the detector is not known to have had.
-    unconfirmed_since: Option<Time>,
     caught_up_at: Time,
     ping: Option<Ping>,
     pings: u64,
     proofs_given: u64,
     /// For a detector that answers no ping: how many proofs had been asked for, and by when.
     proofs_due: Option<(u64, Time)>,
-    /// `None` while the detector answers.
-    search: Option<Search>,
     pace: Pace,
     /// When a cut began, and by when the detector's TCP will have repeated what it sent into that.
     cut: Option<(Time, Time)>,
@@ -172,14 +195,6 @@ struct Ping {
     proofs_asked: u64,
     /// The ping was sent in a pause in order to leave, and no message has come since.
     may_show_a_pause: bool,
-}
-
-/// The knocks for a detector that is out of reach.
-#[derive(Default)]
-struct Search {
-    knock_at: Time,
-    /// How many more must be answered, once the first has been.
-    knocks_left: Option<u64>,
 }
 
 /// The gaps between messages.
@@ -228,7 +243,8 @@ impl Pace {
 
 impl Link {
     pub fn new(now: Time) -> Link {
-        Link { began_at: now, heard_at: now, sent_at: now, caught_up_at: now, ..Link::default() }
+        let [began_at, handled_at, heard_at, sent_at, caught_up_at] = [now; 5];
+        Link { began_at, handled_at, heard_at, sent_at, caught_up_at, ..Link::default() }
     }
 
     pub fn has_left(&self) -> bool {
@@ -250,10 +266,11 @@ impl Link {
         {
             self.pace.gap += waited.min(POLL_EVERY * 5 / 4);
         }
+        self.follow_cuts(at, input);
         match input {
             Input::Bytes { .. } => {
-                (self.silence, self.heard_at, self.cut) = (Duration::ZERO, at.now, None);
-                self.actions.extend(self.search.take().map(|_| Action::InReach(true)));
+                (self.silence, self.heard_at) = (Duration::ZERO, at.now);
+                self.set_reach(Reach::Answers);
             }
             Input::Silence { .. } => self.bear_silence(at),
             Input::Stalled => {}
@@ -262,19 +279,40 @@ impl Link {
             }
             Input::Command { command, is_drained } => self.after_command(at, command, is_drained),
             Input::Quiet if self.answers_pings => self.send_ping(at, true),
-            Input::Quiet => self.leave(false),
-            Input::Knocked { is_answered } => self.after_knock(at, is_answered),
+            Input::Quiet if self.cut.is_none() => self.leave(false),
+            Input::Quiet => {}
         }
         if !self.has_left && self.awaited != Awaited::Handshake {
-            self.show_life(at);
+            self.show_life(at, input);
             self.prove(at);
         }
         std::mem::take(&mut self.actions)
     }
 
+    /// Time in which this process did not run counts as a cut, since its machine may have been paused.
+    fn follow_cuts(&mut self, at: &Moment, input: Input) {
+        let handled_at = self.handled_at;
+        self.handled_at = handled_at.max(at.now);
+        let unheard = at.unheard.max(at.now - handled_at);
+        if unheard >= PROBE_IS_LOST_AFTER {
+            // The detector's wait goes on doubling if it sends into a second cut.
+            let heard_at = Time::ZERO + (at.now - (Time::ZERO + unheard));
+            let began = self.cut.map_or(heard_at, |(began, _)| began);
+            self.cut = Some((began, at.now + two_repeats(at.now - began) + PROBE_EVERY));
+        } else {
+            // Other bytes may have lain in the socket since before the cut.
+            let is_fresh = matches!(input, Input::Bytes { .. })
+                && (self.caught_up_at == handled_at || !self.silence.is_zero());
+            self.cut.take_if(|(_, repeated_by)| is_fresh || *repeated_by <= at.now);
+        }
+    }
+
     fn after_message(&mut self, at: &Moment, ends_series: bool, is_drained: bool) {
         self.pace.after_message(ends_series, is_drained);
         self.ping.iter_mut().for_each(|ping| ping.may_show_a_pause = false);
+        self.exchanges += 1;
+        let more = self.drained_in_a_row.saturating_add(1);
+        self.drained_in_a_row = if is_drained { more } else { 0 };
         if is_drained {
             self.caught_up_at = at.now;
         }
@@ -286,22 +324,22 @@ impl Link {
     }
 
     fn after_command(&mut self, at: &Moment, command: Command, is_drained: bool) {
+        self.knows_commands |= command != Command::Other;
+        self.answers_pings |= matches!(command, Command::Pong(_));
         if command == Command::Ping {
-            // The detector would have hung up if it had not had the earlier answers.
-            (self.has_pinged, self.unconfirmed_since) = (true, None);
-            self.note_sending(at);
+            self.has_pinged = true;
+            self.owes_answer_since.get_or_insert(at.now);
         }
         let answered = self.ping.take_if(|it| command == Command::Pong(it.number));
-        if let Some(ping) = &answered {
-            self.unconfirmed_since = (self.sent_at > ping.sent_at).then_some(ping.sent_at);
+        // A socket that was closed lingers and answers while it has messages, but sends some with
+        // each answer. It may have a successor by then, so it must give no proof.
+        if let Some(ping) = answered.as_ref().filter(|_| is_drained) {
             self.give_proofs(ping.proofs_asked);
         }
         if !is_drained {
-            return;
+            return self.drained_in_a_row = 0;
         }
-        self.caught_up_at = at.now;
-        // ZeroMQ may send a heartbeat in the place of an answer.
-        self.ping.take_if(|it| at.now - it.sent_at >= OUT_OF_REACH_AFTER);
+        (self.caught_up_at, self.drained_in_a_row) = (at.now, KEEPS_UP_AFTER);
         let prompt = self.pace.prompt_answer();
         if answered.is_some_and(|it| it.may_show_a_pause && at.now - it.sent_at < prompt) {
             self.leave(false);
@@ -313,25 +351,18 @@ impl Link {
         self.silence += POLL_EVERY;
         let (silence, is_whole) = (self.silence, self.awaited == Awaited::NextMessage);
         if is_whole {
-            self.caught_up_at = at.now;
+            (self.caught_up_at, self.drained_in_a_row) = (at.now, KEEPS_UP_AFTER);
         }
         if self.has_left {
             // A cut may have kept the news from the detector, which then goes on sending.
-            let awaits_close = is_whole && self.answers_pings && !at.is_overdue;
+            let awaits_close = (self.answers_pings || self.cut.is_some()) && !at.is_overdue;
             if silence >= LONGEST_PAUSE && !awaits_close {
                 self.actions.push(Action::Fail(Failure::NoCloseAfterLeaving));
             }
             return;
         }
-        self.cut.take_if(|(_, repeated_by)| *repeated_by <= at.now);
-        if at.unheard >= PROBE_IS_LOST_AFTER {
-            // The detector's wait goes on doubling if it sends into a second cut.
-            let heard_at = Time::ZERO + (at.now - (Time::ZERO + at.unheard));
-            let began = self.cut.map_or(heard_at, |(began, _)| began);
-            self.cut = Some((began, at.now + two_repeats(at.now - began) + PROBE_EVERY));
-        }
         match self.awaited {
-            Awaited::Handshake if silence >= HANDSHAKE_PATIENCE => {
+            Awaited::Handshake if silence >= HANDSHAKE_PATIENCE && self.cut.is_none() => {
                 return self.actions.push(Action::Fail(Failure::NoGreeting));
             }
             Awaited::RestOfOversizedMessage if silence >= LONGEST_PAUSE => {
@@ -339,13 +370,24 @@ impl Link {
             }
             _ => self.leave_in_a_pause(at, if is_whole { self.pace.gap } else { silence }),
         }
-        // TCP does not probe while a ping is on its way, and is slow to repeat one that is lost. So a
-        // ping follows just after a probe that was answered.
-        let is_due = silence >= PING_AFTER && at.unheard < 2 * POLL_EVERY;
-        if is_due && self.answers_pings && !planted(Flaw::ReceiverTrustsTcpProbes) {
+        let may_ping =
+            self.awaited != Awaited::Handshake && !planted(Flaw::ReceiverTrustsTcpProbes);
+        let pings = may_ping && (self.answers_pings || self.knows_commands);
+        // The answer to the handshake's ping may have died with a detector behind a forwarder.
+        let asks_again = may_ping
+            && self.exchanges < DOUBTFUL_FOR
+            && at.now - self.sent_at >= HANDSHAKE_PATIENCE;
+        if (pings || asks_again) && silence >= PING_AFTER && follows_a_probe(at) {
             self.send_ping(at, false);
         }
-        self.check_reach(at);
+        let is_mute_for = |time| pings && silence >= PING_AFTER + PROBE_EVERY + time;
+        self.set_reach(if at.unheard >= OUT_OF_REACH_AFTER || is_mute_for(MUTE_IS_LOST_AFTER) {
+            Reach::Lost
+        } else if is_mute_for(OUT_OF_REACH_AFTER) {
+            Reach::Mute
+        } else {
+            Reach::Answers
+        });
     }
 
     fn leave_in_a_pause(&mut self, at: &Moment, silence: Duration) {
@@ -353,7 +395,8 @@ impl Link {
             return;
         }
         match self.awaited {
-            Awaited::Handshake => self.leave(false),
+            // ZeroMQ before 4.3.3 deals messages during the handshake too.
+            Awaited::Handshake if at.is_overdue => self.leave(false),
             _ if at.is_overdue => self.leave(true),
             Awaited::NextMessage if self.answers_pings => self.send_ping(at, true),
             // Only TCP's probes can tell, and the detector must have had time to send again.
@@ -362,58 +405,54 @@ impl Link {
                 let recently = if is_first_probe { PROBE_EVERY } else { PROBE_EVERY / 4 };
                 let is_whole = self.awaited == Awaited::NextMessage;
                 let pause = if is_whole { SHORTEST_PAUSE_WITHOUT_PING } else { LONGEST_PAUSE };
-                let is_heard = at.unheard < recently && self.ping.is_none();
-                if is_heard && silence >= pause && self.cut.is_none() {
+                let can_ask = self.answers_pings && self.awaited != Awaited::Handshake;
+                if !can_ask && at.unheard < recently && silence >= pause && self.cut.is_none() {
                     self.leave(false);
                 }
             }
         }
     }
 
-    /// No reset comes if a firewall has forgotten the connection, or the detector has a new address.
-    fn check_reach(&mut self, at: &Moment) {
-        let is_tcp_heard = at.unheard < OUT_OF_REACH_AFTER;
-        let ping_waited = self.ping.as_ref().map(|it| self.silence.min(at.now - it.sent_at));
-        if is_tcp_heard && ping_waited.is_none_or(|it| it < OUT_OF_REACH_AFTER) {
-            return self.actions.extend(self.search.take().map(|_| Action::InReach(true)));
-        }
-        if self.search.is_none() {
-            self.actions.push(Action::InReach(false));
-        }
-        let search = self.search.get_or_insert_default();
-        if at.now >= search.knock_at {
-            self.actions.push(match search.knocks_left {
-                Some(0) => Action::Fail(Failure::OnlyNewConnectionsWork),
-                _ => Action::Knock { needs_greeting: is_tcp_heard },
-            });
+    fn set_reach(&mut self, reach: Reach) {
+        if std::mem::replace(&mut self.reach, reach) != reach {
+            self.actions.push(Action::Reach(reach));
         }
     }
 
-    fn after_knock(&mut self, at: &Moment, is_answered: bool) {
-        let since =
-            self.unconfirmed_since.filter(|_| !planted(Flaw::ReceiverForgetsRetransmissions));
-        let waited = since.map_or(Duration::ZERO, |it| at.now - it.min(self.heard_at));
-        if let Some(search) = &mut self.search {
-            let left = search.knocks_left.unwrap_or(KNOCKS + two_repeats(waited).as_secs());
-            search.knocks_left = is_answered.then(|| left.saturating_sub(1));
-            search.knock_at = at.now + PROBE_EVERY;
-        }
+    /// Whether the sender had nothing more for this connection just now.
+    fn keeps_up(&self, at: &Moment) -> bool {
+        self.caught_up_at == at.now && self.drained_in_a_row >= KEEPS_UP_AFTER
     }
 
-    fn show_life(&mut self, at: &Moment) {
-        let is_due = at.now - self.caught_up_at.max(self.sent_at) >= SHOW_LIFE_EVERY;
-        let may_hide_a_heartbeat = self.answers_pings
+    fn show_life(&mut self, at: &Moment, input: Input) {
+        let is_silent = matches!(input, Input::Silence { .. });
+        let is_behind = !is_silent && !self.keeps_up(at);
+        let is_owed =
+            self.owes_answer_since.is_some_and(|it| !is_behind || at.now - it >= ANSWER_WITHIN);
+        let is_due = match is_silent {
+            // A heartbeat may be stuck behind bytes that the network drops.
+            true => {
+                let idle_for = self.silence.min(at.now - self.sent_at);
+                self.has_pinged && idle_for >= PROBE_EVERY / 2 && follows_a_probe(at)
+            }
+            false => at.now - self.caught_up_at.max(self.sent_at) >= SHOW_LIFE_EVERY,
+        };
+        let may_hide_a_heartbeat = !self.has_no_heartbeats
+            && (self.answers_pings || self.knows_commands || self.exchanges < DOUBTFUL_FOR)
             && at.now - self.heard_at >= STUCK_AFTER
             && self.caught_up_at - self.began_at < FIRST_HEARTBEAT_WITHIN;
-        let may_expect_it = self.has_pinged || may_hide_a_heartbeat;
-        if is_due && may_expect_it && !planted(Flaw::StalledReceiverIsSilent) {
-            self.note_sending(at);
-            self.actions.push(Action::ShowLife);
+        let may_expect_it = (self.has_pinged || may_hide_a_heartbeat)
+            && at.unheard < OUT_OF_REACH_AFTER
+            && !planted(Flaw::StalledReceiverIsSilent);
+        if is_owed || (is_due && may_expect_it) {
+            (self.sent_at, self.owes_answer_since) = (at.now, None);
+            self.exchanges += 1;
+            self.actions.push(Action::ShowLife { is_behind });
         }
     }
 
     fn prove(&mut self, at: &Moment) {
-        if at.proofs_asked <= self.proofs_given {
+        if at.proofs_asked <= self.proofs_given || !self.keeps_up(at) {
             return;
         }
         if self.answers_pings {
@@ -422,7 +461,7 @@ impl Link {
         // TCP also hears the close of a detector that has restarted, which shows only once all before
         // it has been read. TCP's clock is coarse.
         let (asked, since) = *self.proofs_due.get_or_insert((at.proofs_asked, at.now));
-        if self.caught_up_at == at.now && at.unheard + QUEUE_SHOWS_WITHIN < at.now - since {
+        if self.cut.is_none() && at.unheard + QUEUE_SHOWS_WITHIN < at.now - since {
             self.proofs_due = None;
             self.give_proofs(asked);
         }
@@ -436,18 +475,16 @@ impl Link {
     }
 
     fn send_ping(&mut self, at: &Moment, may_show_a_pause: bool) {
+        // ZeroMQ may send a heartbeat in the place of an answer, and a forwarder finds that its
+        // detector has gone only when it sends.
+        self.ping.take_if(|it| at.now - it.sent_at >= PING_AFTER);
         if self.ping.is_none() && !self.has_left {
-            self.pings += 1;
-            self.note_sending(at);
+            (self.pings, self.sent_at) = (self.pings + 1, at.now);
+            self.exchanges += 1;
             let (number, proofs_asked) = (self.pings, at.proofs_asked);
             self.ping = Some(Ping { number, sent_at: at.now, proofs_asked, may_show_a_pause });
             self.actions.push(Action::Ping(number));
         }
-    }
-
-    fn note_sending(&mut self, at: &Moment) {
-        self.sent_at = at.now;
-        self.unconfirmed_since.get_or_insert(at.now);
     }
 
     fn leave(&mut self, is_mid_stream: bool) {
@@ -456,6 +493,12 @@ impl Link {
             self.actions.push(Action::Leave { is_mid_stream });
         }
     }
+}
+
+/// TCP does not probe while bytes are on their way, and is slow to repeat those that are lost. So an
+/// idle connection gets bytes only just after a probe that was answered.
+fn follows_a_probe(at: &Moment) -> bool {
+    at.unheard < 2 * POLL_EVERY
 }
 
 /// How long TCP may take to repeat twice what it has sent in vain for so long. One repeat may fall
@@ -476,27 +519,59 @@ mod tests {
         link.handle(&at(60), Input::Message { ends_series: false, is_drained: true });
         assert_eq!(link.handle(&at(70), Input::Stalled), []);
         link.handle(&at(71), Input::Command { command: Command::Ping, is_drained: false });
-        assert_eq!(link.handle(&at(72), Input::Stalled), [Action::ShowLife]);
+        assert_eq!(link.handle(&at(72), Input::Stalled), [Action::ShowLife { is_behind: true }]);
     }
 
     #[test]
-    fn a_sign_of_life_that_fell_into_a_cut_is_waited_for() {
+    fn a_proof_is_asked_for_and_taken_only_when_the_sender_has_nothing_more() {
         let mut link =
             Link { awaited: Awaited::NextMessage, answers_pings: true, ..Link::default() };
-        let at = |seconds, unheard| Moment {
-            now: Time::ZERO + Duration::from_secs(seconds),
-            unheard: Duration::from_secs(unheard),
+        let at = Moment { proofs_asked: 1, ..Moment::default() };
+        for is_drained in [false, true, false, true, true] {
+            assert_eq!(link.handle(&at, Input::Message { ends_series: false, is_drained }), []);
+        }
+        let silence = Input::Silence { waited: POLL_EVERY };
+        let pong =
+            |number, is_drained| Input::Command { command: Command::Pong(number), is_drained };
+        assert_eq!(link.handle(&at, silence), [Action::Ping(1)]);
+        assert_eq!(link.handle(&at, pong(1, false)), []);
+        assert_eq!(link.handle(&at, silence), [Action::Ping(2)]);
+        assert_eq!(link.handle(&at, pong(2, true)), [Action::Proved(1)]);
+    }
+
+    #[test]
+    fn a_stop_after_a_paused_machine_waits_until_the_detector_has_sent_again() {
+        let mut link = Link { awaited: Awaited::NextMessage, ..Link::default() };
+        let at = |polls| Moment {
+            now: Time::ZERO + Duration::from_secs(56) + POLL_EVERY * polls,
+            is_to_leave: true,
             ..Moment::default()
         };
-        assert_eq!(link.handle(&at(1, 0), Input::Stalled), [Action::ShowLife]);
-        link.handle(&at(2, 0), Input::Bytes { waited: Duration::ZERO });
-        // The cut ends after 30 s, and TCP may repeat itself as long after that.
-        let gives_up = |&second: &u64| {
-            let moment = at(second, second - 2);
-            let actions = link.handle(&moment, Input::Silence { waited: POLL_EVERY });
-            link.handle(&moment, Input::Knocked { is_answered: second >= 32 });
-            actions.contains(&Action::Fail(Failure::OnlyNewConnectionsWork))
+        link.handle(&at(0), Input::Bytes { waited: Duration::ZERO });
+        link.handle(&at(0), Input::Message { ends_series: false, is_drained: true });
+        let leaves = |&polls: &u32| {
+            let actions = link.handle(&at(polls), Input::Silence { waited: POLL_EVERY });
+            actions.contains(&Action::Leave { is_mid_stream: false })
         };
-        assert!((3..300).find(gives_up).is_some_and(|second| second > 64));
+        assert!((1..6000).find(leaves).is_some_and(|it| (POLL_EVERY * it).as_secs() > 56));
+    }
+
+    fn signs_in_a_stall(mut link: Link, first: Input) -> u64 {
+        link.awaited = Awaited::NextMessage;
+        link.handle(&Moment::default(), first);
+        let at = |it| Moment { now: Time::ZERO + POLL_EVERY * it, ..Moment::default() };
+        (0..12_000).map(|it| link.handle(&at(it), Input::Stalled).len() as u64).sum()
+    }
+
+    #[test]
+    fn a_stall_of_ten_minutes_shows_life_to_each_sender_as_far_as_it_needs_and_bears_it() {
+        let message = Input::Message { ends_series: false, is_drained: false };
+        assert!((1..1000).contains(&signs_in_a_stall(Link::default(), message)));
+        for command in [Command::BarePong, Command::Pong(0)] {
+            let answer = Input::Command { command, is_drained: false };
+            assert!(signs_in_a_stall(Link::default(), answer) > 2900);
+            let told = Link { has_no_heartbeats: true, ..Link::default() };
+            assert_eq!(signs_in_a_stall(told, answer), 0);
+        }
     }
 }

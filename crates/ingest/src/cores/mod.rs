@@ -1,11 +1,12 @@
 //! The receiver's decisions, with no I/O and no clock. The shell and the simulation both drive these.
 //!
-//! [`link::Link`] runs alone, beside its socket. [`Cores`] joins the rest: its caller gives it messages,
+//! [`link::Link`] and [`lines::Lines`] run alone, beside the sockets. [`Cores`] joins the rest: its caller gives it messages,
 //! carries out the [`Job`]s of [`Cores::advance`], and answers each with one [`Done`].
 
 mod backlog;
 mod counts;
 mod custody;
+pub mod lines;
 pub mod link;
 mod naming;
 mod notes;
@@ -246,6 +247,16 @@ impl Cores {
             is_probing: false,
             has_disk_failed: false,
         }
+    }
+
+    /// Says which connection the next calls are about.
+    pub fn turn_to(&mut self, line: lines::Line) {
+        self.naming.turn_to(line);
+    }
+
+    /// Whether a second connection would cut each series in two.
+    pub fn needs_one_line(&self) -> bool {
+        self.naming.needs_one_line
     }
 
     /// `token` stands for the new connection among all of all receivers.

@@ -8,11 +8,13 @@
 //! token in the name, for which [`crate::seating`] later finds the name that all of them use.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::mem::replace;
 
 use chunkcast_client::{ChunkId, Run};
 use chunkcast_wire::plant::{Flaw, planted};
 use serde::{Deserialize, Serialize};
 
+use super::lines::Line;
 use crate::header::{Header, Kind};
 use crate::names::{has_made_up_id, id_in, number_of, parent, unseated, with_use};
 
@@ -33,21 +35,32 @@ pub struct Handover {
     pub next_image: u64,
 }
 
-pub struct Naming {
-    run: Run,
-    is_shared: bool,
+/// What is known of one connection.
+#[derive(Default)]
+struct Connection {
     token: String,
     /// The Stream V1 series of this connection that may get more images, by their numbers.
     open: BTreeMap<u64, String>,
     /// How many shared series this connection has had under each number.
     uses: BTreeMap<u64, u64>,
-    /// The number of the shared message that came last.
+    /// The number of the message that came last.
     last_number: u64,
-    /// For each open shared series, the highest index that has come.
+    /// For each open series, the highest index that has come.
     highest_images: BTreeMap<u64, u64>,
     /// What a witness has vouched for, until the first message comes.
     offer: Option<Handover>,
     under_way: Option<Handover>,
+}
+
+pub struct Naming {
+    run: Run,
+    is_shared: bool,
+    /// The connection that the calls are about, and its number.
+    on: Connection,
+    line: Line,
+    others: BTreeMap<Line, Connection>,
+    /// A Stream V1 message has come, and no other receiver shares the detector.
+    pub needs_one_line: bool,
     /// The latest is last.
     ended: VecDeque<String>,
     has_heard: bool,
@@ -66,39 +79,38 @@ pub struct Named {
 
 impl Naming {
     pub fn new(run: Run, is_shared: bool) -> Naming {
-        let (token, open, uses, offer, under_way, ended, has_heard, closed) = Default::default();
-        let (last_number, highest_images) = Default::default();
-        Naming {
-            run,
-            is_shared,
-            token,
-            open,
-            uses,
-            last_number,
-            highest_images,
-            offer,
-            under_way,
-            ended,
-            has_heard,
-            closed,
+        let (on, line, others, needs_one_line, ended, has_heard, closed) = Default::default();
+        Naming { run, is_shared, on, line, others, needs_one_line, ended, has_heard, closed }
+    }
+
+    pub fn turn_to(&mut self, line: Line) {
+        if line != self.line {
+            let on = self.others.remove(&line).unwrap_or_default();
+            let (line, on) = (replace(&mut self.line, line), replace(&mut self.on, on));
+            if planted(Flaw::SeriesOutlastsItsConnection) {
+                self.on.open = on.open.clone();
+            }
+            if !on.token.is_empty() {
+                self.others.insert(line, on);
+            }
         }
     }
 
     pub fn connect(&mut self, token: String, handover: Option<Handover>) {
         let is_own =
             |it: &Handover| parent(&it.series) == self.run.stem() && has_made_up_id(&it.series);
-        self.offer = handover.filter(|it| !self.is_shared && is_own(it));
-        self.token = token;
-        self.uses.clear();
+        self.on.offer = handover.filter(|it| !self.is_shared && is_own(it));
+        self.on.token = token;
     }
 
     pub fn handover(&self) -> Option<&Handover> {
-        let is_open = |it: &&Handover| self.open.values().any(|series| *series == it.series);
-        self.offer.as_ref().or(self.under_way.as_ref().filter(is_open))
+        let is_open = |it: &&Handover| self.on.open.values().any(|series| *series == it.series);
+        self.on.offer.as_ref().or(self.on.under_way.as_ref().filter(is_open))
     }
 
     pub fn disconnect(&mut self) {
-        self.offer = None;
+        self.on.offer = None;
+        self.on.token.clear();
         if !planted(Flaw::SeriesOutlastsItsConnection) {
             self.close(|_| true);
         }
@@ -118,7 +130,7 @@ impl Naming {
         }
         let is_stray = self.ended.contains(&series);
         if header.kind == Kind::End {
-            self.open.retain(|_, it| *it != series);
+            self.on.open.retain(|_, it| *it != series);
             self.end(series.clone());
         }
         if !header.is_unique && !self.is_shared && !is_stray {
@@ -126,7 +138,7 @@ impl Naming {
                 Kind::Image { index } => index.saturating_add(1),
                 _ => 0,
             };
-            self.under_way = Some(Handover { series: series.clone(), next_image });
+            self.on.under_way = Some(Handover { series: series.clone(), next_image });
         }
         Named { id: id_in(&series, &header.name()), series, is_stray, is_handed_over }
     }
@@ -137,14 +149,16 @@ impl Naming {
             let is_next = [Kind::Image { index: it.next_image }, Kind::End].contains(&header.kind);
             is_next && !header.is_unique && number_of(&it.series) == number_of(stated)
         };
-        let Some(Handover { series, .. }) = self.offer.take().filter(follows) else { return false };
+        let Some(Handover { series, .. }) = self.on.offer.take().filter(follows) else {
+            return false;
+        };
         self.ended.retain(|it| *it != series);
         // The series has had its verdict, which an `end` does not change.
         if header.kind == Kind::End {
             self.end(series);
             return false;
         }
-        self.open.insert(number_of(stated).expect("a header has a number"), series);
+        self.on.open.insert(number_of(stated).expect("a header has a number"), series);
         true
     }
 
@@ -166,20 +180,19 @@ impl Naming {
 
     fn v1(&mut self, stated: &str, kind: &Kind, new_id: impl FnOnce() -> String) -> String {
         let number = number_of(stated).expect("a header has a number");
-        if self.is_shared {
-            self.close_if_begun_again(number, kind);
-        }
-        if let Some(series) = self.open.get(&number) {
+        self.needs_one_line = !self.is_shared;
+        self.close_if_begun_again(number, kind);
+        if let Some(series) = self.on.open.get(&number) {
             return series.clone();
         }
         let series = if self.is_shared {
             // A number that comes again after its series was closed is another series', since a
             // detector may count from 1 again and keep its connections. An `end` mixes nothing.
-            let uses = self.uses.entry(number).or_default();
+            let uses = self.on.uses.entry(number).or_default();
             *uses += u64::from(*uses == 0 || *kind != Kind::End);
-            let series = unseated(stated, &with_use(&self.token, *uses));
-            if self.uses.len() > MAX_COUNTED_NUMBERS {
-                self.uses.pop_last();
+            let series = unseated(stated, &with_use(&self.on.token, *uses));
+            if self.on.uses.len() > MAX_COUNTED_NUMBERS {
+                self.on.uses.pop_last();
             }
             series
         } else {
@@ -200,30 +213,30 @@ impl Naming {
             series
         };
         // A stray of an earlier series leaves the one that is under way alone.
-        let is_full = self.open.len() >= MAX_OPEN_SERIES;
+        let is_full = self.on.open.len() >= MAX_OPEN_SERIES;
         self.close(|other| other < number || is_full);
-        self.open.insert(number, series.clone());
+        self.on.open.insert(number, series.clone());
         series
     }
 
-    /// A receiver that shares its detector may get neither the `end` of a series nor the next header.
+    /// A receiver may get neither the `end` of a series nor the next header.
     /// Images that go backwards are then the only sign of another series with the same number.
     fn close_if_begun_again(&mut self, number: u64, kind: &Kind) {
-        let was_interrupted = std::mem::replace(&mut self.last_number, number) != number;
-        self.highest_images.retain(|it, _| self.open.contains_key(it));
+        let was_interrupted = replace(&mut self.on.last_number, number) != number;
+        self.on.highest_images.retain(|it, _| self.on.open.contains_key(it));
         let Kind::Image { index } = *kind else { return };
-        let Some(highest) = self.highest_images.insert(number, index) else { return };
+        let Some(highest) = self.on.highest_images.insert(number, index) else { return };
         let least_fall = if was_interrupted { 0 } else { MAX_DISORDER };
         if highest.checked_sub(index).is_some_and(|fall| fall >= least_fall) {
             self.close(|it| it == number);
         } else {
-            self.highest_images.insert(number, highest.max(index));
+            self.on.highest_images.insert(number, highest.max(index));
         }
     }
 
     fn close(&mut self, is_over: impl Fn(u64) -> bool) {
-        for number in Vec::from_iter(self.open.keys().copied().filter(|&it| is_over(it))) {
-            let series = self.open.remove(&number).expect("it was just listed");
+        for number in Vec::from_iter(self.on.open.keys().copied().filter(|&it| is_over(it))) {
+            let series = self.on.open.remove(&number).expect("it was just listed");
             self.end(series.clone());
             self.closed.push(series);
         }

@@ -1,6 +1,6 @@
 //! Each series, from its first message to its last verdict.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,8 +11,11 @@ use crate::header::Kind;
 use crate::names::{after_v1, has_made_up_id};
 use crate::verdict::{Announced, Found, Verdict};
 
-/// When there are more, the oldest gets its last verdict.
-const MAX_WATCHED_SERIES: usize = 256;
+/// An incomplete series may grow at any time, as from another receiver's spool. If more than this
+/// many wait for that, the oldest gets its last verdict.
+const MAX_INCOMPLETE_SERIES: usize = 16_384;
+/// If more wait, each is looked at less often, so that the looks of all take no longer.
+const MAX_LOOKS_PER_ROUND: usize = 256;
 /// Other receivers may still be writing when the `end` is stored. A series is called incomplete
 /// only once it has not grown for this long, and is watched even after that.
 const GRACE: Duration = Duration::from_secs(5);
@@ -162,20 +165,24 @@ impl Watch {
     /// When the receiver `is_stopping`, every series is due. If `has_unread`, the spool may have
     /// messages of any series that is handed down.
     pub fn due(&self, now: Time, is_stopping: bool, has_unread: bool) -> Vec<Due> {
-        let surplus = self.all.len().saturating_sub(MAX_WATCHED_SERIES);
-        let mut by_age = Vec::from_iter(&self.all);
-        by_age.sort_by_key(|(_, it)| (it.last_heard, it.last_message));
-        let mut due = Vec::from_iter(by_age.into_iter().enumerate());
-        due.retain(|(_, (_, it))| {
-            is_stopping || (!it.has_pending(has_unread) && now >= it.check_at)
-        });
-        due.sort_by_key(|(_, (_, it))| (it.source == Source::Foreign, it.failures));
-        Vec::from_iter(due.into_iter().map(|(rank, (series, it))| {
+        let age = |it: &Watched| (it.last_heard, it.last_message);
+        let incomplete = || self.all.iter().filter(|(_, it)| it.is_judged);
+        let is_crowded = incomplete().count() > MAX_INCOMPLETE_SERIES;
+        let mut given_up = Vec::from_iter(incomplete().filter(|_| is_crowded));
+        given_up.sort_by_key(|(_, it)| age(it));
+        given_up.truncate(given_up.len().saturating_sub(MAX_INCOMPLETE_SERIES));
+        let given_up = BTreeSet::from_iter(given_up.into_iter().map(|(series, _)| series));
+        let mut due =
+            Vec::from_iter(self.all.iter().filter(|(_, it)| {
+                is_stopping || (!it.has_pending(has_unread) && now >= it.check_at)
+            }));
+        due.sort_by_key(|(_, it)| (it.source == Source::Foreign, it.failures, age(it)));
+        Vec::from_iter(due.into_iter().map(|(series, it)| {
             // A series whose `end` was lost is over when the detector sends another. The `end` of an
             // inherited series may have died with its receiver, so it is not waited for.
             let is_overtaken = !has_made_up_id(series) && self.last_begun > it.last_heard;
             let is_over = it.has_ended || is_overtaken || it.source != Source::Detector;
-            let is_last_look = is_stopping || rank < surplus;
+            let is_last_look = is_stopping || given_up.contains(series);
             Due {
                 series: series.clone(),
                 announced: it.announced.clone(),
@@ -199,6 +206,7 @@ impl Watch {
     }
 
     pub fn judge(&mut self, now: Time, due: &Due, found: Option<Found>) -> Judgement {
+        let rounds = self.all.len().div_ceil(MAX_LOOKS_PER_ROUND).max(1) as u32;
         // A message that came during the look makes it out of date.
         let watched = self.all.get_mut(&due.series);
         let Some(watched) = watched.filter(|it| it.last_message == due.last_message) else {
@@ -217,7 +225,7 @@ impl Watch {
         }
         let unchanged_for = now - watched.changed_at;
         watched.check_at =
-            now + (unchanged_for / 4).clamp(FIRST_CHECK_AFTER, LONGEST_BETWEEN_CHECKS);
+            now + (unchanged_for / 4).clamp(FIRST_CHECK_AFTER, LONGEST_BETWEEN_CHECKS * rounds);
         let Some(found) = found else { return Judgement::default() };
         if found.complete && due.has_pending {
             // What is still in the spool may conflict with the series, so the next receiver must say.
@@ -265,12 +273,15 @@ mod tests {
     #[test]
     fn only_the_oldest_of_too_many_series_is_given_up_even_if_it_is_not_the_one_that_is_due() {
         let mut watch = Watch::default();
-        let name = |number| format!("run/{number:03}");
-        for number in 0..=MAX_WATCHED_SERIES {
+        let name = |number| format!("run/{number:05}");
+        for number in 0..=MAX_INCOMPLETE_SERIES {
             watch.hear(Time::ZERO, &name(number), &Kind::Start { images: None }, false);
             watch.settle(&name(number));
         }
-        for (number, is_given_up) in [(MAX_WATCHED_SERIES, false), (0, true)] {
+        let due = watch.due(Time::ZERO + GRACE, false, false);
+        assert!(due.iter().all(|it| !it.is_last_look), "none has had a verdict");
+        watch.all.values_mut().for_each(|it| it.is_judged = true);
+        for (number, is_given_up) in [(MAX_INCOMPLETE_SERIES, false), (0, true)] {
             for (series, watched) in &mut watch.all {
                 watched.check_at = if *series == name(number) { Time::ZERO } else { Time::NEVER };
             }

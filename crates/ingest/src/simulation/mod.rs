@@ -4,6 +4,7 @@
 //! more series must be called complete, and every receiver must stop with an empty spool.
 //! `CHUNKCAST_INGEST_SEEDS=0..100000` runs other seeds.
 
+mod connection;
 mod detector;
 mod disk;
 mod ledger;
@@ -19,7 +20,7 @@ use std::time::Duration;
 use chunkcast_wire::Time;
 use chunkcast_wire::plant::{Flaw, plant};
 
-use self::detector::{Make, ModelDetector};
+use self::detector::{Make, ModelDetector, Release};
 use self::disk::Fault;
 use self::ledger::{Broken, Ledger};
 use self::process::{Host, Process};
@@ -45,9 +46,14 @@ enum Strike {
     DetectorLosesPower,
     Cut,
     Seal,
+    LargePacketsAreDropped,
+    /// The receiver does not run, and its machine may answer no packet meanwhile.
+    Pause,
+    FirewallForgets,
+    SocketIsMadeAnew,
 }
 
-const STRIKES: [Strike; 9] = [
+const STRIKES: [Strike; 13] = [
     Strike::ClusterStalls,
     Strike::ClusterRefuses,
     Strike::Disk,
@@ -57,6 +63,10 @@ const STRIKES: [Strike; 9] = [
     Strike::DetectorLosesPower,
     Strike::Cut,
     Strike::Seal,
+    Strike::LargePacketsAreDropped,
+    Strike::Pause,
+    Strike::FirewallForgets,
+    Strike::SocketIsMadeAnew,
 ];
 
 struct World {
@@ -75,6 +85,7 @@ struct Receiver {
     process: Option<Process>,
     /// When a receiver that is not running starts again.
     start_at: Time,
+    paused_until: Time,
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -89,14 +100,15 @@ struct Outcome {
 impl World {
     fn new(seed: u64) -> World {
         let dice = Dice::new(seed);
-        let (is_v1, answers_pings) = (!dice.one_in(3), !dice.one_in(4));
+        use Release::{V41, V42, V432, V433};
+        let (is_v1, release) = (!dice.one_in(3), dice.pick(&[V41, V42, V432, V433, V433]));
         let make = Make {
             is_v1,
             repeats_ids: !is_v1 && dice.one_in(3),
-            answers_pings,
-            has_heartbeats: answers_pings && dice.one_in(2),
+            release,
+            has_heartbeats: release >= V42 && dice.one_in(2),
             // The guide rules a forwarder out for a detector that answers no ping.
-            has_forwarder: answers_pings && dice.one_in(2),
+            has_forwarder: release >= V432 && dice.one_in(2),
         };
         let cluster = ModelCluster { dice: dice.clone(), store: Rc::default() };
         let ledger = Rc::<RefCell<Ledger>>::default();
@@ -113,7 +125,7 @@ impl World {
                 is_shared,
                 spool_bytes,
             };
-            Receiver { host, process: None, start_at: Time::ZERO }
+            Receiver { host, process: None, start_at: Time::ZERO, paused_until: Time::ZERO }
         };
         let (receivers, detector) =
             ((0..count).map(receiver).collect(), ModelDetector::new(make, dice.clone()));
@@ -130,9 +142,13 @@ impl World {
 
     fn run(mut self) -> Outcome {
         // Each seed has only some kinds of fault, so that no kind hides another.
-        let kinds = Vec::from_iter(
+        let mut kinds = Vec::from_iter(
             STRIKES.into_iter().filter(|&it| it == Strike::ClusterStalls || self.dice.one_in(2)),
         );
+        // Without pings, nothing tells a socket that lingers behind such a path from one that is idle.
+        if self.detector.make.release < Release::V432 && kinds.contains(&Strike::SocketIsMadeAnew) {
+            kinds.retain(|&it| it != Strike::LargePacketsAreDropped);
+        }
         let steps_between = self.dice.pick(&[100, 300, 1000]);
         while self.dice.now() < Time::ZERO + FAULTS_FOR {
             if self.detector.is_idle() {
@@ -195,6 +211,21 @@ impl World {
                 self.detector.lose_power(until, &mut self.ledger.borrow_mut())
             }
             Strike::Cut => self.detector.cut_until = dice.within(dice.pick(&[2000, 40_000])),
+            Strike::LargePacketsAreDropped => {
+                self.detector.drops_large_packets_until = dice.within(dice.pick(&[2000, 60_000]));
+            }
+            Strike::Pause => {
+                receiver.paused_until = dice.within(dice.pick(&[2000, 60_000]));
+                if dice.one_in(2) {
+                    self.detector.cut_until = self.detector.cut_until.max(receiver.paused_until);
+                }
+            }
+            Strike::FirewallForgets => {
+                self.detector.wall_off_connections(&mut self.ledger.borrow_mut());
+            }
+            Strike::SocketIsMadeAnew => {
+                self.detector.make_socket_anew(&mut self.ledger.borrow_mut());
+            }
             Strike::Seal => {
                 let ids = store.chunks.keys().filter(|id| !is_hidden(id) && !id.contains("/late-"));
                 let all = Vec::from_iter(ids.map(|id| parent(id).to_owned()));
@@ -227,10 +258,12 @@ impl World {
         let (now, store) = (self.dice.now(), self.cluster.store.borrow());
         let is_well = |it: &Receiver| {
             it.process.as_ref().is_some_and(Process::is_at_rest)
+                && now >= it.paused_until
                 && it.host.disk.borrow().fault_at(now).is_none()
         };
         self.detector.is_idle()
             && self.detector.is_in_reach()
+            && now >= self.detector.drops_large_packets_until
             && now >= store.stalled_until.max(store.refuses_until)
             && self.receivers.iter().all(is_well)
     }
@@ -264,7 +297,11 @@ impl World {
     fn step(&mut self) {
         self.dice.now.set(self.dice.now() + STEP);
         self.detector.step(&mut self.ledger.borrow_mut());
-        for Receiver { host, process, start_at } in &mut self.receivers {
+        for Receiver { host, process, start_at, paused_until } in &mut self.receivers {
+            if self.dice.now() < *paused_until {
+                process.iter_mut().for_each(Process::sleep);
+                continue;
+            }
             if process.is_none() && self.dice.now() >= *start_at {
                 *process = Some(Process::start(host));
             }
@@ -327,7 +364,7 @@ fn the_checker_catches_each_planted_flaw() {
         (Flaw::SeatNeedsNoProof, Broken::Mixture),
         (Flaw::StalledReceiverIsSilent, Broken::Loss),
         (Flaw::ReceiverTrustsTcpProbes, Broken::Stuck),
-        (Flaw::ReceiverForgetsRetransmissions, Broken::Loss),
+        (Flaw::ReceiverHangsUp, Broken::Loss),
         (Flaw::ReceiverLeavesAtOnce, Broken::Loss),
     ] {
         plant(Some(flaw));

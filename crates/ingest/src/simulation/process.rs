@@ -10,19 +10,22 @@ use std::time::Duration;
 
 use chunkcast_client::{Bytes, Run};
 use chunkcast_wire::Time;
+use chunkcast_wire::plant::{Flaw, planted};
 
 use super::STEP;
-use super::detector::{Connection, Frame, ModelDetector, Reply};
+use super::connection::{Connection, Frame, Reply};
+use super::detector::{ModelDetector, Release};
 use super::disk::{Fault, ModelDisk};
 use super::ledger::{Broken, Ledger};
 use super::store::{Dice, ModelCluster};
+use crate::cores::lines::{Line, Lines, Step};
 use crate::cores::link::{
-    Action, Awaited, Command, Input, Link, Moment, POLL_EVERY, QUEUE_SHOWS_WITHIN,
+    Action, Awaited, Input, Link, Moment, POLL_EVERY, PROBE_EVERY, QUEUE_SHOWS_WITHIN, Reach,
 };
 use crate::cores::{BLOCK_BYTES, Cores, Done, FAILED_POLL, Job, Limits, Settings, Write};
 use crate::header::{Header, Kind};
 use crate::judging::Round;
-use crate::names::unique_id;
+use crate::names::token;
 use crate::seating::{self, Detector, Seating};
 use crate::socket::PROOF_PATIENCE;
 use crate::storing::Keeper;
@@ -65,7 +68,7 @@ struct Shared {
     keeper: Keeper<ModelCluster>,
     seating: Seating,
     proofs_asked: Cell<u64>,
-    proofs: RefCell<Option<(String, u64)>>,
+    proofs: RefCell<BTreeMap<String, u64>>,
     /// The messages that have been accepted and not acknowledged, with their times and their series.
     unacknowledged: RefCell<BTreeMap<Bytes, (Time, Option<String>)>>,
     has_failed_to_read: Cell<bool>,
@@ -81,6 +84,8 @@ enum Arrival {
 }
 
 struct Socket {
+    line: Line,
+    token: String,
     connection: Rc<RefCell<Connection>>,
     link: Link,
     waited: Duration,
@@ -92,8 +97,10 @@ struct Socket {
 pub struct Process {
     shared: Rc<Shared>,
     tasks: Vec<Task>,
-    socket: Option<Socket>,
-    arrivals: VecDeque<Arrival>,
+    sockets: Vec<Socket>,
+    lines: Lines,
+    knock_at: Time,
+    arrivals: VecDeque<(Line, Arrival)>,
     /// The message that has found no room.
     at_the_door: Option<(Write, Time)>,
     leave_by: Option<Time>,
@@ -106,7 +113,7 @@ impl Detector for Shared {
     async fn answers_on(&self, token: &str) -> bool {
         let (asked, deadline) = (self.proofs_asked.get() + 1, self.dice.now() + PROOF_PATIENCE);
         self.proofs_asked.set(asked);
-        let given = || self.proofs.borrow().as_ref().filter(|it| it.0 == token).map(|it| it.1);
+        let given = || self.proofs.borrow().get(token).copied();
         self.dice.until(|now| now >= deadline || given().is_none_or(|it| it >= asked)).await;
         given().is_some_and(|it| it >= asked)
     }
@@ -205,7 +212,9 @@ impl Process {
                 Box::pin(shared.clone().judge()),
             ],
             shared,
-            socket: None,
+            sockets: Vec::new(),
+            lines: Lines::default(),
+            knock_at: Time::ZERO,
             arrivals: VecDeque::new(),
             at_the_door: None,
             leave_by: None,
@@ -226,9 +235,10 @@ impl Process {
 
     /// Whether the receiver is connected, is not stopping, and has sent all that it has.
     pub fn is_at_rest(&self) -> bool {
-        let is_standing = |it: &Connection| it.is_ready && !it.is_gone && it.is_empty();
+        let connections = || self.sockets.iter().map(|it| it.connection.borrow());
         let cores = lock(&self.shared.cores);
-        self.socket.as_ref().is_some_and(|it| is_standing(&it.connection.borrow()))
+        connections().any(|it| it.is_ready && !it.is_gone)
+            && connections().all(|it| it.is_empty())
             && (self.leave_by, cores.memory_bytes(), cores.is_resending()) == (None, 0, false)
             && self.arrivals.is_empty()
     }
@@ -237,9 +247,9 @@ impl Process {
     pub fn kill(self) {
         let Shared { host, dice, cores, unacknowledged, .. } = &*self.shared;
         let (mut ledger, now) = (host.ledger.borrow_mut(), dice.now());
-        self.socket.iter().for_each(|it| it.connection.borrow().excuse(&mut ledger));
+        self.sockets.iter().for_each(|it| it.connection.borrow().excuse(&mut ledger));
         self.at_the_door.iter().for_each(|it| ledger.excuse(&it.0.message));
-        for arrival in &self.arrivals {
+        for (_, arrival) in &self.arrivals {
             if let Arrival::Message(message, _) = arrival {
                 ledger.excuse(message);
             }
@@ -262,6 +272,12 @@ impl Process {
         }
     }
 
+    /// One step in which the machine is paused.
+    pub fn sleep(&mut self) {
+        self.troubled_at = self.shared.dice.now();
+        self.sockets.iter().for_each(|it| it.connection.borrow_mut().hinder(self.troubled_at));
+    }
+
     pub fn step(&mut self, detector: &mut ModelDetector) {
         let (shared, now) = (self.shared.clone(), self.shared.dice.now());
         let fault = shared.host.disk.borrow().fault_at(now);
@@ -275,11 +291,12 @@ impl Process {
             self.troubled_at = now;
         }
         self.connect(detector);
-        self.read(detector);
+        std::mem::take(&mut self.sockets).into_iter().for_each(|it| self.read(it, detector));
         self.take(detector);
         let mut cores = lock(&shared.cores);
         assert!(cores.memory_bytes() <= LIMITS.live_bytes + LIMITS.overflow_bytes);
-        let has_left = self.leave_by.is_some() && self.socket.is_none() && self.arrivals.is_empty();
+        let has_left =
+            self.leave_by.is_some() && self.sockets.is_empty() && self.arrivals.is_empty();
         shared.is_stopping.set(has_left && self.at_the_door.is_none() && cores.memory_bytes() == 0);
         let jobs = cores.advance(now);
         assert!(cores.next_deadline() > now, "nothing is left that is due");
@@ -292,17 +309,32 @@ impl Process {
     }
 
     fn connect(&mut self, detector: &mut ModelDetector) {
-        let is_free = self.socket.is_none() && self.arrivals.is_empty() && self.leave_by.is_none();
-        let Some(connection) = is_free.then(|| detector.accept()).flatten() else { return };
         let (shared, now) = (self.shared.clone(), self.shared.dice.now());
-        let token = unique_id((now - Time::ZERO).as_secs(), shared.dice.below(1 << 32) as u32);
+        if self.leave_by.is_some() || !self.arrivals.is_empty() || now < self.knock_at {
+            return;
+        }
+        let connection = match self.lines.next_step() {
+            Step::Connect => detector.accept(),
+            Step::Knock => {
+                self.lines.knocked(detector.is_in_reach() || detector.make.has_forwarder);
+                self.knock_at = now + PROBE_EVERY;
+                None
+            }
+            Step::Wait => None,
+        };
+        let Some(connection) = connection else { return };
+        let token = token((now - Time::ZERO).as_secs(), shared.dice.below(1 << 32) as u32, "");
+        let line = self.lines.add();
+        lock(&shared.cores).turn_to(line);
         lock(&shared.cores).connect(token.clone(), detector.witness.take());
-        shared.proofs.replace(Some((token.clone(), 0)));
-        let mut link = Link::new(now);
-        (link.answers_pings, link.awaited) = (detector.make.answers_pings, Awaited::NextMessage);
+        shared.proofs.borrow_mut().insert(token.clone(), 0);
+        let (mut link, is_recent) = (Link::new(now), detector.make.release == Release::V433);
+        link.answers_pings = is_recent;
         let (is_announced, ready) =
             (Rc::new(Cell::new(!shared.host.is_shared)), Rc::downgrade(&connection));
-        self.socket = Some(Socket {
+        self.sockets.push(Socket {
+            line,
+            token: token.clone(),
             connection,
             link,
             waited: Duration::ZERO,
@@ -313,7 +345,11 @@ impl Process {
         let (dice, may_go) = (shared.dice.clone(), is_announced.clone());
         self.tasks.push(Box::pin(async move {
             dice.until(|it| may_go.get() || it >= now + ANNOUNCE_PATIENCE).await;
-            ready.upgrade().iter().for_each(|it| it.borrow_mut().is_ready = true);
+            if let Some(connection) = ready.upgrade() {
+                let mut connection = connection.borrow_mut();
+                connection.is_ready = true;
+                connection.replies.extend((!is_recent).then_some(Reply::Ping(0)));
+            }
         }));
         self.tasks.push(Box::pin(async move {
             while !is_announced.get() {
@@ -326,8 +362,10 @@ impl Process {
     }
 
     /// Does what the thread with the socket does in one step.
-    fn read(&mut self, detector: &ModelDetector) {
-        let Some(mut socket) = self.socket.take() else { return };
+    fn read(&mut self, mut socket: Socket, detector: &ModelDetector) {
+        if socket.connection.borrow().is_ready {
+            socket.link.awaited = Awaited::NextMessage;
+        }
         socket.waited += STEP;
         while self.arrivals.len() < MAX_ARRIVALS && !socket.has_failed {
             let Some(frame) = socket.connection.borrow_mut().wire.pop_front() else { break };
@@ -335,26 +373,21 @@ impl Process {
                 (std::mem::take(&mut socket.waited), socket.link.caught_up_at());
             let is_drained = socket.connection.borrow().is_quiet();
             socket.is_listening = false;
-            self.tell(&mut socket, detector, Input::Bytes { waited });
+            self.tell(&mut socket, Input::Bytes { waited });
             let input = match frame {
                 Frame::Message(message) => {
                     let ends_series = Header::parse(&message).unwrap().kind == Kind::End;
-                    self.arrivals.push_back(Arrival::Message(message, came_after));
+                    self.arrivals.push_back((socket.line, Arrival::Message(message, came_after)));
                     Input::Message { ends_series, is_drained }
                 }
-                Frame::Command(command) => {
-                    if command == Command::Ping && !socket.link.has_left() {
-                        socket.connection.borrow_mut().replies.push_back(Reply::Pong);
-                    }
-                    Input::Command { command, is_drained }
-                }
+                Frame::Command(command) => Input::Command { command, is_drained },
             };
-            self.tell(&mut socket, detector, input);
+            self.tell(&mut socket, input);
         }
         let is_empty = socket.connection.borrow().wire.is_empty();
         if socket.is_listening && is_empty && socket.waited >= QUEUE_SHOWS_WITHIN {
             socket.is_listening = false;
-            self.tell(&mut socket, detector, Input::Quiet);
+            self.tell(&mut socket, Input::Quiet);
         } else if socket.waited >= POLL_EVERY
             && (!is_empty || socket.connection.borrow().is_quiet())
         {
@@ -362,31 +395,41 @@ impl Process {
             let is_stalled = self.arrivals.len() >= MAX_ARRIVALS;
             self.tell(
                 &mut socket,
-                detector,
                 if is_stalled { Input::Stalled } else { Input::Silence { waited } },
             );
         }
         if socket.has_failed || (is_empty && socket.connection.borrow().is_reset) {
             if socket.link.has_left() {
-                self.arrivals.push_back(Arrival::Left(socket.boot));
-                socket
-                    .connection
-                    .borrow_mut()
-                    .close_for_leaver(&mut self.shared.host.ledger.borrow_mut());
+                if detector.make.release == Release::V433 && self.leave_by.is_some() {
+                    self.arrivals.push_back((socket.line, Arrival::Left(socket.boot)));
+                }
+                let ledger = &mut self.shared.host.ledger.borrow_mut();
+                socket.connection.borrow_mut().close_for_leaver(&detector.make, ledger);
             }
-            self.shared.proofs.replace(None);
-            self.arrivals.push_back(Arrival::Broken);
+            self.shared.proofs.borrow_mut().remove(&socket.token);
+            let fate = format!(
+                "closed at {:?}, left at {:?}",
+                self.shared.dice.now(),
+                socket.connection.borrow().left_at
+            );
+            let mut ledger = self.shared.host.ledger.borrow_mut();
+            ledger
+                .mishaps
+                .extend(socket.connection.borrow().unread().map(|it| (it.clone(), fate.clone())));
+            self.lines.remove(socket.line);
+            self.arrivals.push_back((socket.line, Arrival::Broken));
         } else {
-            self.socket = Some(socket);
+            self.sockets.push(socket);
         }
     }
 
-    fn tell(&self, socket: &mut Socket, detector: &ModelDetector, input: Input) {
+    fn tell(&mut self, socket: &mut Socket, input: Input) {
         let (shared, now) = (&self.shared, self.shared.dice.now());
         let moment = Moment {
             now,
             unheard: now - socket.connection.borrow().heard_at,
-            is_to_leave: self.leave_by.is_some(),
+            is_to_leave: self.leave_by.is_some()
+                || (self.lines.is_spare(socket.line) && lock(&shared.cores).needs_one_line()),
             is_overdue: self.leave_by.is_some_and(|it| it <= now),
             has_enough: false,
             proofs_asked: shared.proofs_asked.get(),
@@ -395,22 +438,20 @@ impl Process {
             let mut connection = socket.connection.borrow_mut();
             match action {
                 Action::Ping(number) => connection.replies.push_back(Reply::Ping(number)),
-                Action::ShowLife => connection.replies.push_back(Reply::Pong),
+                Action::ShowLife { .. } => connection.replies.push_back(Reply::Pong),
                 Action::Listen => socket.is_listening = true,
                 Action::Leave { is_mid_stream } => {
                     connection.left_at = (!is_mid_stream).then_some(now);
                     connection.replies.push_back(Reply::Close);
-                    shared.proofs.replace(None);
+                    shared.proofs.borrow_mut().remove(&socket.token);
                 }
-                Action::Knock { needs_greeting } => {
-                    drop(connection);
-                    let is_answered =
-                        detector.is_in_reach() || (detector.make.has_forwarder && !needs_greeting);
-                    self.tell(socket, detector, Input::Knocked { is_answered });
+                Action::Reach(reach) => {
+                    self.lines.set(socket.line, reach);
+                    socket.has_failed |= reach != Reach::Answers && planted(Flaw::ReceiverHangsUp);
                 }
-                Action::InReach(_) => {}
                 Action::Proved(count) => {
-                    shared.proofs.borrow_mut().iter_mut().for_each(|it| it.1 = count)
+                    let mut proofs = shared.proofs.borrow_mut();
+                    proofs.get_mut(&socket.token).into_iter().for_each(|it| *it = count);
                 }
                 Action::Fail(_) => socket.has_failed = true,
             }
@@ -428,15 +469,16 @@ impl Process {
                 }
                 self.shared.unacknowledged.borrow_mut().insert(write.message, (now, write.series));
             }
-            match self.arrivals.pop_front() {
-                Some(Arrival::Message(message, came_after)) => {
+            let Some((line, arrival)) = self.arrivals.pop_front() else { return };
+            cores.turn_to(line);
+            match arrival {
+                Arrival::Message(message, came_after) => {
                     self.at_the_door = Some((cores.name(now, 0, message), came_after));
                 }
-                Some(Arrival::Left(boot)) => {
+                Arrival::Left(boot) => {
                     detector.witness = cores.handover().filter(|_| boot == detector.boot).cloned();
                 }
-                Some(Arrival::Broken) => cores.disconnect(now),
-                None => return,
+                Arrival::Broken => cores.disconnect(now),
             }
         }
     }
