@@ -28,8 +28,7 @@ Finding the pixels in a message now exists in both languages. The tests compare 
 ## Names
 
 - An ID can be a file and a folder at once, or have a name such as `..`. Leaving those out would let `cp -r` succeed without them, and failing the listing would let one ID spoil a folder. They get a tab, which no ID has.
-- A retired run's `RUN.h5` leaves its parent's listing, since nothing tells any more that it was a series. `rsync --delete` would delete the mirror's copy. So that listing makes the kernel forget the folder `RUN`, whose `stat` then fails, and rsync deletes nothing.
-- A crashed mount stays, and gives `ENOTCONN`. Unmounting it automatically would show a mirror an empty folder.
+- Retired runs, outages and restarts have [a decision of their own](mount-names-and-waits.md), which replaced the first rules for them.
 - The kernel keeps every name until memory is short, and the mount must keep what the kernel does. Beyond 200,000, listings give names without nodes, and the kernel is asked to drop the oldest.
 
 ## Fetching ahead

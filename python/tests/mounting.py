@@ -36,8 +36,8 @@ class Mount:
 
 
 @contextmanager
-def mounted(cluster, *options, timeout=PATIENCE, under=None):
-    path = Path(tempfile.mkdtemp(prefix="mount-", dir=under))
+def serving(cluster, path, *options, timeout=PATIENCE):
+    """Leaves a dead mount."""
     line = [cluster.binary, "mount", path, "--metrics=127.0.0.1:0", f"--timeout={timeout}"]
     line += options
     with subprocess.Popen(line, env=cluster.env, stdout=subprocess.PIPE, text=True) as process:
@@ -46,8 +46,17 @@ def mounted(cluster, *options, timeout=PATIENCE, under=None):
             yield Mount(path, process, process.stdout.readline().strip())
         finally:
             process.kill()
-            subprocess.run(["fusermount3", "-uzq", path])
-            path.rmdir()
+
+
+@contextmanager
+def mounted(cluster, *options, timeout=PATIENCE, under=None):
+    path = Path(tempfile.mkdtemp(prefix="mount-", dir=under))
+    try:
+        with serving(cluster, path, *options, timeout=timeout) as mount:
+            yield mount
+    finally:
+        subprocess.run(["fusermount3", "-uzq", path])
+        path.rmdir()
 
 
 @contextmanager
@@ -55,6 +64,13 @@ def raises(number=errno.EIO):
     with pytest.raises(OSError) as caught:
         yield
     assert caught.value.errno == number, caught.value
+
+
+def await_truth(call):
+    deadline = time.monotonic() + PATIENCE
+    while not call():
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
 
 
 def await_error(call):

@@ -3,6 +3,7 @@
 import errno
 import os
 import random
+import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -10,7 +11,7 @@ from pathlib import Path
 import h5py
 import numpy as np
 import pytest
-from mounting import await_error, mounted, needs_fuse, raises
+from mounting import await_error, await_truth, mounted, needs_fuse, raises
 
 import chunkcast
 
@@ -78,12 +79,36 @@ def test_every_id_has_a_path_and_a_long_listing_has_each_name_once(cluster, clie
     with mounted(cluster, "--prefix", run) as mount:
         odd = {it: bytes for it, bytes in tree(mount.path).items() if bytes}
         assert odd == {
-            **{"a": b"a", "a\t\t/b": b"a/b", "..\t": b"..", ".\t\t/c": b"./c"},
+            **{"a\t": b"a", "a/b": b"a/b", "..\t": b"..", ".\t\t/c": b"./c"},
             **{"d/\t\t/e": b"d//e", "d/\t": b"d/"},
         }
+        assert (mount / "a\t\t/b").read_bytes() == b"a/b"
         folder = os.open(mount / "many", os.O_RDONLY)
         assert os.listdir(folder) == os.listdir(folder) == [it[:4] for it in many]
         os.close(folder)
+
+
+def test_a_folder_wins_its_name_from_a_file_on_an_earlier_page(cluster, client, run):
+    between = [f"a.{n:03}" for n in range(200)]
+    store(client, run, dict.fromkeys(["a", "a/b", *between], b""))
+    with mounted(cluster, "--prefix", run) as mount:
+        assert (mount / "a").is_dir()
+        assert os.listdir(mount.path) == ["a\t", *between, "a"]
+
+
+def test_a_folders_time_changes_with_its_files(cluster, client, run):
+    client.put(f"{run}/scan/0", b"")
+    with mounted(cluster) as mount:
+        folders = [mount.path, mount / run, mount / run / "scan"]
+        before = [it.stat().st_mtime_ns for it in folders]
+        names = iter(range(1, 10_000))
+
+        def have_changed():
+            client.put(f"{run}/scan/{next(names)}", b"")
+            times = zip(folders, before, strict=True)
+            return all(it.stat().st_mtime_ns > time for it, time in times)
+
+        await_truth(have_changed)
 
 
 def test_a_stored_master_reads_through_its_links(cluster, client, run, tmp_path):
@@ -120,10 +145,73 @@ def test_a_retired_run_is_an_error_and_no_mirror_deletes_it(cluster, client, run
             os.listdir(within)
         assert await_error(lambda: os.close(os.open("x", os.O_RDONLY, dir_fd=within))) == errno.EIO
         os.close(within)
-        assert sorted(os.listdir(mount.path)) == ["frames", "new", "old"]
-        for name in ("old", "old/x", "old/never", "frames.h5"):
+        names = {it.removesuffix(".h5").removesuffix(".nxs") for it in os.listdir(mount.path)}
+        assert names == {"frames", "new", "old"} and not (mount / "new.h5").exists()
+        assert (mount / "old").is_dir() and (mount / "frames.h5").is_file()
+        for name in ("old/x", "old/never", "old/inner/y"):
             assert await_error((mount / name).stat) == errno.EIO
+        assert await_error((mount / "frames.h5").read_bytes) == errno.EIO
         assert (mount / "new/x").read_bytes() == b"new"
+
+
+@pytest.mark.parametrize(
+    "mirror",
+    [
+        "rsync -a --delete",
+        "rsync -a --delete --include=*/ --include=*.cbf --exclude=*",
+        "rsync -a --delete --include=*.h5 --exclude=*",
+        "rsync -a --delete --exclude=*/",
+        "rclone --config=/dev/null --retries=1 sync --include=*.cbf",
+        "rclone --config=/dev/null --retries=1 sync --include=*.h5",
+    ],
+)
+def test_no_filter_and_no_note_makes_a_mirror_delete_a_retired_run(
+    cluster, client, run, tmp_path, mirror
+):
+    if not shutil.which(mirror.split()[0]):
+        pytest.skip("needs the program")
+    store(client, run, {"old/0.cbf": b"old", "old.txt": b""})
+    with chunkcast.Series.create(client, f"{run}/frames", shape=(2,)).writer() as writer:
+        writer.put(0, b"ab")
+    with mounted(cluster) as mount:
+        line = [*mirror.split(), f"{mount / run}/", f"{tmp_path}/"]
+        subprocess.run(line, check=True)
+        mirrored = tree(tmp_path)
+        assert {"old/0.cbf", "frames.h5"} & set(mirrored)
+        for name in ("frames", "old"):
+            cluster.command("retire", f"{run}/{name}", "--yes")
+        for note in ("old.md", "old"):
+            client.put(f"{run}/{note}", b"retired")
+            assert subprocess.run(line).returncode != 0
+            assert tree(tmp_path).items() >= mirrored.items()
+
+
+def test_a_listing_that_a_retirement_overtakes_fails(cluster, client, run):
+    store(client, run, {"x": b"", "y": b""})
+    with mounted(cluster) as mount, os.scandir(mount / run) as entries:
+        first = Path(next(entries).path)
+        cluster.command("retire", run, "--yes")
+        assert await_error(first.stat) == errno.EIO
+        with raises():
+            list(entries)
+
+
+def test_an_absent_archive_shuts_only_its_own_run(cluster, client, run, tmp_path):
+    store(client, run, {"ours/old/x": b"old", "ours/new/x": b"new"})
+    (tmp_path / "tape").mkdir()
+    cluster.command("archive", f"{run}/ours/old", tmp_path / "tape")
+    cluster.command("evict", f"{run}/ours/old", "--yes")
+    (tmp_path / "tape").rename(tmp_path / "away")
+    key = cluster.command("keys", "issue", "reader", "--name", run, "--prefix", f"{run}/ours")
+    try:
+        for options in ([], ["--key", key.decode().strip()]):
+            with mounted(cluster, *options) as mount:
+                assert (mount / run / "ours/new/x").read_bytes() == b"new"
+                assert os.listdir(mount / run) == ["ours"]
+                assert copy("rsync", mount / run / "ours", tmp_path / "copy").wait() != 0
+                assert tree(tmp_path / "copy") == {"new/x": b"new"}
+    finally:
+        (tmp_path / "away").rename(tmp_path / "tape")
 
 
 @pytest.mark.parametrize("tool", COPIERS)
@@ -152,9 +240,8 @@ def test_copies_go_on_through_the_leaders_death_and_fail_with_no_majority(own_cl
 
     cluster.dev("fault", "kill", f"{servers[1]['name']},{servers[2]['name']}")
     with mounted(cluster, timeout=0.5) as mount:
-        for call in (mount.path.iterdir, (mount / "absent").stat, (mount / "run").stat):
-            with raises():
-                list(call())
+        with raises():
+            os.listdir(mount.path)
         assert all(copy(tool, mount.path, tmp_path / tool).wait() != 0 for tool in COPIERS)
         assert all(tree(tmp_path / tool) == files for tool in COPIERS)
 
@@ -182,21 +269,17 @@ def test_only_the_word_of_its_owner_lets_others_in(cluster, client, run, options
 
 
 def test_sigterm_unmounts_it_in_use_and_a_crash_leaves_errors(cluster, client, run, tmp_path):
-    def refusal(folder):
-        line = [cluster.binary, "mount", folder]
-        done = subprocess.run(line, env=cluster.env, capture_output=True, text=True)
-        assert done.returncode == 2
-        return done.stderr
-
     store(client, run, {"x": b"1"})
     with mounted(cluster) as mount, open(mount / run / "x"):
         mount.process.terminate()
-        assert (mount.process.wait(), os.listdir(mount.path)) == (0, [])
+        assert mount.process.wait() == 0
+        assert not mount.path.is_mount() and mount.path.stat().st_mode & 0o777 == 0
     with mounted(cluster) as mount:
         mount.process.kill()
         mount.process.wait()
         with raises(errno.ENOTCONN):
             os.listdir(mount.path)
-        assert "fusermount3 -uz" in refusal(mount.path)
     (tmp_path / "mine").touch()
-    assert "is not empty" in refusal(tmp_path)
+    line = [cluster.binary, "mount", tmp_path]
+    done = subprocess.run(line, env=cluster.env, capture_output=True, text=True)
+    assert done.returncode == 2 and "is not empty" in done.stderr

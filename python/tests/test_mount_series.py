@@ -5,6 +5,8 @@ import os
 import re
 import shutil
 import subprocess
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -14,7 +16,7 @@ import hdf5plugin
 import numpy as np
 import pytest
 import test_stream_v1 as v1
-from mounting import mounted, needs_fuse, raises
+from mounting import await_truth, mounted, needs_fuse, raises
 from test_detector import SHAPE, image, message
 from test_nxmx import START
 
@@ -209,6 +211,114 @@ def test_a_series_in_doubt_is_refused_and_a_stored_name_comes_first(cluster, mou
         assert file[DATA][0, 0, 0] == 7
     with mounted(cluster, "--stored-only") as plain:
         assert os.listdir(plain / run) == ["far", "mixed", "shadowed.h5", "shadowed", "two"]
+
+
+def test_a_start_may_have_its_type_after_its_masks(mount, client, run):
+    start = cbor2.loads(message("start", **START))
+    client.put(f"{run}/s/start", cbor2.dumps({"mask": bytes(9000), **start}))
+    client.put(f"{run}/s/000000", image(0, 7))
+    client.put(f"{run}/t/start", cbor2.dumps({"mask": bytes(9000)}))
+    client.put(f"{run}/t/000000", image(0))
+    assert os.listdir(mount / run) == ["s", "s.h5", "s.nxs", "t"]
+    with h5py.File(mount / f"{run}/s.h5") as file:
+        assert file[DATA][0, 0, 0] == 7
+
+
+def test_a_slow_master_is_written_once_where_no_other_user_can_read(cluster, client, run, tmp_path):
+    client.put(f"{run}/start", message("start", **START))
+    client.put(f"{run}/000000", image(0))
+    exporter = tmp_path / "exporter"
+    exporter.write_text(
+        '#!/bin/bash\nsleep 3; stat -c %a "${!#%/*}" >> "$0.log"; echo master > "${!#}"\n'
+    )
+    exporter.chmod(0o755)
+    with mounted(cluster, "--nxmx", exporter) as mount:
+        assert (mount / f"{run}.nxs").read_text() == "master\n"
+    assert exporter.with_suffix(".log").read_text() == "700\n"
+
+
+def test_a_series_of_large_frames_can_be_mapped(mount, client, run):
+    if tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 6):
+        pytest.skip("needs Linux 6.6")
+    series = chunkcast.Series.create(client, run, shape=(512, 512), dtype="uint16")
+    put(series, np.full((2, 512, 512), 7, "uint16"), range(2))
+    series.end(2)
+    assert np.memmap(mount / f"{run}.h5", "uint16", mode="r")[-1] == 7
+
+
+def test_readers_of_more_than_the_cache_holds_fetch_each_frame_once(cluster, client, run):
+    readers, size = 4, 12 << 20
+    series = chunkcast.Series.create(client, run, shape=(size,))
+    put(series, np.ones((readers, size), "uint8"), range(readers))
+    series.end(readers)
+    with mounted(cluster, "--cache-mib=16") as mount, open(mount / f"{run}.h5", "rb", 0) as file:
+        end, in_step = os.fstat(file.fileno()).st_size, threading.Barrier(readers)
+
+        def read(number):
+            for at in range(end - (number + 1) * size, end - number * size, 1 << 20):
+                in_step.wait()
+                assert os.pread(file.fileno(), 1 << 20, at) == b"\1" * (1 << 20)
+
+        with ThreadPoolExecutor(readers) as pool:
+            list(pool.map(read, range(readers)))
+        assert mount.metric("fetched_bytes") <= 3 * readers * size
+
+
+def test_readers_of_a_missing_frame_wait_together(cluster, client, run):
+    series = chunkcast.Series.create(client, run, shape=(64,))
+    series.end(1)
+    readers, wait_s = 32, 1
+    with mounted(cluster, f"--wait={wait_s}") as mount, open(mount / f"{run}.h5", "rb", 0) as file:
+        last, ends = os.fstat(file.fileno()).st_size - 1, []
+
+        def read(_):
+            with raises():
+                os.pread(file.fileno(), 1, last)
+            ends.append(time.monotonic())
+
+        with ThreadPoolExecutor(readers) as pool:
+            list(pool.map(read, range(readers)))
+        assert max(ends) - min(ends) < readers * wait_s / 2
+
+
+def test_a_running_series_is_the_same_file_at_stat_and_at_open(mount, client, run):
+    series, path = chunkcast.Series.create(client, run, shape=(2,)), mount / f"{run}.h5"
+    numbers = iter(range(100_000))
+
+    def is_the_same():
+        before = path.stat().st_ino
+        with series.writer() as writer:
+            writer.put(next(numbers), b"ab")
+        with open(path) as file:
+            return os.fstat(file.fileno()).st_ino == before
+
+    # That holds only if the two come within a moment.
+    await_truth(is_the_same)
+
+
+def test_a_series_of_many_raw_packs_opens_without_a_survey(cluster, client, run):
+    frames = 10_001
+    series = chunkcast.Series.create(client, run, shape=(2,), block_frames=1)
+    with series.writer() as writer:
+        writer.put_block(0, np.full((frames, 2), 7, "uint8"))
+    series.end(frames)
+    with mounted(cluster) as mount, h5py.File(mount / f"{run}.h5") as file:
+        assert file[DATA][frames // 2].tolist() == [7, 7]
+        # The page cache is only for a series that is known to be whole, and would read ahead.
+        assert mount.metric("fetched_bytes") == 2
+
+
+def test_the_metadata_of_series_takes_bounded_memory(cluster, client, run):
+    # Each takes 16 MiB once it is parsed.
+    metadata = {"positions": [[0]] * 100_000}
+    for number in range(64):
+        chunkcast.Series.create(client, f"{run}/{number}", shape=(2,), metadata=metadata)
+    with mounted(cluster) as mount:
+        for number in range(64):
+            (mount / f"{run}/{number}.h5").stat()
+        status = Path(f"/proc/{mount.process.pid}/status")
+        # The allocator gives free memory back in its own time.
+        await_truth(lambda: int(re.search(r"RssAnon:\s+(\d+)", status.read_text())[1]) < 700 << 10)
 
 
 def test_the_guides_example_runs(cluster, tmp_path):

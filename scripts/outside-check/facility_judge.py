@@ -459,7 +459,10 @@ class FacilityJudge:
             if self.is_mounted(use):
                 # Two folders and a file are looked up, and the kernel tries a read twice.
                 limit = 5 * self.record.clients[use.client]["timeout"] + 1
-                self.rule("D137", "mount-ends-in-time", use.end - use.start < limit, use)
+                # A call waits out an outage, and has as long again after it.
+                has_waited = not self.is_in_reach(use._replace(start=use.end - limit))
+                in_time = use.end - use.start < limit or has_waited
+                self.rule("D137", "mount-ends-in-time", in_time, use)
         frames = {run: self.frames(run) for run in {it.run for it in self.by_op["shape"]}}
         for use in self.by_op["shape"]:
             known = [n for n, (_, time) in frames[use.run].items() if time < use.start - 0.5]

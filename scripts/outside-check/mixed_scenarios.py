@@ -182,7 +182,7 @@ class Shift(Facility):
             "never read": (top / "doomed/1").read_bytes,
             "never written": (top / "doomed/9").read_bytes,
             "listing": partial(os.listdir, top / "doomed"),
-            "stat": (top / "doomed").stat,
+            "stat": (top / "doomed/0").stat,
         }
         calls["read before"]()
         if not c.retire("doomed"):
@@ -195,7 +195,8 @@ class Shift(Facility):
             except OSError as error:
                 answer = errno.errorcode[error.errno or 0]
             self.note(Use("retired-path", "doomed", name, start, now(), answer))
-        c.expect("D136", "retired-run-stays-listed", "doomed" in os.listdir(top), os.listdir(top))
+        stays = "doomed" in os.listdir(top) and os.path.isdir(top / "doomed")
+        c.expect("D136", "retired-run-stays-listed", stays, os.listdir(top))
 
     def end(self) -> None:
         self.c.wait(2)

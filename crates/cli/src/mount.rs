@@ -1,7 +1,7 @@
 //! `mount`: the cluster as a read-only file system.
 
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use chunkcast_client::Run;
 use chunkcast_console::node::stop_on_signal;
-use chunkcast_mount::{Exporter, Options};
+use chunkcast_mount::{Exporter, MountPoint, Options, Stopper};
 
 use crate::connection::{Connection, Patience, listen, seconds};
 use crate::exit::bad_input;
@@ -52,7 +52,9 @@ pub struct Mount {
 
 impl Mount {
     pub fn run(self, connection: &Connection) -> Result<()> {
-        check_is_empty(&self.folder)?;
+        let name = self.folder.display().to_string();
+        let point = MountPoint::new(&self.folder)
+            .map_err(|error| bad_input(format_args!("{name}: {error}; choose an empty folder")))?;
         let metrics = self.metrics.map(listen).transpose()?;
         let client = connection.connect(self.patience.timeout)?;
         let options = Options {
@@ -65,18 +67,18 @@ impl Mount {
             cache_bytes: u64::from(self.cache_mib) << 20,
         };
         let stop = stop_on_signal()?;
-        let mut mount = chunkcast_mount::Mount::new(client, &self.folder, &options)
-            .with_context(|| format!("cannot mount {}", self.folder.display()))?;
-        output::line(format_args!("{}", self.folder.display()))?;
+        let (mount, stopper) = chunkcast_mount::Mount::new(client, point, &options)
+            .with_context(|| format!("cannot mount {name}"))?;
+        output::line(format_args!("{name}"))?;
         if let Some(listener) = metrics {
             output::line(format_args!("http://{}/metrics", listener.local_addr()?))?;
             mount.serve_metrics(listener)?;
         }
-        // The command ends at a signal even if files are open, and when somebody else unmounts it.
-        let (unmounter, (end, ended)) = (mount.unmounter(), mpsc::channel());
+        // The command ends at a signal, and when somebody else unmounts it.
+        let (end, ended) = mpsc::channel();
         let end_too = end.clone();
         thread::spawn(move || end.send(mount.run()));
-        thread::spawn(move || stop.recv().map(|()| end_too.send(unmounter.unmount())));
+        thread::spawn(move || stop.recv().map(|()| end_too.send(stop_serving(stopper, &name))));
         Ok(ended.recv()??)
     }
 
@@ -105,15 +107,17 @@ fn find_program(name: &str) -> Option<PathBuf> {
     candidates.into_iter().find(|it| it.is_file())
 }
 
-/// A mount hides what its folder has.
-fn check_is_empty(folder: &Path) -> Result<()> {
-    let name = folder.display();
-    match std::fs::read_dir(folder).map(|mut entries| entries.next()) {
-        Ok(None) => Ok(()),
-        Ok(Some(_)) => Err(bad_input(format_args!("{name} is not empty; choose an empty folder"))),
-        Err(error) if error.kind() == std::io::ErrorKind::NotConnected => Err(bad_input(
-            format_args!("{name} has a mount whose process is gone; run `fusermount3 -uz {name}`"),
-        )),
-        Err(error) => Err(bad_input(format_args!("{name}: {error}; choose an empty folder"))),
+fn stop_serving(stopper: Stopper, folder: &str) -> std::io::Result<()> {
+    stopper.wait_for_hdf5(|file| {
+        output::note(format_args!(
+            "The mount ends once {file} is closed. A second signal ends it now, and HDF5 may then \
+             read zeros."
+        ));
+    });
+    if !stopper.unmount()? {
+        output::note(format_args!(
+            "{folder} gives errors until it is mounted again. `fusermount3 -uz {folder}` clears it."
+        ));
     }
+    Ok(())
 }

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chunkcast_wire::{
-    Archived, Chunk, ChunkId, MAX_PAGE_RECORDS, Placement, Record, Reply, Request, Run, RunPage,
-    RunStage, RunSummary, Wait,
+    Archived, Chunk, ChunkId, Digest, MAX_PAGE_RECORDS, Placement, Record, Reply, Request, Run,
+    RunPage, RunStage, RunSummary, Wait,
 };
 use tokio::time::Instant;
 
@@ -27,6 +27,16 @@ struct Beside {
     held: Page,
     evicted: Vec<Archived>,
     short: Vec<Run>,
+}
+
+/// What a listing takes from archives.
+#[derive(Clone, Copy)]
+pub(crate) enum FromArchives<'a> {
+    All,
+    /// Not the chunks that a recovery has lost.
+    Logged,
+    /// Nothing of the runs that pass this test, each of which is named instead.
+    AllBut(&'a (dyn Fn(&Run) -> bool + Sync)),
 }
 
 fn unavailable(error: chunkcast_archive::Error) -> Error {
@@ -60,7 +70,36 @@ impl Client {
     /// A prefix in a retired run gets [`Error::Retired`]. A wider one leaves retired runs out, and
     /// [`Self::retired_runs`] names them. Evicted runs are listed from their archives.
     pub async fn list(&self, prefix: &str, after: Option<ChunkId>) -> Result<Page, Error> {
-        self.list_for_key(prefix, after, true).await
+        self.list_for_key(prefix, after, FromArchives::All).await
+    }
+
+    /// The same for a caller that shows some runs as folders. An evicted run that `is_folder` is given as
+    /// one empty record under its own name, so its archive is not needed.
+    pub async fn list_above_folders(
+        &self,
+        prefix: &str,
+        after: Option<ChunkId>,
+        is_folder: &(dyn Fn(&Run) -> bool + Sync),
+    ) -> Result<Page, Error> {
+        self.list_for_key(prefix, after, FromArchives::AllBut(is_folder)).await
+    }
+
+    /// Whether a chunk's ID starts with this prefix, or once did if it is in an archive. This costs about
+    /// as much as a lookup, and needs an archive only for a prefix that lies within an evicted run.
+    pub async fn has_any(&self, prefix: &str) -> Result<bool, Error> {
+        let Beside { held, evicted, .. } = self.list_up_to(prefix, None, 1).await?;
+        if !held.records.is_empty() || evicted.iter().any(|it| it.run.prefix().starts_with(prefix))
+        {
+            return Ok(true);
+        }
+        for around in &evicted {
+            let first = self.archives().list(around, (prefix.into(), 1), self.timeout()).await;
+            if first.map_err(unavailable)?.iter().any(|it| it.chunk.id.as_str().starts_with(prefix))
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The same, without the chunks of an archived run that a recovery has lost, which only its archive has.
@@ -69,18 +108,18 @@ impl Client {
         prefix: &str,
         after: Option<ChunkId>,
     ) -> Result<Page, Error> {
-        self.list_for_key(prefix, after, false).await
+        self.list_for_key(prefix, after, FromArchives::Logged).await
     }
 
     async fn list_for_key(
         &self,
         prefix: &str,
         after: Option<ChunkId>,
-        adds_lost: bool,
+        taken: FromArchives<'_>,
     ) -> Result<Page, Error> {
         match self.own_prefixes(prefix) {
-            Some(own) => Box::pin(self.list_own(&own, after, adds_lost)).await,
-            None => self.list_prefix(prefix, after, adds_lost).await,
+            Some(own) => Box::pin(self.list_own(&own, after, taken)).await,
+            None => self.list_prefix(prefix, after, taken).await,
         }
     }
 
@@ -88,14 +127,14 @@ impl Client {
         &self,
         prefix: &str,
         after: Option<ChunkId>,
-        adds_lost: bool,
+        taken: FromArchives<'_>,
     ) -> Result<Page, Error> {
         let listed = self.list_beside_archives(prefix, after.clone()).await?;
         if listed.evicted.is_empty() {
             return Ok(listed.held);
         }
         let is_first = after.is_none();
-        let page = Box::pin(self.add_evicted(prefix, after, listed, adds_lost)).await?;
+        let page = Box::pin(self.add_evicted(prefix, after, listed, taken)).await?;
         // A voter cannot tell whether other IDs of the archive start with a retired run's name.
         if is_first && page.records.is_empty() && Box::pin(self.is_retired(prefix)).await? {
             return Err(Error::Retired);
@@ -153,7 +192,16 @@ impl Client {
         prefix: &str,
         after: Option<ChunkId>,
     ) -> Result<Beside, Error> {
-        let request = Request::List { prefix: prefix.into(), after, limit: MAX_PAGE_RECORDS };
+        self.list_up_to(prefix, after, MAX_PAGE_RECORDS).await
+    }
+
+    async fn list_up_to(
+        &self,
+        prefix: &str,
+        after: Option<ChunkId>,
+        limit: u32,
+    ) -> Result<Beside, Error> {
+        let request = Request::List { prefix: prefix.into(), after, limit };
         match self.reply_to(Call::AskVoter(request)).await? {
             Reply::Listed { records, more } => {
                 Ok(Beside { held: Page { records, more }, evicted: Vec::new(), short: Vec::new() })
@@ -171,7 +219,7 @@ impl Client {
         prefix: &str,
         after: Option<ChunkId>,
         mut listed: Beside,
-        adds_lost: bool,
+        taken: FromArchives<'_>,
     ) -> Result<Page, Error> {
         let mut prefix = prefix.to_owned();
         self.grant().inspect(|grant| _ = grant.narrow(&mut prefix));
@@ -184,13 +232,23 @@ impl Client {
             for archived in &evicted {
                 let (run, is_short) = (&archived.run, short.contains(&archived.run));
                 // The archive of an outer run has the chunks of this one too.
-                if is_short && !adds_lost
+                if is_short && matches!(taken, FromArchives::Logged)
                     || last_read.is_some_and(|outer| run.prefix().starts_with(outer.prefix()))
                 {
                     continue;
                 }
                 let is_before = |it: &Record| it.chunk.id.as_str() < run.prefix();
                 records.extend(std::iter::from_fn(|| rest.next_if(is_before)));
+                if matches!(taken, FromArchives::AllBut(is_folder) if is_folder(run))
+                    && run.prefix().starts_with(prefix)
+                {
+                    if run.prefix() >= from.as_str() {
+                        let chunk = Chunk { id: run.first_id(), digest: Digest([0; 32]), size: 0 };
+                        records.push(Record::new(chunk, Placement::EVICTED));
+                    }
+                    last_read = Some(run);
+                    continue;
+                }
                 let before = records.len();
                 match self.list_archive(archived, prefix, from.clone(), &mut records).await {
                     // An operator has given the lost chunks up, and the others must outlive the archive.
@@ -290,7 +348,7 @@ impl Client {
     pub(crate) async fn count_evicted(&self, run: &Run) -> Result<RunSummary, Error> {
         let (mut summary, mut last) = (empty_summary(run.clone()), None);
         loop {
-            let page = self.list_prefix(run.prefix(), last, false).await?;
+            let page = self.list_prefix(run.prefix(), last, FromArchives::Logged).await?;
             page.records.iter().for_each(|record| count(&mut summary, record));
             last = page.records.last().filter(|_| page.more).map(|it| it.chunk.id.clone());
             if last.is_none() {

@@ -1,8 +1,9 @@
 //! Listings that are wider than a limited key. A voter answers for one of the key's prefixes at a time,
 //! so the client goes through them in order.
 
-use chunkcast_wire::{ChunkId, RetiredPage, Run, RunPage, RunStage, RunState, RunSummary};
+use chunkcast_wire::{ChunkId, RetiredPage, Run, RunPage, RunStage, RunState, RunSummary, Wait};
 
+use crate::evicted::FromArchives;
 use crate::{Client, Error, Page};
 
 /// Whether every ID of the run sorts before `name`.
@@ -20,13 +21,13 @@ impl Client {
         &self,
         own: &[&Run],
         after: Option<ChunkId>,
-        adds_lost: bool,
+        taken: FromArchives<'_>,
     ) -> Result<Page, Error> {
         for (number, run) in (1..).zip(own) {
             if after.as_ref().is_some_and(|after| ends_before(run, after.as_str())) {
                 continue;
             }
-            match self.list_prefix(run.prefix(), after.clone(), adds_lost).await {
+            match self.list_prefix(run.prefix(), after.clone(), taken).await {
                 Ok(page) if page.records.is_empty() => {}
                 Ok(page) => return Ok(Page { more: page.more || number < own.len(), ..page }),
                 Err(Error::Retired) if own.len() > 1 => {}
@@ -76,7 +77,7 @@ impl Client {
         let mut page = self.retired_runs_of_prefix(run.prefix(), from).await?;
         match self.locate(run.first_id()).await {
             Err(Error::Retired) => page = RetiredPage { runs: vec![(*run).clone()], next: None },
-            Ok(_) | Err(Error::NotFound) => {}
+            Ok(_) | Err(Error::NotFound | Error::Waiting(Wait::Archive)) => {}
             Err(error) => return Err(error),
         }
         Ok(RetiredPage { next: page.next.or(later.first().map(|it| it.prefix().into())), ..page })

@@ -116,8 +116,9 @@ async fn list_stored(
     let mut listing = Listing { files: Vec::new(), folders: Vec::new(), resume_after: None };
     let mut last = after.to_owned();
     let mut cursor = ChunkId::new(&after[..after.floor_char_boundary(MAX_ID_BYTES)]).ok();
+    let is_folder = |run: &Run| folder_of(folding, run.prefix()).is_some();
     loop {
-        let page = files.client().list(prefix, cursor.take()).await?;
+        let page = files.client().list_above_folders(prefix, cursor.take(), &is_folder).await?;
         for record in page.records {
             let id = record.chunk.id.clone();
             if is_internal(&id) {

@@ -1,6 +1,7 @@
 //! Reading many ranges of one file, with its list of parts fetched once.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use chunkcast_client::{Bytes, Error};
 use futures_util::future::try_join_all;
@@ -37,7 +38,17 @@ impl Ranges {
 
     /// As much of `range` as lies in the file, verified, in pieces that are all fetched at once.
     pub async fn read(&self, range: Range<u64>) -> Result<Vec<Bytes>, Error> {
-        let (client, end) = (self.files.client(), range.end.min(self.file.size));
+        self.read_within(self.files.client().timeout(), range).await
+    }
+
+    /// The same with another timeout.
+    pub async fn read_within(
+        &self,
+        timeout: Duration,
+        range: Range<u64>,
+    ) -> Result<Vec<Bytes>, Error> {
+        let client = &self.files.client().with_timeout(timeout);
+        let end = range.end.min(self.file.size);
         let start = range.start.min(end);
         let Some(manifest) = &self.file.manifest else {
             let read = client.get_listed_range(&self.file.record, start..end).await;

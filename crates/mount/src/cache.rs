@@ -1,8 +1,9 @@
 //! The spans of files that have been fetched or are on their way, for all readers, in bounded memory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
@@ -13,6 +14,9 @@ use crate::rope::Rope;
 
 /// What a span costs beside its bytes.
 const SPAN_BYTES: u64 = 1024;
+/// So many threads can each keep the span that they are in the middle of, for so long between two reads.
+const MAX_BOOKMARKS: usize = 256;
+const BOOKMARK_KEPT_FOR: Duration = Duration::from_secs(2);
 
 pub type Fetch = Shared<BoxFuture<'static, Result<Arc<Rope>>>>;
 type Key = (Identity, u64);
@@ -33,6 +37,9 @@ struct Spans {
     turns: u64,
     weight: u64,
     unread_weight: u64,
+    /// By thread. The kernel hands a frame's read over in pieces, each of which would fetch all of it
+    /// again if other readers had pushed it out.
+    bookmarks: HashMap<u32, (Identity, Cover, Instant)>,
 }
 
 impl Spans {
@@ -60,11 +67,10 @@ pub enum Purpose {
 }
 
 /// One of the spans that cover a range.
+#[derive(Clone)]
 pub struct Cover {
     pub range: Range<u64>,
     pub fetch: Fetch,
-    /// If not, the fetch may be for more than the caller needs, and fail for that.
-    pub is_new: bool,
 }
 
 #[derive(Clone)]
@@ -88,7 +94,27 @@ impl Cache {
     }
 
     fn lock(&self) -> MutexGuard<'_, Spans> {
-        self.spans.lock().unwrap_or_else(PoisonError::into_inner)
+        crate::lock(&self.spans)
+    }
+
+    /// Notes the span that a thread has not read to its end, or that it has none.
+    pub fn set_bookmark(&self, thread: u32, file: Identity, span: Option<Cover>) {
+        let bookmarks = &mut self.lock().bookmarks;
+        bookmarks.remove(&thread);
+        if let Some(span) = span.filter(|_| bookmarks.len() < MAX_BOOKMARKS) {
+            bookmarks.insert(thread, (file, span, Instant::now()));
+        }
+    }
+
+    /// The thread's span, if this offset lies in it.
+    pub fn bookmark(&self, thread: u32, file: Identity, at: u64) -> Option<Cover> {
+        let spans = self.lock();
+        let (of, span, _) = spans.bookmarks.get(&thread)?;
+        (*of == file && span.range.contains(&at)).then(|| span.clone())
+    }
+
+    pub fn drop_old_bookmarks(&self) {
+        self.lock().bookmarks.retain(|_, it| it.2.elapsed() < BOOKMARK_KEPT_FOR);
     }
 
     /// The spans that cover `range`, in order. `fetch` is run in a task for each part that none covers.
@@ -120,7 +146,7 @@ impl Cache {
             span.is_unread &= purpose == Purpose::Ahead;
             at = span.end;
             let fetch = span.fetch.clone();
-            covers.push(Cover { range: key.1..at, fetch, is_new: known.is_none() });
+            covers.push(Cover { range: key.1..at, fetch });
             spans.insert(key, span);
         }
         // The newest span stays even if it is larger than the cache, since it takes many reads.
@@ -165,19 +191,19 @@ mod tests {
         }
     }
 
-    async fn read(cache: &Cache, range: Range<u64>) -> Vec<(Range<u64>, bool)> {
+    async fn read(cache: &Cache, range: Range<u64>) -> Vec<Range<u64>> {
         let covers = cache.cover(7, range, Purpose::Read, fetch);
         futures_util::future::join_all(covers.iter().map(|it| it.fetch.clone())).await;
-        covers.into_iter().map(|it| (it.range, it.is_new)).collect()
+        covers.into_iter().map(|it| it.range).collect()
     }
 
     #[tokio::test]
     async fn no_byte_is_fetched_twice_and_no_failure_is_kept() {
         let cache = Cache::new(1 << 20);
         read(&cache, 10..20).await;
-        assert_eq!(read(&cache, 5..30).await, [(5..10, true), (10..20, false), (20..30, true)]);
+        assert_eq!(read(&cache, 5..30).await, [5..10, 10..20, 20..30]);
         read(&cache, 666..700).await;
-        assert_eq!(read(&cache, 666..670).await, [(666..670, true)]);
+        assert_eq!(read(&cache, 666..670).await[0], 666..670);
     }
 
     #[tokio::test]
@@ -187,6 +213,6 @@ mod tests {
             read(&cache, number * 10_000..(number + 1) * 10_000).await;
         }
         assert!((80_000..101_000).contains(&cache.bytes()));
-        assert_eq!(read(&cache, 990_000..990_001).await, [(990_000..1_000_000, false)]);
+        assert_eq!(read(&cache, 990_000..990_001).await[0], 990_000..1_000_000);
     }
 }

@@ -1,6 +1,6 @@
 //! The nodes that the kernel knows, by their numbers. It does no I/O.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use chunkcast_files::FileInfo;
@@ -18,13 +18,18 @@ pub fn identity(kind: &str, name: &str, version: &[u8]) -> Identity {
 /// `cp` takes a folder's files in the order of their numbers, and only an order of names can be fetched
 /// ahead. So the numbers of files whose names differ in their digits alone are in the order of those.
 pub fn identity_of_file(file: &FileInfo) -> Identity {
-    let (mut pattern, mut digits) = (file.id().as_str().as_bytes().to_vec(), Vec::new());
+    let id = file.id().as_str();
+    identity("file", id, &file.digest.0) >> 64 << 64 | low_half_for_file(id)
+}
+
+/// All that a file's [`usual_number`] depends on.
+pub fn low_half_for_file(id: &str) -> Identity {
+    let (mut pattern, mut digits) = (id.as_bytes().to_vec(), Vec::new());
     for byte in pattern.iter_mut().rev().filter(|it| it.is_ascii_digit()).take(ORDERED_DIGITS) {
         digits.push(u64::from(std::mem::replace(byte, b'0') - b'0'));
     }
     let place = digits.iter().rev().fold(0, |sum, digit| sum * 10 + digit);
-    let number = xxhash_rust::xxh3::xxh3_64(&pattern).wrapping_add(place << 1);
-    identity("file", file.id().as_str(), &file.digest.0) >> 64 << 64 | u128::from(number)
+    xxhash_rust::xxh3::xxh3_64(&pattern).wrapping_add(place << 1).into()
 }
 
 /// The number that a node gets unless another has it, so that a node keeps it when it is forgotten.
@@ -40,6 +45,8 @@ struct Known<T> {
     lookups: u64,
     /// When the kernel was last told of it, or asked to drop it.
     turn: u64,
+    /// A program has made it its working folder.
+    was_entered: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -69,8 +76,31 @@ impl<T> Inodes<T> {
         node.or((number == ROOT).then_some(&self.root)).cloned()
     }
 
+    pub fn place(&self, number: u64) -> Option<&Place> {
+        self.known.get(&number).map(|it| &it.place)
+    }
+
     pub fn parent(&self, number: u64) -> u64 {
         self.known.get(&number).map_or(ROOT, |it| it.place.parent)
+    }
+
+    /// The node with this name in this folder, if it has the usual number of this identity.
+    pub fn find(&self, identity: Identity, parent: u64, name: &str) -> Option<Arc<T>> {
+        let known = self.known.get(&usual_number(identity))?;
+        (known.place.parent == parent && *known.place.name == *name).then(|| known.node.clone())
+    }
+
+    /// For news of a node that leave its identity as it is.
+    pub fn replace(&mut self, number: u64, node: Arc<T>) {
+        match self.known.get_mut(&number) {
+            Some(known) => known.node = node,
+            None if number == ROOT => self.root = node,
+            None => {}
+        }
+    }
+
+    pub fn enter(&mut self, number: u64) {
+        self.known.entry(number).and_modify(|it| it.was_entered = true);
     }
 
     /// Counts one reference, and returns the node's number.
@@ -80,8 +110,10 @@ impl<T> Inodes<T> {
             number = usual_number(self::identity("taken", "", &number.to_le_bytes()));
         }
         self.turns += 1;
-        let lookups = self.known.get(&number).map_or(0, |it| it.lookups) + 1;
-        self.known.insert(number, Known { node, identity, place, lookups, turn: self.turns });
+        let (lookups, was_entered) =
+            self.known.get(&number).map_or((1, false), |it| (it.lookups + 1, it.was_entered));
+        let known = Known { node, identity, place, lookups, turn: self.turns, was_entered };
+        self.known.insert(number, known);
         number
     }
 
@@ -94,18 +126,26 @@ impl<T> Inodes<T> {
         }
     }
 
-    /// The names that the kernel should drop, so that `kept` nodes remain. The oldest files go first.
-    /// Folders go last, because a program whose folder was dropped cannot tell where it is.
-    pub fn surplus(&mut self, kept: usize) -> Vec<Place> {
+    /// The names that the kernel should drop, so that `kept` nodes remain. The oldest files go first. No
+    /// folder goes before the names in it, since a program below it could no longer tell where it is.
+    pub fn surplus(&mut self, kept: usize) -> Vec<Surplus> {
         let count = self.known.len().saturating_sub(kept);
-        let mut all = Vec::from_iter(self.known.values_mut());
-        all.sort_unstable_by_key(|it| (it.place.is_folder, it.turn));
-        let ask = |known: &mut Known<T>| {
+        let parents: HashSet<_> = self.known.values().map(|it| it.place.parent).collect();
+        let mut all = Vec::from_iter(self.known.iter_mut().filter(|it| !parents.contains(it.0)));
+        all.sort_unstable_by_key(|(_, it)| (it.was_entered, it.place.is_folder, it.turn));
+        let ask = |(&number, known): (&u64, &mut Known<T>)| {
             known.turn = self.turns;
-            known.place.clone()
+            Surplus { number, place: known.place.clone(), was_entered: known.was_entered }
         };
         all.into_iter().take(count).map(ask).collect()
     }
+}
+
+pub struct Surplus {
+    pub number: u64,
+    pub place: Place,
+    /// It may be a working folder, so only the kernel can tell whether it may go.
+    pub was_entered: bool,
 }
 
 #[cfg(test)]
@@ -134,6 +174,22 @@ mod tests {
         for name in ["a/", "b", "c", "d"] {
             inodes.remember(identity("", name, &[]), ().into(), place(name));
         }
-        assert_eq!(inodes.surplus(2), [place("b"), place("c")]);
+        assert_eq!(
+            Vec::from_iter(inodes.surplus(2).into_iter().map(|it| it.place)),
+            ["b", "c"].map(place)
+        );
+    }
+
+    #[test]
+    fn no_folder_on_the_way_to_another_name_is_surplus() {
+        let mut inodes = Inodes::new(());
+        let mut add = |parent, name| {
+            inodes.remember(identity("", name, &[]), ().into(), Place { parent, ..place(name) })
+        };
+        let visit = add(ROOT, "visit/");
+        let [work, _] = ["work/", "other/"].map(|name| add(visit, name));
+        inodes.enter(work);
+        let surplus = inodes.surplus(0).into_iter().map(|it| (it.place.name, it.was_entered));
+        assert_eq!(Vec::from_iter(surplus), [("other/".into(), false), ("work/".into(), true)]);
     }
 }

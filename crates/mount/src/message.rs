@@ -14,12 +14,21 @@ const TYPE_TAGS: [(u64, &str); 4] =
 const COMPRESSED_TAG: u64 = 56500;
 const MAX_DIMENSIONS: u64 = 16;
 const V1_CHANNEL: &str = "threshold_1";
-/// A `start` says what it is within so many bytes.
+/// A detector's `start` says what it is within so many bytes, unless a relay has reordered its keys.
 pub const START_HEAD_BYTES: u64 = 4096;
 
 pub fn is_start(head: &[u8]) -> bool {
     let marks: [&[u8]; 2] = [b"\x64type\x65start", b"\"dheader-1.0\""];
     marks.iter().any(|mark| head.windows(mark.len()).any(|it| it == *mark))
+}
+
+/// Whether a message that begins so may be of Stream V2, which is a map.
+pub fn is_map(head: &[u8]) -> bool {
+    let mut decoder = Decoder::new(head);
+    if matches!(decoder.datatype(), Ok(Type::Tag)) && decoder.tag().is_err() {
+        return false;
+    }
+    decoder.map().is_ok()
 }
 
 /// An image's form, and its bytes as HDF5 takes them. `None` unless the message has an image of that

@@ -1,26 +1,35 @@
 //! Two kinds of series behind one face: packed ones, and a detector's messages.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use chunkcast_client::{Bytes, ChunkId, Error as ClusterError, Run};
 use chunkcast_files::{Entry, Files};
 use chunkcast_ingest::{CONFLICT_MARK, Header, Kind, RESUMED_MARK};
 use chunkcast_series::Series;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use serde_json::Value;
+use tokio::sync::Semaphore;
 
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, persist};
 use crate::form::{Codec, Form};
 use crate::message;
+use crate::names::{self, Answer};
 
 /// A finished series with more chunks than this is laid out like a running one, which needs no memory.
 const MAX_DENSE_CHUNKS: u64 = 4 << 20;
+/// So is one with more packs, since each costs two round trips. Raw frames gain little by their sizes.
+const MAX_SURVEYED_PACKS: u64 = 100_000;
+const MAX_SURVEYED_RAW_PACKS: u64 = 10_000;
 /// A detector that announces more means to go on until it is stopped.
 const MAX_ANNOUNCED_IMAGES: u64 = 10_000_000;
 const SIZES_AT_ONCE: u64 = 1 << 16;
 const MESSAGES_AT_ONCE: usize = 32;
 
-/// Which kind of series a run is.
-pub enum Origin {
+/// A detector's `start` has its masks, so only this many are in memory at once.
+static STARTS: Semaphore = Semaphore::const_new(4);
+
+enum Origin {
     Packed(Series, Form),
     Detector,
 }
@@ -76,7 +85,7 @@ async fn early_image(files: &Files, run: &Run) -> Result<Option<ChunkId>> {
 
 /// `None` unless the run is a series whose frames HDF5 can hold. Only an image tells a detector's
 /// compression, so its series counts from the first image on.
-pub async fn origin(files: &Files, run: &Run) -> Result<Option<Origin>> {
+async fn origin(files: &Files, run: &Run) -> Result<Option<Origin>> {
     let head = async {
         let Ok(id) = id_in(run, "start") else { return Err(ClusterError::NotFound) };
         files.open_range(id, 0..message::START_HEAD_BYTES).await?.all().await
@@ -89,8 +98,55 @@ pub async fn origin(files: &Files, run: &Run) -> Result<Option<Origin>> {
         Ok(head) if message::is_start(&head) => {
             Ok(early_image(files, run).await?.map(|_| Origin::Detector))
         }
+        Ok(head) if message::is_map(&head) && early_image(files, run).await?.is_some() => {
+            Ok(read_start(files, run).await?.map(|_| Origin::Detector))
+        }
         Ok(_) | Err(ClusterError::NotFound) => Ok(None),
         Err(error) => Err(error.into()),
+    }
+}
+
+/// The images that a detector has announced, unless the chunk is no `start`.
+async fn read_start(files: &Files, run: &Run) -> Answer<Option<u64>> {
+    let _turn = STARTS.acquire().await.map_err(Error::other)?;
+    match Header::parse(&files.get(id_in(run, "start")?).await?) {
+        Ok(Header { kind: Kind::Start { images }, .. }) => Ok(Some(images)),
+        _ => Ok(None),
+    }
+}
+
+/// If the chunks that tell are out of reach, their names must do. One such run must not shut its parent.
+pub async fn kind_of(files: &Files, run: &Run) -> Answer<names::Kind> {
+    let client = files.client();
+    match persist(client.timeout(), || origin(files, run)).await {
+        Ok(None) => Ok(None),
+        Ok(Some(Origin::Packed(..))) => Ok(Some(names::Kind::Packed)),
+        Ok(Some(Origin::Detector)) => Ok(Some(names::Kind::Detector)),
+        Err(error) if !error.is_transient() || error.is_beyond_the_voters() => Err(error),
+        Err(_) if Series::is_described(client, run).await? => Ok(Some(names::Kind::Packed)),
+        Err(_) => {
+            let Ok(start) = id_in(run, "start") else { return Ok(None) };
+            let is_one = client.exists(start).await? && early_image(files, run).await?.is_some();
+            Ok(is_one.then_some(names::Kind::Detector))
+        }
+    }
+}
+
+fn memory_of_fields<'a>(fields: impl IntoIterator<Item = (&'a String, &'a Value)>) -> usize {
+    // A node of the map has room for eleven fields, however few it has.
+    let field = size_of::<(String, Value)>();
+    fields.into_iter().map(|(key, it)| 2 * field + key.len() + memory_of(it)).sum::<usize>()
+        + 11 * field
+}
+
+fn memory_of(value: &Value) -> usize {
+    match value {
+        Value::String(text) => text.capacity(),
+        Value::Array(all) => {
+            all.capacity() * size_of::<Value>() + all.iter().map(memory_of).sum::<usize>()
+        }
+        Value::Object(fields) => memory_of_fields(fields),
+        _ => 0,
     }
 }
 
@@ -107,10 +163,9 @@ impl Frames {
             None => return Ok(None),
             Some(Origin::Packed(series, form)) => (form, Source::Packed(series)),
             Some(Origin::Detector) => {
-                let announced = match Header::parse(&files.get(id_in(run, "start")?).await?) {
-                    Ok(Header { kind: Kind::Start { images }, .. }) => images,
-                    _ => return Err(Error::other(format_args!("{run} has a malformed start"))),
-                };
+                let announced = read_start(files, run).await?;
+                let announced = announced
+                    .ok_or_else(|| Error::other(format_args!("{run} has a malformed start")))?;
                 let announced = announced.filter(|it| (1..=MAX_ANNOUNCED_IMAGES).contains(it));
                 let id = early_image(files, run).await?.ok_or(ClusterError::Unavailable)?;
                 let (form, _) = image_in(&id, &files.get(id.clone()).await?, channel)?;
@@ -132,6 +187,24 @@ impl Frames {
         if let Source::Packed(series) = &self.source { series.description().modules } else { 1 }
     }
 
+    pub fn memory_bytes(&self) -> usize {
+        match &self.source {
+            Source::Packed(series) => memory_of_fields(&series.description().metadata),
+            Source::Detector { .. } => 0,
+        }
+    }
+
+    /// A packed series' number of frames, if it has ended. This needs no majority, and fails if the
+    /// series is retired.
+    pub async fn stored_end(&self) -> Result<Option<u64>> {
+        Ok(match &self.source {
+            Source::Packed(series) => series.ended().await?,
+            Source::Detector { .. } => {
+                self.files.client().locate(id_in(&self.run, "start")?).await.map(|_| None)?
+            }
+        })
+    }
+
     pub async fn has_ended(&self) -> Result<bool> {
         Ok(match &self.source {
             Source::Packed(series) => series.ended().await?.is_some(),
@@ -139,19 +212,21 @@ impl Frames {
         })
     }
 
-    /// The frames reach to the announced end, or to the newest if that lies beyond.
-    pub async fn extent(&self) -> Result<Extent> {
+    /// The frames reach to the announced end, or to the newest if that lies beyond. The run has so many chunks.
+    pub async fn extent(&self, chunks: u64) -> Result<Extent> {
         match &self.source {
-            Source::Packed(series) => self.extent_of_packs(series).await,
+            Source::Packed(series) => self.extent_of_packs(series, chunks).await,
             Source::Detector { announced, .. } => self.extent_of_messages(*announced).await,
         }
     }
 
-    async fn extent_of_packs(&self, series: &Series) -> Result<Extent> {
+    async fn extent_of_packs(&self, series: &Series, packs: u64) -> Result<Extent> {
         let end = series.ended().await?;
         let frames = series.newest().await?.map_or(0, |it| it + 1).max(end.unwrap_or(0));
         let (modules, unfinished) = (self.modules(), Extent { frames, sizes: None });
-        if end.is_none() || frames * u64::from(modules) > MAX_DENSE_CHUNKS {
+        let is_raw = self.form.codec == Codec::Raw;
+        let most_packs = if is_raw { MAX_SURVEYED_RAW_PACKS } else { MAX_SURVEYED_PACKS };
+        if end.is_none() || packs > most_packs || frames * u64::from(modules) > MAX_DENSE_CHUNKS {
             return Ok(unfinished);
         }
         let mut sizes = vec![0; frames as usize * usize::from(modules)];
@@ -198,11 +273,19 @@ impl Frames {
 
     /// Reads chunks, which are the modules of each frame in turn. `None` if one is not stored. Unless
     /// the series `is_whole`, nothing has shown yet that its frames belong together.
-    pub async fn read(&self, chunks: Range<u64>, is_whole: bool) -> Result<Option<Vec<Bytes>>> {
+    pub async fn read(
+        &self,
+        chunks: Range<u64>,
+        is_whole: bool,
+        timeout: Duration,
+    ) -> Answer<Vec<Bytes>> {
         let read = match &self.source {
-            Source::Packed(series) => self.read_packs(series, chunks.clone()).await?,
+            Source::Packed(series) => {
+                self.read_packs(&series.with_timeout(timeout), chunks.clone()).await?
+            }
             Source::Detector { channel, .. } => {
-                let image = |number| self.read_image(number, channel.as_deref(), is_whole);
+                let files = Files::new(self.files.client().with_timeout(timeout));
+                let image = |number| self.read_image(&files, number, channel.as_deref(), is_whole);
                 let images = stream::iter(chunks.clone()).map(image).buffered(MESSAGES_AT_ONCE);
                 images.try_collect().await?
             }
@@ -234,12 +317,13 @@ impl Frames {
 
     async fn read_image(
         &self,
+        files: &Files,
         number: u64,
         channel: Option<&str>,
         is_whole: bool,
     ) -> Result<Option<Bytes>> {
         let id = id_in(&self.run, &image_name(number))?;
-        let stored = match self.files.get(id.clone()).await {
+        let stored = match files.get(id.clone()).await {
             Err(ClusterError::NotFound) => return Ok(None),
             stored => stored?,
         };

@@ -1,84 +1,23 @@
-//! Finding what a name stands for.
+//! Asking the cluster what a name stands for. Each call is one try.
 
-use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use chunkcast_client::{ChunkId, CommitTime, Error as ClusterError, ErrorKind, Run, RunStage};
-use chunkcast_files::folding::list_records;
+use chunkcast_client::{
+    ChunkId, Client, CommitTime, Error as ClusterError, ErrorKind, Run, RunSummary, Wait,
+};
 use chunkcast_files::{FileInfo, Files, INTERNAL_PREFIX, folder_of};
-use chunkcast_wire::MAX_ID_BYTES;
 use quick_cache::sync::Cache;
-use tokio::time::Instant;
 
 use crate::Options;
-use crate::error::{Error, Result, persist};
-use crate::inodes::{Identity, identity, identity_of_file};
-use crate::masters::{self, Masters};
-use crate::names::{FRAMES_SUFFIX, MASTER_SUFFIX, Meaning, meaning};
-use crate::views::{Version, Views};
+use crate::error::{Error, Result};
+use crate::masters::Masters;
+use crate::names::{self, Answer, FRAMES_SUFFIX, MASTER_SUFFIX, Meaning, Stored, meaning};
+use crate::node::Node;
+use crate::views::Views;
 
-/// A retirement or a revocation shows within this time, in every path and every `open`.
-const RUN_TRUSTED_FOR: Duration = Duration::from_secs(1);
-/// A file's name and size never change, and its `open` asks about its run.
-const FILE_TRUSTED_FOR: Duration = Duration::from_secs(10);
+/// A retirement or a revocation shows within this time, in every `stat` and `open` of a file.
+pub const RUN_TRUSTED_FOR: Duration = Duration::from_secs(1);
 const MAX_CHECKED_RUNS: usize = 4096;
-
-pub enum Node {
-    /// With the start of its IDs.
-    Folder(String),
-    File(FileInfo),
-    Frames(Version),
-    Master {
-        of: Version,
-        identity: Identity,
-        size: u64,
-    },
-}
-
-impl Node {
-    pub fn identity(&self) -> Identity {
-        match self {
-            Node::Folder(prefix) => identity("folder", prefix, &[]),
-            Node::File(file) => identity_of_file(file),
-            Node::Frames(Version { identity, .. }) | Node::Master { identity, .. } => *identity,
-        }
-    }
-
-    /// Its ID or its run, for messages.
-    pub fn name(&self) -> &str {
-        match self {
-            Node::Folder(prefix) => prefix,
-            Node::File(file) => file.id().as_str(),
-            Node::Frames(version) | Node::Master { of: version, .. } => version.run.prefix(),
-        }
-    }
-
-    pub fn size(&self) -> u64 {
-        match self {
-            Node::Folder(_) => 0,
-            Node::File(FileInfo { size, .. })
-            | Node::Frames(Version { size, .. })
-            | Node::Master { size, .. } => *size,
-        }
-    }
-
-    pub fn time(&self) -> Option<CommitTime> {
-        match self {
-            Node::Folder(_) => None,
-            Node::File(file) => file.record.committed_at,
-            Node::Frames(version) | Node::Master { of: version, .. } => version.time,
-        }
-    }
-
-    /// How long the kernel may take its name to stand for it.
-    pub fn trusted_for(&self) -> Duration {
-        match self {
-            Node::File(_) => FILE_TRUSTED_FOR,
-            Node::Frames(it) | Node::Master { of: it, .. } if !it.is_whole => Duration::ZERO,
-            _ => RUN_TRUSTED_FOR,
-        }
-    }
-}
 
 pub struct Tree {
     pub files: Files,
@@ -87,6 +26,10 @@ pub struct Tree {
     pub shows_series: bool,
     /// When each run, or file with no run, was last seen to be readable.
     checked: Cache<String, Instant>,
+}
+
+fn unit_of_retirement(id: &ChunkId) -> &str {
+    Some(folder_of(id)).filter(|it| !it.is_empty()).unwrap_or(id.as_str())
 }
 
 impl Tree {
@@ -100,107 +43,154 @@ impl Tree {
         }
     }
 
-    pub fn timeout(&self) -> Duration {
-        self.files.client().timeout()
+    pub fn client(&self) -> &Client {
+        self.files.client()
     }
 
-    /// `None` is a majority's word that nothing has this name.
-    pub async fn find(&self, folder: &str, name: &str) -> Result<Option<Arc<Node>>> {
-        let node = match persist(self.timeout(), || self.find_once(folder, name)).await? {
-            Some(Node::Frames(of)) if name.ends_with(MASTER_SUFFIX) => {
-                let master = persist(masters::PATIENCE, || self.masters.of(&of)).await?;
-                Some(Node::Master {
-                    of,
-                    identity: master.identity,
-                    size: master.bytes.len() as u64,
-                })
+    pub async fn find(&self, folder: &str, name: &str) -> Answer<Node> {
+        if name.starts_with(INTERNAL_PREFIX) {
+            return Ok(None);
+        }
+        let asked_at = Instant::now();
+        let (id, stored) = match meaning(name) {
+            Meaning::File(name) => {
+                let id = format!("{folder}{name}");
+                let file = self.file(&id).await.map(|it| it.map(Stored::File));
+                (id, file)
             }
-            node => node,
-        };
-        Ok(node.map(Arc::new))
-    }
-
-    async fn find_once(&self, folder: &str, name: &str) -> Result<Option<Node>> {
-        match meaning(name) {
-            _ if name.starts_with(INTERNAL_PREFIX) => Ok(None),
-            Meaning::File(name) => self.file(&format!("{folder}{name}")).await,
-            Meaning::Folder(name) => self.folder(format!("{folder}{name}/")).await,
-            Meaning::Any(name) => match self.stored(&format!("{folder}{name}")).await {
-                // A key that is limited to the run may not ask about the name beside it.
-                absent @ (Ok(None) | Err(Error { kind: ErrorKind::Denied, .. })) => {
-                    self.series(folder, name).await?.map_or(absent, |it| Ok(Some(it)))
+            Meaning::Folder(name) => {
+                let id = format!("{folder}{name}");
+                let found = self.has_folder(&format!("{id}/")).await;
+                (id, found.map(|it| it.then_some(Stored::Folder)))
+            }
+            Meaning::Any(name) => {
+                let id = format!("{folder}{name}");
+                let stored = self.stored(&id).await;
+                if names::is_free(&stored)
+                    && let Some(node) = self.series(folder, name).await?
+                {
+                    return Ok(Some(node));
                 }
-                stored => stored,
-            },
-        }
-    }
-
-    async fn stored(&self, id: &str) -> Result<Option<Node>> {
-        match self.file(id).await {
-            Ok(None) => self.folder(format!("{id}/")).await,
-            Err(error) if matches!(error.kind, ErrorKind::Denied | ErrorKind::Retired) => {
-                self.folder(format!("{id}/")).await?.map(Some).ok_or(error)
+                (id, stored)
             }
-            file => file,
-        }
+        };
+        Ok(stored?.map(|it| match it {
+            Stored::Folder => Node::folder(format!("{id}/")),
+            Stored::File(file) => {
+                self.checked.insert(unit_of_retirement(file.id()).into(), asked_at);
+                Node::File { file, asked_at }
+            }
+        }))
     }
 
-    async fn file(&self, id: &str) -> Result<Option<Node>> {
+    async fn stored(&self, id: &str) -> Answer<Stored<FileInfo>> {
+        let prefix = format!("{id}/");
+        if self.leads_to_own_runs(&prefix) {
+            return Ok(Some(Stored::Folder));
+        }
+        let (file, mut folder) = tokio::join!(self.file(id), self.folder_of_chunks(&prefix));
+        if !matches!(file, Ok(Some(_))) {
+            folder = self.or_other_signs(&prefix, folder).await;
+        }
+        let file = file.map(|it| it.map(|file| (file.clone(), file.confirmed)));
+        names::stored(file, folder, id.contains('/'))
+    }
+
+    async fn file(&self, id: &str) -> Answer<FileInfo> {
         let Ok(id) = ChunkId::new(id) else { return Ok(None) };
         match self.files.locate(id).await {
             Err(ClusterError::NotFound) => Ok(None),
-            file => Ok(Some(Node::File(file?))),
+            file => Ok(Some(file?)),
         }
     }
 
-    async fn folder(&self, prefix: String) -> Result<Option<Node>> {
-        if prefix.len() > MAX_ID_BYTES || ChunkId::new(&prefix).is_err() {
-            return Ok(None);
+    /// A retired run counts.
+    pub async fn has_folder(&self, prefix: &str) -> Result<bool> {
+        if self.leads_to_own_runs(prefix) {
+            return Ok(true);
         }
-        // A run's count is cheap. Only a listing knows of evicted, retired and permitted runs within it.
-        let state = match Run::new(&prefix) {
-            Ok(run) => self.files.client().run_state(run).await.map(|it| it.summary),
-            Err(_) => Err(ClusterError::Denied),
-        };
-        let exists = match state {
-            Ok(summary) if summary.stage == RunStage::Retired => Err(ClusterError::Retired)?,
-            Ok(summary) if summary.chunks > 0 => true,
-            Ok(_) | Err(ClusterError::Denied) => list_records(&self.files, (&prefix, "/"), "", 1)
-                .await
-                .map(|first| !first.files.is_empty() || !first.folders.is_empty())?,
-            Err(error) => Err(error)?,
-        };
-        Ok(exists.then_some(Node::Folder(prefix)))
+        match self.or_other_signs(prefix, self.folder_of_chunks(prefix).await).await {
+            Err(Error { kind: ErrorKind::Retired, .. }) => Ok(true),
+            folder => Ok(folder?.is_some()),
+        }
     }
 
-    /// The frames of the series that this name is a file of.
-    async fn series(&self, folder: &str, name: &str) -> Result<Option<Node>> {
+    fn leads_to_own_runs(&self, prefix: &str) -> bool {
+        self.client().grant().is_some_and(|it| !it.prefixes_within(prefix).is_empty())
+    }
+
+    async fn folder_of_chunks(&self, prefix: &str) -> Answer<()> {
+        Ok((ChunkId::new(prefix).is_ok() && self.client().has_any(prefix).await?).then_some(()))
+    }
+
+    /// These cost the voters more: retired runs within the folder, and what is known of one in doubt.
+    async fn or_other_signs(&self, prefix: &str, folder: Answer<()>) -> Answer<()> {
+        let client = self.client();
+        let is_in_doubt = matches!(folder, Err(Error { wait: Some(Wait::Doubt), .. }));
+        if ChunkId::new(prefix).is_err() || folder != Ok(None) && !is_in_doubt {
+            return folder;
+        }
+        let has_sign = client.first_retired_run(prefix).await?.is_some()
+            || is_in_doubt && !client.list_known(prefix, None).await?.records.is_empty();
+        if has_sign { Ok(Some(())) } else { folder }
+    }
+
+    /// The newest commit in a folder, at any depth. Outside every run, files at the top do not count.
+    pub async fn last_commit(&self, prefix: &str) -> Result<Option<CommitTime>> {
+        let (client, run) = (self.client(), Run::new(prefix).ok());
+        if let Some(run) = run.clone().filter(|_| !self.leads_to_own_runs(prefix)) {
+            return Ok(client.run_state(run).await?.summary.last_commit);
+        }
+        let (mut newest, mut after) = (None, None);
+        loop {
+            let page = client.runs_as_logged(run.clone(), after).await?;
+            newest = page.runs.iter().map(|it: &RunSummary| it.last_commit).fold(newest, Ord::max);
+            after = page.next;
+            if after.is_none() {
+                return Ok(newest);
+            }
+        }
+    }
+
+    /// The file of a series that has this name.
+    async fn series(&self, folder: &str, name: &str) -> Answer<Node> {
         let master = name.strip_suffix(MASTER_SUFFIX);
         let stem = name.strip_suffix(FRAMES_SUFFIX).or(master).filter(|_| self.shows_series);
         let Some(run) = stem.and_then(|it| Run::new(&format!("{folder}{it}/")).ok()) else {
             return Ok(None);
         };
-        let Some(view) = self.views.now(&run).await? else { return Ok(None) };
-        if master.is_some() {
-            let is_free = match self.stored(&format!("{}{FRAMES_SUFFIX}", run.stem())).await {
-                Err(Error { kind: ErrorKind::Denied, .. }) => true,
-                stored => stored?.is_none(),
-            };
-            if !is_free || !view.version.is_of_detector {
-                return Ok(None);
+        let view = match self.views.now(&run).await {
+            Err(error @ Error { kind: ErrorKind::Retired, .. }) => {
+                return Ok(Some(Node::Unreadable { id: format!("{folder}{name}"), error }));
             }
+            view => view?,
+        };
+        let Some(of) = view.map(|it| it.version.clone()) else { return Ok(None) };
+        if master.is_none() {
+            return Ok(Some(Node::Frames(of)));
+        } else if !of.is_of_detector {
+            return Ok(None);
         }
-        Ok(Some(Node::Frames(view.version.clone())))
+        let frames = self.stored(&format!("{}{FRAMES_SUFFIX}", run.stem())).await;
+        if !names::is_free(&frames) {
+            return frames.map(|_| None);
+        }
+        let master = self.masters.of(&of).await?;
+        Ok(Some(Node::Master { of, identity: master.identity, size: master.bytes.len() as u64 }))
+    }
+
+    /// For how much longer a file that was found at this time is taken to be readable.
+    pub fn trust_left(&self, id: &ChunkId, asked_at: Instant) -> Duration {
+        let checked_at = self.checked.get(unit_of_retirement(id)).unwrap_or(asked_at);
+        RUN_TRUSTED_FOR.saturating_sub(checked_at.max(asked_at).elapsed())
     }
 
     /// Fails if the file has been retired or its key revoked, though the kernel still has its bytes.
-    pub async fn check(&self, id: &ChunkId) -> Result<()> {
-        let name = Some(folder_of(id)).filter(|it| !it.is_empty()).unwrap_or(id.as_str());
-        if self.checked.get(name).is_none_or(|at| at.elapsed() >= RUN_TRUSTED_FOR) {
+    pub async fn check(&self, id: &ChunkId, asked_at: Instant) -> Result<()> {
+        if self.trust_left(id, asked_at).is_zero() {
             let asked_at = Instant::now();
-            persist(self.timeout(), || async { Ok(self.files.client().locate(id.clone()).await?) })
-                .await?;
-            self.checked.insert(name.into(), asked_at);
+            self.client().locate(id.clone()).await?;
+            self.checked.insert(unit_of_retirement(id).into(), asked_at);
         }
         Ok(())
     }

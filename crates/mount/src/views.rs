@@ -1,24 +1,24 @@
 //! Series as they stand now. The HDF5 file of each state is a node of its own, so an open file never
 //! changes, and opening its name again shows more.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex};
 
 use chunkcast_client::{CommitTime, Error as ClusterError, Run, RunStage, RunSummary};
 use chunkcast_files::Files;
 use chunkcast_wire::Founding;
 use quick_cache::Weighter;
 use quick_cache::unsync::Cache;
-use tokio::sync::Semaphore;
 
 use crate::error::{Error, Result};
+use crate::flights::Flights;
 use crate::form::Codec;
 use crate::hdf5::{Layout, Spacing};
 use crate::inodes::{Identity, identity};
+use crate::lock;
+use crate::names::Answer;
 use crate::series::{Extent, Frames};
 
 const MAX_BYTES: u64 = 256 << 20;
-/// Each may hold a detector's `start`, with its masks.
-const SURVEYS_AT_ONCE: usize = 4;
 /// What a packed series remembers of each pack beside its frames' sizes, and the most in all.
 const PACK_BYTES: u64 = 512;
 const MAX_PACKS_BYTES: u64 = 64 << 20;
@@ -40,8 +40,8 @@ pub struct View {
     pub version: Version,
     pub frames: Arc<Frames>,
     pub layout: Layout,
-    /// The view holds for as long as these do.
-    summary: RunSummary,
+    /// The view holds for as long as these do. One that was made without the voters has no summary.
+    summary: Option<RunSummary>,
     founding: Option<Founding>,
 }
 
@@ -50,61 +50,104 @@ struct ByMemory;
 
 impl Weighter<Run, Arc<View>> for ByMemory {
     fn weight(&self, _: &Run, view: &Arc<View>) -> u64 {
-        let packs = view.summary.chunks.saturating_add(view.summary.evicted_chunks);
+        let packs = view.summary.as_ref().map_or(u64::MAX, chunks_of);
         let packs = if view.version.is_of_detector { 0 } else { packs.saturating_mul(PACK_BYTES) };
-        2 * view.layout.memory_bytes() as u64 + packs.min(MAX_PACKS_BYTES) + 4096
+        let own = 2 * view.layout.memory_bytes() + view.frames.memory_bytes();
+        own as u64 + packs.min(MAX_PACKS_BYTES) + 4096
     }
+}
+
+fn chunks_of(summary: &RunSummary) -> u64 {
+    summary.chunks.saturating_add(summary.evicted_chunks)
 }
 
 pub struct Views {
     files: Files,
     channel: Option<String>,
-    known: Mutex<Cache<Run, Arc<View>, ByMemory>>,
-    surveys: Semaphore,
+    known: Arc<Mutex<Cache<Run, Arc<View>, ByMemory>>>,
+    surveys: Flights<Run, Option<Arc<View>>>,
 }
 
 impl Views {
     pub fn new(files: Files, channel: Option<String>) -> Views {
-        let known = Mutex::new(Cache::with_weighter(1024, MAX_BYTES, ByMemory));
-        Views { files, channel, known, surveys: Semaphore::new(SURVEYS_AT_ONCE) }
+        let known = Mutex::new(Cache::with_weighter(1024, MAX_BYTES, ByMemory)).into();
+        Views { files, channel, known, surveys: Flights::default() }
     }
 
-    fn known(&self) -> MutexGuard<'_, Cache<Run, Arc<View>, ByMemory>> {
-        self.known.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    /// `None` unless the run is a series. The view has every frame that was acknowledged before the call.
-    pub async fn now(&self, run: &Run) -> Result<Option<Arc<View>>> {
-        let summary = self.files.client().run_state(run.clone()).await?.summary;
-        if summary.stage == RunStage::Retired {
-            return Err(ClusterError::Retired.into());
-        }
+    fn last(&self, run: &Run) -> Option<Arc<View>> {
         let founding = self.files.client().founding();
-        let last = || self.known().get(run).filter(|it| it.founding == founding).cloned();
-        let current = || last().filter(|it| it.summary == summary);
-        if let Some(view) = current() {
-            return Ok(Some(view));
-        }
-        let _turn = self.surveys.acquire().await.map_err(Error::other)?;
-        if let Some(view) = current() {
-            return Ok(Some(view));
-        }
-        let frames = match last() {
-            Some(view) => view.frames.clone(),
-            None => match Frames::open(&self.files, run, self.channel.as_deref()).await? {
-                Some(frames) => Arc::new(frames),
-                None => return Ok(None),
-            },
+        lock(&self.known).get(run).filter(|it| it.founding == founding).cloned()
+    }
+
+    /// `None` unless the run is a series. The view has every frame that was acknowledged before the call,
+    /// or without the voters' count, every frame up to the series' end.
+    pub async fn now(&self, run: &Run) -> Answer<Arc<View>> {
+        let summary = match self.files.client().run_state(run.clone()).await.map_err(Error::from) {
+            Ok(state) if state.summary.stage == RunStage::Retired => Err(ClusterError::Retired)?,
+            Ok(state) => state.summary,
+            Err(error) if error.is_transient() => {
+                return self.to_the_end(run).await?.map(Some).ok_or(error);
+            }
+            Err(error) => return Err(error),
         };
-        let extent = frames.extent().await?;
-        let view = Arc::new(View::new(frames, extent, summary, founding)?);
-        self.known().insert(run.clone(), view.clone());
+        // A survey that is under way may have begun before this call, but the next has not.
+        let mut has_waited = false;
+        loop {
+            if let Some(view) = self.last(run).filter(|it| it.summary.as_ref() == Some(&summary)) {
+                return Ok(Some(view));
+            }
+            let (survey, is_own) = self.surveys.join(run.clone(), self.survey(summary.clone()));
+            let view = survey.await;
+            if is_own || has_waited {
+                return view;
+            }
+            has_waited = true;
+        }
+    }
+
+    fn frames(&self, run: &Run) -> impl Future<Output = Answer<Arc<Frames>>> + use<> {
+        let (files, channel, run, last) =
+            (self.files.clone(), self.channel.clone(), run.clone(), self.last(run));
+        async move {
+            match last {
+                Some(view) => Ok(Some(view.frames.clone())),
+                None => Ok(Frames::open(&files, &run, channel.as_deref()).await?.map(Arc::new)),
+            }
+        }
+    }
+
+    fn survey(&self, summary: RunSummary) -> impl Future<Output = Answer<Arc<View>>> + use<> {
+        let (frames, known) = (self.frames(&summary.run), self.known.clone());
+        let founding = self.files.client().founding();
+        async move {
+            let Some(frames) = frames.await? else { return Ok(None) };
+            let extent = frames.extent(chunks_of(&summary)).await?;
+            let view = Arc::new(View::new(frames, extent, Some(summary), founding)?);
+            lock(&known).insert(view.version.run.clone(), view.clone());
+            Ok(Some(view))
+        }
+    }
+
+    /// A finished series, from chunks that are read by their IDs. `None` if that is not enough.
+    async fn to_the_end(&self, run: &Run) -> Answer<Arc<View>> {
+        let Some(frames) = self.frames(run).await? else { return Ok(None) };
+        let (end, last) = (frames.stored_end().await?, self.last(run));
+        let is_finished =
+            |it: &Arc<View>| it.version.is_whole || end.is_some_and(|end| it.version.frames >= end);
+        if let Some(view) = last.filter(is_finished) {
+            return Ok(Some(view));
+        }
+        let Some(end) = end else { return Ok(None) };
+        let (extent, founding) =
+            (Extent { frames: end, sizes: None }, self.files.client().founding());
+        let view = Arc::new(View::new(frames, extent, None, founding)?);
+        lock(&self.known).insert(run.clone(), view.clone());
         Ok(Some(view))
     }
 
     /// The view of a version that a lookup has given. `None` if that can no longer be made.
     pub async fn of(&self, version: &Version) -> Result<Option<Arc<View>>> {
-        let last = self.known().get(&version.run).cloned();
+        let last = lock(&self.known).get(&version.run).cloned();
         let view = match last {
             Some(view) => Some(view),
             None => self.now(&version.run).await?,
@@ -124,7 +167,7 @@ impl View {
     fn new(
         frames: Arc<Frames>,
         Extent { frames: count, sizes }: Extent,
-        summary: RunSummary,
+        summary: Option<RunSummary>,
         founding: Option<Founding>,
     ) -> Result<View> {
         let (run, is_whole) = (frames.run().clone(), sizes.is_some());
@@ -148,7 +191,7 @@ impl View {
             run,
             frames: count,
             size,
-            time: summary.last_commit,
+            time: summary.as_ref().and_then(|it| it.last_commit),
             is_whole,
             is_of_detector: frames.is_of_detector(),
         };

@@ -120,6 +120,12 @@ impl Series {
         }
     }
 
+    /// Whether the run has a description, by a majority's word, even if none of its holders answers.
+    pub async fn is_described(client: &Client, run: &Run) -> Result<bool, Error> {
+        let Ok(id) = Layout::description_id(run) else { return Ok(false) };
+        Ok(client.exists(id).await?)
+    }
+
     fn new(client: &Client, layout: Layout) -> Series {
         Series { client: client.clone(), layout: Arc::new(layout), views: Arc::new(Views::new()) }
     }
