@@ -60,8 +60,8 @@ that it is open. Such a proof needs a receiver that keeps up, so shared receiver
 
 ## What is left
 
-- Without numbered pongs (4.0 to 4.2), a path that drops only large packets looks like a pause, and a socket that lingers behind it looks idle. The simulation excuses the first, and does not draw the second.
-  The same holds for 4.3.2 if the fault begins before its first pong. Treating every silence in mid-series as such a fault would make each stop beside an armed detector last 240 s.
+- Without numbered pongs (4.0 to 4.2), a path that drops only large packets looks like a pause. So a stop there waits for the series' end, for up to 240 s even beside an armed detector. That leaves a fault that hides
+  a whole series from its header on. A socket that lingers behind such a path looks idle, too. The simulation excuses the first, and does not draw the second. The same holds for 4.3.2 until its first pong.
 - A sender with heartbeats that closes while its receiver is stalled, and any sender that closes during a fault of the network, can still get a byte.
 
 ## Tests

@@ -28,6 +28,8 @@ def test_a_stop_opens_no_connection_to_which_an_older_zeromq_would_deal(cluster,
         peer.sendall(framed(b'{"htype":"dheader-1.0","series":1}'))
         receiver.await_metric("received_total", 1)
         receiver.process.terminate()
+        receiver.await_log("reading on")
+        peer.sendall(framed(b'{"htype":"dseries_end-1.0","series":1}'))
         while peer.recv(1000):
             pass
         assert not select.select([listener], [], [], 0)[0]

@@ -15,7 +15,7 @@ use chunkcast_console::node::stop_on_signals;
 use chunkcast_console::{TransportKind, block_on};
 use chunkcast_ingest::{
     CLIENT_MEMORY_BYTES, Config, JoinError, MetricsPort, Progress, Receiver, Sender, Stream,
-    Verdict,
+    Verdict, number_of,
 };
 use chunkcast_net::{ClusterFile, Credential};
 use indicatif::DecimalBytes;
@@ -135,7 +135,7 @@ impl Ingest {
         let stop = stop_on_signals(2)?;
         let (mut receiver, client) = arguments.start(connection)?;
         let (mut look_at_quotas, mut warned) = (Instant::now(), 0);
-        let mut report = Report::new(json);
+        let mut report = Report::new(json, arguments.series.is_some());
         let (mut refused, mut is_retired) = (0, false);
         let (mut late, mut is_sealed) = (0, false);
         let signals = Cell::new(0);
@@ -162,13 +162,16 @@ impl Ingest {
             }
             // While the cluster is away there is no verdict to give, and the log says why.
             let _ = receiver.verdicts(|verdict| report.add(verdict));
-            if arguments.series.is_some_and(|it| report.count >= it) && !receiver.is_resending() {
+            report.numbers.iter_mut().for_each(|it| {
+                it.extend(receiver.judged_by_others().iter().filter_map(|it| number_of(it)))
+            });
+            if arguments.series.is_some_and(|it| report.count() >= it) && !receiver.is_resending() {
                 receiver.want_no_more_series();
                 break;
             }
         }
         let patience = if is_retired || is_sealed { READ_ON_IN_VAIN_FOR } else { READ_ON_FOR };
-        receiver.stop(patience, || signals_after(Duration::ZERO) > 1);
+        receiver.stop(patience, || signals_after(Duration::ZERO) > 1, |it| report.add(it));
         let (checked, closed, progress) = loop {
             let was_in_spool = receiver.progress().in_spool;
             let checked = receiver.verdicts(|verdict| report.add(verdict));
@@ -211,12 +214,6 @@ impl Ingest {
             return Err(bad_input(format!(
                 "nothing from {address} was Stream V1 or V2; it is all kept in {run}/malformed"
             )));
-        }
-        if progress.retired > 0 {
-            return Err(Error::Retired).context(format!(
-                "{} messages are kept under {}/late-*",
-                progress.retired, arguments.run
-            ));
         }
         Ok(())
     }
@@ -269,6 +266,7 @@ impl Dectris {
         let config = Config {
             run: self.run.clone(),
             is_shared: self.shared,
+            counts_series: self.series.is_some(),
             spool,
             spool_bytes,
             state,
@@ -316,6 +314,9 @@ struct Report {
     /// How many series have had a verdict. Inherited ones do not count, or a receiver that is to
     /// take one series would leave before it came.
     count: usize,
+    /// With `--series`, the numbers of those, and of the series that went wholly to other receivers.
+    /// The parts of one series have different names.
+    numbers: Option<BTreeSet<u64>>,
     /// The incomplete series that have not been counted.
     inherited: BTreeSet<String>,
     incomplete: BTreeSet<String>,
@@ -325,16 +326,21 @@ struct Report {
 }
 
 impl Report {
-    fn new(json: bool) -> Report {
+    fn new(json: bool, is_counting: bool) -> Report {
         Report {
             json,
             count: 0,
+            numbers: is_counting.then(BTreeSet::new),
             inherited: BTreeSet::new(),
             incomplete: BTreeSet::new(),
             last_complete: None,
             shown: Progress::default(),
             shown_at: Instant::now(),
         }
+    }
+
+    fn count(&self) -> usize {
+        self.count.max(self.numbers.as_ref().map_or(0, BTreeSet::len))
     }
 
     fn add(&mut self, verdict: Verdict) {
@@ -348,6 +354,9 @@ impl Report {
         let is_first = !self.incomplete.remove(&verdict.series) && !is_repeat;
         let is_uncounted = self.inherited.remove(&verdict.series) || is_first;
         self.count += usize::from(is_uncounted && !verdict.is_inherited);
+        if let Some(numbers) = self.numbers.as_mut().filter(|_| !verdict.is_inherited) {
+            numbers.extend(number_of(&verdict.series));
+        }
         if !verdict.complete {
             if is_uncounted && verdict.is_inherited {
                 self.inherited.insert(verdict.series.clone());

@@ -1,12 +1,12 @@
 //! The shell around [`Cores`]: it carries out their jobs, and tells them the time and what came of each.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use chunkcast_client::{Client, Error, Run, RunHold};
+use chunkcast_client::{Client, Error, Run, RunHold, RunStage};
 use chunkcast_files::Files;
 use chunkcast_wire::{REPORT_WRITES_EVERY, Time};
 use tokio::runtime::Handle;
@@ -14,22 +14,26 @@ use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use crate::cluster::is_closed;
+use crate::cluster::{Cluster, is_closed};
 use crate::cores::{Cores, Done, FAILED_POLL, File, Job, RETRY, ReadError, Write};
 use crate::disk::{Disk, Lane};
 use crate::folder::Left;
 use crate::foreign::Foreign;
 use crate::judging::Round;
+use crate::names::{id_in, number_of};
 use crate::seating::{self, Seating};
 use crate::socket::Wishes;
 use crate::spool::Spool;
 use crate::storing::Keeper;
+use crate::tally::Tally;
 use crate::verdict::Verdict;
 use crate::{lock, note, now, unix_seconds};
 
 const UPDATE_HOLDS_EVERY: Duration = Duration::from_millis(100);
 const LOOK_FOR_PEERS_EVERY: Duration = Duration::from_secs(1);
 const SWEEP_EVERY: Duration = Duration::from_secs(2);
+/// Only a detector's latest series can be armed, and few detectors share a run.
+const MAX_ARMED_SERIES: usize = 8;
 /// Waking a thread costs more than removing a small file, so a further one starts only for a long queue.
 const MAX_REMOVERS: usize = 4;
 const REMOVALS_PER_REMOVER: usize = 64;
@@ -60,6 +64,7 @@ pub struct Driver {
     /// The cluster has answered since the start.
     has_met_cluster: AtomicBool,
     pub foreign: Mutex<Foreign>,
+    pub tally: Mutex<Tally>,
 }
 
 impl Driver {
@@ -84,9 +89,11 @@ impl Driver {
             progress_made: Notify::new(),
             has_met_cluster: AtomicBool::new(false),
             foreign: Mutex::default(),
+            tally: Mutex::default(),
         });
         driver.spooler.spawn(driver.clone().keep_time());
         driver.spooler.spawn(driver.clone().keep_holds());
+        driver.spooler.spawn(driver.clone().hold_armed_series());
         driver.spooler.spawn(driver.clone().keep_reporting());
         driver.spooler.spawn(driver.clone().keep_following_mount());
         driver.spooler.spawn(driver.clone().keep_sweeping());
@@ -207,13 +214,16 @@ impl Driver {
     /// A receiver that is behind gets no proof, so it asks for one as soon as another has connected.
     pub async fn keep_proving(self: Arc<Self>, token: String) {
         while self.stands(&token) {
-            let (cluster, run) = (&self.keeper.cluster, self.run().stem());
-            drop(self.seating.prove(cluster, &*self.wishes, run, &token).await);
+            drop(self.prove(&token).await);
             sleep(LOOK_FOR_PEERS_EVERY).await;
         }
     }
 
-    fn stands(&self, token: &str) -> bool {
+    pub async fn prove(&self, token: &str) -> Result<BTreeSet<String>, Error> {
+        self.seating.prove(&self.keeper.cluster, &*self.wishes, self.run().stem(), token).await
+    }
+
+    pub fn stands(&self, token: &str) -> bool {
         self.wishes.proofs.borrow().contains_key(token)
     }
 
@@ -225,7 +235,15 @@ impl Driver {
     ) -> Result<(), Error> {
         let (cores, cluster, seating) = (&self.cores, &self.keeper.cluster, &self.seating);
         let round = Round { cores, cluster, seating, detector: &*self.wishes, is_stopping };
+        let mut given = Vec::new();
+        let report = |verdict: Verdict| {
+            given.push(verdict.clone());
+            report(verdict);
+        };
         let outcome = round.run(now, report).await;
+        for verdict in given {
+            drop(self.tell_peers(&verdict).await);
+        }
         self.change(|_, _| outcome)
     }
 
@@ -274,7 +292,7 @@ impl Driver {
         self.disk.run(Lane::Sweep, sweep).await
     }
 
-    fn run(&self) -> &Run {
+    pub fn run(&self) -> &Run {
         &self.disk.place.run
     }
 
@@ -402,6 +420,42 @@ impl Driver {
             }
             sleep(UPDATE_HOLDS_EVERY).await;
         }
+    }
+
+    /// A series may have been armed before this receiver started. The first message shows whether it was.
+    async fn hold_armed_series(self: Arc<Self>) {
+        let mut holds = Vec::new();
+        for failures in 0.. {
+            match self.hold_unended(&mut holds).await {
+                Err(error) if error.is_transient() && !is_closed(&error) => pause(failures).await,
+                _ => break,
+            }
+        }
+        while self.cores().counts().received == 0 {
+            sleep(FAILED_POLL).await;
+        }
+        sleep(2 * UPDATE_HOLDS_EVERY).await;
+    }
+
+    async fn hold_unended(&self, holds: &mut Vec<RunHold>) -> Result<(), Error> {
+        let (mut latest, mut after) = (Vec::new(), None);
+        loop {
+            let page = self.client().runs_as_logged(Some(self.run().clone()), after).await?;
+            latest.extend(page.runs.into_iter().filter(|it| number_of(it.run.stem()).is_some()));
+            latest.sort_by_key(|it| std::cmp::Reverse(it.first_commit));
+            latest.truncate(MAX_ARMED_SERIES);
+            after = page.next;
+            if after.is_none() {
+                break;
+            }
+        }
+        holds.clear();
+        for series in latest.into_iter().filter(|it| it.stage == RunStage::Open) {
+            if !Cluster::exists(&self.keeper.cluster, id_in(series.run.stem(), "end")).await? {
+                holds.push(self.client().hold(series.run));
+            }
+        }
+        Ok(())
     }
 
     /// Messages in the spool are late, however quickly each is written once its turn has come.

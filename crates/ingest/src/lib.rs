@@ -31,6 +31,7 @@ mod storing;
 mod stream;
 mod stream_v1;
 mod taking;
+mod tally;
 mod verdict;
 mod witness;
 mod zmtp;
@@ -56,7 +57,7 @@ pub use self::header::{Header, Kind};
 pub use self::join::{JoinError, join};
 use self::message::MAX_SERIES_NAME_BYTES;
 pub use self::metrics::{MetricsPort, Progress};
-pub use self::names::{CONFLICT_MARK, RESUMED_MARK};
+pub use self::names::{CONFLICT_MARK, RESUMED_MARK, number_of};
 use self::spool::Place;
 pub use self::stream::{Sender, Stream};
 pub use self::verdict::Verdict;
@@ -98,6 +99,8 @@ pub struct Config {
     pub run: Run,
     /// Other receivers read the same detector, which matters only for Stream V1.
     pub is_shared: bool,
+    /// It is to take so many series, and counts those that went wholly to other such receivers.
+    pub counts_series: bool,
     pub spool: PathBuf,
     pub spool_bytes: u64,
     /// A folder on the system's disk, in which the spool's mount point is recorded.
@@ -143,7 +146,8 @@ impl Drop for Threads {
 
 impl Receiver {
     pub fn start(stream: Stream, client: Client, config: Config) -> Result<Receiver, IngestError> {
-        let Config { run, is_shared, spool: folder, spool_bytes, state, metrics } = config;
+        let Config { run, is_shared, counts_series, spool: folder, spool_bytes, state, metrics } =
+            config;
         if run.prefix().len() > MAX_RUN_BYTES + 1 {
             return Err(IngestError::LongRun);
         }
@@ -162,7 +166,7 @@ impl Receiver {
         metrics.into_iter().for_each(|it| drop(it.driver.send(driver.clone())));
         let reader = thread::Builder::new().name("detector".into()).spawn({
             let (handle, driver) = (runtime.handle().clone(), driver.clone());
-            move || handle.block_on(taking::take_all(stream, is_shared, &driver))
+            move || handle.block_on(taking::take_all(stream, is_shared, counts_series, &driver))
         })?;
         let (reader, started_at) = (Some(reader), Instant::now());
         Ok(Receiver { runtime, _writers: writers, started_at, run, _hold: hold, driver, reader })
@@ -211,6 +215,11 @@ impl Receiver {
         }
     }
 
+    /// The series that the detector has sent since this receiver connected, and that another has judged.
+    pub fn judged_by_others(&self) -> Vec<String> {
+        std::mem::take(&mut lock(&self.driver.tally).told).into_iter().collect()
+    }
+
     /// Lets [`Receiver::stop`] take a short gap between two series for a pause.
     pub fn want_no_more_series(&self) {
         self.driver.wishes.has_enough.store(true, Relaxed);
@@ -221,16 +230,30 @@ impl Receiver {
     ///
     /// A detector drops what it has queued for a receiver that leaves. So this reads on until the stream
     /// pauses, unless its `patience` runs out or it `is_hurried`.
-    pub fn stop(&mut self, patience: Duration, is_hurried: impl Fn() -> bool) {
+    pub fn stop(
+        &mut self,
+        patience: Duration,
+        is_hurried: impl Fn() -> bool,
+        mut report: impl FnMut(Verdict),
+    ) {
         let (driver, began) = (&self.driver, Instant::now());
         let bound = driver.change(|cores, _| cores.lift_spools_bound());
         let most_bytes = bound.saturating_add(MAX_SPOOL_EXCESS_BYTES);
+        let follow_series =
+            || driver.wishes.awaits_an_end.store(driver.cores().awaits_an_end(), Relaxed);
+        follow_series();
         driver.wishes.leave_within(patience);
         let mut explain_after = Some(EXPLAIN_LEAVING_AFTER);
         while !self.has_stopped() {
             if is_hurried() || driver.cores().spool_usage().bytes > most_bytes {
                 driver.wishes.leave_within(Duration::ZERO);
             }
+            // Another receiver may have been dealt the `end`. An outage must not hold up a second signal.
+            if driver.wishes.awaits_an_end.load(Relaxed) {
+                let check = driver.check(false, &mut report);
+                drop(self.runtime.block_on(async { timeout(OPEN_PATIENCE, check).await }));
+            }
+            follow_series();
             if explain_after.take_if(|it| began.elapsed() > *it).is_some() {
                 tracing::info!(
                     "reading on until the stream pauses, for {patience:?} at most; a second \

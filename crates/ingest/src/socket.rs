@@ -47,6 +47,8 @@ pub struct Wishes {
     pub needs_witness: AtomicBool,
     /// A second connection would cut each series in two.
     pub needs_one_line: AtomicBool,
+    /// A series of which the receiver has had a message has not ended.
+    pub awaits_an_end: AtomicBool,
     proofs_asked: AtomicU64,
     /// The token of each connection that stands, and how many proofs it has given.
     pub proofs: watch::Sender<BTreeMap<String, u64>>,
@@ -212,6 +214,7 @@ impl<'a> Socket<'a> {
             unheard: chunkcast_sys::tcp_silence(&self.stream)?,
             is_to_leave: leave_by.is_some() || is_spare,
             is_overdue: leave_by.is_some_and(|it| it <= Instant::now()),
+            awaits_an_end: leave_by.is_some() && wishes.awaits_an_end.load(Relaxed),
             has_enough: wishes.has_enough.load(Relaxed),
         };
         self.link.handle(&moment, input).into_iter().try_for_each(|action| self.act(action))

@@ -13,6 +13,7 @@ use crate::cores::lines::Line;
 use crate::cores::{Cores, Write};
 use crate::driver::Driver;
 use crate::stream::{Arrival, Event, Stream};
+use crate::tally::INTRODUCTION;
 use crate::{POLL_EVERY, message, unix_seconds};
 
 /// How long a receiver that shares its detector takes no message, so that the others know of it first.
@@ -20,7 +21,7 @@ pub const ANNOUNCE_PATIENCE: Duration = Duration::from_secs(1);
 const STALLED_AFTER: Duration = Duration::from_millis(20);
 
 /// Returns when the receiver has left the detector, and every message is in the cores' charge.
-pub async fn take_all(stream: Stream, is_shared: bool, driver: &Arc<Driver>) {
+pub async fn take_all(stream: Stream, is_shared: bool, counts_series: bool, driver: &Arc<Driver>) {
     if !driver.has_a_place() {
         tracing::error!("neither the spool nor the cluster answers, so no message is taken yet");
         driver.cores().counts().is_stalled = true;
@@ -56,10 +57,21 @@ pub async fn take_all(stream: Stream, is_shared: bool, driver: &Arc<Driver>) {
             Arrival::Event(Event::Greeted { token, handover, go }) => {
                 driver.wishes.needs_witness.store(handover.is_some(), Relaxed);
                 driver.cores().connect(token.clone(), handover);
-                if is_shared {
+                if counts_series {
+                    tokio::spawn(driver.clone().keep_meeting_peers(token.clone()));
+                    tokio::spawn(driver.clone().keep_listening(token.clone()));
+                } else if is_shared {
                     tokio::spawn(driver.clone().keep_proving(token.clone()));
+                }
+                if is_shared || counts_series {
                     let announced = tokio::spawn(driver.clone().announce(token));
-                    drop(timeout(ANNOUNCE_PATIENCE, announced).await);
+                    let introduced = async {
+                        drop(announced.await);
+                        if counts_series && driver.has_peers().await {
+                            sleep(INTRODUCTION).await;
+                        }
+                    };
+                    drop(timeout(ANNOUNCE_PATIENCE, introduced).await);
                 }
                 drop(go);
             }

@@ -7,6 +7,7 @@ use std::fmt;
 use std::sync::OnceLock;
 
 use chunkcast_client::{ChunkId, Error, Run};
+use chunkcast_wire::Time;
 use serde::Serialize;
 
 use crate::cluster::{Cluster, Page, unless_closed};
@@ -43,6 +44,9 @@ pub struct Verdict {
     /// from the detector, nor has this one finished the series from the spool.
     #[serde(skip)]
     pub is_inherited: bool,
+    /// A time after which this receiver got its first message of the series from the detector.
+    #[serde(skip)]
+    pub came_after: Option<Time>,
 }
 
 impl fmt::Display for Verdict {

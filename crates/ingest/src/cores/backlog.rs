@@ -28,6 +28,7 @@ struct Spooled {
     /// The series whose verdict waits for this message.
     series: Option<String>,
     failures: u32,
+    is_over_quota: bool,
 }
 
 pub enum ReadError {
@@ -44,7 +45,7 @@ impl Backlog {
     }
 
     pub fn push(&mut self, HandedOn { key, file, series, failures }: HandedOn) {
-        self.messages.insert(key, Spooled { file, series, failures });
+        self.messages.insert(key, Spooled { file, series, failures, is_over_quota: false });
         self.queue.push_back(key);
     }
 
@@ -110,6 +111,7 @@ impl Backlog {
                     || matches!(error, Error::OverQuota | Error::Denied | Error::KeyLapsed) =>
             {
                 self.paused.insert((now + out.pause(spooled.failures), key));
+                spooled.is_over_quota = *error == Error::OverQuota;
                 spooled.failures = spooled.failures.saturating_add(1);
             }
             Some(error) => drop(self.set_aside(now, key, &error.to_string(), out)),
@@ -121,7 +123,15 @@ impl Backlog {
         while let Some(&(_, key)) = self.paused.first().filter(|it| it.0 <= now) {
             self.paused.pop_first();
             self.memory_bytes -= self.limits.weight(self.messages[&key].file.bytes);
-            self.queue.push_back(key);
+            // Room that is freed must complete the oldest series, since only then can that be evicted.
+            match self
+                .messages
+                .get_mut(&key)
+                .is_some_and(|it| std::mem::take(&mut it.is_over_quota))
+            {
+                true => self.queue.push_front(key),
+                false => self.queue.push_back(key),
+            }
         }
         while let Some(&key) = self.queue.front() {
             let file = &self.messages[&key].file;
@@ -170,5 +180,38 @@ impl Backlog {
         self.unreadable.remove(&key);
         out.settled.extend(spooled.series);
         spooled.file
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::{Cores, Done, Inheritance, Settings};
+    use super::*;
+    use crate::storing::Written;
+
+    #[test]
+    fn a_message_that_a_quota_refuses_keeps_its_place() {
+        let (run, limits) = ("run".parse().unwrap(), Limits { resend_bytes: 1, ..Limits::USUAL });
+        let settings = Settings { run, is_shared: false, limits, spool_bytes: 0, seed: 0 };
+        let mut cores = Cores::new(Time::ZERO, settings);
+        let files = ["old", "new"].map(|name| File { name: name.into(), bytes: 1 }).into();
+        cores.inherit_spool(Time::ZERO, Inheritance { files, ..Inheritance::default() });
+        let mut reads = Vec::new();
+        for second in 0..20 {
+            let now = Time::ZERO + FAILED_POLL * second;
+            for job in cores.advance(now) {
+                let done = match job {
+                    Job::Read { key, file } => {
+                        reads.push(file.name);
+                        let id = "run/malformed/0".parse().unwrap();
+                        Done::Read { key, outcome: Ok((id, Bytes::new())) }
+                    }
+                    Job::Write(write) => Done::Written(write, Written::failed(Error::OverQuota)),
+                    _ => continue,
+                };
+                cores.finish(now, done);
+            }
+        }
+        assert!(reads.len() > 2 && reads.iter().all(|it| it.ends_with("old")), "{reads:?}");
     }
 }

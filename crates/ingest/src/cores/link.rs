@@ -63,6 +63,8 @@ pub struct Moment {
     pub is_overdue: bool,
     /// The receiver has had the series that it was to take.
     pub has_enough: bool,
+    /// The receiver is stopping, and a series of which it has had a message has not ended.
+    pub awaits_an_end: bool,
     /// How many proofs that the detector still has this connection have been asked for.
     pub proofs_asked: u64,
 }
@@ -399,6 +401,8 @@ impl Link {
             Awaited::Handshake if at.is_overdue => self.leave(false),
             _ if at.is_overdue => self.leave(true),
             Awaited::NextMessage if self.answers_pings => self.send_ping(at, true),
+            // TCP's probes pass where large packets do not, so they cannot show that a series has paused.
+            _ if at.awaits_an_end => {}
             // Only TCP's probes can tell, and the detector must have had time to send again.
             _ => {
                 let is_first_probe = silence < 2 * PROBE_EVERY;
@@ -554,6 +558,20 @@ mod tests {
             actions.contains(&Action::Leave { is_mid_stream: false })
         };
         assert!((1..6000).find(leaves).is_some_and(|it| (POLL_EVERY * it).as_secs() > 56));
+    }
+
+    #[test]
+    fn a_stop_without_pings_takes_no_silence_within_a_series_for_a_pause() {
+        for awaits_an_end in [false, true] {
+            let mut link = Link { awaited: Awaited::NextMessage, ..Link::default() };
+            let leaves = |polls| {
+                let now = Time::ZERO + POLL_EVERY * polls;
+                let at = Moment { now, is_to_leave: true, awaits_an_end, ..Moment::default() };
+                let actions = link.handle(&at, Input::Silence { waited: POLL_EVERY });
+                actions.contains(&Action::Leave { is_mid_stream: false })
+            };
+            assert_eq!((0..4000).any(leaves), !awaits_an_end);
+        }
     }
 
     fn signs_in_a_stall(mut link: Link, first: Input) -> u64 {

@@ -317,6 +317,7 @@ impl Cores {
     pub fn accept(&mut self, now: Time, write: &Write, came_after: Time) -> bool {
         let has_room = self.custody.has_room(write);
         if has_room {
+            write.series.iter().for_each(|it| self.watch.note_arrival(it, came_after));
             self.custody.accept(now, write.clone(), came_after, &mut self.out);
         }
         has_room
@@ -455,6 +456,10 @@ impl Cores {
     /// Follows the giving of a series' last verdict. Returns the notes to withdraw from the cluster.
     pub fn close(&mut self, series: &str) -> Vec<ChunkId> {
         if self.watch.has(series) { Vec::new() } else { self.notes.close(series) }
+    }
+
+    pub fn awaits_an_end(&self) -> bool {
+        self.watch.awaits_an_end()
     }
 
     pub fn has_judged_all(&self) -> bool {

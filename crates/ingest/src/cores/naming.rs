@@ -251,3 +251,22 @@ impl Naming {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn images_that_go_backwards_begin_another_series() {
+        for is_shared in [false, true] {
+            let mut naming = Naming::new("run".parse().unwrap(), is_shared);
+            naming.connect("token".into(), None);
+            let [first, second] = [MAX_DISORDER, 0].map(|index| {
+                let kind = Kind::Image { index };
+                let header = Header { series: "1-v1".into(), is_unique: false, kind };
+                naming.name(&header, || format!("{index:016}")).series
+            });
+            assert_ne!(first, second);
+        }
+    }
+}

@@ -51,6 +51,7 @@ struct Watched {
     last_message: u64,
     /// The last message that came from the detector. The spool and the notes keep no such order.
     last_heard: Option<u64>,
+    came_after: Option<Time>,
     /// When a message last came, or the stored series was last seen to have grown.
     changed_at: Time,
     check_at: Time,
@@ -100,6 +101,7 @@ impl Watched {
 
     /// Adds what only this receiver knows to what the cluster holds.
     fn verdict_on(&self, Found { mut verdict, has_ended, .. }: Found) -> Verdict {
+        verdict.came_after = self.came_after;
         verdict.diverted |= self.is_diverted;
         verdict.complete &= !verdict.diverted;
         verdict.is_inherited =
@@ -130,6 +132,13 @@ impl Watch {
         self.watch(now, series, source).is_handed_down = source != Source::Foreign;
     }
 
+    pub fn note_arrival(&mut self, series: &str, came_after: Time) {
+        self.all
+            .get_mut(series)
+            .into_iter()
+            .for_each(|it| _ = it.came_after.get_or_insert(came_after));
+    }
+
     pub fn settle(&mut self, series: &str) {
         self.all.get_mut(series).expect("a series is watched while it is pending").pending -= 1;
     }
@@ -148,6 +157,13 @@ impl Watch {
 
     pub fn has(&self, series: &str) -> bool {
         self.all.contains_key(series)
+    }
+
+    /// Whether the series that the detector sent last may go on.
+    pub fn awaits_an_end(&self) -> bool {
+        let is_under_way = |it: &Watched| !it.has_ended && !it.is_judged;
+        let is_last = |it: &&Watched| it.last_heard.is_some() && it.last_heard >= self.last_begun;
+        self.all.values().filter(is_last).any(is_under_way)
     }
 
     /// Whether a receiver that is stopping has said what it can of every series.

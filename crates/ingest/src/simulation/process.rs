@@ -431,6 +431,7 @@ impl Process {
             is_to_leave: self.leave_by.is_some()
                 || (self.lines.is_spare(socket.line) && lock(&shared.cores).needs_one_line()),
             is_overdue: self.leave_by.is_some_and(|it| it <= now),
+            awaits_an_end: self.leave_by.is_some() && lock(&shared.cores).awaits_an_end(),
             has_enough: false,
             proofs_asked: shared.proofs_asked.get(),
         };
