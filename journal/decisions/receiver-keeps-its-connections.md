@@ -63,6 +63,9 @@ that it is open. Such a proof needs a receiver that keeps up, so shared receiver
 - Without numbered pongs (4.0 to 4.2), a path that drops only large packets looks like a pause. So a stop there waits for the series' end, for up to 240 s even beside an armed detector. That leaves a fault that hides
   a whole series from its header on. A socket that lingers behind such a path looks idle, too. The simulation excuses the first, and does not draw the second. The same holds for 4.3.2 until its first pong.
 - A sender with heartbeats that closes while its receiver is stalled, and any sender that closes during a fault of the network, can still get a byte.
+- Two detectors that have one private address, on different hosts, pass for one unless their receivers have `--detector`. Adding the host's name would part the receivers of one detector.
+
+`python/tests/test_receiver_link.py` has a test that is expected to fail for each of the first two.
 
 ## Tests
 

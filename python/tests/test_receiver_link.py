@@ -2,12 +2,16 @@
 
 import os
 import select
+import shutil
 import signal
 import socket
+import subprocess
 import time
+from contextlib import suppress
 
+import pytest
 from test_detector import receiving
-from test_receiver_faults import READY, greet, header, series
+from test_receiver_faults import GREETING, READY, greet, header, series
 from test_receiver_host import dropping, link  # noqa: F401
 from test_receiver_verdicts import await_true
 
@@ -70,3 +74,52 @@ def test_a_silent_connection_is_still_read_beside_a_second_one(link):  # noqa: F
         link.receiver.await_metric("received_total", 3)
     with other:
         await_true(lambda: link.receiver.metric("received_total") == 6, seconds=120)
+
+
+UNTOLD = pytest.mark.xfail(strict=True, reason="a sign of life draws the sender's reset")
+
+
+@pytest.mark.parametrize("options", [["--no-heartbeats"], pytest.param([], marks=UNTOLD)])
+def test_a_sender_that_closes_ahead_of_a_stalled_receiver_loses_nothing(
+    own_cluster, tmp_path, options
+):
+    options = ["--spool-gb", "0.0001", "--host", "writer:0", *options]
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        receiving(own_cluster, listener.getsockname()[1], "run", tmp_path, *options) as receiver,
+    ):
+        with listener.accept()[0] as peer:
+            peer.sendall(GREETING.replace(b"\x03\x00", b"\x03\x01") + b"\x04\x1a" + READY)
+            receiver.await_metric("connected", 1)
+            own_cluster.dev("fault", "partition", "writer:0")
+            # The receiver's memory holds 4,096 messages.
+            sent, filler = 4202, framed(bytes(1 << 20))
+            peer.sendall(framed(*series(1, sent - 2)))
+            receiver.await_metric("stalled", 1)
+            peer.settimeout(3)
+            with suppress(TimeoutError):
+                while True:
+                    peer.sendall(filler)
+                    sent += 1
+            # A close with unread bytes is a reset.
+            while select.select([peer], [], [], 0)[0]:
+                peer.recv(1000)
+        time.sleep(2)
+        own_cluster.dev("heal")
+        receiver.await_log("lost the detector, and")
+        assert receiver.metric("received_total") == sent
+
+
+@pytest.mark.xfail(strict=True, reason="without pings, such a path looks like a pause")
+def test_a_stop_without_pings_waits_for_a_series_whose_packets_are_dropped(link):  # noqa: F811
+    rule = f"tcp sport {link.port} meta length > 200 drop;"
+    table = f"table inet path {{ chain input {{ type filter hook input priority 0; {rule} }}; }}"
+    if not shutil.which("nft"):
+        pytest.skip("it needs nft")
+    subprocess.run(["nft", "-f", "-"], input=table.encode(), check=True)
+    link.peer.sendall(framed(*series(1, 5)))
+    link.receiver.process.terminate()
+    link.peer.settimeout(20)
+    with pytest.raises(TimeoutError):
+        while link.peer.recv(1000):
+            pass
