@@ -70,3 +70,6 @@ that it is open. Such a proof needs a receiver that keeps up, so shared receiver
 ## Tests
 
 The simulation draws the four releases, both kernels' buffers, paths that drop large packets, paused machines, firewalls that forget and sockets that linger. `scripts/receiver-faults` draws faults for the real libraries.
+
+With development builds, seeds 100 to 149 stored all 450 images exactly once on each of 4.1.4, 4.3.2 and 4.3.5. One run on 4.3.2 stored a V1 series in two parts. The faults last up to 14 s, the heartbeats' timeout outlasts them, and none stalls the cluster.
+In a first try, one run hung in the script itself: the receiver had left in a true pause, and the script started the next only after a send that waited for it.
