@@ -87,18 +87,28 @@ fn read_direct(file: RawFd, offset: u64) -> io::Result<Bytes> {
     control(libc::F_SETFL, flags | libc::O_DIRECT)?;
     let count = read_at(file, &mut buffer[start..start + length], from);
     control(libc::F_SETFL, flags)?;
-    Ok(Bytes::from(buffer).slice(start..start + count?.max(skipped)).slice(skipped..))
+    let count = count?;
+    // A read that began before a bad sector stops there with no error, as it does at the end.
+    if count <= skipped && offset < file_size(file)? {
+        return Err(io::Error::other(format!(
+            "it cannot be read beyond byte {offset}, although it is larger; its disk may be damaged"
+        )));
+    }
+    Ok(Bytes::from(buffer).slice(start..start + count.max(skipped)).slice(skipped..))
 }
 
 /// A small file costs no large buffer. One that has no size, as in `/proc`, is still read by pages.
 fn worth_reading(file: RawFd, offset: u64, most: usize) -> io::Result<usize> {
+    Ok(file_size(file)?.saturating_sub(offset).clamp(LEAST_READ_BYTES, most as u64) as usize)
+}
+
+fn file_size(file: RawFd) -> io::Result<u64> {
     // SAFETY: all zeros are a valid `stat`, and the call gets a pointer to a live one.
-    let size = unsafe {
+    unsafe {
         let mut status: libc::stat = std::mem::zeroed();
         checked(libc::fstat(file, &mut status))?;
-        status.st_size as u64
-    };
-    Ok(size.saturating_sub(offset).clamp(LEAST_READ_BYTES, most as u64) as usize)
+        Ok(status.st_size as u64)
+    }
 }
 
 fn read_at(file: RawFd, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
