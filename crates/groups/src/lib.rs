@@ -20,6 +20,7 @@
 //! # Ok(()) }
 //! ```
 
+mod callers;
 mod feed;
 pub mod member;
 mod pace;

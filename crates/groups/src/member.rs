@@ -14,6 +14,9 @@ use chunkcast_wire::{
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+pub use crate::callers::Caller;
+use crate::callers::Callers;
+
 pub const HEARTBEAT: Duration = chunkcast_wire::GROUP_HEARTBEAT;
 /// An acknowledgement waits this long for a turn that is needed anyway.
 const ACK_DELAY: Duration = Duration::from_millis(100);
@@ -35,7 +38,11 @@ pub struct Member {
     /// How often it has had to join anew.
     lives: u64,
     next_ticket: u64,
+    /// No flush has said so yet.
     has_lost_deliveries: bool,
+    /// How many lives have ended with such a loss.
+    losses: u64,
+    callers: Callers,
     is_leaving: bool,
 }
 
@@ -99,6 +106,8 @@ impl Member {
             lives: 0,
             next_ticket: 0,
             has_lost_deliveries: false,
+            losses: 0,
+            callers: Callers::default(),
             is_leaving: false,
         }
     }
@@ -170,6 +179,9 @@ impl Member {
                     (life.unread, life.is_redelivery) = (life.unread.with(&granted), is_redelivery);
                 }
                 (life.turns, life.founding, life.held) = (turn.number + 1, founding, held);
+                if turn.done.len() < MAX_HELD_SPANS {
+                    self.callers.on_logged(life.turns);
+                }
                 (index, other_patiences)
             }
             GroupReply::Full { index } => (index, Vec::new()),
@@ -178,7 +190,11 @@ impl Member {
                 return;
             }
             _ => {
-                self.has_lost_deliveries |= !turn.leaves && life.held != life.unread;
+                if !turn.leaves && life.held != life.unread {
+                    (self.has_lost_deliveries, self.losses) = (true, self.losses + 1);
+                    self.callers.on_expelled();
+                }
+                self.callers.on_logged(u64::MAX);
                 let (worker, first_ticket) = (self.rng.random(), self.next_ticket);
                 self.life = Life { worker, first_ticket, ..Life::default() };
                 self.lives += 1;
@@ -230,10 +246,14 @@ impl Member {
     }
 
     /// A ticket that is not open is ignored.
-    pub fn ack(&mut self, now: Time, tickets: impl IntoIterator<Item = u64>) {
+    pub fn ack(&mut self, now: Time, caller: Caller, tickets: impl IntoIterator<Item = u64>) {
+        self.callers.on_ack(caller, self.life.turns);
         for ticket in tickets {
             self.life.open.remove(&ticket);
-            self.has_lost_deliveries |= ticket < self.life.first_ticket;
+            if ticket < self.life.first_ticket {
+                self.has_lost_deliveries = true;
+                self.callers.on_stale_ack(caller);
+            }
         }
         self.life.due_at = self.life.due_at.min(Some(now + ACK_DELAY));
     }
@@ -260,9 +280,15 @@ impl Member {
         is_flushed
     }
 
-    /// Whether anything that it delivered has gone to others since the last call.
-    pub fn take_loss(&mut self) -> bool {
-        std::mem::take(&mut self.has_lost_deliveries)
+    /// Whether anything that it delivered has gone to others since the last call, or anything that this caller
+    /// has acknowledged since its own.
+    pub fn take_loss(&mut self, caller: Caller) -> bool {
+        std::mem::take(&mut self.has_lost_deliveries) | self.callers.take_loss(caller)
+    }
+
+    /// When this rises, deliveries have gone to others.
+    pub fn losses(&self) -> u64 {
+        self.losses
     }
 
     /// The run has become a series. The member keeps what it holds.

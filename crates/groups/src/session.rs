@@ -10,7 +10,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::Error;
-use crate::member::{MAX_OPEN_TICKETS, Member};
+use crate::member::{Caller, MAX_OPEN_TICKETS, Member};
 
 pub(crate) const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
@@ -48,22 +48,25 @@ impl Acks {
     /// Says that these deliveries are dealt with. It does not wait: the log is told within 100 ms.
     /// Repeats are harmless.
     pub fn ack(&self, tickets: impl IntoIterator<Item = u64>) {
-        self.with(|member| member.ack(self.now(), tickets));
+        self.with(|member| member.ack(self.now(), Caller::current(), tickets));
     }
 
     /// Waits until the log has every acknowledgement, so that none of those deliveries is dealt again.
     ///
     /// [`Error::Conflict`] means that the worker was taken for dead since the last call, and that some
-    /// of its deliveries have gone to others. It has joined again.
+    /// of its deliveries have gone to others. It has joined again. Each thread or task that had acknowledged
+    /// one of those gets it too.
     pub async fn flush(&self) -> Result<(), Error> {
-        let (mut turns, done) = (0, self.with(|member| member.done()));
+        let (mut turns, caller) = (0, Caller::current());
+        let (done, losses) = self.with(|member| (member.done(), member.losses()));
         let flushed = |member: &mut Member| {
             // The first turn to end may have begun earlier.
             turns += 1;
-            match member.flush(&done) {
+            let has_lost_more = member.losses() > losses;
+            match has_lost_more || member.flush(&done) {
                 false if turns > 2 && member.is_full() => Some(Err(too_many_open())),
                 false => None,
-                true if member.take_loss() => Some(Err(Error::Conflict(
+                true if member.take_loss(caller) | has_lost_more => Some(Err(Error::Conflict(
                     "this worker was out of its group for a time, so others repeat some of its work".into(),
                 ))),
                 true => Some(Ok(())),

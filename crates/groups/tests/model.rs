@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use chunkcast_groups::member::Member;
+use chunkcast_groups::member::{Caller, Member};
 use chunkcast_placement::{FollowerGroups, LogMoment};
 use chunkcast_wire::*;
 use rand::rngs::SmallRng;
@@ -108,12 +108,12 @@ impl World {
         }
         while !open.is_empty() && self.rng.random() {
             let (ticket, position) = open.swap_remove(self.rng.random_range(0..open.len()));
-            member.ack(self.now, [ticket]);
+            member.ack(self.now, Caller::current(), [ticket]);
             self.acknowledged.insert(position);
             acknowledged.push(position);
         }
         if self.rng.random_ratio(1, 10) && !member.is_leaving() && member.flush(&member.done()) {
-            if !member.take_loss() {
+            if !member.take_loss(Caller::current()) {
                 self.flushed.extend(&*acknowledged);
             }
             acknowledged.clear();
@@ -260,4 +260,31 @@ fn a_late_copy_of_a_join_does_not_revive_a_forgotten_group() {
             assert_eq!(world.progress(), None, "in round {round}");
         }
     }
+}
+
+#[test]
+fn each_thread_whose_acknowledgement_was_lost_hears_of_it() {
+    let [early, before, after, bystander] =
+        [(); 4].map(|()| std::thread::spawn(Caller::current).join().unwrap());
+    let (mut log, mut member) =
+        (FollowerGroups::default(), Member::new(name(), 1, false, PATIENCE));
+    let mut now = Time::ZERO;
+    let mut take_turn = |member: &mut Member| {
+        now += PATIENCE;
+        let at = LogMoment { founding: None, index: now.0, newest: 9, newest_inherited: None };
+        let reply = log.apply(KeyFingerprint(0), &member.turn(now).unwrap(), at);
+        member.on_reply(now, reply);
+    };
+    take_turn(&mut member);
+    member.take(vec![3]);
+    take_turn(&mut member);
+    assert_eq!(member.on_read(0..3, &[0, 1, 2]), 0..3);
+    member.ack(Time::ZERO, early, [0]);
+    (0..2).for_each(|_| take_turn(&mut member));
+    member.ack(Time::ZERO, before, [1]);
+    member.turn(Time::ZERO + 100 * PATIENCE).unwrap();
+    member.on_reply(Time::ZERO, GroupReply::NoMember);
+    member.ack(Time::ZERO, after, [2]);
+    let told = [bystander, early, before, after, before].map(|it| member.take_loss(it));
+    assert_eq!(told, [true, false, true, true, false]);
 }

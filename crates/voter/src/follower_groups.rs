@@ -1,6 +1,6 @@
 //! Passing workers' turns through the log, and the rule's answers back to them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use chunkcast_placement::{Command, LogMoment, RecordStore, Records};
@@ -34,6 +34,14 @@ pub(crate) struct GroupOrders {
     beats: VecDeque<u64>,
     /// When the next is due, and the index that must be applied by then.
     next_beat: (Time, u64),
+    /// The groups whose answers have lately waited for the catalogue. The log bounds their number.
+    held: BTreeMap<GroupName, Held>,
+}
+
+/// A worker takes no further turn until it is answered, so its silence meanwhile shows nothing.
+struct Held {
+    until_firm: u64,
+    beats_since: u32,
 }
 
 impl Default for GroupOrders {
@@ -43,6 +51,7 @@ impl Default for GroupOrders {
             shares: Shares::new(MAX_WAITING),
             beats: VecDeque::new(),
             next_beat: (Time::ZERO, 0),
+            held: BTreeMap::new(),
         }
     }
 }
@@ -65,7 +74,9 @@ impl GroupOrders {
     }
 
     /// Keeps count as a worker does, for those that live too briefly to see another's silence.
-    pub fn beat(&mut self, now: Time, takes_turns: bool, applied: u64, last_index: u64) {
+    pub fn beat(&mut self, now: Time, takes_turns: bool, applier: &Applier, last_index: u64) {
+        let (applied, firm) =
+            (applier.state_machine.index(), applier.state_machine.catalogue().firm());
         let (due_at, due_index) = self.next_beat;
         let has_stalled = now >= due_at + GROUP_HEARTBEAT || now >= due_at && applied < due_index;
         if !takes_turns || has_stalled {
@@ -75,12 +86,19 @@ impl GroupOrders {
             self.next_beat = (now + GROUP_HEARTBEAT, last_index);
             self.beats.push_back(applied);
             self.beats.drain(..self.beats.len().saturating_sub(MAX_BEATS));
+            self.held.retain(|_, it| {
+                it.beats_since += u32::from(firm >= it.until_firm);
+                it.beats_since as usize <= MAX_BEATS
+            });
         }
     }
 
     pub fn outlook(&self, group: &GroupName, patience_beats: u32, applier: &Applier) -> Reply {
-        let silence =
-            |beats| Some(Silence { index: *self.beats.iter().nth_back(beats as usize)?, beats });
+        let answered_for = self.held.get(group).map_or(u32::MAX, |it| it.beats_since);
+        let silence = |beats| {
+            let index = *self.beats.iter().nth_back(beats as usize)?;
+            (beats < answered_for).then_some(Silence { index, beats })
+        };
         let others = applier.records.groups.other_patiences(group, patience_beats);
         Reply::FollowerGroup(GroupReply::Outlook {
             expel_through: silence(patience_beats).map_or(0, |it| it.index),
@@ -101,14 +119,14 @@ impl GroupOrders {
             queries.reply_once_firm(asker, reply, entries, net);
         };
         for (request, reply) in applier.group_replies.drain(..) {
+            let until_firm = entries_needed_by_group(&applier.state_machine, &request);
+            if let Some((group, _)) = request.turn().filter(|it| it.1.number > 0 && until_firm > 0)
+            {
+                self.held.insert(group.clone(), Held { until_firm, beats_since: 0 });
+            }
             let place = self.waiting.iter().position(|it| it.1 == request);
             if let Some((asker, ..)) = place.and_then(|place| self.waiting.remove(place)) {
-                end(
-                    asker,
-                    &request,
-                    reply,
-                    entries_needed_by_group(&applier.state_machine, &request),
-                );
+                end(asker, &request, reply, until_firm);
             }
         }
         let new = self.waiting.iter_mut().rev().take_while(|it| it.2.is_none());

@@ -88,3 +88,29 @@ fn a_newcomer_expels_a_worker_that_was_silent_only_while_the_log_took_turns() {
     cluster.run(13 * SECOND);
     assert_eq!(join(cluster, 3), 1);
 }
+
+#[test]
+fn a_worker_whose_answer_waits_for_an_order_is_not_taken_for_silent() {
+    let cluster = &mut Cluster::start_with(9, 3, 600 * SECOND);
+    let first = WorkerTurn { worker: 1, ..WorkerTurn::default() };
+    let joined = ask(cluster, 0, GroupRequest::Turn(group(), first.clone().into()));
+    let Reply::FollowerGroup(GroupReply::Lease(joined)) = joined else { panic!() };
+    cluster.write(0..1, &[0, 1, 2]);
+    (4..9).for_each(|server| cluster.connection(server).lags = true);
+    let inner = Retirable::Run("run/inner".parse().unwrap());
+    cluster.ask(0, Request::RetireEvenIfAbsent(SimulatedAdmin.retire(CLUSTER, inner)));
+    let next = GroupRequest::Turn(group(), WorkerTurn { number: 1, ..first }.into());
+    assert_eq!(cluster.ask(0, Request::FollowerGroup(next)), Reply::Refused(Refusal::Unavailable));
+    let expels = |cluster: &mut Cluster| {
+        let outlook = ask(cluster, 1, GroupRequest::Outlook { group: group(), patience_beats: 10 });
+        matches!(outlook, Reply::FollowerGroup(GroupReply::Outlook { expel_through, .. })
+            if expel_through >= joined.index)
+    };
+    cluster.run(15 * SECOND);
+    assert!(!expels(cluster));
+    (4..9).for_each(|server| cluster.connection(server).lags = false);
+    cluster.run(5 * SECOND);
+    assert!(!expels(cluster));
+    cluster.run(10 * SECOND);
+    assert!(expels(cluster));
+}
