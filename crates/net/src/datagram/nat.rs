@@ -8,14 +8,16 @@
 use std::collections::HashMap;
 use std::net::Ipv4Addr;
 
-use chunkcast_wire::{Addr, Control, Digest, Source, codec};
+use chunkcast_wire::{Addr, Control, Digest, KeyId, Source, codec};
 
 use crate::random::random;
 
 /// Aliases lie in 0.128.0.0/9, which names no machine. These are its first address and its mask.
 const ALIASES: (u32, u32) = (0x0080_0000, 0xff80_0000);
-/// Up to twice as many are remembered. A client that is forgotten echoes a token again.
-const MAX_ROUTES: usize = 32_768;
+/// Of one key. Up to twice as many are remembered, and a client that is forgotten echoes a token again.
+const MAX_ROUTES_PER_KEY: usize = 4096;
+/// With more of all keys together, the key that has most loses its own.
+const MAX_ROUTES: usize = 65_536;
 
 pub fn new_alias() -> Addr {
     let ip = ALIASES.0 | (u32::from_ne_bytes(random()) & !ALIASES.1);
@@ -34,8 +36,8 @@ pub fn is_translated(from: Addr, seen: Addr) -> bool {
 /// A server's ways to its clients' aliases.
 pub struct Routes {
     secret: [u8; 32],
-    /// Those that were proven lately, and those of the generation before.
-    proven: [HashMap<Source, Addr>; 2],
+    /// By key and alias: those that were proven lately, and those of the generation before.
+    proven: HashMap<KeyId, [HashMap<Addr, Addr>; 2]>,
 }
 
 impl Routes {
@@ -46,7 +48,7 @@ impl Routes {
     /// Where to send a datagram for `to`, unless that is an alias that has yet to echo its token.
     pub fn hop(&self, to: Source) -> Option<Addr> {
         match is_alias(to.addr) {
-            true => self.proven.iter().find_map(|routes| routes.get(&to).copied()),
+            true => self.proven.get(&to.key)?.iter().find_map(|it| it.get(&to.addr).copied()),
             false => Some(to.addr),
         }
     }
@@ -60,10 +62,7 @@ impl Routes {
         let token = u64::from_le_bytes(*digest.0.first_chunk().expect("it has 32 bytes"));
         match *control {
             Control::TranslatedEcho(echo) if echo == token && is_alias(from.addr) => {
-                if self.proven[0].len() >= MAX_ROUTES {
-                    self.proven[1] = std::mem::take(&mut self.proven[0]);
-                }
-                self.proven[0].insert(from, seen);
+                self.add(from, seen);
                 None
             }
             // Neither is answered, so that no two nodes can keep each other talking.
@@ -71,13 +70,39 @@ impl Routes {
             _ => Some(Control::Translated(token)),
         }
     }
+
+    fn add(&mut self, alias: Source, seen: Addr) {
+        let count = |it: &[HashMap<Addr, Addr>; 2]| it[0].len() + it[1].len();
+        if self.proven.values().map(count).sum::<usize>() >= MAX_ROUTES {
+            let largest = self.proven.iter().max_by_key(|it| count(it.1)).map(|it| *it.0);
+            largest.and_then(|key| self.proven.remove(&key));
+        }
+        let [newer, older] = self.proven.entry(alias.key).or_default();
+        if newer.len() >= MAX_ROUTES_PER_KEY {
+            *older = std::mem::take(newer);
+        }
+        newer.insert(alias.addr, seen);
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use chunkcast_wire::KeyId;
-
     use super::*;
+
+    #[test]
+    fn a_key_with_many_aliases_pushes_out_only_its_own_routes() {
+        let (mut routes, seen) = (Routes::new(), "10.0.0.1:1".parse().unwrap());
+        let mut prove = |key| {
+            let from = Source { addr: new_alias(), key: KeyId::new(key, true) };
+            let asked = routes.on_control(from, seen, &Control::WriteDenied);
+            let Some(Control::Translated(token)) = asked else { panic!("{asked:?}") };
+            routes.on_control(from, seen, &Control::TranslatedEcho(token));
+            from
+        };
+        let modest = prove(1);
+        let greedy = Vec::from_iter((0..2 * MAX_ROUTES).map(|_| prove(2)));
+        assert_eq!([modest, greedy[0]].map(|it| routes.hop(it)), [Some(seen), None]);
+    }
 
     #[test]
     fn an_alias_is_answered_only_where_it_has_heard_its_token() {
