@@ -180,6 +180,9 @@ def repro_cases() -> Iterator[Job]:
             environment={"PYTHONPATH": str(cases.HARNESS)},
             judge=case.judge,
         )
+        if "CHUNKCAST_NEXT_BINARY" in case.text:
+            variables = {**job.environment, "CHUNKCAST_NEXT_BINARY": NEXT}
+            job = replace(job, needs=(*job.needs, "build/next-version"), environment=variables)
         yield on_releases(job) if case.is_slow else job
 
 

@@ -215,7 +215,8 @@ fn withdraw(client: &Client, file: &ClusterFile, keys: BTreeSet<KeyFingerprint>)
     };
     let (earlier, order) = (unconfirmed.among(&keys), authority.withdraw(keys)?);
     client.shun([&order.restriction]);
-    restrictions::learn_who_is_revoked(client, file)?;
+    restrictions::hear_most_servers(client, file)
+        .context("nothing was sent, since the new secret could reach a server that is revoked")?;
     earlier.iter().try_for_each(confirm)?;
     if let Err(error) = unconfirmed.add(&order) {
         output::note(format_args!(

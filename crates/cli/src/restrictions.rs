@@ -83,9 +83,9 @@ fn without_revoked(client: &Client, mut servers: Vec<ServerId>) -> Vec<ServerId>
     }
 }
 
-/// Call before a secret is sent. Each revocation that has succeeded is with most servers, so the client then
-/// shuns its keys.
-pub fn learn_who_is_revoked(client: &Client, file: &ClusterFile) -> Result<()> {
+/// Fails unless most servers answer now. Each revocation that has succeeded is with most servers, so the client
+/// then shuns its keys.
+pub fn hear_most_servers(client: &Client, file: &ClusterFile) -> Result<()> {
     let ask = async |client: Client, server| client.restrictions(server).await;
     let answers = ask_all(client, file, ask);
     let heard = Vec::from_iter(answers.iter().filter(|it| it.1.is_ok()).map(|it| it.0));
@@ -93,7 +93,6 @@ pub fn learn_who_is_revoked(client: &Client, file: &ClusterFile) -> Result<()> {
         return Err(Error::Denied.into());
     }
     check_majority(client, file, &heard)
-        .context("nothing was sent, since the new secret could reach a server that is revoked")
 }
 
 /// The catalogue's electors, of which `recover` needs most too. A log that has none yet counts all its servers.

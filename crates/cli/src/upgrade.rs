@@ -8,7 +8,7 @@ use clap::Subcommand;
 use serde_json::json;
 
 use crate::connection::{Connection, Patience};
-use crate::output;
+use crate::{output, restrictions};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -39,7 +39,17 @@ impl Command {
                     "this activates version {version}, and there is no way back; add --yes"
                 )));
             }
-            if let Err(found) = block_on(client.activate(version))? {
+            // Without them the voters would take the version, and the servers' folders would not say so.
+            if version > status.active && status.lacking(version).next().is_none() {
+                restrictions::hear_most_servers(&client, &connection.file()?)
+                    .context("nothing has changed")?;
+            }
+            let activated = block_on(client.activate(version)).map_err(|error| match error {
+                Error::Denied => anyhow::Error::new(error),
+                _ => anyhow::Error::new(error)
+                    .context("it may still take effect, so do not go back; repeat it"),
+            });
+            if let Err(found) = activated? {
                 let servers = output::list(found.lacking(version));
                 let why = format!("version {version} waits for a new release on {servers}");
                 return Err(Error::Unavailable).context(why);
