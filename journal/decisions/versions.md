@@ -82,10 +82,15 @@ Of the simulator's first 830 upgrade seeds, 827 passed. In the other three an ol
 **The cost.** The leader decodes each forwarded claim once more. By a rough profile of `bench-log` that is about 5% of its thread, which leaves it level with the busiest follower. If the leader becomes the limit, check the joined
 entry instead, and decode on arrival only after that has failed once.
 
+## Version 2
+
+It only appends to version 1, and the guard checks that each old line is still there. So no message needs two encodings.
+A new cluster must not wait for `upgrade finish` to get the mended rules. Proposing `Activate` with the first catalogue would have needed no new command, but the first listings would then follow the old rules, which count servers that were drained long ago. `BeginIn` raises the version before them.
+
 ## Not done
 
 - Servers log the machines of old clients, but `upgrade status` does not list them.
-- A new log always begins in version 1. The release that drops version 1 must begin in its oldest, and say what it does with a log that never finished an upgrade.
+- A log begins in version 1, and takes the newest with its first catalogue. The release that drops version 1 must begin in its oldest, and say what it does with a log that never finished an upgrade.
 - Formats that clients exchange (manifests, packs, archives) are outside the active version and the guard.
 
 ## The tests

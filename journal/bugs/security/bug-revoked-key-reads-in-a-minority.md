@@ -16,3 +16,5 @@ A lease on keys would rest on a clock, and end all reads in a long cut. `keys re
 ## Test
 
 `scripts/repro/security/revoked-key-reads-in-a-minority` is expected to fail.
+
+The case of full disks was tried later, and did not show. `full-disk-forgets-a-revocation` fills a holder's disk before each of three revocations, and the restarted holder refuses the key, on 0.3.0 too. The file's draft keeps room for about 150 further orders. A disk that was full before that room was ever reserved is still exposed.
