@@ -144,9 +144,6 @@ class FrameArray(ABC):
             return any(it.start <= self._first and stop <= it.stop for it in self._present())
         return False
 
-    def _length_now(self) -> int:
-        return len(self)
-
 
 class SeriesArray(FrameArray):
     """Its axes are the frame, the module if there are several, and those of the series' shape."""
@@ -233,9 +230,6 @@ class RunArray(FrameArray):
     def _present(self) -> list[range]:
         return self._listed
 
-    def _length_now(self) -> int:
-        return int(self._list() or -1) + 1 if self._frames is None else len(self)
-
     def _list(self) -> str | None:
         """Returns the name of the last frame."""
         names = self._client._open().names(f"{self._run}/")
@@ -249,7 +243,11 @@ class RunArray(FrameArray):
             if int(name) == int(other) and (self._frames is None or int(name) in self._frames):
                 both = f"{self._run}/{name} and {self._run}/{other}"
                 raise BadInput(f"{both} are both frame {int(name)}; get them by ID")
-        self._widths = sorted({*self._widths, *map(len, names)}, reverse=True)
+        widths = {*self._widths, *map(len, names)}
+        # Names such as 1000 do not show how a lower one that comes late is padded.
+        if names and not any(name[0] == "0" for name in names):
+            widths.update(range(1, len(names[0])))
+        self._widths = sorted(widths, reverse=True)
         listed: list[range] = []
         for number in map(int, names):
             start = listed.pop().start if listed and number <= listed[-1].stop else number

@@ -14,7 +14,7 @@ from typing import Any, BinaryIO, Literal, overload
 from . import _connections, _native, _staging
 from ._errors import BadInput, Closed, NotFound
 from ._handover import Handover
-from ._sources import read_steadily
+from ._sources import borrowed
 from ._values import Commit, Data, Group, Placement, Record, Run, Status, check_sizes, snapshot
 from ._worker import Worker
 from ._writer import Writer
@@ -175,14 +175,18 @@ class Client:
         changes while it is read, or is open for writing other than as `source`, raises `BadInput`
         and leaves the ID free. If its writers cannot be seen, as with another user's file or over
         NFS, it is watched for 2 s, so upload many such files from several threads.
+
+        An open file is read from where it stands, which must not be its end. A failure puts it back
+        there, so that the call can be repeated. One that cannot seek must be opened anew.
         """
         if isinstance(source, str | os.PathLike):
             with open(source, "rb") as file:
                 return self.upload(id, file, timeout=timeout)
         writer = self._open().create(id, timeout)
-        for data in read_steadily(source):
-            writer.write(data)
-        return Placement(*writer.finish())
+        with borrowed(source) as pieces:
+            for data in pieces:
+                writer.write(data)
+            return Placement(*writer.finish())
 
     @contextmanager
     def staging(self, run: str, *, dir: str | os.PathLike[str] | None = None) -> Iterator[Path]:

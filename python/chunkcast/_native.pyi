@@ -1,7 +1,7 @@
 from collections.abc import Callable
 from os import PathLike
 from pathlib import Path
-from typing import Any, TypeAlias, final
+from typing import Any, TypeAlias, TypeVar, final
 
 from ._errors import Error
 
@@ -18,6 +18,7 @@ __all__ = [
     "Series",
     "SeriesFollower",
     "Spoiling",
+    "Stop",
     "Worker",
     "Writer",
     "__version__",
@@ -32,6 +33,7 @@ __all__ = [
 ]
 __version__: str
 
+_T = TypeVar("_T")
 _Range: TypeAlias = tuple[int, int] | None
 _Holders: TypeAlias = tuple[str, ...]
 _Record: TypeAlias = tuple[str, int | None, str | None, int, _Holders, bool, float | None]
@@ -156,6 +158,12 @@ class Spoiling:
     def __new__(cls, method: Callable[..., Any]) -> Spoiling: ...
     def __get__(self, instance: object, owner: type | None = None, /) -> Any: ...
     def __call__(self, *arguments: Any, **options: Any) -> Any: ...
+
+@final
+class Stop:
+    def __new__(cls) -> Stop: ...
+    def set(self) -> None: ...
+    def run(self, call: Callable[[], _T]) -> _T: ...
 
 @final
 class Worker:

@@ -7,22 +7,27 @@ writes that all returned. Any other `close` raises.
 from __future__ import annotations
 
 import functools
+import inspect
 import io
 import os
 import sys
 import tempfile
 import threading
 import warnings
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import nullcontext, suppress
+from types import FrameType
 from typing import Any, Protocol, TypeVar, cast
 
 from ._errors import BadInput, Closed
 from ._native import Spoiling
+from ._one_hdf5_file import OneHdf5File
 from ._values import snapshot
 
 _BUFFER_BYTES = 64 << 10
 _COPY_BYTES = 4 << 20
+# Of a header that no checksum covers, without a name and with one. The time comes next.
+_GZIP_STARTS = b"\x1f\x8b\x08\x00", b"\x1f\x8b\x08\x08"
 _Method = TypeVar("_Method", bound=Callable[..., Any])
 
 
@@ -50,7 +55,32 @@ def _locked(method: _Method) -> _Method:
     return cast(_Method, call)
 
 
-class NewFile(io.BufferedIOBase):
+def _frames(*names: str) -> Iterator[FrameType]:
+    """Those of the running functions with these names."""
+    frame: FrameType | None = sys._getframe()
+    while frame:
+        if frame.f_code.co_name in names:
+            yield frame
+        frame = frame.f_back
+
+
+def _pending_error() -> BaseException | None:
+    """The exception that is being handled, or else one that a running `__exit__` was given.
+
+    An `ExitStack` has left its own `except` clause by the time that it tells the next context.
+    """
+    if (error := sys.exc_info()[1]) is not None:
+        return error
+    for frame in _frames("__exit__", "__aexit__"):
+        names, rest, _, values = inspect.getargvalues(frame)
+        more = values.get(rest or "")
+        for value in (*map(values.get, names), *(more if isinstance(more, tuple) else ())):
+            if isinstance(value, BaseException):
+                return value
+    return None
+
+
+class NewFile(OneHdf5File, io.BufferedIOBase):
     """A binary file that commits its target if it is closed whole."""
 
     # For `__del__`, if Ctrl-C ends `__init__`.
@@ -62,7 +92,8 @@ class NewFile(io.BufferedIOBase):
         # Python's own buffers would be flushed a second time, by a forked child's exit.
         self._buffer, self._lock = bytearray(), threading.RLock()
         self._errno: int | None = None
-        self._process, self._error_at_opening = os.getpid(), sys.exc_info()[1]
+        self._process, self._error_at_opening = os.getpid(), _pending_error()
+        self._is_a_finalizers = any(_frames("__del__"))
         self._error_at_flush: BaseException | None = None
         self._has_ended = False
 
@@ -125,7 +156,7 @@ class NewFile(io.BufferedIOBase):
     @Spoiling
     @_locked
     def flush(self) -> None:
-        self._error_at_flush = sys.exc_info()[1]
+        self._error_at_flush = _pending_error()
         self._drain()
 
     @Spoiling
@@ -160,7 +191,7 @@ class NewFile(io.BufferedIOBase):
 
     def close(self) -> None:
         """Stores nothing during an exception, since a wrapper does not say whether it failed."""
-        error = sys.exc_info()[1]
+        error = _pending_error()
         if error is None:
             return self._commit()
         # A wrapper's `with` block flushes and closes, and must end with the exception that it has.
@@ -212,6 +243,9 @@ class NewFile(io.BufferedIOBase):
     def _commit(self) -> None:
         if self._is_spoiled or self._has_ended:
             return self._refuse("had a call that failed or was interrupted")
+        # A finalizer runs whether the writing went well or not, and its errors reach nobody.
+        if not self._is_a_finalizers and any(_frames("__del__")):
+            return self._refuse("was closed only by a finalizer")
         try:
             self._drain()
             self._target.commit()
@@ -272,6 +306,10 @@ class NewTextFile(io.TextIOWrapper):
     def writelines(self, lines: Iterable[Any]) -> None:
         super().writelines(lines)
 
+    def reconfigure(self, **options: Any) -> None:
+        """The binary file buffers, and would never get what this one held back."""
+        super().reconfigure(**{**options, "write_through": True})
+
     def close(self) -> None:
         self._file.close()
 
@@ -321,6 +359,9 @@ class Decodable(_Staged):
                     pass
         except Exception as error:
             raise BadInput(f"{self._path} cannot be decompressed, and so is NOT stored") from error
+        # With no time in it, the same file is the same bytes at each retry.
+        if os.pread(self.raw.fileno(), 4, 0) in _GZIP_STARTS:
+            os.pwrite(self.raw.fileno(), bytes(4), 4)
         super().commit()
 
 

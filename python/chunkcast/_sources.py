@@ -1,4 +1,4 @@
-"""Reading a file that another program may still be writing."""
+"""Reading the source of an upload, which another program may still be writing."""
 
 from __future__ import annotations
 
@@ -6,16 +6,66 @@ import hashlib
 import io
 import os
 import stat
+import weakref
 from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from typing import BinaryIO
 
-from ._errors import BadInput
+from ._errors import BadInput, Transient
 from ._native import is_still_written, may_be_remote, read_fresh
 
 _READ_BYTES = 8 << 20
 
 # A file's device, inode, size and time.
 _Stamp = tuple[int, int, int, int]
+# The sources that a failed upload has read from, and could not rewind.
+_spent = weakref.WeakSet[object]()
+
+
+@contextmanager
+def borrowed(source: BinaryIO) -> Iterator[Iterator[bytes]]:
+    """Gives the rest of `source`. After a failure, the same call stores the same bytes or none."""
+    if any(it is source for it in _spent.copy()):
+        raise _cannot_rewind()
+    start, is_touched = _position(source), False
+
+    def pieces() -> Iterator[bytes]:
+        nonlocal is_touched
+        is_touched, is_empty = True, True
+        for data in read_steadily(source):
+            is_empty = False
+            yield data
+        if start and is_empty:
+            raise BadInput("the source stands at its end; rewind it with `seek(0)`")
+
+    try:
+        yield pieces()
+    except BaseException as error:
+        if is_touched and not _rewind(source, start):
+            try:
+                _spent.add(source)
+            except TypeError:
+                if isinstance(error, Transient):
+                    raise _cannot_rewind() from error
+        raise
+
+
+def _position(source: BinaryIO) -> int | None:
+    with suppress(AttributeError, OSError):
+        return source.tell()
+    return None
+
+
+def _rewind(source: BinaryIO, start: int | None) -> bool:
+    with suppress(Exception):
+        if start is not None:
+            source.seek(start)
+            return source.tell() == start
+    return False
+
+
+def _cannot_rewind() -> BadInput:
+    return BadInput("a failed upload has read from this source, which cannot seek; open it anew")
 
 
 def read_steadily(source: BinaryIO) -> Iterator[bytes]:
@@ -56,7 +106,8 @@ def read_steadily(source: BinaryIO) -> Iterator[bytes]:
     if cached and cached != _digest(lambda offset: read_fresh(descriptor, offset), stamp[2]):
         raise BadInput("the file changed after this machine cached it; upload it by its path")
     if is_open:
-        raise BadInput("the file is open for writing; close it, or upload the object that wrote it")
+        words = "close it, or rewind and upload the object that wrote it"
+        raise BadInput(f"the file is open for writing; {words}")
 
 
 def _is_bare(source: object) -> bool:

@@ -8,13 +8,14 @@ import threading
 import warnings
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import ExitStack, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 
 from ._claims import Claim, folder_of
 from ._errors import BadInput, Closed, Conflict, NotFound, Retired
 from ._native import claim_id
+from ._pace import Pace
 
 if TYPE_CHECKING:
     from ._client import Client
@@ -23,7 +24,7 @@ _READ_BYTES = 4 << 20
 _THREADS = 32
 # Each file of several parts takes up to 150 MB on its way.
 _THREADS_FOR_LARGE_FILES, _LARGE_BYTES = 4, 8 << 20
-FIRST_TURN = float("-inf")
+_FIRST_TURN = float("-inf")
 _ZARR_METADATA = ("zarr.json", ".zarray", ".zgroup", ".zattrs", ".zmetadata")
 _Item = TypeVar("_Item")
 # Within `in_threads`, `errors` has those of all its threads.
@@ -37,30 +38,45 @@ class LocalFile:
     client: Client
     id: str
     path: Path
-    # Whether its writer has read the stored file of this name, and so only updates an array.
-    is_update: bool = False
     digest: str = ""
-    is_large: bool = False
+    size: int = 0
     is_stored: bool = False
+    # It is shared with the files that go the same way.
+    pace: Pace = field(init=False)
 
     def measure(self) -> None:
         self.client._open().create(self.id, None)  # It refuses a bad name.
-        digest = hashlib.sha256()
+        digest, self.size = hashlib.sha256(), 0
         for data in self._pieces():
             digest.update(data)
-        self.digest, self.is_large = digest.hexdigest(), self.path.stat().st_size > _LARGE_BYTES
+            self.size += len(data)
+        self.digest = digest.hexdigest()
 
     def compare(self) -> None:
         """Raises if its name holds other bytes."""
         with suppress(NotFound):
-            digest = hashlib.sha256()
-            for data in _until_an_error(self.client.stream(self.id)):
-                digest.update(data)
-            if digest.hexdigest() != self.digest:
-                raise _taken(self.id)
-            self.is_stored = True
+            self.client.locate(self.id)
+            self.pace.run(self.size, self._read_back)
 
     def store(self) -> None:
+        self.pace.run(self.size, self._send)
+
+    def makes_an_array(self) -> bool:
+        name = self.id.rpartition("/")[2]
+        if name == "zarr.json":
+            with suppress(ValueError, KeyError, TypeError):
+                return bool(json.loads(b"".join(self._pieces()))["node_type"] == "array")
+        return name == ".zarray"
+
+    def _read_back(self) -> None:
+        digest = hashlib.sha256()
+        for data in _until_an_error(self.client.stream(self.id)):
+            digest.update(data)
+        if digest.hexdigest() != self.digest:
+            raise _taken(self.id)
+        self.is_stored = True
+
+    def _send(self) -> None:
         writer, digest = self.client._open().create(self.id, None), hashlib.sha256()
         for data in self._pieces():
             digest.update(data)
@@ -72,16 +88,16 @@ class LocalFile:
         except Conflict as error:
             raise _taken(self.id) from error
 
-    def makes_an_array(self) -> bool:
-        name = self.id.rpartition("/")[2]
-        if name == "zarr.json" and not self.is_update:
-            with suppress(ValueError, LookupError, TypeError):
-                return bool(json.loads(self.path.read_bytes())["node_type"] == "array")
-        return name == ".zarray" and not self.is_update
-
     def _pieces(self) -> Iterator[bytes]:
         with self.path.open("rb") as file:
             yield from _until_an_error(iter(lambda: file.read(_READ_BYTES), b""))
+
+
+class CopiedFile(LocalFile):
+    """Its path is the ID of a stored file."""
+
+    def _pieces(self) -> Iterator[bytes]:
+        return _until_an_error(self.client.stream(str(self.path)))
 
 
 def store_together(
@@ -101,10 +117,11 @@ def store_together(
     claims = _claims(files, arrays, empty, take_over)
     _transfer(LocalFile.compare, files)
     in_threads(lambda name: _check_empty(*name), empty)
-    in_threads(lambda metadata: _check_has_no_other(metadata, arrays[metadata]), arrays)
+    in_threads(lambda metadata: _check_is_one_value(metadata, arrays[metadata]), arrays)
     turns: dict[float, list[LocalFile]] = {}
     for file in files:
-        turns.setdefault(turn_of(file.id), []).append(file)
+        if not file.is_stored:
+            turns.setdefault(turn_of(file.id), []).append(file)
     with ExitStack() as holding:
         # In one order, so that of two rivals one gets all its claims.
         for folder in sorted(claims):
@@ -121,7 +138,7 @@ def turn_of(id: str) -> float:
     """Zarr takes an absent chunk for one of fill values, so what names chunks goes after them."""
     # Zarr 2 takes absent attributes for none.
     is_late = is_zarr_metadata(id) and not id.endswith("/.zattrs")
-    return -id.count("/") if is_late else FIRST_TURN
+    return -id.count("/") if is_late else _FIRST_TURN
 
 
 def report_dropped(what: str, error: BaseException) -> None:
@@ -134,8 +151,12 @@ def report_dropped(what: str, error: BaseException) -> None:
 
 
 def _transfer(work: Callable[[LocalFile], None], files: list[LocalFile]) -> None:
-    in_threads(work, [it for it in files if not it.is_large])
-    if large := [it for it in files if it.is_large]:
+    pace = Pace(min((it.client._timeout for it in files), default=0))
+    for file in files:
+        file.pace = pace
+    in_threads(work, [it for it in files if it.size <= _LARGE_BYTES])
+    # The first may go alone.
+    if large := sorted((it for it in files if it.size > _LARGE_BYTES), key=lambda it: it.size):
         in_threads(work, large, _THREADS_FOR_LARGE_FILES)
 
 
@@ -143,20 +164,20 @@ def is_zarr_metadata(id: str) -> bool:
     return id.rpartition("/")[2] in _ZARR_METADATA
 
 
-def _arrays(files: list[LocalFile]) -> dict[LocalFile, dict[str, str]]:
-    """The metadata of each new Zarr array, with the digests of all the array's files."""
+def _arrays(files: list[LocalFile]) -> dict[LocalFile, list[LocalFile]]:
+    """The metadata of each Zarr array, with all the array's files."""
     roots = {folder_of(it.id): it for it in files if it.makes_an_array()}
-    arrays: dict[LocalFile, dict[str, str]] = {it: {} for it in roots.values()}
+    arrays: dict[LocalFile, list[LocalFile]] = {it: [] for it in roots.values()}
     for file in files:
         for end in (place + 1 for place, letter in enumerate(file.id) if letter == "/"):
             if metadata := roots.get(file.id[:end]):
-                arrays[metadata][file.id] = file.digest
+                arrays[metadata].append(file)
     return arrays
 
 
 def _claims(
     files: list[LocalFile],
-    arrays: dict[LocalFile, dict[str, str]],
+    arrays: dict[LocalFile, list[LocalFile]],
     empty: Collection[tuple[Client, str]],
     take_over: bool,
 ) -> dict[str, tuple[Claim, list[LocalFile]]]:
@@ -168,7 +189,8 @@ def _claims(
         digest = file.digest
         if file in arrays:
             # Two arrays can differ only in which chunks they lack, so this stands for them all.
-            digest = hashlib.sha256(json.dumps(arrays[file], sort_keys=True).encode()).hexdigest()
+            digests = json.dumps({it.id: it.digest for it in arrays[file]}, sort_keys=True)
+            digest = hashlib.sha256(digests.encode()).hexdigest()
         own.setdefault(folder := folder_of(file.id), []).append(file)
         wanted.setdefault(folder, {})[file.id] = digest
     claims: dict[str, tuple[Claim, list[LocalFile]]] = {}
@@ -215,11 +237,18 @@ def _check_empty(client: Client, id: str) -> None:
         raise _taken(client.locate(id).id)
 
 
-def _check_has_no_other(metadata: LocalFile, own: Collection[str]) -> None:
-    """A stored chunk that the new array lacks would show in it."""
+def _check_is_one_value(metadata: LocalFile, files: list[LocalFile]) -> None:
+    """A stored chunk that the array lacks would show in it, and a new one in a stored array."""
+    own = {it.id for it in files}
     for record in metadata.client.list(folder_of(metadata.id)):
         if record.id not in own and not record.id.endswith("/"):
             raise Conflict(f"conflict: {record.id} is stored, and is of another array", record.id)
+    for file in files if metadata.is_stored else ():
+        # A writer of the same array may have ended since the first look.
+        if not file.is_stored:
+            file.compare()
+        if not file.is_stored:
+            raise Conflict(f"conflict: an array is stored that lacks {file.id}", file.id)
 
 
 def _taken(id: str) -> Conflict:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import re
 import struct
 from collections.abc import Sequence
 from contextlib import suppress
@@ -68,9 +69,9 @@ def _start(detail: str | None, parts: Sequence[bytes]) -> dict[str, Any]:
     if "threshold_energy" in settings:
         start["threshold_energy"] = {_CHANNEL: settings["threshold_energy"]}
     with suppress(KeyError, TypeError, ValueError):
-        start["arm_date"] = datetime.fromisoformat(
-            settings["data_collection_date"].replace("Z", "+00:00")
-        )
+        # Python 3.10 takes only three or six decimals, and no `Z`.
+        date = re.sub(r"\.\d+", lambda it: f"{it[0]:0<7.7}", settings["data_collection_date"])
+        start["arm_date"] = datetime.fromisoformat(date.replace("Z", "+00:00"))
     if all(isinstance(settings.get(it), int) for it in ("nimages", "ntrigger")):
         # In the "enable" modes each trigger gives one image.
         each = 1 if settings.get("trigger_mode") in ("inte", "exte") else settings["nimages"]

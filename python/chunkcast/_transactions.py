@@ -7,6 +7,7 @@ system that it uses says whose work it does. If that says nothing, its write is 
 
 from __future__ import annotations
 
+import asyncio
 import copy
 import errno
 import io
@@ -16,7 +17,7 @@ import shutil
 import tempfile
 import threading
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from pathlib import Path
 from typing import Any, BinaryIO, Literal
@@ -31,6 +32,8 @@ from ._storing import LocalFile, is_zarr_metadata, report_dropped, store_togethe
 # The end of a block waits so long for other threads to close their files, and then fails.
 _CLOSING_SECONDS = 10.0
 
+# The name of no process.
+_NOWHERE = b"nowhere"
 # Orders events within the process.
 _tick = itertools.count().__next__
 # The transactions within whose blocks this call began.
@@ -41,6 +44,12 @@ _thread = ContextVar[threading.Thread | None]("thread", default=None)
 
 def _caller() -> threading.Thread:
     return _thread.get() or threading.current_thread()
+
+
+def _is_in_an_event_loop() -> bool:
+    with suppress(RuntimeError):
+        return bool(asyncio.get_running_loop())
+    return False
 
 
 class _Process:
@@ -67,7 +76,8 @@ class Member:
     """One file system's part in the transactions of its process."""
 
     def __init__(self, client: Client, *, is_made_for_another_thread: bool) -> None:
-        if not is_made_for_another_thread:
+        # Zarr makes it in a loop of its own, for the thread that called Zarr.
+        if not (is_made_for_another_thread or _thread.get() and _is_in_an_event_loop()):
             _thread.set(threading.current_thread())
         self.client = client
         self.cluster, self.key = os.path.realpath(client._settings.cluster), client._settings.key
@@ -78,6 +88,9 @@ class Member:
         self._failed: Transaction | None = None
         # A thread of their blocks may have made it.
         self._made_beside = [] if self._own else self._running()
+        # The transactions whose drafts it has been shown, and the chunks that failed ones dropped.
+        self._met: set[Transaction] = set()
+        self._dropped: set[str] = set()
 
     @property
     def is_far_from_drafts(self) -> bool:
@@ -85,31 +98,47 @@ class Member:
         had_drafts = self._was_pickled_in_a_block or self.cluster in _process.clusters_of_parent
         return had_drafts and self._home != _process.name
 
-    def home_of_drafts(self) -> bytes | None:
-        """What a pickled copy passes to `leave`."""
-        if self.is_far_from_drafts:
-            return self._home
-        return _process.name if self._running() else None
+    def pickled(self) -> tuple[bytes | None, set[str]]:
+        """What a copy passes to `leave`: where drafts are, and which chunks are gone."""
+        home = _process.name if self._running() else None
+        if self.is_far_from_drafts or self._is_of_a_failed_block():
+            home = _NOWHERE
+        return home, self._dropped_chunks().copy()
 
-    def leave(self, home_of_drafts: bytes) -> None:
-        self._home, self._was_pickled_in_a_block = home_of_drafts, True
+    def leave(self, home_of_drafts: bytes | None, dropped: set[str]) -> None:
+        self._dropped = dropped
+        if home_of_drafts:
+            self._home, self._was_pickled_in_a_block = home_of_drafts, True
+            if not self._running():
+                self._home = _NOWHERE
+
+    def is_in_a_block(self) -> bool:
+        return self._of_caller() is not None
 
     def check_knows_drafts(self) -> None:
         if self.is_far_from_drafts:
             raise Closed(
-                "this file system came from a transaction of another process, whose drafts it "
+                "this file system is a copy of one in a transaction, whose drafts it "
                 "cannot reach; use threads within `fs.transaction`, or else `client.staging`"
             )
 
     def check_absent(self, path: str, shown: Iterable[str] = ()) -> None:
         """Raises if the caller may count on a draft that it has not been shown, at or in `path`."""
         self.check_knows_drafts()
+        if self._is_of_a_failed_block():
+            raise _gone(path)
         prefix = path and f"{path}/"
         with _process.changed:
             hidden = [] if self._seen() else [name for it in self._beside() for name in it.drafts]
         within = {it[len(prefix) :].partition("/")[0] for it in hidden if it.startswith(prefix)}
         if path in hidden or {prefix + it for it in within}.difference(shown):
             raise _outside(path)
+
+    def check_unreadable(self, path: str) -> None:
+        """`check_absent` for a read, in which Zarr would take a dropped chunk for fill values."""
+        self.check_absent(path)
+        if path in self._dropped_chunks():
+            raise _gone(path)
 
     def open_draft(self, path: str) -> BinaryIO | None:
         """None if the cluster has the answer."""
@@ -120,10 +149,6 @@ class Member:
                 if path in transaction.removed:
                     raise absent(path)
         return None
-
-    def note_read(self, stored: str) -> None:
-        if is_zarr_metadata(stored) and (transaction := self._seen()):
-            transaction.known.add(stored)
 
     def changes(self, prefix: str) -> dict[str, int | None]:
         """The sizes of the drafts under a prefix, and None for stored files that were removed."""
@@ -212,7 +237,23 @@ class Member:
     def _seen(self) -> Transaction | None:
         """The transaction whose drafts this call finds."""
         transaction = self._of_caller() or self._own
-        return transaction if transaction and transaction.is_running else None
+        if not (transaction and transaction.is_running):
+            return None
+        if transaction not in self._met:
+            self._dropped_chunks()
+            self._met.add(transaction)
+        return transaction
+
+    def _is_of_a_failed_block(self) -> bool:
+        """What such a block has opened, such as an array, may count on drafts that are gone."""
+        return any(it and it.state == "failed" for it in (self._of_caller(), self._made_in))
+
+    def _dropped_chunks(self) -> set[str]:
+        with _process.changed:
+            for transaction in [it for it in self._met if not it.is_running]:
+                self._dropped |= transaction.dropped_chunks()
+                self._met.discard(transaction)
+        return self._dropped
 
     def _beside(self) -> list[Transaction]:
         """Those that run, unless another thread made this for itself before they began."""
@@ -229,11 +270,9 @@ class Member:
             if threading.current_thread() is transaction.owner:
                 raise Closed("the transaction is being stored, and takes no more files")
             _process.changed.wait(1)
-        block = self._of_caller()
-        # What a failed block has opened, such as an array, may count on drafts that are gone.
-        if any(it and it.state == "failed" for it in (block, self._made_in)):
+        if self._is_of_a_failed_block():
             raise _late()
-        if block:
+        if block := self._of_caller():
             return block
         for it in self._own, self._failed, *self._made_beside:
             if it and it.state == "failed" and it.owner is not _caller():
@@ -260,8 +299,7 @@ class Transaction:
         self.removed: set[str] = set()
         # Names that it has deleted and that held nothing. Zarr writes fill values so.
         self.emptied: dict[str, Client] = {}
-        # The stored metadata of Zarr's that it has read.
-        self.known: set[str] = set()
+        self._dropped: set[str] | None = None
         # On the run of each folder that it has written in.
         self.holds: dict[str, Hold | None] = {}
         # A `TemporaryDirectory` would be deleted by the exit of a forked child.
@@ -270,6 +308,15 @@ class Transaction:
     @property
     def is_running(self) -> bool:
         return self.state in ("open", "storing") and self.process is _process
+
+    def dropped_chunks(self) -> set[str]:
+        """If it has failed, the drafts within the Zarr arrays or groups that it made."""
+        if self._dropped is None:
+            names = self.drafts.copy() if self.state == "failed" else {}
+            roots = tuple({folder_of(it) for it in names if is_zarr_metadata(it)})
+            chunks = (it for it in names if not is_zarr_metadata(it))
+            self._dropped = {it for it in chunks if it.startswith(roots)}
+        return self._dropped
 
     def client_for(self, writer: Client) -> Client:
         """The block's timeout and rate limit count, but no key lends its rights to another."""
@@ -299,10 +346,7 @@ class Transaction:
             raise BadInput(f"{path} was not closed whole, so no file of the block is stored")
         if gone := self.removed - self.drafts.keys():
             raise _undeletable(min(gone))
-        updated = self.known - self.removed
-        files = [
-            LocalFile(it.client, id, it.local, id in updated) for id, it in self.drafts.items()
-        ]
+        files = [LocalFile(it.client, id, it.local) for id, it in self.drafts.items()]
         empty = [(client, id) for id, client in self.emptied.items() if id not in self.drafts]
         try:
             store_together(files, empty)
@@ -313,6 +357,7 @@ class Transaction:
         with _process.changed:
             _process.transactions.discard(self)
             self.holds.clear()
+            self.dropped_chunks()
             self.drafts, self.removed, self.emptied, self._client = {}, set(), {}, None
             _process.changed.notify_all()
         shutil.rmtree(self.folder, ignore_errors=True)
@@ -411,6 +456,13 @@ def _late() -> Closed:
     return Closed(
         "this write may be a late one of a transaction that failed; "
         "write again through a new file system"
+    )
+
+
+def _gone(path: str) -> Closed:
+    return Closed(
+        f"{path} may have been a draft of a transaction that failed; "
+        "make the data again, through a new file system"
     )
 
 

@@ -7,33 +7,36 @@ from __future__ import annotations
 
 import copy
 import errno
+import glob
 import io
 import os
 import shutil
+import sys
 import warnings
-from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager, suppress
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, suppress
 from datetime import datetime, timezone
-from functools import partial
 from pathlib import Path
 from typing import Any
+from zipfile import BadZipFile
 
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
 from fsspec.core import get_compression
-from fsspec.implementations.local import LocalFileSystem
+from fsspec.implementations import cached
 from fsspec.spec import AbstractBufferedFile, AbstractFileSystem, make_instance
 from fsspec.utils import isfilelike, tokenize
 
 from . import BadInput, Client, Denied, NotFound, Record, Retired
 from . import _fsspec_guards as guards
 from ._blocks import Blocks
+from ._copies import Pairs, copy_together, local_files, put_together
 from ._drafts import draft_of
 from ._native import Connection, FileRanges
 from ._new_files import Decodable, NewFile, NewTextFile, compressed
-from ._one_hdf5_file import OneHdf5File
+from ._one_hdf5_file import OneHdf5File, refuse_a_master
 from ._sources import read_steadily
-from ._storing import FIRST_TURN, is_zarr_metadata, turn_of
+from ._storing import is_zarr_metadata
 from ._transactions import Member, absent
 
 __all__ = ["ChunkcastFileSystem"]
@@ -45,11 +48,15 @@ _MAX_RANGE_BYTES = 8 << 20
 _COPY_BYTES = 4 << 20
 # fsspec and local folders both take a path with one of these for another path.
 _NOT_NAMES = frozenset(["", ".", ".."])
-# The calls that store Zarr's metadata, by their targets.
-_Late = dict[str, Callable[[], None]]
 
 
-class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
+class _Kind(type(AbstractFileSystem)):  # type: ignore[misc]
+    def __call__(cls, *arguments: Any, **options: Any) -> Any:
+        backend = guards.compared_backend()
+        return backend if type(backend) is cls else super().__call__(*arguments, **options)
+
+
+class ChunkcastFileSystem(AbstractFileSystem, metaclass=_Kind):  # type: ignore[misc]
     """Paths are IDs, and runs are folders. A file is written once, and never deleted by itself.
 
     Within `with fs.transaction:`, what is written through `fs`, or through a file system that the
@@ -66,7 +73,7 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
         cluster: str | os.PathLike[str] | None = None,
         *,
         client: Client | None = None,
-        asynchronous: bool = False,  # Zarr passes it to every driver.
+        asynchronous: bool = False,  # Zarr up to 3.1 passes it to every driver.
         **options: Any,
     ) -> None:
         super().__init__()
@@ -74,8 +81,16 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
         # A copy's connection outlasts it, so the next file that is opened by its URL finds it.
         self.client = client or copy.copy(original)
         self.client._open()
-        # Zarr makes it in a thread of its own, for the thread that called Zarr.
         self._member = Member(self.client, is_made_for_another_thread=asynchronous)
+        if not self._member.is_in_a_block():
+            guards.refuse_dasks_appends()
+
+    @classmethod
+    def _strip_protocol(cls, path: Any) -> Any:
+        """It is all that a cache asks of its driver before it opens a file of its own."""
+        if sys._getframe(1).f_globals is vars(cached):
+            guards.refuse_a_caches_opening()
+        return super()._strip_protocol(path)
 
     # The storage options may leave the cluster to the environment, so only the client knows it.
     @property
@@ -84,11 +99,17 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     def __reduce__(self) -> tuple[Any, ...]:
         options = {"client": self.client, "asynchronous": self.storage_options.get("asynchronous")}
-        return make_instance, (type(self), (), options), self._member.home_of_drafts()
+        return make_instance, (type(self), (), options), self._member.pickled()
 
-    def __setstate__(self, home_of_drafts: bytes) -> None:
-        self._member.leave(home_of_drafts)
+    def __setstate__(self, state: tuple[bytes | None, set[str]]) -> None:
+        self._member.leave(*state)
 
+    def get_mapper(self, *arguments: Any, **options: Any) -> Any:
+        """One that a block makes shares its fate, like the file system of a URL."""
+        owner = type(self)(client=self.client) if self._member.is_in_a_block() else self
+        return AbstractFileSystem.get_mapper(owner, *arguments, **options)
+
+    @guards.asked_by_caches
     def ls(self, path: str, detail: bool = True, *, strict: bool = False, **_: Any) -> list[Any]:
         path = self._strip_protocol(path)
         entries = list({(it["name"], it["type"]): it for it in self._within(path)}.values())
@@ -129,6 +150,32 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def glob(self, path: str, maxdepth: int | None = None, **options: Any) -> Any:
         return super().glob(path, maxdepth, **{"strict": False, **options})
 
+    def expand_path(
+        self, path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any
+    ) -> list[str]:
+        """A name with `*`, `?` or `[` is a pattern only if no file or folder has that name."""
+        if maxdepth is not None and maxdepth < 1:
+            raise ValueError("maxdepth must be at least 1")
+        found: set[str] = set()
+        for one in self._strip_protocol([path] if isinstance(path, str | os.PathLike) else [*path]):
+            names, depth = [one], maxdepth
+            if self._is_pattern(one):
+                names, depth = self.glob(one, maxdepth), maxdepth and maxdepth - 1
+            for name in names:
+                if recursive and depth != 0:
+                    found.update(self.find(name, depth, withdirs=True))
+                else:
+                    found.add(name)
+        if not found:
+            raise FileNotFoundError(path)
+        return sorted(it for it in found if options.get("withdirs", True) or self.isfile(it))
+
+    def _is_pattern(self, path: str) -> bool:
+        while path and not glob.has_magic(path.rpartition("/")[2]):
+            path = path.rpartition("/")[0]
+        return bool(path) and not self.exists(path)
+
+    @guards.asked_by_caches
     def info(self, path: str, **_: Any) -> dict[str, Any]:
         path = self._strip_protocol(path)
         if not path:
@@ -169,12 +216,10 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if (drafted := self._read_draft(path, offset, length)) is not None:
             return drafted
         try:
-            data = self.client.get(path, offset, length)
+            return self.client.get(path, offset, length)
         except NotFound:
-            self._member.check_absent(path)
+            self._member.check_unreadable(path)
             raise absent(path) from None
-        self._member.note_read(path)
-        return data
 
     def cat_ranges(
         self,
@@ -202,7 +247,7 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
         for place, data in zip(stored, fetched, strict=True):
             read[place] = data
         for path in (path for path, it in zip(paths, read, strict=True) if it is None):
-            self._member.check_absent(path)
+            self._member.check_unreadable(path)
             if on_error == "raise":
                 raise absent(path)
         return [absent(path) if it is None else it for path, it in zip(paths, read, strict=True)]
@@ -231,7 +276,12 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
     ) -> Any:
         """A file for writing is ours from the outside in, so that it sees how it is closed."""
         if mode[0] == "r" and "+" not in mode:
-            return super().open(path, mode, block_size, cache_options, compression, **options)
+            file = super().open(path, mode, block_size, cache_options, compression, **options)
+            codec = get_compression(path, compression) or guards.outer_codec(path, is_new=False)
+            if codec and "b" in mode and "h5py" in sys.modules:
+                with self._open(self._strip_protocol(path)) as packed, suppress(BadZipFile):
+                    refuse_a_master(path, compr[codec](packed, mode="r"), "a codec", is_slow=True)
+            return file
         path = self._strip_protocol(path)
         text = {name: options[name] for name in ("encoding", "errors", "newline") & options.keys()}
         codec = get_compression(path, compression)
@@ -250,57 +300,92 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if mode != "rb":
             if not options.get("autocommit", True):
                 raise NotImplementedError("to store files later, use `with fs.transaction:`")
-            if not _NOT_NAMES.isdisjoint(path.split("/")):
-                raise BadInput(f"{path!r} could not be listed: a name in it is empty, `.` or `..`")
+            self._check_new(path)
             mode = mode.replace("t", "").replace("b", "") + "b"
             if mode[0] != "w" and path not in self._member.changes(path) and self.isfile(path):
                 raise FileExistsError(errno.EEXIST, "a stored file never changes", path)
-            codec = guards.outer_codec(path)
+            if is_zarr_metadata(path) and not self._member.is_drafting() and not self.isfile(path):
+                raise BadInput(
+                    f"{path} is NOT stored, since Zarr would show its array before the data; write "
+                    "it in `with client.staging(run) as folder:`, or `with fs.transaction:`"
+                )
+            codec = guards.outer_codec(path, is_new=True)
             target = self._member.create(path, mode)
             return NewFile(path, mode, Decodable(target, path, compr[codec]) if codec else target)
         if draft := self._member.open_draft(path):
             with draft:
-                guards.refuse_a_caches_read(path)
+                guards.refuse_a_caches_read(path, is_draft=True)
                 return _DraftFile(io.FileIO(os.dup(draft.fileno())), path)
-        if "cache_type" not in options:
+        guards.refuse_a_caches_read(path, is_draft=False)
+        # fsspec's "mmap" gives zeros for a block whose fetch has failed.
+        if options.get("cache_type", "mmap") == "mmap":
             options |= {"cache_type": Blocks.name, "cache_options": None}
         file = _StoredFile(self, path, mode, block_size or _BLOCK_BYTES, **options)
         if file.size == 0 and file.details["type"] != "file":
             raise FileNotFoundError(errno.ENOENT, "it is a folder, and no file", path)
         return file
 
-    def pipe_file(self, path: str, value: Any, mode: str = "overwrite", **options: Any) -> None:
-        """Zarr writes by this call, and writes an array's metadata before its chunks."""
-        path = self._strip_protocol(path)
-        if is_zarr_metadata(path) and not self._member.is_drafting() and not self.isfile(path):
-            raise BadInput(
-                f"{path} is NOT stored, since Zarr would show its array before the data; write "
-                "it in `with client.staging(run) as folder:`, or `with fs.transaction:`"
-            )
-        super().pipe_file(path, value, mode=mode, **options)
+    def _check_new(self, path: str) -> None:
+        guards.refuse_a_caches_opening()
+        guards.refuse_a_wrappers_write(path)
+        if not _NOT_NAMES.isdisjoint(path.split("/")):
+            raise BadInput(f"{path!r} could not be listed: a name in it is empty, `.` or `..`")
 
     def put(
-        self, lpath: Any, rpath: Any, recursive: bool = False, *more: Any, **options: Any
+        self,
+        lpath: Any,
+        rpath: Any,
+        recursive: bool = False,
+        callback: Any = DEFAULT_CALLBACK,
+        maxdepth: int | None = None,
+        **options: Any,
     ) -> None:
-        """fsspec walks only the links that `lpath` names, and hands inner ones over like files."""
+        """Files with Zarr's metadata among them are stored like a staging."""
+        lpath, pairs = list(lpath) if isinstance(lpath, Iterator) else lpath, Pairs()
         guards.refuse_a_caches_upload(lpath)
-        if isinstance(lpath, Iterator):
-            lpath = list(lpath)
-        if recursive and lpath and not isinstance(rpath, list):
-            options["_roots"] = set(LocalFileSystem().expand_path(lpath))
-        with _metadata_last() as late:
-            super().put(lpath, rpath, recursive, *more, _late=late, **options)
+        super().put(lpath, rpath, recursive, maxdepth=maxdepth, _pairs=pairs)
+        files = local_files(pairs, lpath, recursive and not isinstance(rpath, list), maxdepth)
+        callback.set_size(len(files))
+        if self._must_go_together(files, options):
+            put_together(self.client, files)
+            callback.relative_update(len(files))
+            return
+        for source, target in callback.wrap(files):
+            with callback.branched(source, target) as child:
+                self.put_file(source, target, callback=child, **options)
 
-    def copy(self, *arguments: Any, **options: Any) -> None:
-        with _metadata_last() as late:
-            super().copy(*arguments, _late=late, **options)
+    def copy(
+        self,
+        path1: Any,
+        path2: Any,
+        recursive: bool = False,
+        maxdepth: int | None = None,
+        on_error: str | None = None,
+        **_: Any,
+    ) -> None:
+        """Files with Zarr's metadata among them are stored like a staging."""
+        pairs, files = Pairs(), Pairs()
+        super().copy(path1, path2, recursive, maxdepth, _pairs=pairs)
+        for source, target in pairs:
+            if (kind := self._type(source)) == "file":
+                files.append((self._strip_protocol(source), target))
+            elif not kind and (on_error or ("ignore" if recursive else "raise")) == "raise":
+                raise absent(source)
+        if self._must_go_together(files, {}):
+            return copy_together(self.client, files)
+        for source, target in files:
+            self.cp_file(source, target)
 
-    def _put_linked_folder(self, link: Path, rpath: str, **options: Any) -> None:
-        if link.resolve() in [it.resolve() for it in link.parents]:
-            raise OSError(errno.ELOOP, "it links to a folder above it", str(link))
-        for folder, folders, files in os.walk(link, onerror=_raise):
-            for path in (Path(folder, name) for name in folders + files):
-                self.put_file(str(path), f"{rpath}/{path.relative_to(link)}", _roots=(), **options)
+    def _must_go_together(self, files: Pairs, options: dict[str, Any]) -> bool:
+        if not any(is_zarr_metadata(it) for _, it in files) or self._member.is_drafting():
+            return False
+        if options.get("compression"):
+            raise BadInput("Zarr could not read compressed metadata; leave out `compression`")
+        for _, target in files:
+            self._check_new(target)
+            if options.get("mode") == "create" and self.isfile(target):
+                raise FileExistsError(errno.EEXIST, "a stored file never changes", target)
+        return True
 
     def put_file(
         self,
@@ -308,16 +393,13 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
         rpath: str,
         callback: Any = DEFAULT_CALLBACK,
         mode: str = "overwrite",
+        _pairs: Pairs | None = None,
         **options: Any,
     ) -> None:
         """Like `Client.upload`, it refuses a file that is still being written."""
-        is_inner = lpath not in options.pop("_roots", [lpath])
+        if _pairs is not None:
+            return _pairs.append((os.fspath(lpath), self._strip_protocol(rpath)))
         if os.path.isdir(lpath):
-            if is_inner and os.path.islink(lpath):
-                self._put_linked_folder(Path(lpath), rpath, mode=mode, **options)
-            return
-        if (late := options.pop("_late", None)) is not None and turn_of(rpath) != FIRST_TURN:
-            late[rpath] = partial(self.put_file, lpath, rpath, mode=mode, **options)
             return
         mode = "xb" if mode == "create" else "wb"
         with (
@@ -353,7 +435,8 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if "blake3" in info and guards.is_a_caches_fetch():
             with draft_of(local) as draft:
                 self.client.download(info["name"], draft)
-                guards.refuse_a_master(info["name"], draft)
+                with draft.open("rb") as file:
+                    refuse_a_master(info["name"], file, "a cache")
         elif "blake3" in info and not options.get("compression"):
             self.client.download(info["name"], local)
         else:
@@ -365,9 +448,9 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
                 shutil.copyfileobj(source, target, _COPY_BYTES)
         callback.relative_update(info["size"])
 
-    def cp_file(self, path1: str, path2: str, _late: _Late | None = None, **_: Any) -> None:
-        if _late is not None and turn_of(path2) != FIRST_TURN and self.isfile(path1):
-            _late[path2] = partial(self.cp_file, path1, path2)
+    def cp_file(self, path1: str, path2: str, _pairs: Pairs | None = None, **_: Any) -> None:
+        if _pairs is not None:
+            _pairs.append((path1, self._strip_protocol(path2)))
         elif not self.isdir(path1):
             with self.open(path1, "rb") as source, self.open(path2, "wb") as target:
                 shutil.copyfileobj(source, target, _COPY_BYTES)
@@ -378,15 +461,18 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
             self._member.remove_stored(path, may_come_again=False)
 
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
-        """A transaction may remove a stored folder, if it then writes the same files again."""
-        if isinstance(path, list):
+        """A path is never a pattern here, since Zarr deletes by it the chunks of fill values.
+
+        A transaction may remove a stored folder, if it then writes the same files again.
+        """
+        if not isinstance(path, str | os.PathLike):
             for one in path:
                 self.rm(one, recursive, maxdepth)
         elif not recursive:
-            super().rm(path, maxdepth=maxdepth)
+            self.rm_file(os.fspath(path))
         else:
             # A folder goes with its last file. Zarr takes `FileNotFoundError` for success.
-            for name in self.find(path, maxdepth) or self.expand_path(path, True, maxdepth):
+            for name in self.find(path := os.fspath(path), maxdepth) or [self.info(path)["name"]]:
                 self._member.remove_draft(name)
                 if self.isfile(name):
                     self._member.remove_stored(name, may_come_again=True)
@@ -450,27 +536,21 @@ class ChunkcastFileSystem(AbstractFileSystem):  # type: ignore[misc]
                 after = max(after, past)
 
 
-class _DraftFile(io.BufferedReader):
+class _DraftFile(OneHdf5File, io.BufferedReader):
     def __init__(self, raw: io.FileIO, path: str) -> None:
         super().__init__(raw)
-        self._guard = OneHdf5File(path)
-
-    def readinto(self, buffer: Any) -> int:
-        self._guard.check_read(self, buffer)
-        return super().readinto(buffer)
+        self.path = path
 
 
-class _StoredFile(AbstractBufferedFile):  # type: ignore[misc]
+class _StoredFile(OneHdf5File, AbstractBufferedFile):  # type: ignore[misc]
     def __init__(self, *arguments: Any, **options: Any) -> None:
         super().__init__(*arguments, **options)
-        self._guard = OneHdf5File(self.path)
         # With the connection that it is of, since a fork brings another.
         self._ranges: tuple[Connection, FileRanges] | None = None
 
-    def readinto(self, buffer: Any) -> int:
-        self._guard.check_read(self, buffer)
+    def _read_into(self, buffer: Any) -> int:
         if memoryview(buffer).nbytes < self.blocksize or not self.readable():
-            return int(super().readinto(buffer))
+            return super()._read_into(buffer)
         count: int = self.fs.client.get_into(self.path, buffer, self.loc)
         self.loc += count
         return count
@@ -489,17 +569,7 @@ class _StoredFile(AbstractBufferedFile):  # type: ignore[misc]
         connection = self.fs.client._open()
         if self._ranges is None or self._ranges[0] is not connection:
             self._ranges = connection, connection.ranges(self.path)
-        self.fs._member.note_read(self.path)
         return self._ranges[1].read(start, end)
-
-
-@contextmanager
-def _metadata_last() -> Iterator[_Late]:
-    """A copy that ends midway must not show an array without its chunks."""
-    late: _Late = {}
-    yield late
-    for path in sorted(late, key=turn_of):
-        late[path]()
 
 
 def _file(record: Record) -> dict[str, Any]:
@@ -513,7 +583,3 @@ def _folder(path: str) -> dict[str, Any]:
 
 def _draft(path: str, size: int) -> dict[str, Any]:
     return {"name": path, "type": "file", "size": size}
-
-
-def _raise(error: OSError) -> None:
-    raise error

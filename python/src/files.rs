@@ -18,6 +18,7 @@ use pyo3::types::{PyBytes, PyList};
 use crate::connection::{PlacementFields, placement_fields};
 use crate::errors::{self, Closed};
 use crate::link::{Link, OfProcess, duration};
+use crate::stopping;
 
 #[pyfunction]
 pub fn is_still_written(py: Python<'_>, descriptor: i32, watched_seconds: f64) -> PyResult<bool> {
@@ -167,6 +168,6 @@ impl saving::Source for Download<'_> {
     }
 
     fn check_signals(&mut self) -> PyResult<()> {
-        Python::attach(|py| py.check_signals())
+        Python::attach(stopping::check)
     }
 }

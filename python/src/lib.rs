@@ -13,6 +13,7 @@ mod loans;
 mod reads;
 mod series;
 mod spoiling;
+mod stopping;
 mod worker;
 mod writer;
 
@@ -41,6 +42,7 @@ fn native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<series::Series>()?;
     module.add_class::<series::SeriesFollower>()?;
     module.add_class::<spoiling::Spoiling>()?;
+    module.add_class::<stopping::Stop>()?;
     module.add_class::<worker::Worker>()?;
     module.add_class::<writer::Failures>()?;
     module.add_class::<writer::Writer>()

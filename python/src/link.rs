@@ -10,6 +10,7 @@ use tokio::runtime::{Builder, Runtime};
 
 use crate::errors::{Closed, bad_input};
 use crate::loans::free_returned;
+use crate::stopping;
 
 /// Python runs signal handlers only when it is given the chance. This bounds the wait for Ctrl-C.
 const CHECK_SIGNALS_EVERY: Duration = Duration::from_millis(50);
@@ -69,7 +70,7 @@ pub fn wait_on<T: Send>(
     let mut future = pin!(future);
     loop {
         // Also before the first spell, since a call may consist of many short waits.
-        py.check_signals()?;
+        stopping::check(py)?;
         let spell = async { tokio::time::timeout(CHECK_SIGNALS_EVERY, &mut future).await };
         let outcome = py.detach(|| runtime.block_on(spell));
         free_returned(py);

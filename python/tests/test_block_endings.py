@@ -142,16 +142,16 @@ def test_a_copy_of_an_array_that_fails_midway_shows_no_zeros(
     group = zarr.create_group(tmp_path, zarr_format=zarr_format)
     group.create_array("zeta", data=np.arange(1, 5), chunks=(1,))
     client.upload_folder(f"{run}/source", tmp_path)
-    source, plain = f"{tmp_path if route == 'put' else f'{run}/source'}/", type(fs)._open
+    source, plain = f"{tmp_path if route == 'put' else f'{run}/source'}/", LocalFile.store
 
-    def fail_at_one_chunk(fs, path, mode="rb", *more, **options):
-        if mode != "rb" and path.endswith("/2"):
+    def fail_at_one_chunk(file):
+        if file.id.endswith("/2"):
             raise chunkcast.Unavailable("the servers are away")
-        return plain(fs, path, mode, *more, **options)
+        plain(file)
 
     for fails in True, False:
         with monkeypatch.context() as patch:
-            patch.setattr(type(fs), "_open", fail_at_one_chunk if fails else plain)
+            patch.setattr(LocalFile, "store", fail_at_one_chunk if fails else plain)
             with pytest.raises(chunkcast.Unavailable) if fails else nullcontext():
                 getattr(fs, route)(source, f"{run}/copy/", recursive=True)
         stored = {os.path.basename(it.id) for it in client.list(f"{run}/copy/")}

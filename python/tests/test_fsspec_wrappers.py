@@ -1,12 +1,17 @@
 """New files in the hands of libraries and context managers."""
 
 import gc
+import gzip
 import io
+import itertools
+import os
 from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
+from types import SimpleNamespace
 
 import fsspec
 import numpy as np
 import pytest
+from fsspec.implementations.dirfs import DirFileSystem
 from interrupting import ctrl_c_at
 
 import chunkcast
@@ -258,11 +263,12 @@ def test_a_write_through_a_cache_raises_and_leaves_no_bytes(fs, cache, run, bloc
     assert cache.cat(f"{run}/a") == b"stored"
 
 
-@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
-def test_a_caches_text_file_that_is_collected_is_not_stored(fs, cache, run):
-    cache.open(f"{run}/a", "w").write("half")
-    gc.collect()
-    assert not fs.exists(run)
+@pytest.mark.parametrize("mode", ["w", "ab", "r+b"])
+def test_a_write_through_a_cache_is_refused_before_it_touches_the_cache(fs, cache, run, mode):
+    fs.pipe(f"{run}/a", b"stored")
+    with pytest.raises(chunkcast.BadInput, match="NOT stored"):
+        cache.open(f"{run}/a", mode)
+    assert not os.listdir(cache.storage[-1]) and cache.cat(f"{run}/a") == b"stored"
 
 
 def test_an_append_through_a_cache_raises_and_leaves_the_stored_bytes(fs, cache, run):
@@ -278,17 +284,148 @@ def test_put_through_a_cache_stores_the_file_and_keeps_it(fs, cache, run, tmp_pa
     assert fs.cat(f"{run}/a") == (tmp_path / "mine").read_bytes()
 
 
-@pytest.mark.parametrize("kind", ["simplecache", "filecache", "blockcache"])
-@pytest.mark.parametrize("codec", [None, "gzip"])
-def test_a_cache_is_refused_a_draft_and_keeps_none(fs, run, tmp_path, kind, codec):
-    cache = fsspec.filesystem(kind, fs=fs, cache_storage=str(tmp_path), compression=codec)
+def test_a_cache_is_refused_a_draft_and_keeps_none(fs, cache, run):
     with fs.transaction:
         for content in b"draft", b"final":
-            fs.pipe(f"{run}/a", content, compression=codec)
+            fs.pipe(f"{run}/a", content)
             with pytest.raises(chunkcast.BadInput, match="is a draft"):
                 cache.open(f"{run}/a")
-    if (kind, codec) != ("blockcache", "gzip"):
-        assert cache.open(f"{run}/a").read() == b"final"
+    assert cache.open(f"{run}/a").read() == b"final"
+
+
+@pytest.mark.parametrize("is_wrapped", [False, True])
+@pytest.mark.parametrize("kind", ["blockcache", "cached", "simplecache", "filecache"])
+def test_a_cache_that_fills_its_own_files_is_refused(fs, run, tmp_path, kind, is_wrapped):
+    fs.pipe(f"{run}/a", b"stored", compression="gzip")
+    codec = "gzip" if kind in ("simplecache", "filecache") else None
+    inner, folder = (DirFileSystem(run, fs), "") if is_wrapped else (fs, f"{run}/")
+    cache = fsspec.filesystem(kind, fs=inner, cache_storage=str(tmp_path), compression=codec)
+    for _ in range(2):
+        with pytest.raises(chunkcast.BadInput, match="decompresses" if codec else "simplecache"):
+            cache.open(f"{folder}a")
+    if not is_wrapped:
+        with pytest.raises(chunkcast.BadInput, match="NOT stored"):
+            cache.pipe_file(f"{run}/zarr.json", b"{}")
+    assert fs.find(run) == [f"{run}/a"]
+
+
+def test_a_put_within_a_caches_read_stores_its_source_and_keeps_it(
+    fs, cache, run, tmp_path, monkeypatch
+):
+    def save_and_download(*arguments):
+        fs.put([str(tmp_path / "result")], [f"{run}/result"])
+        download(*arguments)
+
+    download = chunkcast.Client.download
+    monkeypatch.setattr(chunkcast.Client, "download", save_and_download)
+    (tmp_path / "result").write_bytes(b"hours of work")
+    fs.pipe(f"{run}/input", b"x")
+    assert cache.open(f"{run}/input").read() == b"x"
+    assert fs.cat(f"{run}/result") == (tmp_path / "result").read_bytes()
+
+
+@pytest.mark.parametrize("question", ["exists", "isfile"])
+def test_a_cache_takes_no_outage_for_absence(fs, cache, run, monkeypatch, question):
+    def fail_twice(*arguments):
+        if next(calls) < 2:
+            raise chunkcast.Unavailable("the servers are away")
+        return connection(*arguments)
+
+    fs.pipe(f"{run}/a", b"x")
+    connection, calls = chunkcast.Client._open, itertools.count()
+    monkeypatch.setattr(chunkcast.Client, "_open", fail_twice)
+    with pytest.warns(RuntimeWarning, match="waiting"):
+        assert getattr(cache, question)(f"{run}/a")
+
+
+def test_a_read_that_failed_leaves_no_zeros_in_the_files_own_cache(fs, run, monkeypatch):
+    def fail_once(*arguments):
+        if not next(calls):
+            raise chunkcast.Unavailable("the servers are away")
+        return get(*arguments)
+
+    fs.pipe(f"{run}/a", b"pixels")
+    get, calls = chunkcast.Client.get, itertools.count()
+    monkeypatch.setattr(chunkcast.Client, "get", fail_once)
+    with fs.open(f"{run}/a", cache_type="mmap") as file:
+        with pytest.raises(chunkcast.Unavailable):
+            file.read(3)
+        assert file.read(3) == b"pix"
+
+
+@contextmanager
+def fails_as_it_is_left():
+    yield
+    raise EOFError
+
+
+@pytest.mark.parametrize("route", ["url", "text url", "urls", "callback", "wrapper"])
+def test_a_stack_whose_later_context_fails_stores_nothing(fs, client, run, route):
+    with pytest.raises((EOFError, chunkcast.BadInput)), ExitStack() as stack:
+        if route == "callback":
+            stack.callback((file := fs.open(f"{run}/a", "wb")).close)
+        elif route == "wrapper":
+            file = stack.enter_context(io.TextIOWrapper(fs.open(f"{run}/a", "wb"))).buffer
+        elif route == "urls":
+            urls = fsspec.open_files([f"chunkcast://{run}/a"], "wb", client=client)
+            (file,) = stack.enter_context(urls)
+        else:
+            file = stack.enter_context(opened(client, f"{run}/a", "wb" if route == "url" else "w"))
+        stack.enter_context(fails_as_it_is_left())
+        file.write("half" if route == "text url" else b"half")
+    assert not fs.exists(run)
+
+
+def test_a_text_file_that_is_told_to_buffer_keeps_its_end(fs, run):
+    with fs.open(f"{run}/a", "w") as file:
+        file.reconfigure(write_through=False)
+        file.write("the end")
+    assert fs.cat(f"{run}/a") == b"the end"
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+def test_an_archive_that_only_a_finalizer_would_close_is_not_stored(fs, client, run):
+    with pytest.raises(chunkcast.BadInput, match="zipfile"):
+        opened(client, f"{run}/a.zip", chain="zip://peaks::", zip={"mode": "w"})
+    archive = fsspec.filesystem("zip", fo=fs.open(f"{run}/b.zip", "wb"), mode="w")
+    archive.pipe_file("peaks", b"half")
+    del archive
+    gc.collect()
+    assert not fs.exists(run)
+
+
+def test_a_finalizer_can_write_a_file_of_its_own(fs, run):
+    class Report:
+        def __del__(self):
+            fs.pipe(f"{run}/report", b"x")
+
+    Report()
+    assert fs.exists(f"{run}/report")
+
+
+def test_a_wrappers_transaction_is_refused(fs, run):
+    within = DirFileSystem(run, fs)
+    with pytest.raises(chunkcast.BadInput, match="transaction"), within.transaction:
+        within.pipe("a", b"x")
+    within.pipe("b", b"x")
+    assert fs.find(run) == [f"{run}/b"]
+
+
+def test_a_compressed_url_can_be_written_again_later(client, run, monkeypatch):
+    for second in 1, 2:
+        monkeypatch.setattr(gzip, "time", SimpleNamespace(time=lambda second=second: second))
+        with opened(client, f"{run}/a", compression="gzip") as file:
+            file.write(b"whole")
+    assert gzip.decompress(client.get(f"{run}/a")) == b"whole"
+
+
+def test_dask_stores_no_first_partition_as_a_single_file(fs, client, run):
+    """Only its name is needed of `dask.dataframe`, which the tests do not install."""
+    dask = {"__name__": "dask.dataframe.io.csv", "fsspec": fsspec}
+    exec("def to_csv(url, dfs, single_file, **options): fsspec.open(url, 'wt', **options)", dask)
+    with pytest.raises(chunkcast.BadInput, match="single_file"):
+        dask["to_csv"](f"chunkcast://{run}/a", [1, 2], True, client=client)
+    dask["to_csv"](f"chunkcast://{run}/a", [1], True, client=client)
 
 
 def test_a_draft_can_be_copied_into_a_caches_folder(fs, cache, run, tmp_path):

@@ -5,7 +5,7 @@ import os
 import resource
 import shutil
 import traceback
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 import fsspec
 import h5py
@@ -245,3 +245,92 @@ def test_a_cache_is_refused_a_master_and_keeps_none(client, fs, run, tmp_path, k
     assert np.array_equal(h5py.File(cache.open(f"{run}/raw/0.h5"))["data"], PIXELS[:4])
     cache.get(f"{run}/master.h5", str(tmp_path / "copy.h5"))
     assert (tmp_path / "copy.h5").read_bytes() == client.get(f"{run}/master.h5")
+
+
+@pytest.mark.parametrize("is_new", [True, False])
+@pytest.mark.parametrize("name", ["virtual", "link"])
+def test_a_master_that_is_open_for_writing_gives_no_zeros(fs, run, name, is_new):
+    def link(master):
+        virtual = h5py.VirtualLayout((4,), "u2")
+        virtual[:] = h5py.VirtualSource("0.h5", "data", (4,))
+        master.create_virtual_dataset("virtual", virtual)
+        master["data"], master["link"] = [0] * 4, h5py.ExternalLink("0.h5", "data")
+
+    with fs.transaction, fs.open(f"{run}/master.h5", "w+b") as file:
+        if not is_new:
+            with h5py.File(file, "w") as master:
+                link(master)
+        with h5py.File(file, "w" if is_new else "r+") as master:
+            if is_new:
+                link(master)
+            with pytest.raises((chunkcast.BadInput, SystemError)):
+                master[name][:]
+
+
+@pytest.mark.parametrize("libver", ["earliest", "latest"])
+@pytest.mark.parametrize("mode", ["rb", "r+b", "cache"])
+def test_raw_storage_is_not_read_from_the_working_folder(
+    fs, run, tmp_path, monkeypatch, libver, mode
+):
+    monkeypatch.chdir(tmp_path)
+    with h5py.File("master.h5", "w", libver=libver) as master:
+        master.create_dataset("raw", data=PIXELS, external="raw.bin")
+    reader = fsspec.filesystem("simplecache", fs=fs) if mode == "cache" else fs
+    with pytest.raises((chunkcast.BadInput, SystemError)) as raised:
+        with fs.transaction if mode == "r+b" else nullcontext():
+            fs.put("master.h5", f"{run}/master.h5")
+            with reader.open(f"{run}/master.h5", mode.replace("cache", "rb")) as file:
+                h5py.File(file)["raw"][:]
+    assert "master.h5" in "".join(traceback.format_exception(raised.value))
+
+
+def test_a_compressed_master_is_refused_and_another_file_is_not(client, fs, run, tmp_path):
+    write(tmp_path)
+    for name in "master.h5", "raw/0.h5":
+        fs.pipe(f"{run}/{name}.gz", (tmp_path / name).read_bytes(), compression="gzip")
+    with pytest.raises(chunkcast.BadInput, match="open_master"):
+        fs.open(f"{run}/master.h5.gz", compression="infer")
+    with pytest.raises(chunkcast.BadInput, match="open_master"):
+        fsspec.open(f"chunkcast://{run}/master.h5.gz", compression="gzip", client=client).open()
+    plain = h5py.File(fs.open(f"{run}/raw/0.h5.gz", compression="gzip"))
+    assert np.array_equal(plain["data"], PIXELS[:4])
+
+
+@pytest.mark.parametrize("meant", ["raw/data.h5", "data.h5", "../elsewhere/data.h5"])
+@pytest.mark.parametrize("place", ["staging", "staging of 0.3.0", "other"])
+def test_an_absolute_name_counts_only_in_the_masters_own_folder(
+    client, run, tmp_path, meant, place
+):
+    older = tmp_path / ("other" if place == "other" else "chunkcast-abcd1234")
+    with client.staging(run) if place == "staging" else nullcontext(older) as folder:
+        for name, value in (meant, 1), ("processed/data.h5", 2):
+            (folder / name).parent.mkdir(parents=True, exist_ok=True)
+            with h5py.File(folder / name, "w") as file:
+                file["data"] = [value]
+        for name, source in ("master", meant), ("own", "processed/data.h5"):
+            with h5py.File(folder / f"processed/{name}.h5", "w") as master:
+                master["data"] = h5py.ExternalLink(os.path.normpath(folder / source), "data")
+        if folder == older:
+            client.upload_folder(run, folder)
+            shutil.rmtree(tmp_path)
+    for options in {}, {"written_in": folder / "processed"}:
+        with pytest.raises(chunkcast.BadInput, match="written_in"):
+            open_master(client, f"{run}/processed/master.h5", **options).__enter__()
+    with open_master(
+        client, f"{run}/processed/own.h5", **options if place == "other" else {}
+    ) as h5:
+        assert h5["data"][0] == 2
+
+
+@pytest.mark.parametrize("layout", ["odin", "eiger"])
+def test_a_master_gives_its_pixels_with_no_descriptor_free(client, run, layout):
+    with client.staging(run) as folder:
+        write(folder, layout)
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with open_master(client, f"{run}/master.h5") as h5:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
+        try:
+            read = h5["virtual"][:]
+        finally:
+            resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+    assert np.array_equal(read, PIXELS)
